@@ -1,0 +1,1 @@
+//! What a gateway decides: routes, draws, canaries and settlement, without I/O.

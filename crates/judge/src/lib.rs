@@ -1,0 +1,1 @@
+//! Baselines, sequential tests, the error budget and attribution, without I/O.

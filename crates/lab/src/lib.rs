@@ -1,0 +1,1 @@
+//! Scenarios, attacks, traffic, faults, the simulator and the promise checks.

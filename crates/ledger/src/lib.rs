@@ -1,0 +1,1 @@
+//! A replicated log that survives lost and rolled-back disks.

@@ -1,0 +1,56 @@
+//! The kinds of arithmetic that a volunteer may declare.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+/// A hardware class: how values are stored, multiplied and summed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Class {
+    /// `f32` throughout.
+    Fp32,
+    /// `f32`, with product operands cut to a 10-bit mantissa.
+    Tf32,
+    /// `f16` values, `f32` running sums.
+    Fp16,
+    /// `f16` values and running sums.
+    Fp16Acc16,
+    /// `bf16` values, `f32` running sums.
+    Bf16,
+}
+
+impl Class {
+    /// Every class; `class as usize` indexes this.
+    pub const ALL: [Self; 5] = [Self::Fp32, Self::Tf32, Self::Fp16, Self::Fp16Acc16, Self::Bf16];
+
+    /// The name used in scenarios, recordings and on the command line.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Fp32 => "fp32",
+            Self::Tf32 => "tf32",
+            Self::Fp16 => "fp16",
+            Self::Fp16Acc16 => "fp16-acc16",
+            Self::Bf16 => "bf16",
+        }
+    }
+}
+
+impl fmt::Display for Class {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Class {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::ALL.into_iter().find(|class| class.name() == name).ok_or_else(|| {
+            format!(
+                "no class is named `{name}`; use one of {}",
+                Self::ALL.map(Self::name).join(", ")
+            )
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! Activations, in the form for arithmetic ([`Matrix`]) and the form that travels ([`Tensor`]).
+//!
+//! Invariant: both hold exactly `rows * width` values, and neither dimension is zero.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use half::{bf16, f16};
+use serde::{Deserialize, Serialize};
+
+/// The values do not fill whole rows.
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+#[error("the values do not fill one or more whole rows")]
+pub struct ShapeError;
+
+/// Row-major `f32` values.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Matrix {
+    width: usize,
+    values: Vec<f32>,
+}
+
+impl Matrix {
+    /// Cuts `values` into rows of `width`.
+    pub fn new(width: usize, values: Vec<f32>) -> Result<Self, ShapeError> {
+        if values.is_empty() || !values.len().is_multiple_of(width) {
+            return Err(ShapeError);
+        }
+        Ok(Self { width, values })
+    }
+
+    /// A matrix of zeros. Panics if a dimension is zero.
+    pub fn zeros(rows: usize, width: usize) -> Self {
+        assert!(rows > 0 && width > 0, "a matrix has at least one value");
+        Self { width, values: vec![0.0; rows * width] }
+    }
+
+    /// The number of rows (tokens).
+    pub fn rows(&self) -> usize {
+        self.values.len() / self.width
+    }
+
+    /// The number of values in a row.
+    pub fn width(&self) -> usize {
+        self.width
+    }
+
+    /// All values, row after row.
+    pub fn values(&self) -> &[f32] {
+        &self.values
+    }
+
+    /// All values, to change.
+    pub fn values_mut(&mut self) -> &mut [f32] {
+        &mut self.values
+    }
+
+    /// One row.
+    pub fn row(&self, row: usize) -> &[f32] {
+        &self.values[row * self.width..][..self.width]
+    }
+
+    /// One row, to change.
+    pub fn row_mut(&mut self, row: usize) -> &mut [f32] {
+        &mut self.values[row * self.width..][..self.width]
+    }
+
+    /// A copy of some rows. Panics if the range is empty or too long.
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        let values = self.values[rows.start * self.width..rows.end * self.width].to_vec();
+        Self::new(self.width, values).expect("the range holds a row")
+    }
+}
+
+/// How a [`Tensor`] stores each value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Element {
+    /// IEEE single precision.
+    F32,
+    /// IEEE half precision.
+    F16,
+    /// The upper half of an `f32`.
+    Bf16,
+}
+
+impl Element {
+    /// Bytes for each value.
+    pub fn size(self) -> usize {
+        match self {
+            Self::F32 => 4,
+            Self::F16 | Self::Bf16 => 2,
+        }
+    }
+}
+
+/// Row-major little-endian values, as they are sent, hashed and kept. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedTensor")]
+pub struct Tensor {
+    element: Element,
+    width: u32,
+    bytes: Bytes,
+}
+
+#[derive(Deserialize)]
+struct UncheckedTensor {
+    element: Element,
+    width: u32,
+    bytes: Bytes,
+}
+
+impl TryFrom<UncheckedTensor> for Tensor {
+    type Error = ShapeError;
+
+    fn try_from(raw: UncheckedTensor) -> Result<Self, ShapeError> {
+        Self::new(raw.element, raw.width as usize, raw.bytes)
+    }
+}
+
+impl Tensor {
+    /// Cuts `bytes` into rows of `width` values.
+    pub fn new(element: Element, width: usize, bytes: Bytes) -> Result<Self, ShapeError> {
+        let width = u32::try_from(width).map_err(|_| ShapeError)?;
+        if bytes.is_empty() || !bytes.len().is_multiple_of(width as usize * element.size()) {
+            return Err(ShapeError);
+        }
+        Ok(Self { element, width, bytes })
+    }
+
+    /// Stores `matrix` in the narrowest element that loses nothing.
+    pub fn pack(matrix: &Matrix) -> Self {
+        let values = matrix.values();
+        let fits_f16 = |v: &f32| f16::from_f32(*v).to_f32().to_bits() == v.to_bits();
+        let element = if values.iter().all(|v| v.to_bits() & 0xffff == 0) {
+            Element::Bf16
+        } else if values.iter().all(fits_f16) {
+            Element::F16
+        } else {
+            Element::F32
+        };
+        Self::round(matrix, element)
+    }
+
+    /// Stores `matrix` as `element`, rounding to nearest.
+    pub fn round(matrix: &Matrix, element: Element) -> Self {
+        let values = matrix.values().iter();
+        let bytes: Vec<u8> = match element {
+            Element::F32 => values.flat_map(|v| v.to_le_bytes()).collect(),
+            Element::F16 => values.flat_map(|v| f16::from_f32(*v).to_le_bytes()).collect(),
+            Element::Bf16 => values.flat_map(|v| bf16::from_f32(*v).to_le_bytes()).collect(),
+        };
+        Self { element, width: matrix.width() as u32, bytes: bytes.into() }
+    }
+
+    /// The values, exactly.
+    pub fn unpack(&self) -> Matrix {
+        let (pairs, quads) = (self.bytes.as_chunks::<2>().0, self.bytes.as_chunks::<4>().0);
+        let values = match self.element {
+            Element::F32 => quads.iter().map(|b| f32::from_le_bytes(*b)).collect(),
+            Element::F16 => pairs.iter().map(|b| f16::from_le_bytes(*b).to_f32()).collect(),
+            Element::Bf16 => pairs.iter().map(|b| bf16::from_le_bytes(*b).to_f32()).collect(),
+        };
+        Matrix { width: self.width(), values }
+    }
+
+    /// Whether no value is NaN or infinite.
+    pub fn is_finite(&self) -> bool {
+        // No early exit, so that these loops vectorise.
+        let halves = |exponent: u16| {
+            let pairs = self.bytes.as_chunks::<2>().0.iter();
+            pairs.fold(true, |ok, b| ok & (u16::from_le_bytes(*b) & exponent != exponent))
+        };
+        match self.element {
+            Element::F32 => {
+                let quads = self.bytes.as_chunks::<4>().0.iter();
+                quads.fold(true, |ok, b| ok & f32::from_le_bytes(*b).is_finite())
+            }
+            Element::F16 => halves(0x7c00),
+            Element::Bf16 => halves(0x7f80),
+        }
+    }
+
+    /// How each value is stored.
+    pub fn element(&self) -> Element {
+        self.element
+    }
+
+    /// The number of rows (tokens).
+    pub fn rows(&self) -> usize {
+        self.bytes.len() / (self.width() * self.element.size())
+    }
+
+    /// The number of values in a row.
+    pub fn width(&self) -> usize {
+        self.width as usize
+    }
+
+    /// The stored values.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}

@@ -1,0 +1,1 @@
+//! The four roles: gateway, volunteer, auditor and verifier.

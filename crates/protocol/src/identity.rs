@@ -1,0 +1,113 @@
+//! Node keys, signatures and where a node can be dialled.
+
+use std::{fmt, net::SocketAddr, str::FromStr};
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+/// A node's secret key.
+#[derive(Clone)]
+pub struct Identity(SigningKey);
+
+impl Identity {
+    /// A new key, from the operating system's randomness.
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    /// The key that `seed` stands for.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// The secret itself, for key files and handshakes.
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The name by which others know this node.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs a digest. Each kind of statement hashes under its own context, so that a signature
+    /// on one kind can never pass for another.
+    pub fn sign(&self, digest: &[u8; 32]) -> Signature {
+        let signature = self.0.sign(digest);
+        Signature([*signature.r_bytes(), *signature.s_bytes()])
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Identity({})", self.public_key())
+    }
+}
+
+/// An ed25519 public key. Hexadecimal in text formats.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// The signature is not this key's, or not on this statement.
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+#[error("the signature does not match")]
+pub struct BadSignature;
+
+impl PublicKey {
+    /// Checks a signature made by [`Identity::sign`].
+    pub fn verify(&self, digest: &[u8; 32], signature: &Signature) -> Result<(), BadSignature> {
+        let [r, s] = signature.0;
+        let signature = ed25519_dalek::Signature::from_components(r, s);
+        let key = VerifyingKey::from_bytes(&self.0).map_err(|_| BadSignature)?;
+        key.verify_strict(digest, &signature).map_err(|_| BadSignature)
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self:.10}")
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self).map_err(|_| "a key is 64 hexadecimal digits")
+    }
+}
+
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(self) } else { self.0.serialize(to) }
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            String::deserialize(from)?.parse().map_err(D::Error::custom)
+        } else {
+            Deserialize::deserialize(from).map(Self)
+        }
+    }
+}
+
+/// An ed25519 signature, as its two halves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(pub [[u8; 32]; 2]);
+
+/// Where a node can be dialled. The key, not the address, says who answers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Address {
+    /// A `host:port` that takes TLS connections: trusted roles, and volunteers with an open port.
+    Tcp(String),
+    /// A volunteer that may be behind a NAT: tried directly here, and through the pool's relay.
+    Quic(Vec<SocketAddr>),
+}
