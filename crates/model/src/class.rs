@@ -4,6 +4,8 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Element, format::Format};
+
 /// A hardware class: how values are stored, multiplied and summed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -33,6 +35,40 @@ impl Class {
             Self::Fp16Acc16 => "fp16-acc16",
             Self::Bf16 => "bf16",
         }
+    }
+
+    /// The type of the class's outputs.
+    pub fn element(self) -> Element {
+        match self {
+            Self::Fp32 | Self::Tf32 => Element::F32,
+            Self::Fp16 | Self::Fp16Acc16 => Element::F16,
+            Self::Bf16 => Element::Bf16,
+        }
+    }
+
+    /// Rounds `values` to the class's stored type.
+    #[inline(always)]
+    pub fn round(self, values: &mut [f32]) {
+        self.stored().round_all(values);
+    }
+
+    /// The format of values between steps.
+    pub(crate) fn stored(self) -> Format {
+        match self.element() {
+            Element::F32 => Format::F32,
+            Element::F16 => Format::F16,
+            Element::Bf16 => Format::Bf16,
+        }
+    }
+
+    /// The format of a matrix product's operands.
+    pub(crate) fn operand(self) -> Format {
+        if self == Self::Tf32 { Format::Tf32 } else { self.stored() }
+    }
+
+    /// The format of a matrix product's running sums.
+    pub(crate) fn running_sum(self) -> Format {
+        if self == Self::Fp16Acc16 { Format::F16 } else { Format::F32 }
     }
 }
 

@@ -1,9 +1,23 @@
 //! The stand-in block, hardware classes, the reference and drift.
+//!
+//! A [`Model`] is eight [`Block`]s. A volunteer runs one in its own [`Arithmetic`]; an auditor
+//! measures the result against the noise [`Bound`] of the volunteer's [`Class`].
 
+mod arithmetic;
+mod block;
+mod bound;
 mod class;
+mod format;
+mod model;
+mod stand_in;
 mod tensor;
 
+pub use arithmetic::{Arithmetic, Fusion, Order};
+pub use block::{Block, Exceedance, Measurement};
+pub use bound::{Bound, RowBound};
 pub use class::Class;
+pub use model::{Model, ModelError};
+pub use stand_in::{StandIn, Weights};
 pub use tensor::{Element, Matrix, ShapeError, Tensor};
 
 /// Stages in a pipeline.

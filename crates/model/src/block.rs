@@ -1,0 +1,62 @@
+//! What the rest of the pool knows about a stage's computation.
+
+use std::ops::Range;
+
+use crate::{Arithmetic, Bound, Class, Matrix};
+
+/// One stage of the model.
+///
+/// Every method panics unless `x` is as wide as the block: check widths where tensors arrive.
+/// An output `y` of any other shape than `x` has infinite drift.
+pub trait Block: Send + Sync {
+    /// The number of values in a row.
+    fn width(&self) -> usize;
+
+    /// Computes the block as an honest volunteer would. The result is exact in the class's type.
+    fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix;
+
+    /// The exact result, rounded once. The same bits on every processor; several times the cost of
+    /// [`run`](Self::run).
+    fn reference(&self, x: &Matrix) -> Matrix;
+
+    /// The noise bound of `class` on `x`. The same bits on every processor, and each row's depends
+    /// only on [`rows_needed`](Self::rows_needed). Tens of times the cost of
+    /// [`measure`](Self::measure).
+    fn bound(&self, x: &Matrix, class: Class) -> Bound;
+
+    /// Each row's drift, as a multiple of the noise bound. Never NaN; above 1 is beyond the bound.
+    fn drift(&self, x: &Matrix, y: &Matrix, class: Class) -> Vec<f32> {
+        self.bound(x, class).drift(y)
+    }
+
+    /// Audits a hop. It is beyond the bound here exactly if it is by [`drift`](Self::drift).
+    fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement;
+
+    /// The input rows from which output row `row` can be recomputed.
+    fn rows_needed(&self, row: usize) -> Range<usize>;
+
+    /// A cheaper imitation of this block, with its weights rounded to `bits` bits.
+    fn with_weight_bits(&self, bits: u32) -> Box<dyn Block>;
+}
+
+/// What an audit of one hop found. `level` and `error` are always finite.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Measurement {
+    /// A row beyond the noise bound, if there is one.
+    pub beyond: Option<Exceedance>,
+    /// The root mean square of the norms of `error`'s rows: the hop's typical drift.
+    pub level: f32,
+    /// The row in `beyond`, or else the row of `error` with the largest norm.
+    pub worst_row: usize,
+    /// Output minus reference, each row scaled so that a norm of 1 is about the noise bound.
+    pub error: Matrix,
+}
+
+/// A row that no honest machine of the class produces.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Exceedance {
+    /// Its index in the hop's output.
+    pub row: usize,
+    /// Exactly what [`Block::drift`] gives for it: above 1, and possibly infinite.
+    pub drift: f32,
+}

@@ -1,0 +1,138 @@
+//! The eight stages' weights, and their file.
+//!
+//! Thousands of volunteers on one machine open the same file, so weights are used where they are
+//! mapped: all share one copy, and a stage that a process never runs costs it no memory.
+
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    ops::Range,
+    path::Path,
+    sync::Arc,
+};
+
+use memmap2::{Mmap, MmapMut};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
+
+use crate::{Block, STAGES, StandIn, Weights, stand_in::WEIGHT_STEPS};
+
+/// Why a model file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ModelError {
+    /// It could not be read or written.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// It is not in the safetensors format.
+    #[error("not a safetensors file: {0}")]
+    Format(#[from] SafeTensorError),
+    /// A tensor is missing, or has the wrong type or shape.
+    #[error("`{0}` must be an aligned F32 matrix, width by twice that (`down` the other way)")]
+    Tensor(String),
+}
+
+/// All stages. Cheap to clone.
+#[derive(Clone)]
+pub struct Model {
+    id: [u8; 32],
+    stages: Vec<Arc<StandIn>>,
+}
+
+/// Each matrix's name and shape, in the order in which they are hashed.
+fn layout(width: usize) -> impl Iterator<Item = (String, [usize; 2])> {
+    (1..=STAGES).flat_map(move |stage| {
+        [("gate", [width, 2 * width]), ("up", [width, 2 * width]), ("down", [2 * width, width])]
+            .map(|(name, shape)| (format!("stage{stage}.{name}"), shape))
+    })
+}
+
+impl Model {
+    /// Draws weights: normal with deviation 1/16, in steps of 1/512 up to ±127/512.
+    pub fn generate(seed: u64, width: usize) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let matrix_bytes = 2 * width * width * size_of::<f32>();
+        let mut map = MmapMut::map_anon(3 * STAGES * matrix_bytes).expect("memory for the weights");
+        for bytes in map.as_chunks_mut().0 {
+            let steps = (rng.sample::<f32, _>(StandardNormal) * WEIGHT_STEPS / 16.0).round();
+            *bytes = (steps.clamp(-127.0, 127.0) / WEIGHT_STEPS).to_le_bytes();
+        }
+        let id = blake3::hash(&map).into();
+        let ranges: Vec<_> =
+            (0..3 * STAGES).map(|i| i * matrix_bytes..(i + 1) * matrix_bytes).collect();
+        Self::assemble(id, width, map.make_read_only().expect("the map is ours"), &ranges)
+    }
+
+    /// Maps a model file, which must not change while it is in use.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, ModelError> {
+        let mut file = File::open(path)?;
+        // SAFETY: `save` replaces a model file by renaming, so a mapped one never changes.
+        let map = unsafe { Mmap::map(&file)? };
+        let (header_bytes, header) = SafeTensors::read_metadata(&map)?;
+        let start = size_of::<u64>() + header_bytes;
+        let width = header.info("stage1.gate").and_then(|info| info.shape.first().copied());
+        let width = width.filter(|width| (1..=1 << 20).contains(width)).unwrap_or(1);
+
+        let (mut hasher, mut ranges) = (blake3::Hasher::new(), Vec::new());
+        for (name, shape) in layout(width) {
+            let info = header.info(&name).filter(|info| {
+                let aligned = (start + info.data_offsets.0).is_multiple_of(align_of::<f32>());
+                info.dtype == Dtype::F32 && info.shape == shape && aligned
+            });
+            let (from, to) = info.ok_or(ModelError::Tensor(name))?.data_offsets;
+            // Hashing through the map would make all eight stages resident.
+            file.seek(SeekFrom::Start((start + from) as u64))?;
+            hasher.update_reader((&file).take((to - from) as u64))?;
+            ranges.push(start + from..start + to);
+        }
+        Ok(Self::assemble(hasher.finalize().into(), width, map, &ranges))
+    }
+
+    fn assemble(id: [u8; 32], width: usize, map: Mmap, ranges: &[Range<usize>]) -> Self {
+        let map = Arc::new(map);
+        let stages = ranges.as_chunks::<3>().0.iter().map(|ranges| {
+            Arc::new(StandIn::new(Weights::mapped(width, map.clone(), ranges.clone())))
+        });
+        Self { id, stages: stages.collect() }
+    }
+
+    /// Writes `stage<1..8>.gate`, `.up` and `.down` as F32 safetensors.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ModelError> {
+        let matrices = self.stages.iter().flat_map(|stage| stage.weights().matrices());
+        let views = layout(self.width()).zip(matrices).map(|((name, shape), values)| {
+            Ok((name, TensorView::new(Dtype::F32, shape.into(), bytemuck::cast_slice(values))?))
+        });
+        let views = views.collect::<Result<Vec<_>, SafeTensorError>>()?;
+        let partial = path.as_ref().with_extension("partial");
+        std::fs::write(&partial, safetensors::serialize(views, None)?)?;
+        File::open(&partial)?.sync_all()?;
+        Ok(std::fs::rename(partial, path)?)
+    }
+
+    /// The hash of all weights.
+    pub fn id(&self) -> [u8; 32] {
+        self.id
+    }
+
+    /// The number of values in a row.
+    pub fn width(&self) -> usize {
+        self.stages[0].width()
+    }
+
+    /// The block at `position`, which counts from 0. Panics past the last.
+    pub fn block(&self, position: usize) -> Arc<dyn Block> {
+        self.stages[position].clone()
+    }
+
+    /// The weights at `position`, for those who search them for hard inputs.
+    pub fn weights(&self, position: usize) -> &Weights {
+        self.stages[position].weights()
+    }
+}
+
+impl std::fmt::Debug for Model {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Model({}, width {})", blake3::Hash::from(self.id), self.width())
+    }
+}

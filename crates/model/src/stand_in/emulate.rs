@@ -1,0 +1,91 @@
+//! The block as an honest volunteer computes it: every rounding is one that its class would make.
+
+use multiversion::multiversion;
+
+use super::{EPSILON, Weights, product::product};
+use crate::{Arithmetic, Class, Fusion, Matrix, format::Format};
+
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+fma"))]
+pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
+    let [gate, up, down] = weights.matrices();
+    let (width, hidden) = (weights.width(), weights.hidden());
+    let Arithmetic { class, fusion, .. } = *arithmetic;
+
+    let mut y = x.clone();
+    class.round(y.values_mut());
+    let mut n = y.values().to_vec();
+    for row in n.chunks_exact_mut(width) {
+        normalise(row, if fusion < Fusion::Norm { class.stored() } else { Format::F32 });
+    }
+    make_operands(&mut n, arithmetic);
+
+    let mut h = product(&n, gate, hidden, arithmetic);
+    let mut u = product(&n, up, hidden, arithmetic);
+    if fusion < Fusion::Everything {
+        class.round(&mut h);
+        class.round(&mut u);
+    }
+    for g in &mut h {
+        *g *= sigmoid(*g);
+    }
+    if fusion < Fusion::Activation {
+        class.round(&mut h);
+    }
+    for (h, u) in h.iter_mut().zip(&u) {
+        *h *= u;
+    }
+    make_operands(&mut h, arithmetic);
+
+    let mut branch = product(&h, down, width, arithmetic);
+    if fusion < Fusion::Everything {
+        class.round(&mut branch);
+    }
+    for (y, branch) in y.values_mut().iter_mut().zip(&branch) {
+        *y += branch;
+    }
+    class.round(y.values_mut());
+    y
+}
+
+/// Divides `row` by its root mean square, keeping each intermediate value in `format`.
+#[inline(always)]
+fn normalise(row: &mut [f32], format: Format) {
+    let mut sums = [0.0; 16];
+    for values in row.chunks(sums.len()) {
+        for (sum, value) in sums.iter_mut().zip(values) {
+            *sum += format.round(value * value);
+        }
+    }
+    let mean = format.round(sums.iter().sum::<f32>() / row.len() as f32);
+    let root = format.round(format.round(mean + EPSILON as f32).sqrt());
+    for value in row {
+        *value /= root;
+    }
+}
+
+#[inline(always)]
+fn make_operands(values: &mut [f32], arithmetic: &Arithmetic) {
+    if arithmetic.class == Class::Tf32 && arithmetic.truncates {
+        values.iter_mut().for_each(|value| *value = Format::Tf32.truncate(*value));
+    } else {
+        arithmetic.class.operand().round_all(values);
+    }
+}
+
+/// `1 / (1 + exp(-g))`, in a form that vectorises.
+#[inline(always)]
+pub(super) fn sigmoid(g: f32) -> f32 {
+    /// Adding this rounds to a whole number, and leaves it in the mantissa's low bits.
+    const SHIFTER: f32 = 1.5 * (1 << 23) as f32;
+    /// What `f32` drops of ln 2.
+    const LN_2_REST: f32 = (std::f64::consts::LN_2 - std::f32::consts::LN_2 as f64) as f32;
+    const SERIES: [f32; 7] = [1.0 / 720.0, 1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0];
+
+    let exponent = (-g).clamp(-87.0, 87.0);
+    let shifted = exponent.mul_add(std::f32::consts::LOG2_E, SHIFTER);
+    let whole = shifted - SHIFTER;
+    let rest = whole.mul_add(-LN_2_REST, whole.mul_add(-std::f32::consts::LN_2, exponent));
+    let series = SERIES.iter().fold(1.0 / 5040.0, |sum: f32, term| sum.mul_add(rest, *term));
+    let power = f32::from_bits(shifted.to_bits().wrapping_add(127) << 23);
+    1.0 / series.mul_add(power, 1.0)
+}
