@@ -1,0 +1,329 @@
+//! One open connection to one peer.
+//!
+//! Invariants:
+//! - Frames leave in the order in which they were sent. A sender writes to the socket itself only
+//!   while the link's task has nothing left to write.
+//! - A full queue refuses a frame whole. It holds at most `queue_bytes` plus one frame.
+//! - Every call ends: by its reply, its timeout or the close of the link.
+
+use std::{
+    collections::VecDeque,
+    fmt,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use hearthmesh_protocol::PublicKey;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
+
+use crate::{
+    Closed, Direction, LinkError, PeerMisbehaved,
+    frame::{Frame, Kind},
+    tcp,
+    wire::Path,
+};
+
+/// What a queued frame costs beside its bytes, so that empty frames cannot pile up either.
+const QUEUE_ENTRY_BYTES: usize = 64;
+
+/// A handle to a link. Cheap to clone; dropping it does not close the link.
+#[derive(Clone)]
+pub struct Link(Arc<Shared>);
+
+struct Shared {
+    path: Path,
+    outbox: Mutex<Outbox>,
+    outbox_filled: Notify,
+    queue_bytes: usize,
+    calls: Mutex<FxHashMap<u32, oneshot::Sender<Option<Bytes>>>>,
+    next_call: AtomicU32,
+    frame_limit_bytes: AtomicUsize,
+    accepted: AtomicBool,
+    /// A stranger was accepted, or its link closed.
+    judged: Notify,
+    used: AtomicBool,
+    closed: OnceLock<Closed>,
+    closing: Notify,
+    counters: Arc<Counters>,
+}
+
+struct Outbox {
+    /// Present on links that a sender can write to without waking the link's task.
+    socket: Option<Arc<tcp::Stream>>,
+    frames: VecDeque<(Frame, Option<Instant>)>,
+    bytes: usize,
+    task_is_writing: bool,
+}
+
+/// What an endpoint's links have carried, frame heads included, encryption aside.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    /// Bytes handed to links.
+    pub sent_bytes: u64,
+    /// Bytes received in whole frames.
+    pub received_bytes: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    sent_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+impl Counters {
+    pub fn read(&self) -> Traffic {
+        Traffic {
+            sent_bytes: self.sent_bytes.load(Relaxed),
+            received_bytes: self.received_bytes.load(Relaxed),
+        }
+    }
+}
+
+impl Link {
+    /// The key that the peer proved to hold.
+    pub fn peer(&self) -> PublicKey {
+        self.0.path.peer
+    }
+
+    /// Sends a message, without waiting.
+    pub fn send(&self, body: Bytes) -> Result<(), LinkError> {
+        self.post(Frame { kind: Kind::Message, call: 0, body })
+    }
+
+    /// Sends a message and waits for its reply. The call goes out when the future is first polled.
+    pub async fn call(&self, body: Bytes, timeout: Duration) -> Result<Bytes, LinkError> {
+        let pending = PendingCall { link: self, call: self.0.next_call.fetch_add(1, Relaxed) };
+        let (sender, reply) = oneshot::channel();
+        self.0.calls.lock().insert(pending.call, sender);
+        self.post(Frame { kind: Kind::Call, call: pending.call, body })?;
+        let reply = tokio::time::timeout(timeout, reply).await.map_err(|_| LinkError::TimedOut)?;
+        reply.map_err(|_| LinkError::Closed)?.ok_or(LinkError::Declined)
+    }
+
+    /// Turns a stranger into a member, which may stay and may send frames up to the new limit.
+    pub fn accept(&self, frame_limit_bytes: usize) {
+        self.0.frame_limit_bytes.store(frame_limit_bytes, Relaxed);
+        if !self.0.accepted.swap(true, Relaxed) {
+            self.0.judged.notify_one();
+        }
+    }
+
+    /// Ends the link. What was already sent gets a moment to go out; nothing more is received.
+    pub fn close(&self) {
+        self.close_for(Closed::Locally);
+    }
+
+    /// Whether the link has ended.
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.get().is_some()
+    }
+
+    /// Waits until the link has ended, and says why.
+    pub async fn closed(&self) -> Closed {
+        loop {
+            let closing = self.0.closing.notified();
+            match self.0.closed.get() {
+                Some(why) => return *why,
+                None => closing.await,
+            }
+        }
+    }
+
+    fn post(&self, frame: Frame) -> Result<(), LinkError> {
+        let shared = &*self.0;
+        let due = shared.path.due();
+        let may_leave_now = due.is_none() && shared.path.passes(Direction::Outbound);
+        let mut outbox = shared.outbox.lock();
+        if self.is_closed() {
+            return Err(LinkError::Closed);
+        }
+        if outbox.bytes >= shared.queue_bytes || u32::try_from(frame.body.len()).is_err() {
+            return Err(LinkError::Full);
+        }
+        shared.used.store(true, Relaxed);
+        shared.counters.sent_bytes.fetch_add(frame.size_bytes() as u64, Relaxed);
+        match &outbox.socket {
+            Some(socket) if may_leave_now && !outbox.task_is_writing => {
+                if socket.write_now(&frame) {
+                    return Ok(());
+                }
+            }
+            _ => {
+                outbox.bytes += frame.size_bytes() + QUEUE_ENTRY_BYTES;
+                outbox.frames.push_back((frame, due));
+            }
+        }
+        if !std::mem::replace(&mut outbox.task_is_writing, true) {
+            shared.outbox_filled.notify_one();
+        }
+        Ok(())
+    }
+}
+
+/// The side of a link that its task and its endpoint see.
+impl Link {
+    pub(crate) fn new(
+        path: Path,
+        socket: Option<Arc<tcp::Stream>>,
+        frame_limit_bytes: usize,
+        queue_bytes: usize,
+        counters: Arc<Counters>,
+    ) -> Self {
+        let outbox = Outbox { socket, frames: VecDeque::new(), bytes: 0, task_is_writing: false };
+        Self(Arc::new(Shared {
+            path,
+            outbox: Mutex::new(outbox),
+            outbox_filled: Notify::new(),
+            queue_bytes,
+            calls: Mutex::default(),
+            next_call: AtomicU32::new(0),
+            frame_limit_bytes: AtomicUsize::new(frame_limit_bytes),
+            accepted: AtomicBool::new(false),
+            judged: Notify::new(),
+            used: AtomicBool::new(true),
+            closed: OnceLock::new(),
+            closing: Notify::new(),
+            counters,
+        }))
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.0.path
+    }
+
+    pub(crate) fn frame_limit_bytes(&self) -> usize {
+        self.0.frame_limit_bytes.load(Relaxed)
+    }
+
+    pub(crate) async fn accepted_or_closed(&self) {
+        self.0.judged.notified().await;
+    }
+
+    /// Closes a stranger's link, unless it has just been accepted.
+    pub(crate) fn expel(&self) {
+        if !self.0.accepted.load(Relaxed) {
+            self.close_for(PeerMisbehaved::NoHello.into());
+        }
+    }
+
+    /// Whether anything was sent or received since this was last asked.
+    pub(crate) fn take_used(&self) -> bool {
+        self.0.used.swap(false, Relaxed)
+    }
+
+    /// Settles a call, or returns what the handler should see.
+    pub(crate) fn receive(&self, frame: Frame) -> Option<(Bytes, Option<Reply>)> {
+        self.0.used.store(true, Relaxed);
+        self.0.counters.received_bytes.fetch_add(frame.size_bytes() as u64, Relaxed);
+        let Frame { kind, call, body } = frame;
+        match kind {
+            Kind::Message => Some((body, None)),
+            Kind::Call => Some((body, Some(Reply { link: Some(self.clone()), call }))),
+            Kind::Reply | Kind::Decline => {
+                // A reply to no call is one that came too late.
+                let caller = self.0.calls.lock().remove(&call)?;
+                let _ = caller.send((kind == Kind::Reply).then_some(body));
+                None
+            }
+        }
+    }
+
+    /// Waits until the task has something to write, or the link is closing.
+    pub(crate) async fn outbox_filled(&self) {
+        self.0.outbox_filled.notified().await;
+    }
+
+    /// The next frame for the task. With none left, senders may write for themselves again, so
+    /// the task must have flushed before it asks.
+    pub(crate) fn next_queued(&self) -> Option<(Frame, Option<Instant>)> {
+        let mut outbox = self.0.outbox.lock();
+        let next = outbox.frames.pop_front();
+        match &next {
+            Some((frame, _)) => outbox.bytes -= frame.size_bytes() + QUEUE_ENTRY_BYTES,
+            None => outbox.task_is_writing = false,
+        }
+        next
+    }
+
+    pub(crate) fn close_for(&self, why: Closed) {
+        {
+            let mut outbox = self.0.outbox.lock();
+            if self.0.closed.set(why).is_err() {
+                return;
+            }
+            // Handles may outlive the link; they must not keep its socket open.
+            outbox.socket = None;
+        }
+        self.0.calls.lock().clear();
+        self.0.closing.notify_waiters();
+        self.0.judged.notify_one();
+        self.0.outbox_filled.notify_one();
+    }
+
+    /// Frees what could not be written before the task ended.
+    pub(crate) fn discard_queued(&self) {
+        self.0.outbox.lock().frames = VecDeque::new();
+    }
+}
+
+/// Handles are equal if they are to the same connection, not merely to the same peer.
+impl PartialEq for Link {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Link {}
+
+impl fmt::Debug for Link {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Link({:?})", self.peer())
+    }
+}
+
+/// Forgets a call when its caller stops waiting, for whatever reason.
+struct PendingCall<'a> {
+    link: &'a Link,
+    call: u32,
+}
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.link.0.calls.lock().remove(&self.call);
+    }
+}
+
+/// The way back to a caller. Dropping it declines the call, so that the caller need not wait.
+#[derive(Debug)]
+pub struct Reply {
+    link: Option<Link>,
+    call: u32,
+}
+
+impl Reply {
+    /// Answers the call. If the link is closed or full, the caller learns that on its own side.
+    pub fn send(mut self, body: Bytes) {
+        self.finish(Kind::Reply, body);
+    }
+
+    fn finish(&mut self, kind: Kind, body: Bytes) {
+        if let Some(link) = self.link.take() {
+            let _ = link.post(Frame { kind, call: self.call, body });
+        }
+    }
+}
+
+impl Drop for Reply {
+    fn drop(&mut self) {
+        self.finish(Kind::Decline, Bytes::new());
+    }
+}
