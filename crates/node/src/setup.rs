@@ -1,0 +1,22 @@
+//! What every role is started with.
+
+use std::{path::PathBuf, sync::Arc};
+
+use hearthmesh_protocol::{Identity, Pool, PoolSecret};
+
+/// The settings of a gateway, an auditor or a verifier.
+#[derive(Clone)]
+pub struct Trusted {
+    /// The pool that it serves.
+    pub pool: Arc<Pool>,
+    /// The secret that trusted roles share.
+    pub secret: PoolSecret,
+    /// Its node key, which the pool file lists.
+    pub identity: Identity,
+    /// Where it takes links.
+    pub listen: std::net::SocketAddr,
+    /// Where it serves HTTP.
+    pub http: std::net::SocketAddr,
+    /// Its disk.
+    pub data_dir: PathBuf,
+}

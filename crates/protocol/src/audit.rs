@@ -1,0 +1,116 @@
+//! What an auditor found in one request, in the form that the judge is given.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Exhibit, RequestId, Route, Stage, StageSet};
+
+/// Values in the sketch of a hop's error.
+pub const SKETCH_LEN: usize = 32;
+
+/// Why hops were audited. Volunteers never see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A real request, picked by the secret draw after every hop had signed.
+    Drawn,
+    /// An injected canary.
+    Injected,
+    /// The volunteer is in escrow, or the trip ended in values that are not finite.
+    Escrow,
+    /// The volunteer's case looks back over hops that it had signed before.
+    LookBack,
+    /// A user asked for this answer to be checked in full.
+    Asked,
+}
+
+/// The audit of some hops of one request. No hop of a request is ever audited twice.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Audit {
+    /// The trip.
+    pub request: RequestId,
+    /// Who served it.
+    pub route: Route,
+    /// Why it was audited.
+    pub cause: Cause,
+    /// The gateway had seen this input before, so it is no fresh evidence of direction.
+    pub repeat: bool,
+    /// What the auditor found.
+    pub findings: Findings,
+}
+
+/// An auditor's answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Findings {
+    /// One for each hop asked about, in order of stage.
+    pub hops: Vec<Finding>,
+    /// Those that were asked to open a hop that they must still hold, and did not. Never blame.
+    pub unopened: StageSet,
+    /// Those whose output neither they nor the next stage would show, though both must hold it.
+    pub withheld: StageSet,
+}
+
+/// What became of one hop.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    /// Which hop.
+    pub stage: Stage,
+    /// What recomputing it showed.
+    pub outcome: Outcome,
+}
+
+/// What recomputing a hop from the input that it signed for showed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Every row is inside the noise bound.
+    Within(Reading),
+    /// As `Within`, on a probe: a fresh injected canary that reached the suspect straight from an
+    /// escort or a gateway. Only these can convict by direction.
+    Probed {
+        /// The hop as a whole.
+        reading: Reading,
+        /// The error of the exhibit's row, scaled to fit.
+        direction: Vec<i8>,
+        /// That row.
+        exhibit: Box<Exhibit>,
+    },
+    /// A hit: a row is beyond the noise bound.
+    Beyond {
+        /// The worst row's drift, as a multiple of the bound.
+        drift: f32,
+        /// That row.
+        exhibit: Box<Exhibit>,
+    },
+    /// Its input or its output could not be had.
+    Unseen,
+}
+
+/// A summary of an error that is inside the bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// The hop's typical drift.
+    pub level: f32,
+    /// The error's direction, under a secret projection.
+    pub sketch: [i8; SKETCH_LEN],
+    /// The cosine between this error and that of the hop before it, times 127, if both were seen.
+    pub alignment: Option<i8>,
+}
+
+impl Findings {
+    /// The stages with a hit.
+    pub fn hits(&self) -> StageSet {
+        self.stages_where(|outcome| matches!(outcome, Outcome::Beyond { .. }))
+    }
+
+    /// The stages that were recomputed and are inside the bound.
+    pub fn cleared(&self) -> StageSet {
+        self.stages_where(|outcome| matches!(outcome, Outcome::Within(_) | Outcome::Probed { .. }))
+    }
+
+    /// Whether the answer that came of these hops is to be distrusted.
+    pub fn taints(&self) -> bool {
+        !self.hits().is_empty() || !self.withheld.is_empty()
+    }
+
+    fn stages_where(&self, test: impl Fn(&Outcome) -> bool) -> StageSet {
+        self.hops.iter().filter(|hop| test(&hop.outcome)).map(|hop| hop.stage).collect()
+    }
+}

@@ -1,0 +1,100 @@
+//! One row of one signed hop, with proof that it is what the volunteer signed for.
+//!
+//! Receipts hold BLAKE3 hashes, which are Merkle trees, so a row can be proved without the rest of
+//! its tensor. That caps the size of evidence, and how much of a user's activations it publishes.
+
+use std::{
+    io::{self, Cursor, Read},
+    ops::Range,
+};
+
+use bytes::Bytes;
+use hearthmesh_model::{Matrix, Tensor};
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckedReceipt, Digest, Hop, Signature};
+
+/// A row of a hop's output, with the rows of its input that it depends on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exhibit {
+    /// What the volunteer signed.
+    pub hop: Hop,
+    /// Its signature.
+    pub signature: Signature,
+    /// The output row shown.
+    pub row: u32,
+    /// The input rows shown.
+    pub input_rows: Range<u32>,
+    /// Those rows, with their path to the input's hash.
+    pub input_proof: Bytes,
+    /// The output row, with its path to the output's hash.
+    pub output_proof: Bytes,
+}
+
+/// Why an exhibit proves nothing.
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum BadExhibit {
+    /// The signature is wrong.
+    #[error("the volunteer did not sign this hop")]
+    Unsigned,
+    /// The rows are outside the tensor.
+    #[error("the rows shown are not in the signed tensor")]
+    NoSuchRows,
+    /// The proof does not lead to the signed hash.
+    #[error("the values shown are not those that the volunteer signed for")]
+    OtherValues,
+}
+
+impl Exhibit {
+    /// Cuts `row` of `output`, and `input_rows` of `input`, out of the hop that `receipt` signs.
+    pub fn cut(
+        receipt: &CheckedReceipt,
+        (input, input_rows): (&Tensor, Range<usize>),
+        (output, row): (&Tensor, usize),
+    ) -> Self {
+        Self {
+            hop: receipt.hop,
+            signature: receipt.signature,
+            row: row as u32,
+            input_rows: input_rows.start as u32..input_rows.end as u32,
+            input_proof: prove(input, input_rows),
+            output_proof: prove(output, row..row + 1),
+        }
+    }
+
+    /// Checks the signature and both proofs, and gives the input rows and the output row.
+    pub fn open(&self) -> Result<(Matrix, Matrix), BadExhibit> {
+        let hop = &self.hop;
+        hop.check(self.signature).map_err(|_| BadExhibit::Unsigned)?;
+        let input = read(hop, hop.input, self.input_rows.clone(), &self.input_proof)?;
+        let output_rows = self.row..self.row.saturating_add(1);
+        Ok((input, read(hop, hop.output, output_rows, &self.output_proof)?))
+    }
+}
+
+fn prove(tensor: &Tensor, rows: Range<usize>) -> Bytes {
+    let row_bytes = tensor.width() * tensor.element().size();
+    let (tree, _) = bao::encode::outboard(tensor.bytes());
+    let (start, len) = ((rows.start * row_bytes) as u64, (rows.len() * row_bytes) as u64);
+    let (values, tree) = (Cursor::new(tensor.bytes()), Cursor::new(tree));
+    let mut proof = Vec::new();
+    bao::encode::SliceExtractor::new_outboard(values, tree, start, len)
+        .read_to_end(&mut proof)
+        .expect("reading memory cannot fail");
+    proof.into()
+}
+
+fn read(hop: &Hop, digest: Digest, rows: Range<u32>, proof: &[u8]) -> Result<Matrix, BadExhibit> {
+    let row_bytes = u64::from(hop.width) * digest.element.size() as u64;
+    if rows.is_empty() || rows.end > hop.rows || row_bytes.checked_mul(hop.rows.into()).is_none() {
+        return Err(BadExhibit::NoSuchRows);
+    }
+    let (start, len) = (u64::from(rows.start) * row_bytes, rows.len() as u64 * row_bytes);
+    let mut values = Vec::new();
+    bao::decode::SliceDecoder::new(proof, &digest.hash.into(), start, len)
+        .read_to_end(&mut values)
+        .map_err(|_: io::Error| BadExhibit::OtherValues)?;
+    let whole = values.len() as u64 == len;
+    let tensor = Tensor::new(digest.element, hop.width as usize, values.into()).ok();
+    tensor.filter(|_| whole).map(|tensor| tensor.unpack()).ok_or(BadExhibit::OtherValues)
+}

@@ -1,0 +1,220 @@
+//! Everything that crosses a link, but for the verifiers' traffic among themselves. Each enum is
+//! named for its receiver; a variant that is a call names its reply.
+
+use bytes::Bytes;
+use hearthmesh_model::{Class, Tensor};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Address, Batch, Findings, Invitation, Name, Progress, Receipt, RequestId, SignedTicket, Stage,
+    StageSet, Standing, Trail, VolunteerId,
+};
+
+/// To a volunteer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToVolunteer {
+    /// From the ticket's gateway for the first stage, or else from the stage before.
+    Job(Box<Job>),
+    /// A call from a gateway or an auditor; the reply is empty.
+    Ping,
+    /// A call from an auditor; the reply is an [`Opening`].
+    Open(Open),
+}
+
+/// One hop's work.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// The gateway's order.
+    pub ticket: SignedTicket,
+    /// Of the stages so far; empty when verification is off.
+    pub receipts: Vec<Receipt>,
+    /// What the stage before passed on.
+    pub input: Tensor,
+}
+
+/// Asks for the tensors of a hop. It does not say why.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Open {
+    /// The trip.
+    pub request: RequestId,
+    /// Whether the input is wanted.
+    pub input: bool,
+    /// Whether the output is wanted.
+    pub output: bool,
+}
+
+/// Those of the tensors asked for that the volunteer has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Opening {
+    /// What it was given.
+    pub input: Option<Tensor>,
+    /// What it passed on.
+    pub output: Option<Tensor>,
+}
+
+/// To a gateway, from a volunteer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToGateway {
+    /// A call, first on every link, and again to learn one's standing; the reply is a
+    /// `Result<Welcome, Refusal>`.
+    Hello(Hello),
+    /// From the last stage, or from any that was given a tensor which matches its receipt but is
+    /// not finite: that one sends back what it was given.
+    Return(Return),
+    /// The trip ends here. This is only the sender's word, so it is never blame.
+    Failure(RequestId, Failure),
+    /// A call: send no more work. The empty reply comes once none is in flight or awaits audit.
+    Leave,
+}
+
+/// A volunteer introduces itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// Its leave to join.
+    pub invitation: Invitation,
+    /// The class that it declares.
+    pub class: Class,
+    /// Where other volunteers can dial it.
+    pub address: Address,
+    /// The hash of the weights that it has.
+    pub model: [u8; 32],
+}
+
+/// The volunteer is enrolled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Its public name.
+    pub name: Name,
+    /// Its public standing.
+    pub standing: Standing,
+}
+
+/// Why a volunteer gets no work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The only one that is worth another try.
+    #[error("the ledger has not recorded this volunteer yet; trying again")]
+    NotYet,
+    /// Another key signed the invitation.
+    #[error("the invitation is not from this pool; ask its operator for one")]
+    ForeignInvitation,
+    /// The invitation is bound to another key, or this key to another invitation.
+    #[error("the invitation was used with another key; restore that key, or ask for a new one")]
+    SpentInvitation,
+    /// The operator withdrew the invitation.
+    #[error("the operator withdrew the invitation")]
+    Revoked,
+    /// It has other weights.
+    #[error("the model file is not this pool's; fetch it again")]
+    OtherModel,
+    /// A verdict blames it.
+    #[error("this volunteer was flagged as {0}; see that verdict's evidence")]
+    Flagged(Name),
+}
+
+/// The end of a trip.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Return {
+    /// The trip.
+    pub request: RequestId,
+    /// Of the stages that ran; empty when verification is off.
+    pub receipts: Vec<Receipt>,
+    /// What the last of them passed on.
+    pub output: Tensor,
+}
+
+/// Why a volunteer ended a trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The receipt before it is missing, forged or about other bytes.
+    BadReceipt,
+    /// The next stage cannot be reached.
+    NextUnreachable,
+    /// Its own queue is full, or its backend failed.
+    Unable,
+}
+
+/// To an auditor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToAuditor {
+    /// A volunteer's first call on a link; the reply is a `Result<(), Refusal>`.
+    Hello(Invitation),
+    /// A gateway's regular call, with the escorts that this auditor is to run; the reply is a
+    /// `bool`: whether it is ready for audits.
+    Ping(Vec<EscortOrder>),
+    /// A gateway's call; the reply is an [`AuditReply`].
+    Audit(Box<AuditJob>),
+}
+
+/// None if the auditor could not reach any of the route, which says nothing about the volunteers.
+pub type AuditReply = Option<Findings>;
+
+/// Asks for a trusted volunteer to stand in front of a suspect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EscortOrder {
+    /// Whom to escort.
+    pub suspect: VolunteerId,
+    /// The case; each has an escort with a new key.
+    pub case: u32,
+    /// The stage before the suspect's.
+    pub stage: Stage,
+    /// The suspect's class, so that the dither reaches its roundings.
+    pub class: Class,
+}
+
+/// Which hops of a trip to recompute, and how to go about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// The hops to recompute.
+    pub hops: StageSet,
+    /// Those to ask first. Neighbours are asked for what these do not show.
+    pub openers: StageSet,
+    /// The hops that are probes.
+    pub probes: StageSet,
+    /// Whether the trip is so recent that its volunteers must still hold it.
+    pub due: bool,
+}
+
+/// A trip to audit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AuditJob {
+    /// What was signed.
+    pub trail: Trail,
+    /// What to do.
+    pub scope: Scope,
+    /// The first stage's input, if the gateway holds it and it is needed.
+    pub input: Option<Tensor>,
+    /// The output of the last stage that ran, likewise.
+    pub output: Option<Tensor>,
+}
+
+/// Calls to a verifier, from a gateway. Each reply is a `Result<_, Unavailable>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToVerifier {
+    /// For the leader. Gives [`Settled`](crate::Settled).
+    Progress(Progress),
+    /// For the leader. Once the batch is saved, gives the roster's version after it, a `u64`.
+    Submit(Batch),
+    /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a
+    /// [`Page`].
+    Read(String),
+}
+
+/// An answer of a verifier's HTTP API.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// The HTTP status.
+    pub status: u16,
+    /// The media type.
+    pub content_type: String,
+    /// The body.
+    pub body: Bytes,
+}
+
+/// A verifier cannot be sure, or is not the one to ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("no majority of verifiers can be reached")]
+pub struct Unavailable {
+    /// The index of the verifier that it takes for the leader.
+    pub leader: Option<u16>,
+}

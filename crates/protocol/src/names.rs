@@ -1,0 +1,178 @@
+//! How stages, volunteers and requests are named.
+
+use std::{fmt, str::FromStr};
+
+use hearthmesh_model::STAGES;
+use serde::{Deserialize, Serialize};
+
+/// One of the model's stages. People count them from 1, arrays from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
+pub struct Stage(u8);
+
+impl Stage {
+    /// The stage that takes the gateway's input.
+    pub const FIRST: Self = Self(1);
+    /// The stage that returns the answer.
+    pub const LAST: Self = Self(STAGES as u8);
+
+    /// Every stage, in order.
+    pub fn all() -> impl DoubleEndedIterator<Item = Self> + Clone {
+        (1..=STAGES as u8).map(Self)
+    }
+
+    /// The stage at `position`, counted from 0.
+    pub fn at(position: usize) -> Option<Self> {
+        (position < STAGES).then(|| Self(position as u8 + 1))
+    }
+
+    /// Counted from 0.
+    pub fn position(self) -> usize {
+        usize::from(self.0) - 1
+    }
+
+    /// The stage after this one.
+    pub fn next(self) -> Option<Self> {
+        Self::at(self.position() + 1)
+    }
+
+    /// The stage before this one.
+    pub fn previous(self) -> Option<Self> {
+        Self::at(self.position().checked_sub(1)?)
+    }
+}
+
+impl TryFrom<u8> for Stage {
+    type Error = &'static str;
+
+    fn try_from(number: u8) -> Result<Self, Self::Error> {
+        Self::all().find(|stage| stage.0 == number).ok_or("stages count from 1 to 8")
+    }
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Some of the stages of one request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageSet(u8);
+
+impl StageSet {
+    /// No stage.
+    pub const NONE: Self = Self(0);
+    /// Every stage.
+    pub const ALL: Self = Self(u8::MAX);
+
+    /// Just `stage`.
+    pub fn only(stage: Stage) -> Self {
+        Self(1 << stage.position())
+    }
+
+    /// The first `count` stages.
+    pub fn first(count: usize) -> Self {
+        Self(((1u16 << count.min(STAGES)) - 1) as u8)
+    }
+
+    /// Adds `stage`.
+    pub fn insert(&mut self, stage: Stage) {
+        *self = self.union(Self::only(stage));
+    }
+
+    /// Whether `stage` is in the set.
+    pub fn contains(self, stage: Stage) -> bool {
+        self.0 & Self::only(stage).0 != 0
+    }
+
+    /// Whether the set has no stage.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// The stages in either set.
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// The stages in both sets.
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// The stages in this set only.
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    /// The stages, in order.
+    pub fn iter(self) -> impl Iterator<Item = Stage> {
+        Stage::all().filter(move |stage| self.contains(*stage))
+    }
+}
+
+impl FromIterator<Stage> for StageSet {
+    fn from_iter<I: IntoIterator<Item = Stage>>(stages: I) -> Self {
+        stages.into_iter().map(Self::only).fold(Self::NONE, Self::union)
+    }
+}
+
+/// A volunteer's place in the order of enrolment, from 0. Never reused.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct VolunteerId(pub u32);
+
+/// Who serves each stage of one request.
+pub type Route = [VolunteerId; STAGES];
+
+/// A volunteer's public name, `s<stage>-<index>`. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Name {
+    /// The stage that it serves.
+    pub stage: Stage,
+    /// Tells it from the others of that stage.
+    pub index: u32,
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "s{}-{}", self.stage, self.index)
+    }
+}
+
+impl FromStr for Name {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || {
+            let (stage, index) = text.strip_prefix('s')?.split_once('-')?;
+            let stage = stage.parse::<u8>().ok()?.try_into().ok()?;
+            Some(Self { stage, index: index.parse().ok()? })
+        };
+        parse().ok_or_else(|| format!("`{text}` is not a name like `s3-0`, with a stage of 1 to 8"))
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Name> for String {
+    fn from(name: Name) -> Self {
+        name.to_string()
+    }
+}
+
+/// Names one trip of a request through one route. Random, so it tells a volunteer nothing; a retry
+/// gets a new one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RequestId(pub [u8; 16]);

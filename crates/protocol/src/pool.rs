@@ -1,0 +1,137 @@
+//! The pool file, which is public, and the pool's secret, which only trusted roles hold.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Identity, PublicKey};
+
+/// What anyone needs to join the pool or to recheck its verdicts. Written as TOML.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pool {
+    /// Signs invitations and evidence; see [`PoolSecret::authority`].
+    pub authority: PublicKey,
+    /// The hash of the model's weights.
+    #[serde(with = "hex")]
+    pub model: [u8; 32],
+    /// Values in a row of activations.
+    pub width: usize,
+    /// The most rows in one request.
+    pub max_rows: usize,
+    /// When false there are no receipts, canaries or audits; only for measuring their cost.
+    pub verification: bool,
+    /// The pool's own relay, for volunteers that cannot reach each other directly.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay: Option<String>,
+    /// A gateway's index in this list is its name in tickets and batches.
+    pub gateways: Vec<Peer>,
+    /// The only nodes to which a volunteer opens a hop.
+    pub auditors: Vec<Peer>,
+    /// The ledger's replicas.
+    pub verifiers: Vec<Peer>,
+}
+
+/// A trusted node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Peer {
+    /// Its node key.
+    pub key: PublicKey,
+    /// The `host:port` of its links.
+    pub address: String,
+    /// The base of its HTTP API.
+    pub url: String,
+}
+
+impl Peer {
+    /// Where to dial it.
+    pub fn link_address(&self) -> Address {
+        Address::Tcp(self.address.clone())
+    }
+
+    /// Where `key` stands in `peers`.
+    pub fn index_in(peers: &[Self], key: PublicKey) -> Option<usize> {
+        peers.iter().position(|peer| peer.key == key)
+    }
+}
+
+/// What is wrong with a pool file.
+#[derive(Debug, thiserror::Error)]
+pub enum PoolError {
+    /// It does not parse.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// A role has no node.
+    #[error("the pool has no {0}; add at least one [[{0}]] table")]
+    Missing(&'static str),
+    /// A size is zero.
+    #[error("`width` and `max_rows` must both be at least 1")]
+    EmptyShape,
+    /// One key is listed twice.
+    #[error("the key {0} is listed twice; give each node its own key")]
+    SharedKey(PublicKey),
+}
+
+impl Pool {
+    /// Reads and checks a pool file.
+    pub fn from_toml(text: &str) -> Result<Self, PoolError> {
+        let pool: Self = toml::from_str(text)?;
+        let roles = [
+            ("gateways", &pool.gateways),
+            ("auditors", &pool.auditors),
+            ("verifiers", &pool.verifiers),
+        ];
+        if let Some((role, _)) = roles.iter().find(|(_, peers)| peers.is_empty()) {
+            return Err(PoolError::Missing(role));
+        }
+        if pool.width == 0 || pool.max_rows == 0 {
+            return Err(PoolError::EmptyShape);
+        }
+        let mut keys: Vec<_> = roles.iter().flat_map(|(_, peers)| *peers).map(|p| p.key).collect();
+        keys.sort_unstable();
+        match keys.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err(PoolError::SharedKey(pair[0])),
+            None => Ok(pool),
+        }
+    }
+
+    /// The file's text.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a pool is plain TOML")
+    }
+
+    /// The largest honest message that carries `tensors` tensors.
+    pub fn max_message_bytes(&self, tensors: usize) -> usize {
+        const TICKET_AND_RECEIPTS_BYTES: usize = 16 << 10;
+        tensors * self.max_rows * self.width * size_of::<f32>() + TICKET_AND_RECEIPTS_BYTES
+    }
+}
+
+/// The one secret that gateways, auditors, verifiers and the operator share. Every lasting secret
+/// is derived from it; draws and canaries use fresh randomness instead.
+#[derive(Clone)]
+pub struct PoolSecret(pub [u8; 32]);
+
+impl PoolSecret {
+    /// A new secret, from the operating system's randomness.
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+
+    /// An independent key for each `purpose`.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.0)
+    }
+
+    /// The key that signs invitations and evidence.
+    pub fn authority(&self) -> Identity {
+        Identity::from_seed(self.derive("hearthmesh authority"))
+    }
+}
+
+impl fmt::Debug for PoolSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PoolSecret(..)")
+    }
+}

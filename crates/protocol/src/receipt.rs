@@ -1,0 +1,186 @@
+//! Tickets, which order work, and receipts, which own up to it.
+//!
+//! Invariant: a receipt does not repeat its input's digest. That is taken from the receipt before
+//! it, or from the ticket, so a trail whose signatures hold has no gap between its hops.
+
+use hearthmesh_model::{Class, Element, STAGES, Tensor};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, BadSignature, Identity, PublicKey, RequestId, Signature, Stage, digest_of};
+
+/// Pins down a tensor's values; the ticket gives its shape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// How the hashed bytes are read.
+    pub element: Element,
+    /// Their BLAKE3 hash, a tree from which single rows can be proved.
+    pub hash: [u8; 32],
+}
+
+impl Digest {
+    /// Hashes `tensor`.
+    pub fn of(tensor: &Tensor) -> Self {
+        Self { element: tensor.element(), hash: blake3::hash(tensor.bytes()).into() }
+    }
+}
+
+/// One volunteer of a route, as the others need to know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waypoint {
+    /// Its node key.
+    pub key: PublicKey,
+    /// The class that it enrolled with.
+    pub class: Class,
+    /// Where the stage before it delivers.
+    pub address: Address,
+}
+
+/// A gateway's order to run one input through one route. A canary's looks like any other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// This trip's name.
+    pub request: RequestId,
+    /// The gateway's index in the pool file; the answer goes back there.
+    pub gateway: u16,
+    /// By the gateway's clock. Volunteers compare it only with that gateway's other tickets, to
+    /// refuse old ones, so their own clocks do not matter.
+    pub issued_ms: u64,
+    /// The rows of every tensor on this trip.
+    pub rows: u32,
+    /// The values in each row.
+    pub width: u32,
+    /// What the first stage is given; none when verification is off.
+    pub input: Option<Digest>,
+    /// Who serves each stage.
+    pub route: [Waypoint; STAGES],
+}
+
+impl Ticket {
+    /// Whether `tensor` has this trip's shape.
+    pub fn fits(&self, tensor: &Tensor) -> bool {
+        tensor.rows() == self.rows as usize && tensor.width() == self.width as usize
+    }
+
+    /// Signs it as the gateway.
+    pub fn sign(self, gateway: &Identity) -> SignedTicket {
+        SignedTicket { signature: gateway.sign(&self.digest()), ticket: self }
+    }
+
+    /// The digest of what `stage` is given, by `receipts`. None if they stop short of it.
+    pub fn input_of(&self, stage: Stage, receipts: &[Receipt]) -> Option<Digest> {
+        match stage.previous() {
+            Some(previous) => Some(receipts.get(previous.position())?.output),
+            None => self.input,
+        }
+    }
+
+    /// What `stage` states by passing on `output`, after the stages that signed `receipts`.
+    pub fn hop(
+        &self,
+        model: [u8; 32],
+        stage: Stage,
+        receipts: &[Receipt],
+        output: Digest,
+    ) -> Option<Hop> {
+        let input = self.input_of(stage, receipts)?;
+        let Waypoint { key, class, .. } = self.route[stage.position()];
+        let Self { request, rows, width, .. } = *self;
+        Some(Hop { request, model, stage, volunteer: key, class, rows, width, input, output })
+    }
+
+    /// Checks the receipt of `stage` among `receipts`.
+    pub fn check(
+        &self,
+        model: [u8; 32],
+        stage: Stage,
+        receipts: &[Receipt],
+    ) -> Result<CheckedReceipt, BadSignature> {
+        let receipt = receipts.get(stage.position()).ok_or(BadSignature)?;
+        let hop = self.hop(model, stage, receipts, receipt.output).ok_or(BadSignature)?;
+        hop.check(receipt.signature)
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        digest_of("hearthmesh ticket", self)
+    }
+}
+
+/// A ticket with its gateway's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedTicket {
+    /// Not to be believed before [`SignedTicket::verify`].
+    pub ticket: Ticket,
+    signature: Signature,
+}
+
+impl SignedTicket {
+    /// Checks that `gateway` issued it.
+    pub fn verify(&self, gateway: PublicKey) -> Result<(), BadSignature> {
+        gateway.verify(&self.ticket.digest(), &self.signature)
+    }
+}
+
+/// What a volunteer signs: "given this input, my arithmetic of this class gave this output".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hop {
+    /// The trip.
+    pub request: RequestId,
+    /// The hash of the weights.
+    pub model: [u8; 32],
+    /// Which of them.
+    pub stage: Stage,
+    /// Who signs.
+    pub volunteer: PublicKey,
+    /// Whose noise bound applies.
+    pub class: Class,
+    /// Rows of both tensors.
+    pub rows: u32,
+    /// Values in each row.
+    pub width: u32,
+    /// What it was given.
+    pub input: Digest,
+    /// What it passed on.
+    pub output: Digest,
+}
+
+impl Hop {
+    /// Signs it as the volunteer.
+    pub fn sign(&self, volunteer: &Identity) -> Receipt {
+        Receipt { output: self.output, signature: volunteer.sign(&self.digest()) }
+    }
+
+    /// Checks that the volunteer signed it.
+    pub fn check(self, signature: Signature) -> Result<CheckedReceipt, BadSignature> {
+        self.volunteer.verify(&self.digest(), &signature)?;
+        Ok(CheckedReceipt { hop: self, signature })
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        digest_of("hearthmesh receipt", self)
+    }
+}
+
+/// The part of a signed [`Hop`] that cannot be read off the ticket and the receipts before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// What the volunteer passed on.
+    pub output: Digest,
+    /// Its signature on the whole hop.
+    pub signature: Signature,
+}
+
+/// A hop whose signature was checked. Only this can become evidence.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckedReceipt {
+    pub(crate) hop: Hop,
+    pub(crate) signature: Signature,
+}
+
+/// The record of a trip that came back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// What was ordered.
+    pub ticket: Ticket,
+    /// One for each stage that ran, in order.
+    pub receipts: Vec<Receipt>,
+}

@@ -1,0 +1,60 @@
+//! What gateways tell the ledger. A [`Batch`] is the only command that its state machine takes.
+
+use hearthmesh_model::Class;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Audit, PublicKey, Terms, VolunteerId};
+
+/// Names a batch, so that one sent twice counts once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId {
+    /// The gateway's index in the pool file.
+    pub gateway: u16,
+    /// Random for each start of the gateway, so that an old or empty disk repeats no name.
+    pub incarnation: u64,
+    /// From 1. A batch is sent only once all before it were saved or given up, so one that is not
+    /// above the last applied is to be ignored.
+    pub sequence: u64,
+}
+
+/// Some reports from one gateway.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Its name.
+    pub id: BatchId,
+    /// By the gateway's clock, since 1970. The state machine has no clock of its own.
+    pub time_ms: u64,
+    /// Fresh secret randomness for dealing pipelines; the state machine has none of its own.
+    pub entropy: [u8; 32],
+    /// Applied in order.
+    pub reports: Vec<Report>,
+}
+
+/// One thing that a gateway saw.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    /// A volunteer with a good invitation asks for work: a newcomer, or a member that is back or
+    /// has a new address or class.
+    Enrol(Enrolment),
+    /// A volunteer said that it leaves, or has long been unreachable. It may enrol again.
+    Leave(VolunteerId),
+    /// The operator withdraws the invitation with this serial, used or not.
+    RevokeInvitation(u64),
+    /// The operator withdraws the user's token with this serial.
+    RevokeToken(u64),
+    /// Some hops were audited.
+    Audit(Audit),
+}
+
+/// A volunteer's application.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// From an invitation whose signature the gateway checked.
+    pub terms: Terms,
+    /// The key that its link proved.
+    pub key: PublicKey,
+    /// The class that it declares.
+    pub class: Class,
+    /// Where other volunteers can dial it.
+    pub address: Address,
+}

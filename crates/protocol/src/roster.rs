@@ -1,0 +1,131 @@
+//! Who serves where, and under what orders. The ledger's state machine keeps it, and each gateway
+//! follows it change by change. It shows open cases, so only trusted roles may see it whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearthmesh_model::{Class, STAGES};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Name, PublicKey, Stage, VolunteerId};
+
+/// The pool's volunteers and pipelines.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    /// How many changes it has had.
+    pub version: u64,
+    /// Everyone enrolled and not yet forgotten. The flagged are never forgotten.
+    pub members: BTreeMap<VolunteerId, Member>,
+    /// `seats[stage.position()][pipeline]`. Gateways fill an empty seat from nearby pipelines.
+    pub seats: [Vec<Option<VolunteerId>>; STAGES],
+    /// Pairs, upstream first, that are not to be neighbours where there is any other way.
+    pub separated: BTreeSet<(VolunteerId, VolunteerId)>,
+    /// Serials of withdrawn invitations.
+    pub revoked_invitations: BTreeSet<u64>,
+    /// Serials of withdrawn users' tokens.
+    pub revoked_tokens: BTreeSet<u64>,
+}
+
+/// An enrolled volunteer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its public name.
+    pub name: Name,
+    /// Its node key.
+    pub key: PublicKey,
+    /// The serial of the invitation that is bound to that key.
+    pub invitation: u64,
+    /// The class that it declared.
+    pub class: Class,
+    /// Where other volunteers dial it.
+    pub address: Address,
+    /// Public.
+    pub standing: Standing,
+    /// Secret.
+    pub orders: Orders,
+    /// Secret. An escort has no seat: it takes the place of whoever is just before this suspect.
+    pub escorts: Option<VolunteerId>,
+}
+
+/// What anyone may know of a volunteer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    /// It gets work.
+    Serving,
+    /// It left or went silent, and may come back.
+    Away,
+    /// The operator withdrew its invitation. Not blame.
+    Revoked,
+    /// A verdict blames it. Final.
+    Flagged,
+}
+
+/// How gateways are to treat a volunteer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// Each of its hops is opened and recomputed before the answer is released.
+    pub escrow: bool,
+    /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
+    pub look_backs: u32,
+    /// The number of its open direction case: put an escort before it and steer canaries to it.
+    pub probe: Option<u32>,
+}
+
+/// One step from a roster to the next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds or replaces a member.
+    Member(VolunteerId, Member),
+    /// Drops a member that has long been gone.
+    Forget(VolunteerId),
+    /// Fills or empties the seat of a stage in a pipeline.
+    Seat(Stage, u32, Option<VolunteerId>),
+    /// Keeps two volunteers apart, upstream first.
+    Separate(VolunteerId, VolunteerId),
+    /// Lets them be neighbours again.
+    Reunite(VolunteerId, VolunteerId),
+    /// Withdraws an invitation.
+    RevokeInvitation(u64),
+    /// Withdraws a user's token.
+    RevokeToken(u64),
+}
+
+/// Brings a follower's roster up to date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RosterUpdate {
+    /// The changes since the version that it has.
+    Changes(Vec<Change>),
+    /// All of it, when those changes are no longer kept.
+    Whole(Box<Roster>),
+}
+
+impl Roster {
+    /// Takes one step.
+    pub fn apply(&mut self, change: Change) {
+        self.version += 1;
+        match change {
+            Change::Member(id, member) => drop(self.members.insert(id, member)),
+            Change::Forget(id) => drop(self.members.remove(&id)),
+            Change::Seat(stage, pipeline, volunteer) => {
+                let (seats, pipeline) = (&mut self.seats[stage.position()], pipeline as usize);
+                seats.resize(seats.len().max(pipeline + 1), None);
+                seats[pipeline] = volunteer;
+                while seats.pop_if(|seat| seat.is_none()).is_some() {}
+            }
+            Change::Separate(first, second) => drop(self.separated.insert((first, second))),
+            Change::Reunite(first, second) => drop(self.separated.remove(&(first, second))),
+            Change::RevokeInvitation(serial) => drop(self.revoked_invitations.insert(serial)),
+            Change::RevokeToken(serial) => drop(self.revoked_tokens.insert(serial)),
+        }
+    }
+
+    /// The length of the longest row of seats.
+    pub fn pipelines(&self) -> usize {
+        self.seats.iter().map(Vec::len).max().unwrap_or_default()
+    }
+
+    /// Whether a verdict blames `volunteer`.
+    pub fn is_flagged(&self, volunteer: VolunteerId) -> bool {
+        self.members.get(&volunteer).is_some_and(|member| member.standing == Standing::Flagged)
+    }
+}
