@@ -1,0 +1,165 @@
+#!/usr/bin/env python3
+"""Records one stand-in stage under real PyTorch kernels, for `hearthmesh score`.
+
+    pip install torch safetensors
+    scripts/record.py out.safetensors --weights heavy --inputs strange
+
+Uses a GPU where there is one; a CPU has no tf32 or fp16-acc16 kernels.
+"""
+
+import argparse
+
+import torch
+import torch.nn.functional as F
+from safetensors.torch import save_file
+
+CLASSES = {
+    "fp32": torch.float32,
+    "tf32": torch.float32,
+    "fp16": torch.float16,
+    "fp16-acc16": torch.float16,
+    "bf16": torch.bfloat16,
+}
+
+
+def block(x, gate, up, down):
+    wide = x.float()
+    n = (wide * torch.rsqrt(wide.pow(2).mean(-1, keepdim=True) + 1e-6)).to(x.dtype)
+    return x + (F.silu(n @ gate) * (n @ up)) @ down
+
+
+def literal_block(x, gate, up, down):
+    """The formula as it is written, with even the normalisation in the class's type."""
+    n = x / torch.sqrt((x * x).mean(-1, keepdim=True) + 1e-6)
+    return x + (F.silu(n @ gate) * (n @ up)) @ down
+
+
+def exact_in_every_class(values):
+    half = values.bfloat16().half()
+    # Values past f16's range stay, to record what overflow looks like.
+    return torch.where(half.isfinite(), half.bfloat16(), values.bfloat16())
+
+
+def draw_weights(kind, rows, columns):
+    normal = torch.randn(rows, columns)
+    if kind == "standard":
+        return (normal * 32).round().clamp(-127, 127) / 512
+    if kind == "heavy":  # Like trained weights: long tails, and rows and columns of uneven size.
+        tails = torch.distributions.StudentT(3.0).sample((rows, columns))
+        uneven = (0.5 * torch.randn(rows, 1) + 0.5 * torch.randn(1, columns)).exp()
+        return tails * uneven / 32
+    if kind == "biased":
+        return normal / 16 + 1 / 64
+    return normal * {"small": 1 / 256, "large": 1.0}[kind]
+
+
+def ordinary_inputs(rows, width):
+    x = torch.randn(rows, width)
+    x[rows // 2 :, torch.randperm(width)[:3]] *= 60
+    return x
+
+
+def cancelling(rows, gate, up, down):
+    """Inputs on which the block's two branches nearly cancel."""
+    x = torch.randn(rows, gate.shape[0], device=gate.device, requires_grad=True)
+    optimiser = torch.optim.Adam([x], lr=0.05)
+    steps = 1500
+    schedule = torch.optim.lr_scheduler.CosineAnnealingLR(optimiser, steps)
+    for _ in range(steps):
+        optimiser.zero_grad()
+        (block(x, gate, up, down).norm(dim=1) / x.norm(dim=1)).log().sum().backward()
+        optimiser.step()
+        schedule.step()
+    return x.detach().cpu()
+
+
+def strange_inputs(rows, weights):
+    gate, up = (matrix.float().cpu() for matrix in weights[:2])
+    width, hidden = gate.shape
+    each = max(1, rows // 12)
+
+    def normal():
+        return torch.randn(each, width)
+
+    def sizes(low, high):
+        return torch.logspace(low, high, each)[:, None]
+
+    def unit():
+        j = torch.randint(hidden, (each,))
+        return 11 * (gate[:, j] + up[:, j]).T
+
+    halves = torch.where(torch.arange(width) < width // 2, 1.0, -1.0)
+    return torch.cat(
+        [
+            normal() * sizes(-9, -2),
+            normal() * sizes(-2, 4.5),
+            normal() * (torch.rand(each, width) < 0.02),
+            F.one_hot(torch.randint(width, (each,)), width) * sizes(-4, 4.8),
+            torch.ones(each, width) * torch.linspace(0, 5, each)[:, None],
+            normal().abs() + 1,
+            normal() * (2 * normal()).exp(),
+            normal().sign(),
+            unit() + normal() * sizes(-4, -1),
+            unit() - unit() + normal() / 100,
+            unit() * halves,
+            cancelling(each, *(matrix.float() for matrix in weights)),
+        ]
+    )
+
+
+def record(x, weights, name, extra_ways):
+    torch.backends.cuda.matmul.allow_tf32 = name == "tf32"
+    torch.backends.cuda.matmul.allow_fp16_accumulation = name == "fp16-acc16"
+    x, *weights = (tensor.to(CLASSES[name]) for tensor in (x, *weights))
+
+    def in_batches(rows):
+        return torch.cat([block(batch, *weights) for batch in x.split(rows)])
+
+    def compiled(**options):
+        torch.compiler.reset()
+        return torch.compile(block, options=options or None)(x, *weights)
+
+    ways = {"rows1": in_batches(1), "rows16": in_batches(16), "whole": block(x, *weights)}
+    ways["compiled"] = compiled()
+    if extra_ways:
+        ways["literal"] = literal_block(x, *weights)
+        if x.is_cuda:
+            ways["triton"] = compiled(max_autotune=True, max_autotune_gemm_backends="TRITON")
+    return {f"output.{name}.{way}": y.cpu() for way, y in ways.items()}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("file")
+    kinds = ["standard", "heavy", "biased", "small", "large"]
+    parser.add_argument("--weights", choices=kinds, default="standard")
+    parser.add_argument("--inputs", choices=["ordinary", "strange"], default="ordinary")
+    parser.add_argument("--rows", type=int, default=256)
+    parser.add_argument("--width", type=int, default=256)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--extra-ways", action="store_true", help="add `literal` and `triton`")
+    args = parser.parse_args()
+
+    torch.manual_seed(args.seed)
+    gpu = torch.cuda.is_available()
+    device = "cuda" if gpu else "cpu"
+    wide, narrow = (args.width, 2 * args.width), (2 * args.width, args.width)
+    weights = [draw_weights(args.weights, *shape) for shape in (wide, wide, narrow)]
+    weights = [exact_in_every_class(matrix).to(device) for matrix in weights]
+    if args.inputs == "strange":
+        x = strange_inputs(args.rows, weights)
+    else:
+        x = ordinary_inputs(args.rows, args.width)
+    x = exact_in_every_class(x)
+
+    tensors = {f"weights.{name}": w.cpu() for name, w in zip(("gate", "up", "down"), weights)}
+    tensors["input"] = x
+    with torch.no_grad():
+        for name in CLASSES if gpu else ("fp32", "fp16", "bf16"):
+            tensors |= record(x.to(device), weights, name, args.extra_ways)
+    about = {"torch": str(torch.__version__), "device": torch.cuda.get_device_name() if gpu else "CPU"}
+    save_file(tensors, args.file, about)
+
+
+if __name__ == "__main__":
+    main()
