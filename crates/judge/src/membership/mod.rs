@@ -1,0 +1,259 @@
+//! Who is in the pool and where each sits: the only writer of the [`Roster`].
+//!
+//! Invariants:
+//! - An invitation is bound for good to the first key that uses it, and that key to it.
+//! - Ids and names are never reused, and the flagged and the revoked never serve again.
+//! - A member has a seat exactly when it is serving and is not an escort.
+//! - Time and randomness come only from [`Membership::advance`], so replicas agree bit for bit.
+
+mod names;
+mod seating;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::{
+    Change, Enrolment, Member, Name, Orders, PublicKey, Roster, RosterUpdate, Standing, VolunteerId,
+};
+use serde::{Deserialize, Serialize};
+
+use self::{names::Indices, seating::Seating};
+
+/// A follower further behind than this gets the whole roster.
+const CHANGES_KEPT: usize = 8192;
+/// Long enough for a machine that is switched off overnight to keep its name.
+const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
+/// Under heavy churn the roster keeps no more of the gone than this, or than there are seated.
+const GONE_KEPT: usize = 1024;
+
+/// The roster, and all that is needed to keep it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Membership {
+    roster: Roster,
+    /// The latest changes, the last of which made the roster's version.
+    log: VecDeque<Change>,
+    /// The latest time in any batch.
+    now_ms: u64,
+    enrolled: u32,
+    indices: [Indices; STAGES],
+    /// By serial. Kept for good, so it grows with the invitations that the operator issues.
+    bindings: BTreeMap<u64, Binding>,
+    bound_keys: BTreeSet<PublicKey>,
+    /// When each member that may be forgotten stopped serving, and the same in order of time.
+    gone_at_ms: BTreeMap<VolunteerId, u64>,
+    gone: BTreeSet<(u64, VolunteerId)>,
+    /// Suspects with the escorts of their open probes.
+    escorts: BTreeSet<(VolunteerId, VolunteerId)>,
+    seating: Seating,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Binding {
+    key: PublicKey,
+    /// The latest member to hold the invitation, who may have been forgotten.
+    member: VolunteerId,
+}
+
+/// What came of an [`Enrolment`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Enrolled {
+    /// It has a new id and name. So has a member that comes back after it was forgotten.
+    Newcomer(VolunteerId),
+    /// It was a member already, and keeps its id, name and orders.
+    Known(VolunteerId),
+    /// As `Known`, but it now declares another class.
+    Reclassed(VolunteerId),
+    /// The invitation is spent or withdrawn, its holder is flagged, or an escort's probe is over.
+    Refused,
+}
+
+impl Membership {
+    /// The roster as it stands.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// One member, unless it is unknown or forgotten.
+    pub fn member(&self, volunteer: VolunteerId) -> Option<&Member> {
+        self.roster.members.get(&volunteer)
+    }
+
+    /// What a follower that has `version` lacks.
+    pub fn since(&self, version: u64) -> RosterUpdate {
+        let behind = self.roster.version.checked_sub(version).filter(|_| version > 0);
+        match behind.and_then(|behind| (self.log.len() as u64).checked_sub(behind)) {
+            Some(known) => {
+                RosterUpdate::Changes(self.log.range(known as usize..).cloned().collect())
+            }
+            None => RosterUpdate::Whole(Box::new(self.roster.clone())),
+        }
+    }
+
+    /// Lets time pass: call it with each batch, before its reports. Deals the seats that are due,
+    /// and returns the members that it forgot, whose ids will never be seen serving again.
+    pub fn advance(&mut self, time_ms: u64, entropy: &[u8; 32]) -> Vec<VolunteerId> {
+        self.now_ms = self.now_ms.max(time_ms);
+        self.tend_seats(entropy);
+        std::iter::from_fn(|| self.forget_one()).collect()
+    }
+
+    /// Takes a volunteer in, or back. Doing it twice changes nothing.
+    pub fn enrol(&mut self, enrolment: &Enrolment) -> Enrolled {
+        let Enrolment { terms, key, class, address } = enrolment;
+        let binding = self.bindings.get(&terms.serial).copied();
+        let bound_elsewhere = binding.map_or(self.bound_keys.contains(key), |b| b.key != *key);
+        let has_a_use = terms.escorts.is_none_or(|suspect| match binding {
+            Some(binding) => self.escorts.contains(&(suspect, binding.member)),
+            None => self.member(suspect).is_some_and(|suspect| suspect.orders.probe.is_some()),
+        });
+        if bound_elsewhere || !has_a_use || self.roster.revoked_invitations.contains(&terms.serial)
+        {
+            return Enrolled::Refused;
+        }
+        let Some((id, known)) = binding.and_then(|b| Some((b.member, self.member(b.member)?)))
+        else {
+            return Enrolled::Newcomer(self.admit(enrolment));
+        };
+        if known.standing == Standing::Flagged {
+            return Enrolled::Refused;
+        }
+        let outcome = if known.class == *class { Enrolled::Known } else { Enrolled::Reclassed };
+        self.amend(id, |member| {
+            (member.class, member.address) = (*class, address.clone());
+            member.standing = Standing::Serving;
+        });
+        outcome(id)
+    }
+
+    /// A serving member is away from now on. Its orders wait for it.
+    pub fn leave(&mut self, volunteer: VolunteerId) {
+        self.amend(volunteer, |member| {
+            if member.standing == Standing::Serving {
+                member.standing = Standing::Away;
+            }
+        });
+    }
+
+    /// Withdraws an invitation, used or not. A flagged holder stays flagged.
+    pub fn revoke_invitation(&mut self, serial: u64) {
+        if self.roster.revoked_invitations.contains(&serial) {
+            return;
+        }
+        self.change(Change::RevokeInvitation(serial));
+        if let Some(&Binding { member, .. }) = self.bindings.get(&serial) {
+            self.expel(member, Standing::Revoked);
+        }
+    }
+
+    /// Withdraws a user's token.
+    pub fn revoke_token(&mut self, serial: u64) {
+        if !self.roster.revoked_tokens.contains(&serial) {
+            self.change(Change::RevokeToken(serial));
+        }
+    }
+
+    /// Records that a verdict blames `volunteer`. Final.
+    pub fn flag(&mut self, volunteer: VolunteerId) {
+        self.expel(volunteer, Standing::Flagged);
+    }
+
+    /// Replaces a member's orders. When its probe ends, so does the service of its escorts.
+    pub fn set_orders(&mut self, volunteer: VolunteerId, orders: Orders) {
+        self.amend(volunteer, |member| member.orders = orders);
+    }
+
+    fn admit(&mut self, enrolment: &Enrolment) -> VolunteerId {
+        let Enrolment { terms, key, class, address } = enrolment.clone();
+        let id = VolunteerId(self.enrolled);
+        self.enrolled += 1;
+        self.bindings.insert(terms.serial, Binding { key, member: id });
+        self.bound_keys.insert(key);
+        let index = self.indices[terms.stage.position()].take(terms.index);
+        let member = Member {
+            name: Name { stage: terms.stage, index },
+            key,
+            invitation: terms.serial,
+            class,
+            address,
+            standing: Standing::Serving,
+            orders: Orders::default(),
+            escorts: terms.escorts,
+        };
+        self.change(Change::Member(id, member));
+        match terms.escorts {
+            Some(suspect) => drop(self.escorts.insert((suspect, id))),
+            None => self.seat(id),
+        }
+        id
+    }
+
+    fn expel(&mut self, volunteer: VolunteerId, standing: Standing) {
+        self.amend(volunteer, |member| {
+            if member.standing != Standing::Flagged {
+                (member.standing, member.orders.probe) = (standing, None);
+            }
+        });
+    }
+
+    /// Edits a member, and brings its seat, its escorts and its time to be forgotten into line.
+    fn amend(&mut self, id: VolunteerId, edit: impl FnOnce(&mut Member)) {
+        let Some(before) = self.member(id).cloned() else { return };
+        let mut after = before.clone();
+        edit(&mut after);
+        if after == before {
+            return;
+        }
+        let (standing, probe) = (after.standing, after.orders.probe);
+        // A follower never sees a seat held by one who is not serving.
+        if standing != Standing::Serving {
+            self.unseat(id);
+        }
+        self.change(Change::Member(id, after));
+        if standing != before.standing {
+            if let Some(at_ms) = self.gone_at_ms.remove(&id) {
+                self.gone.remove(&(at_ms, id));
+            }
+            match standing {
+                Standing::Serving if before.escorts.is_none() => self.seat(id),
+                Standing::Serving | Standing::Flagged => {}
+                Standing::Away | Standing::Revoked => {
+                    self.gone_at_ms.insert(id, self.now_ms);
+                    self.gone.insert((self.now_ms, id));
+                }
+            }
+        }
+        if probe != before.orders.probe {
+            self.retire_escorts(id);
+        }
+    }
+
+    fn retire_escorts(&mut self, suspect: VolunteerId) {
+        let own = (suspect, VolunteerId(0))..=(suspect, VolunteerId(u32::MAX));
+        let retired: Vec<_> = self.escorts.extract_if(own, |_| true).collect();
+        // To everyone else this looks like any other departure.
+        retired.into_iter().for_each(|(_, escort)| self.leave(escort));
+    }
+
+    fn forget_one(&mut self) -> Option<VolunteerId> {
+        let &(at_ms, id) = self.gone.first()?;
+        let crowded = self.gone.len() > GONE_KEPT.max(self.seating.seated());
+        if !crowded && self.now_ms - at_ms < FORGET_AFTER_MS {
+            return None;
+        }
+        self.gone.pop_first();
+        self.gone_at_ms.remove(&id);
+        self.retire_escorts(id);
+        self.change(Change::Forget(id));
+        Some(id)
+    }
+
+    fn change(&mut self, change: Change) {
+        if self.log.len() == CHANGES_KEPT {
+            self.log.pop_front();
+        }
+        self.log.push_back(change.clone());
+        self.roster.apply(change);
+    }
+}

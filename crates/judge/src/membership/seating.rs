@@ -1,0 +1,210 @@
+//! Seats: giving them out, closing gaps, keeping pairs apart, and dealing them again.
+//!
+//! Each round draws a fresh order of the pipelines, and shuffles them a few at a time, stage by
+//! stage. So nobody keeps or picks a neighbour, the whole pool mixes within a few rounds, and the
+//! handshakes for new links are spread evenly over time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hearthmesh_protocol::{Change, Stage, VolunteerId};
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+
+/// Each pipeline is dealt once in this time. A new pool sits as it was named for as long.
+pub(super) const ROUND_MS: u64 = 300_000;
+/// Pipelines that are shuffled together; the last group of a round takes what is left over too.
+const GROUP: usize = 4;
+/// After a gap in the batches, dealing carries on where it was instead of catching up.
+const CATCH_UP_MS: u64 = 10_000;
+/// A seat is a place in an array, so a founder with a larger index sits wherever there is room.
+const FOUNDING_PIPELINES: u32 = 1 << 14;
+pub(super) const SEPARATION_MS: u64 = 30 * 24 * 3_600_000;
+const SEPARATIONS_KEPT: usize = 1 << 14;
+
+type Pair = (VolunteerId, VolunteerId);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Seating {
+    seats: BTreeMap<VolunteerId, (Stage, u32)>,
+    /// Seats that were given up while the pool was new.
+    vacated: BTreeSet<(Stage, u32)>,
+    /// When the next group is dealt; none until somebody has a seat.
+    next_deal_ms: Option<u64>,
+    /// Whether the first round has begun.
+    dealing: bool,
+    /// The pipelines of this round that are yet to be dealt.
+    undealt: Vec<u32>,
+    /// With the time of each, oldest first.
+    separations: VecDeque<(u64, Pair)>,
+}
+
+impl Seating {
+    pub(super) fn seated(&self) -> usize {
+        self.seats.len()
+    }
+}
+
+impl Membership {
+    /// Keeps two volunteers, upstream first, from being neighbours where there is any other way.
+    /// Returns whether that is news.
+    pub fn separate(&mut self, upstream: VolunteerId, downstream: VolunteerId) -> bool {
+        if self.roster.separated.contains(&(upstream, downstream)) {
+            return false;
+        }
+        self.seating.separations.push_back((self.now_ms, (upstream, downstream)));
+        self.change(Change::Separate(upstream, downstream));
+        if let Some(&(_, pipeline)) = self.seating.seats.get(&downstream) {
+            self.part_pairs(pipeline);
+        }
+        true
+    }
+
+    pub(super) fn seat(&mut self, volunteer: VolunteerId) {
+        let name = self.roster.members[&volunteer].name;
+        let row = &self.roster.seats[name.stage.position()];
+        let vacated = self.seating.vacated.range((name.stage, 0)..=(name.stage, u32::MAX)).next();
+        // In a new pool the other gaps are kept for founders that have not enrolled yet.
+        let named = (!self.seating.dealing && name.index < FOUNDING_PIPELINES)
+            .then_some(name.index)
+            .filter(|index| self.holder(name.stage, *index).is_none());
+        let own = named.filter(|index| self.seating.vacated.contains(&(name.stage, *index)));
+        let pipeline = own
+            .or(vacated.map(|(_, pipeline)| *pipeline))
+            .or(named)
+            .unwrap_or_else(|| row.iter().position(Option::is_none).unwrap_or(row.len()) as u32);
+        self.seating.next_deal_ms.get_or_insert(self.now_ms + ROUND_MS);
+        self.put(name.stage, pipeline, volunteer);
+        self.part_pairs(pipeline);
+    }
+
+    pub(super) fn unseat(&mut self, volunteer: VolunteerId) {
+        let Some((stage, pipeline)) = self.seating.seats.remove(&volunteer) else { return };
+        self.change(Change::Seat(stage, pipeline, None));
+        if !self.seating.dealing {
+            self.seating.vacated.insert((stage, pipeline));
+        }
+    }
+
+    pub(super) fn tend_seats(&mut self, entropy: &[u8; 32]) {
+        while let Some(&(at_ms, (upstream, downstream))) = self.seating.separations.front()
+            && (self.now_ms - at_ms >= SEPARATION_MS
+                || self.seating.separations.len() > SEPARATIONS_KEPT)
+        {
+            self.seating.separations.pop_front();
+            self.change(Change::Reunite(upstream, downstream));
+        }
+        let Some(due_ms) = self.seating.next_deal_ms.filter(|due_ms| *due_ms <= self.now_ms) else {
+            return;
+        };
+        self.seating.dealing = true;
+        self.seating.vacated.clear();
+        Stage::all().for_each(|stage| self.close_gaps(stage));
+        let mut due_ms = due_ms.max(self.now_ms.saturating_sub(CATCH_UP_MS));
+        let mut dice = Dice::new(entropy);
+        while due_ms <= self.now_ms {
+            due_ms += self.deal_group(&mut dice);
+        }
+        self.seating.next_deal_ms = Some(due_ms);
+    }
+
+    /// Moves the last of a stage into its empty seats, so that the pipelines before are whole.
+    fn close_gaps(&mut self, stage: Stage) {
+        loop {
+            let row = &self.roster.seats[stage.position()];
+            let (Some(gap), Some(&Some(last))) = (row.iter().position(Option::is_none), row.last())
+            else {
+                return;
+            };
+            self.unseat(last);
+            self.put(stage, gap as u32, last);
+            self.part_pairs(gap as u32);
+        }
+    }
+
+    /// Deals the next few pipelines, and returns their share of the round in milliseconds.
+    fn deal_group(&mut self, dice: &mut Dice) -> u64 {
+        let pipelines = self.roster.pipelines();
+        let undealt = &mut self.seating.undealt;
+        if undealt.is_empty() {
+            undealt.extend(0..pipelines as u32);
+            dice.shuffle(undealt);
+        }
+        let rest = if undealt.len() < 2 * GROUP { 0 } else { undealt.len() - GROUP };
+        let group = undealt.split_off(rest);
+        for stage in Stage::all() {
+            let taken = group.iter().filter_map(|&at| Some((at, self.holder(stage, at)?)));
+            let (seats, mut holders): (Vec<_>, Vec<_>) = taken.unzip();
+            dice.shuffle(&mut holders);
+            seats.into_iter().zip(holders).for_each(|(at, holder)| self.put(stage, at, holder));
+        }
+        group.iter().for_each(|&pipeline| self.part_pairs(pipeline));
+        (ROUND_MS * group.len().max(1) as u64).div_ceil(pipelines.max(group.len()).max(1) as u64)
+    }
+
+    /// Swaps the second of each separated pair in `pipeline` with the nearest who fits there.
+    fn part_pairs(&mut self, pipeline: u32) {
+        if self.roster.separated.is_empty() {
+            return;
+        }
+        for stage in Stage::all() {
+            let Some(mover) = self.holder(stage, pipeline) else { continue };
+            if self.may_follow(stage, pipeline, mover) {
+                continue;
+            }
+            let length = self.roster.seats[stage.position()].len() as u32;
+            let swap = (1..length).map(|step| (pipeline + step) % length).find_map(|there| {
+                let other = self.holder(stage, there)?;
+                // A pair that this makes further down `pipeline` is parted in its turn.
+                (self.may_follow(stage, pipeline, other)
+                    && self.may_follow(stage, there, mover)
+                    && self.may_lead(stage, there, mover))
+                .then_some((there, other))
+            });
+            if let Some((there, other)) = swap {
+                self.put(stage, there, mover);
+                self.put(stage, pipeline, other);
+            }
+        }
+    }
+
+    fn may_follow(&self, stage: Stage, pipeline: u32, volunteer: VolunteerId) -> bool {
+        let before = stage.previous().and_then(|stage| self.holder(stage, pipeline));
+        before.is_none_or(|before| !self.roster.separated.contains(&(before, volunteer)))
+    }
+
+    fn may_lead(&self, stage: Stage, pipeline: u32, volunteer: VolunteerId) -> bool {
+        let after = stage.next().and_then(|stage| self.holder(stage, pipeline));
+        after.is_none_or(|after| !self.roster.separated.contains(&(volunteer, after)))
+    }
+
+    fn holder(&self, stage: Stage, pipeline: u32) -> Option<VolunteerId> {
+        *self.roster.seats[stage.position()].get(pipeline as usize)?
+    }
+
+    fn put(&mut self, stage: Stage, pipeline: u32, volunteer: VolunteerId) {
+        if self.holder(stage, pipeline) != Some(volunteer) {
+            self.seating.seats.insert(volunteer, (stage, pipeline));
+            self.seating.vacated.remove(&(stage, pipeline));
+            self.change(Change::Seat(stage, pipeline, Some(volunteer)));
+        }
+    }
+}
+
+/// Randomness from a batch's entropy. Spelled out here because a library's shuffle may change
+/// between versions, and replicas of any version must deal alike.
+struct Dice(blake3::OutputReader);
+
+impl Dice {
+    fn new(entropy: &[u8; 32]) -> Self {
+        Self(blake3::Hasher::new_keyed(entropy).update(b"hearthmesh deal").finalize_xof())
+    }
+
+    fn shuffle<T>(&mut self, items: &mut [T]) {
+        for last in (1..items.len()).rev() {
+            let mut bytes = [0; 8];
+            self.0.fill(&mut bytes);
+            items.swap(last, (u64::from_le_bytes(bytes) % (last as u64 + 1)) as usize);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Address, Stage, Terms, decode, digest_of, encode};
+
+use super::{seating::*, *};
+
+fn application(stage: usize, index: u32) -> Enrolment {
+    let serial = (stage as u64) << 32 | u64::from(index);
+    let stage = Stage::at(stage).unwrap();
+    Enrolment {
+        terms: Terms { serial, stage, index: Some(index), escorts: None },
+        key: PublicKey(digest_of("key", &serial)),
+        class: Class::Bf16,
+        address: Address::Tcp(String::new()),
+    }
+}
+
+/// Enrols the last first, to show that the order does not matter.
+fn pool(pipelines: u32) -> Membership {
+    let mut pool = Membership::default();
+    for index in (0..pipelines).rev() {
+        (0..STAGES).for_each(|stage| _ = pool.enrol(&application(stage, index)));
+    }
+    pool
+}
+
+fn at(pool: &Membership, stage: usize, pipeline: usize) -> VolunteerId {
+    pool.roster.seats[stage][pipeline].unwrap()
+}
+
+fn neighbours(pool: &Membership) -> impl Iterator<Item = (VolunteerId, VolunteerId)> {
+    let rows = pool.roster.seats.windows(2);
+    rows.flat_map(|rows| rows[0].iter().zip(&rows[1])).filter_map(|(a, b)| a.zip(*b))
+}
+
+fn run(pool: &mut Membership, for_ms: u64, mut each_second: impl FnMut(&Membership)) {
+    for now_ms in (pool.now_ms..pool.now_ms + for_ms).step_by(1000) {
+        pool.advance(now_ms, &digest_of("entropy", &now_ms));
+        each_second(pool);
+    }
+}
+
+#[test]
+fn a_new_pool_sits_as_it_is_named_and_a_newcomer_takes_a_leavers_seat() {
+    let mut pool = pool(6);
+    run(&mut pool, ROUND_MS, |_| {});
+    for (stage, pipeline) in (0..STAGES).flat_map(|stage| (0..6).map(move |at| (stage, at))) {
+        assert_eq!(pool.member(at(&pool, stage, pipeline)).unwrap().name.index, pipeline as u32);
+    }
+    pool.leave(at(&pool, 2, 1));
+    assert_eq!(pool.enrol(&application(2, 6)), Enrolled::Newcomer(at(&pool, 2, 1)));
+}
+
+#[test]
+fn an_invitation_and_its_key_are_bound_even_once_their_member_is_forgotten() {
+    let mut pool = pool(2);
+    let (id, own) = (at(&pool, 0, 0), application(0, 0));
+    let version = pool.roster.version;
+    assert_eq!((pool.enrol(&own), pool.roster.version), (Enrolled::Known(id), version));
+    pool.leave(id);
+    assert_eq!(
+        pool.enrol(&Enrolment { class: Class::Fp32, ..own.clone() }),
+        Enrolled::Reclassed(id)
+    );
+    pool.leave(id);
+    assert_eq!(pool.advance(FORGET_AFTER_MS, &[0; 32]), [id]);
+    assert_eq!(
+        pool.enrol(&Enrolment { key: PublicKey([7; 32]), ..own.clone() }),
+        Enrolled::Refused
+    );
+    assert_eq!(pool.enrol(&Enrolment { key: own.key, ..application(0, 9) }), Enrolled::Refused);
+    let Enrolled::Newcomer(again) = pool.enrol(&own) else { panic!("it may come back") };
+    assert_eq!(pool.member(again).unwrap().name.index, 2);
+}
+
+#[test]
+fn the_flagged_and_the_revoked_never_come_back() {
+    let mut pool = pool(2);
+    let flagged = at(&pool, 0, 0);
+    pool.leave(flagged);
+    pool.flag(flagged);
+    pool.revoke_invitation(application(1, 0).terms.serial);
+    pool.revoke_invitation(application(1, 5).terms.serial);
+    for now_ms in [0, 2 * FORGET_AFTER_MS] {
+        pool.advance(now_ms, &[0; 32]);
+        for (stage, index) in [(0, 0), (1, 0), (1, 5)] {
+            assert_eq!(pool.enrol(&application(stage, index)), Enrolled::Refused);
+        }
+    }
+    assert!(pool.roster.is_flagged(flagged));
+    assert_eq!(pool.roster.seats.iter().flatten().flatten().count(), 2 * STAGES - 2);
+}
+
+#[test]
+fn an_escort_has_no_seat_and_serves_for_one_probe() {
+    let mut pool = pool(2);
+    let (suspect, mut escort) = (at(&pool, 3, 0), application(2, 77));
+    (escort.terms.index, escort.terms.escorts) = (None, Some(suspect));
+    assert_eq!(pool.enrol(&escort), Enrolled::Refused);
+    pool.set_orders(suspect, Orders { probe: Some(1), ..Orders::default() });
+    let Enrolled::Newcomer(id) = pool.enrol(&escort) else { panic!("the probe is open") };
+    assert_eq!((pool.member(id).unwrap().name.index, pool.roster.pipelines()), (2, 2));
+    pool.set_orders(suspect, Orders { probe: Some(2), ..Orders::default() });
+    assert_eq!(pool.enrol(&escort), Enrolled::Refused);
+    assert_eq!(pool.member(id).unwrap().standing, Standing::Away);
+}
+
+#[test]
+fn dealing_is_gradual_mixes_the_pool_and_keeps_pairs_apart() {
+    let mut pool = pool(41);
+    let pairs: Vec<_> = neighbours(&pool).step_by(3).collect();
+    pairs.iter().for_each(|&(upstream, downstream)| assert!(pool.separate(upstream, downstream)));
+    let (watched, mut met, mut version) = (at(&pool, 0, 0), BTreeSet::new(), pool.roster.version);
+    run(&mut pool, 60 * ROUND_MS, |pool| {
+        assert!(neighbours(pool).all(|pair| !pool.roster.separated.contains(&pair)));
+        assert_eq!(
+            pool.roster.seats.iter().flatten().flatten().collect::<BTreeSet<_>>().len(),
+            328
+        );
+        assert!(pool.roster.version - std::mem::replace(&mut version, pool.roster.version) < 64);
+        met.extend(neighbours(pool).filter(|pair| pair.0 == watched));
+    });
+    assert!(met.len() > 20, "met only {} of 41", met.len());
+    pool.advance(SEPARATION_MS, &[0; 32]);
+    assert!(pool.roster.separated.is_empty());
+}
+
+#[test]
+fn a_shrunken_pool_closes_ranks() {
+    let mut pool = pool(9);
+    for (stage, step) in (0..STAGES).flat_map(|stage| (0..4).map(move |step| (stage, step))) {
+        pool.leave(at(&pool, stage, (stage + 2 * step) % 8));
+    }
+    run(&mut pool, ROUND_MS + 2000, |_| {});
+    assert_eq!((pool.roster.pipelines(), neighbours(&pool).count()), (5, 5 * (STAGES - 1)));
+}
+
+#[test]
+fn followers_and_restored_replicas_keep_up() {
+    let mut pool = pool(40);
+    let mut restored: Membership = decode(&encode(&pool)).unwrap();
+    let (mut follower, first_version) = (pool.roster.clone(), pool.roster.version);
+    run(&mut pool, 50 * ROUND_MS, |pool| match pool.since(follower.version) {
+        RosterUpdate::Changes(changes) => changes.into_iter().for_each(|c| follower.apply(c)),
+        RosterUpdate::Whole(_) => panic!("it is only a second behind"),
+    });
+    run(&mut restored, 50 * ROUND_MS, |_| {});
+    assert!(follower == pool.roster && restored == pool);
+    for version in [0, first_version, pool.roster.version + 1] {
+        assert!(matches!(pool.since(version), RosterUpdate::Whole(_)));
+    }
+}
