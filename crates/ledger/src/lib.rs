@@ -1,1 +1,25 @@
-//! A replicated log that survives lost and rolled-back disks.
+//! A replicated log of verdicts that survives lost and rolled-back disks.
+//!
+//! Raft (openraft) orders commands; a deterministic [`Machine`] turns them into verdicts; the
+//! verdicts are hash-chained and kept on disk with their evidence. Raft alone trusts every disk.
+//! Here none is trusted after a start: see [`rejoin`], and `docs/ledger.md` for the argument.
+//!
+//! The crate meets the world through [`Disk`] and [`Network`] only, so the simulator runs the same
+//! code as a real verifier.
+
+mod chain;
+mod handle;
+mod peers;
+mod raft;
+pub mod rejoin;
+mod replica;
+mod storage;
+pub mod wire;
+
+pub use chain::{Draft, Hash, Head, Record};
+pub use handle::{Ledger, Phase, Refusal, Settings, Status};
+pub use peers::Network;
+pub use storage::{Directory, Disk, Fault, Machine};
+
+/// A verifier's place in the pool's list, from 0. It outlives disks, keys and machines.
+pub type Seat = usize;

@@ -1,0 +1,324 @@
+//! The ledger as its host sees it: one handle that outlives the replica's faults and restarts.
+//!
+//! Invariant: a read that succeeds shows everything that any read or proposal, on any replica,
+//! had shown before it began. No clock is trusted for that.
+
+use std::{convert::Infallible, future::Future, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Disk, Fault, Head, Machine, Network, Record, Seat,
+    raft::{Command, Runtime},
+    rejoin::Incarnation,
+    replica::Replica,
+    storage::Store,
+    wire::{Reply, Request},
+};
+
+/// How long a read looks for a leader with a majority before it refuses.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_RETRY: Duration = Duration::from_millis(50);
+
+/// How long a proposer waits. Its command may still commit afterwards.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How often a disk that has failed is tried again.
+const FAULT_RETRY: Duration = Duration::from_millis(500);
+
+/// How one replica is set up.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// This replica's seat.
+    pub seat: Seat,
+    /// How many verifiers the pool has. Fixed when the ledger is founded.
+    pub seats: usize,
+    /// For election timeouts and incarnations. Must differ from one start to the next.
+    pub seed: u64,
+    /// The log is compacted once it has grown by this much, or by the size of the state if more.
+    pub compact_after_bytes: usize,
+    /// How many entries a follower may lag and still be sure to need no snapshot.
+    pub lagging_entries: u64,
+}
+
+impl Settings {
+    /// Settings that keep the log within a few tens of megabytes, and its replay well under a second.
+    pub fn new(seat: Seat, seats: usize, seed: u64) -> Self {
+        Self { seat, seats, seed, compact_after_bytes: 4 << 20, lagging_entries: 128 }
+    }
+}
+
+/// Why a replica did not do as asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// It has not yet proved that it holds all that it may have promised.
+    #[error("this verifier is catching up with its peers")]
+    Rejoining,
+    /// Only the leader takes proposals. Holds the leader's seat, if known.
+    #[error("this verifier does not lead")]
+    NotLeader(Option<Seat>),
+    /// No majority answered in time. A proposal may yet take effect.
+    #[error("no majority of verifiers is reachable")]
+    NoMajority,
+    /// It has stopped on a fault, and keeps trying to start again.
+    #[error("this verifier has stopped: {0}")]
+    Failed(String),
+}
+
+/// What a replica is doing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Checking its disk, or waiting for enough peers to show what it may have promised.
+    Surveying,
+    /// Waiting for a leader to bring its log up to what they showed.
+    CatchingUp,
+    /// A full member, following the leader at this seat, if it knows of one.
+    Following(Option<Seat>),
+    /// A full member that was elected. It may have lost its majority since.
+    Leading,
+    /// Stopped on this fault.
+    Failed(String),
+}
+
+/// A replica's own view of itself, for operators. It may be out of date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// What it is doing.
+    pub phase: Phase,
+    /// Raft's term.
+    pub term: u64,
+    /// How many entries it has applied.
+    pub applied_entries: u64,
+    /// How many entries its log holds.
+    pub log_entries: usize,
+    /// The verdicts that it has applied.
+    pub head: Head,
+}
+
+/// A handle on one replica. Cheap to clone.
+pub struct Ledger<M: Machine>(Arc<Shared<M>>);
+
+struct Shared<M: Machine> {
+    replica: Mutex<Result<Arc<Replica<M>>, Refusal>>,
+    progress: watch::Sender<()>,
+}
+
+impl<M: Machine> Clone for Ledger<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<M: Machine> Ledger<M> {
+    /// Makes a replica, and the task that runs it for as long as it is polled. `blank` makes a
+    /// machine that has applied nothing.
+    pub fn new<B: Fn() -> M + Send + Sync + 'static>(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        network: Arc<dyn Network>,
+        blank: B,
+    ) -> (Self, impl Future<Output = Infallible> + Send + 'static) {
+        let replica = Mutex::new(Err(Refusal::Rejoining));
+        let ledger = Self(Arc::new(Shared { replica, progress: watch::Sender::new(()) }));
+        let lives = ledger.clone().live(settings, disk, network, blank);
+        (ledger, Runtime::scope(settings.seed, lives))
+    }
+
+    /// Answers a call that another seat made through its [`Network`]. The host must have checked
+    /// that the caller is one of the pool's verifiers.
+    pub async fn handle(&self, request: &[u8]) -> Bytes {
+        match self.replica() {
+            Ok(replica) => replica.handle(request).await,
+            Err(_) => Bytes::new(),
+        }
+    }
+
+    /// On the leader: returns once `command` is synced on a majority and applied here.
+    pub async fn propose(&self, command: Bytes) -> Result<(), Refusal> {
+        let replica = self.replica()?;
+        let raft = replica.caught_up().ok_or(Refusal::Rejoining)?;
+        if !raft.is_leader() {
+            return Err(Refusal::NotLeader(self.leader()));
+        }
+        match timeout(PROPOSAL_TIMEOUT, raft.client_write(Command(command))).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(Refusal::NoMajority),
+        }
+    }
+
+    /// On any replica: a linearizable look at the machine and at all saved verdicts.
+    pub async fn read<T>(&self, look: impl FnOnce(&M, &[Record]) -> T) -> Result<T, Refusal> {
+        let replica = self.replica()?;
+        replica.caught_up().ok_or(Refusal::Rejoining)?;
+        let current = timeout(READ_TIMEOUT, self.become_current(&replica)).await;
+        current.map_err(|_| Refusal::NoMajority)??;
+        Ok(replica.look(look))
+    }
+
+    /// A look at what this replica has applied, without asking anybody. All that it shows is
+    /// saved, but more may be: after a restart it even shows less than it did before.
+    pub fn peek<T>(&self, look: impl FnOnce(&M, &[Record]) -> T) -> Result<T, Refusal> {
+        Ok(self.replica()?.look(look))
+    }
+
+    /// The evidence of the verdict at `index`, or `None` if surely no such verdict is saved.
+    pub async fn evidence(&self, index: u64) -> Result<Option<Bytes>, Refusal> {
+        let Some(place) = index.checked_sub(1) else { return Ok(None) };
+        let find = |_: &M, verdicts: &[Record]| verdicts.get(place as usize).cloned();
+        let replica = self.replica()?;
+        let Some(record) = self.read(find).await? else { return Ok(None) };
+        let evidence = replica.peers.store.evidence(record).await;
+        evidence.map(Some).map_err(|fault| Refusal::Failed(fault.to_string()))
+    }
+
+    /// The term, if this replica leads, has applied all that earlier leaders committed, and a
+    /// majority acknowledged a call that it made `within` the last while. Asks nobody.
+    pub fn leading(&self, within: Duration) -> Option<u64> {
+        let replica = self.replica().ok()?;
+        let metrics = replica.caught_up()?.metrics();
+        let metrics = metrics.borrow_watched();
+        let leads = metrics.state.is_leader()
+            && metrics.last_applied?.leader_id == metrics.vote.leader_id
+            && (replica.seats == 1 || metrics.last_quorum_acked?.elapsed() <= within);
+        leads.then_some(metrics.current_term)
+    }
+
+    /// The seat that this replica takes for the leader.
+    pub fn leader(&self) -> Option<Seat> {
+        self.replica().ok()?.leader()
+    }
+
+    /// Changes whenever this replica has applied something.
+    pub fn progress(&self) -> watch::Receiver<()> {
+        self.0.progress.subscribe()
+    }
+
+    /// What this replica is doing.
+    pub fn status(&self) -> Status {
+        let (phase, head) = (Phase::Surveying, Head::default());
+        let blank = Status { phase, term: 0, applied_entries: 0, log_entries: 0, head };
+        let replica = match self.replica() {
+            Ok(replica) => replica,
+            Err(Refusal::Failed(why)) => return Status { phase: Phase::Failed(why), ..blank },
+            Err(_) => return blank,
+        };
+        let phase = match replica.caught_up() {
+            Some(raft) if raft.is_leader() => Phase::Leading,
+            Some(_) => Phase::Following(replica.leader()),
+            None if replica.raft.get().is_some() => Phase::CatchingUp,
+            None => Phase::Surveying,
+        };
+        let (applied, contents) = (replica.applied.lock(), replica.peers.store.contents());
+        Status {
+            phase,
+            term: contents.vote.map_or(0, |vote| vote.leader_id.term),
+            applied_entries: applied.meta.last_log_id.next_index(),
+            log_entries: contents.entries.len(),
+            head: applied.head,
+        }
+    }
+
+    fn replica(&self) -> Result<Arc<Replica<M>>, Refusal> {
+        self.0.replica.lock().clone()
+    }
+
+    /// Waits until `replica` has applied all that was committed when the call began.
+    async fn become_current(&self, replica: &Replica<M>) -> Result<(), Refusal> {
+        let (entries, head) = loop {
+            let point = match replica.leader() {
+                Some(seat) if seat == replica.peers.me => replica.read_point().await,
+                Some(seat) => match replica.peers.call(seat, Request::ReadPoint).await {
+                    Some((Reply::ReadPoint(entries, head), _)) => Some((entries, head)),
+                    _ => None,
+                },
+                None => None,
+            };
+            match point {
+                Some(point) => break point,
+                None => sleep(READ_RETRY).await,
+            }
+        };
+        let is_there = || {
+            let applied = replica.applied.lock();
+            applied.meta.last_log_id.next_index() >= entries && applied.head.count >= head.count
+        };
+        let mut progress = self.progress();
+        while !is_there() {
+            progress.changed().await.map_err(|_| Refusal::Rejoining)?;
+        }
+        let store = &replica.peers.store;
+        if store.contents().head_at(head.count) != Some(head) {
+            return Err(Refusal::Failed(store.fail(Fault::Forked(head.count)).to_string()));
+        }
+        Ok(())
+    }
+
+    /// Runs one life after another. A fault is handled as a crash is: by starting from the disk.
+    async fn live(
+        self,
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        network: Arc<dyn Network>,
+        blank: impl Fn() -> M,
+    ) -> Infallible {
+        let mut outlived = Incarnation::default();
+        let mut nonce = settings.seed as u32;
+        loop {
+            nonce = nonce.wrapping_add(1);
+            let fault = match Store::open(disk.clone()).await {
+                Ok(store) => {
+                    let (network, progress) = (network.clone(), self.0.progress.clone());
+                    let (machine, after) = (blank(), (outlived, nonce));
+                    let life = async {
+                        let (replica, applier) = Replica::start(
+                            &settings,
+                            store.clone(),
+                            network,
+                            machine,
+                            progress,
+                            after,
+                        )
+                        .await?;
+                        let replica = Arc::new(replica);
+                        *self.0.replica.lock() = Ok(replica.clone());
+                        replica.run(applier, &settings).await
+                    };
+                    let fault = tokio::select! {
+                        biased;
+                        fault = store.failed() => fault,
+                        Err(fault) = life => fault,
+                    };
+                    self.stop(&fault).await;
+                    store.close().await;
+                    fault
+                }
+                Err(fault) => {
+                    self.stop(&fault).await;
+                    fault
+                }
+            };
+            match fault {
+                Fault::Outlived(later) => outlived = later,
+                _ => sleep(FAULT_RETRY).await,
+            }
+        }
+    }
+
+    async fn stop(&self, fault: &Fault) {
+        let refusal = Refusal::Failed(fault.to_string());
+        let before = std::mem::replace(&mut *self.0.replica.lock(), Err(refusal.clone()));
+        if before.as_ref().err() != Some(&refusal) {
+            tracing::error!(%fault, "the replica stopped, and will start again");
+        }
+        if let Some(raft) = before.as_ref().ok().and_then(|replica| replica.raft.get()) {
+            raft.shutdown().await.ok();
+        }
+    }
+}

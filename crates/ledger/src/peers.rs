@@ -1,0 +1,246 @@
+//! Calls to the other replicas.
+//!
+//! Invariants:
+//! - Every reply teaches this replica whose lives the peer knows of, before anything else is done
+//!   with it.
+//! - Raft sees a vote or an acknowledgement only if the [`Tally`] allows it.
+//! - No vote is asked for or given on behalf of a log below the floor.
+
+use std::{future::Future, pin::pin, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Either, select};
+use openraft::{
+    AnyError, EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2,
+    alias::SnapshotOf,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest,
+        VoteResponse,
+    },
+};
+use parking_lot::Mutex;
+
+use crate::{
+    Fault, Seat,
+    raft::{LogId, SnapshotMeta, Types, Vote},
+    rejoin::{Incarnation, Incarnations, Promise, Ruling, Tally},
+    storage::{Image, Store},
+    wire::{PIECE_BYTES, Piece, Reply, Request, Stamped},
+};
+
+/// How long a small call may take.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A call that carries data also waits for the peer's disk, which may be far slower than a network.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The slowest link between verifiers on which a large call still gets through.
+const SLOWEST_BYTES_PER_MS: u64 = 250;
+
+/// Authenticated calls between the seats of one pool. They may be lost, delayed or repeated.
+pub trait Network: Send + Sync + 'static {
+    /// Hands `request` to [`Ledger::handle`](crate::Ledger::handle) at `seat`, and returns its
+    /// answer, or `None` if the call failed. The ledger drops calls that take too long.
+    fn call(&self, seat: Seat, request: Bytes) -> BoxFuture<'_, Option<Bytes>>;
+}
+
+/// One life's view of the other replicas.
+pub struct Peers {
+    pub me: Seat,
+    pub store: Arc<Store>,
+    /// Where the longest log ends that the survey was shown.
+    pub floor: Mutex<Option<LogId>>,
+    network: Arc<dyn Network>,
+    tally: Mutex<Tally<Vote>>,
+}
+
+impl Peers {
+    pub fn new(me: Seat, seats: usize, store: Arc<Store>, network: Arc<dyn Network>) -> Self {
+        Self { me, store, floor: Mutex::new(None), network, tally: Mutex::new(Tally::new(seats)) }
+    }
+
+    /// Calls a peer. Returns its reply, and which of its lives gave it.
+    pub async fn call(&self, seat: Seat, request: Request) -> Option<(Reply, Incarnation)> {
+        let base = match &request {
+            Request::Append(append) if append.entries.is_empty() => CALL_TIMEOUT,
+            Request::PreVote(_) | Request::ReadPoint => CALL_TIMEOUT,
+            _ => WRITE_TIMEOUT,
+        };
+        let request = self.stamp(request).encode();
+        let limit = base + Duration::from_millis(request.len() as u64 / SLOWEST_BYTES_PER_MS);
+        let reply = tokio::time::timeout(limit, self.network.call(seat, request)).await.ok()??;
+        let Stamped { known, message } = Stamped::decode(&reply)?;
+        self.learn(&known).ok()?;
+        Some((message, known.of(seat)))
+    }
+
+    pub fn stamp<T>(&self, message: T) -> Stamped<T> {
+        Stamped { known: self.store.contents().standing.known.clone(), message }
+    }
+
+    /// Takes in a peer's stamp, which ends this life if it shows a later one.
+    pub fn learn(&self, theirs: &Incarnations) -> Result<(), Fault> {
+        let learned = self.store.contents().standing.known.learn(self.me, theirs);
+        learned.map_err(|later| self.store.fail(Fault::Outlived(later)))
+    }
+
+    /// Whether electing this candidate could lose nothing that a past life acknowledged.
+    pub fn may_elect(&self, request: &VoteRequest<Types>) -> bool {
+        request.last_log_id >= *self.floor.lock()
+    }
+}
+
+/// Raft's way to the peer at one seat, and its way to get more.
+#[derive(Clone)]
+pub struct Link {
+    peers: Arc<Peers>,
+    seat: Seat,
+}
+
+impl Link {
+    pub fn factory(peers: Arc<Peers>) -> Self {
+        Self { seat: peers.me, peers }
+    }
+
+    async fn call(&self, request: Request) -> Result<(Reply, Incarnation), Unreachable<Types>> {
+        self.peers.call(self.seat, request).await.ok_or_else(no_answer)
+    }
+
+    /// `None` if the reply may be counted; otherwise a vote that makes Raft give up `ballot`.
+    fn admit(
+        &self,
+        ballot: Vote,
+        life: Incarnation,
+        promise: Promise,
+    ) -> Result<Option<Vote>, Unreachable<Types>> {
+        let contents = self.peers.store.contents();
+        let known = &contents.standing.known;
+        match self.peers.tally.lock().rule(ballot, (self.seat, life), promise, known) {
+            Ruling::Count => Ok(None),
+            Ruling::Ignore => Err(no_answer()),
+            // Taking a higher vote is always safe, whether or not anybody asked for it.
+            Ruling::Resign => Ok(Some(Vote::new(ballot.leader_id.term + 1, self.seat as u64))),
+        }
+    }
+
+    async fn send_verdicts(&self, count: u64) -> Result<(), Unreachable<Types>> {
+        let mut next = None;
+        loop {
+            let (Reply::Stored(stored), _) = self.call(Request::Verdict(next)).await? else {
+                return Err(no_answer());
+            };
+            if stored >= count {
+                return Ok(());
+            }
+            let store = &self.peers.store;
+            let record = store.contents().verdicts[stored as usize].clone();
+            let evidence =
+                store.evidence(record.clone()).await.map_err(|e| Unreachable::new(&e))?;
+            next = Some((record, evidence));
+        }
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        meta: SnapshotMeta,
+        Image { head, state }: Image,
+    ) -> Result<Vote, Unreachable<Types>> {
+        self.peers.tally.lock().ask(vote, 0);
+        self.send_verdicts(head.count).await?;
+        let promise = Promise::Entries(meta.last_log_id.next_index());
+        let mut offset = 0;
+        loop {
+            let end = state.len().min(offset + PIECE_BYTES);
+            let (bytes, is_last) = (state.slice(offset..end), end == state.len());
+            let piece = Piece { vote, meta: meta.clone(), head, offset, bytes, is_last };
+            match self.call(Request::Snapshot(piece)).await? {
+                (Reply::More, _) if !is_last => offset = end,
+                (Reply::Installed(theirs), life) => {
+                    let resignation = self.admit(vote, life, promise)?;
+                    return Ok(resignation.unwrap_or(theirs));
+                }
+                _ => return Err(no_answer()),
+            }
+        }
+    }
+}
+
+fn no_answer() -> Unreachable<Types> {
+    Unreachable::new(&AnyError::error("no answer that can be counted"))
+}
+
+impl RaftNetworkFactory<Types> for Link {
+    type Network = Self;
+
+    async fn new_client(&mut self, seat: u64, _: &EmptyNode) -> Self {
+        Self { peers: self.peers.clone(), seat: seat as Seat }
+    }
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let ballot = request.vote;
+        self.peers.tally.lock().ask(ballot, request.leader_commit.next_index());
+        let (Reply::Append(result), life) = self.call(Request::Append(request)).await? else {
+            return Err(no_answer().into());
+        };
+        let held = result.as_ref().map_or(0, LogIdOptionExt::next_index);
+        Ok(match self.admit(ballot, life, Promise::Entries(held))? {
+            None => result.map_err(Into::into),
+            Some(higher) => Err(AppendError::HigherVote(higher)),
+        })
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.peers.may_elect(&request)
+            && let (Reply::Vote(response), _) = self.call(Request::PreVote(request)).await?
+        {
+            return Ok(response);
+        }
+        Err(no_answer().into())
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let ballot = request.vote;
+        self.peers.tally.lock().ask(ballot, 0);
+        // A campaign that must be given up just hears no more votes, and times out.
+        if self.peers.may_elect(&request)
+            && let (Reply::Vote(response), life) = self.call(Request::Vote(request)).await?
+            && (!response.vote_granted || self.admit(ballot, life, Promise::Vote)?.is_none())
+        {
+            return Ok(response);
+        }
+        Err(no_answer().into())
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Image>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let send = self.send_snapshot(vote, snapshot.meta, snapshot.snapshot);
+        match select(pin!(send), pin!(cancel)).await {
+            Either::Left((theirs, _)) => Ok(SnapshotResponse::new(theirs?)),
+            Either::Right((closed, _)) => Err(closed.into()),
+        }
+    }
+}

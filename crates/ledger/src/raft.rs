@@ -1,0 +1,71 @@
+//! How openraft is set up: its types, and its timers.
+
+use std::{fmt, sync::Arc};
+
+use bytes::Bytes;
+use openraft::{
+    Config, EmptyNode, SnapshotPolicy, TokioRuntime, alias, rt::deterministic_rng::DeterministicRng,
+};
+use serde::{Deserialize, Serialize};
+
+/// The leader's pace when there is nothing to replicate. Heartbeats are all of an idle pool's CPU.
+const HEARTBEAT_MS: u64 = 200;
+
+/// The longest round trip between verifiers, scheduling delay included, that never costs a leader
+/// its place.
+const SLOWEST_ROUND_TRIP_MS: u64 = 400;
+
+/// How long an acknowledgement keeps a leader in office: a heartbeat that was skipped because
+/// entries had just gone out, the next one, and its round trip. Followers campaign after 1.5 to 2
+/// leases of silence, which leaves room for one failed election in the 3 s that we allow.
+const LEASE_MS: u64 = 2 * HEARTBEAT_MS + SLOWEST_ROUND_TRIP_MS;
+
+/// One command for the machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Command(pub Bytes);
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+/// Election timeouts come from a seed, so that a simulated schedule repeats exactly.
+pub type Runtime = DeterministicRng<TokioRuntime>;
+
+openraft::declare_raft_types!(
+    /// openraft's type parameters.
+    pub Types: D = Command, R = (), Node = EmptyNode, AsyncRuntime = Runtime
+);
+
+pub type Entry = alias::EntryOf<Types>;
+pub type LeaderId = alias::LeaderIdOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+
+/// openraft's settings. `check_every_entries` is how often the machine is asked whether a snapshot
+/// is due, and also how much log is kept behind one for followers that lag.
+pub fn config(check_every_entries: u64) -> Arc<Config> {
+    Arc::new(Config {
+        heartbeat_interval: HEARTBEAT_MS,
+        heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
+        election_timeout_min: LEASE_MS / 2,
+        election_timeout_max: LEASE_MS,
+        // A replica that was paused or cut off must not depose a healthy leader on its return.
+        enable_pre_vote: Some(true),
+        // A leader that can send but not hear falls silent, or nobody would ever replace it.
+        quorum_loss_probe_interval: Some(2 * LEASE_MS),
+        // Leadership is never resumed from a disk that may be old.
+        enable_leader_restore: Some(false),
+        // Followers do come back with less than they acknowledged. `rejoin` makes that safe.
+        allow_log_reversion: Some(true),
+        backoff: Some(format!("{HEARTBEAT_MS}ms {HEARTBEAT_MS}ms {HEARTBEAT_MS}ms")),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(check_every_entries),
+        max_in_snapshot_log_to_keep: check_every_entries,
+        api_channel_size: Some(1024),
+        api_batch_capacity: Some(64),
+        notification_channel_size: Some(1024),
+        ..Config::default()
+    })
+}

@@ -1,0 +1,130 @@
+//! What a starting replica asks of its peers, and when it has heard enough.
+//!
+//! Invariant: if at most one replica has lost state and not caught up, then the findings cover
+//! every promise of this replica that was, or ever will be, part of a majority. Either its own
+//! disk is whole, or all the witnesses' are; so witnesses need not have rejoined themselves, and
+//! a restart of all replicas cannot deadlock.
+
+use serde::{Deserialize, Serialize};
+
+use super::Incarnations;
+use crate::Seat;
+
+/// What a replica holds: `V` orders votes and `L` orders logs by their last entry, as in Raft.
+/// `L`'s default is the log of a pool that has never had a leader.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Testimony<V, L> {
+    /// Whose lives the witness knows of, the asker's new one included.
+    pub known: Incarnations,
+    /// The witness can see that it lost state (an empty disk, say) and has not caught up since.
+    pub damaged: bool,
+    /// The highest vote that it has given.
+    pub vote: V,
+    /// Where its log ends.
+    pub last: L,
+}
+
+/// What the replica may have promised, at most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Findings<V, L> {
+    /// It must take this vote as its own.
+    pub vote: V,
+    /// It must not help to elect a log that ends before this, its own included.
+    pub floor: L,
+}
+
+/// One round of asking every peer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Survey<V, L> {
+    me: Seat,
+    heard: Vec<Option<Testimony<V, L>>>,
+}
+
+impl<V: Copy + Ord, L: Copy + Ord + Default> Survey<V, L> {
+    /// A survey by the replica at `me`, in a pool of `seats`.
+    pub fn new(me: Seat, seats: usize) -> Self {
+        Self { me, heard: vec![None; seats] }
+    }
+
+    /// How many peers it takes to meet every majority that held this replica: 3 of 4 in a pool of 5.
+    pub fn witnesses_needed(seats: usize) -> usize {
+        let majority = seats / 2 + 1;
+        (seats - majority + 1).min(seats - 1)
+    }
+
+    /// Notes a peer's answer.
+    pub fn hear(&mut self, from: Seat, testimony: Testimony<V, L>) {
+        self.heard[from] = Some(testimony);
+    }
+
+    /// Whether every peer has answered.
+    pub fn has_heard_all(&self) -> bool {
+        self.heard.iter().flatten().count() + 1 == self.heard.len()
+    }
+
+    /// The findings, if enough has been heard. `own.known` must have learned from every answer.
+    pub fn conclude(&self, own: &Testimony<V, L>) -> Option<Findings<V, L>> {
+        // An answer counts if it was given to this life of mine, by the witness's latest life: an
+        // earlier one may have forgotten since that it answered.
+        let is_current = |seat, testimony: &Testimony<V, L>| {
+            [self.me, seat].iter().all(|&s| testimony.known.of(s) == own.known.of(s))
+        };
+        let answers = self.heard.iter().enumerate();
+        let witnesses: Vec<_> =
+            answers.filter_map(|(seat, t)| t.as_ref().filter(|t| is_current(seat, t))).collect();
+        let everyone = || witnesses.iter().copied().chain([own]);
+        let vote = everyone().map(|t| t.vote).max()?;
+        let floor = everyone().map(|t| t.last).max()?;
+
+        // One visible loss is within the promise. With a second, only whole disks are believed.
+        let whole = witnesses.iter().filter(|t| !t.damaged).count();
+        let excused = usize::from(!own.damaged && whole < witnesses.len());
+        let enough = whole + excused >= Self::witnesses_needed(self.heard.len());
+        // A new pool is all empty disks. It takes every seat's word, so one that holds any history
+        // stops the others from founding a second.
+        let founding = witnesses.len() + 1 == self.heard.len() && floor == L::default();
+        (enough || founding).then_some(Findings { vote, floor })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seat 0 surveys. Each letter is a seat: `w` whole, `e` empty, `-` silent.
+    fn concludes(seats: &str) -> bool {
+        let testimony = |state| Testimony {
+            known: Incarnations::new(seats.len()),
+            damaged: state == b'e',
+            vote: 0,
+            last: u8::from(state == b'w'),
+        };
+        let mut survey = Survey::new(0, seats.len());
+        for (seat, state) in seats.bytes().enumerate().skip(1).filter(|&(_, s)| s != b'-') {
+            survey.hear(seat, testimony(state));
+        }
+        survey.conclude(&testimony(seats.as_bytes()[0])).is_some()
+    }
+
+    #[test]
+    fn enough_witnesses_are_one_more_than_can_be_outside_a_majority() {
+        for enough in ["w", "www", "wwww-", "ewww-", "wwwww--"] {
+            assert!(concludes(enough), "{enough}");
+        }
+        for too_few in ["ww-", "www--", "wwww---"] {
+            assert!(!concludes(too_few), "{too_few}");
+        }
+    }
+
+    #[test]
+    fn a_second_visible_loss_is_not_believed() {
+        assert!(concludes("weww-") && concludes("eewww"));
+        assert!(!concludes("eeww-") && !concludes("weew-") && !concludes("eeeww"));
+    }
+
+    #[test]
+    fn only_all_seats_together_found_a_pool() {
+        assert!(concludes("e") && concludes("eeeee"));
+        assert!(!concludes("eeee-") && !concludes("eeeew"));
+    }
+}

@@ -1,0 +1,210 @@
+//! One life of a replica: start, survey the peers, run Raft, catch up.
+//!
+//! Invariants:
+//! - The new incarnation is on disk before any peer hears of it.
+//! - Raft does not exist until the survey has concluded and its vote is on disk. Until then the
+//!   replica answers surveys, and nothing else.
+//! - No read is served until the log has reached the floor.
+
+mod serve;
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::{Raft, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{
+    Fault, Machine, Network, Record, Seat, Settings,
+    peers::{Link, Peers},
+    raft::{self, LeaderId, LogId, Types, Vote},
+    rejoin::{Findings, Incarnation, Incarnations, Survey},
+    storage::{Applied, Applier, Log, Standing, Store},
+    wire::{Reply, Request, Testimony},
+};
+
+/// The pause between two rounds of asking a peer that has not given a usable answer.
+const SURVEY_RETRY: Duration = Duration::from_millis(100);
+
+/// How long a survey that has heard enough waits for the rest. The promise does not need them, but
+/// if two disks were rolled back at once, the last peer may be the only one that can tell.
+const SURVEY_GRACE: Duration = Duration::from_millis(300);
+
+/// How often a replica that is catching up looks at its log, and how often it asks for a new floor.
+const CATCH_UP_POLL: Duration = Duration::from_millis(20);
+const POLLS_PER_SURVEY: u32 = 25;
+
+/// A replica between one start and the fault or the stop that ends it.
+pub struct Replica<M: Machine> {
+    pub peers: Arc<Peers>,
+    pub applied: Arc<Mutex<Applied<M>>>,
+    pub raft: OnceLock<Raft<Types, Applier<M>>>,
+    pub seats: usize,
+    caught_up: AtomicBool,
+    /// The incarnations that are surely on disk.
+    saved: Mutex<Incarnations>,
+    /// The part of a snapshot that has arrived, with the leader and place in the log that it is of.
+    arriving: Mutex<((Option<Vote>, Option<LogId>), Vec<u8>)>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// Begins a life that follows both the disk's last and `outlived`, the latest that peers named.
+    pub async fn start(
+        settings: &Settings,
+        store: Arc<Store>,
+        network: Arc<dyn Network>,
+        machine: M,
+        progress: watch::Sender<()>,
+        (outlived, nonce): (Incarnation, u32),
+    ) -> Result<(Self, Applier<M>), Fault> {
+        let Settings { seat, seats, compact_after_bytes, .. } = *settings;
+        let founded_with = store.contents().standing.known.0.len();
+        if founded_with != 0 && founded_with != seats {
+            return Err(Fault::OtherPool(founded_with));
+        }
+        let begin = |Standing { known, whole }: &mut Standing| {
+            known.0.resize(seats, Incarnation::default());
+            *whole &= outlived <= known.of(seat);
+            known.0[seat] = outlived.max(known.of(seat)).next(nonce);
+        };
+        store.save_standing(begin).await?;
+        let applier = Applier::new(store.clone(), machine, progress, compact_after_bytes)?;
+        let replica = Self {
+            peers: Arc::new(Peers::new(seat, seats, store, network)),
+            applied: applier.applied(),
+            raft: OnceLock::new(),
+            seats,
+            caught_up: AtomicBool::new(false),
+            saved: Mutex::default(),
+            arriving: Mutex::default(),
+        };
+        Ok((replica, applier))
+    }
+
+    /// Rejoins, and then runs until something fails.
+    pub async fn run(&self, applier: Applier<M>, settings: &Settings) -> Result<Infallible, Fault> {
+        let (store, log) = (&self.peers.store, Log(self.peers.store.clone()));
+        let Findings { vote, floor } = self.survey().await;
+        *self.peers.floor.lock() = floor;
+        // Raft wants a vote no older than its log, and the first entry is of term 0.
+        let vote = vote.max(LeaderId { term: 1, node_id: 0 });
+        if vote > self.testimony().vote {
+            store.save_vote(Vote::new(vote.term, vote.node_id)).await?;
+        }
+        log.begin(self.seats).await?;
+
+        let (id, link) = (self.peers.me as u64, Link::factory(self.peers.clone()));
+        let config = raft::config(settings.lagging_entries);
+        let raft = Raft::new(id, config, link, log, applier).await;
+        let raft = raft.map_err(|error| Fault::Raft(error.to_string()))?;
+        let mut server = self.raft.get_or_init(|| raft).server_metrics();
+        let stopped = async {
+            while server.changed().await.is_ok() {
+                let (state, leader) = {
+                    let server = server.borrow_watched();
+                    (server.state, server.current_leader)
+                };
+                tracing::info!(?state, leader, "the replica's role changed");
+            }
+            let metrics = self.raft.get().map(|raft| raft.metrics().borrow_watched().clone());
+            let why = metrics.and_then(|metrics| metrics.running_state.err());
+            Err::<Infallible, _>(Fault::Raft(why.map(|why| why.to_string()).unwrap_or_default()))
+        };
+        futures::try_join!(stopped, self.catch_up()).map(|(never, ())| never)
+    }
+
+    /// Raft, once the log holds all that a past life may have acknowledged.
+    pub fn caught_up(&self) -> Option<&Raft<Types, Applier<M>>> {
+        self.raft.get().filter(|_| self.caught_up.load(Ordering::Acquire))
+    }
+
+    /// The seat that Raft takes for the leader.
+    pub fn leader(&self) -> Option<Seat> {
+        let leader = self.raft.get()?.server_metrics().borrow_watched().current_leader;
+        leader.map(|seat| seat as Seat)
+    }
+
+    /// Shows the machine, and the verdicts that it has reached.
+    pub fn look<T>(&self, look: impl FnOnce(&M, &[Record]) -> T) -> T {
+        let (applied, contents) = (self.applied.lock(), self.peers.store.contents());
+        look(&applied.machine, &contents.verdicts[..applied.head.count as usize])
+    }
+
+    fn testimony(&self) -> Testimony {
+        let contents = self.peers.store.contents();
+        Testimony {
+            known: contents.standing.known.clone(),
+            damaged: !contents.standing.whole,
+            vote: contents.vote.map_or(LeaderId { term: 0, node_id: 0 }, |vote| vote.leader_id),
+            // Every log begins with the same entry, which is no history.
+            last: contents.last_held().filter(|last| last.index > 0),
+        }
+    }
+
+    /// Asks every peer, again and again, until the answers are enough.
+    async fn survey(&self) -> Findings<LeaderId, Option<LogId>> {
+        let me = self.peers.me;
+        let ask = |seat, pause| async move {
+            sleep(pause).await;
+            (seat, self.peers.call(seat, Request::Testify).await)
+        };
+        let others = (0..self.seats).filter(|&seat| seat != me);
+        let mut calls: FuturesUnordered<_> = others.map(|s| ask(s, Duration::ZERO)).collect();
+        let mut survey = Survey::new(me, self.seats);
+        let mut grace_ends = None;
+        loop {
+            let findings = survey.conclude(&self.testimony());
+            grace_ends = findings.and(grace_ends.or_else(|| Some(Instant::now() + SURVEY_GRACE)));
+            let answer = match grace_ends {
+                Some(_) if survey.has_heard_all() => None,
+                Some(end) => timeout_at(end, calls.next()).await.ok().flatten(),
+                None => calls.next().await,
+            };
+            match (answer, findings) {
+                (None, Some(findings)) => return findings,
+                (None, None) => unreachable!("a survey without peers concludes at once"),
+                (Some((seat, reply)), _) => {
+                    if let Some((Reply::Testimony(testimony), _)) = reply {
+                        survey.hear(seat, testimony);
+                    }
+                    calls.push(ask(seat, SURVEY_RETRY));
+                }
+            }
+        }
+    }
+
+    /// Waits for a leader to bring the log up to the floor.
+    async fn catch_up(&self) -> Result<(), Fault> {
+        let reached = async {
+            while self.testimony().last < *self.peers.floor.lock() {
+                sleep(CATCH_UP_POLL).await;
+            }
+        };
+        // The floor may be an uncommitted entry of a peer that has since died, which would bar
+        // every candidate left. Any later survey is as sound as the first.
+        let lower_floor = async {
+            loop {
+                sleep(CATCH_UP_POLL * POLLS_PER_SURVEY).await;
+                let found = self.survey().await.floor;
+                let mut floor = self.peers.floor.lock();
+                *floor = found.min(*floor);
+            }
+        };
+        tokio::select! { biased; () = reached => {}, () = lower_floor => {} }
+        self.peers.store.save_standing(|standing| standing.whole = true).await?;
+        self.caught_up.store(true, Ordering::Release);
+        tracing::info!("the replica has caught up");
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Answering the other replicas.
+
+use bytes::Bytes;
+use openraft::{LogIdOptionExt, ReadPolicy, Snapshot};
+
+use super::Replica;
+use crate::{
+    Head, Machine, Record,
+    storage::Image,
+    wire::{Piece, Reply, Request, Stamped, Testimony},
+};
+
+/// Far above the judge's state for ten times the planned pool.
+const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
+
+impl<M: Machine> Replica<M> {
+    /// Answers a peer's call.
+    pub async fn handle(&self, request: &[u8]) -> Bytes {
+        let reply = match Stamped::decode(request) {
+            Some(Stamped { known, message }) if self.peers.learn(&known).is_ok() => {
+                self.answer(message).await
+            }
+            _ => None,
+        };
+        self.peers.stamp(reply.unwrap_or(Reply::Refused)).encode()
+    }
+
+    /// If a majority still follows this replica: how many entries it has applied, and their chain.
+    /// They include every entry that was committed when the call began.
+    pub async fn read_point(&self) -> Option<(u64, Head)> {
+        self.caught_up()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        let applied = self.applied.lock();
+        Some((applied.meta.last_log_id.next_index(), applied.head))
+    }
+
+    async fn answer(&self, request: Request) -> Option<Reply> {
+        let raft = self.raft.get();
+        Some(match request {
+            Request::Testify => Reply::Testimony(self.testify().await?),
+            Request::PreVote(ask) | Request::Vote(ask) if !self.peers.may_elect(&ask) => {
+                Reply::Refused
+            }
+            Request::PreVote(ask) => Reply::Vote(raft?.pre_vote(ask).await.ok()?),
+            Request::Vote(ask) => Reply::Vote(raft?.vote(ask).await.ok()?),
+            Request::Append(entries) => {
+                Reply::Append(raft?.append_entries(entries).await.ok()?.map_err(Into::into))
+            }
+            Request::Verdict(verdict) => Reply::Stored(self.receive_verdict(verdict).await?),
+            Request::Snapshot(piece) => self.receive_piece(piece).await?,
+            Request::ReadPoint => {
+                let (entries, head) = self.read_point().await?;
+                Reply::ReadPoint(entries, head)
+            }
+        })
+    }
+
+    /// The asker's incarnation has been learned by now. So a promise of this replica either shows
+    /// in the testimony, or is stamped with that incarnation, even after a restart.
+    async fn testify(&self) -> Option<Testimony> {
+        let testimony = self.testimony();
+        if *self.saved.lock() != testimony.known {
+            self.peers.store.save_standing(|_| {}).await.ok()?;
+            *self.saved.lock() = testimony.known.clone();
+        }
+        Some(testimony)
+    }
+
+    /// Only committed verdicts are ever sent, so they can be kept whoever leads.
+    async fn receive_verdict(&self, verdict: Option<(Record, Bytes)>) -> Option<u64> {
+        self.raft.get()?;
+        let store = &self.peers.store;
+        let stored = || store.contents().verdicts.len() as u64;
+        if let Some((record, evidence)) = verdict.filter(|(next, _)| next.index == stored() + 1) {
+            record.covers(&evidence).then_some(())?;
+            store.save_verdict(record, evidence).await.ok()?;
+        }
+        Some(stored())
+    }
+
+    async fn receive_piece(&self, piece: Piece) -> Option<Reply> {
+        let raft = self.raft.get()?;
+        let Piece { vote, meta, head, offset, bytes, is_last } = piece;
+        let state = {
+            let (snapshot, state) = &mut *self.arriving.lock();
+            let this = (Some(vote), meta.last_log_id);
+            if offset == 0 {
+                (*snapshot, *state) = (this, Vec::new());
+            }
+            if *snapshot != this || offset != state.len() || offset > MAX_SNAPSHOT_BYTES {
+                return None;
+            }
+            state.extend_from_slice(&bytes);
+            if !is_last {
+                return Some(Reply::More);
+            }
+            Bytes::from(std::mem::take(state))
+        };
+        // The verdicts may have gone to an earlier life of this replica.
+        self.peers.store.contents().head_at(head.count)?;
+        let snapshot = Snapshot { meta, snapshot: Image { head, state } };
+        Some(Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?.vote))
+    }
+}

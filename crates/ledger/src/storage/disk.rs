@@ -1,0 +1,124 @@
+//! Where a replica's database lives, and what can go wrong with it.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use redb::{Builder, Database};
+use tokio::sync::oneshot;
+
+use crate::rejoin::Incarnation;
+
+/// A place for one redb database.
+pub trait Disk: Send + Sync + 'static {
+    /// Opens the database with `builder`'s settings, or makes an empty one. May block.
+    fn open(&self, builder: &Builder) -> Result<Database, Fault>;
+
+    /// Moves a corrupt database out of the way, so that `open` makes an empty one. May block.
+    fn set_aside(&self) -> io::Result<()>;
+
+    /// Runs work that blocks on this disk, somewhere that it holds up no heartbeat.
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>);
+}
+
+/// Why a replica had to stop and start again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// There is no room to write.
+    #[error("the disk is full; nothing saved is lost, and the replica resumes once there is room")]
+    Full,
+    /// The disk refuses for another reason.
+    #[error("the disk cannot be used: {0}")]
+    Unusable(String),
+    /// The disk holds something other than what was written.
+    #[error("the database is corrupt: {0}")]
+    Corrupt(String),
+    /// The pool file lists more or fewer verifiers than the ledger was founded with.
+    #[error("this ledger has {0} seats; the pool file must list exactly that many verifiers")]
+    OtherPool(usize),
+    /// Peers know of a later life than this disk does.
+    #[error("the disk is empty or old: peers have seen start number {} of this seat", .0.count)]
+    Outlived(Incarnation),
+    /// Two replicas, or two runs of one, made different verdicts from the same log.
+    #[error("the chain differs at verdict {0}: do all verifiers run the same version?")]
+    Forked(u64),
+    /// Raft gave up.
+    #[error("Raft stopped: {0}")]
+    Raft(String),
+    /// An earlier fault has closed the database.
+    #[error("the database is closed")]
+    Closed,
+}
+
+impl<E: Into<redb::Error>> From<E> for Fault {
+    fn from(error: E) -> Self {
+        use redb::Error::*;
+        match error.into() {
+            Io(error) => match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                    Self::Full
+                }
+                ErrorKind::InvalidData | ErrorKind::UnexpectedEof => {
+                    Self::Corrupt(error.to_string())
+                }
+                _ => Self::Unusable(error.to_string()),
+            },
+            error @ (Corrupted(_) | UpgradeRequired(_) | TableTypeMismatch(_)) => {
+                Self::Corrupt(error.to_string())
+            }
+            error => Self::Unusable(error.to_string()),
+        }
+    }
+}
+
+impl From<Fault> for io::Error {
+    fn from(fault: Fault) -> Self {
+        Self::other(fault)
+    }
+}
+
+pub(super) async fn run<T: Send + 'static>(
+    disk: &dyn Disk,
+    work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
+) -> Result<T, Fault> {
+    let (done, result) = oneshot::channel();
+    disk.spawn(Box::new(move || drop(done.send(work()))));
+    result.await.map_err(|_| Fault::Closed)?
+}
+
+/// A verifier's data directory.
+#[derive(Clone, Debug)]
+pub struct Directory(PathBuf);
+
+impl Directory {
+    /// The directory at `path`, which is made when first needed.
+    pub fn new(path: &Path) -> Self {
+        Self(path.to_owned())
+    }
+
+    fn file(&self) -> PathBuf {
+        self.0.join("ledger.redb")
+    }
+}
+
+impl Disk for Directory {
+    fn open(&self, builder: &Builder) -> Result<Database, Fault> {
+        fs::create_dir_all(&self.0)?;
+        let database = builder.create(self.file())?;
+        // A synced file can still vanish in a power cut if the names that lead to it are not.
+        for directory in self.0.canonicalize()?.ancestors().take(2) {
+            File::open(directory)?.sync_all()?;
+        }
+        Ok(database)
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        fs::rename(self.file(), self.file().with_extension("corrupt"))
+    }
+
+    fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work);
+    }
+}

@@ -1,0 +1,193 @@
+//! Applying committed commands, and snapshots of the result.
+//!
+//! Invariants:
+//! - The machine lives in memory. After a start it is rebuilt from the last snapshot and the log,
+//!   so each command takes effect exactly once, whatever crashed in between.
+//! - A snapshot names its verdicts by their head and is saved after them, so it stays small and
+//!   yet never outlives the evidence that the purged log held.
+
+use std::{error::Error, io, sync::Arc};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder, StoredMembership,
+    alias::{SnapshotOf, StoredMembershipOf},
+    storage::{EntryResponder, RaftStateMachine},
+};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::{Change, Contents, Fault, Image, Store};
+use crate::{
+    Draft, Head,
+    raft::{LogId, SnapshotMeta, Types},
+};
+
+/// What one entry costs to keep, beside its command.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+
+/// The replicated state. Given the same commands, every replica must compute the same bits.
+pub trait Machine: Send + 'static {
+    /// Applies one committed command and returns the verdicts that follow from it, which take the
+    /// next places in the chain. A proposer that saw no answer sends its command again, so the
+    /// machine has to recognise repeats.
+    fn apply(&mut self, command: &[u8]) -> Vec<Draft>;
+
+    /// The whole state.
+    fn snapshot(&self) -> Vec<u8>;
+
+    /// Replaces the whole state with a snapshot.
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>>;
+}
+
+/// A machine, and how far along the log it is.
+pub struct Applied<M> {
+    pub machine: M,
+    pub head: Head,
+    pub meta: SnapshotMeta,
+}
+
+/// The machine, as openraft sees it.
+pub struct Applier<M> {
+    store: Arc<Store>,
+    applied: Arc<Mutex<Applied<M>>>,
+    progress: watch::Sender<()>,
+    compact_after_bytes: usize,
+    bytes_since_snapshot: usize,
+}
+
+impl<M: Machine> Applier<M> {
+    /// Brings a blank `machine` to the store's snapshot. `progress` is told of every change.
+    pub fn new(
+        store: Arc<Store>,
+        machine: M,
+        progress: watch::Sender<()>,
+        compact_after_bytes: usize,
+    ) -> Result<Self, Fault> {
+        let applied = Applied { machine, head: Head::default(), meta: SnapshotMeta::default() };
+        let applied = Arc::new(Mutex::new(applied));
+        let snapshot = store.contents().snapshot.clone();
+        let applier =
+            Self { store, applied, progress, compact_after_bytes, bytes_since_snapshot: 0 };
+        if let Some((meta, image)) = snapshot {
+            applier.restore(meta, &image)?;
+        }
+        Ok(applier)
+    }
+
+    /// The state, for reading.
+    pub fn applied(&self) -> Arc<Mutex<Applied<M>>> {
+        self.applied.clone()
+    }
+
+    fn restore(&self, meta: SnapshotMeta, image: &Image) -> Result<(), Fault> {
+        if self.store.contents().head_at(image.head.count) != Some(image.head) {
+            return Err(Fault::Forked(image.head.count));
+        }
+        let mut applied = self.applied.lock();
+        let restored = applied.machine.restore(&image.state);
+        restored.map_err(|why| Fault::Unusable(format!("its snapshot cannot be read: {why}")))?;
+        (applied.head, applied.meta) = (image.head, meta);
+        self.progress.send_replace(());
+        Ok(())
+    }
+
+    async fn apply_command(&mut self, command: &[u8]) -> Result<(), Fault> {
+        self.bytes_since_snapshot += command.len();
+        let drafts = self.applied.lock().machine.apply(command);
+        for Draft { body, evidence } in drafts {
+            let record = self.applied.lock().head.link(body, blake3::hash(&evidence).into());
+            let head = record.head();
+            self.store.save_verdict(record, evidence).await?;
+            self.applied.lock().head = head;
+        }
+        Ok(())
+    }
+}
+
+impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
+    type SnapshotData = Image;
+    type SnapshotBuilder = Unsaved;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let meta = self.applied.lock().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, proposer)) = entries.try_next().await? {
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(command) => self.apply_command(&command.0).await?,
+                EntryPayload::Membership(seats) => {
+                    self.applied.lock().meta.last_membership =
+                        StoredMembership::new(Some(entry.log_id), seats);
+                }
+            }
+            self.bytes_since_snapshot += ENTRY_OVERHEAD_BYTES;
+            self.applied.lock().meta.last_log_id = Some(entry.log_id);
+            if let Some(proposer) = proposer {
+                proposer.send(());
+            }
+        }
+        self.progress.send_replace(());
+        Ok(())
+    }
+
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Unsaved> {
+        // Waiting for as much log as there is state keeps snapshots under half of all writing.
+        let state_bytes = self.store.contents().snapshot.as_ref().map_or(0, |(_, i)| i.state.len());
+        if !force && self.bytes_since_snapshot < self.compact_after_bytes.max(state_bytes) {
+            return None;
+        }
+        self.bytes_since_snapshot = 0;
+        let applied = self.applied.lock();
+        let image = Image { head: applied.head, state: Bytes::from(applied.machine.snapshot()) };
+        Some(Unsaved { store: self.store.clone(), meta: applied.meta.clone(), image })
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Unsaved {
+        self.try_create_snapshot_builder(true).await.expect("a forced snapshot is never put off")
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
+        self.restore(meta.clone(), &image).map_err(|fault| self.store.fail(fault))?;
+        self.bytes_since_snapshot = 0;
+        Unsaved { store: self.store.clone(), meta: meta.clone(), image }.build_snapshot().await?;
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Image>>> {
+        let snapshot = self.store.contents().snapshot.clone();
+        Ok(snapshot.map(|(meta, snapshot)| openraft::Snapshot { meta, snapshot }))
+    }
+}
+
+/// A snapshot that has been taken but not yet written.
+pub struct Unsaved {
+    store: Arc<Store>,
+    meta: SnapshotMeta,
+    image: Image,
+}
+
+impl RaftSnapshotBuilder<Types> for Unsaved {
+    type SnapshotData = Image;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Image>> {
+        let (meta, image) = (self.meta.clone(), self.image.clone());
+        let edit = |contents: &mut Contents| {
+            // A leader's later snapshot may have been installed since this one was taken.
+            let held = contents.snapshot.as_ref().and_then(|(held, _)| held.last_log_id);
+            Ok((held <= meta.last_log_id).then(|| {
+                contents.snapshot = Some((meta.clone(), image.clone()));
+                Change::Snapshot(meta, image)
+            }))
+        };
+        self.store.write(edit).await?;
+        Ok(openraft::Snapshot { meta: self.meta.clone(), snapshot: self.image.clone() })
+    }
+}

@@ -1,0 +1,235 @@
+//! What a replica holds: in memory for reading, and on disk for the next start.
+//!
+//! Invariants:
+//! - Changes reach the disk in the order in which they reached memory, each batch in one synced
+//!   transaction. So the disk always holds some earlier state of the memory.
+//! - Nothing is promised to a peer until its [`Synced`] has resolved.
+//! - After the first fault nothing more is written: the replica starts again from its disk.
+
+mod disk;
+mod log;
+mod machine;
+#[cfg(test)]
+mod suite;
+mod tables;
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+pub use disk::{Directory, Disk, Fault};
+pub use log::Log;
+pub use machine::{Applied, Applier, Machine};
+use openraft::storage::IOFlushed;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use redb::Database;
+use serde::{Deserialize, Serialize};
+use tables::Change;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{
+    Head, Record,
+    raft::{Entry, LogId, SnapshotMeta, Types, Vote},
+    rejoin::Incarnations,
+};
+
+/// Changes that may wait for the disk. Beyond this, Raft waits too.
+const WAITING_CHANGES: usize = 64;
+
+/// Everything on a replica's disk but the evidence.
+#[derive(Default)]
+pub struct Contents {
+    pub standing: Standing,
+    pub vote: Option<Vote>,
+    /// The last entry that a snapshot has replaced.
+    pub purged: Option<LogId>,
+    pub entries: VecDeque<Entry>,
+    pub snapshot: Option<(SnapshotMeta, Image)>,
+    /// Committed, but after a start or ahead of a snapshot, not all applied yet.
+    pub verdicts: Vec<Record>,
+}
+
+/// What rejoining has to remember.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub known: Incarnations,
+    /// False on an empty disk, or one known to be old, until the replica has caught up.
+    pub whole: bool,
+}
+
+/// The machine's state at one point of the log, and the verdicts that it had reached by then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image {
+    pub head: Head,
+    pub state: Bytes,
+}
+
+impl Contents {
+    /// The last entry of the log.
+    pub fn last_in_log(&self) -> Option<LogId> {
+        self.entries.back().map(|entry| entry.log_id).or(self.purged)
+    }
+
+    /// The last entry held in any form: a snapshot is acknowledged before the log is cut to it.
+    pub fn last_held(&self) -> Option<LogId> {
+        self.last_in_log().max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
+    }
+
+    /// The head of the first `count` verdicts, if that many are here.
+    pub fn head_at(&self, count: u64) -> Option<Head> {
+        match count.checked_sub(1) {
+            None => Some(Head::default()),
+            Some(last) => self.verdicts.get(last as usize).map(Record::head),
+        }
+    }
+}
+
+/// Who is told once a change is on disk.
+enum Synced {
+    Caller(oneshot::Sender<()>),
+    Raft(IOFlushed<Types>),
+}
+
+/// One life's access to the disk.
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    database: Arc<RwLock<Option<Database>>>,
+    contents: Mutex<Contents>,
+    changes: mpsc::Sender<(Option<Change>, Synced)>,
+    fault: watch::Sender<Option<Fault>>,
+}
+
+impl Store {
+    /// Checks the disk and reads it.
+    pub async fn open(disk: Arc<dyn Disk>) -> Result<Arc<Self>, Fault> {
+        let opening = disk.clone();
+        let (database, contents) = disk::run(&*disk, move || tables::open(&*opening)).await?;
+        let database = Arc::new(RwLock::new(Some(database)));
+        let (changes, queue) = mpsc::channel(WAITING_CHANGES);
+        let fault = watch::Sender::new(None);
+        tokio::spawn(write_behind(disk.clone(), database.clone(), queue, fault.clone()));
+        Ok(Arc::new(Self { disk, database, contents: Mutex::new(contents), changes, fault }))
+    }
+
+    /// Releases the disk for the next life, whoever still holds this store.
+    pub async fn close(&self) {
+        let database = self.database.clone();
+        let close = move || {
+            database.write().take();
+            Ok(())
+        };
+        disk::run(&*self.disk, close).await.ok();
+    }
+
+    /// The state in memory, which may be ahead of the disk.
+    pub fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock()
+    }
+
+    /// Ends this life. Returns the fault, for the caller to pass on.
+    pub fn fail(&self, fault: Fault) -> Fault {
+        report(&self.fault, &fault);
+        fault
+    }
+
+    /// Waits for the fault that ends this life.
+    pub async fn failed(&self) -> Fault {
+        let mut faults = self.fault.subscribe();
+        let fault = faults.wait_for(Option::is_some).await.map(|fault| fault.clone());
+        fault.ok().flatten().unwrap_or(Fault::Closed)
+    }
+
+    /// Changes the standing, and waits until that and all before it are on disk.
+    pub async fn save_standing(&self, edit: impl FnOnce(&mut Standing)) -> Result<(), Fault> {
+        self.write(|contents| {
+            edit(&mut contents.standing);
+            Ok(Some(Change::Standing(contents.standing.clone())))
+        })
+        .await
+    }
+
+    /// Replaces the vote, and waits until it is on disk.
+    pub async fn save_vote(&self, vote: Vote) -> Result<(), Fault> {
+        self.write(|contents| Ok(Some(Change::Vote(*contents.vote.insert(vote))))).await
+    }
+
+    /// Adds the next verdict, and waits until it is on disk. One that is here already must match.
+    pub async fn save_verdict(&self, record: Record, evidence: Bytes) -> Result<(), Fault> {
+        self.write(|contents| {
+            if contents.head_at(record.index) == Some(record.head()) {
+                return Ok(None);
+            }
+            let last = contents.verdicts.last().map(Record::head).unwrap_or_default();
+            if !last.leads_to(&record) {
+                return Err(Fault::Forked(record.index));
+            }
+            contents.verdicts.push(record.clone());
+            Ok(Some(Change::Verdict(record, evidence)))
+        })
+        .await
+    }
+
+    /// Reads a verdict's evidence back, and checks it against the chain.
+    pub async fn evidence(&self, record: Record) -> Result<Bytes, Fault> {
+        // The record may still be on its way to the disk.
+        self.write(|_| Ok(None)).await?;
+        let database = self.database.clone();
+        let read =
+            move || tables::evidence(database.read().as_ref().ok_or(Fault::Closed)?, &record);
+        disk::run(&*self.disk, read).await.map_err(|fault| self.fail(fault))
+    }
+
+    async fn write(
+        &self,
+        edit: impl FnOnce(&mut Contents) -> Result<Option<Change>, Fault>,
+    ) -> Result<(), Fault> {
+        let (synced, wait) = oneshot::channel();
+        self.submit(edit, Synced::Caller(synced)).await?;
+        wait.await.map_err(|_| Fault::Closed)
+    }
+
+    async fn submit(
+        &self,
+        edit: impl FnOnce(&mut Contents) -> Result<Option<Change>, Fault>,
+        synced: Synced,
+    ) -> Result<(), Fault> {
+        let place = self.changes.reserve().await.map_err(|_| Fault::Closed)?;
+        // Queued under the lock, so that the disk sees the order that memory saw.
+        let mut contents = self.contents.lock();
+        place.send((edit(&mut contents).map_err(|fault| self.fail(fault))?, synced));
+        Ok(())
+    }
+}
+
+/// Writes whatever has queued up in one transaction, so a slow disk makes batches, not delays.
+async fn write_behind(
+    disk: Arc<dyn Disk>,
+    database: Arc<RwLock<Option<Database>>>,
+    mut queue: mpsc::Receiver<(Option<Change>, Synced)>,
+    faults: watch::Sender<Option<Fault>>,
+) {
+    let mut batch = Vec::new();
+    while queue.recv_many(&mut batch, WAITING_CHANGES).await > 0 {
+        let changes: Vec<_> = batch.iter_mut().filter_map(|(change, _)| change.take()).collect();
+        if !changes.is_empty() {
+            let database = database.clone();
+            let commit =
+                move || tables::commit(database.read().as_ref().ok_or(Fault::Closed)?, &changes);
+            if let Err(fault) = disk::run(&*disk, commit).await {
+                return report(&faults, &fault);
+            }
+        }
+        for (_, synced) in batch.drain(..) {
+            match synced {
+                Synced::Caller(caller) => caller.send(()).unwrap_or_default(),
+                Synced::Raft(raft) => raft.io_completed(Ok(())),
+            }
+        }
+    }
+}
+
+/// Keeps the first fault: the later ones only follow from it.
+fn report(faults: &watch::Sender<Option<Fault>>, fault: &Fault) {
+    faults.send_modify(|first| {
+        first.get_or_insert_with(|| fault.clone());
+    });
+}
