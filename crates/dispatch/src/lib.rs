@@ -1,1 +1,3 @@
 //! What a gateway decides: routes, draws, canaries and settlement, without I/O.
+
+pub mod canary;
