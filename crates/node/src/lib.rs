@@ -1,5 +1,6 @@
 //! The four roles: gateway, volunteer, auditor and verifier.
 
+pub mod operator;
 mod setup;
 
 pub use setup::Trusted;

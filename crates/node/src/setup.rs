@@ -2,6 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
+use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Pool, PoolSecret};
 
 /// The settings of a gateway, an auditor or a verifier.
@@ -13,6 +14,8 @@ pub struct Trusted {
     pub secret: PoolSecret,
     /// Its node key, which the pool file lists.
     pub identity: Identity,
+    /// The weights that the pool file names.
+    pub model: Model,
     /// Where it takes links.
     pub listen: std::net::SocketAddr,
     /// Where it serves HTTP.

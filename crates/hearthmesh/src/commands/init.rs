@@ -1,0 +1,89 @@
+//! `hearthmesh init`: the files of a new pool.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_model::Model;
+use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
+
+use super::Outcome;
+
+const STAND_IN_WIDTH: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to write to
+    dir: PathBuf,
+    /// The gateways' hosts; links take port 7100 and HTTP 8100
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    gateways: Vec<String>,
+    /// The auditors' hosts; links take port 7200 and HTTP 8200
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    auditors: Vec<String>,
+    /// The verifiers' hosts, best five; links take port 7300 and HTTP 8300
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    verifiers: Vec<String>,
+    /// The gateways will serve HTTPS
+    #[arg(long)]
+    https: bool,
+    /// The weights to serve [default: new stand-in weights]
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
+    /// The most rows (tokens) in one request
+    #[arg(long, default_value_t = 256)]
+    max_rows: usize,
+    /// The pool's own relay, for volunteers that cannot reach each other
+    #[arg(long, value_name = "URL")]
+    relay: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<Outcome> {
+    let model = match &args.model {
+        Some(path) => {
+            Model::open(path).with_context(|| format!("cannot use {}", path.display()))?
+        }
+        None => Model::generate(rand::random(), STAND_IN_WIDTH),
+    };
+    let dir = PoolDir(args.dir);
+    let (pool, _) = dir.found(&Plan {
+        model,
+        max_rows: args.max_rows,
+        verification: true,
+        relay: args.relay,
+        gateways: place(&args.gateways, 7100, if args.https { "https" } else { "http" })?,
+        auditors: place(&args.auditors, 7200, "http")?,
+        verifiers: place(&args.verifiers, 7300, "http")?,
+    })?;
+
+    println!("Public:            {}, {}", dir.pool_file().display(), dir.model_file().display());
+    println!("Trusted machines:  {}", dir.secret_file().display());
+    for role in Role::ALL {
+        for (index, peer) in role.peers(&pool).iter().enumerate() {
+            let key = dir.key_file(role, index);
+            println!(
+                "{role:<8} {index}:        {}  at {}, {}",
+                key.display(),
+                peer.address,
+                peer.url
+            );
+        }
+    }
+    println!("To change a port, edit the pool file before copying it. Next: docs/operating.md");
+    Ok(Outcome::Fine)
+}
+
+/// A host that is named again gets the next ports.
+fn place(hosts: &[String], first_link_port: usize, scheme: &str) -> Result<Vec<Addresses>> {
+    let nodes = hosts.iter().enumerate().map(|(index, host)| {
+        let name = host.bytes().all(|b| b.is_ascii_alphanumeric() || b"-._".contains(&b));
+        let ipv6 = host.starts_with('[') && host.ends_with(']');
+        ensure!(
+            !host.is_empty() && (name || ipv6),
+            "`{host}` is not a host; give a name or an address, with no scheme and no port"
+        );
+        let port = first_link_port + hosts[..index].iter().filter(|other| *other == host).count();
+        let url = format!("{scheme}://{host}:{}", port + 1000);
+        Ok(Addresses { address: format!("{host}:{port}"), url })
+    });
+    nodes.collect()
+}

@@ -1,0 +1,30 @@
+//! `hearthmesh invite`: leave for one volunteer to join.
+
+use anyhow::Result;
+use hearthmesh_node::operator::fresh_serial;
+use hearthmesh_protocol::{Invitation, Stage, Terms};
+
+use super::Outcome;
+use crate::settings::OperatorArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The stage to serve, from 1 to 8; the dashboard shows which are short
+    #[arg(long, value_parser = stage)]
+    stage: Stage,
+    #[command(flatten)]
+    operator: OperatorArgs,
+}
+
+fn stage(text: &str) -> Result<Stage, &'static str> {
+    Stage::try_from(text.parse().unwrap_or(0u8))
+}
+
+pub fn run(args: Args) -> Result<Outcome> {
+    let (_, secret) = args.operator.load()?;
+    let serial = fresh_serial();
+    let terms = Terms { serial, stage: args.stage, index: None, escorts: None };
+    println!("{}", Invitation::issue(&secret.authority(), terms));
+    eprintln!("Good for one machine. To withdraw it: hearthmesh revoke invitation {serial}");
+    Ok(Outcome::Fine)
+}

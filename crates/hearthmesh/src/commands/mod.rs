@@ -1,0 +1,58 @@
+//! One file for each command. Each builds the runtime that suits it.
+
+mod init;
+mod invite;
+mod token;
+
+use anyhow::Result;
+use tokio::{
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a new pool's keys, secret, model file and pool file
+    Init(init::Args),
+    /// Invite a volunteer
+    Invite(invite::Args),
+    /// Make a token for a user or an operator
+    Token(token::Args),
+}
+
+/// How a command ended that could do its job. One that could not gives an error.
+pub enum Outcome {
+    Fine,
+    /// A promise or a check failed.
+    Failed,
+}
+
+impl Command {
+    pub fn run(self) -> Result<Outcome> {
+        match self {
+            Self::Init(args) => init::run(args),
+            Self::Invite(args) => invite::run(args),
+            Self::Token(args) => token::run(args),
+        }
+    }
+}
+
+/// Runs a node on `threads` threads until it fails, or until SIGINT or SIGTERM.
+fn run_node(threads: usize, node: impl Future<Output = Result<()>>) -> Result<Outcome> {
+    let runtime = match threads {
+        0 | 1 => Builder::new_current_thread().enable_all().build()?,
+        _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build()?,
+    };
+    let ended = runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            ended = node => ended,
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+        }
+    });
+    // Nodes survive being killed, so there is no call to wait for a stuck disk.
+    runtime.shutdown_background();
+    ended.map(|()| Outcome::Fine)
+}

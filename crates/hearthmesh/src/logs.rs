@@ -1,0 +1,31 @@
+//! Structured logs, on standard error.
+
+use std::io::{self, IsTerminal};
+
+use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Logs")]
+pub struct Args {
+    /// What to log: a level, or a list such as `warn,hearthmesh_node=debug`
+    #[arg(long, global = true, env = "HEARTHMESH_LOG", value_name = "FILTER")]
+    #[arg(default_value = "warn,hearthmesh=info")]
+    log: Targets,
+    /// Log one JSON object a line
+    #[arg(long, global = true, env = "HEARTHMESH_LOG_JSON")]
+    log_json: bool,
+}
+
+impl Args {
+    pub fn start(self) {
+        // Reporting a failed write would panic, and a full disk must not stop a node.
+        let lines = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+        let lines = if self.log_json {
+            lines.json().flatten_event(true).boxed()
+        } else {
+            lines.with_ansi(io::stderr().is_terminal()).boxed()
+        };
+        tracing_subscriber::registry().with(lines).with(self.log).init();
+    }
+}

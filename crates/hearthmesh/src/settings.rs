@@ -1,0 +1,152 @@
+//! The options that several commands share. Each mistake is refused with how to mend it.
+
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use hearthmesh_model::Model;
+use hearthmesh_node::{
+    Trusted,
+    operator::{PoolDir, Role, read_secret},
+};
+use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret};
+
+/// The pool's public files.
+#[derive(clap::Args)]
+pub struct PoolArgs {
+    /// The pool file
+    #[arg(long, env = "HEARTHMESH_POOL", default_value = "pool.toml", value_name = "FILE")]
+    pub pool: PathBuf,
+}
+
+impl PoolArgs {
+    pub fn load(&self) -> Result<Pool> {
+        let shown = self.pool.display();
+        let text = fs::read_to_string(&self.pool).with_context(|| {
+            format!("cannot read {shown}; give --pool the pool file that `hearthmesh init` made")
+        })?;
+        Pool::from_toml(&text).with_context(|| format!("{shown} is not a usable pool file"))
+    }
+
+    /// The model at `path`, or else beside the pool file, if it is the one that `pool` serves.
+    pub fn model(&self, pool: &Pool, path: Option<&PathBuf>) -> Result<Model> {
+        let path = path.cloned().unwrap_or_else(|| self.dir().model_file());
+        let shown = path.display();
+        let model = Model::open(&path)
+            .with_context(|| format!("cannot use {shown}; give --model the pool's model file"))?;
+        ensure!(model.id() == pool.model, "{shown} holds other weights; copy the pool's again");
+        Ok(model)
+    }
+
+    pub fn dir(&self) -> PoolDir {
+        PoolDir(self.pool.with_file_name(""))
+    }
+}
+
+/// The pool file and its secret.
+#[derive(clap::Args)]
+pub struct OperatorArgs {
+    #[command(flatten)]
+    pub public: PoolArgs,
+    /// The pool's secret [default: pool.secret, beside the pool file]
+    #[arg(long, env = "HEARTHMESH_SECRET_FILE", value_name = "FILE")]
+    secret: Option<PathBuf>,
+}
+
+impl OperatorArgs {
+    pub fn load(&self) -> Result<(Pool, PoolSecret)> {
+        let pool = self.public.load()?;
+        let path = self.secret.clone().unwrap_or_else(|| self.public.dir().secret_file());
+        let secret = read_secret(&path).context("give --secret the pool's secret file")?;
+        let secret = PoolSecret(secret);
+        ensure!(
+            secret.authority().public_key() == pool.authority,
+            "{} is another pool's secret; use the one that was made with {}",
+            path.display(),
+            self.public.pool.display(),
+        );
+        Ok((pool, secret))
+    }
+}
+
+/// The settings of a gateway, an auditor or a verifier.
+#[derive(clap::Args)]
+pub struct TrustedArgs {
+    #[command(flatten)]
+    operator: OperatorArgs,
+    /// This node's key file, which says which of the pool's nodes it is
+    #[arg(long, env = "HEARTHMESH_KEY_FILE", value_name = "FILE")]
+    key: PathBuf,
+    /// The model file [default: model.safetensors, beside the pool file]
+    #[arg(long, env = "HEARTHMESH_MODEL", value_name = "FILE")]
+    model: Option<PathBuf>,
+    /// Where this node keeps its state; made if missing
+    #[arg(long, env = "HEARTHMESH_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+    /// Where to take links [default: the port of its `address` in the pool file]
+    #[arg(long, env = "HEARTHMESH_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to serve HTTP [default: the port of its `url` in the pool file]
+    #[arg(long, env = "HEARTHMESH_HTTP", value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+}
+
+impl TrustedArgs {
+    pub fn load(&self, role: Role) -> Result<Trusted> {
+        let (pool, secret) = self.operator.load()?;
+        let seed = read_secret(&self.key).context("give --key this node's key file")?;
+        let identity = Identity::from_seed(seed);
+        let peer = self.entry_of(&pool, role, &identity)?;
+        let listen = self.listen.or_else(|| socket_for(&peer.address)).with_context(|| {
+            format!("the address `{}` in the pool file must be `host:port`", peer.address)
+        })?;
+        let http = self.http.or_else(|| socket_for_url(&peer.url)).with_context(|| {
+            format!("the url `{}` in the pool file must be like `http://host:port`", peer.url)
+        })?;
+        ensure!(listen != http, "links and HTTP cannot share {http}; give each its own port");
+        fs::create_dir_all(&self.data_dir).with_context(|| {
+            format!("cannot make {}; give --data-dir a writable folder", self.data_dir.display())
+        })?;
+        let model = self.operator.public.model(&pool, self.model.as_ref())?;
+        let data_dir = self.data_dir.clone();
+        Ok(Trusted { pool: Arc::new(pool), secret, identity, model, listen, http, data_dir })
+    }
+
+    fn entry_of<'a>(&self, pool: &'a Pool, role: Role, identity: &Identity) -> Result<&'a Peer> {
+        let find = |role: Role| role.peers(pool).iter().find(|p| p.key == identity.public_key());
+        if let Some(peer) = find(role) {
+            return Ok(peer);
+        }
+        let shown = self.key.display();
+        match Role::ALL.into_iter().find(|other| find(*other).is_some()) {
+            Some(other) => bail!(
+                "the pool file lists {shown} among the {other}s; run `hearthmesh {other}` with it, \
+                 or give --key one of keys/{role}-*.key"
+            ),
+            None => bail!("the pool file does not list {shown}; use one of its keys/{role}-*.key"),
+        }
+    }
+}
+
+/// Where to listen, so as to be reached at `host:port`. A public address may belong to a router in
+/// front of this machine, so that means every interface; loopback stays loopback.
+fn socket_for(address: &str) -> Option<SocketAddr> {
+    let (host, port) = address.rsplit_once(':')?;
+    let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => IpAddr::from([0u16; 8]),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Some(SocketAddr::new(ip, port.parse().ok()?))
+}
+
+fn socket_for_url(url: &str) -> Option<SocketAddr> {
+    let (scheme, host) = url.trim_end_matches('/').split_once("://")?;
+    let usual_port = [("http", 80), ("https", 443)].into_iter().find(|pair| pair.0 == scheme)?.1;
+    socket_for(host).or_else(|| socket_for(&format!("{host}:{usual_port}")))
+}
