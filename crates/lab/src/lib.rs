@@ -1,1 +1,8 @@
 //! Scenarios, attacks, traffic, faults, the simulator and the promise checks.
+
+pub mod arrivals;
+pub mod cast;
+pub mod cheater;
+pub mod faults;
+pub mod report;
+pub mod scenario;

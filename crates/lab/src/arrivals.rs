@@ -1,0 +1,148 @@
+//! When requests are due, from whom, and with what input. Open loop: nothing here waits for an
+//! answer.
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{Exp1, StandardNormal, Zipf};
+
+use crate::{
+    cast::pick,
+    scenario::{InputKind, Scenario},
+};
+
+/// The standard normal's 99th percentile.
+const Z_99: f64 = 2.326_347_874;
+/// The Zipf exponent of the hot inputs' popularity.
+const HOT_SKEW: f64 = 1.1;
+
+/// One request.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Arrival {
+    /// When it is due, from the start of the traffic.
+    pub at_s: f64,
+    /// Who sends it; 0 is the busiest user.
+    pub user: u32,
+    /// What it holds.
+    pub input: InputPlan,
+}
+
+/// All that decides an input's values. Equal plans give equal inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct InputPlan {
+    /// What the values look like.
+    pub kind: InputKind,
+    /// How many rows.
+    pub rows: usize,
+    /// Of the values.
+    pub seed: u64,
+    /// Its rank among the hot inputs, from 0, if it is one.
+    pub hot: Option<u32>,
+}
+
+/// A scenario's requests, in order, until its `duration_s`.
+pub struct Arrivals<'a> {
+    scenario: &'a Scenario,
+    rng: ChaCha8Rng,
+    users: Zipf<f64>,
+    popularity: Zipf<f64>,
+    /// Drawn when first needed, as there may be very many.
+    hot: rustc_hash::FxHashMap<u32, InputPlan>,
+    now_s: f64,
+    /// The present rate, and when it next changes.
+    stretch: (f64, f64),
+    count: usize,
+}
+
+impl<'a> Arrivals<'a> {
+    /// The same scenario always gives the same requests.
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let traffic = &scenario.traffic;
+        let zipf = |count: u32, skew| Zipf::new(f64::from(count.max(1)), skew).expect("validated");
+        Self {
+            scenario,
+            rng: scenario.rng("arrivals", 0),
+            users: zipf(traffic.users, traffic.user_skew),
+            popularity: zipf(traffic.hot_inputs, HOT_SKEW),
+            hot: Default::default(),
+            now_s: 0.0,
+            stretch: stretch_at(scenario, 0.0),
+            count: 0,
+        }
+    }
+
+    /// Moves on by the time in which `expected` requests are expected.
+    fn advance(&mut self, mut expected: f64) -> Option<f64> {
+        while self.now_s < self.scenario.duration_s {
+            let (rate, until_s) = self.stretch;
+            let room = rate * (until_s - self.now_s);
+            if expected < room {
+                self.now_s += expected / rate;
+                return Some(self.now_s);
+            }
+            expected -= room;
+            self.now_s = until_s;
+            self.stretch = stretch_at(self.scenario, until_s);
+        }
+        None
+    }
+
+    fn hot_input(&mut self) -> InputPlan {
+        let (scenario, rank) = (self.scenario, self.rng.sample(self.popularity) as u32 - 1);
+        *self.hot.entry(rank).or_insert_with(|| {
+            let mut rng = scenario.rng("hot input", rank.into());
+            let place = rng.random::<u32>() as usize;
+            InputPlan { hot: Some(rank), ..fresh_input(scenario, place, &mut rng) }
+        })
+    }
+}
+
+impl Iterator for Arrivals<'_> {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        let traffic = &self.scenario.traffic;
+        let gap = match &traffic.recorded {
+            Some(trace) => trace.requests[self.count % trace.requests.len()].0,
+            None => self.rng.sample(Exp1),
+        };
+        let at_s = self.advance(gap)?;
+        let input = if self.rng.random_bool(traffic.repeat_share) {
+            self.hot_input()
+        } else {
+            fresh_input(self.scenario, self.count, &mut self.rng)
+        };
+        self.count += 1;
+        Some(Arrival { at_s, user: self.rng.sample(self.users) as u32 - 1, input })
+    }
+}
+
+/// A new input, whose size is that at `place` in the trace if there is one.
+fn fresh_input(scenario: &Scenario, place: usize, rng: &mut ChaCha8Rng) -> InputPlan {
+    let (traffic, sizes) = (&scenario.traffic, scenario.traffic.rows);
+    let factor = match &traffic.recorded {
+        Some(trace) => trace.requests[place % trace.requests.len()].1,
+        None => (sizes.p99 / sizes.median).powf(rng.sample::<f64, _>(StandardNormal) / Z_99),
+    };
+    let rows = ((sizes.median * factor).round() as usize).clamp(1, sizes.max);
+    InputPlan { kind: pick(&traffic.inputs, rng), rows, seed: rng.random(), hot: None }
+}
+
+/// The rate at `now_s`, and the next moment at which it may change.
+fn stretch_at(scenario: &Scenario, now_s: f64) -> (f64, f64) {
+    let traffic = &scenario.traffic;
+    let (past, coming) =
+        traffic.phases.split_at(traffic.phases.partition_point(|p| p.at_s <= now_s));
+    let rate = past.last().map_or(traffic.rate, |phase| phase.rate);
+    let until_s = coming.first().map_or(f64::MAX, |phase| phase.at_s).min(scenario.duration_s);
+    let Some(bursts) = traffic.bursts else { return (rate, until_s) };
+
+    let calm_s = bursts.every_s - bursts.for_s;
+    let calm = ((bursts.every_s - bursts.times * bursts.for_s) / calm_s).max(0.0);
+    let edges = ((now_s / bursts.every_s) as u64..).flat_map(|period| {
+        let offset_s = scenario.rng("burst", period).random_range(0.0..calm_s);
+        let start_s = period as f64 * bursts.every_s + offset_s;
+        [(calm, start_s), (bursts.times, start_s + bursts.for_s)]
+    });
+    let (times, edge_s) = edges.into_iter().find(|edge| edge.1 > now_s).expect("periods never end");
+    (rate * times, until_s.min(edge_s))
+}

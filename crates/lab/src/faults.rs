@@ -1,0 +1,59 @@
+//! A scenario's faults: those that it lists, and those drawn from its seed.
+
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::scenario::{Chaos, Fault, Harm, OneWay, Scenario, Target};
+
+/// Left free of drawn faults at the end, so that the pool is seen to recover.
+const CALM_END_S: f64 = 10.0;
+
+/// Every fault, in order of time.
+///
+/// A drawn fault loses the state of one verifier at most. Only whoever carries it out can tell
+/// whether the last such verifier has caught up; until it has, promise 3 allows only a kill.
+pub fn schedule(scenario: &Scenario) -> Vec<Fault> {
+    let mut faults = scenario.faults.clone();
+    if let Some(chaos) = scenario.chaos {
+        let (mut rng, mut at_s) = (scenario.rng("chaos", 0), 0.0);
+        loop {
+            at_s += chaos.mean_gap_s * rng.random_range(0.0..2.0);
+            if at_s + chaos.max_for_s + CALM_END_S > scenario.duration_s {
+                break;
+            }
+            faults.push(draw(scenario, chaos, at_s, &mut rng));
+        }
+    }
+    faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    faults
+}
+
+fn draw(scenario: &Scenario, chaos: Chaos, at_s: f64, rng: &mut impl Rng) -> Fault {
+    let pool = &scenario.pool;
+    let targets = [
+        (Target::Leader, 5),
+        (Target::Verifier(rng.random_range(0..pool.verifiers)), 6),
+        (Target::VerifierMajority, 1),
+        (Target::AllVerifiers, 1),
+        (Target::Gateway(rng.random_range(0..pool.gateways)), 2),
+        (Target::Auditor(rng.random_range(0..pool.auditors)), 2),
+        (Target::AllAuditors, 1),
+        (Target::Volunteers(10.0), 2),
+    ];
+    let target = targets.choose_weighted(rng, |target| target.1).expect("weights above 0").0;
+    let several = matches!(target, Target::VerifierMajority | Target::AllVerifiers);
+    let mut harms = vec![Harm::Kill, Harm::Pause, Harm::CutOff, Harm::CutOff, Harm::FullDisk];
+    if !several {
+        harms.extend([Harm::Wipe, Harm::Rollback]);
+    }
+    let harm = *harms.choose(rng).expect("not empty");
+    let one_way =
+        *[None, None, Some(OneWay::In), Some(OneWay::Out)].choose(rng).expect("not empty");
+    Fault {
+        at_s,
+        for_s: Some(chaos.max_for_s * rng.random::<f64>()),
+        harm,
+        target,
+        age_s: rng.random_range(1.0..30.0),
+        one_way: one_way.filter(|_| harm == Harm::CutOff),
+    }
+}

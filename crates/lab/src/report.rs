@@ -1,0 +1,198 @@
+//! What a drill or a simulated run found.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_protocol::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::{Attack, Fault};
+
+/// One run's report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// The five promises.
+    pub promises: Promises,
+    /// What else is promised, by name; null where the run did not put it to the test.
+    pub also_promised: BTreeMap<String, Option<bool>>,
+    /// How each broken promise was broken, in plain words.
+    pub violations: Vec<String>,
+    /// What became of the requests.
+    pub requests: Requests,
+    /// From when a request was due.
+    pub latency_ms: Latency,
+    /// Must be empty.
+    pub honest_flagged: Vec<Name>,
+    /// One for each `[[cheater]]` table.
+    pub cheaters: Vec<CheaterReport>,
+    /// The volunteers' work, and the auditors'.
+    pub hops: Hops,
+    /// Of all processes of a role, from the first request until the audits have drained.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_s: Option<ByRole>,
+    /// Of a role's largest process.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peak_rss_mib: Option<ByRole>,
+    /// Further figures, with their units in their names.
+    pub figures: BTreeMap<String, f64>,
+    /// The faults that were carried out.
+    pub faults: Vec<FaultReport>,
+    /// The run, second by second.
+    pub timeline: Vec<Second>,
+}
+
+/// Whether each promise held; none where the run did not put it to the test.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promises {
+    /// Promise 1.
+    pub no_false_blame: Option<bool>,
+    /// Promise 2.
+    pub detection: Option<bool>,
+    /// Promise 3.
+    pub saved_verdicts: Option<bool>,
+    /// Promise 4.
+    pub no_majority: Option<bool>,
+    /// Promise 5.
+    pub canary_secrecy: Option<bool>,
+}
+
+/// Counts of requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Requests {
+    /// By users.
+    pub sent: u64,
+    /// Of those.
+    pub answered: u64,
+    /// Wrong answers from routes with no cheater.
+    pub wrong: u64,
+    /// Answers that were marked so.
+    pub unverified: u64,
+    /// Injected by gateways.
+    pub canaries: u64,
+}
+
+/// Percentiles. A failed request is infinitely slow, which JSON has to write as [`f64::MAX`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latency {
+    /// The median.
+    pub p50: f64,
+    /// One request in a hundred is slower.
+    pub p99: f64,
+}
+
+/// What became of one cheater.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheaterReport {
+    /// Who.
+    pub volunteer: Name,
+    /// What it did.
+    pub attack: Attack,
+    /// Hops that it served, canaries included.
+    pub carried: u64,
+    /// Those that it altered.
+    pub altered: u64,
+    /// Requests through it from the start of promise 2's count, or else from the first that it
+    /// altered, until a reader saw the verdict.
+    pub flagged_after_requests: Option<u64>,
+    /// When a reader saw the verdict.
+    pub flagged_at_s: Option<f64>,
+    /// Answers that it altered and that reached a user.
+    pub corrupt_answers: u64,
+}
+
+/// Counts of hops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hops {
+    /// By volunteers.
+    pub served: u64,
+    /// By auditors.
+    pub recomputed_by_trusted: u64,
+}
+
+/// One figure for each role.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ByRole {
+    /// Gateways.
+    pub gateway: f64,
+    /// Auditors, with their escorts.
+    pub auditor: f64,
+    /// Verifiers.
+    pub verifier: f64,
+    /// Volunteers.
+    pub volunteer: f64,
+}
+
+/// One fault, and what clients saw of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultReport {
+    /// As it was carried out.
+    #[serde(flatten)]
+    pub fault: Fault,
+    /// The processes that it hit.
+    pub hit: Vec<String>,
+    /// The requests that were due while it lasted.
+    pub sent_during: u64,
+    /// Those of `sent_during` that got no answer.
+    pub failed_during: u64,
+    /// While it lasted.
+    pub latency_during_ms: Latency,
+    /// In the ten seconds before it.
+    pub latency_before_ms: Latency,
+    /// If it hit the leader and left a majority: from then until verdicts could be read again.
+    pub verdicts_resumed_after_s: Option<f64>,
+}
+
+/// The requests that were due in one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Second {
+    /// How many.
+    pub sent: u32,
+    /// Those that got no answer.
+    pub failed: u32,
+    /// Those whose answer was marked unverified.
+    pub unverified: u32,
+    /// How long they took.
+    pub latency_ms: Latency,
+}
+
+impl Promises {
+    /// Each promise with its name in the report, in order.
+    pub fn named(&self) -> [(&'static str, Option<bool>); 5] {
+        [
+            ("no_false_blame", self.no_false_blame),
+            ("detection", self.detection),
+            ("saved_verdicts", self.saved_verdicts),
+            ("no_majority", self.no_majority),
+            ("canary_secrecy", self.canary_secrecy),
+        ]
+    }
+}
+
+impl Report {
+    /// Whether nothing that was put to the test failed.
+    pub fn passed(&self) -> bool {
+        let five = self.promises.named().map(|(_, held)| held);
+        let broken =
+            five.iter().chain(self.also_promised.values()).any(|held| *held == Some(false));
+        !broken && self.requests.wrong == 0
+    }
+}
+
+impl Latency {
+    /// The percentiles of `samples_ms`, in which none stands for a failed request.
+    pub fn of(samples_ms: impl IntoIterator<Item = Option<f64>>) -> Self {
+        let mut sorted: Vec<_> = samples_ms.into_iter().map(|ms| ms.unwrap_or(f64::MAX)).collect();
+        sorted.sort_unstable_by(f64::total_cmp);
+        let percentile = |percent: usize| {
+            let rank = (sorted.len() * percent).div_ceil(100);
+            sorted.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+        };
+        Self { p50: percentile(50), p99: percentile(99) }
+    }
+}
+
+impl ByRole {
+    /// The sum over gateways, auditors and verifiers.
+    pub fn trusted(&self) -> f64 {
+        self.gateway + self.auditor + self.verifier
+    }
+}

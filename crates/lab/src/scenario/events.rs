@@ -1,0 +1,310 @@
+//! The `[[cheater]]`, `[[quirk]]` and `[[fault]]` tables, and `[chaos]`.
+
+use std::{fmt, str::FromStr};
+
+use hearthmesh_model::Class;
+use hearthmesh_protocol::Name;
+use serde::{Deserialize, Serialize};
+
+/// A `[[cheater]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CheaterPlan {
+    /// Who.
+    pub volunteer: Name,
+    /// The class that it declares; drawn like any other if none.
+    pub class: Option<Class>,
+    /// What it passes on.
+    pub attack: Attack,
+    /// Of its requests.
+    pub share: f64,
+    /// The altered rows' drift, as a multiple of its noise bound.
+    pub strength: f64,
+    /// When it begins.
+    pub from_s: f64,
+    /// When it ends.
+    pub until_s: Option<f64>,
+    /// Which requests it picks.
+    pub schedule: Schedule,
+    /// Strength grows from 0 over this time.
+    pub ramp_s: f64,
+    /// Cheats on the same requests, in the same direction.
+    pub partner: Option<Name>,
+    /// Whether it cheats only while next to its partner.
+    pub only_when_adjacent: bool,
+    /// How it hides.
+    pub evade: Vec<Evasion>,
+}
+
+impl CheaterPlan {
+    /// Whether it uses `evasion`.
+    pub fn evades(&self, evasion: Evasion) -> bool {
+        self.evade.contains(&evasion)
+    }
+}
+
+impl Default for CheaterPlan {
+    fn default() -> Self {
+        Self {
+            volunteer: "s3-0".parse().expect("a good name"),
+            class: None,
+            attack: Attack::Noise,
+            share: 0.05,
+            strength: 1.5,
+            from_s: 0.0,
+            until_s: None,
+            schedule: Schedule::Random,
+            ramp_s: 0.0,
+            partner: None,
+            only_when_adjacent: false,
+            evade: Vec::new(),
+        }
+    }
+}
+
+/// What a cheater passes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Attack {
+    /// Its output plus a random distortion.
+    Noise,
+    /// Its output pushed in one fixed direction.
+    Steer,
+    /// A distortion of a single row.
+    OneRow,
+    /// A distortion of a single value.
+    OneValue,
+    /// Its output times a factor near 1.
+    Scale,
+    /// Its input, unchanged.
+    Skip,
+    /// The result of weights cut to 4 bits.
+    Cheaper,
+    /// An earlier output of the same size.
+    Replay,
+    /// NaN or infinity in one value.
+    NonFinite,
+    /// An output chosen to make the next stage look guilty.
+    FrameNext,
+    /// A right output, with a receipt that is missing, forged or about other bytes.
+    BadReceipt,
+}
+
+/// Which of its requests a cheater picks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Schedule {
+    /// Each with the same chance.
+    Random,
+    /// Evenly spaced.
+    EveryNth,
+    /// Its whole share of each 2,000 requests in a row.
+    Burst,
+}
+
+/// How a cheater hides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Evasion {
+    /// Spares the requests that it expects to be checked.
+    SpotCanaries,
+    /// Behaves while it sees more checks than usual.
+    StopWhenWatched,
+    /// Claims to have lost the record of what it altered.
+    Withhold,
+    /// Shows the honest result when asked about what it altered.
+    Lie,
+    /// Fails the requests that it takes for canaries.
+    Drop,
+    /// Once flagged, tries to join again under a new key.
+    NewIdentity,
+}
+
+/// A `[[quirk]]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quirk {
+    /// Who.
+    pub volunteer: Name,
+    /// When.
+    #[serde(default)]
+    pub at_s: f64,
+    /// What.
+    pub change: QuirkChange,
+}
+
+/// What happens to an honest volunteer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum QuirkChange {
+    /// Its arithmetic becomes its class's noisiest.
+    SummationOrder,
+    /// It takes ten times as long.
+    Slow,
+    /// Its clock jumps by an hour.
+    ClockSkew,
+    /// It loses the hops that it kept.
+    LoseDisk,
+}
+
+/// A `[[fault]]` table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// When.
+    #[serde(default)]
+    pub at_s: f64,
+    /// How long until it is undone; never if none.
+    pub for_s: Option<f64>,
+    /// What is done.
+    #[serde(rename = "do")]
+    pub harm: Harm,
+    /// To whom.
+    pub target: Target,
+    /// For a rollback: how old the disk is.
+    #[serde(default = "default_age_s")]
+    pub age_s: f64,
+    /// For a cut-off: only this half of the target's traffic is cut.
+    pub one_way: Option<OneWay>,
+}
+
+fn default_age_s() -> f64 {
+    30.0
+}
+
+/// What a fault does to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Harm {
+    /// Killed, back with its disk.
+    Kill,
+    /// Frozen.
+    Pause,
+    /// Cut off from every node that the same fault does not hit.
+    CutOff,
+    /// Killed, back with an empty disk.
+    Wipe,
+    /// Killed, back with an old disk.
+    Rollback,
+    /// Its writes fail.
+    FullDisk,
+}
+
+impl Harm {
+    /// Whether the process forgets what it had synced.
+    pub fn loses_state(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback)
+    }
+}
+
+/// The half of a node's traffic that is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum OneWay {
+    /// It hears nobody.
+    In,
+    /// Nobody hears it.
+    Out,
+}
+
+/// Whom a fault hits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Target {
+    /// The verifier that leads at that moment.
+    Leader,
+    /// One verifier.
+    Verifier(usize),
+    /// A bare majority of the verifiers.
+    VerifierMajority,
+    /// Every verifier.
+    AllVerifiers,
+    /// One gateway.
+    Gateway(usize),
+    /// Every gateway.
+    AllGateways,
+    /// One auditor.
+    Auditor(usize),
+    /// Every auditor.
+    AllAuditors,
+    /// This percentage of the volunteers, at least one.
+    Volunteers(f64),
+    /// One volunteer.
+    Volunteer(Name),
+}
+
+impl FromStr for Target {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let target = match text.split_once(':') {
+            None if text == "leader" => Some(Self::Leader),
+            None => text.parse().ok().map(Self::Volunteer),
+            Some(("verifiers", "majority")) => Some(Self::VerifierMajority),
+            Some(("verifiers", "all")) => Some(Self::AllVerifiers),
+            Some(("gateways", "all")) => Some(Self::AllGateways),
+            Some(("auditors", "all")) => Some(Self::AllAuditors),
+            Some(("verifier", index)) => index.parse().ok().map(Self::Verifier),
+            Some(("gateway", index)) => index.parse().ok().map(Self::Gateway),
+            Some(("auditor", index)) => index.parse().ok().map(Self::Auditor),
+            Some(("volunteers", share)) => {
+                let percent = share.strip_suffix('%').and_then(|percent| percent.parse().ok());
+                percent.filter(|percent| *percent > 0.0 && *percent <= 100.0).map(Self::Volunteers)
+            }
+            Some(_) => None,
+        };
+        target.ok_or_else(|| {
+            format!(
+                "`{text}` is no target; use one like leader, verifier:2, verifiers:majority, \
+                 verifiers:all, gateway:0, auditor:0, auditors:all, volunteers:10% or s3-0"
+            )
+        })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Leader => write!(f, "leader"),
+            Self::Verifier(index) => write!(f, "verifier:{index}"),
+            Self::VerifierMajority => write!(f, "verifiers:majority"),
+            Self::AllVerifiers => write!(f, "verifiers:all"),
+            Self::Gateway(index) => write!(f, "gateway:{index}"),
+            Self::AllGateways => write!(f, "gateways:all"),
+            Self::Auditor(index) => write!(f, "auditor:{index}"),
+            Self::AllAuditors => write!(f, "auditors:all"),
+            Self::Volunteers(percent) => write!(f, "volunteers:{percent}%"),
+            Self::Volunteer(name) => name.fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        target.to_string()
+    }
+}
+
+/// The `[chaos]` table: faults of every kind, drawn from the seed. They may overlap.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Chaos {
+    /// The mean time from one fault's start to the next's.
+    pub mean_gap_s: f64,
+    /// The longest that one lasts.
+    pub max_for_s: f64,
+}
+
+impl Default for Chaos {
+    fn default() -> Self {
+        Self { mean_gap_s: 4.0, max_for_s: 5.0 }
+    }
+}

@@ -1,0 +1,297 @@
+//! The scenario file: a pool, its traffic, who cheats and what breaks.
+//!
+//! Invariant: a [`Scenario`] that was parsed holds no impossible value, and if one cheater names
+//! another as its partner, the other names it too.
+
+mod events;
+mod trace;
+mod validate;
+
+use std::{collections::BTreeMap, path::Path, path::PathBuf, sync::Arc};
+
+pub use events::{Attack, Chaos, CheaterPlan, Evasion, Fault, Harm, Quirk, QuirkChange};
+pub use events::{OneWay, Schedule, Target};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::Name;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+pub use trace::Trace;
+
+/// A whole scenario file.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Of traffic, classes and attacks; never of the pool's own secrets.
+    pub seed: u64,
+    /// How long traffic lasts.
+    pub duration_s: f64,
+    /// The nodes.
+    pub pool: PoolPlan,
+    /// The users' requests.
+    pub traffic: Traffic,
+    /// Who cheats.
+    #[serde(rename = "cheater")]
+    pub cheaters: Vec<CheaterPlan>,
+    /// Who is odd but honest.
+    #[serde(rename = "quirk")]
+    pub quirks: Vec<Quirk>,
+    /// What breaks; [`crate::faults::schedule`] adds those of `chaos`.
+    #[serde(rename = "fault")]
+    pub faults: Vec<Fault>,
+    /// Further faults, drawn from the seed.
+    pub chaos: Option<Chaos>,
+}
+
+/// The `[pool]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PoolPlan {
+    /// Of eight volunteers each.
+    pub pipelines: u32,
+    /// Further volunteers for each stage.
+    pub spares: u32,
+    /// The ledger's replicas.
+    pub verifiers: usize,
+    /// How many gateways.
+    pub gateways: usize,
+    /// How many auditors.
+    pub auditors: usize,
+    /// Relative shares.
+    pub classes: BTreeMap<Class, f64>,
+    /// The range of a volunteer's one-way delay.
+    pub link_delay_ms: [f64; 2],
+    /// How often each volunteer leaves, on average.
+    pub churn_per_hour: f64,
+    /// Values in a row.
+    pub width: usize,
+    /// When false there are no receipts, canaries or audits.
+    pub verification: bool,
+}
+
+/// The `[traffic]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Traffic {
+    /// Requests a second, until the first phase.
+    pub rate: f64,
+    /// Changes of rate, in order of time.
+    pub phases: Vec<Phase>,
+    /// Bunches the requests without changing their mean rate.
+    pub bursts: Option<Bursts>,
+    /// How many users there are.
+    pub users: u32,
+    /// The Zipf exponent of their activity.
+    pub user_skew: f64,
+    /// The size of a request.
+    pub rows: Rows,
+    /// The share of requests that repeat a hot input.
+    pub repeat_share: f64,
+    /// How many hot inputs there are.
+    pub hot_inputs: u32,
+    /// Relative shares.
+    pub inputs: BTreeMap<InputKind, f64>,
+    /// Recorded arrivals and sizes to follow, relative to the scenario file.
+    pub trace: Option<PathBuf>,
+    /// What `trace` holds.
+    #[serde(skip)]
+    pub recorded: Option<Arc<Trace>>,
+}
+
+/// A change of rate.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    /// When.
+    pub at_s: f64,
+    /// Requests a second from then on.
+    pub rate: f64,
+}
+
+/// One burst at a random moment of each period.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bursts {
+    /// The period.
+    pub every_s: f64,
+    /// A burst's length.
+    pub for_s: f64,
+    /// The rate in a burst, as a multiple of the mean.
+    pub times: f64,
+}
+
+/// Rows in a request: log-normal, cut at `max`.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Rows {
+    /// Half of all requests are no larger.
+    pub median: f64,
+    /// One in a hundred is larger.
+    pub p99: f64,
+    /// None is larger.
+    pub max: usize,
+}
+
+/// What a request's values look like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum InputKind {
+    /// Standard normal.
+    Normal,
+    /// Three channels are 60 times larger.
+    Outliers,
+    /// Each row is times 1e-3 to 1e2.
+    Scales,
+    /// 2% of values are set.
+    Sparse,
+    /// Searched for, to make honest rounding error as large as possible.
+    Crafted,
+}
+
+/// Why a scenario cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file cannot be read.
+    #[error("cannot read the scenario {}: {reason}", path.display())]
+    Unreadable {
+        /// Which file.
+        path: PathBuf,
+        /// What the system said.
+        reason: std::io::Error,
+    },
+    /// A key is unknown or a value impossible.
+    #[error("line {line} of the scenario: {reason}\n  {line} | {text}")]
+    Invalid {
+        /// Counted from 1.
+        line: usize,
+        /// What that line says.
+        text: String,
+        /// What is wrong with it.
+        reason: String,
+    },
+}
+
+impl ScenarioError {
+    fn at(source: &str, offset: usize, reason: impl Into<String>) -> Self {
+        let before = source.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+        let text = source.lines().nth(before).unwrap_or_default().to_owned();
+        Self::Invalid { line: before + 1, text, reason: reason.into() }
+    }
+}
+
+impl Scenario {
+    /// Reads a scenario file, and the trace that it names.
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        let source = std::fs::read_to_string(path)
+            .map_err(|reason| ScenarioError::Unreadable { path: path.to_owned(), reason })?;
+        Self::parse_in(&source, path.parent().unwrap_or(Path::new("")))
+    }
+
+    /// Parses a scenario's text. A trace is looked for in the working directory.
+    pub fn parse(source: &str) -> Result<Self, ScenarioError> {
+        Self::parse_in(source, Path::new(""))
+    }
+
+    fn parse_in(source: &str, directory: &Path) -> Result<Self, ScenarioError> {
+        let mut scenario: Self = toml::from_str(source).map_err(|error| {
+            ScenarioError::at(source, error.span().map_or(0, |span| span.start), error.message())
+        })?;
+        validate::scenario(&scenario).map_err(|flaw| flaw.locate(source))?;
+        if let Some(path) = &scenario.traffic.trace {
+            let path = directory.join(path);
+            let text = std::fs::read_to_string(&path).map_err(|error| error.to_string());
+            let trace = text.and_then(|text| text.parse()).map_err(|reason: String| {
+                let reason = format!("cannot use the trace {}: {reason}", path.display());
+                validate::Flaw::new("traffic.trace", reason).locate(source)
+            })?;
+            scenario.traffic.recorded = Some(Arc::new(trace));
+        }
+        scenario.traffic.phases.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        let pairs: Vec<_> =
+            scenario.cheaters.iter().filter_map(|c| Some((c.volunteer, c.partner?))).collect();
+        for cheater in scenario.cheaters.iter_mut().filter(|cheater| cheater.partner.is_none()) {
+            cheater.partner = pairs.iter().find(|pair| pair.1 == cheater.volunteer).map(|p| p.0);
+        }
+        Ok(scenario)
+    }
+
+    /// The table of the cheater called `name`, if there is one.
+    pub fn cheater(&self, name: Name) -> Option<&CheaterPlan> {
+        self.cheaters.iter().find(|cheater| cheater.volunteer == name)
+    }
+
+    /// Randomness from the seed, independent for each `purpose` and `index`.
+    pub fn rng(&self, purpose: &str, index: u64) -> ChaCha8Rng {
+        let key =
+            hearthmesh_protocol::digest_of("hearthmesh scenario", &(self.seed, purpose, index));
+        ChaCha8Rng::from_seed(key)
+    }
+}
+
+impl PoolPlan {
+    /// Volunteers in each stage at the start, spares included.
+    pub fn per_stage(&self) -> u32 {
+        self.pipelines + self.spares
+    }
+
+    /// The fewest verifiers that can save a verdict.
+    pub fn majority(&self) -> usize {
+        self.verifiers / 2 + 1
+    }
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            duration_s: 60.0,
+            pool: PoolPlan::default(),
+            traffic: Traffic::default(),
+            cheaters: Vec::new(),
+            quirks: Vec::new(),
+            faults: Vec::new(),
+            chaos: None,
+        }
+    }
+}
+
+impl Default for PoolPlan {
+    fn default() -> Self {
+        Self {
+            pipelines: 4,
+            spares: 1,
+            verifiers: 5,
+            gateways: 2,
+            auditors: 2,
+            classes: Class::ALL.into_iter().zip([1.0, 1.0, 3.0, 2.0, 3.0]).collect(),
+            link_delay_ms: [0.0, 0.0],
+            churn_per_hour: 0.0,
+            width: 256,
+            verification: true,
+        }
+    }
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self {
+            rate: 100.0,
+            phases: Vec::new(),
+            bursts: None,
+            users: 30_000,
+            user_skew: 1.1,
+            rows: Rows::default(),
+            repeat_share: 0.2,
+            hot_inputs: 50,
+            inputs: [(InputKind::Normal, 1.0)].into(),
+            trace: None,
+            recorded: None,
+        }
+    }
+}
+
+impl Default for Rows {
+    fn default() -> Self {
+        Self { median: 8.0, p99: 64.0, max: 256 }
+    }
+}

@@ -1,0 +1,175 @@
+//! Finds impossible values, and the lines that they stand on.
+
+use std::{collections::BTreeMap, ops::RangeBounds};
+
+use hearthmesh_protocol::Name;
+use toml::de::{DeTable, DeValue};
+
+use super::{CheaterPlan, Fault, Harm, PoolPlan, Scenario, ScenarioError, Target, Traffic};
+
+/// Far beyond any run, yet small enough to add and to turn into a `Duration`.
+const MAX_S: f64 = 1e10;
+
+/// An impossible value.
+pub(super) struct Flaw {
+    /// Keys and array indices from the top of the file, joined by dots.
+    path: String,
+    reason: String,
+}
+
+type Checked = Result<(), Flaw>;
+
+impl Flaw {
+    pub fn new(path: &str, reason: impl Into<String>) -> Self {
+        Self { path: path.to_owned(), reason: reason.into() }
+    }
+
+    /// Names the value's line or, if the file leaves it out, that of its table.
+    pub fn locate(self, source: &str) -> ScenarioError {
+        let root = DeTable::parse(source).map(|table| DeValue::Table(table.into_inner()));
+        let (mut value, mut offset) = (root.as_ref().ok(), 0);
+        for step in self.path.split('.') {
+            let inner = value.and_then(|value| match step.parse::<usize>() {
+                Ok(index) => value.get(index),
+                Err(_) => value.get(step),
+            });
+            offset = inner.map_or(offset, |inner| inner.span().start);
+            value = inner.map(|inner| inner.get_ref());
+        }
+        ScenarioError::at(source, offset, self.reason)
+    }
+}
+
+fn require(holds: bool, path: &str, rule: &str) -> Checked {
+    let key = path.rsplit('.').next().unwrap_or(path);
+    if holds { Ok(()) } else { Err(Flaw::new(path, format!("`{key}` {rule}"))) }
+}
+
+fn within(value: f64, range: impl RangeBounds<f64>, path: &str, rule: &str) -> Checked {
+    require(range.contains(&value), path, rule)
+}
+
+fn not_negative(value: f64, path: &str) -> Checked {
+    within(value, 0.0..MAX_S, path, "must be 0 or more, and below 1e10")
+}
+
+fn positive(value: f64, path: &str) -> Checked {
+    within(value, f64::MIN_POSITIVE..MAX_S, path, "must be more than 0, and below 1e10")
+}
+
+fn share(value: f64, path: &str) -> Checked {
+    within(value, 0.0..=1.0, path, "must be from 0 to 1")
+}
+
+fn count(value: usize, most: usize, path: &str) -> Checked {
+    require((1..=most).contains(&value), path, &format!("must be from 1 to {most}"))
+}
+
+fn shares<K>(shares: &BTreeMap<K, f64>, path: &str) -> Checked {
+    let usable = shares.values().all(|share| (0.0..MAX_S).contains(share));
+    let some = shares.values().any(|share| *share > 0.0);
+    require(usable && some, path, "needs shares of 0 or more, and at least one above 0")
+}
+
+fn member(pool: &PoolPlan, name: Name, path: &str) -> Checked {
+    let last = pool.per_stage() - 1;
+    require(name.index <= last, path, &format!("is {name}, but the pool's indices end at {last}"))
+}
+
+pub(super) fn scenario(scenario: &Scenario) -> Checked {
+    positive(scenario.duration_s, "duration_s")?;
+    pool(&scenario.pool)?;
+    traffic(&scenario.traffic)?;
+    for (index, plan) in scenario.cheaters.iter().enumerate() {
+        cheater(scenario, index, plan)?;
+    }
+    for (index, quirk) in scenario.quirks.iter().enumerate() {
+        member(&scenario.pool, quirk.volunteer, &format!("quirk.{index}.volunteer"))?;
+        not_negative(quirk.at_s, &format!("quirk.{index}.at_s"))?;
+    }
+    for (index, plan) in scenario.faults.iter().enumerate() {
+        fault(&scenario.pool, index, plan)?;
+    }
+    if let Some(chaos) = scenario.chaos {
+        positive(chaos.mean_gap_s, "chaos.mean_gap_s")?;
+        positive(chaos.max_for_s, "chaos.max_for_s")?;
+    }
+    Ok(())
+}
+
+fn pool(pool: &PoolPlan) -> Checked {
+    count(pool.pipelines as usize, 1_000_000, "pool.pipelines")?;
+    require(pool.spares <= 1_000_000, "pool.spares", "must be at most 1000000")?;
+    count(pool.verifiers, 63, "pool.verifiers")?;
+    count(pool.gateways, 128, "pool.gateways")?;
+    count(pool.auditors, 128, "pool.auditors")?;
+    count(pool.width, 16_384, "pool.width")?;
+    shares(&pool.classes, "pool.classes")?;
+    let [least, most] = pool.link_delay_ms;
+    not_negative(least, "pool.link_delay_ms")?;
+    within(most, least..MAX_S, "pool.link_delay_ms", "must be [least, most]")?;
+    not_negative(pool.churn_per_hour, "pool.churn_per_hour")
+}
+
+fn traffic(traffic: &Traffic) -> Checked {
+    not_negative(traffic.rate, "traffic.rate")?;
+    for (index, phase) in traffic.phases.iter().enumerate() {
+        not_negative(phase.at_s, &format!("traffic.phases.{index}.at_s"))?;
+        not_negative(phase.rate, &format!("traffic.phases.{index}.rate"))?;
+    }
+    if let Some(bursts) = traffic.bursts {
+        positive(bursts.every_s, "traffic.bursts.every_s")?;
+        let rule = "must be more than 0 and less than `every_s`";
+        within(bursts.for_s, f64::MIN_POSITIVE..bursts.every_s, "traffic.bursts.for_s", rule)?;
+        let rule = "must be from 1 to `every_s` / `for_s`, at which all requests come in bursts";
+        within(bursts.times, 1.0..=bursts.every_s / bursts.for_s, "traffic.bursts.times", rule)?;
+    }
+    require(traffic.users > 0, "traffic.users", "must be at least 1")?;
+    not_negative(traffic.user_skew, "traffic.user_skew")?;
+    let rows = traffic.rows;
+    count(rows.max, 65_536, "traffic.rows.max")?;
+    within(rows.median, 1.0..=rows.max as f64, "traffic.rows.median", "must be from 1 to `max`")?;
+    within(rows.p99, rows.median..MAX_S, "traffic.rows.p99", "must be at least `median`")?;
+    share(traffic.repeat_share, "traffic.repeat_share")?;
+    let enough = traffic.hot_inputs > 0 || traffic.repeat_share == 0.0;
+    require(enough, "traffic.hot_inputs", "must be at least 1, unless `repeat_share` is 0")?;
+    shares(&traffic.inputs, "traffic.inputs")
+}
+
+fn cheater(scenario: &Scenario, index: usize, plan: &CheaterPlan) -> Checked {
+    let path = |key: &str| format!("cheater.{index}.{key}");
+    member(&scenario.pool, plan.volunteer, &path("volunteer"))?;
+    let first = scenario.cheaters[..index].iter().all(|other| other.volunteer != plan.volunteer);
+    require(first, &path("volunteer"), "already has a [[cheater]] table")?;
+    share(plan.share, &path("share"))?;
+    not_negative(plan.strength, &path("strength"))?;
+    not_negative(plan.from_s, &path("from_s"))?;
+    not_negative(plan.ramp_s, &path("ramp_s"))?;
+    if let Some(until_s) = plan.until_s {
+        within(until_s, plan.from_s..MAX_S, &path("until_s"), "must not be before `from_s`")?;
+    }
+    let named = scenario.cheaters.iter().any(|other| other.partner == Some(plan.volunteer));
+    let paired = plan.partner.is_some() || named || !plan.only_when_adjacent;
+    require(paired, &path("only_when_adjacent"), "needs a `partner`")?;
+    let known = |partner| partner != plan.volunteer && scenario.cheater(partner).is_some();
+    let rule = "must be another volunteer, with a [[cheater]] table of its own";
+    require(plan.partner.is_none_or(known), &path("partner"), rule)
+}
+
+fn fault(pool: &PoolPlan, index: usize, fault: &Fault) -> Checked {
+    let path = |key: &str| format!("fault.{index}.{key}");
+    not_negative(fault.at_s, &path("at_s"))?;
+    not_negative(fault.for_s.unwrap_or_default(), &path("for_s"))?;
+    not_negative(fault.age_s, &path("age_s"))?;
+    let cut = fault.one_way.is_none() || fault.harm == Harm::CutOff;
+    require(cut, &path("one_way"), "goes only with `do = \"cut-off\"`")?;
+    let (index, count) = match fault.target {
+        Target::Volunteer(name) => return member(pool, name, &path("target")),
+        Target::Verifier(index) => (index, pool.verifiers),
+        Target::Gateway(index) => (index, pool.gateways),
+        Target::Auditor(index) => (index, pool.auditors),
+        _ => return Ok(()),
+    };
+    let rule = format!("is {}, but the pool has only {count}, counted from 0", fault.target);
+    require(index < count, &path("target"), &rule)
+}
