@@ -3,6 +3,7 @@
 pub mod arrivals;
 pub mod cast;
 pub mod cheater;
+pub mod deadline;
 pub mod faults;
 pub mod report;
 pub mod scenario;
