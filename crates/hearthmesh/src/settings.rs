@@ -113,7 +113,16 @@ impl TrustedArgs {
         })?;
         let model = self.operator.public.model(&pool, self.model.as_ref())?;
         let data_dir = self.data_dir.clone();
-        Ok(Trusted { pool: Arc::new(pool), secret, identity, model, listen, http, data_dir })
+        Ok(Trusted {
+            pool: Arc::new(pool),
+            secret,
+            identity,
+            model,
+            listen,
+            http,
+            data_dir,
+            wire: None,
+        })
     }
 
     fn entry_of<'a>(&self, pool: &'a Pool, role: Role, identity: &Identity) -> Result<&'a Peer> {

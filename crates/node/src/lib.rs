@@ -2,5 +2,6 @@
 
 pub mod operator;
 mod setup;
+pub mod volunteer;
 
 pub use setup::Trusted;

@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Identity, Pool, PoolSecret};
+use hearthmesh_transport::{Config, Listen, Wire};
 
 /// The settings of a gateway, an auditor or a verifier.
 #[derive(Clone)]
@@ -22,4 +23,14 @@ pub struct Trusted {
     pub http: std::net::SocketAddr,
     /// Its disk.
     pub data_dir: PathBuf,
+    /// Delays and cuts, for tests.
+    pub wire: Option<Arc<dyn Wire>>,
+}
+
+impl Trusted {
+    /// The settings for its links.
+    pub fn links(&self) -> Config {
+        let listen = Listen::Tcp(self.listen);
+        Config { wire: self.wire.clone(), ..Config::new(self.identity.clone(), listen) }
+    }
 }

@@ -23,7 +23,7 @@ pub struct Pool {
     pub verification: bool,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub relay: Option<String>,
+    pub relay: Option<Relay>,
     /// A gateway's index in this list is its name in tickets and batches.
     pub gateways: Vec<Peer>,
     /// The only nodes to which a volunteer opens a hop.
@@ -42,6 +42,16 @@ pub struct Peer {
     pub address: String,
     /// The base of its HTTP API.
     pub url: String,
+}
+
+/// The pool's relay. It is not trusted: it carries packets that it cannot read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Relay {
+    /// Its node key.
+    pub key: PublicKey,
+    /// Its `host:port`, for both TCP and UDP.
+    pub address: String,
 }
 
 impl Peer {

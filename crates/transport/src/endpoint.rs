@@ -18,19 +18,22 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use hearthmesh_protocol::{Address, Identity, PublicKey};
+use hearthmesh_protocol::{Address, PublicKey};
 use parking_lot::Mutex;
 use tokio::{
     net::TcpListener,
+    runtime::Handle,
+    sync::OnceCell,
     task::AbortHandle,
     time::{sleep, timeout},
 };
 
 use crate::{
-    DialError, Link, Reply, Traffic, Wire,
+    Admission, Config, DialError, Handler, Link, Listen, Reply, Traffic,
+    keys::Keys,
     link::Counters,
     lobby::{Lobby, Seat},
-    pump, tcp,
+    pump, quic, tcp,
     wire::Path,
 };
 
@@ -38,79 +41,6 @@ use crate::{
 const LINKS_PER_KEY: usize = 4;
 /// Links from `connect` that carry nothing for one to two of these are closed.
 const IDLE: Duration = Duration::from_secs(120);
-
-/// How to set up an [`Endpoint`]. Start from [`Config::new`].
-#[derive(Clone)]
-pub struct Config {
-    /// The key that this node proves to its peers.
-    pub identity: Identity,
-    /// Where others can dial it.
-    pub listen: Listen,
-    /// Delays and cuts, for tests.
-    pub wire: Option<Arc<dyn Wire>>,
-    /// The largest frame that a peer whom this node dialled may send.
-    pub frame_limit_bytes: usize,
-    /// What each link may queue before it refuses to send.
-    pub queue_bytes: usize,
-    /// How many handshakes and strangers may wait at once.
-    pub lobby_seats: usize,
-    /// How long a dial may take.
-    pub dial_timeout: Duration,
-}
-
-/// Where an endpoint takes connections.
-#[derive(Clone, Debug)]
-pub enum Listen {
-    /// It only dials.
-    Nowhere,
-    /// On this TCP address; port 0 picks a free one.
-    Tcp(SocketAddr),
-}
-
-impl Config {
-    /// Settings that suit a trusted role.
-    pub fn new(identity: Identity, listen: Listen) -> Self {
-        Self {
-            identity,
-            listen,
-            wire: None,
-            frame_limit_bytes: 64 << 20,
-            queue_bytes: 32 << 20,
-            lobby_seats: 2048,
-            dial_timeout: Duration::from_secs(3),
-        }
-    }
-}
-
-/// What a node makes of a key that dialled it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Admission {
-    /// The connection is closed at once.
-    Refuse,
-    /// Closed after a few seconds, or sooner under a flood, unless [`Link::accept`] is called.
-    Stranger {
-        /// The largest frame that it may send until then.
-        frame_limit_bytes: usize,
-    },
-    /// It may stay.
-    Member {
-        /// The largest frame that it may send.
-        frame_limit_bytes: usize,
-    },
-}
-
-/// A node's side of its links, dialled and answered alike. Called on the link's own task, so one
-/// link's messages come in order; it must not block.
-pub trait Handler: Send + Sync + 'static {
-    /// Decides about a peer that dialled this node and proved its key.
-    fn admit(&self, peer: &PublicKey) -> Admission;
-
-    /// Takes a message, or a call if there is a `reply`.
-    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>);
-
-    /// Called once for each link, after its last message.
-    fn on_close(&self, _link: &Link) {}
-}
 
 /// The handler until there is another: enough for a node that only makes calls.
 struct Deaf;
@@ -129,7 +59,9 @@ pub struct Endpoint(Arc<Inner>);
 
 struct Inner {
     config: Config,
-    keys: tcp::Keys,
+    keys: Keys,
+    /// Bound at the start for a QUIC listener, and otherwise by the first dial that needs it.
+    quic: OnceCell<Arc<quic::Carrier>>,
     address: Option<Address>,
     counters: Arc<Counters>,
     lobby: Arc<Lobby>,
@@ -138,9 +70,14 @@ struct Inner {
 
 type Dial = Shared<BoxFuture<'static, Result<Link, DialError>>>;
 
+enum Listener {
+    Tcp(TcpListener),
+    Quic(Arc<quic::Carrier>),
+}
+
 struct State {
     handler: Arc<dyn Handler>,
-    listener: Option<TcpListener>,
+    listener: Option<Listener>,
     tasks: Vec<AbortHandle>,
     dialled: Vec<Link>,
     answered: HashMap<PublicKey, Vec<Link>>,
@@ -151,13 +88,20 @@ struct State {
 impl Endpoint {
     /// Binds the listening socket. Connections wait there until [`Self::serve`].
     pub async fn bind(config: Config) -> io::Result<Self> {
-        let keys = tcp::Keys::new(&config.identity).map_err(io::Error::other)?;
+        let keys = Keys::new(&config.identity).map_err(io::Error::other)?;
+        let mut quic = None;
         let (listener, address) = match &config.listen {
             Listen::Nowhere => (None, None),
             Listen::Tcp(address) => {
                 let listener = tcp::listen(*address)?;
                 let address = Address::Tcp(listener.local_addr()?.to_string());
-                (Some(listener), Some(address))
+                (Some(Listener::Tcp(listener)), Some(address))
+            }
+            Listen::Quic(local) => {
+                let carrier = quic::Carrier::bind(&config.identity, *local, config.relay.as_ref());
+                let carrier = quic.insert(Arc::new(carrier.await?));
+                let address = Address::Quic(carrier.direct_addresses());
+                (Some(Listener::Quic(carrier.clone())), Some(address))
             }
         };
         let state = State {
@@ -170,8 +114,9 @@ impl Endpoint {
             shut_down: false,
         };
         let lobby = Lobby::new(config.lobby_seats);
-        let counters = Arc::default();
-        let inner = Arc::new(Inner { config, keys, address, counters, lobby, state: state.into() });
+        let (counters, quic) = (Arc::default(), OnceCell::new_with(quic));
+        let inner =
+            Arc::new(Inner { config, keys, quic, address, counters, lobby, state: state.into() });
         let sweeper = tokio::spawn(close_idle_links(Arc::downgrade(&inner)));
         inner.state.lock().tasks.push(sweeper.abort_handle());
         Ok(Self(inner))
@@ -181,8 +126,18 @@ impl Endpoint {
     pub fn serve(&self, handler: Arc<dyn Handler>) {
         let mut state = self.0.state.lock();
         state.handler = handler;
-        if let Some(listener) = state.listener.take() {
-            state.tasks.push(tokio::spawn(self.clone().answer_tcp(listener)).abort_handle());
+        let task = match state.listener.take() {
+            Some(Listener::Tcp(listener)) => tokio::spawn(self.clone().answer_tcp(listener)),
+            Some(Listener::Quic(carrier)) => tokio::spawn(self.clone().answer_quic(carrier)),
+            None => return,
+        };
+        state.tasks.push(task.abort_handle());
+    }
+
+    /// Waits until others can dial it, which through a relay is not at once.
+    pub async fn reachable(&self) {
+        if let Some(carrier) = self.0.quic.get() {
+            carrier.reachable().await;
         }
     }
 
@@ -205,25 +160,26 @@ impl Endpoint {
 
     /// A link to `peer` that is shared between callers, and closed after some idle minutes.
     /// A peer that refuses this node shows it by closing the link.
-    pub async fn connect(&self, peer: PublicKey, address: &Address) -> Result<Link, DialError> {
-        let dial = {
-            let mut state = self.0.state.lock();
-            match state.cache.get(&peer) {
-                Some((at, dial)) if at == address && !is_spent(dial) => dial.clone(),
-                _ => {
-                    let (this, at) = (self.clone(), address.clone());
-                    let dial = async move { this.dial(peer, &at).await }.boxed().shared();
-                    // A task of its own, so that a caller that gives up strands nobody.
-                    tokio::spawn(dial.clone());
-                    let old = state.cache.insert(peer, (address.clone(), dial.clone()));
-                    if let Some(Ok(link)) = old.as_ref().and_then(|(_, old)| old.peek()) {
-                        link.close();
-                    }
-                    dial
-                }
-            }
-        };
-        dial.await
+    /// The dial begins at once, and goes on even if nobody waits for it.
+    pub fn connect(
+        &self,
+        peer: PublicKey,
+        address: &Address,
+    ) -> impl Future<Output = Result<Link, DialError>> + use<> {
+        let mut state = self.0.state.lock();
+        if let Some((at, dial)) = state.cache.get(&peer)
+            && at == address
+            && !is_spent(dial)
+        {
+            return dial.clone();
+        }
+        let (this, at) = (self.clone(), address.clone());
+        let dial = async move { this.dial(peer, &at).await }.boxed().shared();
+        tokio::spawn(dial.clone());
+        if let Some((_, moved)) = state.cache.insert(peer, (address.clone(), dial.clone())) {
+            tokio::spawn(moved.map(|link| link.map(|link| link.close())));
+        }
+        dial
     }
 
     /// A new link to `peer`, which stays open until one side closes it.
@@ -240,7 +196,12 @@ impl Endpoint {
                         self.link(peer, Some(stream.clone()), self.0.config.frame_limit_bytes);
                     self.keep_dialled(link, tcp::Reader::new(stream.clone()), stream)
                 }
-                Address::Quic(_) => Err(io::Error::from(io::ErrorKind::Unsupported).into()),
+                Address::Quic(direct) => {
+                    let (source, sink) =
+                        Box::pin(self.quic(direct).await?.dial(peer, direct)).await?;
+                    let link = self.link(peer, None, self.0.config.frame_limit_bytes);
+                    self.keep_dialled(link, source, sink)
+                }
             }
         };
         timeout(self.0.config.dial_timeout, dial).await.map_err(|_| DialError::TimedOut)?
@@ -256,6 +217,23 @@ impl Endpoint {
         state.dialled.iter().chain(state.answered.values().flatten()).for_each(Link::close);
         let _handler = std::mem::replace(&mut state.handler, Arc::new(Deaf));
         drop(state);
+        if let (Some(carrier), Ok(runtime)) = (self.0.quic.get().cloned(), Handle::try_current()) {
+            runtime.spawn(async move { carrier.close().await });
+        }
+    }
+
+    async fn quic(&self, towards: &[SocketAddr]) -> io::Result<&Arc<quic::Carrier>> {
+        let Config { identity, listen, relay, .. } = &self.0.config;
+        let bind = async || {
+            let ip = match (relay, listen, towards.first()) {
+                (Some(pass), ..) => quic::local_ip_towards(&pass.relay.address).await?,
+                (None, Listen::Tcp(own), _) if !own.ip().is_unspecified() => own.ip(),
+                (None, _, Some(peer)) => quic::local_ip_towards(&peer.to_string()).await?,
+                (None, _, None) => return Err(io::ErrorKind::HostUnreachable.into()),
+            };
+            quic::Carrier::bind(identity, (ip, 0).into(), relay.as_ref()).await.map(Arc::new)
+        };
+        self.0.quic.get_or_try_init(|| Box::pin(bind())).await
     }
 
     fn path(&self, peer: PublicKey) -> Path {
@@ -303,6 +281,17 @@ impl Endpoint {
                 let Some((peer, stream)) = seat.wait_for(handshake).await else { return };
                 let reader = tcp::Reader::new(stream.clone());
                 this.keep_answered(peer, Some(stream.clone()), seat, reader, stream);
+            });
+        }
+    }
+
+    async fn answer_quic(self, carrier: Arc<quic::Carrier>) {
+        while let Some((incoming, from)) = carrier.incoming().await {
+            let (this, mut seat) = (self.clone(), self.0.lobby.enter(from));
+            tokio::spawn(async move {
+                if let Some((peer, (source, sink))) = seat.wait_for(quic::answer(incoming)).await {
+                    this.keep_answered(peer, None, seat, source, sink);
+                }
             });
         }
     }

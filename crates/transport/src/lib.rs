@@ -7,18 +7,25 @@
 //! Everything that a peer can make a node hold is bounded: frames in size and in time, queues in
 //! bytes, and connections from unknown keys in number and in age.
 
+mod config;
 mod endpoint;
 mod error;
 pub mod frame;
+mod keys;
 mod link;
 mod lobby;
 mod pump;
+mod quic;
+mod relay;
 mod tcp;
 mod wire;
 
-pub use endpoint::{Admission, Config, Endpoint, Handler, Listen};
+pub use config::{Admission, Config, Handler, Listen};
+pub use endpoint::Endpoint;
 pub use error::{Closed, DialError, LinkError, PeerMisbehaved};
 pub use link::{Link, Reply, Traffic};
+pub use quic::local_ip_towards;
+pub use relay::{RelayPass, RelayServer};
 pub use wire::{Direction, Wire};
 
 /// Names this version of the framing in every handshake.

@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, default_value_t = 256)]
     max_rows: usize,
     /// The pool's own relay, for volunteers that cannot reach each other
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "HOST:PORT")]
     relay: Option<String>,
 }
 
@@ -67,6 +67,9 @@ pub fn run(args: Args) -> Result<Outcome> {
                 peer.url
             );
         }
+    }
+    if let Some(relay) = &pool.relay {
+        println!("relay:             {}  at {}", dir.relay_key_file().display(), relay.address);
     }
     println!("To change a port, edit the pool file before copying it. Next: docs/operating.md");
     Ok(Outcome::Fine)

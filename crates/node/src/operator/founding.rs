@@ -6,7 +6,7 @@ use std::{fmt, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::Model;
-use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret};
+use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret, Relay};
 
 use super::{read_secret, write_secret};
 
@@ -63,7 +63,7 @@ pub struct Plan {
     pub max_rows: usize,
     /// False only for measuring what verification costs.
     pub verification: bool,
-    /// The pool's own relay.
+    /// The `host:port` of the pool's own relay.
     pub relay: Option<String>,
     /// One for each gateway.
     pub gateways: Vec<Addresses>,
@@ -85,6 +85,8 @@ impl PoolDir {
         ensure!(!taken, "{shown} already holds a pool; choose another folder");
 
         let (secret, mut keys) = (PoolSecret::generate(), Vec::new());
+        let relay = Identity::generate();
+        keys.extend(plan.relay.is_some().then(|| (self.relay_key_file(), relay.seed())));
         let mut enlist = |role, nodes: &[Addresses]| -> Vec<Peer> {
             let peers = nodes.iter().cloned().enumerate().map(|(index, node)| {
                 let identity = Identity::generate();
@@ -99,7 +101,7 @@ impl PoolDir {
             width: plan.model.width(),
             max_rows: plan.max_rows,
             verification: plan.verification,
-            relay: plan.relay.clone(),
+            relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),
             gateways: enlist(Role::Gateway, &plan.gateways),
             auditors: enlist(Role::Auditor, &plan.auditors),
             verifiers: enlist(Role::Verifier, &plan.verifiers),
@@ -136,6 +138,11 @@ impl PoolDir {
     /// For trusted machines only.
     pub fn secret_file(&self) -> PathBuf {
         self.0.join("pool.secret")
+    }
+
+    /// For the relay's machine only.
+    pub fn relay_key_file(&self) -> PathBuf {
+        self.0.join("keys/relay.key")
     }
 
     /// For that node's machine only.

@@ -41,6 +41,17 @@ async fn tcp_delivers_in_order_both_ways() {
     delivers_both_ways(tcp).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn quic_delivers_in_order_both_ways() {
+    delivers_both_ways(quic).await;
+}
+
+#[tokio::test]
+async fn a_node_with_an_open_port_can_dial_one_without() {
+    let (a, b) = (Node::start(tcp(), MEMBER).await, Node::start(quic(), MEMBER).await);
+    assert_eq!(a.dial(&b).await.call("ping".into(), LONG).await.unwrap(), "ping");
+}
+
 #[tokio::test]
 async fn a_node_cannot_answer_for_another_key() {
     let (a, b) = (Node::start(tcp(), MEMBER).await, Node::start(tcp(), MEMBER).await);

@@ -1,6 +1,9 @@
 //! Links over real loopback sockets.
 
 mod delivery;
+mod hostile;
+mod relay;
+mod wire;
 
 use std::{sync::Arc, time::Duration};
 
@@ -45,6 +48,10 @@ struct Node {
 fn tcp() -> Config {
     let listen = Listen::Tcp(([127, 0, 0, 1], 0).into());
     Config { dial_timeout: LONG, ..Config::new(Identity::generate(), listen) }
+}
+
+fn quic() -> Config {
+    Config { listen: Listen::Quic(([127, 0, 0, 1], 0).into()), ..tcp() }
 }
 
 impl Node {

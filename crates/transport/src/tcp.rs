@@ -4,8 +4,6 @@
 //! costs its receiver one read: a short read says that the socket is empty, so none is spent to
 //! find that out.
 
-mod keys;
-
 use std::{
     cell::RefCell,
     future::poll_fn,
@@ -17,7 +15,6 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_protocol::PublicKey;
-pub(crate) use keys::Keys;
 use parking_lot::Mutex;
 use rustls::{ClientConnection, Connection, ServerConnection, pki_types::ServerName};
 use socket2::{SockRef, TcpKeepalive};
@@ -29,6 +26,7 @@ use tokio::{
 use crate::{
     Closed, PeerMisbehaved,
     frame::Frame,
+    keys::{self, Keys},
     pump::{Sink, Source},
 };
 

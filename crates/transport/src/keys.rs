@@ -1,6 +1,6 @@
 //! TLS 1.3 in which each side shows its bare ed25519 key (RFC 7250) and proves that it holds it.
 //!
-//! Invariant: the handshake checks only that proof. Whether the key is the right one is decided
+//! Invariant: a link's handshake checks only that proof. Whether the key is the right one is decided
 //! afterwards, by the dialler or the handler, before any of the node's own bytes are sent.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs},
+    crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
@@ -35,18 +35,9 @@ pub(crate) struct Keys {
 
 impl Keys {
     pub fn new(identity: &Identity) -> Result<Self, Error> {
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            kx_groups: vec![aws_lc_rs::kx_group::X25519],
-            ..aws_lc_rs::default_provider()
-        });
-        let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &identity.seed()].concat());
-        let public = CertificateDer::from([PUBLIC_PREFIX, &identity.public_key().0].concat());
-        let key = Arc::new(CertifiedKey::new(
-            vec![public],
-            provider.key_provider.load_private_key(secret.into())?,
-        ));
-        let verifier = Arc::new(AnyKey(provider.signature_verification_algorithms));
+        let provider = provider();
+        let key = own_key(identity, &provider)?;
+        let verifier = Arc::new(Verifier::Any);
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -70,6 +61,36 @@ impl Keys {
     }
 }
 
+/// A relay proves its key in the same way, but learns its clients' keys later.
+pub(crate) fn for_relay(identity: &Identity) -> Result<ServerConfig, Error> {
+    let provider = provider();
+    let key = own_key(identity, &provider)?;
+    Ok(ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])?
+        .with_no_client_auth()
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key))))
+}
+
+/// Lets a handshake end only with the holder of `key`; with none, with nobody.
+pub(crate) fn only(key: Option<PublicKey>) -> Arc<dyn ServerCertVerifier> {
+    Arc::new(Verifier::Only(key))
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+fn own_key(identity: &Identity, provider: &CryptoProvider) -> Result<Arc<CertifiedKey>, Error> {
+    let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &identity.seed()].concat());
+    let public = CertificateDer::from([PUBLIC_PREFIX, &identity.public_key().0].concat());
+    let secret = provider.key_provider.load_private_key(secret.into())?;
+    Ok(Arc::new(CertifiedKey::new(vec![public], secret)))
+}
+
 /// The key that the peer showed, if it is an ed25519 key and nothing else.
 pub(crate) fn shown_key(shown: &[CertificateDer]) -> Option<PublicKey> {
     let [key] = shown else { return None };
@@ -77,7 +98,10 @@ pub(crate) fn shown_key(shown: &[CertificateDer]) -> Option<PublicKey> {
 }
 
 #[derive(Debug)]
-struct AnyKey(WebPkiSupportedAlgorithms);
+enum Verifier {
+    Any,
+    Only(Option<PublicKey>),
+}
 
 /// rustls asks the same of both verifiers, through two traits.
 macro_rules! proof_of_key {
@@ -98,7 +122,8 @@ macro_rules! proof_of_key {
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             let key = key.as_ref().into();
-            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &self.0)
+            let known = aws_lc_rs::default_provider().signature_verification_algorithms;
+            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key, signature, &known)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -111,22 +136,28 @@ macro_rules! proof_of_key {
     };
 }
 
-impl ServerCertVerifier for AnyKey {
+impl ServerCertVerifier for Verifier {
     fn verify_server_cert(
         &self,
-        _: &CertificateDer,
+        shown: &CertificateDer,
         _: &[CertificateDer],
         _: &ServerName,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        Ok(ServerCertVerified::assertion())
+        match (self, shown_key(std::slice::from_ref(shown))) {
+            (Self::Any, _) => Ok(ServerCertVerified::assertion()),
+            (Self::Only(key), shown @ Some(_)) if *key == shown => {
+                Ok(ServerCertVerified::assertion())
+            }
+            (Self::Only(_), _) => Err(rustls::CertificateError::UnknownIssuer.into()),
+        }
     }
 
     proof_of_key!();
 }
 
-impl ClientCertVerifier for AnyKey {
+impl ClientCertVerifier for Verifier {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }

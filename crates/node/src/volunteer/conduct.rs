@@ -1,0 +1,46 @@
+//! The choices that a volunteer's owner could make differently. Nothing in the pool relies on
+//! them, and the lab replaces them to build cheaters and taps.
+
+use std::time::Instant;
+
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    Hop, Identity, PublicKey, Receipt,
+    message::{Job, Open, Opening},
+};
+
+/// A job, with all that a volunteer learns from how it came.
+#[derive(Clone, Debug)]
+pub struct Arrival {
+    /// The job.
+    pub job: Job,
+    /// Who delivered it.
+    pub from: PublicKey,
+    /// When its last byte came.
+    pub at: Instant,
+}
+
+/// Each method's default is what an honest volunteer does.
+pub trait Conduct: Send + Sync + 'static {
+    /// What to pass on, sign for and keep, given what the backend computed. With none the trip
+    /// ends in silence. Called on the compute thread, hop after hop.
+    fn output(&self, _arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
+        Some(computed)
+    }
+
+    /// The receipt to add for `hop`, right after [`Self::output`].
+    fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
+        Some(hop.sign(identity))
+    }
+
+    /// What to show an auditor, given what was kept. With none the call is declined. Must not
+    /// block.
+    fn opening(&self, _asked: &Open, kept: Opening) -> Option<Opening> {
+        Some(kept)
+    }
+}
+
+/// Does all that is asked.
+pub struct Honest;
+
+impl Conduct for Honest {}

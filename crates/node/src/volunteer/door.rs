@@ -1,0 +1,119 @@
+//! Takes what comes over a volunteer's links.
+//!
+//! Invariant: tensors are shown only on a link whose peer proved an auditor's key. Any other key
+//! may dial, but stays only if it delivers a job that a gateway ordered it to deliver.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
+
+use bytes::Bytes;
+use hearthmesh_protocol::{
+    Peer, PublicKey, decode, encode,
+    message::{Failure, Job, Open, Opening, ToVolunteer},
+};
+use hearthmesh_transport::{Admission, Handler, Link, Reply};
+
+use super::{
+    Arrival, Node,
+    gate::{self, Unwanted},
+    worker::Queue,
+};
+
+pub struct Door {
+    node: Arc<Node>,
+    own_key: PublicKey,
+    queue: Queue,
+}
+
+impl Handler for Door {
+    fn admit(&self, peer: &PublicKey) -> Admission {
+        let frame_limit_bytes = self.node.config.pool.max_message_bytes(1);
+        if self.is_trusted(*peer) {
+            Admission::Member { frame_limit_bytes }
+        } else {
+            Admission::Stranger { frame_limit_bytes }
+        }
+    }
+
+    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
+        let (at, peer) = (Instant::now(), link.peer());
+        match (decode(&body), reply) {
+            (Ok(ToVolunteer::Job(job)), None) => match self.take(link, *job, at) {
+                // An honest neighbour that was paused delivers old tickets too.
+                Ok(()) | Err(Unwanted::Replayed) => {}
+                Err(why) => {
+                    tracing::debug!(?peer, "closing a link: {why}");
+                    link.close();
+                }
+            },
+            (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
+                reply.send(Bytes::new());
+            }
+            (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
+                self.open(open, reply);
+            }
+            _ => link.close(),
+        }
+    }
+}
+
+impl Door {
+    pub fn new(node: Arc<Node>, queue: Queue) -> Self {
+        Self { own_key: node.config.identity.public_key(), node, queue }
+    }
+
+    fn is_auditor(&self, key: PublicKey) -> bool {
+        Peer::index_in(&self.node.config.pool.auditors, key).is_some()
+    }
+
+    fn is_trusted(&self, key: PublicKey) -> bool {
+        self.is_auditor(key) || Peer::index_in(&self.node.config.pool.gateways, key).is_some()
+    }
+
+    fn take(&self, link: &Link, job: Job, at: Instant) -> Result<(), Unwanted> {
+        let Node { config, membership, endpoint, .. } = &*self.node;
+        let (pool, stage, from) = (&*config.pool, config.stage(), link.peer());
+        gate::check_ticket(pool, (self.own_key, stage), from, &job.ticket)?;
+        membership.note_trip(&job.ticket.ticket)?;
+        link.accept(pool.max_message_bytes(1));
+
+        let arrival = Arc::new(Arrival { job, from, at });
+        let (job, ticket) = (&arrival.job, &arrival.job.ticket.ticket);
+        let vouched = Arc::new(OnceLock::new());
+        if !gate::is_well_formed(pool, stage, job) {
+            membership.report(ticket, Failure::BadReceipt);
+            return Ok(());
+        }
+        // Signing as another class than it computes in would get an honest volunteer flagged.
+        let able = ticket.route[stage.position()].class == config.class;
+        if !(able && self.queue.push(arrival.clone(), vouched.clone())) {
+            membership.report(ticket, Failure::Unable);
+            return Ok(());
+        }
+
+        // What follows overlaps with the arithmetic, and so adds nothing to the hop's time.
+        vouched.get_or_init(|| !pool.verification || gate::is_vouched_for(pool, stage, job));
+        if let Some(next) = stage.next().map(|next| &ticket.route[next.position()])
+            && endpoint.connected(&next.key).is_none()
+        {
+            drop(endpoint.connect(next.key, &next.address));
+        }
+        Ok(())
+    }
+
+    fn open(&self, open: Open, reply: Reply) {
+        let conduct = self.node.config.conduct.clone();
+        self.node.store.find(open.request, move |kept| {
+            let (input, output) = kept.map(|hop| (hop.input, hop.output)).unzip();
+            let kept = Opening {
+                input: input.filter(|_| open.input),
+                output: output.filter(|_| open.output),
+            };
+            if let Some(shown) = conduct.opening(&open, kept) {
+                reply.send(encode(&shown));
+            }
+        });
+    }
+}

@@ -1,0 +1,173 @@
+//! The volunteer: serves one stage, signs for each hop, and keeps its tensors for the auditors.
+//!
+//! Links are served on the caller's runtime. The arithmetic and the disk each have one thread of
+//! their own, so that neither a long hop nor a slow disk delays a probe or an opening.
+
+mod backend;
+mod conduct;
+mod door;
+mod gate;
+mod membership;
+mod remote;
+mod segments;
+mod store;
+mod worker;
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+pub use backend::{Backend, BackendError, Builtin};
+pub use conduct::{Arrival, Conduct, Honest};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Address, Identity, Invitation, Pool, Stage,
+    message::{Hello, Refusal, Welcome},
+};
+use hearthmesh_transport::{Endpoint, Listen, RelayPass, Wire};
+pub use remote::Remote;
+use tokio::task::JoinSet;
+
+use self::{door::Door, membership::Membership, store::Store};
+
+/// Only the few stages before this one have a reason to dial it.
+const LOBBY_SEATS: usize = 32;
+
+/// What a volunteer needs. Start from [`Config::new`].
+#[derive(Clone)]
+pub struct Config {
+    /// Its node key.
+    pub identity: Identity,
+    /// The pool that it joins.
+    pub pool: Arc<Pool>,
+    /// Its leave to join, which names its stage.
+    pub invitation: Invitation,
+    /// The class that it declares.
+    pub class: Class,
+    /// What computes its stage. The caller has checked that it uses the pool's weights.
+    pub backend: Arc<dyn Backend>,
+    /// Where the stage before it delivers.
+    pub listen: Listen,
+    /// The address to give out, if not the one that it listens on.
+    pub advertise: Option<Address>,
+    /// A folder for its recent hops alone. With none they are kept in memory.
+    pub hops_dir: Option<PathBuf>,
+    /// The most that those hops may take.
+    pub kept_bytes: u64,
+    /// What it does with each hop and opening.
+    pub conduct: Arc<dyn Conduct>,
+    /// Delays and cuts, for tests.
+    pub wire: Option<Arc<dyn Wire>>,
+}
+
+impl Config {
+    /// An honest volunteer on a free loopback port, with no disk.
+    pub fn new(
+        identity: Identity,
+        pool: Arc<Pool>,
+        invitation: Invitation,
+        class: Class,
+        backend: Arc<dyn Backend>,
+    ) -> Self {
+        Self {
+            // Enough for every kept hop to be of the largest size.
+            kept_bytes: (store::MOST_HOPS * pool.max_message_bytes(2)) as u64,
+            identity,
+            pool,
+            invitation,
+            class,
+            backend,
+            listen: Listen::Tcp(([127, 0, 0, 1], 0).into()),
+            advertise: None,
+            hops_dir: None,
+            conduct: Arc::new(Honest),
+            wire: None,
+        }
+    }
+
+    fn stage(&self) -> Stage {
+        self.invitation.terms.stage
+    }
+}
+
+/// A running volunteer. Dropping it stops it at once; see [`Volunteer::leave`].
+pub struct Volunteer {
+    node: Arc<Node>,
+    _links: JoinSet<()>,
+}
+
+/// What a volunteer's tasks and threads share.
+struct Node {
+    config: Config,
+    endpoint: Endpoint,
+    membership: Membership,
+    store: Store,
+    hops_served: AtomicU64,
+}
+
+impl Volunteer {
+    /// Starts serving and dialling. It joins in the background; see [`Volunteer::joined`].
+    pub async fn start(config: Config) -> io::Result<Self> {
+        let invitation = config.invitation;
+        let endpoint = Endpoint::bind(hearthmesh_transport::Config {
+            relay: config.pool.relay.clone().map(|relay| RelayPass { relay, invitation }),
+            wire: config.wire.clone(),
+            frame_limit_bytes: config.pool.max_message_bytes(1),
+            queue_bytes: worker::backlog_bytes(&config.pool),
+            lobby_seats: LOBBY_SEATS,
+            ..hearthmesh_transport::Config::new(config.identity.clone(), config.listen.clone())
+        })
+        .await?;
+        let address = config.advertise.clone().or_else(|| endpoint.address());
+        let hello = Hello {
+            invitation,
+            class: config.class,
+            address: address.ok_or_else(|| io::Error::other("a volunteer must listen"))?,
+            model: config.pool.model,
+        };
+        let node = Arc::new(Node {
+            membership: Membership::new(hello, &config.pool),
+            store: Store::open(config.hops_dir.clone(), config.kept_bytes)?,
+            hops_served: AtomicU64::new(0),
+            endpoint,
+            config,
+        });
+        node.endpoint.serve(Arc::new(Door::new(node.clone(), worker::spawn(node.clone())?)));
+        Ok(Self { _links: membership::keep_links(&node), node })
+    }
+
+    /// Waits for the first gateway's final answer.
+    pub async fn joined(&self) -> Result<Welcome, Refusal> {
+        self.node.membership.answer(|_| true).await
+    }
+
+    /// Waits until a gateway turns this volunteer away for good. It still answers auditors.
+    pub async fn refused(&self) -> Refusal {
+        self.node.membership.answer(Result::is_err).await.expect_err("only a refusal was wanted")
+    }
+
+    /// How many hops it has passed on since it started.
+    pub fn hops_served(&self) -> u64 {
+        self.node.hops_served.load(Relaxed)
+    }
+
+    /// Asks for no more work, and serves until its last hop is audited. False if some gateway did
+    /// not confirm that in time.
+    pub async fn leave(&self) -> bool {
+        let drained = self.node.membership.leave().await;
+        self.node.store.flush().await;
+        drained
+    }
+}
+
+impl Drop for Volunteer {
+    fn drop(&mut self) {
+        // That drops the door, whose queue's end stops the worker, whose node's end stops the disk.
+        self.node.endpoint.shut_down();
+    }
+}

@@ -1,0 +1,153 @@
+//! A backend in another process: any server of the Open Inference Protocol (KServe v2) whose model
+//! takes `x` and gives `y`. Tensors go as raw bytes if the server has that extension, else as JSON.
+
+use std::{sync::OnceLock, time::Duration};
+
+use hearthmesh_model::{Element, Matrix, Tensor};
+use hearthmesh_protocol::Stage;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use ureq::Agent;
+
+use super::{Backend, BackendError, BackendError::BadAnswer};
+
+const JSON_LENGTH_HEADER: &str = "Inference-Header-Content-Length";
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Room for the longest way to write a number, and for all that is not a number.
+const ANSWER_BYTES_PER_VALUE: usize = 64;
+const ANSWER_EXTRA_BYTES: usize = 64 << 10;
+
+/// A client for one model on one server.
+pub struct Remote {
+    agent: Agent,
+    server_url: String,
+    infer_url: String,
+    /// Whether the server takes raw tensors, once it has answered.
+    binary: OnceLock<bool>,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    outputs: Vec<Output>,
+}
+
+#[derive(Deserialize)]
+struct Output {
+    name: String,
+    datatype: String,
+    #[serde(default)]
+    parameters: Value,
+    #[serde(default)]
+    data: Value,
+}
+
+impl Remote {
+    /// `url` names a model (`http://host:8000/v2/models/NAME`, with or without `/infer`), or a
+    /// server alone, whose model is then taken to be `stage<N>`.
+    pub fn new(url: &str, stage: Stage) -> Self {
+        let url = url.trim_end_matches('/').trim_end_matches("/infer");
+        let (server, model) = match url.split_once("/v2/models/") {
+            Some((server, model)) => (server, model.to_owned()),
+            None => (url.trim_end_matches("/v2"), format!("stage{stage}")),
+        };
+        let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        Self {
+            agent: config.timeout_global(Some(TIMEOUT)).build().into(),
+            server_url: format!("{server}/v2"),
+            infer_url: format!("{server}/v2/models/{model}/infer"),
+            binary: OnceLock::new(),
+        }
+    }
+
+    fn takes_binary(&self) -> Result<bool, ureq::Error> {
+        if let Some(binary) = self.binary.get() {
+            return Ok(*binary);
+        }
+        let about = self.agent.get(&self.server_url).call()?.body_mut().read_to_vec()?;
+        let about: Value = serde_json::from_slice(&about).unwrap_or_default();
+        let extensions = about["extensions"].as_array();
+        let binary = extensions.is_some_and(|all| all.iter().any(|it| it == "binary_tensor_data"));
+        Ok(*self.binary.get_or_init(|| binary))
+    }
+
+    fn infer(&self, input: &Tensor) -> Result<Result<Tensor, BackendError>, ureq::Error> {
+        let x = input.unpack();
+        let mut described =
+            json!({"name": "x", "shape": [x.rows(), x.width()], "datatype": "FP32"});
+        let request = self.agent.post(&self.infer_url);
+        let mut response = if self.takes_binary()? {
+            let raw = Tensor::round(&x, Element::F32);
+            described["parameters"] = json!({"binary_data_size": raw.bytes().len()});
+            let wanted = json!({"name": "y", "parameters": {"binary_data": true}});
+            let head = json!({"inputs": [described], "outputs": [wanted]}).to_string();
+            let request = request.content_type("application/octet-stream");
+            let body = [head.as_bytes(), raw.bytes()].concat();
+            request.header(JSON_LENGTH_HEADER, head.len()).send(body)?
+        } else {
+            described["data"] = x.values().into();
+            let body = json!({"inputs": [described], "outputs": [{"name": "y"}]});
+            request.content_type("application/json").send(body.to_string())?
+        };
+
+        let limit_bytes = x.values().len() * ANSWER_BYTES_PER_VALUE + ANSWER_EXTRA_BYTES;
+        let body = response.body_mut().with_config().limit(limit_bytes as u64).read_to_vec()?;
+        if !response.status().is_success() {
+            let text = String::from_utf8_lossy(&body);
+            let why = format!("{} from {}: {text:.200}", response.status(), self.infer_url);
+            return Ok(Err(BackendError::Failed(why)));
+        }
+        let json_bytes = response.headers().get(JSON_LENGTH_HEADER);
+        let json_bytes = json_bytes.and_then(|length| length.to_str().ok()?.parse().ok());
+        Ok(read_answer(&body, json_bytes.unwrap_or(body.len()), x.width()))
+    }
+}
+
+impl Backend for Remote {
+    fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
+        // A kept connection may have been closed by the server just now; a hop is safe to repeat.
+        let answer = match self.infer(input) {
+            Err(ureq::Error::Io(_)) => self.infer(input),
+            answer => answer,
+        };
+        answer.map_err(|error| BackendError::Failed(format!("{}: {error}", self.infer_url)))?
+    }
+}
+
+/// Finds `y` in a body whose first `json_bytes` are JSON and whose rest is raw tensors.
+fn read_answer(body: &[u8], json_bytes: usize, width: usize) -> Result<Tensor, BackendError> {
+    let (json, mut raw) = body.split_at_checked(json_bytes).ok_or(BadAnswer("it is cut short"))?;
+    let answer: Answer =
+        serde_json::from_slice(json).map_err(|_| BadAnswer("it is not an inference response"))?;
+    for output in answer.outputs {
+        let raw_bytes = output.parameters["binary_data_size"].as_u64().unwrap_or(0) as usize;
+        let own = raw.split_off(..raw_bytes).ok_or(BadAnswer("it is cut short"))?;
+        if output.name != "y" {
+            continue;
+        }
+        let element = match output.datatype.as_str() {
+            "FP32" => Element::F32,
+            "FP16" => Element::F16,
+            "BF16" => Element::Bf16,
+            _ => return Err(BadAnswer("`y` is not FP32, FP16 or BF16")),
+        };
+        let y = if own.is_empty() {
+            let mut values = Vec::new();
+            flatten(&output.data, &mut values)?;
+            // Decimals only come near the values that they stand for.
+            Matrix::new(width, values).map(|y| Tensor::round(&y, element))
+        } else {
+            Tensor::new(element, width, own.to_vec().into())
+        };
+        let y = y.map_err(|_| BadAnswer("`y` does not fill whole rows"))?;
+        return Ok(Tensor::pack(&y.unpack()));
+    }
+    Err(BadAnswer("it has no output named `y`"))
+}
+
+fn flatten(data: &Value, values: &mut Vec<f32>) -> Result<(), BackendError> {
+    match data.as_array() {
+        Some(parts) => parts.iter().try_for_each(|part| flatten(part, values))?,
+        None => values.push(data.as_f64().ok_or(BadAnswer("`y` holds more than numbers"))? as f32),
+    }
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! The carrier for volunteers behind a NAT: one QUIC stream for each link, through iroh, which
+//! punches holes and falls back on the pool's relay.
+//!
+//! Invariant: packets go only to peers and to the pool's own relay, from one local address. There
+//! is no port mapping, no public relay, no DNS and no candidate from any other interface.
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use hearthmesh_protocol::{Identity, PublicKey};
+use iroh::{
+    EndpointAddr, RelayMode, RelayUrl, SecretKey,
+    dns::DnsResolver,
+    endpoint::{
+        Connection, Incoming, IncomingAddr, NetReportConfig, PortmapperConfig, QuicTransportConfig,
+        RecvStream, SendStream, presets,
+    },
+};
+use iroh_relay::{RelayConfig, RelayQuicConfig, tls::CaTlsConfig};
+use tokio::net::{UdpSocket, lookup_host};
+
+use crate::{
+    ALPN, Closed, RelayPass,
+    frame::Frame,
+    keys, lobby,
+    pump::{Sink, Source},
+};
+
+/// QUIC has no reset from a dead process's kernel, so only silence tells that a peer is gone.
+const KEEP_ALIVE: Duration = Duration::from_secs(3);
+const SILENCE_MS: u32 = 10_000;
+
+/// A UDP socket, and the way to the relay.
+pub(crate) struct Carrier {
+    endpoint: iroh::Endpoint,
+    relay: Option<RelayUrl>,
+}
+
+/// The local address from which packets to `host_and_port` would leave. Sends none.
+pub async fn local_ip_towards(host_and_port: &str) -> io::Result<IpAddr> {
+    let remote = resolve(host_and_port).await?;
+    let any: IpAddr =
+        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).await?;
+    socket.connect(remote).await?;
+    Ok(socket.local_addr()?.ip())
+}
+
+/// Prefers IPv4, so that all volunteers end up in one family.
+async fn resolve(host_and_port: &str) -> io::Result<SocketAddr> {
+    let address = lookup_host(host_and_port).await?.min_by_key(SocketAddr::is_ipv6);
+    address.ok_or_else(|| io::Error::other(format!("`{host_and_port}` has no address")))
+}
+
+impl Carrier {
+    pub async fn bind(
+        identity: &Identity,
+        local: SocketAddr,
+        pass: Option<&RelayPass>,
+    ) -> io::Result<Self> {
+        if local.ip().is_unspecified() {
+            return Err(io::Error::other("QUIC takes one local address, not all of them"));
+        }
+        let one_stream = QuicTransportConfig::builder()
+            .max_concurrent_bidi_streams(1u32.into())
+            .max_concurrent_uni_streams(0u32.into())
+            .datagram_receive_buffer_size(None)
+            .keep_alive_interval(KEEP_ALIVE)
+            .max_idle_timeout(Some(iroh::endpoint::VarInt::from_u32(SILENCE_MS).into()));
+        // The HTTPS probe finds the relay even where UDP is blocked, and goes nowhere else.
+        let mut probes = NetReportConfig::minimal();
+        probes.https_probes = true;
+        let mut builder = iroh::Endpoint::builder(presets::Minimal)
+            .secret_key(SecretKey::from_bytes(&identity.seed()))
+            .alpns(vec![ALPN.to_vec()])
+            .transport_config(one_stream.build())
+            .portmapper_config(PortmapperConfig::Disabled)
+            .net_report_config(probes)
+            .clear_address_lookup()
+            .dns_resolver(DnsResolver::builder().disable_fallback().build())
+            .relay_mode(RelayMode::Disabled)
+            .clear_ip_transports()
+            .bind_addr(local)
+            .map_err(io::Error::other)?;
+
+        let mut relay = None;
+        let mut relay_key = None;
+        if let Some(pass) = pass {
+            let address = resolve(&pass.relay.address).await?;
+            let url: RelayUrl = format!("https://{address}").parse().map_err(io::Error::other)?;
+            let config = RelayConfig::new(url.clone(), Some(RelayQuicConfig::new(address.port())));
+            let config = config.with_auth_token(pass.invitation.to_string());
+            builder = builder.relay_mode(RelayMode::Custom(config.into()));
+            (relay, relay_key) = (Some(url), Some(pass.relay.key));
+        }
+        let pinned =
+            CaTlsConfig::custom_server_cert_verifier(Arc::new(move |_| Ok(keys::only(relay_key))));
+        let endpoint = builder.ca_tls_config(pinned).bind().await.map_err(io::Error::other)?;
+        Ok(Self { endpoint, relay })
+    }
+
+    /// The addresses for others to try. With a relay there are none: a home's own addresses mean
+    /// nothing outside it, and the relay tells each side where to punch.
+    pub fn direct_addresses(&self) -> Vec<SocketAddr> {
+        if self.relay.is_some() { Vec::new() } else { self.endpoint.bound_sockets() }
+    }
+
+    pub async fn dial(&self, peer: PublicKey, direct: &[SocketAddr]) -> io::Result<Halves> {
+        let id = iroh::PublicKey::from_bytes(&peer.0).map_err(io::Error::other)?;
+        let address =
+            direct.iter().copied().fold(EndpointAddr::new(id), EndpointAddr::with_ip_addr);
+        let address = self.relay.iter().cloned().fold(address, EndpointAddr::with_relay_url);
+        let connection = self.endpoint.connect(address, ALPN).await.map_err(io::Error::other)?;
+        let (send, receive) = connection.open_bi().await?;
+        Ok((receive, Writer { send, _connection: connection }))
+    }
+
+    /// The next connection, and where it says that it comes from.
+    pub async fn incoming(&self) -> Option<(Incoming, lobby::Source)> {
+        let incoming = self.endpoint.accept().await?;
+        let source = match incoming.remote_addr() {
+            IncomingAddr::Ip(address) => Some(address.ip()),
+            _ => None,
+        };
+        Some((incoming, source))
+    }
+
+    /// Waits until the relay, if there is one, can deliver to this node.
+    pub async fn reachable(&self) {
+        if self.relay.is_some() {
+            self.endpoint.online().await;
+        }
+    }
+
+    pub async fn close(&self) {
+        self.endpoint.close().await;
+    }
+}
+
+/// Completes a handshake. The stream shows itself with the dialler's first frame.
+pub(crate) async fn answer(incoming: Incoming) -> io::Result<(PublicKey, Halves)> {
+    let connection = incoming.await.map_err(io::Error::other)?;
+    let (send, receive) = connection.accept_bi().await?;
+    let peer = PublicKey(*connection.remote_id().as_bytes());
+    Ok((peer, (receive, Writer { send, _connection: connection })))
+}
+
+pub(crate) type Halves = (RecvStream, Writer);
+
+pub(crate) struct Writer {
+    send: SendStream,
+    _connection: Connection,
+}
+
+impl Source for RecvStream {
+    async fn read(&mut self, to: &mut Vec<Bytes>) -> Result<(), Closed> {
+        let mut pieces = [const { Bytes::new() }; 32];
+        let count =
+            self.read_many_chunks(&mut pieces).await.ok().flatten().ok_or(Closed::Remotely)?;
+        to.extend(pieces.into_iter().take(count));
+        Ok(())
+    }
+}
+
+impl Sink for Writer {
+    async fn write(&mut self, frame: Option<Frame>) -> Result<(), Closed> {
+        let Some(frame) = frame else { return Ok(()) };
+        let mut pieces = [Bytes::copy_from_slice(&frame.head()), frame.body];
+        self.send.write_all_chunks(&mut pieces).await.map_err(|_| Closed::Remotely)
+    }
+
+    async fn finish(&mut self) {
+        if self.send.finish().is_ok() {
+            let _ = self.send.stopped().await;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What a hostile peer can make an endpoint hold, and for how long.
+
+use std::net::SocketAddr;
+
+use hearthmesh_transport::{Closed, Direction, LinkError, PeerMisbehaved, Wire};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::timeout,
+};
+
+use super::*;
+
+const STRANGER: Admission = Admission::Stranger { frame_limit_bytes: 100 };
+
+fn socket_address(node: &Node) -> SocketAddr {
+    let Address::Tcp(address) = node.address() else { panic!("not a TCP node") };
+    address.parse().unwrap()
+}
+
+/// The victim's end of `link`.
+async fn far_end(link: &Link, victim: &mut Node) -> Link {
+    link.send("who".into()).unwrap();
+    victim.hear().await.0
+}
+
+async fn assert_closed_for(link: &Link, how: PeerMisbehaved) {
+    assert_eq!(timeout(LONG, link.closed()).await, Ok(Closed::Misbehaved(how)));
+}
+
+async fn assert_hung_up(mut socket: TcpStream) {
+    let _ = timeout(LONG, socket.read_to_end(&mut Vec::new())).await.expect("still connected");
+}
+
+/// Dials `victim` through a proxy that passes the first `clean_bytes`, and then `spoil`s the rest.
+async fn dial_through_proxy(victim: &Node, clean_bytes: usize, spoil: fn(&mut Vec<u8>)) -> Link {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Address::Tcp(listener.local_addr().unwrap().to_string());
+    let (mut back, mut onward) =
+        TcpStream::connect(socket_address(victim)).await.unwrap().into_split();
+    tokio::spawn(async move {
+        let (mut from, mut to) = listener.accept().await.unwrap().0.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut back, &mut to).await });
+        let _ = tokio::io::copy(&mut (&mut from).take(clean_bytes as u64), &mut onward).await;
+        let mut bytes = Vec::new();
+        while let Ok(1..) = from.read_buf(&mut bytes).await {
+            spoil(&mut bytes);
+            let _ = onward.write_all(&std::mem::take(&mut bytes)).await;
+        }
+    });
+    Node::start(tcp(), MEMBER).await.endpoint.dial(victim.key, &address).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_frame_above_the_limit_ends_the_link_until_a_hello_raises_it() {
+    for config in [tcp, quic] {
+        let peer = Node::start(tcp(), MEMBER).await;
+        let mut victim = Node::start(config(), STRANGER).await;
+        let link = peer.dial(&victim).await;
+        let far = far_end(&link, &mut victim).await;
+        link.send(vec![0; 101].into()).unwrap();
+        assert_closed_for(&far, PeerMisbehaved::FrameTooLarge).await;
+
+        let link = peer.dial(&victim).await;
+        link.send("hello".into()).unwrap();
+        assert!(link.call(vec![0; 1 << 20].into(), LONG).await.is_ok());
+        assert_eq!(link.call(vec![0; 2 << 20].into(), LONG).await, Err(LinkError::Closed));
+    }
+}
+
+#[tokio::test]
+async fn stalled_handshakes_frames_and_hellos_run_out_of_time() {
+    let peer = Node::start(tcp(), MEMBER).await;
+    let mut victim = Node::start(tcp(), STRANGER).await;
+    let silent = TcpStream::connect(socket_address(&victim)).await.unwrap();
+    let no_hello = far_end(&peer.dial(&victim).await, &mut victim).await;
+    let member = peer.dial(&victim).await;
+    member.call("hello".into(), LONG).await.unwrap();
+    let endless = dial_through_proxy(&victim, 50_000, Vec::clear).await;
+    endless.call("hello".into(), LONG).await.unwrap();
+    let stalled = far_end(&endless, &mut victim).await;
+    endless.send(vec![0; 100_000].into()).unwrap();
+
+    assert_closed_for(&stalled, PeerMisbehaved::StalledFrame).await;
+    assert_closed_for(&no_hello, PeerMisbehaved::NoHello).await;
+    assert_hung_up(silent).await;
+    assert!(member.call("idle but welcome".into(), LONG).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_changed_byte_is_never_delivered() {
+    let mut victim = Node::start(tcp(), MEMBER).await;
+    let link = dial_through_proxy(&victim, 5_000, |bytes| bytes[0] ^= 1).await;
+    let far = far_end(&link, &mut victim).await;
+    link.send(vec![0; 10_000].into()).unwrap();
+    assert_closed_for(&far, PeerMisbehaved::BadRecord).await;
+    assert!(victim.heard.is_empty());
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_displaces_only_itself() {
+    let peer = Node::start(tcp(), MEMBER).await;
+    let victim = Node::start(Config { lobby_seats: 8, ..tcp() }, STRANGER).await;
+    let slow_to_greet = peer.dial(&victim).await;
+    let mut flood = Vec::new();
+    for _ in 0..200 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        flood.push(socket.connect(socket_address(&victim)).await.unwrap());
+    }
+    // Sooner than they would run out of time.
+    let evicted = futures::future::join_all(flood.drain(..190).map(assert_hung_up));
+    timeout(Duration::from_secs(5), evicted).await.unwrap();
+    assert!(slow_to_greet.call("hello".into(), LONG).await.is_ok());
+    assert!(peer.dial(&victim).await.call("hello".into(), LONG).await.is_ok());
+}
+
+#[tokio::test]
+async fn one_key_cannot_pile_up_links() {
+    let (peer, victim) = (Node::start(tcp(), MEMBER).await, Node::start(tcp(), MEMBER).await);
+    let mut links = Vec::new();
+    for _ in 0..10 {
+        let link = peer.dial(&victim).await;
+        link.call("ping".into(), LONG).await.unwrap();
+        links.push(link);
+    }
+    timeout(LONG, futures::future::join_all(links[..6].iter().map(Link::closed))).await.unwrap();
+    assert!(!links[9].is_closed());
+}
+
+#[tokio::test]
+async fn a_peer_that_never_reads_fills_a_bounded_queue() {
+    struct Deaf;
+    impl Wire for Deaf {
+        fn delay(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        fn passes(&self, _: &PublicKey, direction: Direction) -> bool {
+            direction == Direction::Outbound
+        }
+    }
+    let sender = Node::start(Config { queue_bytes: 1 << 20, ..tcp() }, MEMBER).await;
+    let deaf = Node::start(Config { wire: Some(Arc::new(Deaf)), ..tcp() }, MEMBER).await;
+    let link = sender.dial(&deaf).await;
+    let mut taken_bytes = 0;
+    for _ in 0..20_000 {
+        match link.send(vec![0; 10_000].into()) {
+            Ok(()) => taken_bytes += 10_000,
+            Err(error) => assert_eq!(error, LinkError::Full),
+        }
+        tokio::task::yield_now().await;
+    }
+    assert!(taken_bytes < 100 << 20, "{taken_bytes} bytes were taken");
+}

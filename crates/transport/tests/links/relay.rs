@@ -1,0 +1,38 @@
+//! Who gets through the pool's relay. Real NATs are in the command line's tests.
+
+use hearthmesh_protocol::{Invitation, Relay, Stage, Terms};
+use hearthmesh_transport::{RelayPass, RelayServer};
+use tokio::time::timeout;
+
+use super::*;
+
+async fn behind(relay: &Relay, authority: &Identity, serial: u64) -> Node {
+    let terms = Terms { serial, stage: Stage::FIRST, index: None, escorts: None };
+    let pass = RelayPass { relay: relay.clone(), invitation: Invitation::issue(authority, terms) };
+    Node::start(Config { relay: Some(pass), ..quic() }, MEMBER).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_relay_serves_each_invitation_once_and_must_prove_its_key() {
+    let (authority, identity) = (Identity::generate(), Identity::generate());
+    let server = RelayServer::start(&identity, ([127, 0, 0, 1], 0).into(), authority.public_key());
+    let server = server.await.unwrap();
+    let relay = Relay { key: identity.public_key(), address: server.address().to_string() };
+
+    let (a, b) = (behind(&relay, &authority, 1).await, behind(&relay, &authority, 2).await);
+    timeout(LONG, b.endpoint.reachable()).await.unwrap();
+    assert_eq!(b.address(), Address::Quic(Vec::new()));
+    assert_eq!(a.dial(&b).await.call("ping".into(), LONG).await.unwrap(), "ping");
+    assert!(server.carried_bytes() > 0);
+
+    let impostor = Relay { key: authority.public_key(), ..relay.clone() };
+    let outsiders = [
+        behind(&relay, &Identity::generate(), 3).await,
+        behind(&relay, &authority, 2).await,
+        behind(&impostor, &authority, 4).await,
+    ];
+    let address = b.address();
+    let dials = outsiders.iter().map(|node| Box::pin(node.endpoint.dial(b.key, &address)));
+    let first = timeout(Duration::from_secs(4), futures::future::select_ok(dials)).await;
+    assert!(!matches!(first, Ok(Ok(_))), "an outsider got through");
+}
