@@ -23,6 +23,11 @@ struct Cli {
 fn main() -> ExitCode {
     let cli = Cli::parse();
     cli.logs.start();
+    // A gateway holds a socket for each volunteer and each client; the usual soft limit is 1,024.
+    _ = rlimit::increase_nofile_limit(1 << 20);
+    // A write past a limit on file size should fail as on a full disk, not end the process.
+    // SAFETY: ignoring a signal installs no handler.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     match cli.command.run() {
         Ok(Outcome::Fine) => ExitCode::SUCCESS,
         Ok(Outcome::Failed) => ExitCode::from(1),

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_model::Model;
 use hearthmesh_node::{
     Trusted,
+    http::Certificate,
     operator::{PoolDir, Role, read_secret},
 };
 use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret};
@@ -93,6 +94,12 @@ pub struct TrustedArgs {
     /// Where to serve HTTP [default: the port of its `url` in the pool file]
     #[arg(long, env = "HEARTHMESH_HTTP", value_name = "IP:PORT")]
     http: Option<SocketAddr>,
+    /// Serve HTTPS with this certificate chain (PEM)
+    #[arg(long, env = "HEARTHMESH_TLS_CERT", value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key (PEM)
+    #[arg(long, env = "HEARTHMESH_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
 }
 
 impl TrustedArgs {
@@ -112,6 +119,7 @@ impl TrustedArgs {
             format!("cannot make {}; give --data-dir a writable folder", self.data_dir.display())
         })?;
         let model = self.operator.public.model(&pool, self.model.as_ref())?;
+        let certificate = self.certificate(&peer.url)?;
         let data_dir = self.data_dir.clone();
         Ok(Trusted {
             pool: Arc::new(pool),
@@ -120,9 +128,24 @@ impl TrustedArgs {
             model,
             listen,
             http,
+            certificate,
             data_dir,
             wire: None,
         })
+    }
+
+    fn certificate(&self, url: &str) -> Result<Option<Certificate>> {
+        let https = url.starts_with("https:");
+        let Some((chain, key)) = self.tls_cert.as_ref().zip(self.tls_key.as_ref()) else {
+            ensure!(
+                !https || self.http.is_some(),
+                "the pool file promises {url}; give --tls-cert and --tls-key, or, behind a proxy \
+                 that does TLS, say where to listen with --http"
+            );
+            return Ok(None);
+        };
+        ensure!(https, "with a certificate, {url} in the pool file must start with `https:`");
+        Certificate::read(chain, key).map(Some)
     }
 
     fn entry_of<'a>(&self, pool: &'a Pool, role: Role, identity: &Identity) -> Result<&'a Peer> {

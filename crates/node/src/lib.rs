@@ -1,5 +1,7 @@
 //! The four roles: gateway, volunteer, auditor and verifier.
 
+pub mod gateway;
+pub mod http;
 pub mod operator;
 mod setup;
 pub mod volunteer;

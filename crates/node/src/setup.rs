@@ -21,6 +21,8 @@ pub struct Trusted {
     pub listen: std::net::SocketAddr,
     /// Where it serves HTTP.
     pub http: std::net::SocketAddr,
+    /// With one, that is HTTPS.
+    pub certificate: Option<crate::http::Certificate>,
     /// Its disk.
     pub data_dir: PathBuf,
     /// Delays and cuts, for tests.

@@ -1,0 +1,61 @@
+//! Receipt ids that describe their own answers.
+//!
+//! An id is the answer's [`Stub`], encrypted and authenticated under a key that all gateways
+//! share. So any gateway, even one with an empty disk, knows whose answer it was, how old it is and
+//! whom it went through; and the user learns nothing, not even how many answers came between two.
+
+use aes_siv::{KeyInit, siv::Aes128Siv};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::{Name, PoolSecret, Stage, decode, encode};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::operator::UserId;
+
+const NO_HEADERS: [&[u8]; 0] = [];
+
+/// What was known of an answer when it was released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stub {
+    /// The index of the gateway that gave it.
+    pub gateway: u16,
+    /// Which start of that gateway.
+    pub incarnation: u64,
+    /// Its place among that incarnation's answers, from 0.
+    pub serial: u64,
+    /// When, since 1970.
+    pub time_ms: u64,
+    /// Who asked.
+    pub user: UserId,
+    /// The index in each stage's volunteer's name.
+    pub indices: [u32; STAGES],
+    /// Whether it came back under live sampling.
+    pub audited: bool,
+}
+
+impl Stub {
+    /// Whom it went through.
+    pub fn route(&self) -> impl Iterator<Item = Name> + Clone + use<> {
+        Stage::all().zip(self.indices).map(|(stage, index)| Name { stage, index })
+    }
+}
+
+/// Turns stubs into receipt ids and back.
+pub struct Seal(Mutex<Aes128Siv>);
+
+impl Seal {
+    pub fn new(secret: &PoolSecret) -> Self {
+        Self(Mutex::new(Aes128Siv::new(&secret.derive("hearthmesh receipt ids").into())))
+    }
+
+    pub fn close(&self, stub: &Stub) -> String {
+        let sealed = self.0.lock().encrypt(NO_HEADERS, &encode(stub));
+        BASE64_URL_SAFE_NO_PAD.encode(sealed.expect("only too many headers can fail"))
+    }
+
+    pub fn open(&self, id: &str) -> Option<Stub> {
+        let sealed = BASE64_URL_SAFE_NO_PAD.decode(id).ok()?;
+        decode(&self.0.lock().decrypt(NO_HEADERS, &sealed).ok()?).ok()
+    }
+}

@@ -1,0 +1,115 @@
+//! What the HTTP API needs of the gateway behind it.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_protocol::{
+    Report, Roster,
+    message::{Page, Unavailable},
+};
+use serde::Serialize;
+
+use crate::{gateway::answers::Entry, operator::UserId};
+
+/// The gateway's core. Any of these futures is dropped if its client goes away.
+#[async_trait]
+pub trait Core: Send + Sync + 'static {
+    /// Sends `input` through the pool. It is F32, of the pool's width, with at most its rows, and
+    /// within the range of every class.
+    async fn infer(&self, user: UserId, input: Tensor) -> Result<Answer, InferError>;
+
+    /// Starts to recompute every hop of the answer with this serial, which this incarnation gave.
+    /// The outcome is a mark in the answer book.
+    async fn check_in_full(&self, serial: u64) -> Result<(), CheckError>;
+
+    /// A linearizable read of a verifier's HTTP API, given as a path and a query.
+    async fn read(&self, path: String) -> Result<Page, Unavailable>;
+
+    /// Returns once the ledger has saved `report`.
+    async fn submit(&self, report: Report) -> Result<(), Unavailable>;
+
+    /// Has the gateway with this index run [`Api::reply`](super::Api::reply) on `question`.
+    async fn ask_gateway(&self, gateway: u16, question: Bytes) -> Option<Bytes>;
+
+    /// The latest that it has. Called for each request.
+    fn roster(&self) -> Arc<Roster>;
+
+    /// How it stands now.
+    fn health(&self) -> Health;
+
+    /// What it has done since it started.
+    fn counters(&self) -> Counters;
+}
+
+/// What a request came to.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    /// The last stage's output, finite, in any element.
+    pub output: Tensor,
+    /// Its line in the answer book.
+    pub entry: Entry,
+}
+
+/// Why a request has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InferError {
+    /// Too many requests are waiting.
+    #[error("the pool is overloaded; try again shortly")]
+    Overloaded,
+    /// Some stage has nobody to serve it.
+    #[error("some stage has no volunteer at present; try again shortly")]
+    NoRoute,
+    /// Every trip failed or was overdue.
+    #[error("the request failed on every route that was tried; try again")]
+    Failed,
+    /// Honest arithmetic overflows on this input.
+    #[error("this input overflows the volunteers' arithmetic; scale it down")]
+    Overflow,
+}
+
+/// Why an answer cannot be checked in full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckError {
+    /// Its trail is no longer kept.
+    #[error("the volunteers no longer hold this answer's tensors; ask sooner after an answer")]
+    TooOld,
+    /// There is no auditor, or no room in the queue.
+    #[error("no auditor can take this now; try again shortly")]
+    Unable,
+}
+
+/// How a gateway stands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Health {
+    /// Whether it holds a lease from a majority of verifiers.
+    pub lease: bool,
+    /// Auditors that are ready.
+    pub auditors: usize,
+    /// The age of the oldest trip that is not finished.
+    pub audit_lag: Duration,
+    /// Volunteers that it could send work to now, by stage.
+    pub reachable: [usize; STAGES],
+    /// Batches that the ledger has yet to save.
+    pub batches_waiting: usize,
+}
+
+/// Totals since the gateway started. For operators only.
+#[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
+pub struct Counters {
+    /// Trips sent, retries and canaries among them.
+    pub trips: u64,
+    /// Injected canaries.
+    pub canaries: u64,
+    /// Hops that volunteers signed for.
+    pub hops_served: u64,
+    /// Hops that auditors recomputed for this gateway.
+    pub hops_recomputed: u64,
+    /// Audits that are queued or running now.
+    pub audits_pending: u64,
+    /// Over links.
+    pub bytes_sent: u64,
+    /// Over links.
+    pub bytes_received: u64,
+}

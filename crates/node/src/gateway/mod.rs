@@ -1,0 +1,4 @@
+//! The gateway: takes users' requests, routes them and has them audited.
+
+pub mod answers;
+pub mod api;

@@ -1,0 +1,166 @@
+//! An HTTP/1.1 server for clients that may be hostile.
+//!
+//! Invariant: at most [`MAX_CONNECTIONS`] are open. When that many are, those that have gone
+//! longest without a request are closed, so that idle sockets cannot keep a real client out.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use axum::{
+    Router,
+    http::{Method, StatusCode, Uri},
+};
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    task::{AbortHandle, Id, JoinSet},
+    time::{Instant, sleep, timeout},
+};
+use tower_service::Service;
+
+use super::{Certificate, Problem, stall::Impatient};
+use crate::Trusted;
+
+const MAX_CONNECTIONS: usize = 8192;
+/// For a handshake, and for a request's head; so also how long an idle connection is kept.
+const MAX_HEAD_WAIT: Duration = Duration::from_secs(30);
+/// Bounds a request's head, and what is read at once.
+const MAX_BUFFER_BYTES: usize = 128 << 10;
+const MAX_LINGER: Duration = Duration::from_secs(2);
+
+/// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
+pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
+    let listen = || {
+        let socket = if node.http.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(node.http)?;
+        socket.listen(MAX_CONNECTIONS as u32)
+    };
+    let listener = listen().with_context(|| {
+        format!("cannot serve HTTP at {}; free that port, or give --http another", node.http)
+    })?;
+    tracing::info!(address = %node.http, tls = node.certificate.is_some(), "serving HTTP");
+
+    // Giving the state now builds each route once, not for each request.
+    let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
+    let router = router.with_state(());
+    let mut crowd = Crowd::default();
+    let started = Instant::now();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((stream, _)) => {
+                    let activity = Activity::new(started);
+                    let tls = node.certificate.clone();
+                    crowd.admit(activity.clone(), greet(stream, tls, router.clone(), activity));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    crowd.thin();
+                    sleep(Duration::from_millis(50)).await;
+                }
+            },
+            Some(ended) = crowd.tasks.join_next_with_id() => {
+                crowd.open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+            }
+        }
+    }
+}
+
+async fn no_such_path(uri: Uri) -> Problem {
+    Problem::not_found(format_args!("nothing is at {:.80}", uri.path()))
+}
+
+async fn no_such_method(method: Method, uri: Uri) -> Problem {
+    let message = format!("{:.80} does not take {:.16}", uri.path(), method.as_str());
+    Problem::new(StatusCode::METHOD_NOT_ALLOWED, message)
+}
+
+/// When a connection last began a request.
+#[derive(Clone)]
+struct Activity {
+    since: Instant,
+    last_ms: Arc<AtomicU64>,
+}
+
+impl Activity {
+    fn new(since: Instant) -> Self {
+        let activity = Self { since, last_ms: Arc::default() };
+        activity.note();
+        activity
+    }
+
+    fn note(&self) {
+        self.last_ms.store(self.since.elapsed().as_millis() as u64, Relaxed);
+    }
+}
+
+/// The open connections.
+#[derive(Default)]
+struct Crowd {
+    tasks: JoinSet<()>,
+    open: HashMap<Id, (Activity, AbortHandle)>,
+}
+
+impl Crowd {
+    fn admit(&mut self, activity: Activity, task: impl Future<Output = ()> + Send + 'static) {
+        if self.open.len() >= MAX_CONNECTIONS {
+            self.thin();
+        }
+        let task = self.tasks.spawn(task);
+        self.open.insert(task.id(), (activity, task));
+    }
+
+    /// Closes the idlest sixteenth, so that one sort pays for many arrivals.
+    fn thin(&mut self) {
+        let ages =
+            self.open.iter().map(|(id, (activity, _))| (activity.last_ms.load(Relaxed), *id));
+        let mut ages: Vec<_> = ages.collect();
+        ages.sort_unstable_by_key(|(last_ms, _)| *last_ms);
+        for (_, id) in &ages[..ages.len() / 16] {
+            self.open.remove(id).inspect(|(_, task)| task.abort());
+        }
+    }
+}
+
+async fn greet(stream: TcpStream, tls: Option<Certificate>, router: Router, activity: Activity) {
+    _ = stream.set_nodelay(true);
+    let stream = Impatient::new(stream);
+    let Some(Certificate(acceptor)) = tls else {
+        return converse(stream, router, activity).await;
+    };
+    if let Ok(Ok(stream)) = timeout(MAX_HEAD_WAIT, acceptor.accept(stream)).await {
+        converse(stream, router, activity).await;
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, activity: Activity) {
+    let service = service_fn(move |request| {
+        activity.note();
+        router.clone().call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(MAX_HEAD_WAIT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    let Ok(parts) = connection.without_shutdown().await else { return };
+
+    // Closing with a refused body unread would reset the connection, and a client that is still
+    // sending would never see why it was refused.
+    let mut stream = parts.io.into_inner();
+    let linger = async {
+        stream.shutdown().await?;
+        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+    };
+    _ = timeout(MAX_LINGER, linger).await;
+}
