@@ -5,5 +5,6 @@ pub mod cast;
 pub mod cheater;
 pub mod deadline;
 pub mod faults;
+pub mod redteam;
 pub mod report;
 pub mod scenario;

@@ -1,0 +1,252 @@
+//! From taps to a verdict on promise 5.
+//!
+//! Invariant: each trip is one example, from a hop that is picked without regard to its label.
+
+use std::{fmt, hash::BuildHasher, io, path::Path};
+
+use hearthmesh_dispatch::canary::RecentInputs;
+use rayon::prelude::*;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use serde::Serialize;
+
+use super::{
+    classifier::{Auc, Example, held_out},
+    features::{Case, Clues},
+    history::History,
+    tap::{Sight, Taps},
+    truth::{Origin, Truth},
+};
+
+/// The most that still counts as chance.
+const CHANCE: f64 = 0.52;
+
+/// A run fails only this many standard errors above `CHANCE`: by luck, less than once in 10,000
+/// runs, over all the scores that decide.
+const SURE: f64 = 4.5;
+
+/// With fewer held-out canaries, even an AUC of 0.7 would often pass.
+const FEWEST_CANARIES: usize = 80;
+
+/// Real trips kept for each canary. More would cost time and narrow the interval by under 5%.
+const REAL_FOR_EACH_CANARY: usize = 10;
+
+/// Who pools what they see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum View {
+    /// Each volunteer by itself.
+    Alone,
+    /// Coalitions of a tenth of the pool, drawn at random.
+    Tenth,
+    /// All tapped volunteers of the first stage, who see the gateways' own bytes and timing.
+    FirstStage,
+}
+
+/// One classifier's result.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Score {
+    /// Whose knowledge it had.
+    pub view: View,
+    /// Which part of it.
+    pub clues: Clues,
+    /// Whether users' repeats of popular inputs were left out.
+    pub fresh_only: bool,
+    /// Over all pairs of a canary and a real trip.
+    pub overall: Auc,
+    /// Over pairs that one volunteer saw, between which alone it can choose. Steering canaries to
+    /// a suspect raises `overall` and not this.
+    pub within_volunteer: Auc,
+}
+
+/// What the red team found in one run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Secrecy {
+    /// Promise 5; none if too few canaries were seen to put it to the test.
+    pub holds: Option<bool>,
+    /// The trips that were tapped.
+    pub trips: usize,
+    /// The injected canaries among them.
+    pub canaries: usize,
+    /// Every classifier's result.
+    pub scores: Vec<Score>,
+}
+
+/// Assesses the taps and the truth in `dir`, from a pool of `volunteers`.
+pub fn assess(dir: &Path, volunteers: usize) -> io::Result<Secrecy> {
+    let (taps, truth) = (Taps::read(dir)?, Truth::open(dir)?);
+    Ok(Secrecy::of(&taps, &|sight| truth.origin(sight.input), volunteers, &View::ALL))
+}
+
+/// Gives the true label of a trip.
+pub(super) type Labels<'a> = &'a (dyn Fn(&Sight) -> Origin + Sync);
+
+impl View {
+    const ALL: [Self; 3] = [Self::Alone, Self::Tenth, Self::FirstStage];
+
+    /// The coalition of each volunteer that takes part.
+    fn coalitions(self, taps: &Taps, volunteers: usize) -> FxHashMap<u32, usize> {
+        let seen = taps.0.iter().filter(|hop| self != Self::FirstStage || hop.position == 0);
+        // Keys are random, so their order deals the coalitions at random.
+        let mut keys = Vec::from_iter(seen.map(Sight::volunteer).collect::<FxHashSet<_>>());
+        keys.sort_unstable();
+        let size = match self {
+            Self::Alone => 1,
+            Self::Tenth => volunteers.div_ceil(10).max(1),
+            Self::FirstStage => usize::MAX,
+        };
+        keys.into_iter().enumerate().map(|(place, key)| (key, place / size)).collect()
+    }
+}
+
+impl Secrecy {
+    pub(super) fn of(taps: &Taps, labels: Labels, volunteers: usize, views: &[View]) -> Self {
+        let trips = one_hop_of_each_trip(taps.0.iter());
+        let canaries = trips.iter().filter(|trip| labels(trip) == Origin::Canary).count();
+        let popular = popular_repeats(&trips, labels);
+        let scores = views
+            .par_iter()
+            .flat_map(|view| Outlook::new(taps, *view, volunteers, labels, &popular).scores());
+        let scores: Vec<Score> = scores.collect();
+        let deciding = scores.iter().filter(|score| score.decides()).map(|s| s.within_volunteer);
+        let deciding: Vec<Auc> = deciding.filter(|auc| auc.canaries >= FEWEST_CANARIES).collect();
+        let passes = |auc: &Auc| auc.auc - SURE * auc.standard_error <= CHANCE;
+        let holds = (!deciding.is_empty()).then(|| deciding.iter().all(passes));
+        Self { holds, trips: trips.len(), canaries, scores }
+    }
+}
+
+impl Score {
+    /// No canary may copy a user's input, so a popular input is known to be real whatever the
+    /// gateway does. That is reported, and the promise is judged on the rest. An opening comes
+    /// after the signature, where the promise ends.
+    pub fn decides(&self) -> bool {
+        matches!(
+            (self.clues, self.fresh_only),
+            (Clues::Traffic, false) | (Clues::Repeats | Clues::Content, true)
+        )
+    }
+}
+
+/// The taps as one view divides them.
+struct Outlook<'a> {
+    view: View,
+    hops: Vec<&'a Sight>,
+    coalitions: FxHashMap<u32, usize>,
+    histories: FxHashMap<usize, History<'a>>,
+    labels: Labels<'a>,
+    popular: &'a FxHashSet<u64>,
+}
+
+impl<'a> Outlook<'a> {
+    fn new(
+        taps: &'a Taps,
+        view: View,
+        volunteers: usize,
+        labels: Labels<'a>,
+        popular: &'a FxHashSet<u64>,
+    ) -> Self {
+        let coalitions = view.coalitions(taps, volunteers);
+        let hops: Vec<_> =
+            taps.0.iter().filter(|hop| coalitions.contains_key(&hop.volunteer())).collect();
+        let mut shared = FxHashMap::<usize, Vec<_>>::default();
+        hops.iter()
+            .for_each(|hop| shared.entry(coalitions[&hop.volunteer()]).or_default().push(*hop));
+        let histories = shared.into_iter().map(|(id, hops)| (id, History::new(hops))).collect();
+        Self { view, hops, coalitions, histories, labels, popular }
+    }
+
+    fn scores(&self) -> Vec<Score> {
+        let signed = one_hop_of_each_trip(self.hops.iter().copied());
+        let opened = one_hop_of_each_trip(self.hops.iter().copied().filter(|h| h.opened.is_some()));
+        let fresh = signed.iter().copied().filter(|hop| !self.popular.contains(&hop.request));
+        let fresh: Vec<_> = fresh.collect();
+        let tests = [
+            (Clues::Traffic, false, &signed),
+            (Clues::Repeats, true, &fresh),
+            (Clues::Content, true, &fresh),
+            (Clues::Everything, true, &fresh),
+            (Clues::Repeats, false, &signed),
+            (Clues::Everything, false, &signed),
+            (Clues::Opening, false, &opened),
+        ];
+        let scores = tests.into_par_iter().filter_map(|(clues, fresh_only, hops)| {
+            let [overall, within_volunteer] = held_out(&self.examples(hops, clues))?;
+            Some(Score { view: self.view, clues, fresh_only, overall, within_volunteer })
+        });
+        scores.collect()
+    }
+
+    fn examples(&self, hops: &[&Sight], clues: Clues) -> Vec<Example> {
+        let is_canary = |hop: &Sight| (self.labels)(hop) == Origin::Canary;
+        let canaries = hops.iter().filter(|hop| is_canary(hop)).count();
+        let one_in = (hops.len() / (REAL_FOR_EACH_CANARY * canaries + 1)).max(1) as u64;
+        let kept = hops.iter().filter(|hop| match (self.labels)(hop) {
+            Origin::Canary => true,
+            Origin::User => FxBuildHasher.hash_one(hop.request).is_multiple_of(one_in),
+            Origin::Attacker => false,
+        });
+        kept.map(|hop| {
+            let past = self.histories[&self.coalitions[&hop.volunteer()]].past(hop);
+            let features = Case { hop, past, is_canary: &is_canary }.features(clues);
+            Example { features, is_canary: is_canary(hop), volunteer: hop.volunteer() }
+        })
+        .collect()
+    }
+}
+
+/// In order of time.
+fn one_hop_of_each_trip<'a>(hops: impl Iterator<Item = &'a Sight>) -> Vec<&'a Sight> {
+    let lot =
+        |hop: &Sight| FxBuildHasher.hash_one(hop.request.rotate_left(8 * u32::from(hop.position)));
+    let mut picked = FxHashMap::<u64, &Sight>::default();
+    for hop in hops {
+        let best = picked.entry(hop.request).or_insert(hop);
+        if lot(hop) < lot(best) {
+            *best = hop;
+        }
+    }
+    let mut picked: Vec<_> = picked.into_values().collect();
+    picked.sort_unstable_by_key(|hop| hop.at_us);
+    picked
+}
+
+/// The real trips whose input was by then popular at their gateway.
+fn popular_repeats(trips: &[&Sight], labels: Labels) -> FxHashSet<u64> {
+    let mut recent = FxHashMap::<u16, RecentInputs>::default();
+    let real = trips.iter().filter(|trip| labels(trip) != Origin::Canary);
+    real.filter(|trip| {
+        let mut hash = [0; 32];
+        hash[..8].copy_from_slice(&trip.input.to_le_bytes());
+        recent.entry(trip.gateway).or_default().note(&hash).is_popular()
+    })
+    .map(|trip| trip.request)
+    .collect()
+}
+
+impl fmt::Display for Secrecy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} canaries in {} tapped trips; * decides", self.canaries, self.trips)?;
+        writeln!(
+            f,
+            "view        clues       trips  held out  AUC (95%)             in one volunteer"
+        )?;
+        for score in &self.scores {
+            let (view, clues) = (format!("{:?}", score.view), format!("{:?}", score.clues));
+            let trips = if score.fresh_only { "fresh" } else { "all" };
+            let Score { overall, within_volunteer, .. } = score;
+            let (count, mark) = (overall.canaries, if score.decides() { " *" } else { "" });
+            writeln!(
+                f,
+                "{view:<12}{clues:<12}{trips:<7}{count:>8}  {overall}  {within_volunteer}{mark}"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Auc {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let margin = 1.96 * self.standard_error;
+        write!(f, "{:.3} ({:.3}-{:.3}) ", self.auc, self.auc - margin, self.auc + margin)
+    }
+}

@@ -1,0 +1,186 @@
+//! The numbers that the classifier is given for one hop. NaN stands for "there is none".
+
+use serde::Serialize;
+
+use super::{
+    history::{Around, Past},
+    tap::Sight,
+};
+
+/// How many earlier hops are searched for a twin or a near copy.
+const SEARCHED: usize = 1024;
+
+/// Which features the classifier gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Clues {
+    /// Size, gaps, local rate, source, route and ids.
+    Traffic,
+    /// Exact and near repeats.
+    Repeats,
+    /// Statistics of the values.
+    Content,
+    /// Those three together.
+    Everything,
+    /// When and how the hop was asked to be opened. Only opened hops are compared.
+    Opening,
+}
+
+/// One hop and what its coalition knew by then.
+pub(super) struct Case<'a> {
+    pub hop: &'a Sight,
+    pub past: Past<'a>,
+    /// A gift that no real volunteer gets: the labels of earlier trips, to show up any timetable.
+    pub is_canary: &'a dyn Fn(&Sight) -> bool,
+}
+
+impl Case<'_> {
+    pub(super) fn features(&self, clues: Clues) -> Vec<f64> {
+        match clues {
+            Clues::Traffic => {
+                [self.size(), self.timing(), self.rhythm(), self.source(), self.ids()].concat()
+            }
+            Clues::Repeats => self.repeats(),
+            Clues::Content => self.content(),
+            Clues::Everything => {
+                [Clues::Traffic, Clues::Repeats, Clues::Content].map(|c| self.features(c)).concat()
+            }
+            Clues::Opening => self.opening(),
+        }
+    }
+
+    fn size(&self) -> Vec<f64> {
+        let (rows, stream) = (f64::from(self.hop.rows), &self.past.stream);
+        let beside = |other: Option<&Sight>| or_nan(other.map(|o| rows / f64::from(o.rows)));
+        let rank = |count| mean(stream.latest(count).map(|other| other.rows < self.hop.rows));
+        let is_twin = |other: &Sight| other.rows == self.hop.rows;
+        let twin = stream.latest(SEARCHED).position(is_twin);
+        vec![
+            rows,
+            rows % 2.0,
+            self.hop.value_bytes[0].into(),
+            self.hop.value_bytes[1].into(),
+            beside(stream.back(1)),
+            beside(stream.back(2)),
+            rank(16),
+            rank(256),
+            or_nan(twin.map(|steps| steps as f64)),
+            mean(stream.latest(32).map(is_twin)),
+            mean(stream.latest(SEARCHED).map(is_twin)),
+        ]
+    }
+
+    fn timing(&self) -> Vec<f64> {
+        let hop = self.hop;
+        let mut features = [&self.past.stream, &self.past.stage].map(|a| self.gaps(a)).concat();
+        let offsets_ms = self.past.issued.iter().map(|t| t.issued_ms as i64 - hop.issued_ms as i64);
+        for range in [0..=0, -1..=-1, -4..=-1, -16..=-1, -128..=-1, 1..=1, 1..=4, 1..=16] {
+            features.push(offsets_ms.clone().filter(|ms| range.contains(ms)).count() as f64);
+        }
+        features.extend([
+            or_nan(offsets_ms.clone().filter(|ms| *ms < 0).max().map(|ms| ms as f64)),
+            or_nan(offsets_ms.filter(|ms| *ms > 0).min().map(|ms| ms as f64)),
+            hop.at_us as f64 - hop.issued_ms as f64 * 1e3,
+            (hop.signed_us - hop.at_us) as f64,
+            // Timers tick on round numbers.
+            (hop.at_us % 1000) as f64,
+            (hop.issued_ms % 10) as f64,
+            (hop.issued_ms % 1000) as f64,
+        ]);
+        features
+    }
+
+    /// The time taken by the last 1, 2, 4 ... hops gives the local rate at every scale.
+    fn gaps(&self, around: &Around) -> Vec<f64> {
+        let since = |steps| or_nan(around.back(steps).map(|o| (self.hop.at_us - o.at_us) as f64));
+        let mut features = [1, 2, 4, 8, 32, 128, 1024].map(since).to_vec();
+        features.extend([
+            since(2) - since(1),
+            since(1) / since(8),
+            since(1) / since(128),
+            since(8) / since(128),
+            or_nan(around.after.first().map(|next| (next.at_us - self.hop.at_us) as f64)),
+            around.after.len() as f64,
+        ]);
+        features
+    }
+
+    /// Where this hop falls in the beat of the last two canaries, by the clock and by count.
+    fn rhythm(&self) -> Vec<f64> {
+        let hops = self.past.stream.latest(SEARCHED).zip(1..);
+        let mut canaries = hops.filter(|(other, _)| (self.is_canary)(other));
+        let (Some(last), Some(before)) = (canaries.next(), canaries.next()) else {
+            return vec![f64::NAN; 2];
+        };
+        vec![
+            (self.hop.at_us - last.0.at_us) as f64 / (last.0.at_us - before.0.at_us + 1) as f64,
+            f64::from(last.1) / f64::from(before.1 - last.1),
+        ]
+    }
+
+    fn source(&self) -> Vec<f64> {
+        let (hop, stream) = (self.hop, &self.past.stream);
+        let same_route = |other: &Sight| other.route == hop.route;
+        let mut features = hop.route.map(f64::from).to_vec();
+        features.extend([
+            hop.gateway.into(),
+            hop.position.into(),
+            mean(self.past.stage.latest(64).map(|other| other.gateway == hop.gateway)),
+            mean(stream.latest(64).map(same_route)),
+            or_nan(stream.latest(SEARCHED).position(same_route).map(|steps| steps as f64)),
+        ]);
+        features
+    }
+
+    fn ids(&self) -> Vec<f64> {
+        let id = self.hop.request;
+        let step = self.past.stream.back(1).map(|last| f64::from((id ^ last.request).count_ones()));
+        vec![(id >> 56) as f64, (id & 0xff) as f64, id.count_ones().into(), or_nan(step)]
+    }
+
+    fn repeats(&self) -> Vec<f64> {
+        let (own, same) = (&self.hop.glimpse, self.past.same_input);
+        let others = self.past.stage.latest(SEARCHED).map(|other| &other.glimpse);
+        let nearest = |bits: &mut dyn Iterator<Item = u64>| {
+            or_nan(bits.map(u64::count_ones).min().map(f64::from))
+        };
+        let scales = others.clone().map(|other| (other.statistics[0] - own.statistics[0]).abs());
+        vec![
+            same.len() as f64,
+            or_nan(same.last().map(|last| (self.hop.at_us - last.at_us) as f64)),
+            nearest(&mut others.clone().map(|other| other.signs ^ own.signs)),
+            nearest(&mut others.map(|other| other.sizes ^ own.sizes)),
+            scales.fold(f32::NAN, f32::min).into(),
+        ]
+    }
+
+    fn content(&self) -> Vec<f64> {
+        let statistics = self.hop.glimpse.statistics.map(f64::from);
+        let form = [self.hop.position, self.hop.value_bytes[0], self.hop.value_bytes[1]];
+        [&statistics[..], &form.map(f64::from)].concat()
+    }
+
+    fn opening(&self) -> Vec<f64> {
+        let hop = self.hop;
+        let asked = hop.opened.expect("only opened hops are compared");
+        let others = self.past.stream.latest(256).filter_map(|other| other.opened);
+        vec![
+            asked.at_us as f64 - hop.signed_us as f64,
+            asked.at_us as f64 - hop.issued_ms as f64 * 1e3,
+            or_nan(others.map(|o| o.at_us.abs_diff(asked.at_us)).min().map(|us| us as f64)),
+            u8::from(asked.input).into(),
+            u8::from(asked.output).into(),
+            hop.position.into(),
+        ]
+    }
+}
+
+fn or_nan(value: Option<f64>) -> f64 {
+    value.unwrap_or(f64::NAN)
+}
+
+fn mean(tests: impl Iterator<Item = bool>) -> f64 {
+    let (passed, all) =
+        tests.fold((0, 0), |(passed, all), test| (passed + u32::from(test), all + 1));
+    f64::from(passed) / f64::from(all)
+}

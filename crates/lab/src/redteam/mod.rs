@@ -1,0 +1,27 @@
+//! The red team for promise 5: can volunteers tell injected canaries from real requests?
+//!
+//! Volunteers write all that they see to a [`Tap`], and the load generator writes what it sends to
+//! the [`Truth`]; a trip whose input it did not send is a canary, so gateways give nothing away.
+//! [`assess`] then trains a gradient-boosted classifier on the earlier trips and scores it on the
+//! later ones. The [`Spotter`] is what a cheater can learn as it goes, without labels.
+
+mod assess;
+mod classifier;
+mod features;
+mod glimpse;
+mod history;
+mod spotter;
+mod tap;
+mod truth;
+
+pub use assess::{Score, Secrecy, View, assess};
+pub use classifier::Auc;
+pub use features::Clues;
+pub use spotter::{Guess, Spotter};
+pub use tap::{Tap, Taps};
+pub use truth::{Truth, TruthWriter};
+
+/// Enough of a hash, key or id to tell it from all others of a run.
+fn short(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(bytes.as_chunks().0[0])
+}

@@ -1,0 +1,144 @@
+//! All that a volunteer sees, written down.
+//!
+//! Invariant: a record is one write, so a volunteer that is killed leaves whole records.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    time::{Instant, SystemTime, UNIX_EPOCH},
+};
+
+use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_protocol::message::{Job, Open};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{glimpse::Glimpse, short};
+
+const EXTENSION: &str = "tap";
+
+/// One hop, as its volunteer saw it. Times are by the machine's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Sight {
+    pub at_us: u64,
+    pub signed_us: u64,
+    pub issued_ms: u64,
+    pub request: u64,
+    /// The hash of the first stage's input, which the ticket shows to every stage.
+    pub input: u64,
+    pub gateway: u16,
+    pub route: [u32; STAGES],
+    /// The volunteer's place in `route`.
+    pub position: u8,
+    pub rows: u32,
+    /// Of each value in the ticket's input, and in the tensor that came.
+    pub value_bytes: [u8; 2],
+    pub glimpse: Glimpse,
+    /// Filled in when the tap is read.
+    #[serde(skip)]
+    pub opened: Option<Asked>,
+}
+
+impl Sight {
+    pub(super) fn volunteer(&self) -> u32 {
+        self.route[usize::from(self.position)]
+    }
+}
+
+/// A request to open a hop.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Asked {
+    pub at_us: u64,
+    pub input: bool,
+    pub output: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Hop(Box<Sight>),
+    Open(u64, Asked),
+}
+
+/// One volunteer's tap.
+pub struct Tap(File);
+
+impl Tap {
+    /// Adds to the tap called `name` in `dir`.
+    pub fn open(dir: &Path, name: &str) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        let path = dir.join(name).with_extension(EXTENSION);
+        File::options().create(true).append(true).open(path).map(Self)
+    }
+
+    /// Call it when the volunteer is about to sign for `job`, which came at `came`.
+    pub fn record_hop(&self, job: &Job, came: Instant, computed: &Tensor) -> io::Result<()> {
+        let ticket = &job.ticket.ticket;
+        let Some(input) = ticket.input else { return Ok(()) };
+        let (waited, signed_us) = (came.elapsed(), now_us());
+        self.write(&Record::Hop(Box::new(Sight {
+            at_us: signed_us - waited.as_micros() as u64,
+            signed_us,
+            issued_ms: ticket.issued_ms,
+            request: short(&ticket.request.0),
+            input: short(&input.hash),
+            gateway: ticket.gateway,
+            route: ticket.route.each_ref().map(|waypoint| short(&waypoint.key.0) as u32),
+            position: job.receipts.len().min(STAGES - 1) as u8,
+            rows: ticket.rows,
+            value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),
+            glimpse: Glimpse::of(&job.input, computed),
+            opened: None,
+        })))
+    }
+
+    /// Call it when the volunteer is asked to open a hop.
+    pub fn record_open(&self, open: &Open) -> io::Result<()> {
+        let asked = Asked { at_us: now_us(), input: open.input, output: open.output };
+        self.write(&Record::Open(short(&open.request.0), asked))
+    }
+
+    fn write(&self, record: &Record) -> io::Result<()> {
+        (&self.0).write_all(&postcard::to_stdvec(record).map_err(io::Error::other)?)
+    }
+}
+
+/// The hops of all tapped volunteers, in the order in which they came.
+pub struct Taps(pub(super) Vec<Sight>);
+
+impl Taps {
+    /// Reads every tap in `dir`.
+    pub fn read(dir: &Path) -> io::Result<Self> {
+        let mut sights = Vec::new();
+        for entry in fs::read_dir(dir)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                read_one(&fs::read(path)?, &mut sights);
+            }
+        }
+        sights.sort_unstable_by_key(|sight| sight.at_us);
+        Ok(Self(sights))
+    }
+}
+
+fn read_one(mut bytes: &[u8], sights: &mut Vec<Sight>) {
+    let mut places = FxHashMap::default();
+    while let Ok((record, rest)) = postcard::take_from_bytes(bytes) {
+        bytes = rest;
+        match record {
+            Record::Hop(sight) => {
+                places.insert(sight.request, sights.len());
+                sights.push(*sight);
+            }
+            Record::Open(request, asked) => {
+                if let Some(&place) = places.get(&request) {
+                    sights[place].opened.get_or_insert(asked);
+                }
+            }
+        }
+    }
+}
+
+fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
