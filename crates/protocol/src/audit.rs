@@ -67,8 +67,8 @@ pub enum Outcome {
     Probed {
         /// The hop as a whole.
         reading: Reading,
-        /// The error of the exhibit's row, scaled to fit.
-        direction: Vec<i8>,
+        /// Where the exhibit's row and its error point.
+        direction: Box<Direction>,
         /// That row.
         exhibit: Box<Exhibit>,
     },
@@ -81,6 +81,15 @@ pub enum Outcome {
     },
     /// Its input or its output could not be had.
     Unseen,
+}
+
+/// Where one row of a probe points, one value for each channel, scaled to fit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Direction {
+    /// The input row. A probe too like an earlier one is no fresh evidence.
+    pub input: Vec<i8>,
+    /// The output row's error, less what the bias of a class could explain.
+    pub error: Vec<i8>,
 }
 
 /// A summary of an error that is inside the bound.

@@ -12,7 +12,7 @@ mod report;
 mod roster;
 mod settlement;
 
-pub use audit::{Audit, Cause, Finding, Findings, Outcome, Reading, SKETCH_LEN};
+pub use audit::{Audit, Cause, Direction, Finding, Findings, Outcome, Reading, SKETCH_LEN};
 pub use exhibit::{BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};

@@ -176,6 +176,13 @@ pub struct CheckedReceipt {
     pub(crate) signature: Signature,
 }
 
+impl CheckedReceipt {
+    /// What was signed.
+    pub fn hop(&self) -> &Hop {
+        &self.hop
+    }
+}
+
 /// The record of a trip that came back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trail {

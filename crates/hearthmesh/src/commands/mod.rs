@@ -1,5 +1,6 @@
 //! One file for each command. Each builds the runtime that suits it.
 
+mod evidence;
 mod init;
 mod invite;
 mod token;
@@ -18,6 +19,8 @@ pub enum Command {
     Invite(invite::Args),
     /// Make a token for a user or an operator
     Token(token::Args),
+    /// Recheck a verdict offline
+    Evidence(evidence::Args),
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -33,6 +36,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
+            Self::Evidence(args) => evidence::run(args),
         }
     }
 }

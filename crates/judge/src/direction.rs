@@ -1,0 +1,101 @@
+//! Where an error points.
+//!
+//! Honest arithmetic does have a bias: truncation shrinks the branch that a block adds to its
+//! input, a large input absorbs that branch, and a few large channels can hold nearly all the
+//! rounding. So large values are clipped, and what lies along the input or the branch is taken out.
+//!
+//! Invariant: only IEEE operations in a fixed order, so the bits are the same on every processor.
+
+use hearthmesh_model::{Block, Class, Matrix};
+use hearthmesh_protocol::Direction;
+
+/// Values are clipped at this multiple of their mean size: 2 deviations of a normal error.
+const CLIP: f32 = 2.5;
+/// A remainder below this share of the squared length is the rounding of the projection itself.
+const NOTHING_LEFT: f32 = 1e-6;
+/// Independent running sums, which compilers turn into vector lanes without changing the order.
+const LANES: usize = 16;
+
+/// The direction of the row `y`, computed from the input rows `x`, of which it belongs to the last.
+pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> Direction {
+    let bound = block.bound(x, class);
+    let (input, exact) = (x.row(x.rows() - 1), bound.rows()[x.rows() - 1].reference());
+    let error = y.iter().zip(exact).map(|(y, exact)| (f64::from(*y) - exact) as f32);
+    let branch = exact.iter().zip(input).map(|(exact, x)| (exact - f64::from(*x)) as f32);
+    let error = unexplained(error.collect(), input, branch.collect());
+    Direction { input: quantised(&tamed(input.to_vec())), error: quantised(&error) }
+}
+
+/// The part of `error` that no bias along `input` or `branch` explains; of length 1, or else 0.
+pub(crate) fn unexplained(error: Vec<f32>, input: &[f32], branch: Vec<f32>) -> Vec<f32> {
+    let (input, mut branch, mut error) = (tamed(input.to_vec()), tamed(branch), tamed(error));
+    take_out(&mut branch, &input);
+    take_out(&mut error, &input);
+    take_out(&mut error, &branch);
+    error
+}
+
+/// `values` scaled so that the largest is 127.
+pub(crate) fn quantised(values: &[f32]) -> Vec<i8> {
+    let scale = 127.0 / largest(values);
+    values.iter().map(|value| (value * scale + 0.5f32.copysign(*value)) as i8).collect()
+}
+
+/// Zero if either is zero. Sums are exact, so their order cannot matter.
+pub(crate) fn cosine<T: Copy + Into<i64>>(a: &[T], b: &[i8]) -> f64 {
+    let (mut ab, mut aa, mut bb) = (0, 0, 0);
+    for (a, b) in a.iter().zip(b) {
+        let (a, b): (i64, i64) = ((*a).into(), (*b).into());
+        (ab, aa, bb) = (ab + a * b, aa + a * a, bb + b * b);
+    }
+    if ab == 0 { 0.0 } else { ab as f64 / (aa as f64 * bb as f64).sqrt() }
+}
+
+pub(crate) fn dot(a: &[f32], b: &[f32]) -> f32 {
+    sum_of(a, b, |a, b| a * b)
+}
+
+/// `values` clipped and scaled to length 1. All zero if they are, or if any is not finite.
+fn tamed(mut values: Vec<f32>) -> Vec<f32> {
+    // The first pass leaves a huge channel at a hundredth of its size, which may still be too much.
+    for _ in 0..2 {
+        let limit = CLIP * sum_of(&values, &values, |value, _| value.abs()) / values.len() as f32;
+        if !limit.is_normal() {
+            values.fill(0.0);
+            return values;
+        }
+        let scale = 1.0 / limit;
+        values.iter_mut().for_each(|value| *value = (*value * scale).clamp(-1.0, 1.0));
+    }
+    normalise(&mut values);
+    values
+}
+
+/// Removes from `values` what lies along `unit`, and restores their length.
+fn take_out(values: &mut [f32], unit: &[f32]) {
+    let along = dot(values, unit);
+    values.iter_mut().zip(unit).for_each(|(value, unit)| *value -= along * unit);
+    normalise(values);
+}
+
+fn normalise(values: &mut [f32]) {
+    let squares = dot(values, values);
+    let scale = if squares > NOTHING_LEFT { 1.0 / squares.sqrt() } else { 0.0 };
+    values.iter_mut().for_each(|value| *value *= scale);
+}
+
+fn largest(values: &[f32]) -> f32 {
+    values.iter().fold(f32::MIN_POSITIVE.sqrt(), |largest, value| largest.max(value.abs()))
+}
+
+#[inline(always)]
+fn sum_of(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32) -> f32 {
+    let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<LANES>(), b.as_chunks::<LANES>());
+    let mut sums = [0.0; LANES];
+    for (a, b) in a.iter().zip(b) {
+        for lane in 0..LANES {
+            sums[lane] += term(a[lane], b[lane]);
+        }
+    }
+    sums.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| term(*a, *b))).sum()
+}

@@ -1,0 +1,123 @@
+//! What a verdict rests on, and the file that carries it.
+//!
+//! A file is [`MAGIC`], the encoded [`Evidence`], and the authority's signature on both. The rows in
+//! it are signed by the volunteer and can be recomputed by anyone. The authority vouches for the
+//! rest: the gaps between hits, that the probes are all those of the case and were fresh canaries,
+//! and what is only there to be plotted.
+//!
+//! Invariant: the same evidence gives the same bytes on every replica.
+
+mod check;
+mod summary;
+
+use bytes::Bytes;
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Audit, Cause, Exhibit, Identity, Name, Outcome, PublicKey, Roster, Signature, VolunteerId,
+    decode, digest_of, encode,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    check::BadEvidence,
+    summary::{Ground, Step, Summary},
+};
+use crate::{Budget, hits::Hit, probes::Probe};
+
+const MAGIC: &[u8] = b"hearthmesh evidence 1\n";
+const CONTEXT: &str = "hearthmesh evidence";
+
+/// The grounds of one verdict.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub(crate) budget: Budget,
+    /// Its place in the order of enrolment, which fixes its share of the budget.
+    pub(crate) volunteer: VolunteerId,
+    pub(crate) name: Name,
+    pub(crate) key: PublicKey,
+    pub(crate) class: Class,
+    pub(crate) time_ms: u64,
+    pub(crate) clean_hops: u64,
+    pub(crate) baseline: f32,
+    pub(crate) history: Vec<f32>,
+    pub(crate) proof: Proof,
+}
+
+/// The observations of the test that convicted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Proof {
+    Hits(Vec<Hit>),
+    Probes { case: u32, probes: Vec<Probe> },
+}
+
+/// The request that an exhibit was cut from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Scene {
+    time_ms: u64,
+    is_canary: bool,
+    route: Vec<Neighbour>,
+}
+
+/// One hop of that request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Neighbour {
+    /// Who served it.
+    pub volunteer: Name,
+    /// Its typical drift, if it was checked and is inside the bound. A hit of another volunteer
+    /// looks like a hop that was not checked, since that case may still be open.
+    pub level: Option<f32>,
+}
+
+impl Scene {
+    pub fn of(audit: &Audit, roster: &Roster, time_ms: u64) -> Self {
+        let route = audit.route.iter().filter_map(|volunteer| {
+            let name = roster.members.get(volunteer)?.name;
+            let finding = audit.findings.hops.iter().find(|hop| hop.stage == name.stage);
+            let level = finding.and_then(|finding| match &finding.outcome {
+                Outcome::Within(reading) | Outcome::Probed { reading, .. } => Some(reading.level),
+                Outcome::Beyond { .. } | Outcome::Unseen => None,
+            });
+            Some(Neighbour { volunteer: name, level })
+        });
+        Self { time_ms, is_canary: audit.cause == Cause::Injected, route: route.collect() }
+    }
+}
+
+impl Evidence {
+    /// The evidence file.
+    pub fn seal(&self, authority: &Identity) -> Bytes {
+        let signed = [MAGIC, &encode(self)].concat();
+        let Signature([r, s]) = authority.sign(&digest(&signed));
+        [&signed[..], &r, &s].concat().into()
+    }
+
+    /// Reads a file that `authority` signed. Only [`Evidence::check`] shows that it is true.
+    pub fn open(file: &[u8], authority: PublicKey) -> Result<Self, BadEvidence> {
+        let (rest, s) = file.split_last_chunk().ok_or(BadEvidence::NotEvidence)?;
+        let (signed, r) = rest.split_last_chunk().ok_or(BadEvidence::NotEvidence)?;
+        let body = signed.strip_prefix(MAGIC).ok_or(BadEvidence::NotEvidence)?;
+        let signature = Signature([*r, *s]);
+        authority.verify(&digest(signed), &signature).map_err(|_| BadEvidence::Unsigned)?;
+        decode(body).map_err(|_| BadEvidence::NotEvidence)
+    }
+
+    /// The rows that it publishes.
+    pub fn exhibits(&self) -> Vec<&Exhibit> {
+        match &self.proof {
+            Proof::Hits(hits) => hits.iter().map(|hit| &hit.exhibit).collect(),
+            Proof::Probes { probes, .. } => probes.iter().map(|probe| &probe.exhibit).collect(),
+        }
+    }
+
+    /// The logarithm of the e-value that convicts.
+    fn threshold(&self) -> f64 {
+        match self.proof {
+            Proof::Hits(_) => self.budget.for_hits(self.volunteer),
+            Proof::Probes { case, .. } => self.budget.for_probes(self.volunteer, case),
+        }
+    }
+}
+
+fn digest(signed: &[u8]) -> [u8; 32] {
+    digest_of(CONTEXT, blake3::hash(signed).as_bytes())
+}

@@ -1,0 +1,122 @@
+//! Evidence as people read it: what the verdict's page says and plots.
+
+use std::f64::consts::LN_10;
+
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Exhibit, Name, PublicKey, RequestId};
+use serde::{Deserialize, Serialize};
+
+use super::{Evidence, Neighbour, Proof, Scene};
+use crate::{hits, probes::Trial};
+
+/// Evidence without its tensors. Every drift is a multiple of the class's noise bound.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    /// Who is blamed.
+    pub volunteer: Name,
+    /// Its node key.
+    pub key: PublicKey,
+    /// The class that it declared last.
+    pub class: Class,
+    /// When, since 1970.
+    pub time_ms: u64,
+    /// For what.
+    pub ground: Ground,
+    /// The chance that any honest volunteer of the pool is ever flagged, by this verdict or another.
+    pub false_blame_budget: f64,
+    /// Its hops that were checked and found inside the bound.
+    pub clean_hops: u64,
+    /// Its learned baseline.
+    pub baseline: f32,
+    /// The drift of the latest of those hops, oldest first.
+    pub history: Vec<f32>,
+    /// The e-value that convicts it, as a power of ten.
+    pub log10_threshold: f64,
+    /// The exhibits, in the order in which they counted.
+    pub steps: Vec<Step>,
+}
+
+/// The test that convicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ground {
+    /// It signed rows that are beyond the noise bound; it takes at least three.
+    BeyondBound,
+    /// On inputs that no adversary chose, its errors kept pointing one way.
+    SteadyDirection,
+}
+
+/// One exhibit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// The trip.
+    pub request: RequestId,
+    /// When the ledger heard of it.
+    pub time_ms: u64,
+    /// Whether the row is a canary's. If not, it comes of a user's request.
+    pub is_canary: bool,
+    /// Which row.
+    pub row: u32,
+    /// For a hit, that row's drift, or `f32::MAX` if it is not finite. For a probe, the hop's.
+    pub drift: f32,
+    /// For a probe, the cosine between its error and the sum of those before.
+    pub cosine: Option<f64>,
+    /// The e-value so far, as a power of ten.
+    pub log10_e_value: f64,
+    /// All hops of that request.
+    pub route: Vec<Neighbour>,
+}
+
+impl Evidence {
+    /// Replays the test on the figures as they are stated.
+    pub fn summary(&self) -> Summary {
+        let (ground, steps) = match &self.proof {
+            Proof::Hits(found) => {
+                let growth = found.iter().zip(hits::growth(found, &self.budget));
+                let steps =
+                    growth.map(|(hit, e)| step(&hit.exhibit, &hit.scene, hit.drift, None, e));
+                (Ground::BeyondBound, steps.collect())
+            }
+            Proof::Probes { probes, .. } => {
+                let mut trial = Trial::default();
+                let steps = probes.iter().map(|probe| {
+                    let cosine = trial.add(probe.clone());
+                    step(&probe.exhibit, &probe.scene, probe.level, cosine, trial.log_e_value())
+                });
+                (Ground::SteadyDirection, steps.collect())
+            }
+        };
+        Summary {
+            volunteer: self.name,
+            key: self.key,
+            class: self.class,
+            time_ms: self.time_ms,
+            ground,
+            false_blame_budget: self.budget.false_blame,
+            clean_hops: self.clean_hops,
+            baseline: self.baseline,
+            history: self.history.clone(),
+            log10_threshold: self.threshold() / LN_10,
+            steps,
+        }
+    }
+}
+
+fn step(
+    exhibit: &Exhibit,
+    scene: &Scene,
+    drift: f32,
+    cosine: Option<f64>,
+    log_e_value: f64,
+) -> Step {
+    Step {
+        request: exhibit.hop.request,
+        time_ms: scene.time_ms,
+        is_canary: scene.is_canary,
+        row: exhibit.row,
+        drift,
+        cosine,
+        log10_e_value: log_e_value / LN_10,
+        route: scene.route.clone(),
+    }
+}

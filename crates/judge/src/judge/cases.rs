@@ -1,0 +1,218 @@
+//! From signs on real traffic to cases, and from cases back to ordinary service.
+//!
+//! Cases cost trusted CPU, and anyone who chooses inputs can raise a sign. So:
+//! - only the e-BH watch list opens cases, those that never raised a false alarm first;
+//! - escorts are limited by [`Judge::case_slots`], and look-backs by [`HOPS_PER_LOOK_BACK`];
+//! - every case ends, and a sign that opened one in vain rests for longer each time.
+
+use hearthmesh_protocol::{Name, Standing, VolunteerId};
+use serde::{Deserialize, Serialize};
+
+use super::Judge;
+use crate::{Sign, probes::Trial, watch::discoveries};
+
+/// A case is dropped after this many readings, some 5,000 requests, if probes do not come.
+const CASE_READINGS_MAX: u64 = 1000;
+/// Or after this long, if requests do not come either.
+const CASE_MS_MAX: u64 = 6 * 3_600_000;
+/// The checked hops that earn one look-back for a departure: it adds about 1% to them.
+const HOPS_PER_LOOK_BACK: u64 = 50_000;
+/// Look-backs that may be taken in advance.
+const LOOK_BACKS_AHEAD: u64 = 2;
+/// Signs behind a volunteer that has led to this many acquittals are first put down to it.
+const FRAMINGS_TO_DISCREDIT: u32 = 2;
+
+/// An open direction case.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Case {
+    pub trial: Trial,
+    /// Who served the stage before when the sign showed.
+    upstream: Option<VolunteerId>,
+    opened_ms: u64,
+    opened_at_reading: u64,
+}
+
+/// A volunteer on the watch list or with an open case. For operators only.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watched {
+    /// Its public name.
+    pub volunteer: Name,
+    /// What puts it on the watch list, strongest first, each with its e-value.
+    pub signs: Vec<(Sign, f64)>,
+    /// Rows beyond the bound, too few to convict.
+    pub hits: usize,
+    /// Requests still to be served in escrow.
+    pub escrow_requests: u32,
+    /// Probes so far in its direction case, if one is open.
+    pub probes: Option<usize>,
+    /// Its learned baseline, as a share of the noise bound.
+    pub baseline: f32,
+}
+
+impl Judge {
+    /// Those that e-BH lists, strongest first, and then all others under orders.
+    pub fn watch_list(&self) -> Vec<Watched> {
+        let listed = self.listed();
+        let members = &self.roster().members;
+        let ordered = members.iter().filter(|(_, member)| {
+            member.standing == Standing::Serving
+                && (member.orders.escrow || member.orders.probe.is_some())
+        });
+        let mut seen = std::collections::BTreeSet::new();
+        let ids = listed.iter().map(|(_, id, _)| id).chain(ordered.map(|(id, _)| id));
+        let watched = ids.filter(|id| seen.insert(**id)).filter_map(|id| {
+            let record = self.records.get(*id)?;
+            let own = listed.iter().filter(|(_, listed, _)| listed == id);
+            Some(Watched {
+                volunteer: members.get(id)?.name,
+                signs: own.map(|(e_value, _, sign)| (*sign, *e_value)).collect(),
+                hits: record.hits.found.len(),
+                escrow_requests: record.escrow.requests_left,
+                probes: self.cases.get(id).map(|case| case.trial.probes.len()),
+                baseline: record.baseline.level,
+            })
+        });
+        watched.collect()
+    }
+
+    /// Closes the cases that are over, and opens those that are due. Runs after every batch.
+    pub(super) fn tend_cases(&mut self) {
+        self.close_cases();
+        let records = &self.records;
+        self.notable.retain(|(volunteer, sign)| {
+            records.get(*volunteer).is_some_and(|record| record.watch(*sign).monitor.is_notable())
+        });
+        let due = self.listed().into_iter().filter_map(|(_, volunteer, sign)| {
+            let record = self.records.get(volunteer)?;
+            let watch = record.watch(sign);
+            let is_due = self.is_serving(volunteer) && !record.is_resting(sign);
+            is_due.then_some((watch.false_alarms, volunteer, sign, watch.upstream))
+        });
+        let mut due: Vec<_> = due.collect();
+        due.sort_by_key(|(false_alarms, ..)| *false_alarms);
+        for (_, volunteer, sign, upstream) in due {
+            match sign {
+                Sign::Level => self.look_into_departure(volunteer),
+                Sign::Direction => self.open_case(volunteer, upstream),
+                Sign::Span => self.part(volunteer, Sign::Span, upstream),
+            };
+        }
+    }
+
+    /// The discoveries of e-BH over every sign of every member, strongest first.
+    fn listed(&self) -> Vec<(f64, VolunteerId, Sign)> {
+        let notable = self.notable.iter().filter_map(|&(volunteer, sign)| {
+            Some((self.records.get(volunteer)?.watch(sign).monitor.wealth, volunteer, sign))
+        });
+        let mut ranked: Vec<_> = notable.collect();
+        ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let tests = Sign::ALL.len() * self.roster().members.len();
+        ranked.truncate(discoveries(ranked.iter().map(|(e_value, ..)| *e_value), tests));
+        ranked
+    }
+
+    /// A drift that has risen may have crossed the bound where the draw did not look. If it has
+    /// not, it is as honest as a driver update.
+    fn look_into_departure(&mut self, volunteer: VolunteerId) -> Option<()> {
+        let earned = self.tally.clean_hops;
+        if self.look_back_debt > earned + (LOOK_BACKS_AHEAD - 1) * HOPS_PER_LOOK_BACK {
+            return None;
+        }
+        self.look_back_debt = self.look_back_debt.max(earned) + HOPS_PER_LOOK_BACK;
+        self.tally.departures += 1;
+        let record = self.records.get_mut(volunteer)?;
+        record.look_backs += 1;
+        record.baseline.accept();
+        record.rest(Sign::Level);
+        self.give_orders(volunteer);
+        Some(())
+    }
+
+    /// Evidence about a pair separates the pair, and blames neither.
+    fn part(
+        &mut self,
+        volunteer: VolunteerId,
+        sign: Sign,
+        upstream: Option<VolunteerId>,
+    ) -> Option<()> {
+        self.records.get_mut(volunteer)?.spend(sign);
+        self.separate(upstream?, volunteer);
+        Some(())
+    }
+
+    fn open_case(&mut self, volunteer: VolunteerId, upstream: Option<VolunteerId>) -> Option<()> {
+        let member = self.membership.member(volunteer)?;
+        let stage = member.name.stage;
+        if member.escorts.is_some() || self.cases.contains_key(&volunteer) {
+            return None;
+        }
+        let framings = upstream.and_then(|id| self.records.get(id)).map_or(0, |it| it.framings);
+        let has_room = self.cases.len() < self.case_slots();
+        let record = self.records.get_mut(volunteer)?;
+        // Never twice running, or discrediting the honest would be a way to hide behind them.
+        if framings >= FRAMINGS_TO_DISCREDIT && !record.excused {
+            record.excused = true;
+            return self.part(volunteer, Sign::Direction, upstream);
+        }
+        if !has_room {
+            return None;
+        }
+        (record.cases, record.excused) = (record.cases + 1, false);
+        let (opened_ms, opened_at_reading) = (self.now_ms, record.readings);
+
+        // An escort takes the place of the stage before, which would leave a suspect there idle.
+        for other in self.cases.keys().copied().collect::<Vec<_>>() {
+            let other_stage = self.membership.member(other).map(|other| other.name.stage);
+            if other_stage.is_some_and(|it| it.next() == Some(stage)) {
+                self.separate(other, volunteer);
+            } else if other_stage.is_some_and(|it| stage.next() == Some(it)) {
+                self.separate(volunteer, other);
+            }
+        }
+        let case = Case { trial: Trial::default(), upstream, opened_ms, opened_at_reading };
+        self.cases.insert(volunteer, case);
+        self.tally.cases += 1;
+        self.give_orders(volunteer);
+        Some(())
+    }
+
+    fn close_cases(&mut self) {
+        let is_over = |(volunteer, case): &(&VolunteerId, &Case)| {
+            let readings = self.records.get(**volunteer).map_or(u64::MAX, |it| it.readings);
+            case.trial.is_futile()
+                || !self.is_serving(**volunteer)
+                || readings - case.opened_at_reading > CASE_READINGS_MAX
+                || self.now_ms - case.opened_ms > CASE_MS_MAX
+        };
+        let over: Vec<_> = self.cases.iter().filter(is_over).map(|(id, _)| *id).collect();
+        for volunteer in over {
+            let case = self.cases.remove(&volunteer).expect("it was just listed");
+            self.tally.acquittals += 1;
+            self.give_orders(volunteer);
+            // One that leaves in mid-case keeps its sign, and has a new case when it is back.
+            if self.is_serving(volunteer) {
+                self.acquit(volunteer, &case);
+            }
+        }
+    }
+
+    /// The sign showed behind one volunteer and not behind the escort. That one framed it, or the
+    /// two cheat only side by side: nothing tells which, so they are parted.
+    fn acquit(&mut self, volunteer: VolunteerId, case: &Case) -> Option<()> {
+        self.records.get_mut(volunteer)?.rest(Sign::Direction);
+        let upstream = case.upstream.filter(|_| case.trial.is_futile())?;
+        self.records.get_mut(upstream)?.framings += 1;
+        self.separate(upstream, volunteer);
+        Some(())
+    }
+
+    /// Direction cases that may be open at once. In a large pool, escorts then do at most one hop
+    /// for every 16 requests.
+    fn case_slots(&self) -> usize {
+        (self.roster().pipelines() / 16).max(8)
+    }
+
+    fn is_serving(&self, volunteer: VolunteerId) -> bool {
+        self.membership.member(volunteer).is_some_and(|it| it.standing == Standing::Serving)
+    }
+}

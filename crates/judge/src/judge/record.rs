@@ -1,0 +1,146 @@
+//! All that the judge remembers of one volunteer.
+
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Orders, Reading, VolunteerId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Sign,
+    baseline::Baseline,
+    escrow::Escrow,
+    hits::Hits,
+    watch::{Heading, Monitor, span_odds},
+};
+
+/// Readings for which a sign is let be after the first case that it opened in vain.
+const REST_READINGS: u64 = 256;
+/// Each later rest is twice as long, up to this many times over.
+const REST_DOUBLINGS_MAX: u32 = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub hits: Hits,
+    pub escrow: Escrow,
+    pub look_backs: u32,
+    /// Hops found inside the bound.
+    pub readings: u64,
+    pub baseline: Baseline,
+    heading: Heading,
+    /// One for each [`Sign`].
+    watches: [Watch; Sign::ALL.len()],
+    /// Direction cases so far; the number of the latest.
+    pub cases: u32,
+    /// Cases of others that came to nothing once they were no longer behind this volunteer.
+    pub framings: u32,
+    /// Its last sign of direction was put down to the volunteer before it.
+    pub excused: bool,
+}
+
+/// One sign of one volunteer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Watch {
+    pub monitor: Monitor,
+    /// Who served the stage before, when the sign last showed.
+    pub upstream: Option<VolunteerId>,
+    /// Cases that it opened in vain.
+    pub false_alarms: u32,
+    /// It opens no case before this many readings.
+    rests_until: u64,
+}
+
+/// The records by id. Ids are dense, and this is read for every hop.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Records(Vec<Option<Box<Record>>>);
+
+impl Record {
+    fn new(class: Class) -> Self {
+        Self {
+            hits: Hits::default(),
+            escrow: Escrow::default(),
+            look_backs: 0,
+            readings: 0,
+            baseline: Baseline::of(class),
+            heading: Heading::default(),
+            watches: Default::default(),
+            cases: 0,
+            framings: 0,
+            excused: false,
+        }
+    }
+
+    /// Takes a hop that is inside the bound, and calls `note` with each sign that it strengthens.
+    /// The rounding of a repeated input repeats too, so that says nothing new.
+    pub fn read(
+        &mut self,
+        reading: &Reading,
+        is_repeat: bool,
+        mut note: impl FnMut(Sign, &mut Watch),
+    ) {
+        self.hits.count_clean();
+        self.readings += 1;
+        if is_repeat {
+            return;
+        }
+        let mut bet = |sign: Sign, odds| {
+            let watch = &mut self.watches[sign as usize];
+            if watch.monitor.bet(odds) {
+                note(sign, watch);
+            }
+        };
+        bet(Sign::Level, self.baseline.observe(reading.level));
+        bet(Sign::Direction, self.heading.follow(&reading.sketch));
+        if let Some(alignment) = reading.alignment {
+            bet(Sign::Span, span_odds(alignment));
+        }
+    }
+
+    pub fn watch(&self, sign: Sign) -> &Watch {
+        &self.watches[sign as usize]
+    }
+
+    pub fn is_resting(&self, sign: Sign) -> bool {
+        self.readings < self.watch(sign).rests_until
+    }
+
+    /// Gives up the wealth of a sign that has been acted on.
+    pub fn spend(&mut self, sign: Sign) {
+        self.watches[sign as usize].monitor.wealth = 0.0;
+    }
+
+    /// Lets a sign be for a while, so that its cases grow only with the logarithm of the work.
+    pub fn rest(&mut self, sign: Sign) {
+        self.spend(sign);
+        let watch = &mut self.watches[sign as usize];
+        watch.rests_until =
+            self.readings + (REST_READINGS << watch.false_alarms.min(REST_DOUBLINGS_MAX));
+        watch.false_alarms += 1;
+    }
+
+    pub fn orders(&self, is_probed: bool) -> Orders {
+        Orders {
+            escrow: self.escrow.requests_left > 0 || self.hits.are_many(),
+            look_backs: self.look_backs,
+            probe: is_probed.then_some(self.cases),
+        }
+    }
+}
+
+impl Records {
+    pub fn open(&mut self, volunteer: VolunteerId, class: Class) {
+        let index = volunteer.0 as usize;
+        self.0.resize(self.0.len().max(index + 1), None);
+        self.0[index] = Some(Box::new(Record::new(class)));
+    }
+
+    pub fn get(&self, volunteer: VolunteerId) -> Option<&Record> {
+        self.0.get(volunteer.0 as usize)?.as_deref()
+    }
+
+    pub fn get_mut(&mut self, volunteer: VolunteerId) -> Option<&mut Record> {
+        self.0.get_mut(volunteer.0 as usize)?.as_deref_mut()
+    }
+
+    pub fn take(&mut self, volunteer: VolunteerId) -> Option<Box<Record>> {
+        self.0.get_mut(volunteer.0 as usize)?.take()
+    }
+}

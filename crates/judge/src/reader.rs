@@ -1,0 +1,114 @@
+//! The auditor's side of the tests: from a recomputed hop to what the judge is told of it.
+//!
+//! Direction is read from one row of each request, picked in secret. One row costs microseconds,
+//! and unlike a sum over rows it does not magnify a small honest bias in a large request.
+
+use hearthmesh_model::{Block, Matrix, Measurement, Tensor};
+use hearthmesh_protocol::{
+    CheckedReceipt, Exhibit, Outcome, PoolSecret, Reading, RequestId, SKETCH_LEN,
+};
+
+use crate::direction::{direction, dot, quantised, unexplained};
+
+/// Cosines between unrelated errors are larger in narrower rows, so those are scaled to this width.
+const USUAL_WIDTH: usize = 256;
+
+/// Holds the secret projection. Every auditor of a pool has the same.
+pub struct Reader {
+    row_key: [u8; 32],
+    /// For each channel, the value of the sketch that it joins, and its sign there.
+    projection: Vec<(usize, f32)>,
+}
+
+/// The error of a hop's secret row, kept to compare with that of the next hop.
+#[derive(Clone, Debug)]
+pub struct Residual(Vec<f32>);
+
+impl Reader {
+    /// For a model of `width` channels.
+    pub fn new(secret: &PoolSecret, width: usize) -> Self {
+        let key = secret.derive("hearthmesh sketch");
+        let mut channels: Vec<_> = (0..width)
+            .map(|channel| (secret_number(&key, &(channel as u64).to_le_bytes()), channel))
+            .collect();
+        channels.sort_unstable();
+        let mut projection = vec![(0, 0.0); width];
+        for (rank, (number, channel)) in channels.into_iter().enumerate() {
+            projection[channel] = (rank % SKETCH_LEN, if number & 1 == 0 { 1.0 } else { -1.0 });
+        }
+        Self { row_key: secret.derive("hearthmesh row"), projection }
+    }
+
+    /// Recomputes the hop that `receipt` signs, whose tensors the caller has matched to it.
+    ///
+    /// `before` is what this returned for the stage before in the same trip, if that was checked.
+    pub fn examine(
+        &self,
+        block: &dyn Block,
+        receipt: &CheckedReceipt,
+        (input, output): (&Tensor, &Tensor),
+        is_probe: bool,
+        before: Option<&Residual>,
+    ) -> (Outcome, Option<Residual>) {
+        let (hop, x, y) = (receipt.hop(), input.unpack(), output.unpack());
+        let measured = block.measure(&x, &y, hop.class);
+        let cut = |row| Exhibit::cut(receipt, (input, block.rows_needed(row)), (output, row));
+        if let Some(beyond) = measured.beyond {
+            let exhibit = Box::new(cut(beyond.row));
+            return (Outcome::Beyond { drift: beyond.drift, exhibit }, None);
+        }
+        let (reading, residual) = self.read(hop.request, (&x, &y), &measured, before);
+        if !is_probe {
+            return (Outcome::Within(reading), Some(residual));
+        }
+        let row = self.row(hop.request, x.rows());
+        let direction = direction(block, hop.class, &x.slice(block.rows_needed(row)), y.row(row));
+        let (direction, exhibit) = (Box::new(direction), Box::new(cut(row)));
+        (Outcome::Probed { reading, direction, exhibit }, Some(residual))
+    }
+
+    /// Sums up a hop that is inside the bound, from its input, its output and their measurement.
+    pub fn read(
+        &self,
+        request: RequestId,
+        (x, y): (&Matrix, &Matrix),
+        measured: &Measurement,
+        before: Option<&Residual>,
+    ) -> (Reading, Residual) {
+        let row = self.row(request, x.rows());
+        let branch = y.row(row).iter().zip(x.row(row)).map(|(y, x)| y - x).collect();
+        let residual = Residual(unexplained(measured.error.row(row).to_vec(), x.row(row), branch));
+        let reading = Reading {
+            level: measured.level,
+            sketch: self.sketch(&residual),
+            alignment: before.map(|before| residual.alignment(before)),
+        };
+        (reading, residual)
+    }
+
+    /// The row of a trip whose direction is read.
+    pub fn row(&self, request: RequestId, rows: usize) -> usize {
+        (secret_number(&self.row_key, &request.0) % rows.max(1) as u64) as usize
+    }
+
+    fn sketch(&self, residual: &Residual) -> [i8; SKETCH_LEN] {
+        let mut sums = [0.0; SKETCH_LEN];
+        for (value, (place, sign)) in residual.0.iter().zip(&self.projection) {
+            sums[place % SKETCH_LEN] += sign * value;
+        }
+        quantised(&sums).try_into().expect("as long as the sums")
+    }
+}
+
+impl Residual {
+    /// The cosine between two errors, as [`Reading::alignment`] holds it.
+    pub fn alignment(&self, other: &Self) -> i8 {
+        let narrowness = (self.0.len().min(USUAL_WIDTH) as f32 / USUAL_WIDTH as f32).sqrt();
+        (127.0 * narrowness * dot(&self.0, &other.0)).round() as i8
+    }
+}
+
+fn secret_number(key: &[u8; 32], subject: &[u8]) -> u64 {
+    let hash = blake3::keyed_hash(key, subject);
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
