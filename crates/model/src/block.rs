@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Arithmetic, Bound, Class, Matrix};
+use crate::{Arithmetic, Bound, Class, Matrix, lanes};
 
 /// One stage of the model.
 ///
@@ -32,11 +32,26 @@ pub trait Block: Send + Sync {
     /// Audits a hop. It is beyond the bound here exactly if it is by [`drift`](Self::drift).
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement;
 
+    /// The reference and the size of the bound, roughly, at the cost of [`measure`](Self::measure).
+    fn forecast(&self, x: &Matrix, class: Class) -> Forecast;
+
+    /// Builds what audits need, some milliseconds' work, which the first would otherwise do.
+    fn prepare(&self);
+
     /// The input rows from which output row `row` can be recomputed.
     fn rows_needed(&self, row: usize) -> Range<usize>;
 
     /// A cheaper imitation of this block, with its weights rounded to `bits` bits.
     fn with_weight_bits(&self, bits: u32) -> Box<dyn Block>;
+}
+
+/// What to expect of a machine of some class.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Forecast {
+    /// The reference, to within a small part of the noise bound.
+    pub output: Matrix,
+    /// If every value errs by its limit, with random signs, the drift is at most about 1.
+    pub limits: Matrix,
 }
 
 /// What an audit of one hop found. `level` and `error` are always finite.
@@ -59,4 +74,20 @@ pub struct Exceedance {
     pub row: usize,
     /// Exactly what [`Block::drift`] gives for it: above 1, and possibly infinite.
     pub drift: f32,
+}
+
+impl Measurement {
+    /// Sums up finite scaled errors.
+    pub fn new(error: Matrix, beyond: Option<Exceedance>) -> Self {
+        let (mut total, mut worst) = (0.0, (0, 0.0));
+        for row in 0..error.rows() {
+            let square = lanes::dot(error.row(row), error.row(row));
+            total += square;
+            if square > worst.1 {
+                worst = (row, square);
+            }
+        }
+        let worst_row = beyond.map_or(worst.0, |exceedance| exceedance.row);
+        Self { beyond, level: (total / error.rows() as f32).sqrt(), worst_row, error }
+    }
 }

@@ -19,6 +19,16 @@ impl Format {
         1.0 / f64::from(1u32 << (24 - self.dropped_bits()))
     }
 
+    /// The size below which steps stop shrinking, or zero where that is too small to matter.
+    pub(crate) fn denormal_below(self) -> f32 {
+        if self == Self::F16 { F16_MIN_NORMAL } else { 0.0 }
+    }
+
+    /// The largest finite value.
+    pub(crate) fn largest(self) -> f32 {
+        if self == Self::F16 { F16_MAX } else { self.truncate(f32::MAX) }
+    }
+
     /// How many of `f32`'s mantissa bits this format lacks.
     #[inline(always)]
     fn dropped_bits(self) -> u32 {

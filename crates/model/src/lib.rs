@@ -8,15 +8,18 @@ mod block;
 mod bound;
 mod class;
 mod format;
+mod lanes;
 mod model;
+mod recording;
 mod stand_in;
 mod tensor;
 
 pub use arithmetic::{Arithmetic, Fusion, Order};
-pub use block::{Block, Exceedance, Measurement};
+pub use block::{Block, Exceedance, Forecast, Measurement};
 pub use bound::{Bound, RowBound};
 pub use class::Class;
 pub use model::{Model, ModelError};
+pub use recording::{Recording, RecordingError};
 pub use stand_in::{StandIn, Weights};
 pub use tensor::{Element, Matrix, ShapeError, Tensor};
 

@@ -5,23 +5,44 @@
 
 use multiversion::multiversion;
 
-use super::{EPSILON, Weights};
+use super::{EPSILON, Weights, estimate::Trace};
 
-/// The exact output for one row.
-pub(super) fn output(weights: &Weights, x: &[f32]) -> Vec<f64> {
+/// The exact output for one row, and the values on the way to it.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(super) fn output(weights: &Weights, x: &[f32]) -> (Vec<f64>, Trace) {
     let [gate, up, down] = weights.matrices();
     let mean_square = x.iter().map(|x| f64::from(*x) * f64::from(*x)).sum::<f64>() / x.len() as f64;
-    let root = (mean_square + EPSILON).sqrt();
-    let n: Vec<f64> = x.iter().map(|x| f64::from(*x) / root).collect();
+    let normaliser = 1.0 / (mean_square + EPSILON).sqrt();
+    let n: Vec<f64> = x.iter().map(|x| f64::from(*x) * normaliser).collect();
     let (g, u) = (product(&n, gate), product(&n, up));
-    let h: Vec<f64> = g.iter().zip(&u).map(|(g, u)| g * sigmoid(*g) * u).collect();
-    product(&h, down).iter().zip(x).map(|(d, x)| f64::from(*x) + d).collect()
+    let (mut sigmoids, mut h) = (g.clone(), u.clone());
+    for (value, h) in sigmoids.iter_mut().zip(&mut h) {
+        let g = std::mem::replace(value, sigmoid(*value));
+        *h *= g * *value;
+    }
+    let branch = product(&h, down);
+    let y = branch.iter().zip(x).map(|(d, x)| f64::from(*x) + d).collect();
+    let [g, u, sigmoid, h, branch] =
+        [g, u, sigmoids, h, branch].map(|values| values.iter().map(|v| *v as f32).collect());
+    (y, Trace { x: x.to_vec(), normaliser, g, u, sigmoid, h, branch })
 }
 
+/// `row` times a row-major `matrix`.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn product(row: &[f64], matrix: &[f32]) -> Vec<f64> {
+pub(super) fn product(row: &[f64], matrix: &[f32]) -> Vec<f64> {
     let mut sums = vec![0.0; matrix.len() / row.len()];
-    for (value, weights) in row.iter().zip(matrix.chunks_exact(sums.len())) {
+    let columns = sums.len();
+    // Four rows at a time spare three of four loads and stores, and leave the order as it is.
+    let (fours, rest) = row.as_chunks::<4>();
+    for (values, weights) in fours.iter().zip(matrix.chunks_exact(4 * columns)) {
+        let weights: [&[f32]; 4] = std::array::from_fn(|i| &weights[i * columns..][..columns]);
+        for (column, sum) in sums.iter_mut().enumerate() {
+            for (value, weights) in values.iter().zip(weights) {
+                *sum += value * f64::from(weights[column]);
+            }
+        }
+    }
+    for (value, weights) in rest.iter().zip(matrix.chunks_exact(columns).skip(4 * fours.len())) {
         for (sum, weight) in sums.iter_mut().zip(weights) {
             *sum += value * f64::from(*weight);
         }
@@ -30,10 +51,13 @@ fn product(row: &[f64], matrix: &[f32]) -> Vec<f64> {
 }
 
 /// `1 / (1 + exp(-g))`, to a few units in the last place.
+#[inline(always)]
 fn sigmoid(g: f64) -> f64 {
+    /// Adding this rounds to a whole number, and leaves it in the mantissa's low bits.
+    const SHIFTER: f64 = 1.5 * (1u64 << 52) as f64;
     let exponent = (-g).clamp(-700.0, 700.0) * std::f64::consts::LOG2_E;
-    let whole = exponent.round();
-    let rest = (exponent - whole) * std::f64::consts::LN_2;
-    let series = (1..=13).rev().fold(1.0, |sum, k| 1.0 + sum * rest * (1.0 / f64::from(k)));
-    1.0 / (1.0 + series * f64::from_bits(((whole as i64 + 1023) as u64) << 52))
+    let shifted = exponent + SHIFTER;
+    let rest = (exponent - (shifted - SHIFTER)) * std::f64::consts::LN_2;
+    let series = (1..14).rev().fold(1.0, |sum, k| 1.0 + sum * rest * (1.0 / f64::from(k)));
+    1.0 / (1.0 + series * f64::from_bits(shifted.to_bits().wrapping_add(1023) << 52))
 }

@@ -1,29 +1,45 @@
 //! The stand-in stage: `n = x / sqrt(mean(x²) + 1e-6)`, `y = x + (silu(n·gate) * (n·up))·down`.
+//!
+//! An audit settles each row at the cheapest of three levels: the integer first pass, the exact
+//! reference with the estimate, and the whole bound with its shadows. Only the last finds a hit.
 
 mod emulate;
+mod estimate;
 mod exact;
+mod first_pass;
 mod product;
 mod weights;
 
-use std::ops::Range;
+use std::{ops::Range, sync::OnceLock};
 
+use estimate::{Estimate, Estimator, Norms, Trace};
+use first_pass::FirstPass;
 pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
 
-use crate::{Arithmetic, Block, Bound, Class, Exceedance, Matrix, Measurement, RowBound};
+use crate::{
+    Arithmetic, Block, Bound, Class, Exceedance, Forecast, Matrix, Measurement, RowBound,
+    bound::Envelope, lanes,
+};
 
 /// Added to a row's mean square.
 const EPSILON: f64 = 1e-6;
 
+/// A scaled error is reported as at most this, which keeps sums of them finite.
+const LARGEST_ERROR: f32 = 1e3;
+
 /// A gated feed-forward block with a residual connection. Rows do not affect each other.
 pub struct StandIn {
     weights: Weights,
+    norms: OnceLock<Norms>,
+    /// `None` if the weights are not small integers in disguise; every row is then doubtful.
+    first_pass: OnceLock<Option<FirstPass>>,
 }
 
 impl StandIn {
     /// Prepares nothing until it is needed.
     pub fn new(weights: Weights) -> Self {
-        Self { weights }
+        Self { weights, norms: OnceLock::new(), first_pass: OnceLock::new() }
     }
 
     /// Its weights.
@@ -31,21 +47,73 @@ impl StandIn {
         &self.weights
     }
 
-    fn rows_of<'a>(&self, x: &'a Matrix) -> impl Iterator<Item = &'a [f32]> + use<'a> {
-        assert_eq!(x.width(), self.width(), "the input must be as wide as the block");
-        x.values().chunks_exact(x.width())
+    /// The rows that the first pass leaves to the exact reference.
+    pub fn doubtful_rows(&self, x: &Matrix, y: &Matrix, class: Class) -> Vec<usize> {
+        self.screen(x, y, class).1
     }
 
-    fn row_bound(&self, x: &[f32], class: Class) -> RowBound {
-        let mut x = x.to_vec();
-        class.round(&mut x);
-        let reference = exact::output(&self.weights, &x);
-        let size = reference.iter().zip(&x).map(|(y, x)| y * y + 4.0 * (y - f64::from(*x)).powi(2));
-        let factor = if class.operand() == class.running_sum() { 25.0 } else { 2.2 };
-        let factor = if class == Class::Tf32 { 6.0 } else { factor };
-        let radius = factor * class.operand().roundoff() * size.sum::<f64>().sqrt() + 1e-6;
-        RowBound { reference, radius }
+    fn norms(&self) -> &Norms {
+        self.norms.get_or_init(|| Norms::new(&self.weights))
     }
+
+    fn first_pass(&self) -> Option<&FirstPass> {
+        self.first_pass.get_or_init(|| FirstPass::new(&self.weights)).as_ref()
+    }
+
+    fn check_width(&self, x: &Matrix) {
+        assert_eq!(x.width(), self.width(), "the input must be as wide as the block");
+    }
+
+    /// Rough scaled errors, and the rows not cleared.
+    fn screen(&self, x: &Matrix, y: &Matrix, class: Class) -> (Matrix, Vec<usize>) {
+        match self.first_pass() {
+            Some(pass) => pass.screen(self.norms(), x, y, class),
+            None => (Matrix::zeros(x.rows(), x.width()), (0..x.rows()).collect()),
+        }
+    }
+
+    fn envelope(&self, x: &[f32], class: Class) -> Envelope {
+        let (reference, trace) = exact::output(&self.weights, x);
+        let mut estimate = Estimate::default();
+        Estimator::new(self.norms(), class).estimate(&trace, &mut estimate);
+        let may_overflow = self.may_overflow(&trace, class);
+        Envelope { reference, allowance: estimate.allowance, may_overflow }
+    }
+
+    fn may_overflow(&self, trace: &Trace, class: Class) -> bool {
+        // No partial sum of the branch, in any order, is larger than this.
+        let branch = lanes::dot(&trace.h, &trace.h).sqrt() * self.norms().longest_down_column;
+        let inner = [&trace.g, &trace.u, &trace.h].map(|values| lanes::largest_size(values));
+        let peak = inner.into_iter().fold(lanes::largest_size(&trace.x) + branch, f32::max);
+        let finite = trace.x.iter().all(|x| x.is_finite());
+        // The slack is for the errors in those values themselves.
+        !finite || peak > 0.98 * class.stored().largest()
+    }
+
+    /// The envelope of the input as the class stores it, then any other that honest machines hit.
+    fn envelopes(&self, x: &[f32], class: Class) -> Vec<Envelope> {
+        let stored = stored(x, class);
+        let mut envelopes = vec![self.envelope(&stored, class)];
+        // Where a square or their sum overflows, the normalised row is zero and so is the branch.
+        let squares = stored.iter().map(|x| f64::from(*x) * f64::from(*x));
+        if squares.clone().any(|square| square > f64::from(class.stored().largest()))
+            || squares.sum::<f64>() > 0.98 * f64::from(f32::MAX)
+        {
+            let reference = stored.iter().map(|x| f64::from(*x)).collect();
+            envelopes.push(Envelope { reference, ..envelopes[0].clone() });
+        }
+        // A machine finer than its class takes the input as it comes.
+        if stored != x {
+            envelopes.push(self.envelope(x, class));
+        }
+        envelopes
+    }
+}
+
+fn stored(x: &[f32], class: Class) -> Vec<f32> {
+    let mut x = x.to_vec();
+    class.round(&mut x);
+    x
 }
 
 impl Block for StandIn {
@@ -54,35 +122,77 @@ impl Block for StandIn {
     }
 
     fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
-        assert_eq!(x.width(), self.width(), "the input must be as wide as the block");
+        self.check_width(x);
         emulate::run(&self.weights, x, arithmetic)
     }
 
     fn reference(&self, x: &Matrix) -> Matrix {
-        let rows = self.rows_of(x).flat_map(|row| exact::output(&self.weights, row));
+        self.check_width(x);
+        let rows = (0..x.rows()).flat_map(|row| exact::output(&self.weights, x.row(row)).0);
         Matrix::new(x.width(), rows.map(|y| y as f32).collect()).expect("the input's shape")
     }
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
-        Bound { rows: self.rows_of(x).map(|row| self.row_bound(row, class)).collect() }
+        let shadows: Vec<Matrix> =
+            Arithmetic::shadows(class).iter().map(|shadow| self.run(x, shadow)).collect();
+        let rows = (0..x.rows()).map(|row| {
+            RowBound::new(self.envelopes(x.row(row), class), shadows.iter().map(|y| y.row(row)))
+        });
+        Bound { rows: rows.collect() }
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
-        let bound = self.bound(x, class);
-        let drifts = bound.drift(y);
-        let worst_row = (0..x.rows()).max_by(|a, b| drifts[*a].total_cmp(&drifts[*b])).unwrap_or(0);
-        let drift = drifts[worst_row];
-        let mut error = Matrix::zeros(x.rows(), x.width());
-        for (row, bound) in bound.rows.iter().enumerate().filter(|(row, _)| drifts[*row] < 1e6) {
-            for ((e, y), exact) in
-                error.row_mut(row).iter_mut().zip(y.row(row)).zip(&bound.reference)
-            {
-                *e = ((f64::from(*y) - exact) / bound.radius) as f32;
+        self.check_width(x);
+        if (y.rows(), y.width()) != (x.rows(), x.width()) {
+            let beyond = Some(Exceedance { row: 0, drift: f32::INFINITY });
+            return Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond);
+        }
+        let (mut error, mut doubtful) = self.screen(x, y, class);
+        // Worst first: one hit settles the hop, so a cheater cannot make every row expensive.
+        doubtful.sort_by_cached_key(|&row| !lanes::dot(error.row(row), error.row(row)).to_bits());
+        let mut beyond = None;
+        for &row in &doubtful {
+            if beyond.is_none() {
+                let envelope = self.envelope(&stored(x.row(row), class), class);
+                error.row_mut(row).copy_from_slice(&envelope.scaled_errors(y.row(row)));
+                if envelope.drift(y.row(row)) > 1.0 {
+                    let drift =
+                        self.drift(&x.slice(row..row + 1), &y.slice(row..row + 1), class)[0];
+                    beyond = (drift > 1.0).then_some(Exceedance { row, drift });
+                }
+            }
+            for e in error.row_mut(row) {
+                *e = if e.is_nan() { 0.0 } else { e.clamp(-LARGEST_ERROR, LARGEST_ERROR) };
             }
         }
-        let level = (error.values().iter().map(|e| e * e).sum::<f32>() / x.rows() as f32).sqrt();
-        let beyond = (drift > 1.0).then_some(Exceedance { row: worst_row, drift });
-        Measurement { beyond, level, worst_row, error }
+        Measurement::new(error, beyond)
+    }
+
+    fn forecast(&self, x: &Matrix, class: Class) -> Forecast {
+        self.check_width(x);
+        if let Some(pass) = self.first_pass() {
+            return pass.forecast(self.norms(), x, class);
+        }
+        let (mut output, mut limits) = (x.clone(), x.clone());
+        for row in 0..x.rows() {
+            let envelope = self.envelope(&stored(x.row(row), class), class);
+            output
+                .row_mut(row)
+                .iter_mut()
+                .zip(&envelope.reference)
+                .for_each(|(y, e)| *y = *e as f32);
+            limits
+                .row_mut(row)
+                .iter_mut()
+                .zip(envelope.allowance.limits())
+                .for_each(|(a, b)| *a = b);
+        }
+        Forecast { output, limits }
+    }
+
+    fn prepare(&self) {
+        self.norms();
+        self.first_pass();
     }
 
     fn rows_needed(&self, row: usize) -> Range<usize> {

@@ -1,0 +1,232 @@
+//! Carries the variance of each rounding through the block, without knowing any summation order.
+//!
+//! It needs no matrix product of its own: a squared weight is replaced by what its row's and
+//! column's norms predict. Invariant: the result is continuous in the row's values, so a first pass
+//! that knows them to a fraction of the bound knows the bound too.
+
+use super::{EPSILON, Weights};
+use crate::{Class, bound::Allowance, format::Format, lanes};
+
+/// The deviation of a rounding's relative error, in unit roundoffs, over all mantissas.
+const DEVIATION: f32 = 0.425;
+
+/// A typical kernel adds this many terms to a running sum at a time.
+const TYPICAL_BLOCK: f32 = 16.0;
+
+/// Where one hidden unit carries all the variance, the variance counts this many times more, since
+/// a few roundings can all be at their worst (as in Bernstein's inequality).
+const CONCENTRATION: f32 = 4.0;
+
+/// Unit roundoffs by which the whole branch may be too large or too small. Rounding the mean
+/// square, its sum with epsilon and its root can add up to 2.5, and the branch grows as the 2.2nd
+/// power of the normalised input; cutting `tf32` operands can add up to 6.4.
+const BRANCH_ROUNDOFFS: f32 = 10.0;
+
+/// No error this small counts, so it does not matter whether a machine flushes `f32` denormals.
+const SMALLEST_LIMIT: f32 = 1e-15;
+
+/// The bound in standard deviations. DESIGN.md allows 4 times the median honest error where all
+/// machines of a class err alike, and 20 times where summation order or truncation sets them apart.
+fn deviations(class: Class) -> f32 {
+    match class {
+        Class::Fp16 | Class::Bf16 => 3.1,
+        Class::Tf32 | Class::Fp16Acc16 => 13.0,
+        Class::Fp32 => 16.0,
+    }
+}
+
+/// Squared norms of the weights' rows and columns.
+pub(super) struct Norms {
+    gate_columns: Vec<f32>,
+    up_columns: Vec<f32>,
+    /// Of `gate` and `up` together, as shares of their total.
+    input_shares: Vec<f32>,
+    down_rows: Vec<f32>,
+    /// Of `down`, as shares of its total.
+    output_shares: Vec<f32>,
+    /// The largest norm, not squared, of a column of `down`.
+    pub longest_down_column: f32,
+}
+
+/// The values on one row's way through the block.
+#[derive(Default)]
+pub(super) struct Trace {
+    pub x: Vec<f32>,
+    /// One over the root of the mean square plus epsilon.
+    pub normaliser: f64,
+    pub g: Vec<f32>,
+    pub u: Vec<f32>,
+    pub sigmoid: Vec<f32>,
+    pub h: Vec<f32>,
+    pub branch: Vec<f32>,
+}
+
+/// Space for [`Estimator::estimate`], to be used again.
+#[derive(Default)]
+pub(super) struct Estimate {
+    pub allowance: Allowance,
+    unit_variances: Vec<f32>,
+}
+
+/// A class's roundings, as variances relative to that of rounding an operand.
+pub(super) struct Estimator<'a> {
+    norms: &'a Norms,
+    class: Class,
+    stored: f32,
+    /// The variance of rounding a denormal, which does not shrink with the value.
+    denormal: f32,
+    first: SumNoise,
+    second: SumNoise,
+}
+
+/// The variance of a stored dot product, per square of the sum and per sum of squared terms.
+struct SumNoise {
+    of_sum: f32,
+    of_terms: f32,
+}
+
+impl Norms {
+    pub(super) fn new(weights: &Weights) -> Self {
+        let [gate, up, down] = weights.matrices();
+        let (gate_rows, gate_columns) = squared_norms(gate, weights.hidden());
+        let (up_rows, up_columns) = squared_norms(up, weights.hidden());
+        let (down_rows, down_columns) = squared_norms(down, weights.width());
+        let shares = |values: Vec<f32>| {
+            let total = values.iter().sum::<f32>().max(f32::MIN_POSITIVE);
+            values.iter().map(|value| value / total).collect()
+        };
+        Self {
+            input_shares: shares(gate_rows.iter().zip(&up_rows).map(|(g, u)| g + u).collect()),
+            longest_down_column: lanes::largest_size(&down_columns).sqrt(),
+            output_shares: shares(down_columns),
+            gate_columns,
+            up_columns,
+            down_rows,
+        }
+    }
+}
+
+fn squared_norms(matrix: &[f32], columns: usize) -> (Vec<f32>, Vec<f32>) {
+    let mut of_columns = vec![0.0; columns];
+    let of_rows = matrix.chunks_exact(columns).map(|row| {
+        of_columns.iter_mut().zip(row).for_each(|(sum, weight)| *sum += weight * weight);
+        lanes::dot(row, row)
+    });
+    (of_rows.collect(), of_columns)
+}
+
+impl<'a> Estimator<'a> {
+    pub(super) fn new(norms: &'a Norms, class: Class) -> Self {
+        let relative = |format: Format| {
+            let ratio = (format.roundoff() / class.operand().roundoff()) as f32;
+            ratio * ratio
+        };
+        let stored = relative(class.stored());
+        // In a random order, the partial sum after a share t of the terms has a mean square of
+        // t² times the squared sum plus t(1 - t) times the sum of squares.
+        let sum_noise = |terms: usize| {
+            let additions = relative(class.running_sum()) * terms as f32 / TYPICAL_BLOCK;
+            let inside_blocks = relative(Format::F32) * TYPICAL_BLOCK / 2.0;
+            SumNoise { of_sum: stored + additions / 3.0, of_terms: additions / 6.0 + inside_blocks }
+        };
+        let denormal = class.stored().denormal_below() / (DEVIATION * 3f32.sqrt());
+        Self {
+            norms,
+            class,
+            stored,
+            denormal: denormal * denormal,
+            first: sum_noise(norms.input_shares.len()),
+            second: sum_noise(norms.down_rows.len()),
+        }
+    }
+
+    /// About how large the bound is beside the branch, on an ordinary input.
+    pub(super) fn typical_share(&self) -> f32 {
+        let [first, second] = [&self.first, &self.second].map(|n| 1.0 + n.of_sum + n.of_terms);
+        self.limit_per_deviation() * (2.6 * first + second).sqrt()
+    }
+
+    fn limit_per_deviation(&self) -> f32 {
+        deviations(self.class) * DEVIATION * self.class.operand().roundoff() as f32
+    }
+
+    #[inline(always)]
+    pub(super) fn estimate(&self, trace: &Trace, estimate: &mut Estimate) {
+        let shared = self.branch_variance(trace, &mut estimate.unit_variances);
+        let width = trace.x.len();
+        let Allowance { scales, stretch } = &mut estimate.allowance;
+        scales.resize(width, 0.0);
+        stretch.resize(width, 0.0);
+        let (branch, shares) = (&trace.branch[..width], &self.norms.output_shares[..width]);
+        let (scales, stretch) = (&mut scales[..width], &mut stretch[..width]);
+
+        let root = (width as f32).sqrt();
+        let (per_deviation, stored_root) = (self.limit_per_deviation() * root, self.stored.sqrt());
+        let along_branch = self.along_branch(trace.normaliser);
+        for c in 0..width {
+            let (d, y) = (branch[c], (trace.x[c] + branch[c]).abs());
+            // Where squaring y would overflow, its rounding is all that matters.
+            let squarable = if y < 1e18 { y } else { 0.0 };
+            let variance = shares[c] * shared
+                + self.second.of_sum * d * d
+                + (self.stored * squarable * squarable + self.denormal);
+            let (deviation, least) = (variance.sqrt(), stored_root * y);
+            let deviation = if deviation > least { deviation } else { least };
+            scales[c] = 1.0 / (per_deviation * deviation + SMALLEST_LIMIT * root);
+            stretch[c] = along_branch * d * scales[c];
+        }
+    }
+
+    /// The variance that the hidden units hand to the branch, summed over its values.
+    #[inline(always)]
+    fn branch_variance(&self, trace: &Trace, variances: &mut Vec<f32>) -> f32 {
+        let Self { norms, stored, denormal, first, second, .. } = self;
+        let normaliser = trace.normaliser as f32;
+        let n_square = lanes::sum(&trace.x, &norms.input_shares, |x, share| {
+            (x * normaliser) * (x * normaliser) * share
+        });
+        let per_weight = (1.0 + first.of_terms) * n_square + denormal;
+
+        let hidden = trace.h.len();
+        variances.resize(hidden, 0.0);
+        let variances = &mut variances[..hidden];
+        let [g, u, sigmoid, gate_norms, up_norms, down_norms] = [
+            &trace.g,
+            &trace.u,
+            &trace.sigmoid,
+            &norms.gate_columns,
+            &norms.up_columns,
+            &norms.down_rows,
+        ]
+        .map(|values| &values[..hidden]);
+        for j in 0..hidden {
+            let (g, u, h) = (g[j], u[j], trace.h[j]);
+            let (by_g, by_u) = slopes(g, u, sigmoid[j]);
+            let of_g = per_weight * gate_norms[j] + first.of_sum * g * g + denormal;
+            let of_u = per_weight * up_norms[j] + first.of_sum * u * u + denormal;
+            let own = (stored + 1.0) * h * h + denormal * (u * u + 1.0);
+            variances[j] = (by_g * by_g * of_g + by_u * by_u * of_u + own) * down_norms[j];
+        }
+
+        let total = lanes::sum(variances, variances, |variance, _| variance);
+        let largest_few = lanes::dot(variances, variances) / total.max(f32::MIN_POSITIVE);
+        let terms = lanes::sum(&trace.h, down_norms, |h, norm| h * h * norm);
+        total + CONCENTRATION * largest_few + second.of_terms * terms
+    }
+
+    /// The share of the branch by which all of it may be off.
+    fn along_branch(&self, normaliser: f64) -> f32 {
+        // A mean square near epsilon is a denormal in f16, and so far coarser than a roundoff.
+        let stored = self.class.stored();
+        let denormal_roundoff = stored.roundoff() * f64::from(stored.denormal_below());
+        let of_mean_square = denormal_roundoff * (normaliser * normaliser).min(1.0 / EPSILON);
+        BRANCH_ROUNDOFFS * (self.class.operand().roundoff() + of_mean_square / 2.0) as f32
+    }
+}
+
+/// The derivatives of `silu(g) * u` by `g` and by `u`.
+#[inline(always)]
+pub(super) fn slopes(g: f32, u: f32, sigmoid: f32) -> (f32, f32) {
+    let silu = g * sigmoid;
+    (u * (sigmoid + silu * (1.0 - sigmoid)), silu)
+}

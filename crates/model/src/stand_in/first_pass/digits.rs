@@ -1,0 +1,122 @@
+//! Rows of `f32` as a few rows of bytes each, which integer dot products multiply without error.
+//!
+//! A row is scaled by a power of two, rounded, and written in base 256 with digits from -128 to
+//! 127. It gets as many digits as its tolerance needs, and what the rounding lost is measured.
+
+use super::kernel::{DEPTH, DIGIT_BIAS, Packed};
+use crate::{lanes, stand_in::WEIGHT_STEPS};
+
+const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
+
+/// Some rows, and their products with a matrix.
+#[derive(Default)]
+pub(super) struct Digits {
+    rows: Vec<Row>,
+    /// One line for each digit of each row, lowest digit first, each biased by [`DIGIT_BIAS`].
+    lines: Vec<u8>,
+    line_count: usize,
+    /// One line of sums for each line of digits.
+    sums: Vec<i32>,
+    columns: usize,
+}
+
+struct Row {
+    first_line: usize,
+    digits: usize,
+    /// What a 1 in the lowest digit stands for.
+    step: f32,
+}
+
+impl Digits {
+    pub(super) fn clear(&mut self) {
+        self.rows.clear();
+        self.line_count = 0;
+    }
+
+    /// Adds a row. Returns the norm of a change to it that would explain all error in its product,
+    /// but for the last roundings, which are relative to the result. It aims for `tolerance`, and
+    /// is not finite if a value is not.
+    #[inline(always)]
+    pub(super) fn push(&mut self, values: &[f32], tolerance: f32) -> f32 {
+        // The top digit must have room for a carry. Rows too small to scale up are just lost.
+        let range = (lanes::largest_size(values) * 1.01).clamp(1e-25, 1e37);
+        let top_step = f32::from_bits(range.to_bits() & f32::INFINITY.to_bits()) / 64.0;
+        let (mut digits, mut step) = (2, top_step / 256.0);
+        let lost = loop {
+            let per_step = 1.0 / step;
+            let squares = lanes::sum(values, values, |value, _| {
+                let lost = value * per_step - in_steps(value, per_step);
+                lost * lost
+            });
+            if digits == 4 || squares.sqrt() * step <= tolerance {
+                break squares.sqrt() * step;
+            }
+            (digits, step) = (digits + 1, step / 256.0);
+        };
+
+        let (first_line, length) = (self.line_count, values.len().next_multiple_of(DEPTH));
+        self.rows.push(Row { first_line, digits, step });
+        self.line_count += digits;
+        self.lines.resize(self.lines.len().max(self.line_count * length), 0);
+        let (per_step, biases) = (1.0 / step, u32::from_le_bytes([DIGIT_BIAS; 4]));
+        for digit in 0..digits {
+            let line = &mut self.lines[(first_line + digit) * length..][..length];
+            for (byte, value) in line.iter_mut().zip(values) {
+                // SAFETY: `in_steps` gives only numbers that an i32 holds.
+                let whole: i32 = unsafe { in_steps(*value, per_step).to_int_unchecked() };
+                *byte = ((whole as u32).wrapping_add(biases) >> (8 * digit)) as u8;
+            }
+        }
+        // Joining the sums rounds the lower digits' part up to four times; it is at most half a
+        // step of the top digit in each value.
+        lost + 4.0 * F32_ROUNDOFF * top_step * 0.51 * (values.len() as f32).sqrt()
+    }
+
+    pub(super) fn multiply(&mut self, matrix: &Packed) {
+        self.columns = matrix.padded_columns();
+        self.sums.resize(self.sums.len().max(self.line_count * self.columns), 0);
+        matrix.multiply(&self.lines, self.line_count, &mut self.sums);
+    }
+
+    /// Fills `out` with `factor` times row `row` of the product, from column `from` on. Each value
+    /// is rounded at most [`Self::roundings`] times.
+    #[inline(always)]
+    pub(super) fn read(&self, row: usize, from: usize, factor: f64, out: &mut [f32]) {
+        let Row { first_line, digits, step } = self.rows[row];
+        let factor = (factor * f64::from(step) / f64::from(WEIGHT_STEPS)) as f32;
+        let sums = &self.sums[first_line * self.columns + from..];
+        match digits {
+            2 => self.join::<2>(sums, factor, out),
+            3 => self.join::<3>(sums, factor, out),
+            _ => self.join::<4>(sums, factor, out),
+        }
+    }
+
+    #[inline(always)]
+    fn join<const DIGITS: usize>(&self, sums: &[i32], factor: f32, out: &mut [f32]) {
+        let count = out.len();
+        let lines: [&[i32]; DIGITS] = std::array::from_fn(|i| &sums[i * self.columns..][..count]);
+        for (column, out) in out.iter_mut().enumerate() {
+            let mut total = lines[0][column] as f32;
+            for (digit, line) in lines.iter().enumerate().skip(1) {
+                total = (line[column] as f32).mul_add((1 << (8 * digit)) as f32, total);
+            }
+            *out = total * factor;
+        }
+    }
+
+    /// How often a value of a product over `terms` terms is rounded: the last addition, the factor
+    /// and the multiplication by it, and the top sum itself if it can pass 2^24.
+    pub(super) fn roundings(terms: usize) -> f32 {
+        if terms <= 1024 { 3.0 } else { 4.0 }
+    }
+}
+
+/// `value * per_step` as a whole number within an `i32`'s range; the lowest for NaN.
+#[inline(always)]
+fn in_steps(value: f32, per_step: f32) -> f32 {
+    const LARGEST: f32 = 2_147_483_520.0;
+    let whole = (value * per_step).round_ties_even();
+    let whole = if whole > -LARGEST { whole } else { -LARGEST };
+    if whole < LARGEST { whole } else { LARGEST }
+}

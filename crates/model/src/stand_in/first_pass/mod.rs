@@ -1,0 +1,252 @@
+//! The auditor's hot path: the block in byte arithmetic, with a bound on its own error.
+//!
+//! Invariant: a row is cleared only if its drift, plus the most that this pass's own error can be
+//! on any input, is inside the row's first envelope. Nothing is ever blamed from here.
+
+mod digits;
+mod gain;
+mod kernel;
+
+use std::cell::RefCell;
+
+use digits::Digits;
+use kernel::Packed;
+use multiversion::multiversion;
+
+use super::{
+    EPSILON, Weights,
+    emulate::sigmoid,
+    estimate::{Estimate, Estimator, Norms, Trace, slopes},
+};
+use crate::{Class, Forecast, Matrix, bound::Tests, lanes};
+
+/// The rest is left for the allowance, which is estimated from slightly wrong values too.
+const CLEARED_BELOW: f32 = 0.92;
+
+/// The shares of the bound that rounding the two products' inputs to digits is meant to use.
+const INPUT_SHARE: f32 = 0.25;
+const HIDDEN_SHARE: f32 = 0.2;
+
+/// The steepest hidden unit's slope, and the branch's size beside the normalised input's, on an
+/// ordinary input. They only choose the number of digits.
+const TYPICAL_SLOPE: f32 = 4.5;
+const TYPICAL_BRANCH: f32 = 0.8;
+
+/// Rows in flight: enough to hide the fetching of weights, few enough to stay in the second cache.
+const BATCH_ROWS: usize = 24;
+
+const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
+
+/// Roundoffs in `g * sigmoid(g) * u`: a test holds `sigmoid` to three.
+const ACTIVATION_ROUNDINGS: f32 = 5.0;
+
+/// One stage's weights as bytes.
+pub(super) struct FirstPass {
+    hidden: usize,
+    gate_and_up: Packed,
+    down: Packed,
+    /// Upper bounds on the spectral norms.
+    gate_and_up_gain: f32,
+    down_gain: f32,
+}
+
+#[derive(Default)]
+struct Scratch {
+    inputs: Digits,
+    hidden: Digits,
+    rows: Vec<Row>,
+    estimate: Estimate,
+}
+
+#[derive(Default)]
+struct Row {
+    trace: Trace,
+    /// The most by which the norm of the last step's operand can be off.
+    slack: f32,
+}
+
+thread_local! {
+    /// Fresh memory for each hop would cost more in page faults than the arithmetic does.
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// What to do with each row's result.
+enum Goal<'a> {
+    Screen { y: &'a Matrix, errors: &'a mut Matrix, doubtful: &'a mut Vec<usize> },
+    Forecast(&'a mut Forecast),
+}
+
+impl FirstPass {
+    pub(super) fn new(weights: &Weights) -> Option<Self> {
+        let [gate, up, down] = weights.matrices();
+        let (width, hidden) = (weights.width(), weights.hidden());
+        Some(Self {
+            hidden,
+            gate_and_up: Packed::new(&[gate, up], width)?,
+            down: Packed::new(&[down], hidden)?,
+            gate_and_up_gain: gain::gain(&[gate, up], width),
+            down_gain: gain::gain(&[down], hidden),
+        })
+    }
+
+    /// The scaled errors of `y`, and the rows that are not cleared, whose errors may be anything.
+    pub(super) fn screen(
+        &self,
+        norms: &Norms,
+        x: &Matrix,
+        y: &Matrix,
+        class: Class,
+    ) -> (Matrix, Vec<usize>) {
+        let (mut errors, mut doubtful) = (y.clone(), Vec::new());
+        let goal = Goal::Screen { y, errors: &mut errors, doubtful: &mut doubtful };
+        SCRATCH.with_borrow_mut(|scratch| run(self, norms, x, class, scratch, goal));
+        (errors, doubtful)
+    }
+
+    pub(super) fn forecast(&self, norms: &Norms, x: &Matrix, class: Class) -> Forecast {
+        let mut forecast = Forecast { output: x.clone(), limits: x.clone() };
+        let goal = Goal::Forecast(&mut forecast);
+        SCRATCH.with_borrow_mut(|scratch| run(self, norms, x, class, scratch, goal));
+        forecast
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+fma"))]
+fn run(
+    pass: &FirstPass,
+    norms: &Norms,
+    x: &Matrix,
+    class: Class,
+    scratch: &mut Scratch,
+    mut goal: Goal,
+) {
+    let Scratch { inputs, hidden, rows, estimate } = scratch;
+    rows.resize_with(BATCH_ROWS, Row::default);
+    let estimator = Estimator::new(norms, class);
+    let share = estimator.typical_share() / pass.down_gain;
+    let input_tolerance =
+        INPUT_SHARE * share * TYPICAL_BRANCH / (TYPICAL_SLOPE * pass.gate_and_up_gain);
+
+    let batch_rows = x.rows().div_ceil(x.rows().div_ceil(BATCH_ROWS));
+    for first in (0..x.rows()).step_by(batch_rows) {
+        let rows = &mut rows[..batch_rows.min(x.rows() - first)];
+        inputs.clear();
+        for (index, row) in rows.iter_mut().enumerate() {
+            row.begin(x.row(first + index), class, input_tolerance, inputs);
+        }
+        inputs.multiply(&pass.gate_and_up);
+        hidden.clear();
+        for (index, row) in rows.iter_mut().enumerate() {
+            row.activate(pass, inputs, index);
+            let size = lanes::dot(&row.trace.h, &row.trace.h).sqrt();
+            row.slack += hidden.push(&row.trace.h, HIDDEN_SHARE * share * size);
+        }
+        hidden.multiply(&pass.down);
+        for (index, row) in rows.iter_mut().enumerate() {
+            row.trace.branch.resize(x.width(), 0.0);
+            hidden.read(index, 0, 1.0, &mut row.trace.branch);
+            estimator.estimate(&row.trace, estimate);
+            match &mut goal {
+                Goal::Screen { y, errors, doubtful } => {
+                    let errors = errors.row_mut(first + index);
+                    if !row.clears(pass, norms, estimate, y.row(first + index), errors) {
+                        doubtful.push(first + index);
+                    }
+                }
+                Goal::Forecast(forecast) => row.forecast(estimate, forecast, first + index),
+            }
+        }
+    }
+}
+
+impl Row {
+    #[inline(always)]
+    fn begin(&mut self, x: &[f32], class: Class, tolerance: f32, inputs: &mut Digits) {
+        let stored = &mut self.trace.x;
+        stored.clear();
+        stored.extend_from_slice(x);
+        class.round(stored);
+        // In f64, which neither overflows nor adds an error that would need accounting for.
+        let mut sums = [0.0; 16];
+        let (chunks, rest) = stored.as_chunks::<16>();
+        for chunk in chunks {
+            for (sum, x) in sums.iter_mut().zip(chunk) {
+                *sum += f64::from(*x) * f64::from(*x);
+            }
+        }
+        let squares = rest.iter().map(|x| f64::from(*x).powi(2)).chain(sums).sum::<f64>();
+        self.trace.normaliser = 1.0 / (squares / x.len() as f64 + EPSILON).sqrt();
+        // The digits are those of x itself, which a 16-bit class often makes exact.
+        let lost = inputs.push(stored, tolerance * squares.sqrt() as f32);
+        self.slack = lost * self.trace.normaliser as f32;
+    }
+
+    #[inline(always)]
+    fn activate(&mut self, pass: &FirstPass, inputs: &Digits, index: usize) {
+        let Trace { x, normaliser, g, u, sigmoid: sigmoids, h, .. } = &mut self.trace;
+        let count = pass.hidden;
+        let [g, u, sigmoids, h] = [g, u, sigmoids, h].map(|values| {
+            values.resize(count, 0.0);
+            &mut values[..count]
+        });
+        inputs.read(index, 0, *normaliser, g);
+        inputs.read(index, count, *normaliser, u);
+
+        // Until it is needed, `h` holds each unit's steepness, and then its own rounding error.
+        let roundings = Digits::roundings(x.len());
+        for j in 0..count {
+            sigmoids[j] = sigmoid(g[j]);
+            let (by_g, by_u) = slopes(g[j], u[j], sigmoids[j]);
+            h[j] = by_g * by_g + by_u * by_u;
+        }
+        let steepest = lanes::largest_size(h).sqrt();
+        for j in 0..count {
+            let (by_g, by_u) = slopes(g[j], u[j], sigmoids[j]);
+            h[j] = roundings * (by_g * g[j]).abs()
+                + (roundings + ACTIVATION_ROUNDINGS) * (by_u * u[j]).abs();
+        }
+        let rounded = F32_ROUNDOFF * lanes::dot(h, h).sqrt();
+        for j in 0..count {
+            h[j] = g[j] * sigmoids[j] * u[j];
+        }
+
+        // Between the true g and u and ours, a slope changes by at most this times the distance.
+        let curvature = 1.1 + lanes::largest_size(u) / 2.0;
+        let moved = self.slack * pass.gate_and_up_gain;
+        self.slack = moved * (steepest + (curvature + moved) * moved) + rounded;
+    }
+
+    /// Writes the scaled errors of `y`, and tells whether it is certainly inside the bound.
+    #[inline(always)]
+    fn clears(
+        &self,
+        pass: &FirstPass,
+        norms: &Norms,
+        estimate: &Estimate,
+        y: &[f32],
+        errors: &mut [f32],
+    ) -> bool {
+        let (Trace { x, branch, .. }, allowance) = (&self.trace, &estimate.allowance);
+        let values = y.iter().zip(x).zip(branch).zip(&allowance.scales);
+        for (error, (((y, x), branch), scale)) in errors.iter_mut().zip(values) {
+            *error = ((y - x) - branch) * scale;
+        }
+        let seen = allowance.test(errors);
+        let Tests { whole_row, single_value } = allowance
+            .sensitivity(self.slack * pass.down_gain, self.slack * norms.longest_down_column);
+        // The branch's own last roundings, and that of `y - x`.
+        let scaled_branch = lanes::sum(branch, &allowance.scales, |d, s| (d * s) * (d * s)).sqrt();
+        let rounded = (Digits::roundings(pass.hidden) + 1.0) * F32_ROUNDOFF * scaled_branch;
+        // A NaN anywhere makes this false.
+        seen.whole_row + whole_row + rounded < CLEARED_BELOW
+            && seen.single_value + single_value + 2.0 * rounded < CLEARED_BELOW
+    }
+
+    #[inline(always)]
+    fn forecast(&self, estimate: &Estimate, forecast: &mut Forecast, row: usize) {
+        let outputs = self.trace.x.iter().zip(&self.trace.branch).map(|(x, branch)| x + branch);
+        forecast.output.row_mut(row).iter_mut().zip(outputs).for_each(|(to, from)| *to = from);
+        let limits = estimate.allowance.limits();
+        forecast.limits.row_mut(row).iter_mut().zip(limits).for_each(|(to, from)| *to = from);
+    }
+}
