@@ -166,7 +166,7 @@ impl TrustedArgs {
 
 /// Where to listen, so as to be reached at `host:port`. A public address may belong to a router in
 /// front of this machine, so that means every interface; loopback stays loopback.
-fn socket_for(address: &str) -> Option<SocketAddr> {
+pub fn socket_for(address: &str) -> Option<SocketAddr> {
     let (host, port) = address.rsplit_once(':')?;
     let ip = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,

@@ -97,15 +97,20 @@ impl Model {
         Self { id, stages: stages.collect() }
     }
 
-    /// Writes `stage<1..8>.gate`, `.up` and `.down` as F32 safetensors.
-    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ModelError> {
+    /// `stage<1..8>.gate`, `.up` and `.down` as F32 safetensors.
+    pub fn to_file(&self) -> Result<Vec<u8>, ModelError> {
         let matrices = self.stages.iter().flat_map(|stage| stage.weights().matrices());
         let views = layout(self.width()).zip(matrices).map(|((name, shape), values)| {
             Ok((name, TensorView::new(Dtype::F32, shape.into(), bytemuck::cast_slice(values))?))
         });
         let views = views.collect::<Result<Vec<_>, SafeTensorError>>()?;
+        Ok(safetensors::serialize(views, None)?)
+    }
+
+    /// Writes [`Self::to_file`].
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ModelError> {
         let partial = path.as_ref().with_extension("partial");
-        std::fs::write(&partial, safetensors::serialize(views, None)?)?;
+        std::fs::write(&partial, self.to_file()?)?;
         File::open(&partial)?.sync_all()?;
         Ok(std::fs::rename(partial, path)?)
     }

@@ -17,7 +17,7 @@ pub use exhibit::{BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};
 pub use names::{Name, RequestId, Route, Stage, StageSet, VolunteerId};
-pub use pool::{Peer, Pool, PoolError, PoolSecret, Relay};
+pub use pool::{Peer, Pool, PoolError, PoolSecret, Relay, SignedPool};
 pub use receipt::{CheckedReceipt, Digest, Hop, Receipt, SignedTicket, Ticket, Trail, Waypoint};
 pub use report::{Batch, BatchId, Enrolment, Report};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};

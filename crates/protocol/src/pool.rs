@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Identity, PublicKey};
+use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
 
 /// What anyone needs to join the pool or to recheck its verdicts. Written as TOML.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,9 @@ pub enum PoolError {
     /// One key is listed twice.
     #[error("the key {0} is listed twice; give each node its own key")]
     SharedKey(PublicKey),
+    /// It was fetched, and the signer of the invitation did not sign it.
+    #[error("the pool that answered is not the one that this invitation is from")]
+    Foreign,
 }
 
 impl Pool {
@@ -115,6 +118,31 @@ impl Pool {
     pub fn max_message_bytes(&self, tensors: usize) -> usize {
         const TICKET_AND_RECEIPTS_BYTES: usize = 16 << 10;
         tensors * self.max_rows * self.width * size_of::<f32>() + TICKET_AND_RECEIPTS_BYTES
+    }
+}
+
+/// A pool file that can be fetched over any path by the holder of an invitation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedPool {
+    text: String,
+    signature: Signature,
+}
+
+impl SignedPool {
+    const CONTEXT: &str = "hearthmesh pool file";
+
+    /// Signs `pool` as its authority.
+    pub fn new(pool: &Pool, authority: &Identity) -> Self {
+        let text = pool.to_toml();
+        Self { signature: authority.sign(&digest_of(Self::CONTEXT, &text)), text }
+    }
+
+    /// The pool, if one key signed both it and `invitation`.
+    pub fn check(&self, invitation: &Invitation) -> Result<Pool, PoolError> {
+        let pool = Pool::from_toml(&self.text)?;
+        let signed = pool.authority.verify(&digest_of(Self::CONTEXT, &self.text), &self.signature);
+        let ours = signed.is_ok() && invitation.check(pool.authority).is_ok();
+        ours.then_some(pool).ok_or(PoolError::Foreign)
     }
 }
 

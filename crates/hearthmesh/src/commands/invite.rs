@@ -16,15 +16,17 @@ pub struct Args {
     operator: OperatorArgs,
 }
 
-fn stage(text: &str) -> Result<Stage, &'static str> {
+pub fn stage(text: &str) -> Result<Stage, &'static str> {
     Stage::try_from(text.parse().unwrap_or(0u8))
 }
 
 pub fn run(args: Args) -> Result<Outcome> {
-    let (_, secret) = args.operator.load()?;
+    let (pool, secret) = args.operator.load()?;
     let serial = fresh_serial();
     let terms = Terms { serial, stage: args.stage, index: None, escorts: None };
     println!("{}", Invitation::issue(&secret.authority(), terms));
+    let url = &pool.gateways[0].url;
+    eprintln!("To use it: hearthmesh volunteer --join {url} --invitation WORD");
     eprintln!("Good for one machine. To withdraw it: hearthmesh revoke invitation {serial}");
     Ok(Outcome::Fine)
 }

@@ -3,7 +3,11 @@
 mod evidence;
 mod init;
 mod invite;
+mod relay;
+mod self_test;
+mod standing;
 mod token;
+mod volunteer;
 
 use anyhow::Result;
 use tokio::{
@@ -13,6 +17,14 @@ use tokio::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Serve one stage of a pool from this machine
+    Volunteer(Box<volunteer::Args>),
+    /// Find this machine's hardware class, or learn that it would be flagged
+    SelfTest(self_test::Args),
+    /// Show the public standing of the volunteer on this machine
+    Standing(standing::Args),
+    /// Run the relay through which volunteers behind NATs find each other
+    Relay(relay::Args),
     /// Make a new pool's keys, secret, model file and pool file
     Init(init::Args),
     /// Invite a volunteer
@@ -33,11 +45,25 @@ pub enum Outcome {
 impl Command {
     pub fn run(self) -> Result<Outcome> {
         match self {
+            Self::Volunteer(args) => volunteer::run(*args),
+            Self::SelfTest(args) => self_test::run(args),
+            Self::Standing(args) => standing::run(args),
+            Self::Relay(args) => relay::run(args),
             Self::Init(args) => init::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
             Self::Evidence(args) => evidence::run(args),
         }
+    }
+}
+
+/// Waits for SIGINT or SIGTERM.
+async fn stop_signal() -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
     }
 }
 
@@ -48,12 +74,9 @@ fn run_node(threads: usize, node: impl Future<Output = Result<()>>) -> Result<Ou
         _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build()?,
     };
     let ended = runtime.block_on(async {
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
             ended = node => ended,
-            _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            stopped = stop_signal() => stopped,
         }
     });
     // Nodes survive being killed, so there is no call to wait for a stuck disk.

@@ -7,9 +7,11 @@ mod backend;
 mod conduct;
 mod door;
 mod gate;
+mod home;
 mod membership;
 mod remote;
 mod segments;
+mod self_test;
 mod store;
 mod worker;
 
@@ -30,7 +32,9 @@ use hearthmesh_protocol::{
     message::{Hello, Refusal, Welcome},
 };
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Wire};
+pub use home::Home;
 pub use remote::Remote;
+pub use self_test::{Fit, SelfTest};
 use tokio::task::JoinSet;
 
 use self::{door::Door, membership::Membership, store::Store};

@@ -1,0 +1,91 @@
+//! `hearthmesh self-test`: which class a machine belongs to, if any.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_model::{Arithmetic, Class, Model};
+use hearthmesh_node::volunteer::{Backend, Builtin, Remote, SelfTest};
+use hearthmesh_protocol::Stage;
+use rand::{SeedableRng, rngs::StdRng};
+
+use super::Outcome;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The pool's model file
+    #[arg(
+        long,
+        env = "HEARTHMESH_MODEL",
+        default_value = "model.safetensors",
+        value_name = "FILE"
+    )]
+    model: PathBuf,
+    /// The stage to try, from 1 to 8
+    #[arg(long, default_value = "1", value_parser = super::invite::stage)]
+    stage: Stage,
+    #[command(flatten)]
+    compute: ComputeArgs,
+}
+
+/// What does a volunteer's arithmetic.
+#[derive(clap::Args)]
+pub struct ComputeArgs {
+    /// An Open Inference Protocol server that takes `x` and gives `y`, as
+    /// http://HOST:PORT/v2/models/NAME [default: the built-in kernels]
+    #[arg(long, env = "HEARTHMESH_BACKEND", value_name = "URL")]
+    pub backend: Option<String>,
+    /// The hardware class: fp32, tf32, fp16, fp16-acc16 or bf16 [default: what the self-test finds]
+    #[arg(long, env = "HEARTHMESH_CLASS")]
+    pub class: Option<Class>,
+}
+
+impl ComputeArgs {
+    pub fn backend(&self, model: &Model, stage: Stage) -> Result<Arc<dyn Backend>> {
+        if let Some(url) = &self.backend {
+            let http = url.starts_with("http://") || url.starts_with("https://");
+            ensure!(http, "give --backend a whole URL, such as http://{url}");
+            return Ok(Arc::new(Remote::new(url, stage)));
+        }
+        // The same kernel after every restart, so that its baseline stays true.
+        let class = self.class.unwrap_or(Class::Fp32);
+        let arithmetic = Arithmetic::draw(class, &mut StdRng::seed_from_u64(0));
+        Ok(Arc::new(Builtin { block: model.block(stage.position()), arithmetic }))
+    }
+
+    /// Tests `backend`, prints what was found, and gives the class to declare.
+    pub fn test(
+        &self,
+        backend: &dyn Backend,
+        model: &Model,
+        stage: Stage,
+    ) -> Result<Option<Class>> {
+        let test = SelfTest::run(backend, &*model.block(stage.position()))
+            .context("the self-test could not run; is the server at --backend up?")?;
+        println!("Self-test of stage {stage}; the worst drift is in multiples of the noise bound");
+        for fit in &test.fits {
+            let finding = fit.objection().unwrap_or("suits");
+            println!("  {:<10} {:>10.2}  {finding}", fit.class, fit.worst_drift);
+        }
+        let suits = |class| test.fits.iter().any(|f| f.class == class && f.objection().is_none());
+        let class = self.class.or(test.class()).filter(|class| suits(*class));
+        match (class, test.class()) {
+            (Some(class), _) => println!("This machine's class is {class}."),
+            (None, Some(found)) => {
+                println!("This machine would be flagged in that class. Use --class {found}.");
+            }
+            (None, None) => println!(
+                "This machine would be flagged. Check that the backend has this pool's weights for \
+                 stage {stage}, unquantised, and that nothing changes its output."
+            ),
+        }
+        Ok(class)
+    }
+}
+
+pub fn run(Args { model, stage, compute }: Args) -> Result<Outcome> {
+    let model = Model::open(&model).with_context(|| {
+        format!("cannot use {}; give --model the pool's model file", model.display())
+    })?;
+    let class = compute.test(&*compute.backend(&model, stage)?, &model, stage)?;
+    Ok(if class.is_some() { Outcome::Fine } else { Outcome::Failed })
+}

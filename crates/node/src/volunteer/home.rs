@@ -1,0 +1,113 @@
+//! A volunteer's folder, and what it fetches from a gateway's public API.
+//!
+//! Invariant: nothing that is fetched is believed for where it came from. The invitation pins the
+//! authority's key, the authority signs the pool file, and that holds the model's hash.
+
+use std::{fs, io, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use hearthmesh_model::Model;
+use hearthmesh_protocol::{Invitation, Name, Pool, SignedPool, Standing, decode};
+use serde::{Deserialize, Serialize};
+use ureq::{Agent, Body};
+
+use crate::operator::PoolDir;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Twice the stand-in's weights, for each square of the width.
+const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = 2 * 8 * 6 * 4;
+
+/// The folder. All of it may be lost; the key lives elsewhere.
+pub struct Home(pub PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Joined {
+    name: Name,
+    gateways: Vec<String>,
+}
+
+impl Home {
+    /// Where recent hops are kept.
+    pub fn hops_dir(&self) -> PathBuf {
+        self.0.join("hops")
+    }
+
+    /// Brings the pool file and the model up to date from the gateway at `url`, and gives the
+    /// path of the former. If that fails, earlier copies will do.
+    pub fn fetch(&self, url: &str, invitation: &Invitation) -> Result<PathBuf> {
+        let dir = PoolDir(self.0.clone());
+        if let Err(error) = download(&dir, url.trim_end_matches('/'), invitation) {
+            let error = error.context(format!("cannot join through {url}"));
+            if !dir.pool_file().exists() {
+                return Err(error);
+            }
+            tracing::warn!("{error:#}; using the pool file from last time");
+        }
+        Ok(dir.pool_file())
+    }
+
+    /// Notes what [`Self::standing`] needs.
+    pub fn note_joined(&self, name: Name, pool: &Pool) -> io::Result<()> {
+        let gateways = pool.gateways.iter().map(|gateway| gateway.url.clone()).collect();
+        fs::create_dir_all(&self.0)?;
+        fs::write(self.joined_file(), serde_json::to_vec(&Joined { name, gateways })?)
+    }
+
+    /// Asks each gateway in turn for this volunteer's public standing.
+    pub fn standing(&self) -> Result<(Name, Standing)> {
+        #[derive(Deserialize)]
+        struct Public {
+            standing: Standing,
+        }
+        let joined = fs::read(self.joined_file()).with_context(|| {
+            format!("no volunteer has joined from {}; give --data-dir its folder", self.0.display())
+        })?;
+        let Joined { name, gateways } = serde_json::from_slice(&joined)?;
+        let mut failure = anyhow!("the pool has no gateway");
+        for url in gateways {
+            let ask = || -> Result<Public> {
+                let mut body = get(&format!("{url}/v1/volunteers/{name}"), None)?;
+                Ok(serde_json::from_slice(&body.read_to_vec()?)?)
+            };
+            match ask() {
+                Ok(public) => return Ok((name, public.standing)),
+                Err(error) => failure = error.context(format!("{url} did not say")),
+            }
+        }
+        Err(failure)
+    }
+
+    fn joined_file(&self) -> PathBuf {
+        self.0.join("joined.json")
+    }
+}
+
+fn download(dir: &PoolDir, url: &str, invitation: &Invitation) -> Result<()> {
+    let signed = get(&format!("{url}/v1/join/pool"), Some(invitation))?.read_to_vec()?;
+    let pool = decode::<SignedPool>(&signed)?.check(invitation)?;
+    fs::create_dir_all(&dir.0)?;
+    if !Model::open(dir.model_file()).is_ok_and(|model| model.id() == pool.model) {
+        let partial = dir.model_file().with_extension("partial");
+        let limit_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2) + (1 << 20);
+        let body = get(&format!("{url}/v1/join/model"), Some(invitation))?.into_with_config();
+        io::copy(&mut body.limit(limit_bytes).reader(), &mut fs::File::create(&partial)?)?;
+        fs::rename(partial, dir.model_file())?;
+    }
+    let partial = dir.pool_file().with_extension("partial");
+    fs::write(&partial, pool.to_toml())?;
+    Ok(fs::rename(partial, dir.pool_file())?)
+}
+
+fn get(url: &str, invitation: Option<&Invitation>) -> Result<Body> {
+    let timeout = Some(ANSWER_TIMEOUT);
+    let config = Agent::config_builder().timeout_connect(timeout).timeout_recv_response(timeout);
+    let mut request = config.proxy(None).http_status_as_error(false).build().new_agent().get(url);
+    if let Some(invitation) = invitation {
+        request = request.header("Authorization", format!("Bearer {invitation}"));
+    }
+    let (head, mut body) = request.call()?.into_parts();
+    if !head.status.is_success() {
+        return Err(anyhow!("{}: {:.300}", head.status, body.read_to_string()?));
+    }
+    Ok(body)
+}

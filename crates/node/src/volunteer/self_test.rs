@@ -1,0 +1,132 @@
+//! Tries a backend as an auditor would, before the pool does.
+//!
+//! A class suits a machine if every row is inside its noise bound, and the typical error is no
+//! larger than that of the class's noisiest known kernel. The second condition is the margin: a
+//! machine that only just fits on these few rows would leave the bound sooner or later.
+
+use hearthmesh_model::{Arithmetic, Block, Class, Element, Matrix, Tensor};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand_distr::StandardNormal;
+
+use super::{Backend, BackendError};
+
+/// Each size may pick another kernel.
+const BATCH_ROWS: [usize; 6] = [1, 1, 8, 16, 64, 166];
+/// How much noisier than the noisiest known kernel a machine of the class may be.
+const LEVEL_MARGIN: f32 = 1.5;
+/// Without a steady direction the figure is 1, give or take 0.1 at the usual width.
+const STEADINESS_LIMIT: f32 = 3.0;
+
+/// How a machine fares if it declares one class.
+#[derive(Clone, Copy, Debug)]
+pub struct Fit {
+    /// The class.
+    pub class: Class,
+    /// The worst row's drift, as a multiple of the noise bound.
+    pub worst_drift: f32,
+    /// Its typical error, as a multiple of that of the class's noisiest known kernel.
+    pub level: f32,
+    /// The squared length of the sum of its errors' directions, for each row summed.
+    pub steadiness: f32,
+}
+
+impl Fit {
+    /// Why the class does not suit, if it does not.
+    pub fn objection(&self) -> Option<&'static str> {
+        if self.worst_drift > 1.0 {
+            Some("a row is beyond the noise bound")
+        } else if self.steadiness > STEADINESS_LIMIT {
+            Some("its errors keep pointing one way")
+        } else if self.level > LEVEL_MARGIN {
+            Some("it is noisier than any known kernel of the class")
+        } else {
+            None
+        }
+    }
+}
+
+/// What a self-test found.
+#[derive(Clone, Debug)]
+pub struct SelfTest {
+    /// For every class, the likeliest first.
+    pub fits: Vec<Fit>,
+}
+
+/// One batch and the backend's answer to it.
+struct Trial {
+    x: Matrix,
+    y: Matrix,
+    ordinary: bool,
+}
+
+impl SelfTest {
+    /// Sends `backend` a few hundred rows, and compares its answers with `block`'s reference.
+    pub fn run(backend: &dyn Backend, block: &dyn Block) -> Result<Self, BackendError> {
+        let mut trials = Vec::new();
+        for (x, ordinary) in inputs(block.width()) {
+            let y = backend.run(&Tensor::round(&x, Element::F32))?.unpack();
+            if (y.rows(), y.width()) != (x.rows(), x.width()) {
+                return Err(BackendError::BadAnswer("`y` has another shape than `x`"));
+            }
+            trials.push(Trial { x, y, ordinary });
+        }
+        let mut fits = Class::ALL.map(|class| fit(block, class, &trials));
+        // Finest first, but `tf32` and `fp16` are equally fine: the outputs' type tells them apart.
+        let stored = Tensor::pack(&trials[0].y).element();
+        fits.sort_by_key(|fit| fit.class.element() != stored);
+        Ok(Self { fits: fits.into() })
+    }
+
+    /// The class to declare; none if this machine would be flagged in each.
+    pub fn class(&self) -> Option<Class> {
+        self.fits.iter().find(|fit| fit.objection().is_none()).map(|fit| fit.class)
+    }
+}
+
+/// Normal rows in batches of several sizes; then outliers, far scales and nearly empty rows.
+fn inputs(width: usize) -> Vec<(Matrix, bool)> {
+    // Fixed, so that a machine gets the same result each time.
+    let mut rng = StdRng::seed_from_u64(0);
+    let mut batch = |rows: usize, scale: fn(usize, usize) -> f32| {
+        let mut x = Matrix::zeros(rows, width);
+        for (index, value) in x.values_mut().iter_mut().enumerate() {
+            *value = rng.sample::<f32, _>(StandardNormal) * scale(index / width, index % width);
+        }
+        x
+    };
+    let mut inputs: Vec<_> = BATCH_ROWS.map(|rows| (batch(rows, |_, _| 1.0), true)).into();
+    let unusual: [fn(usize, usize) -> f32; 3] = [
+        |_, column| if column < 3 { 60.0 } else { 1.0 },
+        |row, _| 10f32.powi(row as i32 % 6 - 3),
+        |row, column| f32::from((row + column) % 50 == 0),
+    ];
+    inputs.extend(unusual.map(|scale| (batch(24, scale), false)));
+    inputs
+}
+
+fn fit(block: &dyn Block, class: Class, trials: &[Trial]) -> Fit {
+    let mut worst_drift = 0f32;
+    let (mut squares, mut noisiest_squares) = (0.0, 0.0);
+    let (mut directions, mut rows) = (vec![0f32; block.width()], 0.0);
+    for Trial { x, y, ordinary } in trials {
+        worst_drift = block.drift(x, y, class).into_iter().fold(worst_drift, f32::max);
+        if !ordinary {
+            continue;
+        }
+        let noisiest = block.run(x, &Arithmetic::noisiest(class));
+        noisiest_squares += squared_length(block.measure(x, &noisiest, class).error.values());
+        for error in block.measure(x, y, class).error.values().chunks(block.width()) {
+            let square = squared_length(error);
+            squares += square;
+            rows += 1.0;
+            let length = square.sqrt().max(f32::MIN_POSITIVE);
+            directions.iter_mut().zip(error).for_each(|(sum, value)| *sum += value / length);
+        }
+    }
+    let level = (squares / noisiest_squares).sqrt();
+    Fit { class, worst_drift, level, steadiness: squared_length(&directions) / rows }
+}
+
+fn squared_length(values: &[f32]) -> f32 {
+    values.iter().map(|value| value * value).sum()
+}
