@@ -52,6 +52,11 @@ impl Class {
         self.stored().round_all(values);
     }
 
+    /// The largest relative error of rounding one operand of a product.
+    pub fn roundoff(self) -> f32 {
+        self.operand().roundoff() as f32
+    }
+
     /// The format of values between steps.
     pub(crate) fn stored(self) -> Format {
         match self.element() {
