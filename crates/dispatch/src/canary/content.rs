@@ -1,11 +1,33 @@
 //! What is in a canary.
+//!
+//! Invariant: no user's input is kept or copied. A canary is either new rows with the pooled
+//! statistics of some kind of live input, or a repeat of an earlier canary.
 
-use hearthmesh_model::{Element, Matrix, Tensor};
+use std::collections::VecDeque;
+
+use hearthmesh_model::{Element, Tensor};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
-use rand_distr::StandardNormal;
+use rustc_hash::FxHashMap;
 
-use super::{Plan, Sighting};
+use super::{
+    Plan, Sighting,
+    ring::Ring,
+    sample::{Kind, Sample},
+    statistics::Statistics,
+};
+
+/// Every input is measured until this many have been, so that a restarted gateway learns fast.
+const EAGER_SAMPLES: u64 = 512;
+/// After that, one in so many is. Which ones is secret.
+const SAMPLED_ONE_IN: u32 = 16;
+/// Measured inputs whose mix of kinds a canary follows, for each of `LENGTHS`.
+const LATEST: usize = 128;
+/// Inputs of one row, of two, and of more: the fewer the rows, the less of its kind an input shows.
+const LENGTHS: usize = 3;
+/// Earlier canaries that are kept to be repeated.
+const KEPT_BYTES: usize = 4 << 20;
+const KEPT_CANARIES: usize = 1024;
 
 /// An input for a canary.
 #[derive(Clone, Debug)]
@@ -20,26 +42,94 @@ pub struct Canary {
 pub struct Content {
     rng: ChaCha12Rng,
     width: usize,
-    element: Element,
+    requests: u64,
+    samples: u64,
+    latest: [Ring<Kind, LATEST>; LENGTHS],
+    /// Only for kinds that are in `latest`.
+    statistics: FxHashMap<Kind, Statistics>,
+    kept: VecDeque<Kept>,
+    kept_bytes: usize,
+}
+
+struct Kept {
+    input: Tensor,
+    times_sent: u32,
+    last_request: u64,
 }
 
 impl Content {
     /// For a model whose rows have `width` values.
     pub fn new(seed: [u8; 32], width: usize) -> Self {
-        Self { rng: ChaCha12Rng::from_seed(seed), width, element: Element::F32 }
+        Self {
+            rng: ChaCha12Rng::from_seed(seed),
+            width,
+            requests: 0,
+            samples: 0,
+            latest: Default::default(),
+            statistics: FxHashMap::default(),
+            kept: VecDeque::new(),
+            kept_bytes: 0,
+        }
     }
 
     /// Learns from a live input, in the form in which it goes to the first stage.
     pub fn observe(&mut self, input: &Tensor, sighting: Sighting) {
-        if !sighting.is_repeat() {
-            self.element = input.element();
+        self.requests += 1;
+        let is_sampled = self.samples < EAGER_SAMPLES || self.rng.random_ratio(1, SAMPLED_ONE_IN);
+        if !is_sampled || sighting.is_repeat() || input.width() != self.width {
+            return;
         }
+        self.samples += 1;
+        let sample = Sample::of(input);
+        self.latest[length(input.rows())].push(sample.kind);
+        if !self.statistics.contains_key(&sample.kind) {
+            self.statistics.retain(|kind, _| self.latest.iter().any(|l| l.values().contains(kind)));
+        }
+        self.statistics.entry(sample.kind).or_default().learn(sample, &mut self.rng);
     }
 
-    /// Makes the input for `plan`.
+    /// Makes the input for `plan`. If no earlier canary suits a repeat, it is fresh.
     pub fn make(&mut self, plan: Plan) -> Canary {
-        let mut matrix = Matrix::zeros(plan.rows as usize, self.width);
-        matrix.values_mut().fill_with(|| self.rng.sample(StandardNormal));
-        Canary { input: Tensor::round(&matrix, self.element), fresh: true }
+        if let Some(input) = self.repeat(plan.sighting) {
+            return Canary { input, fresh: false };
+        }
+        let input = self.fresh(plan.rows.max(1) as usize);
+        self.kept_bytes += input.bytes().len();
+        self.kept.push_back(Kept { input: input.clone(), times_sent: 1, last_request: self.requests });
+        while (self.kept_bytes > KEPT_BYTES || self.kept.len() > KEPT_CANARIES)
+            && let Some(oldest) = self.kept.pop_front()
+        {
+            self.kept_bytes -= oldest.input.bytes().len();
+        }
+        Canary { input, fresh: true }
     }
+
+    /// The earlier canary whose past is most like that of a live repeat.
+    fn repeat(&mut self, like: Sighting) -> Option<Tensor> {
+        if !like.is_repeat() {
+            return None;
+        }
+        let wanted = self.requests.saturating_sub(like.requests_ago.into());
+        let suited = self.kept.iter_mut().filter(|kept| kept.times_sent == like.times_before);
+        let kept = suited.min_by_key(|kept| kept.last_request.abs_diff(wanted))?;
+        (kept.times_sent, kept.last_request) = (kept.times_sent + 1, self.requests);
+        Some(kept.input.clone())
+    }
+
+    fn fresh(&mut self, rows: usize) -> Tensor {
+        let mut nearest_first = self.latest.iter().cycle().skip(length(rows)).take(LENGTHS);
+        let Some(kind) = nearest_first.find_map(|latest| latest.pick(&mut self.rng)) else {
+            let matrix = Statistics::default().make(rows, self.width, &mut self.rng);
+            return Tensor::round(&matrix, Element::F32);
+        };
+        let mut matrix = self.statistics[kind].make(rows, self.width, &mut self.rng);
+        if kind.precision != kind.element {
+            matrix = Tensor::round(&matrix, kind.precision).unpack();
+        }
+        Tensor::round(&matrix, kind.element)
+    }
+}
+
+fn length(rows: usize) -> usize {
+    rows.min(LENGTHS) - 1
 }

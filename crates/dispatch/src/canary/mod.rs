@@ -9,10 +9,11 @@
 
 mod content;
 mod gaps;
-mod kind;
 mod recent;
 mod ring;
+mod sample;
 mod schedule;
+mod statistics;
 
 pub use content::{Canary, Content};
 pub use recent::{RecentInputs, Sighting};
