@@ -73,7 +73,7 @@ impl Matrix {
 }
 
 /// How a [`Tensor`] stores each value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Element {
     /// IEEE single precision.
     F32,

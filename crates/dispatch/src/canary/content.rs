@@ -95,7 +95,11 @@ impl Content {
         }
         let input = self.fresh(plan.rows.max(1) as usize);
         self.kept_bytes += input.bytes().len();
-        self.kept.push_back(Kept { input: input.clone(), times_sent: 1, last_request: self.requests });
+        self.kept.push_back(Kept {
+            input: input.clone(),
+            times_sent: 1,
+            last_request: self.requests,
+        });
         while (self.kept_bytes > KEPT_BYTES || self.kept.len() > KEPT_CANARIES)
             && let Some(oldest) = self.kept.pop_front()
         {

@@ -65,7 +65,8 @@ impl Sample {
         } else {
             Spread::Even(((most.log2() + least.log2()) / 2.0).round() as i8)
         };
-        let kind = Kind { precision, element, spread, has_loud_channels: !loud_channels.is_empty() };
+        let kind =
+            Kind { precision, element, spread, has_loud_channels: !loud_channels.is_empty() };
         Self { kind, sizes, scales, loud_channels }
     }
 }
@@ -83,7 +84,8 @@ fn loud_channels(sizes: &Matrix) -> Vec<usize> {
         energy.iter_mut().zip(row).for_each(|(sum, size)| *sum += (size * per_median).powi(2));
     }
     let threshold = LOUD * LOUD * sizes.rows() as f32;
-    let loud: Vec<usize> = (0..energy.len()).filter(|channel| energy[*channel] > threshold).collect();
+    let loud: Vec<usize> =
+        (0..energy.len()).filter(|channel| energy[*channel] > threshold).collect();
     if loud.len() <= MOST_LOUD && 4 * loud.len() < energy.len() { loud } else { Vec::new() }
 }
 

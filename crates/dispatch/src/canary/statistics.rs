@@ -76,7 +76,8 @@ impl Statistics {
         for row in matrix.values_mut().chunks_mut(width) {
             let set = self.values_set.pick(rng).map_or(width, |set| set.saturating_sub(loud.len()));
             let set = set.max(fewest);
-            let channels = if set < quiet.len() { quiet.partial_shuffle(rng, set).0 } else { &mut quiet };
+            let channels =
+                if set < quiet.len() { quiet.partial_shuffle(rng, set).0 } else { &mut quiet };
             channels.iter().for_each(|channel| row[*channel] = value(&self.quiet_sizes, rng));
             let loudest = LOUDEST * rms(row);
             for channel in &loud {
