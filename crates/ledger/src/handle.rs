@@ -1,7 +1,4 @@
 //! The ledger as its host sees it: one handle that outlives the replica's faults and restarts.
-//!
-//! Invariant: a read that succeeds shows everything that any read or proposal, on any replica,
-//! had shown before it began. No clock is trusted for that.
 
 use std::{convert::Infallible, future::Future, sync::Arc, time::Duration};
 
@@ -20,12 +17,7 @@ use crate::{
     rejoin::Incarnation,
     replica::Replica,
     storage::Store,
-    wire::{Reply, Request},
 };
-
-/// How long a read looks for a leader with a majority before it refuses.
-const READ_TIMEOUT: Duration = Duration::from_secs(1);
-const READ_RETRY: Duration = Duration::from_millis(50);
 
 /// How long a proposer waits. Its command may still commit afterwards.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -70,6 +62,12 @@ pub enum Refusal {
     /// It has stopped on a fault, and keeps trying to start again.
     #[error("this verifier has stopped: {0}")]
     Failed(String),
+}
+
+impl From<Fault> for Refusal {
+    fn from(fault: Fault) -> Self {
+        Self::Failed(fault.to_string())
+    }
 }
 
 /// What a replica is doing.
@@ -156,9 +154,7 @@ impl<M: Machine> Ledger<M> {
     /// On any replica: a linearizable look at the machine and at all saved verdicts.
     pub async fn read<T>(&self, look: impl FnOnce(&M, &[Record]) -> T) -> Result<T, Refusal> {
         let replica = self.replica()?;
-        replica.caught_up().ok_or(Refusal::Rejoining)?;
-        let current = timeout(READ_TIMEOUT, self.become_current(&replica)).await;
-        current.map_err(|_| Refusal::NoMajority)??;
+        replica.become_current(self.progress()).await?;
         Ok(replica.look(look))
     }
 
@@ -170,12 +166,13 @@ impl<M: Machine> Ledger<M> {
 
     /// The evidence of the verdict at `index`, or `None` if surely no such verdict is saved.
     pub async fn evidence(&self, index: u64) -> Result<Option<Bytes>, Refusal> {
-        let Some(place) = index.checked_sub(1) else { return Ok(None) };
-        let find = |_: &M, verdicts: &[Record]| verdicts.get(place as usize).cloned();
         let replica = self.replica()?;
-        let Some(record) = self.read(find).await? else { return Ok(None) };
-        let evidence = replica.peers.store.evidence(record).await;
-        evidence.map(Some).map_err(|fault| Refusal::Failed(fault.to_string()))
+        replica.become_current(self.progress()).await?;
+        if !(1..=replica.applied.lock().head.count).contains(&index) {
+            return Ok(None);
+        }
+        let read = replica.peers.store.evidence(index..=index, 0).await?;
+        Ok(read.into_iter().next().map(|(_, evidence)| evidence))
     }
 
     /// The term, if this replica leads, has applied all that earlier leaders committed, and a
@@ -227,37 +224,6 @@ impl<M: Machine> Ledger<M> {
 
     fn replica(&self) -> Result<Arc<Replica<M>>, Refusal> {
         self.0.replica.lock().clone()
-    }
-
-    /// Waits until `replica` has applied all that was committed when the call began.
-    async fn become_current(&self, replica: &Replica<M>) -> Result<(), Refusal> {
-        let (entries, head) = loop {
-            let point = match replica.leader() {
-                Some(seat) if seat == replica.peers.me => replica.read_point().await,
-                Some(seat) => match replica.peers.call(seat, Request::ReadPoint).await {
-                    Some((Reply::ReadPoint(entries, head), _)) => Some((entries, head)),
-                    _ => None,
-                },
-                None => None,
-            };
-            match point {
-                Some(point) => break point,
-                None => sleep(READ_RETRY).await,
-            }
-        };
-        let is_there = || {
-            let applied = replica.applied.lock();
-            applied.meta.last_log_id.next_index() >= entries && applied.head.count >= head.count
-        };
-        let mut progress = self.progress();
-        while !is_there() {
-            progress.changed().await.map_err(|_| Refusal::Rejoining)?;
-        }
-        let store = &replica.peers.store;
-        if store.contents().head_at(head.count) != Some(head) {
-            return Err(Refusal::Failed(store.fail(Fault::Forked(head.count)).to_string()));
-        }
-        Ok(())
     }
 
     /// Runs one life after another. A fault is handled as a crash is: by starting from the disk.
@@ -312,7 +278,7 @@ impl<M: Machine> Ledger<M> {
     }
 
     async fn stop(&self, fault: &Fault) {
-        let refusal = Refusal::Failed(fault.to_string());
+        let refusal = Refusal::from(fault.clone());
         let before = std::mem::replace(&mut *self.0.replica.lock(), Err(refusal.clone()));
         if before.as_ref().err() != Some(&refusal) {
             tracing::error!(%fault, "the replica stopped, and will start again");

@@ -30,11 +30,9 @@ use crate::{
     wire::{PIECE_BYTES, Piece, Reply, Request, Stamped},
 };
 
-/// How long a small call may take.
+/// How long a small call may take. A peer whose disk is slower than this still gets on: it finishes
+/// what it was asked, and answers the repeated call at once.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A call that carries data also waits for the peer's disk, which may be far slower than a network.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The slowest link between verifiers on which a large call still gets through.
 const SLOWEST_BYTES_PER_MS: u64 = 250;
@@ -63,13 +61,9 @@ impl Peers {
 
     /// Calls a peer. Returns its reply, and which of its lives gave it.
     pub async fn call(&self, seat: Seat, request: Request) -> Option<(Reply, Incarnation)> {
-        let base = match &request {
-            Request::Append(append) if append.entries.is_empty() => CALL_TIMEOUT,
-            Request::PreVote(_) | Request::ReadPoint => CALL_TIMEOUT,
-            _ => WRITE_TIMEOUT,
-        };
         let request = self.stamp(request).encode();
-        let limit = base + Duration::from_millis(request.len() as u64 / SLOWEST_BYTES_PER_MS);
+        let limit =
+            CALL_TIMEOUT + Duration::from_millis(request.len() as u64 / SLOWEST_BYTES_PER_MS);
         let reply = tokio::time::timeout(limit, self.network.call(seat, request)).await.ok()??;
         let Stamped { known, message } = Stamped::decode(&reply)?;
         self.learn(&known).ok()?;
@@ -126,19 +120,16 @@ impl Link {
     }
 
     async fn send_verdicts(&self, count: u64) -> Result<(), Unreachable<Types>> {
-        let mut next = None;
+        let mut next = Vec::new();
         loop {
-            let (Reply::Stored(stored), _) = self.call(Request::Verdict(next)).await? else {
+            let (Reply::Stored(stored), _) = self.call(Request::Verdicts(next)).await? else {
                 return Err(no_answer());
             };
             if stored >= count {
                 return Ok(());
             }
-            let store = &self.peers.store;
-            let record = store.contents().verdicts[stored as usize].clone();
-            let evidence =
-                store.evidence(record.clone()).await.map_err(|e| Unreachable::new(&e))?;
-            next = Some((record, evidence));
+            let read = self.peers.store.evidence(stored + 1..=count, PIECE_BYTES).await;
+            next = read.map_err(|fault| Unreachable::new(&fault))?;
         }
     }
 

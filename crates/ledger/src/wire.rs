@@ -49,8 +49,8 @@ pub enum Request {
     Vote(VoteRequest<Types>),
     /// Raft: entries, or a heartbeat.
     Append(AppendEntriesRequest<Types>),
-    /// Ahead of a snapshot: the next saved verdict with its evidence, or none to ask which is next.
-    Verdict(Option<(Record, Bytes)>),
+    /// Ahead of a snapshot: the next verdicts with their evidence, or none to ask which are next.
+    Verdicts(Vec<(Record, Bytes)>),
     /// A piece of a snapshot, once the verdicts that it covers are across.
     Snapshot(Piece),
     /// To the leader: how much must I have applied for a read that has begun to be current?
@@ -85,7 +85,7 @@ pub enum Reply {
     Vote(VoteResponse<Types>),
     /// To `Append`.
     Append(StreamAppendResult<Types>),
-    /// To `Verdict`: how many verdicts are on this disk.
+    /// To `Verdicts`: how many verdicts are on this disk.
     Stored(u64),
     /// To a piece of a snapshot other than the last.
     More,

@@ -6,6 +6,7 @@
 //!   replica answers surveys, and nothing else.
 //! - No read is served until the log has reached the floor.
 
+mod read;
 mod serve;
 
 use std::{

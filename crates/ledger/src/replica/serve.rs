@@ -1,11 +1,11 @@
 //! Answering the other replicas.
 
 use bytes::Bytes;
-use openraft::{LogIdOptionExt, ReadPolicy, Snapshot};
+use openraft::Snapshot;
 
 use super::Replica;
 use crate::{
-    Head, Machine, Record,
+    Machine, Record,
     storage::Image,
     wire::{Piece, Reply, Request, Stamped, Testimony},
 };
@@ -25,14 +25,6 @@ impl<M: Machine> Replica<M> {
         self.peers.stamp(reply.unwrap_or(Reply::Refused)).encode()
     }
 
-    /// If a majority still follows this replica: how many entries it has applied, and their chain.
-    /// They include every entry that was committed when the call began.
-    pub async fn read_point(&self) -> Option<(u64, Head)> {
-        self.caught_up()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-        let applied = self.applied.lock();
-        Some((applied.meta.last_log_id.next_index(), applied.head))
-    }
-
     async fn answer(&self, request: Request) -> Option<Reply> {
         let raft = self.raft.get();
         Some(match request {
@@ -45,7 +37,7 @@ impl<M: Machine> Replica<M> {
             Request::Append(entries) => {
                 Reply::Append(raft?.append_entries(entries).await.ok()?.map_err(Into::into))
             }
-            Request::Verdict(verdict) => Reply::Stored(self.receive_verdict(verdict).await?),
+            Request::Verdicts(verdicts) => Reply::Stored(self.receive_verdicts(verdicts).await?),
             Request::Snapshot(piece) => self.receive_piece(piece).await?,
             Request::ReadPoint => {
                 let (entries, head) = self.read_point().await?;
@@ -66,13 +58,15 @@ impl<M: Machine> Replica<M> {
     }
 
     /// Only committed verdicts are ever sent, so they can be kept whoever leads.
-    async fn receive_verdict(&self, verdict: Option<(Record, Bytes)>) -> Option<u64> {
+    async fn receive_verdicts(&self, verdicts: Vec<(Record, Bytes)>) -> Option<u64> {
         self.raft.get()?;
         let store = &self.peers.store;
         let stored = || store.contents().verdicts.len() as u64;
-        if let Some((record, evidence)) = verdict.filter(|(next, _)| next.index == stored() + 1) {
-            record.covers(&evidence).then_some(())?;
-            store.save_verdict(record, evidence).await.ok()?;
+        // After a gap, they were meant for an earlier life of this replica.
+        let follows_on = verdicts.first().is_some_and(|(first, _)| first.index <= stored() + 1);
+        if follows_on {
+            verdicts.iter().all(|(record, evidence)| record.covers(evidence)).then_some(())?;
+            store.save_verdicts(verdicts).await.ok()?;
         }
         Some(stored())
     }

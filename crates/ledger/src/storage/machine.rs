@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The machine lives in memory. After a start it is rebuilt from the last snapshot and the log,
 //!   so each command takes effect exactly once, whatever crashed in between.
+//! - A verdict is shown only once its evidence is on this disk.
 //! - A snapshot names its verdicts by their head and is saved after them, so it stays small and
 //!   yet never outlives the evidence that the purged log held.
 
@@ -82,9 +83,6 @@ impl<M: Machine> Applier<M> {
     }
 
     fn restore(&self, meta: SnapshotMeta, image: &Image) -> Result<(), Fault> {
-        if self.store.contents().head_at(image.head.count) != Some(image.head) {
-            return Err(Fault::Forked(image.head.count));
-        }
         let mut applied = self.applied.lock();
         let restored = applied.machine.restore(&image.state);
         restored.map_err(|why| Fault::Unusable(format!("its snapshot cannot be read: {why}")))?;
@@ -95,11 +93,18 @@ impl<M: Machine> Applier<M> {
 
     async fn apply_command(&mut self, command: &[u8]) -> Result<(), Fault> {
         self.bytes_since_snapshot += command.len();
-        let drafts = self.applied.lock().machine.apply(command);
-        for Draft { body, evidence } in drafts {
-            let record = self.applied.lock().head.link(body, blake3::hash(&evidence).into());
-            let head = record.head();
-            self.store.save_verdict(record, evidence).await?;
+        let (drafts, mut head) = {
+            let mut applied = self.applied.lock();
+            (applied.machine.apply(command), applied.head)
+        };
+        let link = |Draft { body, evidence }| {
+            let record = head.link(body, blake3::hash(&evidence).into());
+            head = record.head();
+            (record, evidence)
+        };
+        let verdicts: Vec<_> = drafts.into_iter().map(link).collect();
+        if !verdicts.is_empty() {
+            self.store.save_verdicts(verdicts).await?;
             self.applied.lock().head = head;
         }
         Ok(())
@@ -155,10 +160,13 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, image: Image) -> io::Result<()> {
-        self.restore(meta.clone(), &image).map_err(|fault| self.store.fail(fault))?;
+        let mut unsaved = Unsaved { store: self.store.clone(), meta: meta.clone(), image };
+        if self.store.contents().head_at(unsaved.image.head.count) != Some(unsaved.image.head) {
+            return Err(self.store.fail(Fault::Forked(unsaved.image.head.count)).into());
+        }
+        unsaved.build_snapshot().await?;
         self.bytes_since_snapshot = 0;
-        Unsaved { store: self.store.clone(), meta: meta.clone(), image }.build_snapshot().await?;
-        Ok(())
+        Ok(self.restore(unsaved.meta, &unsaved.image).map_err(|fault| self.store.fail(fault))?)
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Image>>> {

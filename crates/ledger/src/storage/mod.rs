@@ -13,7 +13,7 @@ mod machine;
 mod suite;
 mod tables;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 pub use disk::{Directory, Disk, Fault};
@@ -152,29 +152,34 @@ impl Store {
         self.write(|contents| Ok(Some(Change::Vote(*contents.vote.insert(vote))))).await
     }
 
-    /// Adds the next verdict, and waits until it is on disk. One that is here already must match.
-    pub async fn save_verdict(&self, record: Record, evidence: Bytes) -> Result<(), Fault> {
+    /// Adds verdicts, and waits until they are on disk. Those that are here already must match.
+    pub async fn save_verdicts(&self, mut verdicts: Vec<(Record, Bytes)>) -> Result<(), Fault> {
         self.write(|contents| {
-            if contents.head_at(record.index) == Some(record.head()) {
-                return Ok(None);
+            verdicts.retain(|(record, _)| contents.head_at(record.index) != Some(record.head()));
+            let mut last = contents.verdicts.last().map(Record::head).unwrap_or_default();
+            for (record, _) in &verdicts {
+                if !last.leads_to(record) {
+                    return Err(Fault::Forked(record.index));
+                }
+                last = record.head();
             }
-            let last = contents.verdicts.last().map(Record::head).unwrap_or_default();
-            if !last.leads_to(&record) {
-                return Err(Fault::Forked(record.index));
-            }
-            contents.verdicts.push(record.clone());
-            Ok(Some(Change::Verdict(record, evidence)))
+            contents.verdicts.extend(verdicts.iter().map(|(record, _)| record.clone()));
+            Ok((!verdicts.is_empty()).then_some(Change::Verdicts(verdicts)))
         })
         .await
     }
 
-    /// Reads a verdict's evidence back, and checks it against the chain.
-    pub async fn evidence(&self, record: Record) -> Result<Bytes, Fault> {
-        // The record may still be on its way to the disk.
-        self.write(|_| Ok(None)).await?;
+    /// Reads verdicts back with their evidence, checked against the chain: the first of `indices`,
+    /// and further ones until there are `enough_bytes`.
+    pub async fn evidence(
+        &self,
+        indices: RangeInclusive<u64>,
+        enough_bytes: usize,
+    ) -> Result<Vec<(Record, Bytes)>, Fault> {
         let database = self.database.clone();
-        let read =
-            move || tables::evidence(database.read().as_ref().ok_or(Fault::Closed)?, &record);
+        let read = move || {
+            tables::evidence(database.read().as_ref().ok_or(Fault::Closed)?, indices, enough_bytes)
+        };
         disk::run(&*self.disk, read).await.map_err(|fault| self.fail(fault))
     }
 

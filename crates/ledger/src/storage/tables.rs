@@ -1,5 +1,7 @@
 //! The layout of the database. Everything here blocks.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Serialize, de::DeserializeOwned};
@@ -28,7 +30,7 @@ pub enum Change {
     TruncateFrom(u64),
     Purge(LogId),
     Snapshot(SnapshotMeta, Image),
-    Verdict(Record, Bytes),
+    Verdicts(Vec<(Record, Bytes)>),
 }
 
 /// Opens the database and checks every page. A corrupt one is set aside for an empty one, which
@@ -77,21 +79,38 @@ pub fn commit(database: &Database, changes: &[Change]) -> Result<(), Fault> {
             Change::Snapshot(meta, image) => {
                 transaction.open_table(SNAPSHOT)?.insert((), &*encode(&(meta, image)))?;
             }
-            Change::Verdict(record, evidence) => {
-                transaction.open_table(VERDICTS)?.insert(record.index, &*encode(record))?;
-                transaction.open_table(EVIDENCE)?.insert(record.index, &**evidence)?;
+            Change::Verdicts(verdicts) => {
+                for (record, evidence) in verdicts {
+                    transaction.open_table(VERDICTS)?.insert(record.index, &*encode(record))?;
+                    transaction.open_table(EVIDENCE)?.insert(record.index, &**evidence)?;
+                }
             }
         }
     }
     Ok(transaction.commit()?)
 }
 
-pub fn evidence(database: &impl ReadableDatabase, record: &Record) -> Result<Bytes, Fault> {
-    let table = database.begin_read()?.open_table(EVIDENCE)?;
-    let evidence = table.get(record.index)?.map(|stored| Bytes::copy_from_slice(stored.value()));
-    evidence.filter(|evidence| record.covers(evidence)).ok_or_else(|| {
-        Fault::Corrupt(format!("the evidence of verdict {} does not match", record.index))
-    })
+pub fn evidence(
+    database: &impl ReadableDatabase,
+    indices: RangeInclusive<u64>,
+    enough_bytes: usize,
+) -> Result<Vec<(Record, Bytes)>, Fault> {
+    let transaction = database.begin_read()?;
+    let (records, files) = (transaction.open_table(VERDICTS)?, transaction.open_table(EVIDENCE)?);
+    let (mut found, mut bytes) = (Vec::new(), 0);
+    for index in indices {
+        let record = records.get(index)?.and_then(|stored| decode::<Record>(stored.value()).ok());
+        let file = files.get(index)?.map(|stored| Bytes::copy_from_slice(stored.value()));
+        let verdict = record.zip(file).filter(|(record, file)| record.covers(file));
+        let verdict =
+            verdict.ok_or_else(|| Fault::Corrupt(format!("verdict {index} is damaged")))?;
+        bytes += verdict.0.body.len() + verdict.1.len();
+        found.push(verdict);
+        if bytes >= enough_bytes {
+            break;
+        }
+    }
+    Ok(found)
 }
 
 pub fn load(database: &impl ReadableDatabase) -> Result<Contents, Fault> {

@@ -1,0 +1,107 @@
+//! Runs real replicas through random schedules of faults, and checks what their clients were told.
+//!
+//! `cargo run --release -p hearthmesh-ledger --example schedules -- --count 100000`
+
+mod client;
+mod disk;
+mod history;
+mod network;
+mod pool;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::{cell::Cell, panic, process::ExitCode, time::Duration};
+
+use clap::{Parser, ValueEnum};
+use history::{Event, Violation};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+
+/// A known bug, put back from outside the ledger to prove that the check can fail.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Bug {
+    /// Syncs return before the data is safe.
+    AnswerBeforeSync,
+    /// A starting replica learns nothing from its peers, as in plain Raft.
+    VoteWithEmptyDisk,
+    /// Reads show a replica's own state without asking the leader.
+    StaleRead,
+    /// A command that is sent again counts again.
+    DoubleCount,
+    /// Leaders are not told of restarts, and count promises that have been forgotten.
+    ForgottenPromise,
+}
+
+#[derive(Parser)]
+struct Arguments {
+    /// How many schedules to run; a single one is narrated. RAYON_NUM_THREADS limits the cores used.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// The seed of the first.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Put a known bug back.
+    #[arg(long)]
+    bug: Option<Bug>,
+}
+
+thread_local! {
+    static SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+#[derive(Default)]
+struct Totals {
+    saved: usize,
+    reads: usize,
+    faults: usize,
+    disks_lost: usize,
+    recoveries: Vec<Duration>,
+    failures: Vec<(u64, Violation)>,
+}
+
+fn campaign(seeds: std::ops::Range<u64>, bug: Option<Bug>, progress: &ProgressBar) -> Totals {
+    let totals = parking_lot::Mutex::new(Totals::default());
+    let narrates = seeds.end - seeds.start == 1;
+    seeds.into_par_iter().for_each(|seed| {
+        SEED.set(seed);
+        let (outcome, mut totals) = (schedule::run(seed, bug, narrates), totals.lock());
+        match outcome {
+            Ok(outcome) => {
+                let saved = outcome.history.iter().filter(|e| matches!(e, Event::Saved(_))).count();
+                totals.saved += saved;
+                totals.reads += outcome.history.len() - saved;
+                totals.faults += outcome.faults;
+                totals.disks_lost += outcome.disks_lost;
+                totals.recoveries.push(outcome.recovery);
+            }
+            Err(violation) => totals.failures.push((seed, violation)),
+        }
+        progress.inc(1);
+    });
+    totals.into_inner()
+}
+
+fn main() -> ExitCode {
+    let Arguments { count, first, bug } = Arguments::parse();
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        eprintln!("replay with --count 1 --first {}", SEED.get());
+        report_panic(panic);
+    }));
+
+    let mut totals = campaign(first..first + count, bug, &ProgressBar::new(count));
+    totals.failures.sort_by_key(|&(seed, _)| seed);
+    for (seed, violation) in &totals.failures {
+        println!("{violation}; replay with --count 1 --first {seed}");
+    }
+    let Totals { saved, reads, faults, disks_lost, mut recoveries, failures } = totals;
+    println!("{faults} faults, {disks_lost} disks lost, {saved} verdicts saved, {reads} reads");
+    recoveries.sort();
+    if let Some(slowest) = recoveries.last() {
+        let median = recoveries[recoveries.len() / 2];
+        println!("back to normal after {median:.2?} at the median, {slowest:.2?} at worst");
+    }
+    println!("{} passed, {} failed", recoveries.len(), failures.len());
+    ExitCode::from(u8::from(!failures.is_empty()))
+}

@@ -1,0 +1,275 @@
+//! A few hundred schedules, the proof that their check can fail, and the hard cases by name.
+
+use std::{sync::Arc, time::Duration};
+
+use hearthmesh_ledger::{Phase, Seat};
+use indicatif::ProgressBar;
+use tokio::time::sleep;
+
+use crate::{
+    Bug, campaign,
+    disk::File,
+    history::{self, Command, Violation},
+    pool::{Pool, within},
+    schedule::{self, RECOVERY},
+};
+
+const SEEDS: std::ops::Range<u64> = 0..20;
+
+/// Long enough for any election that is going to happen.
+const A_WHILE: Duration = Duration::from_secs(10);
+
+#[test]
+fn random_schedules_keep_the_promises() {
+    assert_eq!(campaign(0..300, None, &ProgressBar::hidden()).failures, []);
+}
+
+#[test]
+fn a_seed_repeats_its_schedule() {
+    for seed in SEEDS {
+        assert_eq!(schedule::run(seed, None, false), schedule::run(seed, None, false));
+    }
+}
+
+#[test]
+fn the_check_catches_each_known_bug() {
+    let is_caught = |bug, expected: fn(&Violation) -> bool| {
+        (0..500).any(|seed| schedule::run(seed, Some(bug), false).is_err_and(|v| expected(&v)))
+    };
+    use Violation::*;
+    let lost = |v: &Violation| matches!(v, Lost { .. } | Shrank { .. } | Forked { .. });
+    assert!(is_caught(Bug::AnswerBeforeSync, lost));
+    assert!(is_caught(Bug::VoteWithEmptyDisk, lost));
+    assert!(is_caught(Bug::StaleRead, lost));
+    assert!(is_caught(Bug::DoubleCount, |v| matches!(v, Miscounted(_))));
+}
+
+fn command(number: u32) -> Command {
+    Command { writer: 0, number }
+}
+
+impl Pool {
+    async fn save(&self, number: u32) {
+        within(RECOVERY, async || self.write_anywhere(command(number)).await).await.expect("saved");
+    }
+
+    /// Saves a first verdict on every replica. Returns the seats, the leader's first.
+    async fn settle<const SEATS: usize>(&self) -> [Seat; SEATS] {
+        self.save(1).await;
+        self.expect_everywhere(0..SEATS, 1).await;
+        let leader = self.leader().expect("a leader");
+        std::array::from_fn(|offset| (leader + offset) % SEATS)
+    }
+
+    async fn expect_everywhere(&self, seats: impl IntoIterator<Item = Seat>, verdicts: usize) {
+        for seat in seats {
+            let shown = within(RECOVERY, async || self.read(seat).await == Some(verdicts)).await;
+            assert!(shown.is_some() && self.fetch_evidence(seat, verdicts).await, "seat {seat}");
+        }
+        assert_eq!(history::check(&self.history.lock()), Ok(()));
+    }
+
+    /// Gives the pool time to do its worst, and then reads. Returns whether any of `seats` answered.
+    async fn any_answers(&self, seats: &[Seat]) -> bool {
+        sleep(A_WHILE).await;
+        let reads = futures::future::join_all(seats.iter().map(|&seat| self.read(seat))).await;
+        reads.iter().any(Option::is_some)
+    }
+
+    fn cut_off(&self, side: &[Seat]) {
+        self.weather.lock().cuts = self.links_around(side);
+    }
+
+    fn restart_on(self: &Arc<Self>, seat: Seat, file: File) {
+        self.swap_disk(seat, file);
+        self.start(seat);
+    }
+}
+
+/// Runs a script for each seed, and counts the runs whose history breaks a promise.
+fn broken_runs(bug: Option<Bug>, script: impl AsyncFn(&Arc<Pool>)) -> usize {
+    let is_broken = |&seed: &u64| {
+        Pool::simulate(seed, 5, bug, async |pool| {
+            script(&pool).await;
+            history::check(&pool.history.lock()).is_err()
+        })
+    };
+    SEEDS.filter(is_broken).count()
+}
+
+fn always(script: impl AsyncFn(&Arc<Pool>)) {
+    assert_eq!(broken_runs(None, script), 0);
+}
+
+#[test]
+fn a_verdict_on_a_bare_majority_survives_a_rollback_while_the_rest_are_cut_off() {
+    let script = async |pool: &Arc<Pool>| {
+        let [leader, holder, rolled_back, c, d] = pool.settle().await;
+        let old_disk = pool.copy_disk(rolled_back);
+        pool.cut_off(&[c, d]);
+        pool.save(2).await;
+        pool.cut_off(&[leader, holder]);
+        pool.restart_on(rolled_back, old_disk);
+        // These three are a majority, and none of them holds the verdict.
+        if !pool.any_answers(&[rolled_back, c, d]).await {
+            pool.cut_off(&[]);
+            pool.expect_everywhere(0..5, 2).await;
+        }
+    };
+    always(script);
+    assert_eq!(broken_runs(Some(Bug::VoteWithEmptyDisk), script), SEEDS.count());
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_majority() {
+    let script = async |pool: &Arc<Pool>| {
+        let [leader, wiped, late, c, d] = pool.settle().await;
+        pool.cut_off(&[leader, wiped]);
+        let faults = async {
+            sleep(Duration::from_millis(50)).await;
+            // The survey hears only the three that lack the entry; then one of them gets it.
+            pool.cut_off(&[leader]);
+            pool.restart_on(wiped, File::default());
+            within(RECOVERY, async || pool.has_caught_up(wiped)).await.expect("rejoined");
+            pool.cut_off(&[leader, late]);
+        };
+        tokio::join!(pool.write(leader, command(2)), faults);
+        pool.read(leader).await;
+        assert!(pool.any_answers(&[wiped, c, d]).await);
+    };
+    always(script);
+    assert!(broken_runs(Some(Bug::ForgottenPromise), script) > 0);
+}
+
+#[test]
+fn four_of_five_recover_from_a_full_restart_with_one_of_them_wiped() {
+    always(async |pool| {
+        let [leader, wiped, b, c, d] = pool.settle().await;
+        pool.cut_off(&[c, d]);
+        pool.save(2).await;
+        (0..5).for_each(|seat| pool.kill(seat));
+        pool.cut_off(&[]);
+        pool.restart_on(wiped, File::default());
+        [c, d].into_iter().for_each(|seat| pool.start(seat));
+        assert!(!pool.any_answers(&[wiped, c, d]).await);
+        pool.start(b);
+        pool.expect_everywhere([wiped, b, c, d], 2).await;
+        pool.start(leader);
+        pool.expect_everywhere([leader], 2).await;
+    });
+}
+
+#[test]
+fn a_wiped_majority_stops_and_founds_no_second_history() {
+    always(async |pool| {
+        let [leader, a, b, c, d] = pool.settle().await;
+        pool.cut_off(&[c, d]);
+        pool.save(2).await;
+        [leader, a, b].into_iter().for_each(|seat| pool.restart_on(seat, File::default()));
+        assert!(!pool.any_answers(&[leader, a, b, c, d]).await);
+        pool.cut_off(&[]);
+        assert!(!pool.any_answers(&[leader, a, b, c, d]).await);
+    });
+}
+
+#[test]
+fn two_rollbacks_at_once_lose_nothing_while_a_holder_can_be_heard() {
+    always(async |pool| {
+        let [leader, a, b, c, d] = pool.settle().await;
+        let old_disks = [leader, a].map(|seat| (seat, pool.copy_disk(seat)));
+        pool.cut_off(&[c, d]);
+        pool.save(2).await;
+        old_disks.into_iter().for_each(|(seat, disk)| pool.restart_on(seat, disk));
+        pool.cut_off(&[]);
+        pool.expect_everywhere([leader, a, b, c, d], 2).await;
+    });
+}
+
+#[test]
+fn a_power_cut_at_any_moment_of_the_first_start_delays_it_and_no_more() {
+    for moment_ms in (0..1200).step_by(15) {
+        Pool::simulate(moment_ms, 5, None, async |pool| {
+            sleep(Duration::from_millis(moment_ms)).await;
+            for seat in 0..5 {
+                pool.kill(seat);
+                pool.drives[seat].lock().lose_power(&mut *pool.rng());
+                pool.start(seat);
+            }
+            pool.settle::<5>().await;
+        });
+    }
+}
+
+#[test]
+fn verdicts_resume_within_three_seconds_of_losing_the_leader() {
+    for loss in ["killed", "cut off", "deaf", "mute"] {
+        always(async |pool| {
+            let [leader, ref others @ ..] = pool.settle::<5>().await;
+            let links = pool.links_around(&[leader]);
+            match loss {
+                "killed" => pool.kill(leader),
+                "cut off" => pool.cut_off(&[leader]),
+                "mute" => pool.weather.lock().cuts = links[..4].to_vec(),
+                _ => pool.weather.lock().cuts = links[4..].to_vec(),
+            }
+            let saved = async || match pool.leader().filter(|seat| others.contains(seat)) {
+                Some(successor) => pool.write(successor, command(2)).await,
+                None => false,
+            };
+            assert!(within(Duration::from_secs(3), saved).await.is_some(), "{loss}");
+        });
+    }
+}
+
+#[test]
+fn followers_that_are_deaf_or_restart_do_not_unseat_the_leader() {
+    always(async |pool| {
+        let [leader, deaf, restarted, ..] = pool.settle::<5>().await;
+        let term = || pool.running(leader).unwrap().0.leading(Duration::from_millis(700));
+        let first_term = term();
+        pool.weather.lock().cuts = pool.links_around(&[deaf])[4..].to_vec();
+        for number in 2..40 {
+            match number {
+                10 | 30 => pool.restart_on(restarted, File::default()),
+                20 => pool.cut_off(&[]),
+                _ => {}
+            }
+            assert!(pool.write(leader, command(number)).await);
+            sleep(Duration::from_millis(300)).await;
+            assert_eq!(term(), first_term);
+        }
+    });
+}
+
+#[test]
+fn full_disks_say_so_lose_nothing_and_recover() {
+    always(async |pool| {
+        let [leader, a, b, ..] = pool.settle::<5>().await;
+        let fill = |full| [leader, a, b].map(|seat| pool.drives[seat].lock().is_full = full);
+        fill(true);
+        assert!(!pool.write_anywhere(command(2)).await);
+        sleep(A_WHILE).await;
+        let phase = pool.running(leader).unwrap().0.status().phase;
+        assert!(matches!(&phase, Phase::Failed(why) if why.contains("disk is full")), "{phase:?}");
+        fill(false);
+        pool.save(2).await;
+        pool.expect_everywhere(0..5, 2).await;
+    });
+}
+
+#[test]
+fn the_log_and_the_disk_level_off() {
+    Pool::simulate(0, 5, None, async |pool| {
+        let [leader, follower, ..] = pool.settle::<5>().await;
+        let mut sizes = Vec::new();
+        for _ in 0..2 {
+            for _ in 0..2000 {
+                // A repeat takes a place in the log and makes no verdict.
+                assert!(pool.write(leader, command(1)).await);
+            }
+            assert!(pool.running(follower).unwrap().0.status().log_entries < 40);
+            sizes.push(pool.copy_disk(follower).bytes);
+        }
+        assert!(sizes[1] <= sizes[0], "{sizes:?}");
+    });
+}
