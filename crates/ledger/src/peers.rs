@@ -21,6 +21,7 @@ use openraft::{
     },
 };
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Fault, Seat,
@@ -33,6 +34,9 @@ use crate::{
 /// How long a small call may take. A peer whose disk is slower than this still gets on: it finishes
 /// what it was asked, and answers the repeated call at once.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A call that starts this soon after another has ended was waiting for it.
+const AT_ONCE: Duration = Duration::from_millis(20);
 
 /// The slowest link between verifiers on which a large call still gets through.
 const SLOWEST_BYTES_PER_MS: u64 = 250;
@@ -64,7 +68,7 @@ impl Peers {
         let request = self.stamp(request).encode();
         let limit =
             CALL_TIMEOUT + Duration::from_millis(request.len() as u64 / SLOWEST_BYTES_PER_MS);
-        let reply = tokio::time::timeout(limit, self.network.call(seat, request)).await.ok()??;
+        let reply = timeout(limit, self.network.call(seat, request)).await.ok()??;
         let Stamped { known, message } = Stamped::decode(&reply)?;
         self.learn(&known).ok()?;
         Some((message, known.of(seat)))
@@ -91,11 +95,12 @@ impl Peers {
 pub struct Link {
     peers: Arc<Peers>,
     seat: Seat,
+    failed_at: Option<Instant>,
 }
 
 impl Link {
     pub fn factory(peers: Arc<Peers>) -> Self {
-        Self { seat: peers.me, peers }
+        Self { seat: peers.me, peers, failed_at: None }
     }
 
     async fn call(&self, request: Request) -> Result<(Reply, Incarnation), Unreachable<Types>> {
@@ -167,7 +172,7 @@ impl RaftNetworkFactory<Types> for Link {
     type Network = Self;
 
     async fn new_client(&mut self, seat: u64, _: &EmptyNode) -> Self {
-        Self { peers: self.peers.clone(), seat: seat as Seat }
+        Self { peers: self.peers.clone(), seat: seat as Seat, failed_at: None }
     }
 }
 
@@ -181,7 +186,14 @@ impl RaftNetworkV2<Types> for Link {
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let ballot = request.vote;
         self.peers.tally.lock().ask(ballot, request.leader_commit.next_index());
-        let (Reply::Append(result), life) = self.call(Request::Append(request)).await? else {
+        // A heartbeat that waited behind a failed call was ordered before Raft fell silent for want
+        // of a majority. Sending it would keep a deaf leader in office for another lease.
+        let has_waited = self.failed_at.take().is_some_and(|at| at.elapsed() < AT_ONCE);
+        if has_waited && request.entries.is_empty() {
+            return Err(no_answer().into());
+        }
+        let Ok((Reply::Append(result), life)) = self.call(Request::Append(request)).await else {
+            self.failed_at = Some(Instant::now());
             return Err(no_answer().into());
         };
         let held = result.as_ref().map_or(0, LogIdOptionExt::next_index);

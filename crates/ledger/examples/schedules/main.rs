@@ -1,6 +1,11 @@
 //! Runs real replicas through random schedules of faults, and checks what their clients were told.
 //!
 //! `cargo run --release -p hearthmesh-ledger --example schedules -- --count 100000`
+//!
+//! A seed fixes the faults. It also fixes the order in which tokio wakes tasks, and so repeats a
+//! run exactly, if this is built with `RUSTFLAGS="--cfg tokio_unstable"`.
+
+#![allow(unexpected_cfgs)]
 
 mod client;
 mod disk;

@@ -23,8 +23,10 @@ use crate::{
 /// The state of all links.
 #[derive(Debug, Default)]
 pub struct Weather {
-    /// Directed links that drop everything, once for each fault that cuts them.
+    /// Directed links that carry nothing, once for each fault that cuts them.
     pub cuts: Vec<(Seat, Seat)>,
+    /// Whether a message waits for a short cut to heal, as over TCP, or is lost.
+    pub retransmits: bool,
     /// One way, for most messages.
     pub delay_ms: u64,
     /// The share of messages that are lost, and also of those repeated, and of those held up.
@@ -76,7 +78,14 @@ async fn carry(pool: &Pool, from: Seat, to: Seat) {
     let longest_ms = if mishap(pool) { 3000 } else { usual_ms };
     let delay_ms = pool.rng().random_range(usual_ms / 2..=longest_ms);
     sleep(Duration::from_millis(delay_ms)).await;
-    if mishap(pool) || pool.weather.lock().cuts.contains(&(from, to)) {
+    let is_cut = || pool.weather.lock().cuts.contains(&(from, to));
+    let retransmits = pool.weather.lock().retransmits;
+    for backoff_ms in [200, 400, 800, 1600] {
+        if retransmits && is_cut() {
+            sleep(Duration::from_millis(backoff_ms)).await;
+        }
+    }
+    if mishap(pool) || is_cut() {
         pending().await
     }
 }

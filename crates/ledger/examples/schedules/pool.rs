@@ -98,6 +98,8 @@ impl Pool {
             rng: Mutex::new(rng),
         });
         let mut runtime = tokio::runtime::Builder::new_current_thread();
+        #[cfg(tokio_unstable)]
+        runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
         runtime.enable_time().start_paused(true).build().expect("a runtime").block_on(async {
             (0..seats).for_each(|seat| pool.start(seat));
             let result = script(pool.clone()).await;

@@ -21,6 +21,7 @@ use crate::{
     Bug,
     disk::File,
     history::{self, Command, Event, Violation},
+    network::Weather,
     pool::{Pool, within},
 };
 
@@ -49,7 +50,8 @@ pub fn run(seed: u64, bug: Option<Bug>, narrates: bool) -> Result<Outcome, Viola
         let all_in = async || (0..seats).all(|seat| pool.has_caught_up(seat));
         within(RECOVERY, all_in).await.ok_or(Violation::Stuck)?;
         let delay_ms = *[1, 2, 10, 80].choose(&mut pool.rng()).expect("a delay");
-        pool.weather.lock().delay_ms = delay_ms;
+        let retransmits = pool.rng().random();
+        *pool.weather.lock() = Weather { delay_ms, retransmits, ..Weather::default() };
 
         let mut clients = JoinSet::new();
         (0..WRITERS).for_each(|writer| drop(clients.spawn(keep_writing(pool.clone(), writer))));

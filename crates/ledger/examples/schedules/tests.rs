@@ -25,9 +25,10 @@ fn random_schedules_keep_the_promises() {
 }
 
 #[test]
+#[cfg(tokio_unstable)]
 fn a_seed_repeats_its_schedule() {
     for seed in SEEDS {
-        assert_eq!(schedule::run(seed, None, false), schedule::run(seed, None, false));
+        assert!(schedule::run(seed, None, false) == schedule::run(seed, None, false), "{seed}");
     }
 }
 
@@ -124,13 +125,15 @@ fn a_verdict_on_a_bare_majority_survives_a_rollback_while_the_rest_are_cut_off()
 fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_majority() {
     let script = async |pool: &Arc<Pool>| {
         let [leader, wiped, late, c, d] = pool.settle().await;
+        pool.weather.lock().retransmits = true;
         pool.cut_off(&[leader, wiped]);
         let faults = async {
             sleep(Duration::from_millis(50)).await;
             // The survey hears only the three that lack the entry; then one of them gets it.
             pool.cut_off(&[leader]);
             pool.restart_on(wiped, File::default());
-            within(RECOVERY, async || pool.has_caught_up(wiped)).await.expect("rejoined");
+            let phase = || pool.running(wiped).unwrap().0.status().phase;
+            within(RECOVERY, async || phase() == Phase::CatchingUp).await.expect("a survey");
             pool.cut_off(&[leader, late]);
         };
         tokio::join!(pool.write(leader, command(2)), faults);

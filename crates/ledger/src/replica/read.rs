@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use tokio::{
     sync::watch,
@@ -25,9 +26,10 @@ impl<M: Machine> Replica<M> {
     /// Waits until this replica has applied all that was committed when the call began.
     pub async fn become_current(&self, mut progress: watch::Receiver<()>) -> Result<(), Refusal> {
         self.caught_up().ok_or(Refusal::Rejoining)?;
+        // Boxed, because openraft's futures nest deeply enough to reach the compiler's limit.
         let reach_read_point = async {
             let (entries, head) = loop {
-                match self.ask_leader().await {
+                match self.ask_leader().boxed().await {
                     Some(point) => break point,
                     None => sleep(READ_RETRY).await,
                 }
