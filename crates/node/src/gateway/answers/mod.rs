@@ -223,12 +223,13 @@ impl AnswerBook {
             (false, true) => Some(self.shelf.state(stub)),
             (false, false) => None,
         };
-        if state == Some(State::Tainted) || !self.flagged_on(stub).is_empty() {
+        let expired = stub.time_ms < self.window_start_ms();
+        if (state == Some(State::Tainted) && !expired) || !self.flagged_on(stub).is_empty() {
             self.save();
             return Status::Tainted;
         }
         match state {
-            _ if stub.time_ms < self.window_start_ms() => Status::Expired,
+            _ if expired => Status::Expired,
             Some(State::Checked) => Status::Checked,
             Some(State::Unsettled | State::Settled) => Status::Audited,
             _ => Status::Unverified,

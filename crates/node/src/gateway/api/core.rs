@@ -9,7 +9,7 @@ use hearthmesh_protocol::{
     Report, Roster,
     message::{Page, Unavailable},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{gateway::answers::Entry, operator::UserId};
 
@@ -70,7 +70,7 @@ pub enum InferError {
 }
 
 /// Why an answer cannot be checked in full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CheckError {
     /// Its trail is no longer kept.
     #[error("the volunteers no longer hold this answer's tensors; ask sooner after an answer")]
@@ -96,7 +96,7 @@ pub struct Health {
 }
 
 /// Totals since the gateway started. For operators only.
-#[derive(Clone, Copy, Debug, Default, Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
     /// Trips sent, retries and canaries among them.
     pub trips: u64,

@@ -1,5 +1,119 @@
-//! The gateway's HTTP API.
+//! The gateway's HTTP API, as `docs/openapi.json` describes it.
+//!
+//! Invariant: without an operator's token, nothing here tells of canaries, draws, open cases,
+//! escorts or seats.
 
 mod core;
+mod feed;
+mod inference;
+mod limits;
+mod metrics;
+mod operators;
+mod peers;
+mod pool;
+mod receipts;
+mod verdicts;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::{FromRequestParts, State},
+    http::{HeaderMap, request::Parts},
+};
+use hearthmesh_protocol::Pool;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
 pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError};
+use super::answers::AnswerBook;
+use crate::{
+    Trusted,
+    http::{Monitored, Problem, bearer, monitoring},
+    operator::{Grant, TokenKey},
+};
+
+/// Reads of the ledger that anyone may have in progress at once.
+const MAX_PUBLIC_READS: usize = 256;
+const MAX_STREAMS: usize = 2048;
+
+/// What every call shares.
+pub struct Api {
+    node: Trusted,
+    core: Arc<dyn Core>,
+    book: Arc<AnswerBook>,
+    tokens: TokenKey,
+    limits: limits::Limits,
+    tally: metrics::Tally,
+    feed: feed::Feed,
+    map: pool::CachedMap,
+    public_reads: Semaphore,
+    streams: Arc<Semaphore>,
+    /// One scan of the answer book at a time.
+    scan: Arc<tokio::sync::Mutex<()>>,
+}
+
+type Shared = State<Arc<Api>>;
+
+impl Api {
+    /// The API of the gateway whose core and answer book these are.
+    pub fn new(node: &Trusted, core: Arc<dyn Core>, book: Arc<AnswerBook>) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            core,
+            book,
+            tokens: TokenKey::new(&node.secret),
+            limits: limits::Limits::default(),
+            tally: metrics::Tally::default(),
+            feed: feed::Feed::default(),
+            map: pool::CachedMap::default(),
+            public_reads: Semaphore::new(MAX_PUBLIC_READS),
+            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
+            scan: Arc::default(),
+        })
+    }
+
+    /// Every route, for [`serve`](crate::http::serve).
+    pub fn router(self: &Arc<Self>) -> Router {
+        Router::new()
+            .merge(inference::routes())
+            .merge(receipts::routes())
+            .merge(verdicts::routes())
+            .merge(pool::routes())
+            .merge(operators::routes())
+            .with_state(self.clone())
+            .merge(monitoring(&self.node.secret, self.clone()))
+    }
+
+    fn pool(&self) -> &Pool {
+        &self.node.pool
+    }
+
+    fn caller<'a>(&self, headers: &'a HeaderMap) -> Result<Grant<'a>, Problem> {
+        bearer(headers, &self.tokens, |serial| self.is_revoked(serial))
+    }
+}
+
+/// As axum's, but refusing in this API's form.
+struct Path<T>(T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let path = axum::extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(Problem::bad_request)
+    }
+}
+
+/// As axum's, but refusing in this API's form.
+struct Query<T>(T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(Problem::bad_request)
+    }
+}

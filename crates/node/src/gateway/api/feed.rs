@@ -1,0 +1,74 @@
+//! The gateway's copy of the list of verdicts, read only when somebody asks.
+//!
+//! The roster lags the ledger by a fraction of a second, which is too long for receipts: someone
+//! who has seen a verdict must not then be told that an answer through that volunteer is fine.
+//!
+//! Invariant: once `catch_up(since)` has succeeded, the copy and the answer book know of every
+//! verdict that any reader could have seen at `since`.
+
+use std::time::{Duration, Instant};
+
+use hearthmesh_protocol::{Name, Standing};
+use parking_lot::RwLock;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::{sync::Mutex, time::timeout};
+
+use super::Api;
+
+const MAX_WAIT: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub struct Feed {
+    /// Verdict `n` is at `n - 1`.
+    verdicts: RwLock<Vec<Value>>,
+    /// When the last read began, and whether it succeeded. All who wait for one share the next.
+    last_read: Mutex<Option<(Instant, bool)>>,
+}
+
+#[derive(Deserialize)]
+struct List {
+    verdicts: Vec<Value>,
+}
+
+impl Feed {
+    /// The verdict with this index, as far as the copy goes.
+    pub fn verdict(&self, index: u64) -> Option<Value> {
+        self.verdicts.read().get(usize::try_from(index.checked_sub(1)?).ok()?).cloned()
+    }
+}
+
+impl Api {
+    /// Whether the copy could be brought up to `since`.
+    pub(super) async fn catch_up(&self, since: Instant) -> bool {
+        let mut last_read = self.feed.last_read.lock().await;
+        if let Some((_, succeeded)) = last_read.filter(|(began, _)| *began >= since) {
+            return succeeded;
+        }
+        let began = Instant::now();
+        let succeeded = self.core.health().lease
+            && timeout(MAX_WAIT, self.read_new_verdicts()).await == Ok(Some(()));
+        if !succeeded {
+            let roster = self.core.roster();
+            let flagged = roster.members.values().filter(|m| m.standing == Standing::Flagged);
+            self.book.flag(flagged.map(|member| member.name));
+        }
+        *last_read = Some((began, succeeded));
+        succeeded
+    }
+
+    async fn read_new_verdicts(&self) -> Option<()> {
+        loop {
+            let after = self.feed.verdicts.read().len();
+            let page = self.core.read(format!("/v1/verdicts?after={after}")).await.ok()?;
+            let List { verdicts } = serde_json::from_slice(&page.body).ok()?;
+            if verdicts.is_empty() {
+                return Some(());
+            }
+            let blame = verdicts.iter().filter(|verdict| verdict["kind"] == "flagged");
+            self.book
+                .flag(blame.filter_map(|verdict| Name::deserialize(&verdict["volunteer"]).ok()));
+            self.feed.verdicts.write().extend(verdicts);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! A gateway's health and metrics.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use axum::http::StatusCode;
+use hearthmesh_protocol::{Stage, Standing};
+
+use super::Api;
+use crate::http::{Metric, Monitored};
+
+const OUTCOMES: [&str; 5] = ["audited", "unverified", "invalid", "rate_limited", "failed"];
+const WITHIN_S: [f64; 11] = [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+
+/// What became of users' requests.
+#[derive(Default)]
+pub struct Tally {
+    outcomes: [AtomicU64; OUTCOMES.len()],
+    /// By the first limit that they were within; the last is for none.
+    waits: [AtomicU64; WITHIN_S.len() + 1],
+}
+
+impl Tally {
+    pub fn answered(&self, audited: bool, wait: Duration) {
+        self.outcomes[usize::from(!audited)].fetch_add(1, Relaxed);
+        let wait_s = wait.as_secs_f64();
+        self.waits[WITHIN_S.partition_point(|limit_s| *limit_s < wait_s)].fetch_add(1, Relaxed);
+    }
+
+    pub fn refused(&self, status: StatusCode) {
+        let outcome = match status {
+            StatusCode::TOO_MANY_REQUESTS => 3,
+            _ if status.is_client_error() => 2,
+            _ => 4,
+        };
+        self.outcomes[outcome].fetch_add(1, Relaxed);
+    }
+
+    fn metrics(&self) -> impl Iterator<Item = Metric> {
+        let outcomes = OUTCOMES.iter().zip(&self.outcomes).map(|(outcome, count)| {
+            let count = count.load(Relaxed) as f64;
+            Metric::new("requests_total", "Users' requests.", count).by("outcome", outcome)
+        });
+        let limits = WITHIN_S.iter().map(f64::to_string).chain(["+Inf".into()]);
+        let waits = limits.zip(&self.waits).scan(0, |within, (limit, count)| {
+            *within += count.load(Relaxed);
+            let help = "Answers that took at most `le` seconds.";
+            Some(Metric::new("answers_within_total", help, *within as f64).by("le", limit))
+        });
+        outcomes.chain(waits)
+    }
+}
+
+impl Monitored for Api {
+    /// Losing the majority is no trouble here: inference goes on, so users should keep coming.
+    fn trouble(&self) -> Option<&'static str> {
+        self.core.health().reachable.contains(&0).then_some("some stage has no volunteer")
+    }
+
+    fn metrics(&self) -> Vec<Metric> {
+        let (health, counts) = (self.core.health(), self.core.counters());
+        let whole = [
+            ("majority", "1 while a majority of verifiers is reached.", health.lease.into()),
+            ("auditors", "Auditors that are ready.", health.auditors as u64),
+            ("batches_waiting", "Batches that are not yet saved.", health.batches_waiting as u64),
+            ("audits_pending", "Audits that are not yet finished.", counts.audits_pending),
+            ("disk_failing", "1 while answers cannot be saved.", self.book.disk_failing().into()),
+            ("trips_total", "Trips, with retries and canaries.", counts.trips),
+            ("canaries_total", "Injected canaries.", counts.canaries),
+            ("hops_served_total", "Hops that volunteers signed for.", counts.hops_served),
+            ("hops_recomputed_total", "Hops that auditors recomputed.", counts.hops_recomputed),
+            ("link_bytes_sent_total", "Bytes sent over links.", counts.bytes_sent),
+            ("link_bytes_received_total", "Bytes received over links.", counts.bytes_received),
+        ];
+        let mut metrics = Vec::from(whole.map(|(name, help, n)| Metric::new(name, help, n as f64)));
+        let (help, lag_s) =
+            ("The age of the oldest unfinished trip.", health.audit_lag.as_secs_f64());
+        metrics.push(Metric::new("audit_lag_seconds", help, lag_s));
+        metrics.extend(Stage::all().zip(health.reachable).map(|(stage, count)| {
+            let help = "Volunteers that can be given work.";
+            Metric::new("reachable_volunteers", help, count as f64).by("stage", stage)
+        }));
+        let roster = self.core.roster();
+        let flagged = roster.members.values().filter(|m| m.standing == Standing::Flagged).count();
+        metrics.push(Metric::new("flagged_volunteers", "Volunteers flagged.", flagged as f64));
+        metrics.extend(self.tally.metrics());
+        metrics
+    }
+
+    fn is_revoked(&self, token_serial: u64) -> bool {
+        self.core.roster().revoked_tokens.contains(&token_serial)
+    }
+}

@@ -1,0 +1,44 @@
+//! What takes an operator's token.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Json, Router,
+    http::HeaderMap,
+    response::Response,
+    routing::{get, put},
+};
+use hearthmesh_protocol::Report;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{Api, Path, Shared};
+use crate::http::{Problem, operator_only};
+
+const MAX_SAVE_WAIT: Duration = Duration::from_secs(5);
+
+pub fn routes() -> Router<Arc<Api>> {
+    let revoke = |report: fn(u64) -> Report| {
+        put(async move |api: Shared, Path(serial), headers: HeaderMap| {
+            revoke(&api, &headers, report(serial)).await
+        })
+    };
+    Router::new()
+        .route("/v1/cases", get(cases))
+        .route("/v1/revoked/tokens/{serial}", revoke(Report::RevokeToken))
+        .route("/v1/revoked/invitations/{serial}", revoke(Report::RevokeInvitation))
+}
+
+async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {
+    operator_only(api.caller(&headers)?)?;
+    api.relay("/v1/cases".into()).await
+}
+
+async fn revoke(api: &Api, headers: &HeaderMap, report: Report) -> Result<Json<Value>, Problem> {
+    let grant = api.caller(headers)?;
+    operator_only(grant)?;
+    tracing::info!(operator = grant.user, ?report, "revoking");
+    let late = |_| Problem::unavailable("the ledger has not saved this yet; it is safe to repeat");
+    timeout(MAX_SAVE_WAIT, api.core.submit(report)).await.map_err(late)??;
+    Ok(Json(json!({ "revoked": true })))
+}

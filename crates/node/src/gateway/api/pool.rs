@@ -1,0 +1,94 @@
+//! What anyone may know of the pool and its volunteers.
+//!
+//! Invariant: nothing here depends on orders, seats or the roster's version, which moves when a
+//! case opens. An escort is listed like any other volunteer; leaving it out would mark it.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use hearthmesh_protocol::{Member, Name, Roster};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use super::{Api, Path, Shared};
+use crate::http::Problem;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/v1/pool.toml", get(async |api: Shared| api.pool().to_toml()))
+        .route("/v1/volunteers", get(volunteers))
+        .route("/v1/volunteers/{name}", get(volunteer))
+}
+
+async fn status(api: Shared) -> Json<Value> {
+    let (health, pool) = (api.core.health(), api.pool());
+    Json(json!({
+        "auditing": pool.verification && health.lease && health.auditors > 0,
+        "verification": pool.verification,
+        "majority": health.lease,
+        "auditors": health.auditors,
+        "reachable": health.reachable,
+        "gateway": api.book.gateway(),
+        "width": pool.width,
+        "max_rows": pool.max_rows,
+        "retention_s": api.book.retention().as_secs(),
+    }))
+}
+
+/// The list of volunteers, which is made again only when the roster has changed.
+#[derive(Default)]
+pub struct CachedMap(Mutex<Option<Map>>);
+
+#[derive(Clone)]
+struct Map {
+    version: u64,
+    tag: String,
+    body: Bytes,
+}
+
+impl CachedMap {
+    fn of(&self, roster: &Roster) -> Map {
+        let mut cached = self.0.lock();
+        cached.take_if(|map| map.version != roster.version);
+        let map = cached.get_or_insert_with(|| {
+            let mut members: Vec<_> = roster.members.values().collect();
+            members.sort_unstable_by_key(|member| member.name);
+            let volunteers: Vec<_> = members.into_iter().map(public).collect();
+            let body = Bytes::from(json!({ "volunteers": volunteers }).to_string());
+            let tag = format!("\"{:.16}\"", blake3::hash(&body).to_hex().as_str());
+            Map { version: roster.version, tag, body }
+        });
+        map.clone()
+    }
+}
+
+async fn volunteers(api: Shared, headers: HeaderMap) -> Response {
+    let Map { tag, body, .. } = api.map.of(&api.core.roster());
+    let unchanged = headers.get(header::IF_NONE_MATCH).is_some_and(|held| *held == tag);
+    let caching = [(header::ETAG, tag.as_str()), (header::CACHE_CONTROL, "no-cache")];
+    if unchanged {
+        return (StatusCode::NOT_MODIFIED, caching).into_response();
+    }
+    (caching, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, Problem> {
+    let roster = api.core.roster();
+    let member = roster.members.values().find(|member| member.name == name);
+    let member =
+        member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
+    let mut standing = public(member);
+    standing["key"] = json!(member.key);
+    Ok(Json(standing))
+}
+
+fn public(member: &Member) -> Value {
+    json!({ "name": member.name, "class": member.class, "standing": member.standing })
+}

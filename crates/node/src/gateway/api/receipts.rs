@@ -1,0 +1,128 @@
+//! What a user can learn about their own answers.
+
+use std::{sync::Arc, time::Instant};
+
+use axum::{
+    Json, Router,
+    http::{HeaderMap, StatusCode},
+    routing::{get, post},
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{
+    Api, CheckError, Path, Query, Shared,
+    limits::{FULL_CHECKS, LISTS, too_many},
+    peers::{ANSWERS_PER_LIST, CheckRefusal, Opinion, Question},
+};
+use crate::{
+    gateway::answers::{Status, Stub},
+    http::Problem,
+    operator::Rights,
+};
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/v1/receipts/{id}", get(receipt))
+        .route("/v1/receipts/{id}/check", post(check_in_full))
+        .route("/v1/tainted", get(tainted))
+}
+
+async fn receipt(
+    api: Shared,
+    id: Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Problem> {
+    let stub = own_stub(&api, &id.0, &headers)?;
+    let opinion = api.status(stub).await.ok_or_else(|| silent(&stub))?;
+    Ok(Json(describe(&api, &stub, &opinion)))
+}
+
+/// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done.
+async fn check_in_full(
+    api: Shared,
+    id: Path<String>,
+    headers: HeaderMap,
+) -> Result<(StatusCode, Json<Value>), Problem> {
+    let stub = own_stub(&api, &id.0, &headers)?;
+    let opinion = api.status(stub).await.ok_or_else(|| silent(&stub))?;
+    let body = Json(describe(&api, &stub, &opinion));
+    if matches!(opinion.value, Status::Checked | Status::Tainted) {
+        return Ok((StatusCode::OK, body));
+    }
+    match api.ask(stub.gateway, Question::Check(stub)).await.ok_or_else(|| silent(&stub))? {
+        Ok(()) => Ok((StatusCode::ACCEPTED, body)),
+        Err(CheckRefusal::OverQuota) => Err(too_many(format!(
+            "your quota of full checks is spent; it grows by one every {} s, up to {}",
+            FULL_CHECKS.every.as_secs(),
+            FULL_CHECKS.burst,
+        ))),
+        Err(CheckRefusal::Core(why @ CheckError::TooOld)) => {
+            Err(Problem::new(StatusCode::GONE, why))
+        }
+        Err(CheckRefusal::Core(why @ CheckError::Unable)) => Err(Problem::unavailable(why)),
+    }
+}
+
+#[derive(Deserialize)]
+struct Window {
+    #[serde(default)]
+    from_ms: u64,
+}
+
+async fn tainted(
+    api: Shared,
+    Query(Window { from_ms }): Query<Window>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, Problem> {
+    let user = api.caller(&headers)?.user_id();
+    if !api.limits.lists.allows(user, LISTS, Instant::now()) {
+        return Err(too_many("ask for this list at most once a second"));
+    }
+    let lists = api.ask_all::<Opinion<Vec<Stub>>>(Question::Tainted(user, from_ms)).await;
+    let complete = lists.iter().all(|list| list.as_ref().is_some_and(|list| list.current));
+    let mut stubs: Vec<_> = lists.into_iter().flatten().flat_map(|list| list.value).collect();
+    stubs.sort_by_key(|stub| stub.time_ms);
+
+    // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
+    let next_from_ms =
+        stubs.get(ANSWERS_PER_LIST).map(|stub| stub.time_ms.max(from_ms.saturating_add(1)));
+    stubs.retain(|stub| next_from_ms.is_none_or(|next_ms| stub.time_ms < next_ms));
+    let opinion = Opinion { value: Status::Tainted, current: true };
+    Ok(Json(json!({
+        "answers": stubs.iter().map(|stub| describe(&api, stub, &opinion)).collect::<Vec<_>>(),
+        "next_from_ms": next_from_ms,
+        "complete": complete,
+        "retention_s": api.book.retention().as_secs(),
+    })))
+}
+
+/// Another user's receipt gets the same refusal as one that never existed.
+fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
+    let grant = api.caller(headers)?;
+    let user = grant.user_id();
+    api.limits.lookups.pace(&grant, user)?;
+    let stub =
+        api.book.stub(id).filter(|stub| stub.user == user || grant.rights == Rights::Operator);
+    stub.ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
+}
+
+fn silent(stub: &Stub) -> Problem {
+    Problem::unavailable(format!(
+        "gateway {} gave this answer and cannot be reached; nobody on its route is known to be \
+         flagged, but treat it as unverified for now",
+        stub.gateway,
+    ))
+}
+
+fn describe(api: &Api, stub: &Stub, opinion: &Opinion<Status>) -> Value {
+    json!({
+        "receipt": api.book.receipt(stub),
+        "status": opinion.value,
+        "current": opinion.current,
+        "time_ms": stub.time_ms,
+        "route": stub.route().collect::<Vec<_>>(),
+        "flagged": api.book.flagged_on(stub),
+        "retention_s": api.book.retention().as_secs(),
+    })
+}
