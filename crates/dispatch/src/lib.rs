@@ -1,3 +1,19 @@
 //! What a gateway decides: routes, draws, canaries and settlement, without I/O.
 
 pub mod canary;
+
+mod clock;
+mod dispatcher;
+mod gathering;
+mod outbox;
+mod router;
+mod settlement;
+mod trips;
+mod volunteers;
+
+pub use clock::{Clock, MAJORITY_LEASE_MS};
+pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release};
+pub use gathering::{Ask, Gathering};
+pub use router::NoRoute;
+pub use settlement::{Asked, LEASE_MS};
+pub use trips::Cargo;

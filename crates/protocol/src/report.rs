@@ -3,7 +3,7 @@
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Audit, PublicKey, Terms, VolunteerId};
+use crate::{Address, Audit, Outcome, PublicKey, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,4 +57,14 @@ pub struct Enrolment {
     pub class: Class,
     /// Where other volunteers can dial it.
     pub address: Address,
+}
+
+impl Report {
+    /// Whether it can lead to a verdict or change who gets work. Such a report is sent at once, and
+    /// is the last to be dropped from a full disk.
+    pub fn is_urgent(&self) -> bool {
+        let Self::Audit(Audit { findings, .. }) = self else { return true };
+        let probed = findings.hops.iter().any(|hop| matches!(hop.outcome, Outcome::Probed { .. }));
+        probed || findings.taints() || !findings.unopened.is_empty()
+    }
 }

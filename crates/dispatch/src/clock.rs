@@ -1,0 +1,75 @@
+//! The leader's side of settlement: it stamps each gateway's progress, and tells every gateway how
+//! far all of them have got.
+//!
+//! Invariants:
+//! - A mark that is given out is no later than the mark of any gateway that may hold a lease.
+//! - Nothing here is logged. A new leader knows nothing, so it gives out no mark until every
+//!   gateway has reported or has been silent for long enough to have lost its lease.
+
+use hearthmesh_protocol::{Marks, Progress, RosterUpdate, Settled, Stamp};
+
+use crate::settlement::LEASE_MS;
+
+/// The leader answers gateways only if a majority acknowledged it this recently. Together with a
+/// gateway's lease, that keeps within the 2 s in which promise 4 has results marked.
+pub const MAJORITY_LEASE_MS: u64 = 700;
+
+/// After this silence a gateway's lease has run out, even one from a deposed leader, and it has
+/// reported its unsettled answers as unverified. The rest is slack for clocks that run unevenly.
+const GIVE_UP_MS: u64 = MAJORITY_LEASE_MS + LEASE_MS + 100;
+
+/// The settlement clock of one term of one leader.
+#[derive(Debug)]
+pub struct Clock {
+    now: Stamp,
+    gateways: Vec<Heard>,
+}
+
+#[derive(Clone, Debug)]
+struct Heard {
+    at_ms: u64,
+    progress: Progress,
+}
+
+impl Clock {
+    /// For a replica that has become leader in `term`, in a pool with so many `gateways`.
+    pub fn new(term: u64, gateways: usize, now_ms: u64) -> Self {
+        let unknown =
+            Progress { gateway: 0, roster_version: 0, marks: Marks::default(), pace_ms: u32::MAX };
+        let gateways = vec![Heard { at_ms: now_ms, progress: unknown }; gateways];
+        Self { now: Stamp { term, tick: 0 }, gateways }
+    }
+
+    /// The term that it was made for.
+    pub fn term(&self) -> u64 {
+        self.now.term
+    }
+
+    /// Takes a gateway's progress and answers it, with the `roster` changes that it lacks. None if
+    /// the pool has no such gateway.
+    pub fn handle(
+        &mut self,
+        now_ms: u64,
+        progress: Progress,
+        roster: RosterUpdate,
+    ) -> Option<Settled> {
+        let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
+        *heard = Heard { at_ms: now_ms, progress };
+        self.now.tick += 1;
+
+        let live = self.gateways.iter().filter(|heard| now_ms < heard.at_ms + GIVE_UP_MS);
+        let live = live.map(|heard| &heard.progress);
+        let rest = live.clone().map(|progress| progress.marks.rest).min()?;
+        let laggards = live.clone().flat_map(|progress| &progress.marks.laggards);
+        let mut laggards: Vec<_> = laggards.copied().filter(|(_, mark)| *mark < rest).collect();
+        laggards.sort_unstable();
+        laggards.dedup_by_key(|(volunteer, _)| *volunteer);
+        Some(Settled {
+            stamp: self.now,
+            marks: Marks { rest, laggards },
+            everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
+            pace_ms: live.map(|progress| progress.pace_ms).min()?,
+            roster,
+        })
+    }
+}

@@ -1,0 +1,260 @@
+//! Which hops get audited: the draw, canaries, escrow and look-back.
+//!
+//! Invariants:
+//! - The draw is made once every hop has signed, and nothing a volunteer did changes its odds.
+//! - No hop is recomputed twice, so none counts twice.
+//! - An audit that promise 2 relies on is never dropped without writing off all unsettled trips.
+
+use std::collections::VecDeque;
+
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::{Audit, Cause, Findings, Report, StageSet, VolunteerId, message::Scope};
+use rand::Rng;
+
+use super::Dispatcher;
+
+/// With this many audits waiting, audited trips wait too.
+const WAITING_MAX: usize = 1_024;
+/// Audits under way at once. Each holds a request's tensors at an auditor.
+const UNDER_WAY_MAX: usize = 512;
+/// Older hops are looked back on a few at a time, since the verdict usually comes early.
+const OLDER_UNDER_WAY_MAX: usize = 8;
+const OLDER_WAITING_MAX: usize = 16_384;
+/// The most hops of one volunteer that a look-back covers; well within what a volunteer keeps.
+const LOOK_BACK_HOPS: usize = 256;
+
+/// Work for an auditor. Each has to end in [`Dispatcher::handle_findings`].
+#[derive(Clone, Copy, Debug)]
+pub struct AuditOrder {
+    /// The trip.
+    pub serial: u64,
+    /// What to do.
+    pub scope: Scope,
+    /// Why.
+    pub cause: Cause,
+    /// The hops that have to pass before the trip's answer is released.
+    pub gate: StageSet,
+}
+
+/// What may be done with the output of a trip that came back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// Give it to the user.
+    Now,
+    /// Wait for the [`Conclusion`] of the order that has a gate.
+    AfterAudit,
+    /// It is no answer; try another route.
+    Never,
+}
+
+/// What an audit means for the trip's answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Conclusion {
+    /// It is to be distrusted, or, if it is still held, dropped.
+    pub tainted: bool,
+    /// All of its hops have now passed.
+    pub checked: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Queue {
+    coverage: f64,
+    /// Those that are due: a trip is not finished without them.
+    waiting: VecDeque<AuditOrder>,
+    older: VecDeque<AuditOrder>,
+    under_way: usize,
+    older_under_way: usize,
+}
+
+impl Queue {
+    pub(super) fn new() -> Self {
+        let (waiting, older) = Default::default();
+        Self {
+            coverage: hearthmesh_judge::coverage(),
+            waiting,
+            older,
+            under_way: 0,
+            older_under_way: 0,
+        }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.waiting.len() >= WAITING_MAX
+    }
+}
+
+impl Dispatcher {
+    /// A trip came back with good receipts from its first `ran` stages. It is `whole` if all stages
+    /// ran and the output is finite.
+    pub fn handle_return(&mut self, now_ms: u64, serial: u64, ran: usize, whole: bool) -> Release {
+        self.is_auditing(now_ms);
+        let landed = self.land(serial);
+        let Some(trip) = self.trips.get_mut(serial).filter(|_| landed) else {
+            return Release::Never;
+        };
+        trip.ran = StageSet::first(ran);
+        let route = trip.route;
+        let (canary, steered_to, audited) = (trip.cargo.canary, trip.steered_to, trip.audited);
+        // A verdict that came while the trip was out would only taint its answer.
+        let usable = whole && ran == STAGES && !route.iter().any(|id| self.is_flagged(*id));
+        let plain = if usable { Release::Now } else { Release::Never };
+        if !self.config.verification || !self.has_auditor || (!audited && self.audits.is_full()) {
+            return plain;
+        }
+
+        let ran = StageSet::first(ran);
+        let escrowed: StageSet =
+            ran.iter().filter(|s| self.in_escrow(route[s.position()])).collect();
+        let drawn = self.rng.random_bool(self.audits.coverage);
+        let (cause, hops) = match (canary, drawn) {
+            (true, _) => (Cause::Injected, ran),
+            (_, true) => (Cause::Drawn, ran),
+            _ if !whole => (Cause::Escrow, ran),
+            _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
+            _ => return plain,
+        };
+        // Every other stage holds all the tensors between them. A suspect is not asked about the
+        // extra canaries that are steered to it, or it would see more openings than usual.
+        let parity = steered_to.map_or(self.rng.random_range(0..2), |s| (s.position() + 1) % 2);
+        let alternate = hops.iter().filter(|stage| stage.position() % 2 == parity);
+        let openers = if hops == ran { escrowed.union(alternate.collect()) } else { hops };
+        let gate = if usable { escrowed } else { StageSet::NONE };
+        let scope = Scope { hops, openers, probes: StageSet::NONE, due: true };
+        self.order(AuditOrder { serial, scope, cause, gate });
+        if gate.is_empty() { plain } else { Release::AfterAudit }
+    }
+
+    /// A user asks for every hop of a trip to be checked. False if none is left to check, or the
+    /// trip is forgotten, or it is not finished: this check may fail to get an opening, so it must not
+    /// take a hop that a look-back may yet need.
+    pub fn check_in_full(&mut self, serial: u64) -> bool {
+        let trip = self.trips.get(serial).filter(|_| serial < self.finished_below);
+        let Some(trip) = trip else { return false };
+        let hops = trip.ran.without(trip.claimed);
+        let scope = Scope { hops, openers: hops, probes: StageSet::NONE, due: false };
+        !hops.is_empty()
+            && self.order(AuditOrder { serial, scope, cause: Cause::Asked, gate: StageSet::NONE })
+    }
+
+    /// Audits the recent hops of `volunteer` that have not been, newest first.
+    pub(super) fn look_back(&mut self, volunteer: VolunteerId) {
+        let Some(member) = self.roster().members.get(&volunteer) else { return };
+        let (stage, hops) = (member.name.stage, StageSet::only(member.name.stage));
+        let settled_below = self.settlement.settled_below(volunteer);
+        let own = self.trips.since(0).rev().filter(|(_, t)| t.route[stage.position()] == volunteer);
+        let orders: Vec<_> = own
+            .enumerate()
+            .take_while(|(count, (serial, _))| *count < LOOK_BACK_HOPS || *serial >= settled_below)
+            .filter(|(_, (_, trip))| trip.ran.without(trip.claimed).contains(stage))
+            .map(|(_, (serial, trip))| {
+                let due = trip.audited && serial >= settled_below;
+                let scope = Scope { hops, openers: hops, probes: StageSet::NONE, due };
+                AuditOrder { serial, scope, cause: Cause::LookBack, gate: StageSet::NONE }
+            })
+            .collect();
+        for order in orders {
+            self.order(order);
+        }
+    }
+
+    fn order(&mut self, mut order: AuditOrder) -> bool {
+        let Some(trip) = self.trips.get_mut(order.serial) else { return false };
+        if !order.scope.due && self.audits.older.len() >= OLDER_WAITING_MAX {
+            return false;
+        }
+        trip.claimed = trip.claimed.union(order.scope.hops);
+        trip.open_audits += u8::from(order.scope.due);
+        if order.cause == Cause::Injected {
+            order.scope.probes = trip.probes;
+        }
+        match (order.scope.due, order.gate.is_empty()) {
+            (true, false) => self.audits.waiting.push_front(order),
+            (true, true) => self.audits.waiting.push_back(order),
+            (false, _) => self.audits.older.push_back(order),
+        }
+        true
+    }
+
+    /// The next audit to start.
+    pub fn poll_audit(&mut self) -> Option<AuditOrder> {
+        if self.audits.under_way < UNDER_WAY_MAX
+            && let Some(order) = self.audits.waiting.pop_front()
+        {
+            self.audits.under_way += 1;
+            return Some(order);
+        }
+        while self.audits.older_under_way < OLDER_UNDER_WAY_MAX {
+            let order = self.audits.older.pop_front()?;
+            let Some(trip) = self.trips.get(order.serial) else { continue };
+            let decided =
+                order.scope.hops.iter().all(|s| self.is_flagged(trip.route[s.position()]));
+            if !decided {
+                self.audits.older_under_way += 1;
+                return Some(order);
+            }
+        }
+        None
+    }
+
+    /// Audits that wait or are under way.
+    pub fn audit_backlog(&self) -> usize {
+        let audits = &self.audits;
+        audits.waiting.len() + audits.older.len() + audits.under_way + audits.older_under_way
+    }
+
+    /// Ends an audit, with no `findings` if no auditor could make it.
+    pub fn handle_findings(
+        &mut self,
+        now_ms: u64,
+        order: &AuditOrder,
+        findings: Option<Findings>,
+    ) -> Conclusion {
+        let due = order.scope.due;
+        *if due { &mut self.audits.under_way } else { &mut self.audits.older_under_way } -= 1;
+        let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
+        trip.open_audits -= u8::from(due);
+        let Some(findings) = findings else {
+            if due && trip.audited {
+                self.write_off();
+            }
+            return Conclusion::default();
+        };
+        trip.cleared = trip.cleared.union(findings.cleared());
+        let conclusion = Conclusion {
+            tainted: findings.taints() || !order.gate.without(trip.cleared).is_empty(),
+            checked: trip.cleared == StageSet::ALL,
+        };
+
+        let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
+        let (request, route, repeat) = (trip.request, trip.route, trip.cargo.repeat);
+        let audit = Audit { request, route, cause: order.cause, repeat, findings };
+        let sequence = self.outbox.push(now_ms, Report::Audit(audit));
+        if !doubted.is_empty() {
+            trip.reported_in = sequence;
+        }
+        for stage in doubted.iter() {
+            self.doubt(route[stage.position()], sequence, hits.contains(stage));
+        }
+        conclusion
+    }
+
+    /// Acts on a finding at once, so that an outage of the ledger neither lets corrupt answers
+    /// through nor lets the volunteer's older hops slip out of reach.
+    fn doubt(&mut self, id: VolunteerId, sequence: u64, hit: bool) {
+        if let Some(volunteer) = self.volunteers.each.get_mut(&id) {
+            volunteer.reported_in = sequence;
+        }
+        if hit && !self.is_flagged(id) {
+            self.look_back(id);
+        }
+    }
+
+    fn in_escrow(&self, id: VolunteerId) -> bool {
+        let volunteer = self.volunteers.each.get(&id);
+        volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
+    }
+
+    fn is_flagged(&self, id: VolunteerId) -> bool {
+        self.volunteers.each.get(&id).is_some_and(|v| !v.serving) && self.roster().is_flagged(id)
+    }
+}

@@ -1,0 +1,348 @@
+//! Everything that one gateway decides. `handle_*` takes events, `poll_*` gives work, and time is
+//! an argument: milliseconds on any clock that does not jump.
+//!
+//! Invariants:
+//! - Through each volunteer, at most this gateway's share of [`UNSETTLED_MAX`] audited trips are
+//!   unsettled.
+//! - A trip stays audited only while the gateway has had a lease and an auditor ever since it was
+//!   sent, or until it is settled.
+
+mod audits;
+
+use std::sync::Arc;
+
+pub use audits::{AuditOrder, Conclusion, Release};
+use hearthmesh_judge::UNSETTLED_MAX;
+use hearthmesh_protocol::{
+    Batch, BatchId, Progress, Report, RequestId, Roster, RosterUpdate, Route, Settled, Stage,
+    StageSet, VolunteerId, message::EscortOrder,
+};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{
+    outbox::Outbox,
+    router::{self, NoRoute, Router, Wish},
+    settlement::{Asked, Settlement},
+    trips::{Cargo, Trip, Trips},
+    volunteers::Volunteers,
+};
+
+/// Trips are remembered for look-back: this many for each pipeline, over all gateways.
+const TRIPS_KEPT_PER_PIPELINE: usize = 256;
+
+/// Which gateway a [`Dispatcher`] decides for.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// Its index in the pool file.
+    pub gateway: u16,
+    /// How many gateways the pool has.
+    pub gateways: usize,
+    /// Random for each start.
+    pub incarnation: u64,
+    /// When false nothing is audited.
+    pub verification: bool,
+    /// The secret behind draws, routes and ids.
+    pub seed: [u8; 32],
+}
+
+/// A trip that is to be sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Departure {
+    /// Its number at this gateway: one more than the last. Volunteers never see it.
+    pub serial: u64,
+    /// Its name on the wire.
+    pub request: RequestId,
+    /// Who serves it.
+    pub route: Route,
+}
+
+/// One gateway's decisions.
+#[derive(Debug)]
+pub struct Dispatcher {
+    config: Config,
+    rng: StdRng,
+    volunteers: Volunteers,
+    router: Router,
+    trips: Trips,
+    settlement: Settlement,
+    outbox: Outbox,
+    audits: audits::Queue,
+    has_auditor: bool,
+    auditing: bool,
+    /// Whether a volunteer has used over half of its quota since the last progress report.
+    pressed: bool,
+    finished_below: u64,
+    written_off: Vec<u64>,
+}
+
+impl Dispatcher {
+    /// Starts with no lease, and with the last `roster` that the gateway knew.
+    pub fn new(config: Config, roster: Roster) -> Self {
+        let mut volunteers = Volunteers::default();
+        volunteers.update(RosterUpdate::Whole(roster.into()));
+        Self {
+            rng: StdRng::from_seed(config.seed),
+            volunteers,
+            router: Router::default(),
+            trips: Trips::default(),
+            settlement: Settlement::new(),
+            outbox: Outbox::new(config.gateway, config.incarnation),
+            audits: audits::Queue::new(),
+            has_auditor: false,
+            auditing: false,
+            pressed: false,
+            finished_below: 0,
+            written_off: Vec::new(),
+            config,
+        }
+    }
+
+    /// Starts a trip, without those in `avoid` if possible. Every trip has to end in
+    /// [`handle_return`](Self::handle_return) or [`abandon`](Self::abandon).
+    pub fn start(
+        &mut self,
+        now_ms: u64,
+        cargo: Cargo,
+        avoid: &[VolunteerId],
+    ) -> Result<Departure, NoRoute> {
+        let audited = self.is_auditing(now_ms);
+        if audited && self.audits.is_full() {
+            return Err(NoRoute::Congested);
+        }
+        self.depart(now_ms, cargo, avoid, audited)
+    }
+
+    /// Starts a trip that has waited long enough for [`NoRoute::Congested`] to pass.
+    pub fn start_unverified(
+        &mut self,
+        now_ms: u64,
+        cargo: Cargo,
+        avoid: &[VolunteerId],
+    ) -> Result<Departure, NoRoute> {
+        self.depart(now_ms, cargo, avoid, false)
+    }
+
+    fn depart(
+        &mut self,
+        now_ms: u64,
+        cargo: Cargo,
+        avoid: &[VolunteerId],
+        audited: bool,
+    ) -> Result<Departure, NoRoute> {
+        let quota = (UNSETTLED_MAX as usize / self.config.gateways).max(1);
+        let fresh_canary = cargo.canary && !cargo.repeat;
+        let settlement = &self.settlement;
+        let wish =
+            Wish { now_ms, fresh_canary, avoid, quota: audited.then_some(quota), settlement };
+        let choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
+        self.pressed |= matches!(choice, Err(NoRoute::Congested));
+        let router::Choice { route, steered_to } = choice?;
+
+        let serial = self.trips.next_serial();
+        for id in &route {
+            let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
+            volunteer.in_flight += 1;
+            volunteer.last_trip = serial;
+            if audited {
+                let settled_below = settlement.settled_below(*id);
+                while volunteer.unsettled.pop_front_if(|old| *old < settled_below).is_some() {}
+                volunteer.unsettled.push_back(serial);
+                self.pressed |= volunteer.unsettled.len() > quota / 2;
+            }
+        }
+        let mut probes = StageSet::NONE;
+        for suspect in &mut self.volunteers.suspects {
+            if route[suspect.stage.position()] == suspect.id {
+                let upstream = suspect.stage.previous().map(|stage| route[stage.position()]);
+                let is_probe = fresh_canary && upstream == suspect.escort;
+                router::count_toward_probe(&mut suspect.unprobed, is_probe);
+                if is_probe {
+                    probes.insert(suspect.stage);
+                }
+            }
+        }
+        let request = RequestId(self.rng.random());
+        self.trips.push(Trip {
+            request,
+            route,
+            cargo,
+            sent_after: settlement.latest(),
+            audited,
+            in_flight: true,
+            steered_to,
+            probes,
+            ran: StageSet::NONE,
+            claimed: StageSet::NONE,
+            cleared: StageSet::NONE,
+            open_audits: 0,
+            reported_in: 0,
+        });
+        Ok(Departure { serial, request, route })
+    }
+
+    /// Gives up a trip. Nothing that comes of it may reach a user.
+    pub fn abandon(&mut self, serial: u64) {
+        self.land(serial);
+    }
+
+    /// False if the trip was not in flight.
+    fn land(&mut self, serial: u64) -> bool {
+        let Some(trip) = self.trips.get_mut(serial).filter(|trip| trip.in_flight) else {
+            return false;
+        };
+        trip.in_flight = false;
+        for id in &trip.route {
+            if let Some(volunteer) = self.volunteers.each.get_mut(id) {
+                volunteer.in_flight = volunteer.in_flight.saturating_sub(1);
+            }
+        }
+        true
+    }
+
+    /// Whether this gateway can get work to a member of its roster.
+    pub fn handle_reachable(&mut self, volunteer: VolunteerId, reachable: bool) {
+        if let Some(volunteer) = self.volunteers.each.get_mut(&volunteer) {
+            volunteer.reachable = reachable;
+        }
+    }
+
+    /// A hop between two volunteers failed. Keeps them apart for a moment, and blames neither.
+    pub fn handle_falling_out(&mut self, now_ms: u64, first: VolunteerId, second: VolunteerId) {
+        self.router.handle_falling_out(now_ms, first, second);
+    }
+
+    /// Whether any auditor is ready.
+    pub fn handle_auditors(&mut self, now_ms: u64, any_ready: bool) {
+        self.has_auditor = any_ready;
+        self.is_auditing(now_ms);
+    }
+
+    /// Whether a trip that starts now is audited. Notices a lease that has run out.
+    pub fn is_auditing(&mut self, now_ms: u64) -> bool {
+        let auditing = self.config.verification && self.has_auditor && self.has_lease(now_ms);
+        if self.auditing && !auditing {
+            self.write_off();
+        }
+        self.auditing = auditing;
+        auditing
+    }
+
+    /// Whether the gateway has lately heard from a leader with a majority.
+    pub fn has_lease(&self, now_ms: u64) -> bool {
+        self.settlement.has_lease(now_ms)
+    }
+
+    /// Whether the answer of this trip may be marked audited.
+    pub fn is_audited(&mut self, now_ms: u64, serial: u64) -> bool {
+        self.is_auditing(now_ms);
+        self.trips.get(serial).is_some_and(|trip| trip.audited)
+    }
+
+    /// Promise 2 can no longer be kept for the unsettled trips. All of them become unverified, drawn
+    /// or not: dropping only the drawn ones would let a cheater's other answers stand.
+    fn write_off(&mut self) {
+        for serial in self.settlement.all_below()..self.trips.next_serial() {
+            let Some(trip) = self.trips.get_mut(serial) else { continue };
+            let settled = trip.route.iter().all(|id| serial < self.settlement.settled_below(*id));
+            if trip.audited && !settled {
+                trip.audited = false;
+                self.written_off.push(serial);
+            }
+        }
+        self.settlement.write_off(self.trips.next_serial());
+    }
+
+    /// The trips that were audited, and have since become unverified.
+    pub fn poll_written_off(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.written_off)
+    }
+
+    /// When the next progress report is due.
+    pub fn next_progress_ms(&self) -> u64 {
+        self.settlement.next_report_ms()
+    }
+
+    /// The report to send the leader now. Its answer goes to
+    /// [`handle_settled`](Self::handle_settled) before another is made, or not at all.
+    pub fn progress(&mut self, now_ms: u64) -> (Asked, Progress) {
+        if !self.is_auditing(now_ms) {
+            self.settlement.write_off(self.trips.next_serial());
+        }
+        let (settled, acted_on) = (self.settlement.all_below(), self.outbox.acted_on());
+        self.finished_below = self.trips.first_unfinished(self.finished_below, settled, acted_on);
+        let kept =
+            self.roster().pipelines().max(8) * TRIPS_KEPT_PER_PIPELINE / self.config.gateways;
+        self.trips.forget(self.finished_below, kept);
+
+        let marks = self.trips.marks(self.finished_below, self.settlement.latest(), acted_on);
+        let pressed = std::mem::take(&mut self.pressed);
+        let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.next_serial(), pressed);
+        let (gateway, roster_version) = (self.config.gateway, self.roster().version);
+        (asked, Progress { gateway, roster_version, marks, pace_ms })
+    }
+
+    /// Takes the leader's answer: the lease, the marks and the roster's changes.
+    pub fn handle_settled(&mut self, now_ms: u64, asked: Asked, settled: Settled) {
+        self.is_auditing(now_ms);
+        if !self.settlement.handle(asked, &settled) {
+            return;
+        }
+        for volunteer in self.volunteers.update(settled.roster) {
+            self.look_back(volunteer);
+        }
+        self.outbox.handle_everyone_has(settled.everyone_has);
+    }
+
+    /// Queues a report for the ledger.
+    pub fn report(&mut self, now_ms: u64, report: Report) {
+        self.outbox.push(now_ms, report);
+    }
+
+    /// When the next batch is due, if any report waits.
+    pub fn next_batch_ms(&self) -> Option<u64> {
+        self.outbox.due_ms()
+    }
+
+    /// The next batch, if it is due. Batches are to be saved in order; `time_ms` is the date.
+    pub fn poll_batch(&mut self, now_ms: u64, time_ms: u64) -> Option<Batch> {
+        let due = self.outbox.due_ms().is_some_and(|due_ms| due_ms <= now_ms);
+        due.then(|| self.outbox.seal(time_ms, self.rng.random()))
+    }
+
+    /// The ledger saved a batch, after which the roster had this version.
+    pub fn handle_saved(&mut self, batch: BatchId, roster_version: u64) {
+        self.outbox.handle_saved(batch, roster_version);
+    }
+
+    /// The roster that this gateway follows.
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.volunteers.roster
+    }
+
+    /// The trips below this are finished, and settled or written off: their status is final but
+    /// for look-back, and the gateway need no longer hold their tensors.
+    pub fn finished_below(&self) -> u64 {
+        self.finished_below
+    }
+
+    /// The trips below this are forgotten.
+    pub fn forgotten_below(&self) -> u64 {
+        self.trips.first_serial()
+    }
+
+    /// Whether any trip through `volunteer` may still need it.
+    pub fn is_needed(&self, volunteer: VolunteerId) -> bool {
+        let volunteer = self.volunteers.each.get(&volunteer);
+        volunteer.is_some_and(|v| v.in_flight > 0 || v.last_trip >= self.finished_below.max(1))
+    }
+
+    /// The escorts that the roster calls for.
+    pub fn escorts(&self) -> Vec<EscortOrder> {
+        let orders = self.volunteers.suspects.iter().filter_map(|suspect| {
+            let member = self.roster().members.get(&suspect.id)?;
+            let (case, stage) = (member.orders.probe?, Stage::previous(suspect.stage)?);
+            Some(EscortOrder { suspect: suspect.id, case, stage, class: member.class })
+        });
+        orders.collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! Gathers reports into numbered batches, and tracks which of those every gateway has acted on.
+
+use std::collections::VecDeque;
+
+use hearthmesh_protocol::{Batch, BatchId, Report};
+
+/// Each batch costs every replica a sync, so reports that decide nothing wait for company.
+const PATIENCE_MS: u64 = 1_000;
+/// A batch this long goes without waiting.
+const FULL_REPORTS: usize = 1_024;
+
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    next: BatchId,
+    reports: Vec<Report>,
+    due_ms: Option<u64>,
+    /// Saved batches that are not yet acted on, each with the roster's version after it.
+    saved: VecDeque<(u64, u64)>,
+    acted_on: u64,
+}
+
+impl Outbox {
+    pub(crate) fn new(gateway: u16, incarnation: u64) -> Self {
+        let next = BatchId { gateway, incarnation, sequence: 1 };
+        Self { next, reports: Vec::new(), due_ms: None, saved: VecDeque::new(), acted_on: 0 }
+    }
+
+    /// Gives the number of the batch that will carry `report`.
+    pub(crate) fn push(&mut self, now_ms: u64, report: Report) -> u64 {
+        let waits = !report.is_urgent() && self.reports.len() < FULL_REPORTS;
+        let due_ms = now_ms + if waits { PATIENCE_MS } else { 0 };
+        self.due_ms = Some(self.due_ms.map_or(due_ms, |earlier| earlier.min(due_ms)));
+        self.reports.push(report);
+        self.next.sequence
+    }
+
+    pub(crate) fn due_ms(&self) -> Option<u64> {
+        self.due_ms
+    }
+
+    pub(crate) fn seal(&mut self, time_ms: u64, entropy: [u8; 32]) -> Batch {
+        let id = self.next;
+        self.next.sequence += 1;
+        self.due_ms = None;
+        Batch { id, time_ms, entropy, reports: std::mem::take(&mut self.reports) }
+    }
+
+    pub(crate) fn handle_saved(&mut self, id: BatchId, roster_version: u64) {
+        if id.incarnation == self.next.incarnation {
+            self.saved.pop_back_if(|(_, version)| *version == roster_version);
+            self.saved.push_back((id.sequence, roster_version));
+        }
+    }
+
+    /// Every live gateway, this one included, has acted on this version of the roster.
+    pub(crate) fn handle_everyone_has(&mut self, roster_version: u64) {
+        while let Some((sequence, _)) = self.saved.pop_front_if(|(_, v)| *v <= roster_version) {
+            self.acted_on = sequence;
+        }
+    }
+
+    /// The last batch that is saved, and whose orders every gateway follows.
+    pub(crate) fn acted_on(&self) -> u64 {
+        self.acted_on
+    }
+}

@@ -1,0 +1,271 @@
+//! Picks a route for each trip.
+//!
+//! A trip takes a random pipeline as it was dealt. A seat whose holder cannot serve is filled from
+//! the nearest pipelines, so that each volunteer has few neighbours.
+//!
+//! Invariants:
+//! - Only serving, reachable volunteers are given work.
+//! - A volunteer that loses a turn through no fault of its own, to an escort or a separation, is
+//!   given one in a nearby pipeline. Neither a case nor a neighbour's word can starve it.
+//! - A canary steered to a pipeline sends one real request elsewhere, so its rate is unchanged.
+
+use std::collections::VecDeque;
+
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::{Route, Stage, VolunteerId};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    settlement::Settlement,
+    volunteers::{Volunteer, Volunteers},
+};
+
+/// An empty seat's work is spread over this many others.
+const STAND_INS: usize = 4;
+/// Pipelines tried before giving up on what is only preferred.
+const STRICT_TRIES: usize = 4;
+/// How long two volunteers are kept apart after a hop between them failed.
+const FALLEN_OUT_MS: u64 = 2_000;
+/// Lost turns remembered for each stage, and steered canaries not yet made up for.
+const OWED_MAX: usize = 64;
+/// With this many trips in flight a pipeline may be slow, so a second is considered.
+const BUSY_TRIPS: u32 = 4;
+/// One trip in so many through a suspect should be a probe.
+const TRIPS_PER_PROBE: u32 = 20;
+
+/// Why a trip cannot start now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoRoute {
+    /// Nobody serves this stage.
+    #[error("no volunteer can serve stage {0}")]
+    Unserved(Stage),
+    /// Audits have to catch up first.
+    #[error("too much work awaits its audit")]
+    Congested,
+}
+
+/// What a route is wanted for.
+pub(crate) struct Wish<'a> {
+    pub(crate) now_ms: u64,
+    pub(crate) fresh_canary: bool,
+    /// Volunteers to do without, if there is any other way.
+    pub(crate) avoid: &'a [VolunteerId],
+    /// The most unsettled trips for each volunteer; none for a trip that will be unverified.
+    pub(crate) quota: Option<usize>,
+    pub(crate) settlement: &'a Settlement,
+}
+
+pub(crate) struct Choice {
+    pub(crate) route: Route,
+    /// The stage of the suspect that this canary was steered to.
+    pub(crate) steered_to: Option<Stage>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Router {
+    fallen_out: FxHashMap<(VolunteerId, VolunteerId), u64>,
+    /// For each stage: who lost a turn, and in which pipeline.
+    lost_turns: [VecDeque<(VolunteerId, usize)>; STAGES],
+    /// Pipelines that were given a steered canary, and so are to skip a real request.
+    steered: VecDeque<usize>,
+}
+
+impl Router {
+    /// A hop from `first` to `second` failed, and there is no telling whose fault it was.
+    pub(crate) fn handle_falling_out(
+        &mut self,
+        now_ms: u64,
+        first: VolunteerId,
+        second: VolunteerId,
+    ) {
+        self.fallen_out.retain(|_, until_ms| *until_ms > now_ms);
+        self.fallen_out.insert((first, second), now_ms + FALLEN_OUT_MS);
+    }
+
+    pub(crate) fn choose(
+        &mut self,
+        volunteers: &mut Volunteers,
+        wish: &Wish<'_>,
+        rng: &mut impl Rng,
+    ) -> Result<Choice, NoRoute> {
+        if volunteers.roster.pipelines() == 0 {
+            return Err(NoRoute::Unserved(Stage::FIRST));
+        }
+        let mut steer = wish.fresh_canary.then(|| most_in_need_of_a_probe(volunteers)).flatten();
+        let mut tries = 0;
+        let (pipeline, mut route) = loop {
+            let pipeline = match steer {
+                Some((_, pipeline)) => pipeline,
+                None => self.draw_pipeline(volunteers, wish, rng),
+            };
+            let search = Search { router: self, volunteers, wish, strict: tries < STRICT_TRIES };
+            match search.fill(pipeline) {
+                Ok(route) => break (pipeline, route),
+                Err(_) if search.strict => (tries, steer) = (tries + 1, None),
+                Err(stage) => return Err(search.why_not(stage)),
+            }
+        };
+        if steer.is_some() {
+            push_bounded(&mut self.steered, pipeline);
+        }
+        self.add_escorts(volunteers, wish, &mut route);
+        self.account_for_turns(volunteers, wish, pipeline, &route);
+        Ok(Choice { route, steered_to: steer.map(|(stage, _)| stage) })
+    }
+
+    fn draw_pipeline(&mut self, all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> usize {
+        let pipelines = all.roster.pipelines();
+        let mut drawn = rng.random_range(0..pipelines);
+        if let Some(debt) = self.steered.iter().position(|steered| *steered == drawn)
+            && pipelines > 1
+        {
+            self.steered.remove(debt);
+            drawn = (drawn + rng.random_range(1..pipelines)) % pipelines;
+        }
+        let load = |pipeline: usize| {
+            let Some(Some(first)) = all.roster.seats[0].get(pipeline) else { return 0 };
+            let in_flight = all.each.get(first).map_or(0, |volunteer| volunteer.in_flight);
+            if wish.avoid.contains(first) { u32::MAX } else { in_flight }
+        };
+        if load(drawn) < BUSY_TRIPS {
+            return drawn;
+        }
+        std::cmp::min_by_key(drawn, rng.random_range(0..pipelines), |pipeline| load(*pipeline))
+    }
+
+    /// From the last stage back, so that a suspect that is itself displaced gets no escort.
+    fn add_escorts(&self, volunteers: &Volunteers, wish: &Wish<'_>, route: &mut Route) {
+        if volunteers.suspects.is_empty() {
+            return;
+        }
+        let search = Search { router: self, volunteers, wish, strict: true };
+        for position in (1..STAGES).rev() {
+            let escort = volunteers.suspect(route[position]).and_then(|suspect| suspect.escort);
+            if let Some(escort) = escort.filter(|escort| search.fits(*escort, None)) {
+                route[position - 1] = escort;
+            }
+        }
+    }
+
+    fn account_for_turns(
+        &mut self,
+        all: &Volunteers,
+        wish: &Wish<'_>,
+        pipeline: usize,
+        route: &Route,
+    ) {
+        for (position, chosen) in route.iter().enumerate() {
+            let holder = all.roster.seats[position].get(pipeline).copied().flatten();
+            if holder == Some(*chosen) {
+                continue;
+            }
+            let lost_turns = &mut self.lost_turns[position];
+            if let Some(repaid) = lost_turns.iter().position(|(owed, _)| owed == chosen) {
+                // The holder gives way for once; owing it a turn as well would never end.
+                lost_turns.remove(repaid);
+            } else if let Some(holder) = holder
+                && all.each.get(&holder).is_some_and(|v| v.can_work() && has_room(holder, v, wish))
+                && !wish.avoid.contains(&holder)
+            {
+                push_bounded(lost_turns, (holder, pipeline));
+            }
+        }
+    }
+}
+
+/// The stage and pipeline of the suspect that has gone longest without a probe, if one is due.
+fn most_in_need_of_a_probe(volunteers: &Volunteers) -> Option<(Stage, usize)> {
+    let due = volunteers.suspects.iter().filter(|suspect| {
+        suspect.unprobed >= TRIPS_PER_PROBE
+            && (suspect.escort.is_some() || suspect.stage == Stage::FIRST)
+    });
+    let suspect = due.max_by_key(|suspect| suspect.unprobed)?;
+    Some((suspect.stage, suspect.pipeline?))
+}
+
+/// Counts a trip toward a suspect's next probe. A few probes may be saved up, since canaries come
+/// at random times.
+pub(crate) fn count_toward_probe(unprobed: &mut u32, is_probe: bool) {
+    let paid = if is_probe { TRIPS_PER_PROBE } else { 0 };
+    *unprobed = (*unprobed + 1).saturating_sub(paid).min(8 * TRIPS_PER_PROBE);
+}
+
+fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {
+    let Some(quota) = wish.quota else { return true };
+    let oldest_that_counts = volunteer.unsettled.len().checked_sub(quota);
+    oldest_that_counts.is_none_or(|at| volunteer.unsettled[at] < wish.settlement.settled_below(id))
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.len() == OWED_MAX {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+/// One try at a route. A strict one honours separations and the wish's `avoid`.
+struct Search<'a> {
+    router: &'a Router,
+    volunteers: &'a Volunteers,
+    wish: &'a Wish<'a>,
+    strict: bool,
+}
+
+impl Search<'_> {
+    fn fill(&self, pipeline: usize) -> Result<Route, Stage> {
+        let (mut route, mut upstream) = (Route::default(), None);
+        let lenient = Search { strict: false, ..*self };
+        for stage in Stage::all() {
+            let preferred = Search { strict: true, ..*self }.pick(stage, pipeline, upstream);
+            let last_resort = || (!self.strict).then(|| lenient.pick(stage, pipeline, upstream))?;
+            let chosen = preferred.or_else(last_resort).ok_or(stage)?;
+            (route[stage.position()], upstream) = (chosen, Some(chosen));
+        }
+        Ok(route)
+    }
+
+    fn pick(
+        &self,
+        stage: Stage,
+        pipeline: usize,
+        upstream: Option<VolunteerId>,
+    ) -> Option<VolunteerId> {
+        let seats = &self.volunteers.roster.seats[stage.position()];
+        let holder = seats.get(pipeline).copied().flatten();
+        let owed = self.router.lost_turns[stage.position()].iter().filter(|(_, lost_in)| {
+            (1..=STAND_INS).contains(&lost_in.abs_diff(pipeline))
+                && holder.is_none_or(|holder| self.volunteers.suspect(holder).is_none())
+        });
+        let mut first_choices = owed.map(|(id, _)| *id).chain(holder);
+        first_choices.find(|id| self.fits(*id, upstream)).or_else(|| {
+            let nearest = (1..=seats.len()).map(|step| {
+                let offset = if step % 2 == 1 { step / 2 } else { seats.len() - step / 2 };
+                seats[(pipeline + offset) % seats.len()]
+            });
+            let stand_ins = nearest.flatten().filter(|id| self.fits(*id, upstream)).take(STAND_INS);
+            stand_ins.min_by_key(|id| self.volunteers.each[id].last_trip)
+        })
+    }
+
+    fn fits(&self, id: VolunteerId, upstream: Option<VolunteerId>) -> bool {
+        let Some(volunteer) = self.volunteers.each.get(&id) else { return false };
+        let kept_apart = |upstream| {
+            let pair = (upstream, id);
+            self.volunteers.roster.separated.contains(&pair)
+                || self.router.fallen_out.get(&pair).is_some_and(|until| *until > self.wish.now_ms)
+        };
+        volunteer.can_work()
+            && has_room(id, volunteer, self.wish)
+            && !(self.strict && (self.wish.avoid.contains(&id) || upstream.is_some_and(kept_apart)))
+    }
+
+    fn why_not(&self, stage: Stage) -> NoRoute {
+        let mut seated = self.volunteers.roster.seats[stage.position()].iter().flatten();
+        if seated.any(|id| self.volunteers.each.get(id).is_some_and(Volunteer::can_work)) {
+            NoRoute::Congested
+        } else {
+            NoRoute::Unserved(stage)
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! A gateway's recent trips, numbered in the order of sending.
+//!
+//! Invariant: a trip is forgotten only after it and all before it are finished and settled.
+
+use std::collections::VecDeque;
+
+use hearthmesh_protocol::{Marks, RequestId, Route, Stage, StageSet, Stamp, VolunteerId};
+use rustc_hash::FxHashMap;
+
+/// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
+/// its volunteers is seldom used, and one mark for all of them costs it nothing.
+const LAGGARDS_MAX: usize = 256;
+
+/// What a trip carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cargo {
+    /// An injected canary, not a user's request.
+    pub canary: bool,
+    /// This gateway has sent the same input before.
+    pub repeat: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Trip {
+    pub(crate) request: RequestId,
+    pub(crate) route: Route,
+    pub(crate) cargo: Cargo,
+    /// A stamp from before it was sent.
+    pub(crate) sent_after: Stamp,
+    /// Whether it counts for promise 2. Once false, never true again.
+    pub(crate) audited: bool,
+    pub(crate) in_flight: bool,
+    pub(crate) steered_to: Option<Stage>,
+    pub(crate) probes: StageSet,
+    /// The hops that came back signed.
+    pub(crate) ran: StageSet,
+    /// The hops that were recomputed, or are about to be.
+    pub(crate) claimed: StageSet,
+    pub(crate) cleared: StageSet,
+    /// Audits that have to end before it is finished.
+    pub(crate) open_audits: u8,
+    /// The batch that has to be acted on before it is finished.
+    pub(crate) reported_in: u64,
+}
+
+impl Trip {
+    fn is_finished(&self, acted_on: u64) -> bool {
+        !self.in_flight && self.open_audits == 0 && (!self.audited || self.reported_in <= acted_on)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Trips {
+    first: u64,
+    kept: VecDeque<Trip>,
+}
+
+impl Trips {
+    pub(crate) fn first_serial(&self) -> u64 {
+        self.first
+    }
+
+    pub(crate) fn next_serial(&self) -> u64 {
+        self.first + self.kept.len() as u64
+    }
+
+    pub(crate) fn push(&mut self, trip: Trip) {
+        self.kept.push_back(trip);
+    }
+
+    pub(crate) fn get(&self, serial: u64) -> Option<&Trip> {
+        self.kept.get(serial.checked_sub(self.first)? as usize)
+    }
+
+    pub(crate) fn get_mut(&mut self, serial: u64) -> Option<&mut Trip> {
+        self.kept.get_mut(serial.checked_sub(self.first)? as usize)
+    }
+
+    pub(crate) fn since(&self, serial: u64) -> impl DoubleEndedIterator<Item = (u64, &Trip)> {
+        let skipped = (serial.saturating_sub(self.first) as usize).min(self.kept.len());
+        let serials = (skipped..self.kept.len()).map(|at| self.first + at as u64);
+        serials.zip(self.kept.range(skipped..))
+    }
+
+    /// How far the audited trips from `serial` on are finished. All later ones follow `latest`.
+    pub(crate) fn marks(&self, serial: u64, latest: Stamp, acted_on: u64) -> Marks {
+        let mut laggards = FxHashMap::<VolunteerId, Stamp>::default();
+        let mut rest = latest;
+        for (_, trip) in self.since(serial).take_while(|(_, trip)| trip.sent_after < latest) {
+            if !trip.audited || trip.is_finished(acted_on) {
+                continue;
+            }
+            if laggards.len() >= LAGGARDS_MAX {
+                rest = trip.sent_after;
+                break;
+            }
+            for volunteer in trip.route {
+                laggards.entry(volunteer).or_insert(trip.sent_after);
+            }
+        }
+        let mut laggards: Vec<_> = laggards.into_iter().filter(|(_, mark)| *mark < rest).collect();
+        laggards.sort_unstable();
+        Marks { rest, laggards }
+    }
+
+    /// The first unfinished trip from `from` on, or `limit` if there is none before that.
+    pub(crate) fn first_unfinished(&self, from: u64, limit: u64, acted_on: u64) -> u64 {
+        let mut trips = self.since(from).take_while(|(serial, _)| *serial < limit);
+        trips.find(|(_, trip)| !trip.is_finished(acted_on)).map_or(limit, |(serial, _)| serial)
+    }
+
+    /// Forgets the oldest trips below `serial`, as long as more than `keep` are left.
+    pub(crate) fn forget(&mut self, serial: u64, keep: usize) {
+        while self.first < serial && self.kept.len() > keep {
+            self.kept.pop_front();
+            self.first += 1;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! What a gateway knows of each volunteer: the roster's word, and its own experience.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use hearthmesh_protocol::{
+    Change, Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId,
+};
+use rustc_hash::FxHashMap;
+
+#[derive(Debug, Default)]
+pub(crate) struct Volunteer {
+    pub(crate) serving: bool,
+    pub(crate) reachable: bool,
+    pub(crate) orders: Orders,
+    /// The batch that tells of its latest hit or failure to open. Until the roster shows what came
+    /// of that batch, this gateway keeps it in escrow on its own account.
+    pub(crate) reported_in: u64,
+    /// Its audited trips that were unsettled when last looked at, oldest first.
+    pub(crate) unsettled: VecDeque<u64>,
+    pub(crate) in_flight: u32,
+    pub(crate) last_trip: u64,
+}
+
+impl Volunteer {
+    pub(crate) fn can_work(&self) -> bool {
+        self.serving && self.reachable
+    }
+}
+
+/// A volunteer with an open direction case.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Suspect {
+    pub(crate) id: VolunteerId,
+    pub(crate) stage: Stage,
+    pub(crate) pipeline: Option<usize>,
+    pub(crate) escort: Option<VolunteerId>,
+    /// Trips through it since its last probe.
+    pub(crate) unprobed: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Volunteers {
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) each: FxHashMap<VolunteerId, Volunteer>,
+    pub(crate) suspects: Vec<Suspect>,
+    /// Each serving escort, with the suspect that it escorts.
+    escorts: FxHashMap<VolunteerId, VolunteerId>,
+}
+
+impl Volunteers {
+    /// Follows the roster, and gives those whose look-back it newly orders.
+    pub(crate) fn update(&mut self, update: RosterUpdate) -> Vec<VolunteerId> {
+        let touched: Vec<_> = match update {
+            RosterUpdate::Changes(changes) if changes.is_empty() => return Vec::new(),
+            RosterUpdate::Changes(changes) => {
+                let touched = changes.iter().filter_map(|change| match change {
+                    Change::Member(id, _) | Change::Forget(id) => Some(*id),
+                    _ => None,
+                });
+                let touched = touched.collect();
+                let roster = Arc::make_mut(&mut self.roster);
+                changes.into_iter().for_each(|change| roster.apply(change));
+                touched
+            }
+            RosterUpdate::Whole(roster) => {
+                let old = std::mem::replace(&mut self.roster, roster.into());
+                old.members.keys().chain(self.roster.members.keys()).copied().collect()
+            }
+        };
+        let roster = self.roster.clone();
+        let look_backs =
+            touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect();
+        for suspect in &mut self.suspects {
+            let seats = &roster.seats[suspect.stage.position()];
+            suspect.pipeline = seats.iter().position(|seat| *seat == Some(suspect.id));
+            let escorts = self.escorts.iter().filter(|(_, whom)| **whom == suspect.id);
+            suspect.escort = escorts.map(|(escort, _)| *escort).max();
+        }
+        look_backs
+    }
+
+    /// True if the member's look-back is newly ordered.
+    fn follow(&mut self, id: VolunteerId, member: Option<&Member>) -> bool {
+        let serving = member.filter(|member| member.standing == Standing::Serving);
+        match serving.and_then(|member| member.escorts) {
+            Some(suspect) => self.escorts.insert(id, suspect),
+            None => self.escorts.remove(&id),
+        };
+        match serving.filter(|member| member.orders.probe.is_some()) {
+            Some(_) if self.suspect(id).is_some() => {}
+            Some(member) => {
+                let stage = member.name.stage;
+                self.suspects.push(Suspect {
+                    id,
+                    stage,
+                    pipeline: None,
+                    escort: None,
+                    unprobed: 0,
+                });
+            }
+            None => self.suspects.retain(|suspect| suspect.id != id),
+        }
+        let Some(member) = member else {
+            self.each.remove(&id);
+            return false;
+        };
+        let volunteer = self.each.entry(id).or_default();
+        volunteer.serving = serving.is_some();
+        if !volunteer.serving {
+            volunteer.unsettled.shrink_to_fit();
+        }
+        let before = std::mem::replace(&mut volunteer.orders, member.orders);
+        member.orders.look_backs > before.look_backs
+    }
+
+    pub(crate) fn suspect(&self, id: VolunteerId) -> Option<&Suspect> {
+        self.suspects.iter().find(|suspect| suspect.id == id)
+    }
+}
