@@ -92,7 +92,8 @@ impl Settlement {
 
     /// Takes the leader's answer. False if it is older than one taken before.
     pub(crate) fn handle(&mut self, asked: Asked, settled: &Settled) -> bool {
-        if settled.stamp <= self.latest {
+        // Without a lease nothing rests on old stamps, and a restored ledger may start lower.
+        if settled.stamp <= self.latest && self.has_lease(asked.at_ms) {
             return false;
         }
         // A deposed leader may have stamped after its successor began, so its stamps do not

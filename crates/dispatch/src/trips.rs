@@ -86,7 +86,7 @@ impl Trips {
     pub(crate) fn marks(&self, serial: u64, latest: Stamp, acted_on: u64) -> Marks {
         let mut laggards = FxHashMap::<VolunteerId, Stamp>::default();
         let mut rest = latest;
-        for (_, trip) in self.since(serial).take_while(|(_, trip)| trip.sent_after < latest) {
+        for (_, trip) in self.since(serial).filter(|(_, trip)| trip.sent_after < latest) {
             if !trip.audited || trip.is_finished(acted_on) {
                 continue;
             }

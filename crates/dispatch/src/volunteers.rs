@@ -2,9 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use hearthmesh_protocol::{
-    Change, Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId,
-};
+use hearthmesh_protocol::{Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId};
 use rustc_hash::FxHashMap;
 
 #[derive(Debug, Default)]
@@ -50,33 +48,42 @@ pub(crate) struct Volunteers {
 impl Volunteers {
     /// Follows the roster, and gives those whose look-back it newly orders.
     pub(crate) fn update(&mut self, update: RosterUpdate) -> Vec<VolunteerId> {
-        let touched: Vec<_> = match update {
+        let touched = update.members_touched(&self.roster);
+        match update {
             RosterUpdate::Changes(changes) if changes.is_empty() => return Vec::new(),
             RosterUpdate::Changes(changes) => {
-                let touched = changes.iter().filter_map(|change| match change {
-                    Change::Member(id, _) | Change::Forget(id) => Some(*id),
-                    _ => None,
-                });
-                let touched = touched.collect();
                 let roster = Arc::make_mut(&mut self.roster);
                 changes.into_iter().for_each(|change| roster.apply(change));
-                touched
             }
-            RosterUpdate::Whole(roster) => {
-                let old = std::mem::replace(&mut self.roster, roster.into());
-                old.members.keys().chain(self.roster.members.keys()).copied().collect()
-            }
-        };
+            RosterUpdate::Whole(roster) => self.roster = roster.into(),
+        }
         let roster = self.roster.clone();
         let look_backs =
             touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect();
         for suspect in &mut self.suspects {
             let seats = &roster.seats[suspect.stage.position()];
             suspect.pipeline = seats.iter().position(|seat| *seat == Some(suspect.id));
-            let escorts = self.escorts.iter().filter(|(_, whom)| **whom == suspect.id);
-            suspect.escort = escorts.map(|(escort, _)| *escort).max();
         }
+        self.pick_escorts();
         look_backs
+    }
+
+    pub(crate) fn set_reachable(&mut self, id: VolunteerId, reachable: bool) {
+        if let Some(volunteer) = self.each.get_mut(&id) {
+            volunteer.reachable = reachable;
+        }
+        if self.escorts.contains_key(&id) {
+            self.pick_escorts();
+        }
+    }
+
+    /// A suspect may have had several, if an auditor failed.
+    fn pick_escorts(&mut self) {
+        for suspect in &mut self.suspects {
+            let escorts = self.escorts.iter().filter(|(_, whom)| **whom == suspect.id);
+            let escorts = escorts.map(|(escort, _)| *escort);
+            suspect.escort = escorts.filter(|id| self.each[id].reachable).max();
+        }
     }
 
     /// True if the member's look-back is newly ordered.

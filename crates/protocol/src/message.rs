@@ -52,7 +52,7 @@ pub struct Opening {
     pub output: Option<Tensor>,
 }
 
-/// To a gateway, from a volunteer.
+/// To a gateway, from a volunteer unless it says otherwise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToGateway {
     /// A call, first on every link, and again to learn one's standing; the reply is a
@@ -63,6 +63,8 @@ pub enum ToGateway {
     Return(Return),
     /// The trip ends here. This is only the sender's word, so it is never blame.
     Failure(RequestId, Failure),
+    /// A call from another gateway, about its users' answers; the HTTP API reads it and replies.
+    Question(Bytes),
     /// A call: send no more work. The empty reply comes once none is in flight or awaits audit.
     Leave,
 }

@@ -3,6 +3,8 @@
 //! Invariant: a receipt does not repeat its input's digest. That is taken from the receipt before
 //! it, or from the ticket, so a trail whose signatures hold has no gap between its hops.
 
+use std::sync::Arc;
+
 use hearthmesh_model::{Class, Element, STAGES, Tensor};
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +54,7 @@ pub struct Ticket {
     /// What the first stage is given; none when verification is off.
     pub input: Option<Digest>,
     /// Who serves each stage.
-    pub route: [Waypoint; STAGES],
+    pub route: [Arc<Waypoint>; STAGES],
 }
 
 impl Ticket {
@@ -83,7 +85,7 @@ impl Ticket {
         output: Digest,
     ) -> Option<Hop> {
         let input = self.input_of(stage, receipts)?;
-        let Waypoint { key, class, .. } = self.route[stage.position()];
+        let Waypoint { key, class, .. } = *self.route[stage.position()];
         let Self { request, rows, width, .. } = *self;
         Some(Hop { request, model, stage, volunteer: key, class, rows, width, input, output })
     }

@@ -99,6 +99,20 @@ pub enum RosterUpdate {
     Whole(Box<Roster>),
 }
 
+impl RosterUpdate {
+    /// The members of whom it may change anything, for a follower that has `old`.
+    pub fn members_touched(&self, old: &Roster) -> Vec<VolunteerId> {
+        let member_of = |change: &Change| match change {
+            Change::Member(id, _) | Change::Forget(id) => Some(*id),
+            _ => None,
+        };
+        match self {
+            Self::Changes(changes) => changes.iter().filter_map(member_of).collect(),
+            Self::Whole(new) => old.members.keys().chain(new.members.keys()).copied().collect(),
+        }
+    }
+}
+
 impl Roster {
     /// Takes one step.
     pub fn apply(&mut self, change: Change) {

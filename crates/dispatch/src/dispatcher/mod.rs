@@ -201,9 +201,7 @@ impl Dispatcher {
 
     /// Whether this gateway can get work to a member of its roster.
     pub fn handle_reachable(&mut self, volunteer: VolunteerId, reachable: bool) {
-        if let Some(volunteer) = self.volunteers.each.get_mut(&volunteer) {
-            volunteer.reachable = reachable;
-        }
+        self.volunteers.set_reachable(volunteer, reachable);
     }
 
     /// A hop between two volunteers failed. Keeps them apart for a moment, and blames neither.
@@ -293,9 +291,9 @@ impl Dispatcher {
         self.outbox.handle_everyone_has(settled.everyone_has);
     }
 
-    /// Queues a report for the ledger.
-    pub fn report(&mut self, now_ms: u64, report: Report) {
-        self.outbox.push(now_ms, report);
+    /// Queues a report for the ledger, and gives the number of the batch that will carry it.
+    pub fn report(&mut self, now_ms: u64, report: Report) -> u64 {
+        self.outbox.push(now_ms, report)
     }
 
     /// When the next batch is due, if any report waits.
