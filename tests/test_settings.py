@@ -1,0 +1,35 @@
+"""A mistaken setting is refused, with how to mend it."""
+
+import pytest
+from common import hearthmesh
+
+HOSTS = ["--gateways", "127.0.0.1", "--auditors", "127.0.0.1", "--verifiers", "127.0.0.1"]
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("settings")
+    hearthmesh("init", ".", *HOSTS, cwd=folder)
+    hearthmesh("init", "other", *HOSTS, "--https", cwd=folder)
+    return folder
+
+
+@pytest.mark.parametrize(
+    "command, advice",
+    [
+        ("init . " + " ".join(HOSTS), "choose another folder"),
+        ("init new --gateways http://a:1 --auditors b --verifiers c", "no scheme and no port"),
+        ("token ada --pool nowhere.toml", "give --pool"),
+        ("token ada --secret other/pool.secret", "another pool's secret"),
+        ("token ada --secret pool.toml", "64 hexadecimal digits"),
+        ("token ada/lovelace", "a user's name is"),
+        ("invite --stage 9", "stages count from 1 to 8"),
+    ],
+)
+def test_a_mistake_is_refused_with_advice(folder, command, advice):
+    assert advice in hearthmesh(*command.split(), cwd=folder, expect=2).stderr
+
+
+def test_only_the_owner_can_read_secrets(folder):
+    secrets = [folder / "pool.secret", *(folder / "keys").iterdir()]
+    assert [path.stat().st_mode & 0o777 for path in secrets] == [0o600] * 4
