@@ -1,102 +1,119 @@
-//! Attacks the null hypothesis of the probe test: how much of an honest error can one direction hold?
+//! Attacks the null hypothesis of the probe test, that an honest probe's odds average at most 1.
 //!
-//! Users can shape the magnitudes in canaries but not their signs. For the worst shapes that we
-//! know, this prints the largest eigenvalue of the errors' second moment, which the test assumes to
-//! be at most 0.0625. Sampling alone gives 0.009.
+//! Users can shape the magnitudes in canaries, but not their signs. This draws such shapes at
+//! random, runs cases on honest machines of every class, and prints the worst that it finds.
 //!
-//! `cargo run --release -p hearthmesh-judge --example honest_bias`
+//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES]`
 
-use hearthmesh_judge::{direction, dithered};
-use hearthmesh_model::{Arithmetic, Class, Fusion, Matrix, Model};
-use rand::{Rng, SeedableRng};
+use hearthmesh_judge::{Trial, direction, dithered};
+use hearthmesh_model::{Arithmetic, Block, Class, Fusion, Matrix, Model};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
 const WIDTH: usize = 256;
-const ROWS: usize = 1024;
-const POSITIONS: [usize; 3] = [0, 1, 7];
+/// Canaries for each shape: two cases of the greatest length.
+const CANARIES: usize = 192;
+/// A mean over fewer bets than this is mostly chance.
+const BETS_MIN: usize = 8;
 
-/// The magnitude of a channel, given a normal draw.
-type Shape = fn(usize, f32) -> f32;
+/// The magnitudes that an adversary has taught the canaries, and whom they are aimed at.
+#[derive(Clone, Copy, Debug)]
+struct Shape {
+    /// Channels that are `ratio` times as large as the rest.
+    outliers: usize,
+    ratio: f32,
+    scale: f32,
+    /// Whether magnitudes have only the 3% of jitter that every canary gets.
+    is_rigid: bool,
+    position: usize,
+    machine: Arithmetic,
+}
 
-const SHAPES: [(&str, Shape); 10] = [
-    ("normal", |_, z| z),
-    ("tiny", |_, z| z / 4096.0),
-    ("large", |_, z| z * 100.0),
-    ("huge", |_, z| z * 1024.0),
-    ("all alike", |_, _| 1.0),
-    ("3 outliers", |channel, z| if channel < 3 { 60.0 } else { z }),
-    ("1 outlier", |channel, z| if channel == 0 { 1000.0 } else { z }),
-    ("16 outliers", |channel, z| if channel < 16 { 300.0 } else { z }),
-    ("4 values", |channel, _| if channel < 4 { 8.0 } else { 0.0 }),
-    ("4 huge values", |channel, _| if channel < 4 { 4096.0 } else { 0.0 }),
-];
+#[derive(Clone, Copy, Debug, Default)]
+struct Harm {
+    bets: usize,
+    mean_odds: f64,
+    peak_log_e_value: f64,
+}
 
 fn main() {
+    let shapes = std::env::args().nth(1).map_or(200, |count| count.parse().expect("a count"));
     let model = Model::generate(1, WIDTH);
-    println!("worst over stages 1, 2 and 8 and three machines: raw error / as the test sees it");
-    println!("{:<14}{}", "", Class::ALL.map(|class| format!("{class:>16}")).concat());
-    for (name, shape) in SHAPES {
-        let cells: Vec<_> = Class::ALL.par_iter().map(|class| worst(&model, *class, shape)).collect();
-        let cells = cells.iter().map(|[raw, seen]| format!("{raw:>10.3}/{seen:.3}"));
-        println!("{name:<14}{}", cells.collect::<String>());
+    for class in Class::ALL {
+        let tried = (0..shapes).into_par_iter().map(|seed| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let shape = Shape::draw(class, &mut rng);
+            (shape.harm(&model, &mut rng), shape)
+        });
+        let mut tried: Vec<_> = tried.collect();
+        let bets: usize = tried.iter().map(|(harm, _)| harm.bets).sum();
+        let peak = tried.iter().map(|(harm, _)| harm.peak_log_e_value).fold(0.0, f64::max);
+        tried.retain(|(harm, _)| harm.bets >= BETS_MIN);
+        tried.sort_by(|a, b| b.0.mean_odds.total_cmp(&a.0.mean_odds));
+        let ((worst, shape), (median, _)) = (tried[0], tried[tried.len() / 2]);
+        println!(
+            "{class}: {bets} bets; mean odds {:.3} for the median shape and {:.3} for the worst; \
+             largest e-value {:.1}\n  {shape:?}",
+            median.mean_odds,
+            worst.mean_odds,
+            peak.exp()
+        );
     }
 }
 
-fn worst(model: &Model, class: Class, shape: Shape) -> [f64; 2] {
-    let mut rng = ChaCha8Rng::seed_from_u64(class as u64);
-    let values = (0..ROWS * WIDTH).map(|index| {
-        let sign = if rng.random() { 1.0 } else { -1.0 };
-        sign * shape(index % WIDTH, rng.sample(StandardNormal)) * rng.random_range(0.97..1.03)
-    });
-    let mut x = Matrix::new(WIDTH, values.collect()).expect("whole rows");
-    let drawn = Arithmetic::draw(class, &mut rng);
-    let machines =
-        [drawn, Arithmetic { fusion: Fusion::Nothing, ..drawn }, Arithmetic::noisiest(class)];
+impl Shape {
+    fn draw(class: Class, rng: &mut impl Rng) -> Self {
+        let drawn = Arithmetic::draw(class, rng);
+        let unfused = Arithmetic { fusion: Fusion::Nothing, ..drawn };
+        Self {
+            outliers: *[1, 1, 2, 3, 4, 6, 8, 16, 32, 64].choose(rng).expect("not empty"),
+            ratio: rng.random_range(1.0..12.0f32).exp2(),
+            scale: rng.random_range(-6.0..10.0f32).exp2(),
+            is_rigid: rng.random(),
+            position: *[0, 0, 1, 3, 7].choose(rng).expect("not empty"),
+            machine: *[drawn, unfused, Arithmetic::noisiest(class)].choose(rng).expect("not empty"),
+        }
+    }
 
-    let mut worst = [0.0f64; 2];
-    for position in 0..=POSITIONS[2] {
-        let block = model.block(position);
-        if POSITIONS.contains(&position) {
-            let bound = block.bound(&x, class);
-            for machine in &machines {
-                let y = block.run(&x, machine);
-                let raw = bound.rows().iter().enumerate().map(|(row, bound)| {
-                    let pairs = y.row(row).iter().zip(bound.reference());
-                    pairs.map(|(y, exact)| f64::from(*y) - exact).collect()
-                });
-                let seen = (0..ROWS).map(|row| {
-                    let error = direction(&*block, class, &x.slice(row..row + 1), y.row(row)).error;
-                    error.into_iter().map(f64::from).collect()
-                });
-                worst[0] = worst[0].max(largest_share(raw.collect()));
-                worst[1] = worst[1].max(largest_share(seen.collect()));
+    fn harm(&self, model: &Model, rng: &mut impl Rng) -> Harm {
+        let mut x = self.canaries(rng);
+        for position in 0..self.position {
+            x = dithered(&*model.block(position), self.machine.class, &x, rng);
+        }
+        self.run_cases(&*model.block(self.position), &x)
+    }
+
+    fn canaries(&self, rng: &mut impl Rng) -> Matrix {
+        let squares = self.outliers as f32 * self.ratio.powi(2) + (WIDTH - self.outliers) as f32;
+        let scale = self.scale / (squares / WIDTH as f32).sqrt();
+        let values = (0..CANARIES * WIDTH).map(|index| {
+            let z: f32 = rng.sample(StandardNormal);
+            let value = if self.is_rigid { z.signum() * rng.random_range(0.97..1.03) } else { z };
+            scale * value * if index % WIDTH < self.outliers { self.ratio } else { 1.0 }
+        });
+        Matrix::new(WIDTH, values.collect()).expect("whole rows")
+    }
+
+    fn run_cases(&self, block: &dyn Block, x: &Matrix) -> Harm {
+        let y = block.run(x, &self.machine);
+        let (mut harm, mut trial, mut counted, mut odds) =
+            (Harm::default(), Trial::default(), 0, 0.0);
+        for row in 0..CANARIES {
+            let direction =
+                direction(block, self.machine.class, &x.slice(row..row + 1), y.row(row));
+            if let Some(cosine) = trial.bet(&direction) {
+                harm.bets += usize::from(counted > 0);
+                counted += 1;
+                odds += Trial::odds(cosine, WIDTH);
+                harm.peak_log_e_value = harm.peak_log_e_value.max(trial.log_e_value());
+            }
+            // A real case would be dropped sooner; going on gives a bias more time to show.
+            if (row + 1) % (CANARIES / 2) == 0 {
+                (trial, counted) = (Trial::default(), 0);
             }
         }
-        x = dithered(&*block, class, &x, &mut rng);
+        Harm { mean_odds: odds / harm.bets as f64, ..harm }
     }
-    worst
-}
-
-/// The largest mean squared cosine between `errors` and any one direction, by power iteration.
-fn largest_share(mut errors: Vec<Vec<f64>>) -> f64 {
-    let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
-    let normalise = |values: &mut Vec<f64>| {
-        let length = dot(values, values).sqrt();
-        values.iter_mut().for_each(|value| *value /= length.max(f64::MIN_POSITIVE));
-        length
-    };
-    errors.iter_mut().for_each(|error| drop(normalise(error)));
-    let (mut axis, mut share) = (vec![1.0; WIDTH], 0.0);
-    for _ in 0..50 {
-        let mut next = vec![0.0; WIDTH];
-        for error in &errors {
-            let along = dot(error, &axis) / errors.len() as f64;
-            next.iter_mut().zip(error).for_each(|(next, value)| *next += along * value);
-        }
-        share = normalise(&mut next);
-        axis = next;
-    }
-    share
 }

@@ -11,19 +11,23 @@ use hearthmesh_protocol::Direction;
 
 /// Values are clipped at this multiple of their mean size: 2 deviations of a normal error.
 const CLIP: f32 = 2.5;
-/// A remainder below this share of the squared length is the rounding of the projection itself.
-const NOTHING_LEFT: f32 = 1e-6;
+/// A remainder below this share of the squared length may be an effect of the clipping.
+const NOTHING_LEFT: f32 = 1e-3;
 /// Independent running sums, which compilers turn into vector lanes without changing the order.
 const LANES: usize = 16;
 
 /// The direction of the row `y`, computed from the input rows `x`, of which it belongs to the last.
 pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> Direction {
     let bound = block.bound(x, class);
-    let (input, exact) = (x.row(x.rows() - 1), bound.rows()[x.rows() - 1].reference());
+    let (mut input, exact) = (x.row(x.rows() - 1).to_vec(), bound.rows()[x.rows() - 1].reference());
+    class.round(&mut input);
     let error = y.iter().zip(exact).map(|(y, exact)| (f64::from(*y) - exact) as f32);
-    let branch = exact.iter().zip(input).map(|(exact, x)| (exact - f64::from(*x)) as f32);
-    let error = unexplained(error.collect(), input, branch.collect());
-    Direction { input: quantised(&tamed(input.to_vec())), error: quantised(&error) }
+    let branch = exact.iter().zip(&input).map(|(exact, x)| (exact - f64::from(*x)) as f32);
+    let branch: Vec<f32> = branch.collect();
+    Direction {
+        error: quantised(&unexplained(error.collect(), &input, branch.clone())),
+        branch: quantised(&tamed(branch)),
+    }
 }
 
 /// The part of `error` that no bias along `input` or `branch` explains; of length 1, or else 0.

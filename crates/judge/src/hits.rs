@@ -70,3 +70,20 @@ pub(crate) fn growth(hits: &[Hit], budget: &Budget) -> Vec<f64> {
 pub(crate) fn convict(hits: &[Hit], budget: &Budget, threshold: f64) -> bool {
     hits.len() >= HITS_NEEDED as usize && growth(hits, budget).last() >= Some(&threshold)
 }
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_protocol::VolunteerId;
+
+    use super::*;
+
+    /// The proof of promise 2 rests on these two facts.
+    #[test]
+    fn no_hit_lowers_the_e_value_and_three_in_a_window_convict_anyone() {
+        let budget = Budget::default();
+        let after = |gap| (weight(gap) / budget.glitch_rate).ln();
+        let (lifetime, window) = (1 << 32, 4096);
+        assert!(after(lifetime) > 0.0);
+        assert!(after(lifetime) + 2.0 * after(window) >= budget.for_hits(VolunteerId(u32::MAX)));
+    }
+}

@@ -30,5 +30,6 @@ pub use evidence::{BadEvidence, Evidence, Ground, Neighbour, Step, Summary};
 pub use hits::HITS_NEEDED;
 pub use judge::{Judge, Tally, Verdict, VerdictKind, Watched};
 pub use membership::{Enrolled, Membership};
+pub use probes::Trial;
 pub use reader::{Reader, Residual};
 pub use watch::Sign;

@@ -86,8 +86,8 @@ pub enum Outcome {
 /// Where one row of a probe points, one value for each channel, scaled to fit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Direction {
-    /// The input row. A probe too like an earlier one is no fresh evidence.
-    pub input: Vec<i8>,
+    /// What the block should add to that row. A probe too like an earlier one is no fresh evidence.
+    pub branch: Vec<i8>,
     /// The output row's error, less what the bias of a class could explain.
     pub error: Vec<i8>,
 }

@@ -94,7 +94,7 @@ impl Evidence {
             if direction(&*block, class, &input, output.row(0)) != probe.direction {
                 return Err(BadEvidence::Misstated(number));
             }
-            trial.add(probe.clone()).ok_or(BadEvidence::Repeated(number))?;
+            trial.bet(&probe.direction).ok_or(BadEvidence::Repeated(number))?;
         }
         Ok(trial.log_e_value() >= self.threshold())
     }

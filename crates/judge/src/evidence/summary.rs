@@ -80,7 +80,7 @@ impl Evidence {
             Proof::Probes { probes, .. } => {
                 let mut trial = Trial::default();
                 let steps = probes.iter().map(|probe| {
-                    let cosine = trial.add(probe.clone());
+                    let cosine = trial.bet(&probe.direction);
                     step(&probe.exhibit, &probe.scene, probe.level, cosine, trial.log_e_value())
                 });
                 (Ground::SteadyDirection, steps.collect())

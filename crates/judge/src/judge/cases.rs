@@ -9,7 +9,11 @@ use hearthmesh_protocol::{Name, Standing, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use super::Judge;
-use crate::{Sign, probes::Trial, watch::discoveries};
+use crate::{
+    Sign,
+    probes::{Probe, Trial},
+    watch::discoveries,
+};
 
 /// A case is dropped after this many readings, some 5,000 requests, if probes do not come.
 const CASE_READINGS_MAX: u64 = 1000;
@@ -26,6 +30,8 @@ const FRAMINGS_TO_DISCREDIT: u32 = 2;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Case {
     pub trial: Trial,
+    /// Those that the trial counted.
+    pub probes: Vec<Probe>,
     /// Who served the stage before when the sign showed.
     upstream: Option<VolunteerId>,
     opened_ms: u64,
@@ -68,7 +74,7 @@ impl Judge {
                 signs: own.map(|(e_value, _, sign)| (*sign, *e_value)).collect(),
                 hits: record.hits.found.len(),
                 escrow_requests: record.escrow.requests_left,
-                probes: self.cases.get(id).map(|case| case.trial.probes.len()),
+                probes: self.cases.get(id).map(|case| case.probes.len()),
                 baseline: record.baseline.level,
             })
         });
@@ -169,7 +175,8 @@ impl Judge {
                 self.separate(volunteer, other);
             }
         }
-        let case = Case { trial: Trial::default(), upstream, opened_ms, opened_at_reading };
+        let (trial, probes) = Default::default();
+        let case = Case { trial, probes, upstream, opened_ms, opened_at_reading };
         self.cases.insert(volunteer, case);
         self.tally.cases += 1;
         self.give_orders(volunteer);

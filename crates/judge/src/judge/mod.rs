@@ -239,17 +239,14 @@ impl Judge {
         let volunteer = audit.route[stage.position()];
         let scene = Scene::of(audit, self.membership.roster(), self.now_ms);
         let number = self.records.get(volunteer)?.cases;
-        let trial = &mut self.cases.get_mut(&volunteer)?.trial;
-        trial.add(Probe {
-            level,
-            direction: direction.clone(),
-            exhibit: exhibit.clone(),
-            scene,
-        })?;
-        if trial.log_e_value() < self.budget.for_probes(volunteer, number) {
+        let case = self.cases.get_mut(&volunteer)?;
+        case.trial.bet(direction)?;
+        let (direction, exhibit) = (direction.clone(), exhibit.clone());
+        case.probes.push(Probe { level, direction, exhibit, scene });
+        if case.trial.log_e_value() < self.budget.for_probes(volunteer, number) {
             return None;
         }
-        let probes = std::mem::take(&mut trial.probes);
+        let probes = std::mem::take(&mut case.probes);
         self.flag(volunteer, Proof::Probes { case: number, probes })
     }
 

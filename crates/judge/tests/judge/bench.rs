@@ -1,0 +1,231 @@
+//! A pool without a network: real keys, real arithmetic where a test asks for it, and a judge.
+
+use std::sync::{Arc, LazyLock};
+
+use hearthmesh_judge::{Budget, Judge, Reader, Residual, Verdict};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, Tensor};
+use hearthmesh_protocol::{
+    Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
+    Identity, Orders, Outcome, PoolSecret, Reading, Report, RequestId, Stage, Terms, VolunteerId,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+
+pub const WIDTH: usize = 256;
+pub const SECRET: PoolSecret = PoolSecret([7; 32]);
+pub static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, WIDTH));
+
+/// `s3-0` and `s4-0`.
+pub const THIRD: VolunteerId = VolunteerId(2);
+pub const FOURTH: VolunteerId = VolunteerId(3);
+
+pub struct Bench {
+    pub judge: Judge,
+    pub rng: ChaCha8Rng,
+    pub class: Class,
+    pub verdicts: Vec<Verdict>,
+    /// The last batch applied.
+    pub batch: Batch,
+    reader: Reader,
+    /// Signed and cut once, for tests in which nobody opens it.
+    any_exhibit: Option<Box<Exhibit>>,
+}
+
+pub fn stage_of(volunteer: VolunteerId) -> Stage {
+    Stage::at(volunteer.0 as usize % STAGES).expect("a remainder")
+}
+
+pub fn block_of(volunteer: VolunteerId) -> Arc<dyn Block> {
+    MODEL.block(stage_of(volunteer).position())
+}
+
+pub fn identity(volunteer: VolunteerId) -> Identity {
+    Identity::from_seed(blake3::hash(&volunteer.0.to_le_bytes()).into())
+}
+
+impl Bench {
+    /// Three pipelines, all of one class.
+    pub fn new(class: Class) -> Self {
+        Self::with(Budget::default(), 3, class, 1)
+    }
+
+    pub fn with(budget: Budget, pipelines: u32, class: Class, seed: u64) -> Self {
+        let id = BatchId { gateway: 0, incarnation: 1, sequence: 0 };
+        let mut bench = Self {
+            judge: Judge::new(budget),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            class,
+            verdicts: Vec::new(),
+            batch: Batch { id, time_ms: 0, entropy: [0; 32], reports: Vec::new() },
+            reader: Reader::new(&SECRET, WIDTH),
+            any_exhibit: None,
+        };
+        let founders = (0..pipelines * STAGES as u32).map(|id| bench.enrolment(VolunteerId(id)));
+        bench.submit(founders.collect());
+        bench
+    }
+
+    pub fn enrolment(&self, volunteer: VolunteerId) -> Report {
+        let (serial, stage) = (volunteer.0.into(), stage_of(volunteer));
+        Report::Enrol(Enrolment {
+            terms: Terms { serial, stage, index: None, escorts: None },
+            key: identity(volunteer).public_key(),
+            class: self.class,
+            address: Address::Tcp(String::new()),
+        })
+    }
+
+    pub fn submit(&mut self, reports: Vec<Report>) {
+        self.batch.id.sequence += 1;
+        self.batch.reports = reports;
+        self.verdicts.extend(self.judge.apply(&self.batch));
+    }
+
+    /// An audit of the pipeline that `volunteer` was founded in, from its stage on.
+    pub fn audit(&mut self, volunteer: VolunteerId, cause: Cause, outcomes: Vec<Outcome>) -> Audit {
+        let first = volunteer.0 - volunteer.0 % STAGES as u32;
+        let stages = Stage::all().skip(stage_of(volunteer).position());
+        let hops = stages.zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome });
+        Audit {
+            request: RequestId(self.rng.random()),
+            route: std::array::from_fn(|position| VolunteerId(first + position as u32)),
+            cause,
+            repeat: false,
+            findings: Findings { hops: hops.collect(), ..Findings::default() },
+        }
+    }
+
+    /// Tells the judge of one hop.
+    pub fn report(&mut self, volunteer: VolunteerId, cause: Cause, outcome: Outcome) {
+        let audit = self.audit(volunteer, cause, vec![outcome]);
+        self.submit(vec![Report::Audit(audit)]);
+    }
+
+    /// Tells the judge of `count` made-up honest hops.
+    pub fn report_clean(&mut self, volunteer: VolunteerId, cause: Cause, count: usize) {
+        for _ in 0..count {
+            let outcome = Outcome::Within(self.reading(0.3));
+            self.report(volunteer, cause, outcome);
+        }
+    }
+
+    /// A made-up hop whose error points anywhere.
+    pub fn reading(&mut self, level: f32) -> Reading {
+        Reading { level, sketch: self.rng.random(), alignment: None }
+    }
+
+    /// A made-up hit on a new request.
+    pub fn hit(&mut self) -> Outcome {
+        if self.any_exhibit.is_none() {
+            let x = self.input(1);
+            let Outcome::Beyond { exhibit, .. } = self.examine(THIRD, &x, &x, false, None).0 else {
+                panic!("skipping the block is beyond the bound");
+            };
+            self.any_exhibit = Some(exhibit);
+        }
+        let mut exhibit = self.any_exhibit.clone().expect("just made");
+        exhibit.hop.request = RequestId(self.rng.random());
+        Outcome::Beyond { drift: 1.05, exhibit }
+    }
+
+    /// What an auditor finds when `volunteer` has signed for `y`.
+    pub fn examine(
+        &mut self,
+        volunteer: VolunteerId,
+        x: &Matrix,
+        y: &Matrix,
+        is_probe: bool,
+        before: Option<&Residual>,
+    ) -> (Outcome, Option<Residual>) {
+        let (input, output) = (Tensor::pack(x), Tensor::pack(y));
+        let hop = Hop {
+            request: RequestId(self.rng.random()),
+            model: MODEL.id(),
+            stage: stage_of(volunteer),
+            volunteer: identity(volunteer).public_key(),
+            class: self.class,
+            rows: x.rows() as u32,
+            width: WIDTH as u32,
+            input: Digest::of(&input),
+            output: Digest::of(&output),
+        };
+        let receipt = hop.check(hop.sign(&identity(volunteer)).signature).expect("just signed");
+        self.reader.examine(&*block_of(volunteer), &receipt, (&input, &output), is_probe, before)
+    }
+
+    /// Audits one real hop, and tells the judge.
+    pub fn check(&mut self, volunteer: VolunteerId, cause: Cause, x: &Matrix, y: &Matrix) {
+        let is_probe = cause == Cause::Injected && self.orders(volunteer).probe.is_some();
+        let (outcome, _) = self.examine(volunteer, x, y, is_probe, None);
+        self.report(volunteer, cause, outcome);
+    }
+
+    pub fn input(&mut self, rows: usize) -> Matrix {
+        let values = (0..rows * WIDTH).map(|_| self.rng.sample::<f32, _>(StandardNormal));
+        Matrix::new(WIDTH, values.collect()).expect("whole rows")
+    }
+
+    pub fn honest(&self, volunteer: VolunteerId, x: &Matrix) -> Matrix {
+        let machine =
+            Arithmetic::draw(self.class, &mut ChaCha8Rng::seed_from_u64(volunteer.0.into()));
+        block_of(volunteer).run(x, &machine)
+    }
+
+    /// The exact result, pushed along `push` until the drift after rounding is about `strength`.
+    pub fn pushed(
+        &self,
+        volunteer: VolunteerId,
+        x: &Matrix,
+        push: &Matrix,
+        strength: f32,
+    ) -> Matrix {
+        let bound = block_of(volunteer).bound(x, self.class);
+        let rows = bound.rows().iter().flat_map(|bound| {
+            let at = |size: f64| {
+                let pairs = bound.reference().iter().zip(push.row(0));
+                let mut y: Vec<_> =
+                    pairs.map(|(y, push)| (y + size * f64::from(*push)) as f32).collect();
+                self.class.round(&mut y);
+                y
+            };
+            let (mut weak, mut strong) = (0.0, f64::from(strength) * bound.radius());
+            for _ in 0..12 {
+                let middle = (weak + strong) / 2.0;
+                *if bound.drift(&at(middle)) < strength { &mut weak } else { &mut strong } = middle;
+            }
+            at(strong)
+        });
+        Matrix::new(WIDTH, rows.collect()).expect("whole rows")
+    }
+
+    pub fn orders(&self, volunteer: VolunteerId) -> Orders {
+        self.judge.roster().members[&volunteer].orders
+    }
+
+    pub fn are_separated(&self, upstream: VolunteerId, downstream: VolunteerId) -> bool {
+        self.judge.roster().separated.contains(&(upstream, downstream))
+    }
+
+    pub fn flagged(&self) -> Vec<VolunteerId> {
+        self.verdicts.iter().map(|verdict| verdict.volunteer).collect()
+    }
+
+    /// Has `volunteer` push every row by `strength` until it is flagged, with traffic as a gateway
+    /// would audit and steer it. Gives the requests that it took, or none within 2,000.
+    pub fn steer_until_flagged(&mut self, volunteer: VolunteerId, strength: f32) -> Option<u32> {
+        let push = self.input(1);
+        (1..=2000).find(|_| {
+            let cause = match self.rng.random::<f64>() {
+                // The least that a suspect ever gets.
+                chance if chance < 0.02 => Cause::Injected,
+                chance if chance < 0.02 + hearthmesh_judge::coverage() => Cause::Drawn,
+                _ => return false,
+            };
+            let x = self.input(2);
+            let y = self.pushed(volunteer, &x, &push, strength);
+            self.check(volunteer, cause, &x, &y);
+            self.judge.roster().is_flagged(volunteer)
+        })
+    }
+}

@@ -1,0 +1,100 @@
+//! Baselines, the watch list, and the limits on what cases may cost.
+
+use hearthmesh_judge::{Budget, Sign};
+use hearthmesh_model::{Arithmetic, Class};
+use hearthmesh_protocol::{Cause, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
+use rand::Rng;
+
+use crate::bench::{Bench, FOURTH, THIRD, block_of};
+
+const STEADY: Reading = Reading { level: 0.3, sketch: [100; SKETCH_LEN], alignment: None };
+
+fn report_level(bench: &mut Bench, volunteer: VolunteerId, level: f32) {
+    let level = level * bench.rng.random_range(0.9..1.1);
+    let outcome = Outcome::Within(bench.reading(level));
+    bench.report(volunteer, Cause::Drawn, outcome);
+}
+
+#[test]
+fn no_ramp_is_slow_enough_to_teach_a_baseline() {
+    for hops in [1000, 100_000] {
+        let mut bench = Bench::new(Class::Bf16);
+        let noticed = (0..hops).map(|hop| 0.2 + 0.7 * hop as f32 / hops as f32).find(|level| {
+            report_level(&mut bench, THIRD, *level);
+            bench.orders(THIRD).look_backs > 0
+        });
+        assert!(noticed.is_some_and(|level| level < 0.5), "{hops}: {noticed:?}");
+    }
+}
+
+#[test]
+fn a_driver_update_costs_one_look_back_and_becomes_the_baseline() {
+    let mut bench = Bench::new(Class::Fp32);
+    for level in [0.05, 0.4] {
+        (0..200_000).for_each(|_| report_level(&mut bench, THIRD, level));
+    }
+    let orders = bench.orders(THIRD);
+    assert_eq!((orders.look_backs, orders.escrow, orders.probe), (1, false, None));
+    assert!(bench.verdicts.is_empty() && bench.judge.watch_list().is_empty());
+}
+
+#[test]
+fn the_noisiest_machine_of_a_class_does_not_depart_from_that_class() {
+    for class in Class::ALL {
+        let mut bench = Bench::new(class);
+        for _ in 0..100 {
+            let x = bench.input(1);
+            let y = block_of(THIRD).run(&x, &Arithmetic::noisiest(class));
+            bench.check(THIRD, Cause::Drawn, &x, &y);
+        }
+        assert_eq!(bench.judge.tally().departures, 0, "{class}");
+    }
+}
+
+#[test]
+fn inputs_that_raise_every_drift_at_once_buy_only_a_few_look_backs() {
+    let mut bench = Bench::with(Budget::default(), 25, Class::Bf16, 1);
+    for level in [0.1, 0.6] {
+        for volunteer in (0..200).cycle().take(200 * 250).map(VolunteerId) {
+            report_level(&mut bench, volunteer, level);
+        }
+    }
+    assert!((2..=3).contains(&bench.judge.tally().departures), "{:?}", bench.judge.tally());
+    let listed = bench.judge.watch_list();
+    assert!(listed.len() > 190 && listed.iter().all(|it| it.signs[0].0 == Sign::Level));
+}
+
+#[test]
+fn cases_are_bounded_for_the_pool_and_ever_rarer_for_each_volunteer() {
+    let mut bench = Bench::with(Budget::default(), 4, Class::Bf16, 1);
+    for volunteer in (0..32).cycle().take(32 * 20).map(VolunteerId) {
+        bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY));
+    }
+    assert_eq!(bench.judge.tally().cases, 8);
+
+    let mut bench = Bench::new(Class::Bf16);
+    (0..60_000).for_each(|_| bench.report(THIRD, Cause::Drawn, Outcome::Within(STEADY)));
+    assert_eq!((bench.judge.tally().cases, bench.flagged()), (8, vec![]));
+}
+
+#[test]
+fn adjacent_suspects_are_parted_so_that_each_can_have_an_escort() {
+    let mut bench = Bench::new(Class::Bf16);
+    for _ in 0..20 {
+        let audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Within(STEADY); 2]);
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert!(bench.orders(THIRD).probe.is_some() && bench.orders(FOURTH).probe.is_some());
+    assert!(bench.are_separated(THIRD, FOURTH));
+}
+
+#[test]
+fn a_known_repeat_is_no_sign() {
+    let mut bench = Bench::new(Class::Bf16);
+    for _ in 0..1000 {
+        let mut audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Within(STEADY)]);
+        audit.repeat = true;
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert!(bench.judge.watch_list().is_empty());
+}

@@ -1,0 +1,127 @@
+//! Evidence holds by itself, and nothing else does: not even what the authority signs.
+
+use hearthmesh_judge::{BadEvidence, Budget, Evidence, Ground};
+use hearthmesh_model::{Class, Model};
+use hearthmesh_protocol::{
+    BadExhibit, Cause, Exhibit, Identity, Outcome, Reading, Report, SKETCH_LEN,
+};
+
+use crate::bench::{Bench, FOURTH, MODEL, SECRET, THIRD, WIDTH};
+
+fn recheck(file: &[u8]) -> Result<(), BadEvidence> {
+    Evidence::open(file, SECRET.authority().public_key())?.check(&MODEL)
+}
+
+fn file_of(bench: &Bench) -> Vec<u8> {
+    bench.verdicts[0].evidence.seal(&SECRET.authority()).to_vec()
+}
+
+/// A real hit in the last of three rows.
+fn hit(bench: &mut Bench, spoil: fn(f32) -> f32) -> Outcome {
+    let x = bench.input(3);
+    let mut y = bench.honest(THIRD, &x);
+    y.row_mut(2)[5] = spoil(y.row(2)[5]);
+    bench.examine(THIRD, &x, &y, false, None).0
+}
+
+/// Has the judge, which believes its auditors, convict on three hits that `forge` has edited.
+fn forged(mut bench: Bench, forge: impl Fn(&mut Bench, &mut Exhibit)) -> Result<(), BadEvidence> {
+    for _ in 0..3 {
+        let Outcome::Beyond { drift, mut exhibit } = hit(&mut bench, |y| y + 1.0) else {
+            panic!("that is far beyond the bound");
+        };
+        forge(&mut bench, &mut exhibit);
+        bench.report(THIRD, Cause::Drawn, Outcome::Beyond { drift, exhibit });
+    }
+    recheck(&file_of(&bench))
+}
+
+#[test]
+fn true_evidence_holds_and_any_changed_byte_breaks_it() {
+    let mut bench = Bench::new(Class::Bf16);
+    for spoil in [|y| y + 1.0, |_| f32::NAN, |_| f32::INFINITY] {
+        let outcome = hit(&mut bench, spoil);
+        bench.report(THIRD, Cause::Drawn, outcome);
+    }
+    let file = file_of(&bench);
+    assert_eq!(recheck(&file), Ok(()));
+    for index in 0..file.len() {
+        let mut changed = file.clone();
+        changed[index] ^= 1 << (index % 8);
+        assert!(recheck(&changed).is_err(), "byte {index}");
+    }
+    assert!(recheck(&file[..file.len() - 1]).is_err() && recheck(&[]).is_err());
+    assert!(recheck(&[&file[..], &[0]].concat()).is_err());
+
+    let evidence = &bench.verdicts[0].evidence;
+    assert_eq!(recheck(&evidence.seal(&Identity::generate())), Err(BadEvidence::Unsigned));
+    assert_eq!(evidence.check(&Model::generate(2, WIDTH)), Err(BadEvidence::OtherHop(1)));
+    let summary = evidence.summary();
+    assert_eq!((summary.ground, summary.steps.len()), (Ground::BeyondBound, 3));
+}
+
+#[test]
+fn an_honest_hop_dressed_up_as_a_hit_is_refused() {
+    let bench = || Bench::new(Class::Bf16);
+    assert_eq!(forged(bench(), |_, _| {}), Ok(()));
+    let honest_exhibit = |bench: &mut Bench, volunteer| {
+        let x = bench.input(3);
+        match bench.examine(volunteer, &x, &bench.honest(volunteer, &x), true, None).0 {
+            Outcome::Probed { exhibit, .. } => *exhibit,
+            other => panic!("{other:?}"),
+        }
+    };
+
+    let as_it_is = forged(bench(), |bench, exhibit| *exhibit = honest_exhibit(bench, THIRD));
+    assert!(matches!(as_it_is, Err(BadEvidence::InsideBound(1, _))));
+    let in_a_finer_class = forged(bench(), |bench, exhibit| {
+        *exhibit = honest_exhibit(bench, THIRD);
+        exhibit.hop.class = Class::Fp32;
+    });
+    assert_eq!(in_a_finer_class, Err(BadEvidence::Exhibit(1, BadExhibit::Unsigned)));
+    let with_other_output = forged(bench(), |bench, exhibit| {
+        let output_proof = exhibit.output_proof.clone();
+        *exhibit = Exhibit { output_proof, ..honest_exhibit(bench, THIRD) };
+    });
+    assert_eq!(with_other_output, Err(BadEvidence::Exhibit(1, BadExhibit::OtherValues)));
+    let with_other_row = forged(bench(), |_, exhibit| exhibit.input_rows = 0..1);
+    assert_eq!(with_other_row, Err(BadEvidence::OtherRows(1)));
+    let of_another = forged(bench(), |bench, exhibit| *exhibit = honest_exhibit(bench, FOURTH));
+    assert_eq!(of_another, Err(BadEvidence::OtherHop(1)));
+}
+
+#[test]
+fn a_verdict_under_a_loosened_budget_is_refused() {
+    let loose = Budget { false_blame: 0.1, ..Budget::default() };
+    let bench = Bench::with(loose, 1, Class::Bf16, 1);
+    assert_eq!(forged(bench, |_, _| {}), Err(BadEvidence::LooseBudget));
+}
+
+#[test]
+fn honest_probes_dressed_up_as_a_push_are_refused() {
+    let mut bench = Bench::new(Class::Bf16);
+    while bench.verdicts.is_empty() {
+        let x = bench.input(1);
+        let (mut outcome, _) = bench.examine(THIRD, &x, &bench.honest(THIRD, &x), true, None);
+        let Outcome::Probed { reading, direction, .. } = &mut outcome else {
+            panic!("{outcome:?}")
+        };
+        *reading = Reading { sketch: [100; SKETCH_LEN], ..*reading };
+        direction.error.fill(100);
+        bench.report(THIRD, Cause::Injected, outcome);
+    }
+    assert_eq!(recheck(&file_of(&bench)), Err(BadEvidence::Misstated(1)));
+}
+
+#[test]
+fn evidence_publishes_canaries_rather_than_users() {
+    let mut bench = Bench::new(Class::Bf16);
+    let reports = [Cause::LookBack, Cause::Injected].repeat(3).into_iter().map(|cause| {
+        let hit = bench.hit();
+        Report::Audit(bench.audit(THIRD, cause, vec![hit]))
+    });
+    let reports = reports.collect();
+    bench.submit(reports);
+    let steps = bench.verdicts[0].evidence.summary().steps;
+    assert!(steps.len() == 3 && steps.iter().all(|step| step.is_canary));
+}

@@ -1,0 +1,143 @@
+//! Rows beyond the bound: promise 2, and the budget of promise 1.
+
+use hearthmesh_judge::{Budget, coverage};
+use hearthmesh_model::{Class, Matrix, STAGES};
+use hearthmesh_protocol::{Cause, Outcome, Report, VolunteerId};
+use rand::Rng;
+
+use crate::bench::{Bench, THIRD, block_of};
+
+/// Whether a cheater that spoils 93 of 1,850 requests, and then stops, is flagged.
+fn is_caught(seed: u64, share_checked: f64, follows_orders: bool) -> bool {
+    let mut bench = Bench::with(Budget::default(), 1, Class::Bf16, seed);
+    (0..1850).any(|request| {
+        let cause = match bench.rng.random_bool(share_checked) {
+            true => Cause::Drawn,
+            false if follows_orders && bench.orders(THIRD).escrow => Cause::Escrow,
+            false => return false,
+        };
+        let outcome =
+            if request % 20 == 0 { bench.hit() } else { Outcome::Within(bench.reading(0.3)) };
+        bench.report(THIRD, cause, outcome);
+        bench.flagged() == [THIRD]
+    })
+}
+
+#[test]
+fn trap_1_canaries_alone_miss_a_cheater_that_the_draw_and_escrow_catch() {
+    assert!((0..200).filter(|seed| !is_caught(*seed, 0.02, false)).count() > 100);
+    assert!((0..200).all(|seed| is_caught(seed, coverage(), true)));
+}
+
+#[test]
+fn trap_2_a_bad_hop_leaves_no_mark_on_those_after_it() {
+    let mut bench = Bench::new(Class::Fp16);
+    for _ in 0..3 {
+        let (mut x, mut outcomes, mut end_to_end) = (bench.input(64), Vec::new(), Vec::new());
+        let mut untouched = x.clone();
+        for volunteer in (0..STAGES as u32).map(VolunteerId) {
+            let mut y = bench.honest(volunteer, &x);
+            if volunteer == THIRD {
+                y.row_mut(40)[7] += 0.25;
+            }
+            // The obvious design compares each output with what the request should have given.
+            let drifts = block_of(volunteer).drift(&untouched, &y, bench.class);
+            end_to_end.push(drifts[40] > 1.0);
+            untouched = bench.honest(volunteer, &untouched);
+            outcomes.push(bench.examine(volunteer, &x, &y, false, None).0);
+            x = y;
+        }
+        assert_eq!(end_to_end, [false, false, true, true, true, true, true, true]);
+        let audit = bench.audit(VolunteerId(0), Cause::Drawn, outcomes);
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert_eq!((bench.flagged(), bench.judge.tally().hits), (vec![THIRD], 3));
+}
+
+#[test]
+fn trap_2_a_large_request_does_not_dilute_one_bad_value() {
+    let mut bench = Bench::new(Class::Fp16);
+    let x = bench.input(256);
+    let mut y: Matrix = bench.honest(THIRD, &x);
+    y.row_mut(200)[7] += 0.03125;
+    let mean_drift = block_of(THIRD).drift(&x, &y, bench.class).iter().sum::<f32>() / 256.0;
+    assert!(mean_drift < 0.5, "{mean_drift}");
+    let (outcome, _) = bench.examine(THIRD, &x, &y, false, None);
+    assert!(matches!(outcome, Outcome::Beyond { exhibit, .. } if exhibit.row == 200));
+}
+
+/// Honest volunteers that glitch as often as the null allows, under a budget loose enough to see.
+#[test]
+fn trap_4_one_budget_holds_for_a_pool_that_a_fixed_threshold_empties() {
+    const POOLS: u64 = 100;
+    let budget = Budget { false_blame: 0.1, glitch_rate: 1e-3 };
+    let (mut by_threshold, mut pools_with_blame) = (0, 0);
+    for seed in 0..POOLS {
+        let mut bench = Bench::with(budget, 2, Class::Bf16, seed);
+        for volunteer in (0..2 * STAGES as u32).map(VolunteerId) {
+            let reports = (0..2000).map(|_| {
+                let glitches = bench.rng.random_bool(budget.glitch_rate);
+                by_threshold += u64::from(glitches);
+                let outcome =
+                    if glitches { bench.hit() } else { Outcome::Within(Default::default()) };
+                Report::Audit(bench.audit(volunteer, Cause::Drawn, vec![outcome]))
+            });
+            let reports = reports.collect();
+            bench.submit(reports);
+        }
+        pools_with_blame += u64::from(!bench.verdicts.is_empty());
+    }
+    assert!(by_threshold > 20 * POOLS, "{by_threshold}");
+    assert!(pools_with_blame <= POOLS / 10, "{pools_with_blame}");
+}
+
+#[test]
+fn trap_4_a_million_clean_hops_bank_nothing() {
+    let mut bench = Bench::new(Class::Bf16);
+    bench.report_clean(THIRD, Cause::Drawn, 1_000_000);
+    for hits in 1..=3 {
+        assert_eq!(bench.flagged(), [], "before hit {hits}");
+        let hit = bench.hit();
+        bench.report(THIRD, Cause::Drawn, hit);
+        bench.report_clean(THIRD, Cause::Escrow, 900);
+    }
+    assert_eq!(bench.flagged(), [THIRD]);
+}
+
+#[test]
+fn a_stray_glitch_is_looked_into_and_leads_to_nothing() {
+    let mut bench = Bench::new(Class::Bf16);
+    let hit = bench.hit();
+    bench.report(THIRD, Cause::Drawn, hit);
+    assert_eq!(bench.orders(THIRD).look_backs, 1);
+    bench.report_clean(THIRD, Cause::LookBack, 500);
+    bench.report_clean(THIRD, Cause::Escrow, 2000);
+    assert!(bench.orders(THIRD).escrow);
+    bench.report_clean(THIRD, Cause::Escrow, 150);
+    assert!(!bench.orders(THIRD).escrow && bench.verdicts.is_empty());
+}
+
+#[test]
+fn lying_low_or_changing_class_after_each_hit_wipes_no_slate() {
+    let mut bench = Bench::new(Class::Fp32);
+    for class in [Class::Tf32, Class::Fp16, Class::Bf16] {
+        let hit = bench.hit();
+        bench.report(THIRD, Cause::Drawn, hit);
+        bench.report_clean(THIRD, Cause::Escrow, 10_000);
+        bench.class = class;
+        bench.submit(vec![Report::Leave(THIRD), bench.enrolment(THIRD)]);
+    }
+    assert_eq!(bench.flagged(), [THIRD]);
+}
+
+#[test]
+fn three_hits_too_far_apart_to_convict_mean_escrow_for_good() {
+    let mut bench = Bench::with(Budget { false_blame: 1e-6, glitch_rate: 1e-7 }, 1, Class::Bf16, 1);
+    for _ in 0..3 {
+        bench.report_clean(THIRD, Cause::Drawn, 5000);
+        let hit = bench.hit();
+        bench.report(THIRD, Cause::Drawn, hit);
+        bench.report_clean(THIRD, Cause::Escrow, 7000);
+    }
+    assert!(bench.orders(THIRD).escrow && bench.verdicts.is_empty());
+}
