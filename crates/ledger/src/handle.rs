@@ -1,8 +1,9 @@
 //! The ledger as its host sees it: one handle that outlives the replica's faults and restarts.
 
-use std::{convert::Infallible, future::Future, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::Stream;
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -13,10 +14,10 @@ use tokio::{
 
 use crate::{
     Disk, Fault, Head, Machine, Network, Record, Seat,
-    raft::{Command, Runtime},
+    raft::{Command, LEASE, Runtime},
     rejoin::Incarnation,
     replica::Replica,
-    storage::Store,
+    storage::{Store, export},
 };
 
 /// How long a proposer waits. Its command may still commit afterwards.
@@ -138,15 +139,19 @@ impl<M: Machine> Ledger<M> {
         }
     }
 
-    /// On the leader: returns once `command` is synced on a majority and applied here.
-    pub async fn propose(&self, command: Bytes) -> Result<(), Refusal> {
+    /// On the leader: once `command` is synced on a majority and applied here, shows the machine.
+    pub async fn propose<T>(
+        &self,
+        command: Bytes,
+        look: impl FnOnce(&M) -> T,
+    ) -> Result<T, Refusal> {
         let replica = self.replica()?;
         let raft = replica.caught_up().ok_or(Refusal::Rejoining)?;
         if !raft.is_leader() {
             return Err(Refusal::NotLeader(self.leader()));
         }
         match timeout(PROPOSAL_TIMEOUT, raft.client_write(Command(command))).await {
-            Ok(Ok(_)) => Ok(()),
+            Ok(Ok(_)) => Ok(look(&replica.applied.lock().machine)),
             _ => Err(Refusal::NoMajority),
         }
     }
@@ -175,6 +180,18 @@ impl<M: Machine> Ledger<M> {
         Ok(read.into_iter().next().map(|(_, evidence)| evidence))
     }
 
+    /// The bytes of a backup that holds all that was saved when the call began.
+    pub async fn backup(
+        &self,
+    ) -> Result<impl Stream<Item = Result<Bytes, Fault>> + use<M>, Refusal> {
+        let replica = self.replica()?;
+        replica.become_current(self.progress()).await?;
+        let raft = replica.caught_up().ok_or(Refusal::Rejoining)?;
+        let snapshot = raft.with_state_machine(|applier| Box::pin(ready(applier.capture()))).await;
+        let (meta, image) = snapshot.map_err(|_| Refusal::Rejoining)?;
+        Ok(export(replica.peers.store.clone(), meta, image))
+    }
+
     /// The term, if this replica leads, has applied all that earlier leaders committed, and a
     /// majority acknowledged a call that it made `within` the last while. Asks nobody.
     pub fn leading(&self, within: Duration) -> Option<u64> {
@@ -185,6 +202,15 @@ impl<M: Machine> Ledger<M> {
             && metrics.last_applied?.leader_id == metrics.vote.leader_id
             && (replica.seats == 1 || metrics.last_quorum_acked?.elapsed() <= within);
         leads.then_some(metrics.current_term)
+    }
+
+    /// Whether it has lately heard from a majority, or from a leader: a sign of health, no promise.
+    pub fn is_in_touch(&self) -> bool {
+        let contact = || {
+            let metrics = self.replica().ok()?.caught_up()?.metrics();
+            metrics.borrow_watched().last_leader_contact
+        };
+        self.leading(LEASE).is_some() || contact().is_some_and(|at| at.elapsed() <= LEASE)
     }
 
     /// The seat that this replica takes for the leader.

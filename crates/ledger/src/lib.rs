@@ -18,8 +18,8 @@ pub mod wire;
 
 pub use chain::{Draft, Hash, Head, Record};
 pub use handle::{Ledger, Phase, Refusal, Settings, Status};
-pub use peers::Network;
-pub use storage::{Directory, Disk, Fault, Machine};
+pub use peers::{Network, call_timeout};
+pub use storage::{BadBackup, Directory, Disk, Fault, Machine, check_backup};
 
 /// A verifier's place in the pool's list, from 0. It outlives disks, keys and machines.
 pub type Seat = usize;

@@ -41,6 +41,11 @@ const AT_ONCE: Duration = Duration::from_millis(20);
 /// The slowest link between verifiers on which a large call still gets through.
 const SLOWEST_BYTES_PER_MS: u64 = 250;
 
+/// How long the ledger waits for the answer to a request of this size.
+pub fn call_timeout(request_bytes: usize) -> Duration {
+    CALL_TIMEOUT + Duration::from_millis(request_bytes as u64 / SLOWEST_BYTES_PER_MS)
+}
+
 /// Authenticated calls between the seats of one pool. They may be lost, delayed or repeated.
 pub trait Network: Send + Sync + 'static {
     /// Hands `request` to [`Ledger::handle`](crate::Ledger::handle) at `seat`, and returns its
@@ -66,8 +71,7 @@ impl Peers {
     /// Calls a peer. Returns its reply, and which of its lives gave it.
     pub async fn call(&self, seat: Seat, request: Request) -> Option<(Reply, Incarnation)> {
         let request = self.stamp(request).encode();
-        let limit =
-            CALL_TIMEOUT + Duration::from_millis(request.len() as u64 / SLOWEST_BYTES_PER_MS);
+        let limit = call_timeout(request.len());
         let reply = timeout(limit, self.network.call(seat, request)).await.ok()??;
         let Stamped { known, message } = Stamped::decode(&reply)?;
         self.learn(&known).ok()?;

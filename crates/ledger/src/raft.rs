@@ -1,6 +1,6 @@
 //! How openraft is set up: its types, and its timers.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use openraft::{
@@ -19,6 +19,7 @@ const SLOWEST_ROUND_TRIP_MS: u64 = 400;
 /// entries had just gone out, the next one, and its round trip. Followers campaign after 1.5 to 2
 /// leases of silence, which leaves room for one failed election in the 3 s that we allow.
 const LEASE_MS: u64 = 2 * HEARTBEAT_MS + SLOWEST_ROUND_TRIP_MS;
+pub const LEASE: Duration = Duration::from_millis(LEASE_MS);
 
 /// One command for the machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ pub mod gateway;
 pub mod http;
 pub mod operator;
 mod setup;
+pub mod verifier;
 pub mod volunteer;
 
 pub use setup::Trusted;

@@ -1,5 +1,6 @@
 //! One file for each command. Each builds the runtime that suits it.
 
+mod backup;
 mod evidence;
 mod init;
 mod invite;
@@ -7,6 +8,8 @@ mod relay;
 mod self_test;
 mod standing;
 mod token;
+mod verdicts;
+mod verifier;
 mod volunteer;
 
 use anyhow::Result;
@@ -31,6 +34,14 @@ pub enum Command {
     Invite(invite::Args),
     /// Make a token for a user or an operator
     Token(token::Args),
+    /// Run one replica of the ledger
+    Verifier(verifier::Args),
+    /// Copy the ledger of a running pool to a file
+    Backup(backup::BackupArgs),
+    /// Put a backup on a verifier's empty disk, after a majority has lost theirs
+    Restore(backup::RestoreArgs),
+    /// List or follow the verdicts, with an alarm if they ever change
+    Verdicts(verdicts::Args),
     /// Recheck a verdict offline
     Evidence(evidence::Args),
 }
@@ -52,6 +63,10 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
+            Self::Verifier(args) => verifier::run(args),
+            Self::Backup(args) => backup::backup(args),
+            Self::Restore(args) => backup::restore(args),
+            Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
         }
     }

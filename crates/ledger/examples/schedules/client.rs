@@ -53,7 +53,7 @@ impl Pool {
     pub async fn write(&self, seat: Seat, command: Command) -> bool {
         let Some((ledger, process)) = self.running(seat) else { return false };
         let bytes = postcard::to_stdvec(&command).expect("a command");
-        let saved = ledger.propose(bytes.into()).await.is_ok() && process.is_alive();
+        let saved = ledger.propose(bytes.into(), |_| ()).await.is_ok() && process.is_alive();
         if saved {
             self.history.lock().push(Event::Saved(command));
         }

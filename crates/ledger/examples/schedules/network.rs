@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_ledger::{
     Network, Seat,
+    rejoin::Condition,
     wire::{Reply, Request, Stamped, Testimony},
 };
 use rand::Rng;
@@ -101,7 +102,8 @@ fn false_testimony(request: &[u8]) -> Option<Bytes> {
         return None;
     };
     let vote = openraft::impls::leader_id_adv::LeaderId { term: 0, node_id: 0 };
-    let testimony = Testimony { known: known.clone(), damaged: false, vote, last: None };
+    let testimony =
+        Testimony { known: known.clone(), condition: Condition::Whole, vote, last: None };
     Some(Stamped { known, message: Reply::Testimony(testimony) }.encode())
 }
 

@@ -17,7 +17,7 @@ mod survey;
 mod tally;
 
 use serde::{Deserialize, Serialize};
-pub use survey::{Findings, Survey, Testimony};
+pub use survey::{Condition, Findings, Survey, Testimony};
 pub use tally::{Promise, Ruling, Tally};
 
 use crate::Seat;

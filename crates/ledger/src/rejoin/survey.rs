@@ -10,14 +10,26 @@ use serde::{Deserialize, Serialize};
 use super::Incarnations;
 use crate::Seat;
 
+/// What a replica can tell of its own disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Condition {
+    /// It is empty, or peers have shown that it is old, and the replica has not caught up since.
+    #[default]
+    Damaged,
+    /// Nothing shows that it has lost state, though it may have.
+    Whole,
+    /// The operator put a backup on it, and accepts the loss of what no replica holds any more.
+    Restored,
+}
+
 /// What a replica holds: `V` orders votes and `L` orders logs by their last entry, as in Raft.
 /// `L`'s default is the log of a pool that has never had a leader.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Testimony<V, L> {
     /// Whose lives the witness knows of, the asker's new one included.
     pub known: Incarnations,
-    /// The witness can see that it lost state (an empty disk, say) and has not caught up since.
-    pub damaged: bool,
+    /// What it can tell of its disk.
+    pub condition: Condition,
     /// The highest vote that it has given.
     pub vote: V,
     /// Where its log ends.
@@ -76,14 +88,20 @@ impl<V: Copy + Ord, L: Copy + Ord + Default> Survey<V, L> {
         let vote = everyone().map(|t| t.vote).max()?;
         let floor = everyone().map(|t| t.last).max()?;
 
-        // One visible loss is within the promise. With a second, only whole disks are believed.
-        let whole = witnesses.iter().filter(|t| !t.damaged).count();
-        let excused = usize::from(!own.damaged && whole < witnesses.len());
-        let enough = whole + excused >= Self::witnesses_needed(self.heard.len());
+        // One visible loss is within the promise. With a second, only sound disks are believed.
+        let sound = witnesses.iter().filter(|t| t.condition != Condition::Damaged).count();
+        let excused = usize::from(sound < witnesses.len());
+        let needed = Self::witnesses_needed(self.heard.len());
+        let is_unanimous = witnesses.len() + 1 == self.heard.len();
+        let enough = match own.condition {
+            Condition::Whole => sound + excused >= needed,
+            Condition::Damaged => sound >= needed,
+            Condition::Restored => is_unanimous,
+        };
         // A new pool is all empty disks. It takes every seat's word, so one that holds any history
         // stops the others from founding a second.
-        let founding = witnesses.len() + 1 == self.heard.len() && floor == L::default();
-        (enough || founding).then_some(Findings { vote, floor })
+        let is_founding = is_unanimous && floor == L::default();
+        (enough || is_founding).then_some(Findings { vote, floor })
     }
 }
 
@@ -91,13 +109,17 @@ impl<V: Copy + Ord, L: Copy + Ord + Default> Survey<V, L> {
 mod tests {
     use super::*;
 
-    /// Seat 0 surveys. Each letter is a seat: `w` whole, `e` empty, `-` silent.
+    /// Seat 0 surveys. Each letter is a seat: `w` whole, `e` empty, `r` restored, `-` silent.
     fn concludes(seats: &str) -> bool {
         let testimony = |state| Testimony {
             known: Incarnations::new(seats.len()),
-            damaged: state == b'e',
+            condition: match state {
+                b'e' => Condition::Damaged,
+                b'r' => Condition::Restored,
+                _ => Condition::Whole,
+            },
             vote: 0,
-            last: u8::from(state == b'w'),
+            last: u8::from(state != b'e'),
         };
         let mut survey = Survey::new(0, seats.len());
         for (seat, state) in seats.bytes().enumerate().skip(1).filter(|&(_, s)| s != b'-') {
@@ -120,6 +142,12 @@ mod tests {
     fn a_second_visible_loss_is_not_believed() {
         assert!(concludes("weww-") && concludes("eewww"));
         assert!(!concludes("eeww-") && !concludes("weew-") && !concludes("eeeww"));
+    }
+
+    #[test]
+    fn a_restored_disk_waits_for_every_seat() {
+        assert!(concludes("rrrww") && concludes("wrrr-"));
+        assert!(!concludes("rrrw-"));
     }
 
     #[test]

@@ -30,7 +30,7 @@ use crate::{
     Fault, Machine, Network, Record, Seat, Settings,
     peers::{Link, Peers},
     raft::{self, LeaderId, LogId, Types, Vote},
-    rejoin::{Findings, Incarnation, Incarnations, Survey},
+    rejoin::{Condition, Findings, Incarnation, Incarnations, Survey},
     storage::{Applied, Applier, Log, Standing, Store},
     wire::{Reply, Request, Testimony},
 };
@@ -53,10 +53,10 @@ pub struct Replica<M: Machine> {
     pub raft: OnceLock<Raft<Types, Applier<M>>>,
     pub seats: usize,
     caught_up: AtomicBool,
+    rounds: read::Rounds,
     /// The incarnations that are surely on disk.
     saved: Mutex<Incarnations>,
-    /// The part of a snapshot that has arrived, with the leader and place in the log that it is of.
-    arriving: Mutex<((Option<Vote>, Option<LogId>), Vec<u8>)>,
+    arriving: Mutex<serve::Arriving>,
 }
 
 impl<M: Machine> Replica<M> {
@@ -74,9 +74,11 @@ impl<M: Machine> Replica<M> {
         if founded_with != 0 && founded_with != seats {
             return Err(Fault::OtherPool(founded_with));
         }
-        let begin = |Standing { known, whole }: &mut Standing| {
+        let begin = |Standing { known, condition }: &mut Standing| {
             known.0.resize(seats, Incarnation::default());
-            *whole &= outlived <= known.of(seat);
+            if outlived > known.of(seat) && *condition == Condition::Whole {
+                *condition = Condition::Damaged;
+            }
             known.0[seat] = outlived.max(known.of(seat)).next(nonce);
         };
         store.save_standing(begin).await?;
@@ -87,6 +89,7 @@ impl<M: Machine> Replica<M> {
             raft: OnceLock::new(),
             seats,
             caught_up: AtomicBool::new(false),
+            rounds: read::Rounds::default(),
             saved: Mutex::default(),
             arriving: Mutex::default(),
         };
@@ -146,7 +149,7 @@ impl<M: Machine> Replica<M> {
         let contents = self.peers.store.contents();
         Testimony {
             known: contents.standing.known.clone(),
-            damaged: !contents.standing.whole,
+            condition: contents.standing.condition,
             vote: contents.vote.map_or(LeaderId { term: 0, node_id: 0 }, |vote| vote.leader_id),
             // Every log begins with the same entry, which is no history.
             last: contents.last_held().filter(|last| last.index > 0),
@@ -203,7 +206,7 @@ impl<M: Machine> Replica<M> {
             }
         };
         tokio::select! { biased; () = reached => {}, () = lower_floor => {} }
-        self.peers.store.save_standing(|standing| standing.whole = true).await?;
+        self.peers.store.save_standing(|standing| standing.condition = Condition::Whole).await?;
         self.caught_up.store(true, Ordering::Release);
         tracing::info!("the replica has caught up");
         Ok(())

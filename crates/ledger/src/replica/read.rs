@@ -3,12 +3,15 @@
 //! Invariant: a read that succeeds shows everything that any read or proposal, on any replica,
 //! had shown before it began. A majority confirms the leader anew for it: no clock is trusted.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use tokio::{
-    sync::watch,
+    sync::{Mutex, watch},
     time::{sleep, timeout},
 };
 
@@ -22,18 +25,20 @@ use crate::{
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_RETRY: Duration = Duration::from_millis(50);
 
+/// Rounds of asking the leader for a read point.
+#[derive(Default)]
+pub struct Rounds {
+    begun: AtomicU64,
+    /// The latest that succeeded, and its point. Locked by whoever is asking.
+    latest: Mutex<(u64, (u64, Head))>,
+}
+
 impl<M: Machine> Replica<M> {
     /// Waits until this replica has applied all that was committed when the call began.
     pub async fn become_current(&self, mut progress: watch::Receiver<()>) -> Result<(), Refusal> {
         self.caught_up().ok_or(Refusal::Rejoining)?;
-        // Boxed, because openraft's futures nest deeply enough to reach the compiler's limit.
         let reach_read_point = async {
-            let (entries, head) = loop {
-                match self.ask_leader().boxed().await {
-                    Some(point) => break point,
-                    None => sleep(READ_RETRY).await,
-                }
-            };
+            let (entries, head) = self.find_read_point().await;
             let is_there = || {
                 let applied = self.applied.lock();
                 applied.meta.last_log_id.next_index() >= entries && applied.head.count >= head.count
@@ -58,6 +63,22 @@ impl<M: Machine> Replica<M> {
         self.caught_up()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
         let applied = self.applied.lock();
         Some((applied.meta.last_log_id.next_index(), applied.head))
+    }
+
+    /// Readers who arrive while one is asking share the next round, so a flood of them costs the
+    /// leader one round at a time from each replica.
+    async fn find_read_point(&self) -> (u64, Head) {
+        let arrived_after = self.rounds.begun.load(Ordering::SeqCst);
+        let mut latest = self.rounds.latest.lock().await;
+        while latest.0 <= arrived_after {
+            let round = self.rounds.begun.fetch_add(1, Ordering::SeqCst) + 1;
+            // Boxed, because openraft's futures nest deeply enough to reach the compiler's limit.
+            match self.ask_leader().boxed().await {
+                Some(point) => *latest = (round, point),
+                None => sleep(READ_RETRY).await,
+            }
+        }
+        latest.1
     }
 
     async fn ask_leader(&self) -> Option<(u64, Head)> {

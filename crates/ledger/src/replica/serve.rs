@@ -6,12 +6,21 @@ use openraft::Snapshot;
 use super::Replica;
 use crate::{
     Machine, Record,
+    raft::{LogId, Vote},
     storage::Image,
     wire::{Piece, Reply, Request, Stamped, Testimony},
 };
 
 /// Far above the judge's state for ten times the planned pool.
 const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
+
+/// The part of a snapshot that has come so far.
+#[derive(Default)]
+pub struct Arriving {
+    /// Who sends it, and where in the log it was taken.
+    snapshot: (Option<Vote>, Option<LogId>),
+    state: Vec<u8>,
+}
 
 impl<M: Machine> Replica<M> {
     /// Answers a peer's call.
@@ -75,7 +84,7 @@ impl<M: Machine> Replica<M> {
         let raft = self.raft.get()?;
         let Piece { vote, meta, head, offset, bytes, is_last } = piece;
         let state = {
-            let (snapshot, state) = &mut *self.arriving.lock();
+            let Arriving { snapshot, state } = &mut *self.arriving.lock();
             let this = (Some(vote), meta.last_log_id);
             if offset == 0 {
                 (*snapshot, *state) = (this, Vec::new());

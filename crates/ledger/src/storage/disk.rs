@@ -101,16 +101,33 @@ impl Directory {
     fn file(&self) -> PathBuf {
         self.0.join("ledger.redb")
     }
+
+    /// Has `fill` write a new database, which takes the place of the present one only when whole.
+    pub(super) fn replace<T, E: From<Fault>>(
+        &self,
+        fill: impl FnOnce(&Database) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let partial = self.file().with_extension("partial");
+        let make = || -> Result<_, Fault> {
+            File::create(&partial)?;
+            Ok(Database::create(&partial)?)
+        };
+        let filled = fill(&make()?)?;
+        fs::rename(&partial, self.file()).and_then(|()| self.sync_names()).map_err(Fault::from)?;
+        Ok(filled)
+    }
+
+    /// A synced file can still vanish in a power cut if the names that lead to it are not.
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.canonicalize()?.ancestors().take(2).try_for_each(|name| File::open(name)?.sync_all())
+    }
 }
 
 impl Disk for Directory {
     fn open(&self, builder: &Builder) -> Result<Database, Fault> {
         fs::create_dir_all(&self.0)?;
         let database = builder.create(self.file())?;
-        // A synced file can still vanish in a power cut if the names that lead to it are not.
-        for directory in self.0.canonicalize()?.ancestors().take(2) {
-            File::open(directory)?.sync_all()?;
-        }
+        self.sync_names()?;
         Ok(database)
     }
 

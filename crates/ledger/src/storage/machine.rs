@@ -9,7 +9,6 @@
 
 use std::{error::Error, io, sync::Arc};
 
-use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
@@ -82,6 +81,15 @@ impl<M: Machine> Applier<M> {
         self.applied.clone()
     }
 
+    /// A snapshot of the state. Whoever holds the applier is between two entries.
+    pub fn capture(&self) -> (SnapshotMeta, Image) {
+        let applied = self.applied.lock();
+        (
+            applied.meta.clone(),
+            Image { head: applied.head, state: applied.machine.snapshot().into() },
+        )
+    }
+
     fn restore(&self, meta: SnapshotMeta, image: &Image) -> Result<(), Fault> {
         let mut applied = self.applied.lock();
         let restored = applied.machine.restore(&image.state);
@@ -150,9 +158,8 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
             return None;
         }
         self.bytes_since_snapshot = 0;
-        let applied = self.applied.lock();
-        let image = Image { head: applied.head, state: Bytes::from(applied.machine.snapshot()) };
-        Some(Unsaved { store: self.store.clone(), meta: applied.meta.clone(), image })
+        let (meta, image) = self.capture();
+        Some(Unsaved { store: self.store.clone(), meta, image })
     }
 
     async fn get_snapshot_builder(&mut self) -> Unsaved {

@@ -6,6 +6,7 @@
 //! - Nothing is promised to a peer until its [`Synced`] has resolved.
 //! - After the first fault nothing more is written: the replica starts again from its disk.
 
+mod backup;
 mod disk;
 mod log;
 mod machine;
@@ -15,6 +16,7 @@ mod tables;
 
 use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
+pub use backup::{BadBackup, check_backup, export};
 use bytes::Bytes;
 pub use disk::{Directory, Disk, Fault};
 pub use log::Log;
@@ -29,7 +31,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::{
     Head, Record,
     raft::{Entry, LogId, SnapshotMeta, Types, Vote},
-    rejoin::Incarnations,
+    rejoin::{Condition, Incarnations},
 };
 
 /// Changes that may wait for the disk. Beyond this, Raft waits too.
@@ -52,8 +54,7 @@ pub struct Contents {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub known: Incarnations,
-    /// False on an empty disk, or one known to be old, until the replica has caught up.
-    pub whole: bool,
+    pub condition: Condition,
 }
 
 /// The machine's state at one point of the log, and the verdicts that it had reached by then.

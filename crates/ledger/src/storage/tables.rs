@@ -152,7 +152,7 @@ fn existing<T>(table: Result<T, redb::TableError>) -> Result<Option<T>, Fault> {
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every stored type can be encoded")
 }
 

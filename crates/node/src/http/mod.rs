@@ -1,11 +1,13 @@
 //! What the HTTP side of every role shares: the server, errors, tokens, health and metrics.
 
+mod client;
 mod monitor;
 mod problem;
 mod server;
 mod stall;
 mod tls;
 
+pub use client::get;
 pub use monitor::{Metric, Monitored, monitoring};
 pub use problem::{Problem, bearer, operator_only};
 pub use server::serve;

@@ -3,17 +3,15 @@
 //! Invariant: nothing that is fetched is believed for where it came from. The invitation pins the
 //! authority's key, the authority signs the pool file, and that holds the model's hash.
 
-use std::{fs, io, path::PathBuf, time::Duration};
+use std::{fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Invitation, Name, Pool, SignedPool, Standing, decode};
 use serde::{Deserialize, Serialize};
-use ureq::{Agent, Body};
 
-use crate::operator::PoolDir;
+use crate::{http::get, operator::PoolDir};
 
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Twice the stand-in's weights, for each square of the width.
 const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = 2 * 8 * 6 * 4;
 
@@ -83,31 +81,18 @@ impl Home {
 }
 
 fn download(dir: &PoolDir, url: &str, invitation: &Invitation) -> Result<()> {
-    let signed = get(&format!("{url}/v1/join/pool"), Some(invitation))?.read_to_vec()?;
+    let word = invitation.to_string();
+    let signed = get(&format!("{url}/v1/join/pool"), Some(&word))?.read_to_vec()?;
     let pool = decode::<SignedPool>(&signed)?.check(invitation)?;
     fs::create_dir_all(&dir.0)?;
     if !Model::open(dir.model_file()).is_ok_and(|model| model.id() == pool.model) {
         let partial = dir.model_file().with_extension("partial");
         let limit_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2) + (1 << 20);
-        let body = get(&format!("{url}/v1/join/model"), Some(invitation))?.into_with_config();
+        let body = get(&format!("{url}/v1/join/model"), Some(&word))?.into_with_config();
         io::copy(&mut body.limit(limit_bytes).reader(), &mut fs::File::create(&partial)?)?;
         fs::rename(partial, dir.model_file())?;
     }
     let partial = dir.pool_file().with_extension("partial");
     fs::write(&partial, pool.to_toml())?;
     Ok(fs::rename(partial, dir.pool_file())?)
-}
-
-fn get(url: &str, invitation: Option<&Invitation>) -> Result<Body> {
-    let timeout = Some(ANSWER_TIMEOUT);
-    let config = Agent::config_builder().timeout_connect(timeout).timeout_recv_response(timeout);
-    let mut request = config.proxy(None).http_status_as_error(false).build().new_agent().get(url);
-    if let Some(invitation) = invitation {
-        request = request.header("Authorization", format!("Bearer {invitation}"));
-    }
-    let (head, mut body) = request.call()?.into_parts();
-    if !head.status.is_success() {
-        return Err(anyhow!("{}: {:.300}", head.status, body.read_to_string()?));
-    }
-    Ok(body)
 }

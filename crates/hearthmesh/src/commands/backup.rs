@@ -1,0 +1,79 @@
+//! `hearthmesh backup` and `hearthmesh restore`: the ledger, to and from one file.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail};
+use hearthmesh_ledger::{Directory, Head, check_backup};
+use hearthmesh_node::{
+    http::get,
+    operator::{Grant, Rights, TokenKey, fresh_serial},
+};
+
+use super::Outcome;
+use crate::settings::OperatorArgs;
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// Where to write it. It holds open cases, so keep it as secret as the pool's secret
+    file: PathBuf,
+    #[command(flatten)]
+    pool: OperatorArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// What `hearthmesh backup` wrote
+    file: PathBuf,
+    /// The data directory of a stopped verifier that has lost its ledger
+    #[arg(long, env = "HEARTHMESH_DATA_DIR", value_name = "DIR")]
+    data_dir: PathBuf,
+}
+
+pub fn backup(args: BackupArgs) -> Result<Outcome> {
+    let (pool, secret) = args.pool.load()?;
+    let (serial, rights) = (fresh_serial(), Rights::Operator);
+    let grant = Grant { user: "backup", serial, requests_per_s: 0, rights };
+    let token = TokenKey::new(&secret).issue(grant)?;
+    // An earlier backup of that name stays until the new one has been read back whole.
+    let partial = args.file.with_added_extension("partial");
+    for verifier in &pool.verifiers {
+        match download(&verifier.url, &token, &partial) {
+            Ok(head) => {
+                fs::rename(&partial, &args.file)?;
+                println!(
+                    "Saved {} verdicts and the judge's state in {}.",
+                    head.count,
+                    args.file.display()
+                );
+                return Ok(Outcome::Fine);
+            }
+            Err(error) => eprintln!("No backup from {}: {error:#}", verifier.url),
+        }
+    }
+    fs::remove_file(partial).ok();
+    bail!("no verifier gave a backup; that takes a running majority")
+}
+
+fn download(url: &str, token: &str, to: &Path) -> Result<Head> {
+    let body = get(&format!("{}/v1/backup", url.trim_end_matches('/')), Some(token))?;
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(to);
+    let mut file = file.with_context(|| format!("cannot write {}", to.display()))?;
+    io::copy(&mut body.into_reader(), &mut file)?;
+    file.sync_all()?;
+    Ok(check_backup(BufReader::new(File::open(to)?))?)
+}
+
+pub fn restore(args: RestoreArgs) -> Result<Outcome> {
+    let (file, directory) = (args.file.display(), args.data_dir.display());
+    let backup = File::open(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let head = Directory::new(&args.data_dir).restore(BufReader::new(backup));
+    let head = head.with_context(|| format!("cannot restore {file} into {directory}"))?;
+    println!("Restored {} verdicts into {directory}.", head.count);
+    println!("Now start every verifier: this one waits for them all, in case one has more.");
+    Ok(Outcome::Fine)
+}

@@ -1,0 +1,127 @@
+//! Backups: a snapshot and its verdicts, as one stream of bytes.
+//!
+//! After [`MAGIC`] come frames, each a length, a hash and that many bytes: first the snapshot, then
+//! verdicts with their evidence, until the chain has reached the snapshot's head.
+
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use redb::Database;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{Change, Directory, Fault, Image, Standing, Store, tables};
+use crate::{
+    Head, Record,
+    raft::{SnapshotMeta, Vote},
+    rejoin::{Condition, Incarnations},
+    wire::PIECE_BYTES,
+};
+
+const MAGIC: &[u8; 20] = b"hearthmesh backup 1\n";
+
+/// Why a backup cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum BadBackup {
+    /// It is something else, or is cut short or changed.
+    #[error("it is not a whole backup of a ledger")]
+    Damaged,
+    /// Restoring would destroy a ledger.
+    #[error("the directory holds a ledger, which may be newer; to replace it, move it away first")]
+    Occupied,
+    /// A disk failed.
+    #[error(transparent)]
+    Disk(#[from] Fault),
+}
+
+/// The bytes of a backup that holds this snapshot.
+pub fn export(
+    store: Arc<Store>,
+    meta: SnapshotMeta,
+    image: Image,
+) -> impl Stream<Item = Result<Bytes, Fault>> + Send + 'static {
+    let count = image.head.count;
+    let verdicts = stream::try_unfold((store, 0), move |(store, sent)| async move {
+        if sent == count {
+            return Ok(None);
+        }
+        let verdicts = store.evidence(sent + 1..=count, PIECE_BYTES).await?;
+        Ok(Some((frame(&verdicts), (store, sent + verdicts.len() as u64))))
+    });
+    stream::iter([Ok(Bytes::from_static(MAGIC)), Ok(frame(&(meta, image)))]).chain(verdicts)
+}
+
+/// Reads a whole backup, and returns the head of its chain.
+pub fn check_backup(backup: impl Read) -> Result<Head, BadBackup> {
+    Ok(unpack(backup, |_| Ok(()))?.1.head)
+}
+
+impl Directory {
+    /// Fills an empty directory from a backup, and returns the head of its chain. That is the
+    /// operator's word that the pool may go on from there, if no other replica has more.
+    pub fn restore(&self, backup: impl Read) -> Result<Head, BadBackup> {
+        // Stays open, and so locked, to keep a verifier from running here meanwhile.
+        let (_present, contents) = tables::open(self)?;
+        if contents.last_held().is_some_and(|last| last.index > 0) {
+            return Err(BadBackup::Occupied);
+        }
+        self.replace(|database: &Database| {
+            let save = |verdicts| tables::commit(database, &[Change::Verdicts(verdicts)]);
+            let (meta, image) = unpack(backup, save)?;
+            let (last, head) = (meta.last_log_id.ok_or(BadBackup::Damaged)?, image.head);
+            let known = Incarnations::new(meta.last_membership.voter_ids().count());
+            let changes = [
+                Change::Standing(Standing { known, condition: Condition::Restored }),
+                Change::Vote(Vote::new(last.leader_id.term + 1, 0)),
+                Change::Snapshot(meta, image),
+                Change::Purge(last),
+            ];
+            tables::commit(database, &changes)?;
+            Ok(head)
+        })
+    }
+}
+
+fn unpack(
+    mut backup: impl Read,
+    mut keep: impl FnMut(Vec<(Record, Bytes)>) -> Result<(), Fault>,
+) -> Result<(SnapshotMeta, Image), BadBackup> {
+    if read_array(&mut backup).ok().as_ref() != Some(MAGIC) {
+        return Err(BadBackup::Damaged);
+    }
+    let (meta, image): (SnapshotMeta, Image) = unframe(&mut backup).ok_or(BadBackup::Damaged)?;
+    let mut head = Head::default();
+    while head != image.head {
+        let verdicts: Vec<(Record, Bytes)> = unframe(&mut backup).ok_or(BadBackup::Damaged)?;
+        for (record, evidence) in &verdicts {
+            if !head.leads_to(record) || !record.covers(evidence) {
+                return Err(BadBackup::Damaged);
+            }
+            head = record.head();
+        }
+        keep(verdicts)?;
+    }
+    Ok((meta, image))
+}
+
+fn frame(value: &impl Serialize) -> Bytes {
+    let bytes = tables::encode(value);
+    let length = (bytes.len() as u64).to_le_bytes();
+    [&length[..], blake3::hash(&bytes).as_bytes(), &bytes].concat().into()
+}
+
+fn unframe<T: DeserializeOwned>(backup: &mut impl Read) -> Option<T> {
+    let length = u64::from_le_bytes(read_array(backup).ok()?);
+    let hash: [u8; 32] = read_array(backup).ok()?;
+    let mut bytes = Vec::new();
+    backup.take(length).read_to_end(&mut bytes).ok()?;
+    (blake3::hash(&bytes) == hash).then(|| postcard::from_bytes(&bytes).ok())?
+}
+
+fn read_array<const BYTES: usize>(from: &mut impl Read) -> io::Result<[u8; BYTES]> {
+    let mut array = [0; BYTES];
+    from.read_exact(&mut array).map(|()| array)
+}

@@ -1,0 +1,44 @@
+//! The judge, as the ledger's state machine: a command is a batch, and a verdict's evidence is sealed
+//! with the authority's key. Ed25519 is deterministic, so every replica writes the same file.
+
+use std::error::Error;
+
+use hearthmesh_judge::{Judge, Verdict};
+use hearthmesh_ledger::{Draft, Machine};
+use hearthmesh_protocol::{Batch, Identity, decode, encode};
+
+use super::Decision;
+
+pub struct Court {
+    pub judge: Judge,
+    authority: Identity,
+}
+
+impl Court {
+    pub fn new(authority: Identity) -> Self {
+        Self { judge: Judge::default(), authority }
+    }
+}
+
+impl Machine for Court {
+    fn apply(&mut self, command: &[u8]) -> Vec<Draft> {
+        // The leader read it before proposing it, so this replica runs another version. To skip it
+        // would leave this judge quietly different from the others.
+        let batch: Batch = decode(command).expect("every verifier runs the same version");
+        let draft = |Verdict { kind, name, time_ms, evidence, .. }| {
+            let decision =
+                Decision { kind, volunteer: name, time_ms, ground: evidence.summary().ground };
+            Draft { body: decision.body(), evidence: evidence.seal(&self.authority) }
+        };
+        self.judge.apply(&batch).into_iter().map(draft).collect()
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        encode(&self.judge).into()
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result<(), Box<dyn Error + Send + Sync>> {
+        self.judge = decode(snapshot)?;
+        Ok(())
+    }
+}

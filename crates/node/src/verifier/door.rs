@@ -1,0 +1,144 @@
+//! Calls that come over links: the other verifiers' for the ledger, and the gateways'.
+//!
+//! Invariants:
+//! - Only keys that the pool file lists as verifiers or gateways get a link, and a gateway speaks
+//!   only for itself.
+//! - A gateway's lease is renewed only by a leader that a majority has lately acknowledged.
+//! - Each kind of call has its own bound, so a flood of public reads cannot hold up a commit.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
+use bytes::Bytes;
+use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
+use hearthmesh_ledger::Ledger;
+use hearthmesh_protocol::{
+    Batch, Peer, Pool, Progress, PublicKey, Settled, decode, encode,
+    message::{Page, ToVerifier, Unavailable},
+};
+use hearthmesh_transport::{Admission, Handler, Link, Reply};
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time::Instant};
+use tower_service::Service;
+
+use super::Court;
+
+/// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
+const MAX_FRAME_BYTES: usize = 32 << 20;
+
+/// Calls of one kind that may be under way. Further ones are declined.
+const MAX_CALLS: usize = 512;
+
+pub struct Door {
+    pool: Arc<Pool>,
+    ledger: Ledger<Court>,
+    router: Router,
+    started: Instant,
+    clock: Mutex<Option<Clock>>,
+    ledger_calls: Arc<Semaphore>,
+    submissions: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
+}
+
+impl Door {
+    pub fn new(pool: Arc<Pool>, ledger: Ledger<Court>, router: Router) -> Self {
+        let room = || Arc::new(Semaphore::new(MAX_CALLS));
+        Self {
+            pool,
+            ledger,
+            router: router.with_state(()),
+            started: Instant::now(),
+            clock: Mutex::new(None),
+            ledger_calls: room(),
+            submissions: room(),
+            reads: room(),
+        }
+    }
+
+    fn on_gateway_call(&self, gateway: usize, call: ToVerifier, reply: Reply) {
+        match call {
+            ToVerifier::Progress(progress) if usize::from(progress.gateway) == gateway => {
+                reply.send(encode(&self.settle(progress).ok_or_else(|| unavailable(&self.ledger))));
+            }
+            ToVerifier::Submit(batch) if usize::from(batch.id.gateway) == gateway => {
+                let ledger = self.ledger.clone();
+                answer_later(&self.submissions, reply, async move {
+                    encode(&submit(&ledger, &batch).await.ok_or_else(|| unavailable(&ledger)))
+                });
+            }
+            ToVerifier::Read(path) => {
+                let (ledger, router) = (self.ledger.clone(), self.router.clone());
+                answer_later(&self.reads, reply, async move {
+                    encode(&read(router, &path).await.ok_or_else(|| unavailable(&ledger)))
+                });
+            }
+            _ => tracing::warn!(gateway, "a gateway spoke for another: do the pool files differ?"),
+        }
+    }
+
+    fn settle(&self, progress: Progress) -> Option<Settled> {
+        let term = self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))?;
+        let now_ms = self.started.elapsed().as_millis() as u64;
+        let version = progress.roster_version;
+        let roster = self.ledger.peek(|court, _| court.judge.roster_since(version)).ok()?;
+        let mut clock = self.clock.lock();
+        clock.take_if(|clock| clock.term() != term);
+        let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));
+        clock.handle(now_ms, progress, roster)
+    }
+}
+
+impl Handler for Door {
+    fn admit(&self, peer: &PublicKey) -> Admission {
+        match self.pool.verifiers.iter().chain(&self.pool.gateways).any(|p| p.key == *peer) {
+            true => Admission::Member { frame_limit_bytes: MAX_FRAME_BYTES },
+            false => Admission::Refuse,
+        }
+    }
+
+    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
+        let Some(reply) = reply else { return };
+        match Peer::index_in(&self.pool.gateways, link.peer()) {
+            Some(gateway) => match decode(&body) {
+                Ok(call) => self.on_gateway_call(gateway, call, reply),
+                Err(error) => tracing::warn!(gateway, %error, "a gateway runs another version"),
+            },
+            None => {
+                let ledger = self.ledger.clone();
+                answer_later(&self.ledger_calls, reply, async move { ledger.handle(&body).await });
+            }
+        }
+    }
+}
+
+fn answer_later(
+    room: &Arc<Semaphore>,
+    reply: Reply,
+    answer: impl Future<Output = Bytes> + Send + 'static,
+) {
+    let Ok(place) = room.clone().try_acquire_owned() else { return };
+    tokio::spawn(async move {
+        reply.send(answer.await);
+        drop(place);
+    });
+}
+
+fn unavailable(ledger: &Ledger<Court>) -> Unavailable {
+    Unavailable { leader: ledger.leader().map(|seat| seat as u16) }
+}
+
+/// Saves a batch. Returns a version of the roster that shows all that came of it.
+async fn submit(ledger: &Ledger<Court>, batch: &Batch) -> Option<u64> {
+    ledger.propose(encode(batch), |court| court.judge.roster().version).await.ok()
+}
+
+/// `None` if this replica refuses, so that the gateway tries another.
+async fn read(mut router: Router, path: &str) -> Option<Page> {
+    let Ok(response) = router.call(Request::get(path).body(Body::empty()).ok()?).await;
+    let (head, body) = response.into_parts();
+    let content_type = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let content_type = content_type.unwrap_or("text/plain").to_owned();
+    let body = axum::body::to_bytes(body, MAX_FRAME_BYTES).await.ok()?;
+    let page = Page { status: head.status.as_u16(), content_type, body };
+    (!head.status.is_server_error()).then_some(page)
+}

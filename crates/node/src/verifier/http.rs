@@ -1,0 +1,104 @@
+//! A verifier's HTTP API. Gateways pass on its answers as they are.
+//!
+//! Invariant: whatever is said of verdicts comes from a linearizable read; otherwise it is a 503.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    body::Body,
+    extract::{
+        Path, Query, State,
+        rejection::{PathRejection, QueryRejection},
+    },
+    http::HeaderMap,
+    routing::get,
+};
+use bytes::Bytes;
+use hearthmesh_ledger::{Ledger, Phase, Record, Refusal};
+use hearthmesh_protocol::{Identity, Pool};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Checkpoint, Court, Listing, Verdict};
+use crate::{
+    Trusted,
+    http::{Problem, bearer, operator_only},
+    operator::TokenKey,
+};
+
+struct Api {
+    ledger: Ledger<Court>,
+    pool: Arc<Pool>,
+    identity: Identity,
+    tokens: TokenKey,
+}
+
+pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
+    let (pool, identity) = (node.pool.clone(), node.identity.clone());
+    Router::new()
+        .route("/v1/verdicts", get(verdicts))
+        .route("/v1/verdicts/{index}/evidence", get(evidence))
+        .route("/v1/checkpoint", get(checkpoint))
+        .route("/v1/replica", get(replica))
+        .route("/v1/backup", get(backup))
+        .with_state(Arc::new(Api { ledger, pool, identity, tokens: TokenKey::new(&node.secret) }))
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        Self::unavailable(refusal)
+    }
+}
+
+#[derive(Deserialize)]
+struct After {
+    #[serde(default)]
+    after: usize,
+}
+
+async fn verdicts(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<After>, QueryRejection>,
+) -> Result<Json<Listing>, Problem> {
+    let advice = "`after` is the index of the last verdict that you have, or 0";
+    let Query(After { after }) = query.map_err(|_| Problem::bad_request(advice))?;
+    let records = api.ledger.read(|_, all| all.get(after..).unwrap_or_default().to_vec()).await?;
+    Ok(Json(Listing { verdicts: records.iter().map(Verdict::of).collect() }))
+}
+
+async fn evidence(
+    State(api): State<Arc<Api>>,
+    path: Result<Path<u64>, PathRejection>,
+) -> Result<Bytes, Problem> {
+    let Path(index) = path.map_err(|_| Problem::bad_request("a verdict's index is a number"))?;
+    let evidence = api.ledger.evidence(index).await?;
+    evidence.ok_or_else(|| Problem::not_found(format_args!("there is no verdict {index}")))
+}
+
+async fn checkpoint(State(api): State<Arc<Api>>) -> Result<Json<Checkpoint>, Problem> {
+    let head = api.ledger.read(|_, all| all.last().map(Record::head).unwrap_or_default()).await?;
+    Ok(Json(Checkpoint::sign(head, &api.pool, &api.identity)))
+}
+
+/// Its own view of itself. The length of its log is left out: that would show when hits are made.
+async fn replica(State(api): State<Arc<Api>>) -> Json<Value> {
+    let status = api.ledger.status();
+    let (phase, fault) = match status.phase {
+        Phase::Surveying => ("surveying", None),
+        Phase::CatchingUp => ("catching-up", None),
+        Phase::Following(_) => ("following", None),
+        Phase::Leading => ("leading", None),
+        Phase::Failed(fault) => ("failed", Some(fault)),
+    };
+    let (leader, term, verdicts) = (api.ledger.leader(), status.term, status.head.count);
+    Json(
+        json!({ "phase": phase, "fault": fault, "leader": leader, "term": term, "verdicts": verdicts }),
+    )
+}
+
+async fn backup(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<Body, Problem> {
+    let revoked = api.ledger.read(|court, _| court.judge.roster().revoked_tokens.clone()).await?;
+    operator_only(bearer(&headers, &api.tokens, |serial| revoked.contains(&serial))?)?;
+    Ok(Body::from_stream(api.ledger.backup().await?))
+}

@@ -1,0 +1,56 @@
+//! The verifier: one replica of the ledger, with the judge as its state machine.
+//!
+//! Its links carry the ledger's own calls (`seats`) and the gateways' (`door`). Its HTTP API shows
+//! the verdicts to anyone, and a [`Reader`] checks that they never change.
+
+mod court;
+mod door;
+mod http;
+mod monitor;
+mod published;
+mod reader;
+mod seats;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use hearthmesh_ledger::{Directory, Ledger, Settings};
+use hearthmesh_protocol::Peer;
+use hearthmesh_transport::{Config, Endpoint};
+pub use published::{Checkpoint, Decision, Listing, Verdict};
+pub use reader::{Alarm, Reader};
+
+use self::{court::Court, door::Door, seats::Seats};
+use crate::Trusted;
+
+/// Short, so that a healed partition is noticed well within promise 4's 5 s.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Runs a verifier. Ends only if it cannot listen: on a fault of its disk it keeps trying.
+pub async fn run(node: Trusted) -> Result<()> {
+    let verifiers = &node.pool.verifiers;
+    let seat = Peer::index_in(verifiers, node.identity.public_key())
+        .context("the pool file does not list this key among its verifiers")?;
+    let endpoint = Endpoint::bind(Config { dial_timeout: DIAL_TIMEOUT, ..node.links() }).await;
+    let endpoint = endpoint.with_context(|| {
+        format!("cannot take links at {}; free that port, or give --listen another", node.listen)
+    })?;
+
+    let authority = node.secret.authority();
+    let (ledger, replica) = Ledger::new(
+        Settings::new(seat, verifiers.len(), rand::random()),
+        Arc::new(Directory::new(&node.data_dir)),
+        Arc::new(Seats::new(endpoint.clone(), verifiers)),
+        move || Court::new(authority.clone()),
+    );
+    let router = http::router(&node, ledger.clone()).merge(monitor::router(
+        &node.secret,
+        ledger.clone(),
+        endpoint.clone(),
+    ));
+    endpoint.serve(Arc::new(Door::new(node.pool.clone(), ledger, router.clone())));
+    tokio::select! {
+        never = replica => match never {},
+        ended = crate::http::serve(&node, router) => ended,
+    }
+}
