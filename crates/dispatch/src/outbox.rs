@@ -45,11 +45,13 @@ impl Outbox {
         Batch { id, time_ms, entropy, reports: std::mem::take(&mut self.reports) }
     }
 
-    pub(crate) fn handle_saved(&mut self, id: BatchId, roster_version: u64) {
-        if id.incarnation == self.next.incarnation {
+    pub(crate) fn handle_saved(&mut self, id: BatchId, roster_version: u64) -> bool {
+        let own = id.incarnation == self.next.incarnation;
+        if own {
             self.saved.pop_back_if(|(_, version)| *version == roster_version);
             self.saved.push_back((id.sequence, roster_version));
         }
+        own
     }
 
     /// Every live gateway, this one included, has acted on this version of the roster.

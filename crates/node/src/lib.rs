@@ -1,5 +1,6 @@
 //! The four roles: gateway, volunteer, auditor and verifier.
 
+pub mod auditor;
 pub mod gateway;
 pub mod http;
 pub mod operator;

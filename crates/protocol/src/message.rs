@@ -162,6 +162,8 @@ pub struct EscortOrder {
     pub stage: Stage,
     /// The suspect's class, so that the dither reaches its roundings.
     pub class: Class,
+    /// Whether the suspect is dialled over QUIC; the escort should look no different.
+    pub quic: bool,
 }
 
 /// Which hops of a trip to recompute, and how to go about it.

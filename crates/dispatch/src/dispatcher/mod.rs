@@ -13,9 +13,10 @@ use std::sync::Arc;
 
 pub use audits::{AuditOrder, Conclusion, Release};
 use hearthmesh_judge::UNSETTLED_MAX;
+use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    Batch, BatchId, Progress, Report, RequestId, Roster, RosterUpdate, Route, Settled, Stage,
-    StageSet, VolunteerId, message::EscortOrder,
+    Address, Batch, BatchId, Progress, Report, RequestId, Roster, RosterUpdate, Route, Settled,
+    Stage, StageSet, VolunteerId, message::EscortOrder,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -307,9 +308,19 @@ impl Dispatcher {
         due.then(|| self.outbox.seal(time_ms, self.rng.random()))
     }
 
-    /// The ledger saved a batch, after which the roster had this version.
-    pub fn handle_saved(&mut self, batch: BatchId, roster_version: u64) {
-        self.outbox.handle_saved(batch, roster_version);
+    /// The ledger saved a batch, after which the roster had this version. False if an earlier
+    /// incarnation made the batch.
+    pub fn handle_saved(&mut self, batch: BatchId, roster_version: u64) -> bool {
+        self.outbox.handle_saved(batch, roster_version)
+    }
+
+    /// How many seated volunteers of each stage can be given work.
+    pub fn reachable(&self) -> [usize; STAGES] {
+        let can_work = |id| self.volunteers.each.get(id).is_some_and(|v| v.can_work());
+        self.roster()
+            .seats
+            .each_ref()
+            .map(|seats| seats.iter().flatten().filter(|id| can_work(*id)).count())
     }
 
     /// The roster that this gateway follows.
@@ -339,7 +350,8 @@ impl Dispatcher {
         let orders = self.volunteers.suspects.iter().filter_map(|suspect| {
             let member = self.roster().members.get(&suspect.id)?;
             let (case, stage) = (member.orders.probe?, Stage::previous(suspect.stage)?);
-            Some(EscortOrder { suspect: suspect.id, case, stage, class: member.class })
+            let quic = matches!(member.address, Address::Quic(_));
+            Some(EscortOrder { suspect: suspect.id, case, stage, class: member.class, quic })
         });
         orders.collect()
     }

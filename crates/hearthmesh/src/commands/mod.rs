@@ -1,7 +1,9 @@
 //! One file for each command. Each builds the runtime that suits it.
 
+mod auditor;
 mod backup;
 mod evidence;
+mod gateway;
 mod init;
 mod invite;
 mod relay;
@@ -20,6 +22,10 @@ use tokio::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Serve users
+    Gateway(gateway::Args),
+    /// Recompute the hops that gateways pick
+    Auditor(auditor::Args),
     /// Serve one stage of a pool from this machine
     Volunteer(Box<volunteer::Args>),
     /// Find this machine's hardware class, or learn that it would be flagged
@@ -56,6 +62,8 @@ pub enum Outcome {
 impl Command {
     pub fn run(self) -> Result<Outcome> {
         match self {
+            Self::Gateway(args) => gateway::run(args),
+            Self::Auditor(args) => auditor::run(args),
             Self::Volunteer(args) => volunteer::run(*args),
             Self::SelfTest(args) => self_test::run(args),
             Self::Standing(args) => standing::run(args),

@@ -1,0 +1,29 @@
+//! `hearthmesh gateway`: serves users.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use hearthmesh_node::{Trusted, gateway, operator::Role};
+
+use super::{Outcome, run_node};
+use crate::settings::TrustedArgs;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub node: TrustedArgs,
+    /// How long users can look up their receipts
+    #[arg(long, default_value_t = 3600)]
+    retention_s: u64,
+    /// Threads for requests; one costs the least for each
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+}
+
+pub fn run(args: Args) -> Result<Outcome> {
+    serve(args.node.load(Role::Gateway)?, &args)
+}
+
+pub fn serve(node: Trusted, args: &Args) -> Result<Outcome> {
+    run_node(args.threads, gateway::run(node, Duration::from_secs(args.retention_s)))
+}

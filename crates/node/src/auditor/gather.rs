@@ -1,0 +1,116 @@
+//! Asks volunteers to open a trip, as [`Gathering`] directs.
+//!
+//! Invariants:
+//! - A tensor is taken only if it has the digest that was signed for it. Showing another one is the
+//!   same as showing none.
+//! - Silence counts against volunteers only if this auditor can reach somebody on their route.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use hearthmesh_dispatch::{Ask, Gathering};
+use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_protocol::{
+    Digest, Stage, StageSet, Ticket, Trail, decode, encode,
+    message::{AuditJob, Open, Opening, ToVolunteer},
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::openers::Openers;
+
+/// A volunteer has this long to open, and the time that the tensors take on a slow uplink.
+const OPEN_TIMEOUT: Duration = Duration::from_millis(1_500);
+const SLOW_UPLINK_BYTES_PER_S: f64 = 1e6;
+/// After this part of that time, its neighbours are asked as well.
+const HEDGE_PART: u32 = 4;
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// What could be had of a trip's tensors.
+pub(super) struct Gathered {
+    tensors: [Option<Tensor>; STAGES + 1],
+    pub(super) unopened: StageSet,
+    pub(super) withheld: StageSet,
+}
+
+impl Gathered {
+    pub(super) fn tensors_of(&self, stage: Stage) -> Option<(&Tensor, &Tensor)> {
+        self.tensors[stage.position()].as_ref().zip(self.tensors[stage.position() + 1].as_ref())
+    }
+}
+
+/// None if this auditor seems to be the one that is cut off.
+pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered> {
+    let AuditJob { trail, scope, input, output } = job;
+    let (ticket, ran) = (&trail.ticket, trail.receipts.len().min(STAGES));
+    let mut tensors: [Option<Tensor>; STAGES + 1] = Default::default();
+    (tensors[ran], tensors[0]) = (output.clone(), input.clone());
+    let mut gathering = Gathering::new(*scope, ran, input.is_some(), output.is_some());
+
+    let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
+    let limit = OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S);
+    let mut hedge_at = Some(Instant::now() + limit / HEDGE_PART);
+    let (mut asks, mut asked) = (gathering.first_asks(), FuturesUnordered::new());
+    let mut met_silence = false;
+    while !gathering.is_complete() {
+        while let Some(ask) = asks.pop() {
+            if openers.link(ticket.route[ask.stage.position()].key).is_none() {
+                asks.extend(gathering.ask_around(ask.stage));
+            }
+            asked.push(async move { (ask, timeout(limit, open(openers, ticket, ask)).await.ok()) });
+        }
+        let answered = match hedge_at {
+            Some(at) => timeout_at(at, asked.next()).await,
+            None => Ok(asked.next().await),
+        };
+        match answered {
+            Ok(Some((ask, opening))) => {
+                met_silence |= opening.is_none();
+                let Opening { input, output } = opening.unwrap_or_default();
+                let at = ask.stage.position();
+                let input = keep(trail, &mut tensors, at, input);
+                let output = keep(trail, &mut tensors, at + 1, output);
+                if !gathering.handle_opening(ask, input, output) {
+                    asks = gathering.ask_around(ask.stage);
+                }
+            }
+            Ok(None) => break,
+            Err(_) => {
+                hedge_at = None;
+                asks = scope.openers.iter().flat_map(|stage| gathering.ask_around(stage)).collect();
+            }
+        }
+    }
+    if met_silence && scope.due && !gathering.is_complete() && !reaches_any(openers, ticket).await {
+        return None;
+    }
+    Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld() })
+}
+
+/// Keeps `shown` as tensor `at`, if it is the one that was signed for.
+fn keep(trail: &Trail, tensors: &mut [Option<Tensor>], at: usize, shown: Option<Tensor>) -> bool {
+    let signed = match at.checked_sub(1) {
+        Some(sender) => trail.receipts.get(sender).map(|receipt| receipt.output),
+        None => trail.ticket.input,
+    };
+    let genuine =
+        shown.filter(|shown| trail.ticket.fits(shown) && Some(Digest::of(shown)) == signed);
+    genuine.map(|tensor| tensors[at] = Some(tensor)).is_some()
+}
+
+/// Waits for the volunteer's link if need be, and asks again if that link fails.
+async fn open(openers: &Openers, ticket: &Ticket, ask: Ask) -> Opening {
+    let open = Open { request: ticket.request, input: ask.input, output: ask.output };
+    loop {
+        let link = openers.wait_for(ticket.route[ask.stage.position()].key).await;
+        match link.call(encode(&ToVolunteer::Open(open)), Duration::MAX).await {
+            Err(_) if link.is_closed() => {}
+            reply => return reply.ok().and_then(|reply| decode(&reply).ok()).unwrap_or_default(),
+        }
+    }
+}
+
+async fn reaches_any(openers: &Openers, ticket: &Ticket) -> bool {
+    let links = ticket.route.iter().filter_map(|waypoint| openers.link(waypoint.key));
+    let pings = links.map(async |link| link.call(encode(&ToVolunteer::Ping), PING_TIMEOUT).await);
+    pings.collect::<FuturesUnordered<_>>().any(async |pong| pong.is_ok()).await
+}

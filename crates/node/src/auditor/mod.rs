@@ -1,0 +1,173 @@
+//! The auditor: fetches the tensors of a trip, recomputes its hops, and runs escorts.
+//!
+//! It keeps nothing, so a crash costs only the audits under way, which their gateway gives to
+//! another auditor. Arithmetic runs off the runtime, so that a long hop delays no ping.
+
+mod escorts;
+mod gather;
+mod openers;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread::available_parallelism,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use hearthmesh_judge::Reader;
+use hearthmesh_protocol::{
+    Finding, Findings, Outcome, Peer, PublicKey, decode, encode,
+    message::{AuditJob, AuditReply, Refusal, ToAuditor},
+};
+use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
+use tokio::{sync::Semaphore, task::spawn_blocking};
+
+use self::{escorts::Escorts, gather::Gathered, openers::Openers};
+use crate::{
+    Trusted,
+    http::{self, Metric, Monitored},
+};
+
+const HELLO_BYTES_MAX: usize = 256;
+/// After a start, volunteers need a moment to dial it.
+const WARM_UP: Duration = Duration::from_secs(1);
+
+/// Runs an auditor until it cannot listen.
+pub async fn run(node: Trusted) -> Result<()> {
+    let links = Config { frame_limit_bytes: node.pool.max_message_bytes(2), ..node.links() };
+    let endpoint = Endpoint::bind(links).await;
+    let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
+    let auditor = Arc::new(Auditor {
+        reader: Reader::new(&node.secret, node.pool.width),
+        openers: Openers::default(),
+        escorts: Escorts::new(node.clone()),
+        cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
+        started: Instant::now(),
+        hops_recomputed: AtomicU64::new(0),
+        endpoint,
+        node,
+    });
+    auditor.endpoint.serve(Arc::new(Door(auditor.clone())));
+    tokio::select! {
+        served = http::serve(&auditor.node, http::monitoring(&auditor.node.secret, auditor.clone())) => served,
+        never = auditor.escorts.keep() => never,
+    }
+}
+
+struct Auditor {
+    node: Trusted,
+    endpoint: Endpoint,
+    reader: Reader,
+    openers: Openers,
+    escorts: Escorts,
+    cores: Semaphore,
+    started: Instant,
+    hops_recomputed: AtomicU64,
+}
+
+impl Auditor {
+    async fn audit(self: Arc<Self>, job: Box<AuditJob>) -> AuditReply {
+        let gathered = gather::gather(&self.openers, &job).await?;
+        let _core = self.cores.acquire().await.ok()?;
+        let this = self.clone();
+        spawn_blocking(move || this.examine(&job, &gathered)).await.ok()
+    }
+
+    fn examine(&self, job: &AuditJob, gathered: &Gathered) -> Findings {
+        let (trail, mut before) = (&job.trail, None);
+        let hops = job.scope.hops.iter().map(|stage| {
+            let previous = before.take().filter(|(earlier, _)| Some(*earlier) == stage.previous());
+            let seen = gathered.tensors_of(stage).filter(|(input, _)| input.is_finite());
+            let receipt = seen.and_then(|_| {
+                trail.ticket.check(self.node.pool.model, stage, &trail.receipts).ok()
+            });
+            let Some((tensors, receipt)) = seen.zip(receipt) else {
+                return Finding { stage, outcome: Outcome::Unseen };
+            };
+            let (block, is_probe) =
+                (self.node.model.block(stage.position()), job.scope.probes.contains(stage));
+            let previous = previous.as_ref().map(|(_, residual)| residual);
+            let (outcome, residual) =
+                self.reader.examine(&*block, &receipt, tensors, is_probe, previous);
+            before = residual.map(|residual| (stage, residual));
+            self.hops_recomputed.fetch_add(1, Relaxed);
+            Finding { stage, outcome }
+        });
+        Findings { hops: hops.collect(), unopened: gathered.unopened, withheld: gathered.withheld }
+    }
+
+    fn is_gateway(&self, key: PublicKey) -> bool {
+        Peer::index_in(&self.node.pool.gateways, key).is_some()
+    }
+}
+
+impl Monitored for Auditor {
+    fn trouble(&self) -> Option<&'static str> {
+        (self.started.elapsed() < WARM_UP).then_some("volunteers have yet to dial this auditor")
+    }
+
+    fn metrics(&self) -> Vec<Metric> {
+        let (traffic, hops) = (self.endpoint.traffic(), self.hops_recomputed.load(Relaxed));
+        vec![
+            Metric::new("auditor_hops_total", "Hops that this auditor recomputed.", hops as f64),
+            Metric::new(
+                "auditor_volunteers",
+                "Volunteers with a link to it.",
+                self.openers.count() as f64,
+            ),
+            Metric::new(
+                "link_bytes_sent_total",
+                "Bytes sent over links.",
+                traffic.sent_bytes as f64,
+            ),
+            Metric::new(
+                "link_bytes_received_total",
+                "Bytes received over links.",
+                traffic.received_bytes as f64,
+            ),
+        ]
+    }
+}
+
+struct Door(Arc<Auditor>);
+
+impl Handler for Door {
+    fn admit(&self, peer: &PublicKey) -> Admission {
+        match self.0.is_gateway(*peer) {
+            true => Admission::Member { frame_limit_bytes: self.0.node.pool.max_message_bytes(2) },
+            false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
+        }
+    }
+
+    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
+        let auditor = &self.0;
+        let (Ok(message), Some(reply)) = (decode(&body), reply) else { return link.close() };
+        match (message, auditor.is_gateway(link.peer())) {
+            (ToAuditor::Audit(job), true) => {
+                let audit = auditor.clone().audit(job);
+                tokio::spawn(async move { reply.send(encode(&audit.await)) });
+            }
+            (ToAuditor::Ping(escorts), true) => {
+                auditor.escorts.want(escorts);
+                reply.send(encode(&auditor.trouble().is_none()));
+            }
+            (ToAuditor::Hello(invitation), false) => {
+                let terms = invitation.check(auditor.node.pool.authority);
+                if let Ok(terms) = terms {
+                    link.accept(auditor.node.pool.max_message_bytes(2));
+                    auditor.openers.add(link, terms.serial);
+                }
+                reply.send(encode(&terms.map(drop).map_err(|_| Refusal::ForeignInvitation)));
+            }
+            _ => link.close(),
+        }
+    }
+
+    fn on_close(&self, link: &Link) {
+        self.0.openers.remove(link);
+    }
+}

@@ -1,0 +1,76 @@
+//! The links that volunteers keep to this auditor.
+//!
+//! Invariant: one invitation holds a few links at most, under however many keys it is shown.
+
+use std::collections::HashMap;
+
+use hearthmesh_protocol::PublicKey;
+use hearthmesh_transport::Link;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+/// The auditor has no roster, so it cannot tell which key an invitation is bound to.
+const KEYS_PER_INVITATION: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Openers {
+    links: Mutex<Links>,
+    arrived: Notify,
+}
+
+#[derive(Default)]
+struct Links {
+    by_key: HashMap<PublicKey, (Link, u64)>,
+    keys_by_invitation: HashMap<u64, usize>,
+}
+
+impl Openers {
+    pub(super) fn add(&self, link: &Link, invitation: u64) {
+        let mut links = self.links.lock();
+        if let Some(old) = links.take(link.peer()).filter(|old| old != link) {
+            old.close();
+        }
+        let keys = links.keys_by_invitation.entry(invitation).or_default();
+        if *keys == KEYS_PER_INVITATION {
+            return link.close();
+        }
+        *keys += 1;
+        links.by_key.insert(link.peer(), (link.clone(), invitation));
+        self.arrived.notify_waiters();
+    }
+
+    pub(super) fn remove(&self, link: &Link) {
+        let mut links = self.links.lock();
+        if links.by_key.get(&link.peer()).is_some_and(|(kept, _)| kept == link) {
+            links.take(link.peer());
+        }
+    }
+
+    pub(super) fn link(&self, key: PublicKey) -> Option<Link> {
+        let links = self.links.lock();
+        links.by_key.get(&key).map(|(link, _)| link).filter(|link| !link.is_closed()).cloned()
+    }
+
+    pub(super) async fn wait_for(&self, key: PublicKey) -> Link {
+        loop {
+            let arrived = self.arrived.notified();
+            match self.link(key) {
+                Some(link) => return link,
+                None => arrived.await,
+            }
+        }
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.links.lock().by_key.len()
+    }
+}
+
+impl Links {
+    fn take(&mut self, key: PublicKey) -> Option<Link> {
+        let (link, invitation) = self.by_key.remove(&key)?;
+        let keys = self.keys_by_invitation.remove(&invitation).unwrap_or_default();
+        self.keys_by_invitation.extend((keys > 1).then(|| (invitation, keys - 1)));
+        Some(link)
+    }
+}

@@ -1,0 +1,129 @@
+//! Keeps track of which auditors are ready, and sees each audit through on one of them.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures::future::join_all;
+use hearthmesh_dispatch::AuditOrder;
+use hearthmesh_protocol::{
+    Findings, Outcome, decode, encode,
+    message::{AuditJob, AuditReply, ToAuditor},
+};
+use tokio::{sync::watch, time::sleep};
+
+use super::{Gateway, State, records::News};
+use crate::gateway::answers::Mark;
+
+/// Together, well within the 2 s in which results have to be marked.
+const PING_EVERY: Duration = Duration::from_millis(400);
+const PING_TIMEOUT: Duration = Duration::from_millis(1_100);
+/// An auditor that stops answering pings loses its audits long before this.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// An auditor that failed an audit is left alone for this long, though it answers pings.
+const REST_MS: u64 = 1_000;
+
+pub(super) struct Auditors(Vec<Auditor>);
+
+#[derive(Default)]
+struct Auditor {
+    ready: watch::Sender<bool>,
+    rests_until_ms: AtomicU64,
+}
+
+impl Auditors {
+    pub(super) fn new(count: usize) -> Self {
+        Self((0..count).map(|_| Auditor::default()).collect())
+    }
+
+    pub(super) fn ready(&self) -> usize {
+        self.0.iter().filter(|auditor| *auditor.ready.borrow()).count()
+    }
+
+    /// The first that is ready, going round from `start`.
+    fn pick(&self, start: usize) -> Option<usize> {
+        let mut round = (0..self.0.len()).map(|step| (start + step) % self.0.len());
+        round.find(|index| *self.0[*index].ready.borrow())
+    }
+}
+
+impl Gateway {
+    /// Pings every auditor, for ever.
+    pub(super) async fn watch_auditors(&self) {
+        if self.node.pool.verification {
+            join_all((0..self.auditors.0.len()).map(|index| self.watch_auditor(index))).await;
+        }
+    }
+
+    async fn watch_auditor(&self, index: usize) {
+        loop {
+            // Gateways that see the same auditors ask the same one for each escort.
+            let mut escorts = self.state.lock().dispatcher.escorts();
+            escorts.retain(|order| self.auditors.pick(order.suspect.0 as usize) == Some(index));
+            let (peer, ping) = (&self.node.pool.auditors[index], encode(&ToAuditor::Ping(escorts)));
+            let pong = self.call(peer, ping, PING_TIMEOUT).await;
+            let rested = self.now_ms() >= self.auditors.0[index].rests_until_ms.load(Relaxed);
+            self.set_ready(
+                index,
+                rested && pong.is_some_and(|pong| matches!(decode(&pong), Ok(true))),
+            );
+            sleep(PING_EVERY).await;
+        }
+    }
+
+    fn set_ready(&self, index: usize, ready: bool) {
+        let set = |was: &mut bool| std::mem::replace(was, ready) != ready;
+        if self.auditors.0[index].ready.send_if_modified(set) {
+            tracing::info!(auditor = index, ready, "an auditor's state changed");
+            self.decide(|state, now_ms| {
+                state.dispatcher.handle_auditors(now_ms, self.auditors.ready() > 0);
+            });
+            self.room.notify_waiters();
+        }
+    }
+
+    pub(super) async fn audit(self: Arc<Self>, order: AuditOrder, job: Option<AuditJob>) {
+        let findings = match job {
+            Some(job) => self.findings(order.serial as usize, job).await,
+            None => None,
+        };
+        self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
+            let hops = findings.iter().flat_map(|findings| &findings.hops);
+            counters.hops_recomputed +=
+                hops.filter(|h| h.outcome != Outcome::Unseen).count() as u64;
+            let conclusion = dispatcher.handle_findings(now_ms, &order, findings);
+            if conclusion.tainted || conclusion.checked {
+                let mark = if conclusion.tainted { Mark::Tainted } else { Mark::Checked };
+                records.mark(order.serial, mark, &self.book);
+            }
+            if !order.gate.is_empty() {
+                records.tell(order.serial, News::Audited(conclusion));
+            }
+        });
+    }
+
+    /// None once no auditor is left to try.
+    async fn findings(&self, start: usize, job: AuditJob) -> Option<Findings> {
+        let job = encode(&ToAuditor::Audit(job.into()));
+        for _ in 0..2 * self.auditors.0.len() {
+            let index = self.auditors.pick(start)?;
+            let auditor = &self.auditors.0[index];
+            let mut ready = auditor.ready.subscribe();
+            let reply = tokio::select! {
+                biased;
+                reply = self.call(&self.node.pool.auditors[index], job.clone(), AUDIT_TIMEOUT) => reply,
+                _ = ready.wait_for(|ready| !ready) => continue,
+            };
+            if let Some(Ok(Some(findings))) = reply.map(|reply| decode::<AuditReply>(&reply)) {
+                return Some(findings);
+            }
+            auditor.rests_until_ms.store(self.now_ms() + REST_MS, Relaxed);
+            self.set_ready(index, false);
+        }
+        None
+    }
+}

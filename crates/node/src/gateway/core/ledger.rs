@@ -1,0 +1,227 @@
+//! A gateway's dealings with the verifiers: its lease and roster, its batches, and reads.
+
+use std::{
+    path::Path,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use hearthmesh_protocol::{
+    Report, Roster, Settled, decode, encode,
+    message::{Page, ToVerifier, Unavailable},
+};
+use serde::de::DeserializeOwned;
+use tokio::{
+    sync::{Notify, watch},
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use super::{
+    Gateway, State, date_ms,
+    spool::{self, Spool},
+};
+
+/// Two tries fit in a lease.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
+/// Without a lease there is time to fetch a whole roster over a slow link.
+const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_millis(1_500);
+const RETRY_AFTER: Duration = Duration::from_millis(25);
+/// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
+const STUCK_AFTER: Duration = Duration::from_secs(3);
+const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A crowd that joins at once is enrolled in few batches.
+const BATCH_GAP: Duration = Duration::from_millis(5);
+const SAVE_ROSTER_GAP: Duration = Duration::from_secs(2);
+const ROSTER_FILE: &str = "roster";
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    pub(super) batch_due: Notify,
+    /// Saving a batch changed the roster, so the next progress report should not wait.
+    roster_due: Notify,
+    /// The verifier that is taken for the leader.
+    leader: watch::Sender<usize>,
+    /// This incarnation's last saved batch, and the roster's version after it.
+    saved: watch::Sender<(u64, u64)>,
+    roster_version: watch::Sender<u64>,
+    stuck: AtomicBool,
+    batches_waiting: AtomicUsize,
+}
+
+impl Ledger {
+    pub(super) fn batches_waiting(&self) -> usize {
+        self.batches_waiting.load(Relaxed)
+    }
+}
+
+/// The roster that an earlier start knew, so that inference can run before a majority is back.
+pub(super) fn saved_roster(data_dir: &Path) -> Roster {
+    spool::read_checked(&data_dir.join(ROSTER_FILE)).unwrap_or_default()
+}
+
+impl Gateway {
+    /// Keeps the lease, the marks and the roster fresh, for ever.
+    pub(super) async fn report_progress(&self) {
+        let (mut failures, mut leased) = (0, false);
+        loop {
+            let (asked, progress) = self.decide(|state, now_ms| state.dispatcher.progress(now_ms));
+            // Progress may have written trips off, and the book must know before they are tidied.
+            self.decide(|State { dispatcher, records, .. }, _| {
+                records.tidy(dispatcher, &self.book)
+            });
+            let behind = progress.roster_version == 0 && failures > self.node.pool.verifiers.len();
+            let limit = if behind { PROGRESS_TIMEOUT_MAX } else { PROGRESS_TIMEOUT };
+            let settled = match self.ledger.stuck.load(Relaxed) {
+                false => {
+                    self.call_leader::<Settled>(encode(&ToVerifier::Progress(progress)), limit)
+                        .await
+                }
+                true => None,
+            };
+            failures = if settled.is_some() { 0 } else { failures + 1 };
+            let (next_ms, has_lease) = self.decide(|state, now_ms| {
+                if let Some(settled) = settled {
+                    let touched = settled.roster.members_touched(state.dispatcher.roster());
+                    state.dispatcher.handle_settled(now_ms, asked, settled);
+                    state.follow_roster(now_ms, touched);
+                }
+                let version = state.dispatcher.roster().version;
+                self.ledger
+                    .roster_version
+                    .send_if_modified(|v| std::mem::replace(v, version) != version);
+                (state.dispatcher.next_progress_ms(), state.dispatcher.has_lease(now_ms))
+            });
+            self.room.notify_waiters();
+            match (std::mem::replace(&mut leased, has_lease), has_lease) {
+                (false, true) => tracing::info!("a majority of verifiers is reachable"),
+                (true, false) => tracing::warn!("no majority of verifiers; results are unverified"),
+                _ => {}
+            }
+            if failures > 0 {
+                sleep(RETRY_AFTER).await;
+            } else {
+                _ = timeout_at(self.instant(next_ms), self.ledger.roster_due.notified()).await;
+            }
+        }
+    }
+
+    /// Hands batches to the ledger in order, for ever. Those that it does not take wait on disk.
+    pub(super) async fn save_batches(&self) {
+        let mut spool = Spool::open(self.node.data_dir.join("spool"));
+        let mut failing_since = None;
+        loop {
+            let due_ms = {
+                let dispatcher = &mut self.state.lock().dispatcher;
+                spool.extend(dispatcher.poll_batch(self.now_ms(), date_ms()));
+                self.ledger.batches_waiting.store(spool.len(), Relaxed);
+                dispatcher.next_batch_ms()
+            };
+            let Some((id, message)) = spool.front() else {
+                let woken = self.ledger.batch_due.notified();
+                match due_ms {
+                    Some(due_ms) => drop(timeout_at(self.instant(due_ms), woken).await),
+                    None => woken.await,
+                }
+                continue;
+            };
+            let mut leader = self.ledger.leader.subscribe();
+            let version = tokio::select! {
+                biased;
+                version = self.call_leader::<u64>(message, SUBMIT_TIMEOUT) => version,
+                _ = leader.changed() => None,
+            };
+            let Some(version) = version else {
+                let since = *failing_since.get_or_insert_with(Instant::now);
+                self.ledger.stuck.store(since.elapsed() > STUCK_AFTER, Relaxed);
+                spool.keep_on_disk().await;
+                sleep(RETRY_AFTER).await;
+                continue;
+            };
+            failing_since = None;
+            self.ledger.stuck.store(false, Relaxed);
+            spool.pop_front();
+            if self.state.lock().dispatcher.handle_saved(id, version) {
+                self.ledger.saved.send_replace((id.sequence, version));
+            }
+            if version > *self.ledger.roster_version.borrow() {
+                self.ledger.roster_due.notify_one();
+                sleep(BATCH_GAP).await;
+            }
+        }
+    }
+
+    /// Returns once `report` is saved and this gateway's roster shows what came of it.
+    pub(super) async fn save_report(&self, report: Report) -> Result<(), Unavailable> {
+        let unavailable = Unavailable { leader: None };
+        let sequence = self.decide(|State { dispatcher, .. }, now_ms| {
+            dispatcher.has_lease(now_ms).then(|| dispatcher.report(now_ms, report))
+        });
+        let sequence = sequence.ok_or(unavailable)?;
+        let shown = async {
+            let mut saved = self.ledger.saved.subscribe();
+            let (_, version) = *saved.wait_for(|(saved, _)| *saved >= sequence).await.ok()?;
+            self.ledger
+                .roster_version
+                .subscribe()
+                .wait_for(|has| *has >= version)
+                .await
+                .ok()
+                .map(drop)
+        };
+        timeout(SAVE_REPORT_TIMEOUT, shown).await.ok().flatten().ok_or(unavailable)
+    }
+
+    /// Keeps a copy of the roster on disk, for ever. It can be fetched again, so failing is no harm.
+    pub(super) async fn save_rosters(&self) {
+        let mut version = self.ledger.roster_version.subscribe();
+        while version.changed().await.is_ok() {
+            let roster = self.state.lock().dispatcher.roster().clone();
+            let path = self.node.data_dir.join(ROSTER_FILE);
+            if let Ok(Err(error)) =
+                spawn_blocking(move || spool::write_checked(&path, &encode(&roster))).await
+            {
+                tracing::warn!(%error, "cannot save the roster");
+            }
+            sleep(SAVE_ROSTER_GAP).await;
+        }
+    }
+
+    /// Asks the leader first, and then the others, any of which may know a newer one.
+    pub(super) async fn read_ledger(&self, path: String) -> Result<Page, Unavailable> {
+        let (verifiers, read) = (&self.node.pool.verifiers, encode(&ToVerifier::Read(path)));
+        let (first, give_up) = (*self.ledger.leader.borrow(), Instant::now() + READ_TIMEOUT);
+        for peer in verifiers.iter().cycle().skip(first).take(verifiers.len()) {
+            let reply = self.call(peer, read.clone(), READ_TIMEOUT).await;
+            if let Some(Ok(Ok(page))) = reply.map(|reply| decode::<Result<_, Unavailable>>(&reply))
+            {
+                return Ok(page);
+            }
+            if Instant::now() > give_up {
+                break;
+            }
+        }
+        Err(Unavailable { leader: None })
+    }
+
+    /// On failure, moves on to the verifier most likely to lead.
+    async fn call_leader<T: DeserializeOwned>(&self, message: Bytes, limit: Duration) -> Option<T> {
+        let (verifiers, asked) = (&self.node.pool.verifiers, *self.ledger.leader.borrow());
+        let reply = self.call(&verifiers[asked], message, limit).await;
+        let hint = match reply.map(|reply| decode::<Result<T, Unavailable>>(&reply)) {
+            Some(Ok(Ok(answer))) => return Some(answer),
+            Some(Ok(Err(Unavailable { leader }))) => leader.map(usize::from),
+            _ => None,
+        };
+        let next = hint.unwrap_or(asked + 1) % verifiers.len();
+        self.ledger.leader.send_if_modified(|leader| {
+            let moves = *leader == asked && next != asked;
+            *leader = if moves { next } else { *leader };
+            moves
+        });
+        None
+    }
+}

@@ -1,0 +1,245 @@
+//! The shell around a gateway's [`Dispatcher`]: links, timers and disk.
+//!
+//! Invariant: all state sits behind one lock, which is never held across an await or arithmetic.
+//! Whoever changes the dispatcher does so through [`Gateway::decide`], so that the audits, batches
+//! and marks that follow from the change are acted on.
+
+mod auditors;
+mod canaries;
+mod door;
+mod ledger;
+mod patience;
+mod presence;
+mod records;
+mod request;
+mod spool;
+
+use std::{
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hearthmesh_dispatch::{Cargo, Config, Dispatcher};
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::{
+    Digest, Peer, Report, Roster, encode,
+    message::{Page, ToGateway, Unavailable},
+};
+use hearthmesh_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+pub(super) use self::door::Door;
+use self::{
+    auditors::Auditors, canaries::Canaries, ledger::Ledger, patience::Patience,
+    presence::Presences, records::Records, request::Admission,
+};
+use super::{
+    answers::{AnswerBook, Mark},
+    api::{Answer, CheckError, Core, Counters, Health, InferError},
+};
+use crate::{Trusted, operator::UserId};
+
+const ASK_GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A full check waits this long for the answer's own audits to finish.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) struct Gateway {
+    this: Weak<Self>,
+    node: Trusted,
+    index: u16,
+    endpoint: Endpoint,
+    book: Arc<AnswerBook>,
+    started: Instant,
+    /// The date at `started`, so that tickets' times never step back.
+    started_ms: u64,
+    state: Mutex<State>,
+    admission: Admission,
+    /// Some volunteer may have room, or may have come back.
+    room: Notify,
+    auditors: Auditors,
+    ledger: Ledger,
+    canaries: Canaries,
+}
+
+struct State {
+    dispatcher: Dispatcher,
+    presences: Presences,
+    records: Records,
+    patience: Patience,
+    counters: Counters,
+}
+
+impl Gateway {
+    pub(super) fn new(
+        node: Trusted,
+        (index, incarnation): (u16, u64),
+        endpoint: Endpoint,
+        book: Arc<AnswerBook>,
+    ) -> Arc<Self> {
+        let config = Config {
+            gateway: index,
+            gateways: node.pool.gateways.len(),
+            incarnation,
+            verification: node.pool.verification,
+            seed: rand::random(),
+        };
+        let roster = ledger::saved_roster(&node.data_dir);
+        let state = State {
+            presences: Presences::new(&roster),
+            dispatcher: Dispatcher::new(config, roster),
+            records: Records::default(),
+            patience: Patience::default(),
+            counters: Counters::default(),
+        };
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            index,
+            endpoint,
+            book,
+            started: Instant::now(),
+            started_ms: date_ms(),
+            state: Mutex::new(state),
+            admission: Admission::default(),
+            room: Notify::new(),
+            auditors: Auditors::new(node.pool.auditors.len()),
+            ledger: Ledger::default(),
+            canaries: Canaries::new(node.pool.width),
+            node,
+        })
+    }
+
+    /// Its standing work, for ever.
+    pub(super) async fn work(&self) {
+        tokio::join!(
+            self.report_progress(),
+            self.save_batches(),
+            self.save_rosters(),
+            self.watch_auditors(),
+            self.send_canaries(),
+            self.report_absences(),
+        );
+    }
+
+    /// Changes the state at the present time, and starts whatever work follows from that.
+    fn decide<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
+        let mut state = self.state.lock();
+        let batch_was_due = state.dispatcher.next_batch_ms();
+        let result = change(&mut state, self.now_ms());
+        let State { dispatcher, records, .. } = &mut *state;
+        for serial in dispatcher.poll_written_off() {
+            records.mark(serial, Mark::Unverified, &self.book);
+        }
+        while let Some(order) = dispatcher.poll_audit() {
+            tokio::spawn(self.handle().audit(order, records.job(&order)));
+        }
+        if dispatcher.next_batch_ms() != batch_was_due {
+            self.ledger.batch_due.notify_one();
+        }
+        result
+    }
+
+    fn handle(&self) -> Arc<Self> {
+        self.this.upgrade().expect("`self` is alive")
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    fn instant(&self, at_ms: u64) -> Instant {
+        self.started + Duration::from_millis(at_ms)
+    }
+
+    /// Calls a trusted node, dialling it if need be.
+    async fn call(&self, peer: &Peer, message: Bytes, limit: Duration) -> Option<Bytes> {
+        let call = async {
+            let link = match self.endpoint.connected(&peer.key) {
+                Some(link) => link,
+                None => self.endpoint.connect(peer.key, &peer.link_address()).await.ok()?,
+            };
+            link.call(message, limit).await.ok()
+        };
+        timeout(limit, call).await.ok()?
+    }
+}
+
+#[async_trait]
+impl Core for Gateway {
+    async fn infer(&self, user: UserId, input: Tensor) -> Result<Answer, InferError> {
+        let _admitted = self.admit(&input)?;
+        let digest = self.node.pool.verification.then(|| Digest::of(&input));
+        let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
+        let (serial, output) = self.carry(&input, digest, Cargo { canary: false, repeat }).await?;
+        let entry = self.decide(|State { dispatcher, records, .. }, now_ms| {
+            let audited = dispatcher.is_audited(now_ms, serial);
+            records.enter(serial, user, audited, dispatcher.roster(), &self.book)
+        });
+        Ok(Answer { output, entry: entry.ok_or(InferError::Failed)? })
+    }
+
+    async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
+        let serial = self.state.lock().records.trip_of(answer).ok_or(CheckError::TooOld)?;
+        let finished = async {
+            while self.state.lock().dispatcher.finished_below() <= serial {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        if timeout(FINISH_TIMEOUT, finished).await.is_err() || self.auditors.ready() == 0 {
+            return Err(CheckError::Unable);
+        }
+        self.decide(|state, _| state.dispatcher.check_in_full(serial));
+        Ok(())
+    }
+
+    async fn read(&self, path: String) -> Result<Page, Unavailable> {
+        self.read_ledger(path).await
+    }
+
+    async fn submit(&self, report: Report) -> Result<(), Unavailable> {
+        self.save_report(report).await
+    }
+
+    async fn ask_gateway(&self, gateway: u16, question: Bytes) -> Option<Bytes> {
+        let peer = self.node.pool.gateways.get(usize::from(gateway))?;
+        self.call(peer, encode(&ToGateway::Question(question)), ASK_GATEWAY_TIMEOUT).await
+    }
+
+    fn roster(&self) -> Arc<Roster> {
+        self.state.lock().dispatcher.roster().clone()
+    }
+
+    fn health(&self) -> Health {
+        let state = self.state.lock();
+        let oldest_ms = state.records.issued_ms(state.dispatcher.finished_below());
+        let lag_ms = oldest_ms.map_or(0, |at| (self.started_ms + self.now_ms()).saturating_sub(at));
+        Health {
+            lease: state.dispatcher.has_lease(self.now_ms()),
+            auditors: self.auditors.ready(),
+            audit_lag: Duration::from_millis(lag_ms),
+            reachable: state.dispatcher.reachable(),
+            batches_waiting: self.ledger.batches_waiting(),
+        }
+    }
+
+    fn counters(&self) -> Counters {
+        let (state, traffic) = (self.state.lock(), self.endpoint.traffic());
+        let unsealed = usize::from(state.dispatcher.next_batch_ms().is_some());
+        let pending = state.dispatcher.audit_backlog() + unsealed + self.ledger.batches_waiting();
+        Counters {
+            audits_pending: pending as u64,
+            bytes_sent: traffic.sent_bytes,
+            bytes_received: traffic.received_bytes,
+            ..state.counters
+        }
+    }
+}
+
+fn date_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

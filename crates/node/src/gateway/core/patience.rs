@@ -1,0 +1,50 @@
+//! How long to wait for a trip, learned as TCP learns its retransmission timeout (RFC 6298), but
+//! for each size of request apart: time may go to arithmetic or to links, in any proportion.
+
+use std::time::Duration;
+
+/// Until a trip of this size has come back.
+const UNKNOWN: Duration = Duration::from_secs(1);
+/// Below this, a busy scheduler would look like a failure.
+const SHORTEST: Duration = Duration::from_millis(60);
+const SHORTEST_FOR_PING: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    mean_s: f32,
+    deviation_s: f32,
+}
+
+/// One estimate for each power of two of rows.
+#[derive(Default)]
+pub(super) struct Patience([Option<Estimate>; u32::BITS as usize]);
+
+/// What to wait for, counted from a trip's start.
+#[derive(Clone, Copy)]
+pub(super) struct Waits {
+    /// Then its volunteers are pinged.
+    pub(super) overdue: Duration,
+    /// One that takes this long to answer is taken for gone.
+    pub(super) ping: Duration,
+    /// Then another trip starts, though all have answered.
+    pub(super) hedge: Duration,
+}
+
+impl Patience {
+    pub(super) fn learn(&mut self, rows: u32, took: Duration) {
+        let took_s = took.as_secs_f32();
+        let first = Estimate { mean_s: took_s, deviation_s: took_s / 2.0 };
+        let estimate = self.0[rows.ilog2() as usize].get_or_insert(first);
+        estimate.deviation_s += ((took_s - estimate.mean_s).abs() - estimate.deviation_s) / 8.0;
+        estimate.mean_s += (took_s - estimate.mean_s) / 16.0;
+    }
+
+    pub(super) fn waits(&self, rows: u32) -> Waits {
+        let estimate = self.0[rows.ilog2() as usize];
+        let learned = estimate.map(|e| Duration::from_secs_f32(e.mean_s + 4.0 * e.deviation_s));
+        let overdue = learned.unwrap_or(UNKNOWN).max(SHORTEST);
+        // A trip crosses nine links and a ping two, of which one volunteer's may be the slowest.
+        let ping = (overdue / 2).max(SHORTEST_FOR_PING);
+        Waits { overdue, ping, hedge: 2 * (overdue + ping) }
+    }
+}

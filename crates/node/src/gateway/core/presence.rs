@@ -1,0 +1,229 @@
+//! The volunteers that have a link to this gateway, and whether each can be given work.
+//!
+//! Invariant: the dispatcher takes a volunteer for reachable only while it has a link here, and
+//! declares the class that the roster has for it. A ticket therefore never holds a volunteer to
+//! the bound of a class that it has left.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::{
+    Enrolment, PublicKey, Report, Roster, Route, Standing, VolunteerId, Waypoint, encode,
+    message::{Refusal, ToVolunteer, Welcome},
+};
+use hearthmesh_transport::Link;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{sleep, timeout};
+
+use super::{Gateway, State};
+
+/// A volunteer that leaves a ping unanswered for this long has to dial again.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+const DISMISS_AFTER: Duration = Duration::from_secs(2);
+/// One that is unreachable at two looks this far apart gives up its seat, until it is back.
+const ABSENCE_LOOK_EVERY: Duration = Duration::from_secs(45);
+
+pub(super) struct Presence {
+    link: Link,
+    enrolment: Enrolment,
+    waypoint: Arc<Waypoint>,
+    pinged: bool,
+    silent: bool,
+    leaving: bool,
+}
+
+pub(super) struct Presences {
+    /// Keys are chosen by strangers, so these two maps have a keyed hash.
+    present: HashMap<PublicKey, Presence>,
+    ids: HashMap<PublicKey, VolunteerId>,
+    keys: FxHashMap<VolunteerId, PublicKey>,
+    reachable: FxHashMap<VolunteerId, (Link, Arc<Waypoint>)>,
+}
+
+impl Presences {
+    pub(super) fn new(roster: &Roster) -> Self {
+        let members = roster.members.iter();
+        Self {
+            present: Default::default(),
+            ids: members.clone().map(|(id, member)| (member.key, *id)).collect(),
+            keys: members.map(|(id, member)| (*id, member.key)).collect(),
+            reachable: FxHashMap::default(),
+        }
+    }
+
+    /// The link to the first stage of a route that the dispatcher has just given, and all eight.
+    pub(super) fn directions(&self, route: &Route) -> (Link, [Arc<Waypoint>; STAGES]) {
+        (self.reachable[&route[0]].0.clone(), route.map(|id| self.reachable[&id].1.clone()))
+    }
+
+    pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
+        self.ids.get(key).copied()
+    }
+}
+
+impl State {
+    pub(super) fn arrive(&mut self, link: Link, enrolment: Enrolment) {
+        let Enrolment { key, class, .. } = enrolment;
+        let waypoint = Arc::new(Waypoint { key, class, address: enrolment.address.clone() });
+        let presence =
+            Presence { link, enrolment, waypoint, pinged: false, silent: false, leaving: false };
+        self.presences.present.insert(key, presence);
+        self.review(key);
+    }
+
+    pub(super) fn lose_link(&mut self, link: &Link) {
+        if self.presence_on(link).is_some() {
+            self.presences.present.remove(&link.peer());
+            self.review(link.peer());
+        }
+    }
+
+    pub(super) fn begin_leaving(&mut self, link: &Link) -> Option<VolunteerId> {
+        self.presence_on(link).filter(|presence| !presence.leaving)?.leaving = true;
+        self.review(link.peer());
+        self.presences.id_of(&link.peer())
+    }
+
+    /// The roster's word on an enrolment; `NotYet` if the ledger has yet to take it.
+    pub(super) fn answer(&self, enrolment: &Enrolment) -> Result<Welcome, Refusal> {
+        let roster = self.dispatcher.roster();
+        let member = self.presences.id_of(&enrolment.key).and_then(|id| roster.members.get(&id));
+        match member {
+            Some(member) if member.standing == Standing::Flagged => {
+                Err(Refusal::Flagged(member.name))
+            }
+            _ if roster.revoked_invitations.contains(&enrolment.terms.serial) => {
+                Err(Refusal::Revoked)
+            }
+            Some(member) if member.invitation != enrolment.terms.serial => {
+                Err(Refusal::SpentInvitation)
+            }
+            Some(member)
+                if member.standing == Standing::Serving && member.class == enrolment.class =>
+            {
+                Ok(Welcome { name: member.name, standing: member.standing })
+            }
+            _ => Err(Refusal::NotYet),
+        }
+    }
+
+    /// The roster has changed these members.
+    pub(super) fn follow_roster(&mut self, now_ms: u64, touched: Vec<VolunteerId>) {
+        for id in touched {
+            let Some(member) = self.dispatcher.roster().members.get(&id) else {
+                self.presences.reachable.remove(&id);
+                let key = self.presences.keys.remove(&id);
+                if let Some(key) = key.filter(|key| self.presences.id_of(key) == Some(id)) {
+                    self.presences.ids.remove(&key);
+                }
+                continue;
+            };
+            let (key, standing) = (member.key, member.standing);
+            self.presences.keys.insert(id, key);
+            self.presences.ids.insert(key, id);
+            self.review(key);
+            let Some(presence) = self.presences.present.get(&key) else { continue };
+            match standing {
+                // Another gateway took it for absent.
+                Standing::Away
+                    if !presence.leaving && presence.enrolment.terms.escorts.is_none() =>
+                {
+                    self.dispatcher.report(now_ms, Report::Enrol(presence.enrolment.clone()));
+                }
+                // It dials again and is told why, once the trips that it is on have passed.
+                Standing::Flagged | Standing::Revoked => {
+                    let link = presence.link.clone();
+                    tokio::spawn(sleep(DISMISS_AFTER).map(move |()| link.close()));
+                }
+                Standing::Serving | Standing::Away => {}
+            }
+        }
+    }
+
+    fn review(&mut self, key: PublicKey) {
+        let Some(id) = self.presences.id_of(&key) else { return };
+        let fit = self.presences.present.get(&key).filter(|presence| {
+            !presence.silent && !presence.leaving && self.answer(&presence.enrolment).is_ok()
+        });
+        let fit = fit.map(|presence| (presence.link.clone(), presence.waypoint.clone()));
+        self.dispatcher.handle_reachable(id, fit.is_some());
+        if let Some(fit) = fit {
+            self.presences.reachable.insert(id, fit);
+            return;
+        }
+        let was_reachable = self.presences.reachable.remove(&id).is_some();
+        if was_reachable && self.presences.present.get(&key).is_none_or(|presence| presence.silent)
+        {
+            self.records.strand(id);
+        }
+    }
+
+    fn presence_on(&mut self, link: &Link) -> Option<&mut Presence> {
+        self.presences.present.get_mut(&link.peer()).filter(|presence| presence.link == *link)
+    }
+}
+
+impl Gateway {
+    /// Finds out who on `route` is still there. There are no standing heartbeats: at 4,000
+    /// volunteers they would cost more than the audits.
+    pub(super) fn ping(&self, route: &Route, patience: Duration) {
+        let mut state = self.state.lock();
+        for id in route {
+            let Some((link, _)) = state.presences.reachable.get(id).cloned() else { continue };
+            if let Some(presence) = state.presence_on(&link)
+                && !std::mem::replace(&mut presence.pinged, true)
+            {
+                tokio::spawn(self.handle().await_pong(link, patience));
+            }
+        }
+    }
+
+    async fn await_pong(self: Arc<Self>, link: Link, patience: Duration) {
+        let note = |silent| {
+            let mut state = self.state.lock();
+            if let Some(presence) = state.presence_on(&link) {
+                (presence.pinged, presence.silent) = (silent, silent);
+                state.review(link.peer());
+            }
+        };
+        let mut pong = std::pin::pin!(link.call(encode(&ToVolunteer::Ping), SILENCE_MAX));
+        let pong = match timeout(patience, &mut pong).await {
+            Ok(pong) => pong,
+            Err(_) => {
+                note(true);
+                pong.await
+            }
+        };
+        match pong {
+            Ok(_) => note(false),
+            Err(_) => link.close(),
+        }
+        self.room.notify_waiters();
+    }
+
+    /// Frees the seats of those that are long gone, for ever.
+    pub(super) async fn report_absences(&self) {
+        let mut absent = FxHashSet::default();
+        loop {
+            sleep(ABSENCE_LOOK_EVERY).await;
+            self.decide(|State { dispatcher, presences, .. }, now_ms| {
+                let before = std::mem::take(&mut absent);
+                // A gateway that has lost the verifiers is more likely to be the one cut off.
+                if !dispatcher.has_lease(now_ms) {
+                    return;
+                }
+                let members = dispatcher.roster().members.iter();
+                let serving = members.filter(|(_, member)| member.standing == Standing::Serving);
+                absent.extend(
+                    serving
+                        .filter(|(_, m)| !presences.present.contains_key(&m.key))
+                        .map(|(id, _)| *id),
+                );
+                for id in absent.intersection(&before) {
+                    dispatcher.report(now_ms, Report::Leave(*id));
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! Carries one input through the pool, on as many trips as it takes. Users' requests and canaries
+//! both go through [`Gateway::carry`], and nothing that it sends depends on which it is.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use hearthmesh_dispatch::{Cargo, Departure, NoRoute, Release};
+use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_protocol::{
+    Digest, Route, Stage, Ticket, VolunteerId, encode,
+    message::{Failure, Job, Return, ToVolunteer},
+};
+use hearthmesh_transport::Link;
+use tokio::{
+    sync::{Mutex, mpsc},
+    time::{Instant, timeout_at},
+};
+
+use super::{
+    Gateway, State,
+    patience::Waits,
+    records::{Listener, News},
+};
+use crate::gateway::api::InferError;
+
+const TRIPS_MAX: usize = 12;
+/// Hedging stops here, so that it cannot feed an overload.
+const TRIPS_OUT_MAX: usize = 3;
+/// A request is given up after this, or after several hedges' time if that is longer.
+const DEADLINE: Duration = Duration::from_secs(30);
+/// Longer than it takes to give up on a gateway or an auditor. After it the trip is unverified.
+const CONGESTION_WAIT: Duration = Duration::from_secs(3);
+/// Long enough for volunteers to dial a gateway that has just started.
+const ROUTE_WAIT: Duration = Duration::from_secs(5);
+/// Requests under way: room for a stall of a few seconds, and for each pipeline's long links.
+const REQUESTS_MAX: usize = 2_048;
+const REQUESTS_MAX_PER_PIPELINE: usize = 32;
+const REQUEST_BYTES_MAX: usize = 1 << 30;
+
+/// Bounds the requests under way, and keeps those that wait for a route in order.
+#[derive(Default)]
+pub(super) struct Admission {
+    requests: AtomicUsize,
+    bytes: AtomicUsize,
+    turnstile: Mutex<()>,
+}
+
+pub(super) struct Admitted<'a> {
+    admission: &'a Admission,
+    bytes: usize,
+}
+
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.admission.requests.fetch_sub(1, Relaxed);
+        self.admission.bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Gateway {
+    pub(super) fn admit(&self, input: &Tensor) -> Result<Admitted<'_>, InferError> {
+        let pipelines = self.state.lock().dispatcher.roster().pipelines();
+        let admitted = Admitted { admission: &self.admission, bytes: input.bytes().len() };
+        let requests = self.admission.requests.fetch_add(1, Relaxed);
+        let bytes = self.admission.bytes.fetch_add(admitted.bytes, Relaxed);
+        let fits = requests < REQUESTS_MAX + pipelines * REQUESTS_MAX_PER_PIPELINE;
+        if fits && bytes < REQUEST_BYTES_MAX { Ok(admitted) } else { Err(InferError::Overloaded) }
+    }
+
+    /// Gives the trip that made it, and its output.
+    pub(super) async fn carry(
+        &self,
+        input: &Tensor,
+        digest: Option<Digest>,
+        cargo: Cargo,
+    ) -> Result<(u64, Tensor), InferError> {
+        let (listener, mut news) = mpsc::unbounded_channel();
+        let waits = self.state.lock().patience.waits(input.rows() as u32);
+        let deadline = Instant::now() + DEADLINE.max(8 * waits.hedge);
+        let (trips, avoid) = Default::default();
+        let mut request =
+            Request { gateway: self, input, digest, cargo, listener, waits, trips, avoid };
+        loop {
+            if request.wants_another_trip() {
+                request.start_trip().await?;
+            }
+            let Some(alarm) = request.next_alarm(deadline) else { return Err(InferError::Failed) };
+            match timeout_at(alarm, news.recv()).await {
+                Ok(Some((serial, news))) => {
+                    if let Some(output) = request.hear(serial, news) {
+                        return Ok((serial, output));
+                    }
+                }
+                _ if alarm == deadline => return Err(InferError::Failed),
+                _ => request.worry(),
+            }
+        }
+    }
+}
+
+struct Request<'a> {
+    gateway: &'a Gateway,
+    input: &'a Tensor,
+    digest: Option<Digest>,
+    cargo: Cargo,
+    listener: Listener,
+    waits: Waits,
+    trips: Vec<Trip>,
+    /// Those on routes that failed it.
+    avoid: Vec<VolunteerId>,
+}
+
+struct Trip {
+    serial: u64,
+    route: Route,
+    ticket: Ticket,
+    started: Instant,
+    phase: Phase,
+}
+
+#[derive(PartialEq)]
+enum Phase {
+    Out,
+    /// Out, and its volunteers have been pinged.
+    Overdue,
+    /// Out, but no longer waited for. It may still win.
+    Late,
+    /// Out, but through a volunteer that is gone.
+    Stranded,
+    /// Back, with its output held until a hop in escrow has passed.
+    Held(Tensor),
+    Over,
+}
+
+impl Request<'_> {
+    fn wants_another_trip(&self) -> bool {
+        let count = |test: fn(&Phase) -> bool| self.trips.iter().filter(|t| test(&t.phase)).count();
+        count(|phase| matches!(phase, Phase::Out | Phase::Overdue | Phase::Held(_))) == 0
+            && count(|phase| *phase == Phase::Late) < TRIPS_OUT_MAX
+            && self.trips.len() < TRIPS_MAX
+    }
+
+    /// None if no trip is left to wait for.
+    fn next_alarm(&self, deadline: Instant) -> Option<Instant> {
+        let alarms = self.trips.iter().filter_map(|trip| match trip.phase {
+            Phase::Out => Some(trip.started + self.waits.overdue),
+            Phase::Overdue => Some(trip.started + self.waits.hedge * self.trips.len() as u32),
+            Phase::Late | Phase::Held(_) => Some(deadline),
+            Phase::Stranded | Phase::Over => None,
+        });
+        alarms.min().map(|alarm| alarm.min(deadline))
+    }
+
+    /// The newest trip has taken too long.
+    fn worry(&mut self) {
+        let Some(trip) = self.trips.last_mut() else { return };
+        if trip.phase == Phase::Out {
+            trip.phase = Phase::Overdue;
+            self.gateway.ping(&trip.route, self.waits.ping);
+        } else if trip.phase == Phase::Overdue {
+            trip.phase = Phase::Late;
+            self.avoid.extend(trip.route);
+        }
+    }
+
+    async fn start_trip(&mut self) -> Result<(), InferError> {
+        let (gateway, asked) = (self.gateway, Instant::now());
+        let turn = gateway.admission.turnstile.lock().await;
+        let (departure, ticket, first) = loop {
+            let room = gateway.room.notified();
+            let patient = asked.elapsed() < CONGESTION_WAIT;
+            let wait = match gateway.decide(|state, now_ms| self.depart(state, now_ms, patient)) {
+                Ok(departed) => break departed,
+                Err(NoRoute::Congested) => CONGESTION_WAIT,
+                Err(NoRoute::Unserved(_)) if asked.elapsed() < ROUTE_WAIT => ROUTE_WAIT,
+                // A trip that is still out may yet come back.
+                Err(_) if self.trips.iter().any(|trip| trip.phase == Phase::Late) => return Ok(()),
+                Err(_) => return Err(InferError::NoRoute),
+            };
+            _ = timeout_at(asked + wait, room).await;
+        };
+        drop(turn);
+
+        let signed = ticket.clone().sign(&gateway.node.identity);
+        let job = Job { ticket: signed, receipts: Vec::new(), input: self.input.clone() };
+        let Departure { serial, route, .. } = departure;
+        self.trips.push(Trip { serial, route, ticket, started: Instant::now(), phase: Phase::Out });
+        if first.send(encode(&ToVolunteer::Job(job.into()))).is_err() {
+            _ = self.listener.send((serial, News::Failed(Stage::FIRST, Failure::Unable)));
+        }
+        Ok(())
+    }
+
+    fn depart(
+        &self,
+        state: &mut State,
+        now_ms: u64,
+        patient: bool,
+    ) -> Result<(Departure, Ticket, Link), NoRoute> {
+        let departure = match state.dispatcher.start(now_ms, self.cargo, &self.avoid) {
+            Err(NoRoute::Congested) if !patient => {
+                state.dispatcher.start_unverified(now_ms, self.cargo, &self.avoid)
+            }
+            started => started,
+        }?;
+        let (first, route) = state.presences.directions(&departure.route);
+        let ticket = Ticket {
+            request: departure.request,
+            gateway: self.gateway.index,
+            issued_ms: self.gateway.started_ms + now_ms,
+            rows: self.input.rows() as u32,
+            width: self.input.width() as u32,
+            input: self.digest,
+            route,
+        };
+        state.records.open(&departure, ticket.clone(), self.input.clone(), self.listener.clone());
+        state.counters.trips += 1;
+        Ok((departure, ticket, first))
+    }
+
+    /// Gives the output, if this makes it an answer.
+    fn hear(&mut self, serial: u64, news: News) -> Option<Tensor> {
+        let at = self.trips.iter().position(|trip| trip.serial == serial)?;
+        let phase = std::mem::replace(&mut self.trips[at].phase, Phase::Over);
+        let route = self.trips[at].route;
+        let culprits = match (news, phase) {
+            (News::Audited(conclusion), Phase::Held(output)) if !conclusion.tainted => {
+                return Some(output);
+            }
+            (News::Audited(_), _) => None,
+            (_, phase @ (Phase::Held(_) | Phase::Over)) => {
+                self.trips[at].phase = phase;
+                return None;
+            }
+            (News::Stranded, _) => {
+                self.trips[at].phase = Phase::Stranded;
+                return None;
+            }
+            (News::Failed(stage, Failure::BadReceipt), _) => stage.previous(),
+            (News::Failed(stage, Failure::NextUnreachable), _) => {
+                self.gateway.ping(&route, self.waits.ping);
+                Some(stage)
+            }
+            (News::Failed(_, Failure::Unable), _) => None,
+            (News::Returned(from, returned), _) => match self.take_return(at, from, returned) {
+                Ok((Release::Now, output)) => return Some(output),
+                Ok((Release::AfterAudit, output)) => {
+                    self.trips[at].phase = Phase::Held(output);
+                    return None;
+                }
+                Ok((Release::Never, _)) => None,
+                Err(stage) => Some(stage),
+            },
+        };
+        self.avoid.extend(route);
+        self.gateway.decide(|state, now_ms| {
+            state.dispatcher.abandon(serial);
+            if let Some((first, second)) = culprits.and_then(|stage| Some((stage, stage.next()?))) {
+                let (first, second) = (route[first.position()], route[second.position()]);
+                state.dispatcher.handle_falling_out(now_ms, first, second);
+            }
+        });
+        None
+    }
+
+    /// Fails with the first stage whose receipt does not hold.
+    fn take_return(
+        &self,
+        at: usize,
+        from: Stage,
+        returned: Return,
+    ) -> Result<(Release, Tensor), Stage> {
+        let (gateway, trip) = (self.gateway, &self.trips[at]);
+        let Return { receipts, output, .. } = returned;
+        let finite = output.is_finite();
+        let ran = if self.digest.is_some() { receipts.len() } else { STAGES };
+        // Only a tensor that is not finite may come back early, and from the stage that refused it.
+        let in_turn =
+            if ran == STAGES { from == Stage::LAST } else { !finite && ran == from.position() };
+        if !in_turn || !trip.ticket.fits(&output) {
+            return Err(from);
+        }
+        if self.digest.is_some() {
+            for stage in Stage::all().take(ran) {
+                trip.ticket.check(gateway.node.pool.model, stage, &receipts).map_err(|_| stage)?;
+            }
+            if receipts.last().is_none_or(|last| last.output != Digest::of(&output)) {
+                return Err(from);
+            }
+        }
+        let release = gateway.decide(|state, now_ms| {
+            state.patience.learn(trip.ticket.rows, trip.started.elapsed());
+            state.counters.hops_served += ran as u64;
+            state.records.keep_return(trip.serial, receipts, output.clone());
+            state.dispatcher.handle_return(now_ms, trip.serial, ran, finite && ran == STAGES)
+        });
+        Ok((release, output))
+    }
+}
+
+impl Drop for Request<'_> {
+    fn drop(&mut self) {
+        let mut state = self.gateway.state.lock();
+        for trip in &self.trips {
+            state.dispatcher.abandon(trip.serial);
+            state.records.close(trip.serial);
+        }
+    }
+}
