@@ -69,6 +69,9 @@ impl ComputeArgs {
         let suits = |class| test.fits.iter().any(|f| f.class == class && f.objection().is_none());
         let class = self.class.or(test.class()).filter(|class| suits(*class));
         match (class, test.class()) {
+            (Some(class), Some(found)) if class != found => {
+                println!("This machine passes as {class}, but looks more like {found}.");
+            }
             (Some(class), _) => println!("This machine's class is {class}."),
             (None, Some(found)) => {
                 println!("This machine would be flagged in that class. Use --class {found}.");

@@ -1,8 +1,8 @@
 //! Tries a backend as an auditor would, before the pool does.
 //!
-//! A class suits a machine if every row is inside its noise bound, and the typical error is no
-//! larger than that of the class's noisiest known kernel. The second condition is the margin: a
-//! machine that only just fits on these few rows would leave the bound sooner or later.
+//! A class suits a machine if every row is inside its noise bound and the errors have no steady
+//! direction. It is recommended only if the typical error is also like that of the class's known
+//! kernels: on these few rows, sums kept in 16 bits can pass for `fp16`, and would not for ever.
 
 use hearthmesh_model::{Arithmetic, Block, Class, Element, Matrix, Tensor};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -13,7 +13,7 @@ use super::{Backend, BackendError};
 /// Each size may pick another kernel.
 const BATCH_ROWS: [usize; 6] = [1, 1, 8, 16, 64, 166];
 /// How much noisier than the noisiest known kernel a machine of the class may be.
-const LEVEL_MARGIN: f32 = 1.5;
+const LEVEL_MARGIN: f32 = 1.15;
 /// Without a steady direction the figure is 1, give or take 0.1 at the usual width.
 const STEADINESS_LIMIT: f32 = 3.0;
 
@@ -37,8 +37,6 @@ impl Fit {
             Some("a row is beyond the noise bound")
         } else if self.steadiness > STEADINESS_LIMIT {
             Some("its errors keep pointing one way")
-        } else if self.level > LEVEL_MARGIN {
-            Some("it is noisier than any known kernel of the class")
         } else {
             None
         }
@@ -50,6 +48,7 @@ impl Fit {
 pub struct SelfTest {
     /// For every class, the likeliest first.
     pub fits: Vec<Fit>,
+    stored: Element,
 }
 
 /// One batch and the backend's answer to it.
@@ -74,12 +73,15 @@ impl SelfTest {
         // Finest first, but `tf32` and `fp16` are equally fine: the outputs' type tells them apart.
         let stored = Tensor::pack(&trials[0].y).element();
         fits.sort_by_key(|fit| fit.class.element() != stored);
-        Ok(Self { fits: fits.into() })
+        Ok(Self { fits: fits.into(), stored })
     }
 
     /// The class to declare; none if this machine would be flagged in each.
     pub fn class(&self) -> Option<Class> {
-        self.fits.iter().find(|fit| fit.objection().is_none()).map(|fit| fit.class)
+        let mut suitable = self.fits.iter().filter(|fit| fit.objection().is_none());
+        let mut alike = suitable.clone().filter(|fit| fit.class.element() == self.stored);
+        let with_margin = alike.clone().find(|fit| fit.level <= LEVEL_MARGIN);
+        with_margin.or(alike.next_back()).or(suitable.next_back()).map(|fit| fit.class)
     }
 }
 

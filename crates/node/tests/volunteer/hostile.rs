@@ -1,0 +1,167 @@
+//! A volunteer of the second stage, and what the first can try on it.
+
+use hearthmesh_protocol::Receipt;
+
+use super::*;
+
+struct Scene {
+    rig: Rig,
+    victim: Member,
+    upstream: Puppet,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let mut rig = Rig::new(true).await;
+        let victim = rig.join(rig.config(stage(2))).await;
+        Self { rig, victim, upstream: Puppet::new().await }
+    }
+
+    fn ticket(&self) -> Ticket {
+        self.rig.ticket(&[&self.upstream.waypoint(), &self.victim.waypoint], &input(4))
+    }
+
+    fn receipt(&self, ticket: &Ticket, output: &Tensor, signer: &Identity) -> Receipt {
+        ticket.hop(self.rig.pool.model, stage(1), &[], Digest::of(output)).unwrap().sign(signer)
+    }
+
+    /// What an honest first stage would deliver, but with a new output each time.
+    fn job(&self, ticket: Ticket) -> Job {
+        let input = input(4);
+        let receipts = vec![self.receipt(&ticket, &input, &self.upstream.identity)];
+        Job { ticket: ticket.sign(&self.rig.gateway.identity), receipts, input }
+    }
+
+    async fn link(&self) -> Link {
+        self.upstream.dial(&self.victim.waypoint).await
+    }
+
+    /// Hops are served in order, so if a sound job is the next to come out, nothing before it did.
+    async fn assert_nothing_was_served(&mut self, link: &Link) {
+        let sound = self.job(self.ticket());
+        deliver(link, &sound);
+        assert_eq!(self.rig.passed_on().await.ticket, sound.ticket);
+    }
+}
+
+/// Well before a silent stranger's time would run out anyway.
+async fn assert_hung_up(link: &Link) {
+    timeout(Duration::from_secs(5), link.closed()).await.expect("the link stayed open");
+}
+
+#[tokio::test]
+async fn an_input_that_its_receipt_does_not_cover_is_refused_and_reported() {
+    let mut scene = Scene::new().await;
+    let link = scene.link().await;
+    let spoilers: [fn(&Scene, &mut Job); 6] = [
+        |_, job| job.receipts.clear(),
+        |_, job| job.receipts.push(job.receipts[0]),
+        |_, job| job.input = input(4),
+        |scene, job| {
+            job.receipts = vec![scene.receipt(&job.ticket.ticket, &job.input, &Identity::generate())];
+        },
+        |scene, job| {
+            let of_another_trip = scene.ticket();
+            job.receipts = vec![scene.receipt(&of_another_trip, &job.input, &scene.upstream.identity)];
+        },
+        |scene, job| {
+            // The same bytes, and so the same hash, cut into rows of another width.
+            job.input = Tensor::new(Element::F32, WIDTH / 2, job.input.bytes().clone()).unwrap();
+            job.receipts = vec![scene.receipt(&job.ticket.ticket, &job.input, &scene.upstream.identity)];
+        },
+    ];
+    for spoil in spoilers {
+        let mut job = scene.job(scene.ticket());
+        spoil(&scene, &mut job);
+        deliver(&link, &job);
+        assert_eq!(scene.rig.failure().await, Failure::BadReceipt);
+        assert!(scene.victim.open(job.ticket.ticket.request).await.output.is_none());
+    }
+    scene.assert_nothing_was_served(&link).await;
+}
+
+#[tokio::test]
+async fn a_ticket_that_is_forged_or_meant_for_others_costs_the_link() {
+    let mut scene = Scene::new().await;
+    let mut forged = scene.job(scene.ticket());
+    forged.ticket = forged.ticket.ticket.sign(&scene.upstream.identity);
+    let mut rerouted = scene.job(scene.ticket());
+    rerouted.ticket.ticket.route[2] = scene.upstream.waypoint();
+    let mut for_another = scene.ticket();
+    for_another.route[1] = scene.upstream.waypoint();
+    let no_such_gateway = Ticket { gateway: 9, ..scene.ticket() };
+    for job in [forged, rerouted, scene.job(for_another), scene.job(no_such_gateway)] {
+        let link = scene.link().await;
+        deliver(&link, &job);
+        assert_hung_up(&link).await;
+    }
+
+    let from_a_bystander = Puppet::new().await.dial(&scene.victim.waypoint).await;
+    deliver(&from_a_bystander, &scene.job(scene.ticket()));
+    assert_hung_up(&from_a_bystander).await;
+    let link = scene.link().await;
+    scene.assert_nothing_was_served(&link).await;
+}
+
+#[tokio::test]
+async fn a_trip_is_served_once_however_it_is_replayed() {
+    let mut scene = Scene::new().await;
+    let (link, ticket) = (scene.link().await, scene.ticket());
+    let first = scene.job(ticket.clone());
+    deliver(&link, &first);
+    scene.rig.passed_on().await;
+
+    let second_face = scene.job(ticket.clone());
+    let held_back = scene.job(Ticket { issued_ms: ticket.issued_ms - 60_000, ..scene.ticket() });
+    [&first, &second_face, &held_back].into_iter().for_each(|job| deliver(&link, job));
+    scene.assert_nothing_was_served(&link).await;
+    assert_eq!(scene.victim.open(ticket.request).await.input, Some(first.input));
+}
+
+#[tokio::test]
+async fn a_trip_cannot_be_replayed_while_the_gateway_is_redialled() {
+    let mut scene = Scene::new().await;
+    let (link, ticket) = (scene.link().await, scene.ticket());
+    deliver(&link, &scene.job(ticket.clone()));
+    scene.rig.passed_on().await;
+    scene.victim.gateway.close();
+    scene.rig.answer_hello(Ok(())).await;
+    deliver(&link, &scene.job(ticket));
+    scene.assert_nothing_was_served(&link).await;
+}
+
+#[tokio::test]
+async fn only_an_auditor_gets_an_opening() {
+    let mut scene = Scene::new().await;
+    let (neighbour, job) = (scene.link().await, scene.job(scene.ticket()));
+    deliver(&neighbour, &job);
+    scene.rig.passed_on().await;
+    let request = job.ticket.ticket.request;
+    let stranger = Puppet::new().await.dial(&scene.victim.waypoint).await;
+    for link in [&neighbour, &stranger, &scene.victim.gateway] {
+        assert!(link.call(ask_to_open(request), LONG).await.is_err());
+    }
+    assert!(scene.victim.open(request).await.input.is_some());
+}
+
+#[tokio::test]
+async fn it_says_nothing_to_another_key_at_an_auditors_address() {
+    let rig = Rig::new(true).await;
+    rig.auditor.endpoint.shut_down();
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let mut impostor = Puppet::at(Identity::generate(), &rig.auditor.peer().address).await;
+    let _volunteer = Volunteer::start(rig.config(stage(1))).await.unwrap();
+    assert!(timeout(Duration::from_secs(2), impostor.heard.recv()).await.is_err());
+}
+
+#[tokio::test]
+async fn garbage_and_huge_frames_cost_the_link_and_nothing_else() {
+    let mut scene = Scene::new().await;
+    for body in [vec![0xff; 100], Vec::new(), vec![0; scene.rig.pool.max_message_bytes(1) + 1]] {
+        let link = scene.link().await;
+        link.send(body.into()).unwrap();
+        assert_hung_up(&link).await;
+    }
+    let link = scene.link().await;
+    scene.assert_nothing_was_served(&link).await;
+}

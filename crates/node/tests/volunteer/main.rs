@@ -1,0 +1,210 @@
+//! Real volunteers on loopback, with the test in the place of the gateway and the auditor.
+
+mod backends;
+mod disk;
+mod hostile;
+mod serving;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Model, Tensor};
+use hearthmesh_node::volunteer::{Builtin, Config, Volunteer};
+use hearthmesh_protocol::{
+    Address, Digest, Identity, Invitation, Name, Peer, Pool, PublicKey, RequestId, Stage, Standing,
+    Terms, Ticket, Waypoint, decode, encode,
+    message::{Failure, Job, Open, Opening, Refusal, Return, ToGateway, ToVolunteer, Welcome},
+};
+use hearthmesh_transport::{Admission, Endpoint, Handler, Link, Listen, Reply};
+use tokio::{sync::mpsc, time::timeout};
+
+/// Longer than anything here takes, even on a busy machine.
+const LONG: Duration = Duration::from_secs(30);
+const WIDTH: usize = 32;
+const CLASS: Class = Class::Fp16;
+
+type Heard = (Link, Bytes, Option<Reply>);
+
+/// An endpoint whose messages the test reads.
+struct Puppet {
+    identity: Identity,
+    endpoint: Endpoint,
+    heard: mpsc::UnboundedReceiver<Heard>,
+}
+
+struct Ear(mpsc::UnboundedSender<Heard>);
+
+impl Handler for Ear {
+    fn admit(&self, _: &PublicKey) -> Admission {
+        Admission::Member { frame_limit_bytes: 1 << 20 }
+    }
+
+    fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
+        let _ = self.0.send((link.clone(), body, reply));
+    }
+}
+
+impl Puppet {
+    async fn new() -> Self {
+        Self::at(Identity::generate(), "127.0.0.1:0").await
+    }
+
+    async fn at(identity: Identity, address: &str) -> Self {
+        let listen = Listen::Tcp(address.parse().unwrap());
+        let config = hearthmesh_transport::Config::new(identity.clone(), listen);
+        let endpoint = Endpoint::bind(config).await.unwrap();
+        let (ear, heard) = mpsc::unbounded_channel();
+        endpoint.serve(Arc::new(Ear(ear)));
+        Self { identity, endpoint, heard }
+    }
+
+    fn peer(&self) -> Peer {
+        let Some(Address::Tcp(address)) = self.endpoint.address() else { unreachable!() };
+        Peer { key: self.identity.public_key(), address, url: String::new() }
+    }
+
+    fn waypoint(&self) -> Waypoint {
+        Waypoint { key: self.peer().key, class: CLASS, address: self.peer().link_address() }
+    }
+
+    async fn hear(&mut self) -> Heard {
+        timeout(LONG, self.heard.recv()).await.expect("nothing came").unwrap()
+    }
+
+    async fn dial(&self, to: &Waypoint) -> Link {
+        self.endpoint.dial(to.key, &to.address).await.unwrap()
+    }
+}
+
+/// A pool whose trusted nodes are puppets.
+struct Rig {
+    model: Model,
+    pool: Arc<Pool>,
+    authority: Identity,
+    gateway: Puppet,
+    auditor: Puppet,
+}
+
+/// A volunteer that has joined, and the links that it made.
+struct Member {
+    volunteer: Volunteer,
+    waypoint: Waypoint,
+    gateway: Link,
+    auditor: Link,
+}
+
+fn stage(number: u8) -> Stage {
+    number.try_into().unwrap()
+}
+
+fn input(rows: usize) -> Tensor {
+    let values = (0..rows * WIDTH).map(|_| rand::random_range(-2.0..2.0)).collect();
+    Tensor::round(&Matrix::new(WIDTH, values).unwrap(), Element::F32)
+}
+
+fn deliver(link: &Link, job: &Job) {
+    link.send(encode(&ToVolunteer::Job(Box::new(job.clone())))).unwrap();
+}
+
+fn ask_to_open(request: RequestId) -> Bytes {
+    encode(&ToVolunteer::Open(Open { request, input: true, output: true }))
+}
+
+impl Member {
+    async fn open(&self, request: RequestId) -> Opening {
+        decode(&self.auditor.call(ask_to_open(request), LONG).await.unwrap()).unwrap()
+    }
+}
+
+impl Rig {
+    async fn new(verification: bool) -> Self {
+        let (model, authority) = (Model::generate(1, WIDTH), Identity::generate());
+        let (gateway, auditor) = (Puppet::new().await, Puppet::new().await);
+        let pool = Arc::new(Pool {
+            authority: authority.public_key(),
+            model: model.id(),
+            width: WIDTH,
+            max_rows: 256,
+            verification,
+            relay: None,
+            gateways: vec![gateway.peer()],
+            auditors: vec![auditor.peer()],
+            verifiers: Vec::new(),
+        });
+        Self { model, pool, authority, gateway, auditor }
+    }
+
+    fn config(&self, stage: Stage) -> Config {
+        let terms = Terms { serial: rand::random(), stage, index: None, escorts: None };
+        let invitation = Invitation::issue(&self.authority, terms);
+        let block = self.model.block(stage.position());
+        let backend = Arc::new(Builtin { block, arithmetic: Arithmetic::noisiest(CLASS) });
+        Config::new(Identity::generate(), self.pool.clone(), invitation, CLASS, backend)
+    }
+
+    async fn join(&mut self, config: Config) -> Member {
+        let volunteer = Volunteer::start(config).await.unwrap();
+        let (gateway, waypoint) = self.answer_hello(Ok(())).await;
+        let (auditor, _, reply) = self.auditor.hear().await;
+        reply.unwrap().send(encode(&Ok::<(), Refusal>(())));
+        volunteer.joined().await.unwrap();
+        Member { volunteer, waypoint, gateway, auditor }
+    }
+
+    async fn answer_hello(&mut self, answer: Result<(), Refusal>) -> (Link, Waypoint) {
+        let (link, body, reply) = self.gateway.hear().await;
+        let Ok(ToGateway::Hello(hello)) = decode(&body) else { panic!("not a hello") };
+        let name = Name { stage: hello.invitation.terms.stage, index: 0 };
+        reply.unwrap().send(encode(&answer.map(|()| Welcome { name, standing: Standing::Serving })));
+        let waypoint = Waypoint { key: link.peer(), class: hello.class, address: hello.address };
+        (link, waypoint)
+    }
+
+    /// A ticket whose route begins with `route`; the gateway stands in for the rest.
+    fn ticket(&self, route: &[&Waypoint], input: &Tensor) -> Ticket {
+        let rest = self.gateway.waypoint();
+        Ticket {
+            request: RequestId(rand::random()),
+            gateway: 0,
+            issued_ms: 1_000_000,
+            rows: input.rows() as u32,
+            width: WIDTH as u32,
+            input: self.pool.verification.then(|| Digest::of(input)),
+            route: std::array::from_fn(|at| route.get(at).copied().unwrap_or(&rest).clone()),
+        }
+    }
+
+    fn job(&self, route: &[&Waypoint], input: Tensor) -> Job {
+        let ticket = self.ticket(route, &input).sign(&self.gateway.identity);
+        Job { ticket, receipts: Vec::new(), input }
+    }
+
+    /// The next job that reaches the gateway where it stands in for a stage.
+    async fn passed_on(&mut self) -> Job {
+        match decode(&self.gateway.hear().await.1) {
+            Ok(ToVolunteer::Job(job)) => *job,
+            other => panic!("not a job: {other:?}"),
+        }
+    }
+
+    async fn returned(&mut self) -> Return {
+        match decode(&self.gateway.hear().await.1) {
+            Ok(ToGateway::Return(trip)) => trip,
+            other => panic!("not a return: {other:?}"),
+        }
+    }
+
+    async fn failure(&mut self) -> Failure {
+        match decode(&self.gateway.hear().await.1) {
+            Ok(ToGateway::Failure(_, failure)) => failure,
+            other => panic!("not a failure: {other:?}"),
+        }
+    }
+
+    /// Runs one hop through a volunteer of the first stage.
+    async fn hop(&mut self, member: &Member, rows: usize) -> (RequestId, Tensor, Tensor) {
+        let job = self.job(&[&member.waypoint], input(rows));
+        deliver(&member.gateway, &job);
+        (job.ticket.ticket.request, job.input, self.passed_on().await.input)
+    }
+}

@@ -1,0 +1,139 @@
+//! Joining, serving and leaving.
+
+use std::{sync::Mutex, time::Instant};
+
+use hearthmesh_node::volunteer::{Backend, BackendError};
+
+use super::*;
+
+/// Half of it takes hops over QUIC.
+async fn pipeline(rig: &mut Rig) -> Vec<Member> {
+    let mut members = Vec::new();
+    for stage in Stage::all() {
+        let mut config = rig.config(stage);
+        if stage.position() % 4 >= 2 {
+            config.listen = Listen::Quic(([127, 0, 0, 1], 0).into());
+        }
+        members.push(rig.join(config).await);
+    }
+    members
+}
+
+async fn run_through(rig: &mut Rig, members: &[Member]) -> (Job, Return) {
+    let job = rig.job(&members.iter().map(|it| &it.waypoint).collect::<Vec<_>>(), input(9));
+    deliver(&members[0].gateway, &job);
+    let trip = rig.returned().await;
+    let expected = Stage::all().fold(job.input.unpack(), |x, stage| {
+        rig.model.block(stage.position()).run(&x, &Arithmetic::noisiest(CLASS))
+    });
+    assert_eq!(trip.output.unpack(), expected);
+    (job, trip)
+}
+
+#[tokio::test]
+async fn a_pipeline_signs_each_hop_and_opens_what_it_signed() {
+    let mut rig = Rig::new(true).await;
+    let members = pipeline(&mut rig).await;
+    let (job, trip) = run_through(&mut rig, &members).await;
+    let ticket = &job.ticket.ticket;
+    for (stage, member) in Stage::all().zip(&members) {
+        ticket.check(rig.pool.model, stage, &trip.receipts).unwrap();
+        let opening = member.open(ticket.request).await;
+        assert_eq!(opening.input.as_ref().map(Digest::of), ticket.input_of(stage, &trip.receipts));
+        assert_eq!(Digest::of(&opening.output.unwrap()), trip.receipts[stage.position()].output);
+    }
+}
+
+#[tokio::test]
+async fn without_verification_nothing_is_signed_or_kept() {
+    let mut rig = Rig::new(false).await;
+    let members = pipeline(&mut rig).await;
+    let (_, trip) = run_through(&mut rig, &members).await;
+    assert!(trip.receipts.is_empty());
+    assert!(members[3].open(trip.request).await.output.is_none());
+}
+
+#[tokio::test]
+async fn trips_that_cannot_go_on_are_reported() {
+    let mut rig = Rig::new(true).await;
+    let member = rig.join(rig.config(stage(1))).await;
+
+    let gone = Puppet::new().await;
+    gone.endpoint.shut_down();
+    deliver(&member.gateway, &rig.job(&[&member.waypoint, &gone.waypoint()], input(1)));
+    assert_eq!(rig.failure().await, Failure::NextUnreachable);
+
+    let as_another_class = Waypoint { class: Class::Fp32, ..member.waypoint.clone() };
+    deliver(&member.gateway, &rig.job(&[&as_another_class], input(1)));
+    assert_eq!(rig.failure().await, Failure::Unable);
+
+    let infinite = Tensor::pack(&Matrix::new(WIDTH, vec![f32::INFINITY; WIDTH]).unwrap());
+    deliver(&member.gateway, &rig.job(&[&member.waypoint], infinite.clone()));
+    let trip = rig.returned().await;
+    assert!(trip.output == infinite && trip.receipts.is_empty());
+}
+
+/// Returns its input, whenever the test lets it.
+struct Held(Mutex<std::sync::mpsc::Receiver<()>>);
+
+impl Backend for Held {
+    fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
+        let _ = self.0.lock().unwrap().recv();
+        Ok(input.clone())
+    }
+}
+
+#[tokio::test]
+async fn a_stuck_backend_blocks_neither_probes_nor_openings_and_its_queue_is_bounded() {
+    let mut rig = Rig::new(true).await;
+    let (release, held) = std::sync::mpsc::channel();
+    let config = Config { backend: Arc::new(Held(held.into())), ..rig.config(stage(1)) };
+    let member = rig.join(config).await;
+    release.send(()).unwrap();
+    let (request, ..) = rig.hop(&member, 1).await;
+
+    for _ in 0..200 {
+        deliver(&member.gateway, &rig.job(&[&member.waypoint], input(256)));
+    }
+    assert_eq!(rig.failure().await, Failure::Unable);
+    member.gateway.call(encode(&ToVolunteer::Ping), LONG).await.unwrap();
+    assert!(member.open(request).await.output.is_some());
+}
+
+#[tokio::test]
+async fn it_waits_to_be_enrolled_and_stops_at_a_final_refusal() {
+    let mut rig = Rig::new(true).await;
+    let volunteer = Volunteer::start(rig.config(stage(1))).await.unwrap();
+    rig.answer_hello(Err(Refusal::NotYet)).await;
+    let (link, _) = rig.answer_hello(Ok(())).await;
+    volunteer.joined().await.unwrap();
+    link.close();
+    rig.answer_hello(Err(Refusal::Revoked)).await;
+    assert_eq!(timeout(LONG, volunteer.refused()).await, Ok(Refusal::Revoked));
+}
+
+#[tokio::test]
+async fn it_is_back_within_two_seconds_of_a_gateway() {
+    let mut rig = Rig::new(true).await;
+    let _member = rig.join(rig.config(stage(1))).await;
+    rig.gateway.endpoint.shut_down();
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    rig.gateway = Puppet::at(rig.gateway.identity.clone(), &rig.gateway.peer().address).await;
+    let back = Instant::now();
+    rig.answer_hello(Ok(())).await;
+    assert!(back.elapsed() < Duration::from_secs(2), "{:?}", back.elapsed());
+}
+
+#[tokio::test]
+async fn leaving_serves_on_until_the_gateway_lets_it_go() {
+    let mut rig = Rig::new(true).await;
+    let member = rig.join(rig.config(stage(1))).await;
+    let gateway = async {
+        let (_, body, reply) = rig.gateway.hear().await;
+        assert!(matches!(decode(&body), Ok(ToGateway::Leave)));
+        let (request, ..) = rig.hop(&member, 1).await;
+        assert!(member.open(request).await.output.is_some());
+        reply.unwrap().send(Bytes::new());
+    };
+    assert!(tokio::join!(member.volunteer.leave(), gateway).0);
+}
