@@ -6,10 +6,7 @@
 //! - No trip is taken twice. Otherwise a neighbour could have it sign two hops for one request, or
 //!   replay old tickets until its recent hops are pushed off the disk.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, HashSet},
-};
+use std::collections::{HashSet, VecDeque};
 
 use hearthmesh_protocol::{
     Digest, Pool, PublicKey, RequestId, SignedTicket, Stage, Ticket, message::Job,
@@ -18,7 +15,7 @@ use hearthmesh_protocol::{
 /// Far longer than any gateway waits for a trip.
 const TICKET_LIFE_MS: u64 = 30_000;
 /// Trips remembered for each gateway: seconds of work for the busiest volunteer.
-const REMEMBERED_TRIPS: usize = 4096;
+const REMEMBERED_TRIPS: usize = 2048;
 
 /// Why a job is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,7 +72,7 @@ pub fn is_vouched_for(pool: &Pool, stage: Stage, job: &Job) -> bool {
 pub struct SeenTrips {
     /// Tickets issued before this are refused, and so need not be remembered.
     horizon_ms: u64,
-    by_age: BinaryHeap<Reverse<(u64, RequestId)>>,
+    in_order: VecDeque<(RequestId, u64)>,
     requests: HashSet<RequestId>,
 }
 
@@ -85,15 +82,37 @@ impl SeenTrips {
         if issued_ms < self.horizon_ms || !self.requests.insert(request) {
             return Err(Unwanted::Replayed);
         }
-        self.by_age.push(Reverse((issued_ms, request)));
         self.horizon_ms = self.horizon_ms.max(issued_ms.saturating_sub(TICKET_LIFE_MS));
-        while let Some(&Reverse((oldest_ms, oldest))) = self.by_age.peek()
-            && (oldest_ms < self.horizon_ms || self.by_age.len() > REMEMBERED_TRIPS)
+        if self.in_order.len() == REMEMBERED_TRIPS
+            && let Some((forgotten, issued_ms)) = self.in_order.pop_front()
         {
-            self.horizon_ms = self.horizon_ms.max(oldest_ms + 1);
-            self.by_age.pop();
-            self.requests.remove(&oldest);
+            self.requests.remove(&forgotten);
+            self.horizon_ms = self.horizon_ms.max(issued_ms.saturating_add(1));
         }
+        self.in_order.push_back((request, issued_ms));
         Ok(())
+    }
+
+    /// Forgets the times but not the trips: a gateway that restarted may have set its clock back.
+    pub fn forget_clock(&mut self) {
+        self.horizon_ms = 0;
+        self.in_order.iter_mut().for_each(|(_, issued_ms)| *issued_ms = 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trip_too_old_to_be_remembered_is_still_refused() {
+        let request = |number: u64| RequestId(u128::from(number).to_le_bytes());
+        let (mut seen, trips) = (SeenTrips::default(), 0..3 * REMEMBERED_TRIPS as u64);
+        assert!(trips.clone().all(|number| seen.note(request(number), 100 + number).is_ok()));
+        assert!(trips.clone().all(|number| seen.note(request(number), 100 + number).is_err()));
+        assert_eq!(seen.requests.len(), REMEMBERED_TRIPS);
+
+        seen.forget_clock();
+        assert!(trips.clone().all(|number| seen.note(request(trips.end + number), number).is_ok()));
     }
 }

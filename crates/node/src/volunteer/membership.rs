@@ -54,6 +54,13 @@ struct Gateway {
     seen: SeenTrips,
 }
 
+impl Gateway {
+    fn relink(&mut self, link: Link) {
+        self.link = Some(link);
+        self.seen.forget_clock();
+    }
+}
+
 impl Membership {
     pub fn new(hello: Hello, pool: &Pool) -> Self {
         Self {
@@ -121,12 +128,9 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
         if membership.leaving.load(Relaxed) {
             return link.close();
         }
-        // A gateway that restarted may have set its clock back.
-        *membership.gateways[index].lock() =
-            Gateway { link: Some(link.clone()), seen: Default::default() };
-        match introduce::<Welcome>(&link, &ToGateway::Hello(membership.hello.clone()), membership)
-            .await
-        {
+        membership.gateways[index].lock().relink(link.clone());
+        let hello = ToGateway::Hello(membership.hello.clone());
+        match introduce::<Welcome>(&link, &hello, membership).await {
             Some(Ok(welcome)) => {
                 tracing::debug!(gateway = index, "joined as {}", welcome.name);
                 membership.answer.send_if_modified(|answer| {

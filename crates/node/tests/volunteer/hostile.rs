@@ -58,16 +58,19 @@ async fn an_input_that_its_receipt_does_not_cover_is_refused_and_reported() {
         |_, job| job.receipts.push(job.receipts[0]),
         |_, job| job.input = input(4),
         |scene, job| {
-            job.receipts = vec![scene.receipt(&job.ticket.ticket, &job.input, &Identity::generate())];
+            job.receipts =
+                vec![scene.receipt(&job.ticket.ticket, &job.input, &Identity::generate())];
         },
         |scene, job| {
             let of_another_trip = scene.ticket();
-            job.receipts = vec![scene.receipt(&of_another_trip, &job.input, &scene.upstream.identity)];
+            job.receipts =
+                vec![scene.receipt(&of_another_trip, &job.input, &scene.upstream.identity)];
         },
         |scene, job| {
             // The same bytes, and so the same hash, cut into rows of another width.
             job.input = Tensor::new(Element::F32, WIDTH / 2, job.input.bytes().clone()).unwrap();
-            job.receipts = vec![scene.receipt(&job.ticket.ticket, &job.input, &scene.upstream.identity)];
+            job.receipts =
+                vec![scene.receipt(&job.ticket.ticket, &job.input, &scene.upstream.identity)];
         },
     ];
     for spoil in spoilers {
@@ -86,9 +89,9 @@ async fn a_ticket_that_is_forged_or_meant_for_others_costs_the_link() {
     let mut forged = scene.job(scene.ticket());
     forged.ticket = forged.ticket.ticket.sign(&scene.upstream.identity);
     let mut rerouted = scene.job(scene.ticket());
-    rerouted.ticket.ticket.route[2] = scene.upstream.waypoint();
+    rerouted.ticket.ticket.route[2] = scene.upstream.waypoint().into();
     let mut for_another = scene.ticket();
-    for_another.route[1] = scene.upstream.waypoint();
+    for_another.route[1] = scene.upstream.waypoint().into();
     let no_such_gateway = Ticket { gateway: 9, ..scene.ticket() };
     for job in [forged, rerouted, scene.job(for_another), scene.job(no_such_gateway)] {
         let link = scene.link().await;

@@ -155,7 +155,9 @@ impl Rig {
         let (link, body, reply) = self.gateway.hear().await;
         let Ok(ToGateway::Hello(hello)) = decode(&body) else { panic!("not a hello") };
         let name = Name { stage: hello.invitation.terms.stage, index: 0 };
-        reply.unwrap().send(encode(&answer.map(|()| Welcome { name, standing: Standing::Serving })));
+        reply
+            .unwrap()
+            .send(encode(&answer.map(|()| Welcome { name, standing: Standing::Serving })));
         let waypoint = Waypoint { key: link.peer(), class: hello.class, address: hello.address };
         (link, waypoint)
     }
@@ -170,7 +172,7 @@ impl Rig {
             rows: input.rows() as u32,
             width: WIDTH as u32,
             input: self.pool.verification.then(|| Digest::of(input)),
-            route: std::array::from_fn(|at| route.get(at).copied().unwrap_or(&rest).clone()),
+            route: std::array::from_fn(|at| route.get(at).copied().unwrap_or(&rest).clone().into()),
         }
     }
 
