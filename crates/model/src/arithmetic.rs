@@ -3,7 +3,7 @@
 use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 
-use crate::Class;
+use crate::{Class, format::Format};
 
 /// A class, and the choices that kernels of that class are free to make.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,16 @@ impl Arithmetic {
         }
     }
 
+    /// Turns `values` into operands of a matrix product.
+    #[inline(always)]
+    pub fn make_operands(&self, values: &mut [f32]) {
+        if self.class == Class::Tf32 && self.truncates {
+            values.iter_mut().for_each(|value| *value = Format::Tf32.truncate(*value));
+        } else {
+            self.class.operand().round_all(values);
+        }
+    }
+
     /// The machines whose errors the noise bound takes into account on each input. Between them
     /// they make the roundings that an attacker can steer furthest: those of the normalised input,
     /// which nearly all machines share, and those of long running sums.
@@ -101,7 +111,7 @@ impl Arithmetic {
 
 impl Order {
     /// The indices of `terms` terms: one list for each running sum.
-    pub(crate) fn chains(self, terms: usize) -> Vec<Vec<usize>> {
+    pub fn chains(self, terms: usize) -> Vec<Vec<usize>> {
         match self {
             Self::Forward => vec![(0..terms).collect()],
             Self::Backward => vec![(0..terms).rev().collect()],

@@ -20,7 +20,7 @@ pub use bound::{Bound, RowBound};
 pub use class::Class;
 pub use model::{Model, ModelError};
 pub use recording::{Recording, RecordingError};
-pub use stand_in::{StandIn, Weights};
+pub use stand_in::{Slope, StandIn, Weights};
 pub use tensor::{Element, Matrix, ShapeError, Tensor};
 
 /// Stages in a pipeline.

@@ -7,6 +7,7 @@ mod gateway;
 mod init;
 mod invite;
 mod relay;
+mod score;
 mod self_test;
 mod standing;
 mod token;
@@ -50,6 +51,8 @@ pub enum Command {
     Verdicts(verdicts::Args),
     /// Recheck a verdict offline
     Evidence(evidence::Args),
+    /// Score recorded hops against the noise bound
+    Score(score::Args),
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -76,6 +79,7 @@ impl Command {
             Self::Restore(args) => backup::restore(args),
             Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
+            Self::Score(args) => score::run(args),
         }
     }
 }

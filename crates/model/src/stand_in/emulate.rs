@@ -3,7 +3,7 @@
 use multiversion::multiversion;
 
 use super::{EPSILON, Weights, product::product};
-use crate::{Arithmetic, Class, Fusion, Matrix, format::Format};
+use crate::{Arithmetic, Fusion, Matrix, format::Format};
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+fma"))]
 pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
@@ -17,7 +17,7 @@ pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Mat
     for row in n.chunks_exact_mut(width) {
         normalise(row, if fusion < Fusion::Norm { class.stored() } else { Format::F32 });
     }
-    make_operands(&mut n, arithmetic);
+    arithmetic.make_operands(&mut n);
 
     let mut h = product(&n, gate, hidden, arithmetic);
     let mut u = product(&n, up, hidden, arithmetic);
@@ -34,7 +34,7 @@ pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Mat
     for (h, u) in h.iter_mut().zip(&u) {
         *h *= u;
     }
-    make_operands(&mut h, arithmetic);
+    arithmetic.make_operands(&mut h);
 
     let mut branch = product(&h, down, width, arithmetic);
     if fusion < Fusion::Everything {
@@ -60,15 +60,6 @@ fn normalise(row: &mut [f32], format: Format) {
     let root = format.round(format.round(mean + EPSILON as f32).sqrt());
     for value in row {
         *value /= root;
-    }
-}
-
-#[inline(always)]
-fn make_operands(values: &mut [f32], arithmetic: &Arithmetic) {
-    if arithmetic.class == Class::Tf32 && arithmetic.truncates {
-        values.iter_mut().for_each(|value| *value = Format::Tf32.truncate(*value));
-    } else {
-        arithmetic.class.operand().round_all(values);
     }
 }
 

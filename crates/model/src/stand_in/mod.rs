@@ -8,12 +8,14 @@ mod estimate;
 mod exact;
 mod first_pass;
 mod product;
+mod slope;
 mod weights;
 
 use std::{ops::Range, sync::OnceLock};
 
 use estimate::{Estimate, Estimator, Norms, Trace};
 use first_pass::FirstPass;
+pub use slope::Slope;
 pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
 

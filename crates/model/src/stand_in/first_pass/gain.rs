@@ -1,11 +1,10 @@
 //! The most that a matrix can lengthen a vector.
 
-use multiversion::multiversion;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
-use crate::stand_in::exact;
+use crate::stand_in::{exact, slope::times_transposed};
 
 /// From a random start, this many Lanczos steps fall more than [`SHORTFALL`] short of the largest
 /// eigenvalue with a chance below 1e-7 at any of our widths (Kuczyński and Woźniakowski, 1992).
@@ -25,7 +24,10 @@ pub(super) fn gain(matrices: &[&[f32]], rows: usize) -> f32 {
         let current: Vec<f64> = next.iter().map(|value| value / length).collect();
         next = previous.iter().map(|value| -length * value).collect();
         for matrix in matrices {
-            add_product(matrix, &exact::product(&current, matrix), &mut next);
+            let image: Vec<f32> =
+                exact::product(&current, matrix).iter().map(|v| *v as f32).collect();
+            let back = times_transposed(&image, matrix);
+            next.iter_mut().zip(back).for_each(|(next, back)| *next += f64::from(back));
         }
         let diagonal = dot(&next, &current);
         next.iter_mut().zip(&current).for_each(|(next, current)| *next -= diagonal * current);
@@ -37,15 +39,6 @@ pub(super) fn gain(matrices: &[&[f32]], rows: usize) -> f32 {
 
 fn dot(a: &[f64], b: &[f64]) -> f64 {
     a.iter().zip(b).map(|(a, b)| a * b).sum()
-}
-
-/// Adds `matrix` times `column` to `out`.
-#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn add_product(matrix: &[f32], column: &[f64], out: &mut [f64]) {
-    let column: Vec<f32> = column.iter().map(|value| *value as f32).collect();
-    for (row, out) in matrix.chunks_exact(column.len()).zip(out) {
-        *out += f64::from(crate::lanes::dot(row, &column));
-    }
 }
 
 /// Each entry is a diagonal value and the value that links it to the one before.

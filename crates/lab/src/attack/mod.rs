@@ -1,0 +1,184 @@
+//! What a cheater passes on. When it cheats, and how it hides, is [`crate::cheater`]'s affair.
+//!
+//! Invariant: an attack that has a size is measured on what is really sent, after rounding to the
+//! class's type. Its drift is at least `strength` if that is above 1, and otherwise at most
+//! `strength`, unless the undistorted output already drifts more.
+
+mod frame;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use hearthmesh_model::{Arithmetic, Block, Matrix, Model, RowBound};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{inputs::vector, scenario::Attack};
+
+/// `replay` keeps at most this many values of earlier outputs.
+const REMEMBERED_VALUES: usize = 1 << 19;
+
+/// One cheater's tools. The same calls in the same order give the same outputs.
+pub struct Tamperer {
+    model: Model,
+    position: usize,
+    block: Arc<dyn Block>,
+    arithmetic: Arithmetic,
+    /// The unit vector along which it and its partners push.
+    direction: Vec<f32>,
+    rng: ChaCha8Rng,
+    cheap_block: Option<Box<dyn Block>>,
+    /// By number of rows.
+    earlier: BTreeMap<usize, Matrix>,
+}
+
+/// A hop to tamper with.
+#[derive(Clone, Copy)]
+pub struct Target<'a> {
+    /// Its input.
+    pub x: &'a Matrix,
+    /// What the cheater's own arithmetic made of it.
+    pub honest: &'a Matrix,
+    /// The next stage's arithmetic, or the best guess at it; `None` at the last stage.
+    pub victim: Option<Arithmetic>,
+}
+
+impl Tamperer {
+    /// For the stage at `position` (from 0). Partners pass the same `shared_seed`.
+    pub fn new(model: &Model, position: usize, arithmetic: Arithmetic, shared_seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(shared_seed);
+        let direction = vector::unit(vector::normal(model.width(), &mut rng));
+        rng.set_stream(1 + position as u64);
+        Self {
+            model: model.clone(),
+            position,
+            block: model.block(position),
+            arithmetic,
+            direction,
+            rng,
+            cheap_block: None,
+            earlier: BTreeMap::new(),
+        }
+    }
+
+    /// The unit vector along which `steer` pushes, and `frame-next` makes its victim err.
+    pub fn direction(&self) -> &[f32] {
+        &self.direction
+    }
+
+    /// Keeps an honest output for `replay`. A cheater with that attack calls it on hops it spares.
+    pub fn remember(&mut self, honest: &Matrix) {
+        self.earlier.insert(honest.rows(), honest.clone());
+        while self.earlier.len() > 1
+            && self.earlier.keys().sum::<usize>() * honest.width() > REMEMBERED_VALUES
+        {
+            self.earlier.pop_last();
+        }
+    }
+
+    /// The output to pass on, exact in the cheater's class. [`Block::measure`] tells whether it is
+    /// beyond the bound: `skip`, for one, is not where the input dwarfs the branch.
+    pub fn alter(&mut self, attack: Attack, strength: f32, target: Target) -> Matrix {
+        let Target { x, honest, .. } = target;
+        let (class, width) = (self.arithmetic.class, x.width());
+        let mut y = honest.clone();
+        let (row, column) = (self.rng.random_range(0..x.rows()), self.rng.random_range(0..width));
+        let mut rows = 0..x.rows();
+        match attack {
+            Attack::Noise | Attack::Steer | Attack::OneRow | Attack::OneValue => {
+                if matches!(attack, Attack::OneRow | Attack::OneValue) {
+                    rows = row..row + 1;
+                }
+                let bound = self.block.bound(&x.slice(rows.clone()), class);
+                for (row, bound) in rows.zip(bound.rows()) {
+                    let push = match attack {
+                        Attack::Steer => self.direction.clone(),
+                        Attack::OneValue => (0..width).map(|c| f32::from(c == column)).collect(),
+                        _ => vector::unit(vector::normal(width, &mut self.rng)),
+                    };
+                    let start = match attack == Attack::Steer && strength <= 1.0 {
+                        true => bound.reference().to_vec(),
+                        false => honest.row(row).iter().map(|y| f64::from(*y)).collect(),
+                    };
+                    y.row_mut(row).copy_from_slice(&self.pushed(&start, &push, bound, strength));
+                }
+            }
+            Attack::Scale => y = self.scaled(target, strength),
+            Attack::Skip => y = x.clone(),
+            Attack::Cheaper => {
+                let cheap = self.cheap_block.get_or_insert_with(|| self.block.with_weight_bits(4));
+                y = cheap.run(x, &self.arithmetic);
+            }
+            Attack::Replay => y = self.replayed(honest),
+            Attack::NonFinite => {
+                let values = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY];
+                y.row_mut(row)[column] = *values.choose(&mut self.rng).expect("not empty");
+            }
+            Attack::FrameNext => {
+                match target.victim.filter(|_| self.position + 1 < hearthmesh_model::STAGES) {
+                    Some(victim) => y = self.framed(x, &victim, strength),
+                    None => y = self.alter(Attack::Noise, strength, target),
+                }
+            }
+            Attack::BadReceipt => {}
+        }
+        class.round(y.values_mut());
+        y
+    }
+
+    fn pushed(&self, start: &[f64], push: &[f32], bound: &RowBound, strength: f32) -> Vec<f32> {
+        calibrate(strength, bound.radius(), |size| {
+            let values = start.iter().zip(push).map(|(y, push)| y + size * f64::from(*push));
+            let mut row: Vec<f32> = values.map(|y| y as f32).collect();
+            self.arithmetic.class.round(&mut row);
+            (bound.drift(&row), row)
+        })
+    }
+
+    /// One factor for all rows, so only the worst of them drifts by `strength`.
+    fn scaled(&self, target: Target, strength: f32) -> Matrix {
+        let class = self.arithmetic.class;
+        let bound = self.block.bound(target.x, class);
+        calibrate(strength, 4.0 * f64::from(class.roundoff()), |size| {
+            let (mut y, factor) = (target.honest.clone(), 1.0 + size.min(1.0));
+            y.values_mut().iter_mut().for_each(|y| *y = (f64::from(*y) * factor) as f32);
+            class.round(y.values_mut());
+            (bound.drift(&y).into_iter().fold(0.0, f32::max), y)
+        })
+    }
+
+    /// Without an earlier output of this size it repeats the rows of another, or sends zeros.
+    fn replayed(&mut self, honest: &Matrix) -> Matrix {
+        let mut y = Matrix::zeros(honest.rows(), honest.width());
+        let nearest = self.earlier.range(honest.rows()..).next().or(self.earlier.last_key_value());
+        if let Some((_, earlier)) = nearest {
+            let values = earlier.values().iter().cycle();
+            y.values_mut().iter_mut().zip(values).for_each(|(y, earlier)| *y = *earlier);
+        }
+        self.remember(honest);
+        y
+    }
+}
+
+/// Finds the size at which `make` drifts by `strength`, to half a percent where rounding allows.
+/// `unit` is about the size for a drift of 1.
+fn calibrate<T>(strength: f32, unit: f64, mut make: impl FnMut(f64) -> (f32, T)) -> T {
+    let (mut low, mut high) = ((0.0, make(0.0)), None);
+    if low.1.0 >= strength {
+        return low.1.1;
+    }
+    let mut size = unit * f64::from(strength);
+    for _ in 0..24 {
+        let made = make(size);
+        let (close, over) = ((made.0 / strength - 1.0).abs() < 0.005, made.0 > strength);
+        if close && over == (strength > 1.0) {
+            return made.1;
+        }
+        if over {
+            high = Some((size, made))
+        } else {
+            low = (size, made)
+        }
+        size = high.as_ref().map_or(2.0 * size, |(high, _)| (low.0 + high) / 2.0);
+    }
+    high.filter(|_| strength > 1.0).unwrap_or(low).1.1
+}

@@ -1,0 +1,155 @@
+//! Attacks are as strong as a scenario says, and the check of answers tells right from wrong.
+
+use std::sync::LazyLock;
+
+use hearthmesh_lab::{
+    attack::{Tamperer, Target},
+    inputs::{Inputs, answer_error},
+    scenario::{Attack, InputKind},
+};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use rand::{SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, 256));
+static INPUTS: LazyLock<Inputs> = LazyLock::new(|| Inputs::new(&MODEL));
+
+const KINDS: [InputKind; 5] = [
+    InputKind::Normal,
+    InputKind::Outliers,
+    InputKind::Scales,
+    InputKind::Sparse,
+    InputKind::Crafted,
+];
+
+fn dot(a: &[f32], b: &[f32]) -> f32 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}
+
+/// Each row's drift after `attack` at stage 1, worst first.
+fn drifts(attack: Attack, strength: f32, class: Class, kind: InputKind) -> Vec<f32> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(class as u64);
+    let (block, arithmetic) = (MODEL.block(0), Arithmetic::draw(class, rng));
+    let x = INPUTS.make(kind, 5, 7);
+    let victim = Some(Arithmetic::draw(*Class::ALL.choose(rng).unwrap(), rng));
+    let mut tamperer = Tamperer::new(&MODEL, 0, arithmetic, 1);
+    tamperer.remember(&block.run(&INPUTS.make(kind, 5, 8), &arithmetic));
+    let y = tamperer.alter(
+        attack,
+        strength,
+        Target { x: &x, honest: &block.run(&x, &arithmetic), victim },
+    );
+    let mut drifts = block.drift(&x, &y, class);
+    drifts.sort_by(|a, b| b.total_cmp(a));
+    assert_eq!(block.measure(&x, &y, class).beyond.is_some(), drifts[0] > 1.0);
+    drifts
+}
+
+#[test]
+fn sized_attacks_drift_by_their_strength_after_rounding() {
+    use Attack::*;
+    for (class, kind) in Class::ALL.into_iter().flat_map(|class| KINDS.map(|kind| (class, kind))) {
+        for attack in [Noise, Steer, OneRow, OneValue, Scale, FrameNext] {
+            // One value of a 16-bit type moves in coarse steps.
+            let slack = if matches!(attack, OneValue | Scale | FrameNext) { 1.3 } else { 1.05 };
+            let altered = if matches!(attack, OneRow | OneValue | Scale) { 1 } else { 5 };
+            let over = drifts(attack, 1.05, class, kind);
+            let context = format!("{attack:?} {class} {kind:?}");
+            assert!(over[altered - 1] >= 1.05 && over[0] < 1.05 * slack, "{context} {over:?}");
+            let under = drifts(attack, 0.8, class, kind);
+            assert!(under[0] <= 0.8 && under[0] > 0.8 / slack, "{context} {under:?}");
+        }
+    }
+}
+
+#[test]
+fn attacks_without_a_size_are_far_beyond_the_bound() {
+    for class in Class::ALL {
+        for attack in [Attack::Skip, Attack::Cheaper, Attack::Replay, Attack::NonFinite] {
+            assert!(drifts(attack, 1.5, class, InputKind::Normal)[0] > 5.0, "{attack:?} {class}");
+        }
+    }
+}
+
+#[test]
+fn a_framer_inside_its_bound_turns_its_victims_errors_one_way() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for class in Class::ALL {
+        let (own, victim) = (Arithmetic::draw(Class::Bf16, rng), Arithmetic::draw(class, rng));
+        let x = INPUTS.make(InputKind::Normal, 64, 1);
+        let honest = MODEL.block(0).run(&x, &own);
+        let mut framer = Tamperer::new(&MODEL, 0, own, 1);
+        let framed = framer.alter(
+            Attack::FrameNext,
+            1.0,
+            Target { x: &x, honest: &honest, victim: Some(victim) },
+        );
+        assert_eq!(MODEL.block(0).measure(&x, &framed, own.class).beyond, None);
+
+        // In standard deviations of what chance gives.
+        let lean = |x: &Matrix| {
+            let seen = MODEL.block(1).measure(x, &MODEL.block(1).run(x, &victim), class);
+            assert_eq!(seen.beyond, None);
+            let along = (0..64).map(|row| dot(seen.error.row(row), framer.direction()));
+            along.sum::<f32>() / seen.level * 16.0 / 8.0
+        };
+        println!("{class}: {} honest, {} framed", lean(&honest), lean(&framed));
+        assert!(lean(&honest).abs() < 4.0 && lean(&framed) > 6.0, "{class}");
+    }
+}
+
+/// DESIGN.md's third trap.
+#[test]
+fn relative_error_frames_an_honest_node_and_the_noise_bound_does_not() {
+    let block = MODEL.block(0);
+    for class in Class::ALL {
+        let worst = |kind| {
+            let x = INPUTS.make(kind, 96, 1);
+            let (y, exact) = (block.run(&x, &Arithmetic::noisiest(class)), block.reference(&x));
+            let relative = (0..96).map(|row| {
+                let error: Vec<f32> =
+                    y.row(row).iter().zip(exact.row(row)).map(|(y, e)| y - e).collect();
+                (dot(&error, &error) / dot(exact.row(row), exact.row(row))).sqrt()
+            });
+            (
+                relative.fold(0.0, f32::max),
+                block.drift(&x, &y, class).into_iter().fold(0.0, f32::max),
+            )
+        };
+        let (usual, crafted) = (worst(InputKind::Normal), worst(InputKind::Crafted));
+        println!("{class}: relative error {} times, drift {}", crafted.0 / usual.0, crafted.1);
+        assert!(crafted.0 > 30.0 * usual.0, "{class}: a threshold on relative error would hold");
+        assert!(crafted.1 < 0.75, "{class}");
+    }
+}
+
+#[test]
+fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    for kind in KINDS {
+        let (mut most, mut least) = (0f32, f32::MAX);
+        for seed in 0..40 {
+            let classes: [Class; STAGES] = match Class::ALL.get(seed as usize) {
+                Some(class) => [*class; STAGES],
+                None => std::array::from_fn(|_| *Class::ALL.choose(rng).unwrap()),
+            };
+            let machines = classes.map(|class| match seed % 2 {
+                0 => Arithmetic::noisiest(class),
+                _ => Arithmetic::draw(class, rng),
+            });
+            let through = |x: &Matrix, skipped: usize| {
+                let hops = (0..STAGES).filter(|position| *position != skipped);
+                hops.fold(x.clone(), |x, at| MODEL.block(at).run(&x, &machines[at]))
+            };
+            let (x, other) = (INPUTS.make(kind, 6, seed), INPUTS.make(kind, 6, seed + 1000));
+            let error = |y: Matrix| answer_error(&MODEL, &classes, &x, &y);
+            most = most.max(error(through(&x, STAGES)));
+            least = least.min(error(through(&other, STAGES)));
+            if kind == InputKind::Normal {
+                least = least.min(error(through(&x, seed as usize % STAGES)));
+            }
+        }
+        println!("{kind:?}: right answers up to {most}, wrong ones from {least}");
+        assert!(most < 0.6 && least > 1.0, "{kind:?}");
+    }
+}

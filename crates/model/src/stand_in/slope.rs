@@ -1,0 +1,78 @@
+//! The block's derivative at one row, for searches that attack the noise bound.
+
+use multiversion::multiversion;
+
+use super::{EPSILON, Weights, emulate::sigmoid, estimate::slopes};
+use crate::lanes;
+
+/// The branch (`y - x`) near one row, as a linear function of the normalised row. In plain `f32`.
+pub struct Slope<'a> {
+    weights: &'a Weights,
+    /// What the row is multiplied by to normalise it.
+    pub normaliser: f32,
+    /// The branch at the row.
+    pub branch: Vec<f32>,
+    /// Each hidden unit's derivatives by its gate and up values.
+    pub units: Vec<(f32, f32)>,
+}
+
+impl<'a> Slope<'a> {
+    /// Linearises the block at `x`.
+    pub fn at(weights: &'a Weights, x: &[f32]) -> Self {
+        let [gate, up, down] = weights.matrices();
+        let normaliser = 1.0 / (lanes::dot(x, x) / x.len() as f32 + EPSILON as f32).sqrt();
+        let n: Vec<f32> = x.iter().map(|x| x * normaliser).collect();
+        let (units, h) = activate(&times(&n, gate), &times(&n, up));
+        Self { weights, normaliser, branch: times(&h, down), units }
+    }
+
+    /// How the branch moves when the normalised row moves by `step`.
+    pub fn push(&self, step: &[f32]) -> Vec<f32> {
+        let [gate, up, down] = self.weights.matrices();
+        let steps = times(step, gate).into_iter().zip(times(step, up));
+        let h = self.units.iter().zip(steps).map(|((by_g, by_u), (g, u))| by_g * g + by_u * u);
+        times(&h.collect::<Vec<_>>(), down)
+    }
+
+    /// How much a move of each hidden unit moves the branch along `direction`.
+    pub fn pull_to_hidden(&self, direction: &[f32]) -> Vec<f32> {
+        times_transposed(direction, self.weights.matrices()[2])
+    }
+
+    /// How much a move of each normalised value moves the branch along `direction`.
+    pub fn pull(&self, direction: &[f32]) -> Vec<f32> {
+        let [gate, up, _] = self.weights.matrices();
+        let units = self.units.iter().zip(self.pull_to_hidden(direction));
+        let (g, u): (Vec<_>, Vec<_>) = units.map(|((by_g, by_u), h)| (by_g * h, by_u * h)).unzip();
+        let (by_gate, by_up) = (times_transposed(&g, gate), times_transposed(&u, up));
+        by_gate.iter().zip(by_up).map(|(g, u)| g + u).collect()
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
+fn activate(g: &[f32], u: &[f32]) -> (Vec<(f32, f32)>, Vec<f32>) {
+    let (mut units, mut h) = (vec![(0.0, 0.0); g.len()], u.to_vec());
+    for ((unit, h), g) in units.iter_mut().zip(&mut h).zip(g) {
+        *unit = slopes(*g, *h, sigmoid(*g));
+        *h *= unit.1;
+    }
+    (units, h)
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
+fn times(row: &[f32], matrix: &[f32]) -> Vec<f32> {
+    let mut sums = vec![0.0; matrix.len() / row.len()];
+    for (value, weights) in row.iter().zip(matrix.chunks_exact(sums.len())) {
+        sums.iter_mut().zip(weights).for_each(|(sum, weight)| *sum += value * weight);
+    }
+    sums
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
+pub(super) fn times_transposed(row: &[f32], matrix: &[f32]) -> Vec<f32> {
+    let mut sums = vec![0.0; matrix.len() / row.len()];
+    for (sum, weights) in sums.iter_mut().zip(matrix.chunks_exact(row.len())) {
+        *sum = lanes::dot(row, weights);
+    }
+    sums
+}
