@@ -24,10 +24,14 @@ fn main() {
     let values = (0..8 * WIDTH).map(|_| rng.sample::<f32, _>(StandardNormal));
     let x = Matrix::new(WIDTH, values.collect()).expect("whole rows");
     let y = block.run(&x, &Arithmetic::draw(Class::Bf16, rng));
-    let (reader, measured) = (Reader::new(&PoolSecret([1; 32]), WIDTH), block.measure(&x, &y, Class::Bf16));
+    let (reader, measured) =
+        (Reader::new(&PoolSecret([1; 32]), WIDTH), block.measure(&x, &y, Class::Bf16));
     let (_, before) = reader.read(RequestId::default(), (&x, &y), &measured, None);
     let read = || reader.read(RequestId::default(), (&x, &y), black_box(&measured), Some(&before));
-    println!("measuring a hop of 8 rows: {:.0} ns", least_ns(|| block.measure(&x, &y, Class::Bf16)));
+    println!(
+        "measuring a hop of 8 rows: {:.0} ns",
+        least_ns(|| block.measure(&x, &y, Class::Bf16))
+    );
     println!("reading it: {:.0} ns", least_ns(read));
 
     let mut judge = Judge::default();
@@ -73,7 +77,10 @@ fn audit(rng: &mut impl Rng) -> Report {
     let first = rng.random_range(0..PIPELINES) * STAGES as u32;
     let hops = Stage::all().map(|stage| {
         let (level, alignment) = (rng.random_range(0.25..0.35), Some(rng.random_range(-8..8)));
-        Finding { stage, outcome: Outcome::Within(Reading { level, sketch: rng.random(), alignment }) }
+        Finding {
+            stage,
+            outcome: Outcome::Within(Reading { level, sketch: rng.random(), alignment }),
+        }
     });
     Report::Audit(Audit {
         findings: Findings { hops: hops.collect(), ..Findings::default() },

@@ -65,7 +65,8 @@ fn input(kind: &str, rng: &mut impl Rng) -> Matrix {
 /// The largest push whose drift, after rounding, is within `strength`.
 fn pushed(bound: &RowBound, class: Class, push: &[f32], strength: f32) -> Vec<f32> {
     let at = |size: f64| {
-        let values = bound.reference().iter().zip(push).map(|(y, push)| y + size * f64::from(*push));
+        let values =
+            bound.reference().iter().zip(push).map(|(y, push)| y + size * f64::from(*push));
         let mut y: Vec<_> = values.map(|y| y as f32).collect();
         class.round(&mut y);
         y

@@ -1,7 +1,7 @@
 //! A volunteer's usual drift.
 //!
 //! Invariant: learning only ever lowers a baseline. It rises only after a case has looked into the
-//! departure, so no slow ramp can teach the pool a false normal unseen.
+//! departure, and never above its class's, so no slow ramp can teach the pool a false normal.
 
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ const LEVEL_MIN: f32 = 1e-3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Baseline {
     pub level: f32,
+    class_level: f32,
     /// A ring, whose oldest is at `next` once it is full.
     recent: Vec<f32>,
     next: usize,
@@ -28,10 +29,11 @@ impl Baseline {
     /// Starts from the level of the class's noisiest machine on ordinary inputs.
     pub fn of(class: Class) -> Self {
         let level = match class {
-            Class::Fp32 | Class::Tf32 | Class::Fp16Acc16 => 0.5,
-            Class::Fp16 | Class::Bf16 => 0.4,
+            Class::Fp32 => 0.22,
+            Class::Tf32 => 0.26,
+            Class::Fp16 | Class::Fp16Acc16 | Class::Bf16 => 0.33,
         };
-        Self { level, recent: Vec::new(), next: 0 }
+        Self { level, class_level: level, recent: Vec::new(), next: 0 }
     }
 
     /// Takes the level of a hop inside the bound, and gives it as a multiple of what is tolerated.
@@ -48,11 +50,11 @@ impl Baseline {
         odds.into()
     }
 
-    /// Takes the present drift for normal, as after a driver update. Learning corrects the excess.
+    /// Takes the present drift for normal, as after a driver update, as far as the class explains it.
     pub fn accept(&mut self) {
         let history = self.history();
         let latest = mean(&history[history.len().saturating_sub(EPOCH_HOPS / 8)..]);
-        self.level = latest.max(TOLERANCE * self.level);
+        self.level = latest.max(TOLERANCE * self.level).min(self.class_level);
         // Levels from before the change would only drag it down again.
         (self.recent, self.next) = (Vec::new(), 0);
     }

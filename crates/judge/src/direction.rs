@@ -18,14 +18,19 @@ const LANES: usize = 16;
 
 /// The direction of the row `y`, computed from the input rows `x`, of which it belongs to the last.
 pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> Direction {
-    let bound = block.bound(x, class);
-    let (mut input, exact) = (x.row(x.rows() - 1).to_vec(), bound.rows()[x.rows() - 1].reference());
+    let (bound, last) = (block.bound(x, class), x.rows() - 1);
+    let (exact, limits) = (bound.rows()[last].reference(), bound.rows()[last].limits());
+    let mut input = x.row(last).to_vec();
     class.round(&mut input);
-    let error = y.iter().zip(exact).map(|(y, exact)| (f64::from(*y) - exact) as f32);
-    let branch = exact.iter().zip(&input).map(|(exact, x)| (exact - f64::from(*x)) as f32);
-    let branch: Vec<f32> = branch.collect();
+    let error: Vec<_> = y.iter().zip(exact).map(|(y, it)| (f64::from(*y) - it) as f32).collect();
+    let branch: Vec<_> =
+        input.iter().zip(exact).map(|(x, it)| (it - f64::from(*x)) as f32).collect();
+    // Each channel counts by how little honest noise it has.
+    let weighed = |values: &[f32]| -> Vec<f32> {
+        values.iter().zip(&limits).map(|(value, limit)| value / limit).collect()
+    };
     Direction {
-        error: quantised(&unexplained(error.collect(), &input, branch.clone())),
+        error: quantised(&unexplained(weighed(&error), &weighed(&input), weighed(&branch))),
         branch: quantised(&tamed(branch)),
     }
 }

@@ -28,9 +28,18 @@ fn no_ramp_is_slow_enough_to_teach_a_baseline() {
 }
 
 #[test]
+fn a_drift_that_its_class_does_not_explain_never_becomes_normal() {
+    let mut bench = Bench::new(Class::Bf16);
+    (0..200_000).for_each(|_| report_level(&mut bench, THIRD, 0.8));
+    let listed = bench.judge.watch_list();
+    assert!(listed.len() == 1 && listed[0].baseline < 0.35, "{listed:?}");
+    assert!(bench.verdicts.is_empty());
+}
+
+#[test]
 fn a_driver_update_costs_one_look_back_and_becomes_the_baseline() {
     let mut bench = Bench::new(Class::Fp32);
-    for level in [0.05, 0.4] {
+    for level in [0.06, 0.2] {
         (0..200_000).for_each(|_| report_level(&mut bench, THIRD, level));
     }
     let orders = bench.orders(THIRD);
