@@ -1,0 +1,44 @@
+# How many hits, and how much coverage
+
+Audits are most of the trusted CPU, and their number is the draw's coverage. So the problem was the least coverage for which
+promise 2 can be *proved*.
+
+## What the proof may count on
+
+| option | coverage | why not |
+| --- | --- | --- |
+| count the 2% of injected canaries as part of it | 13.5% | The proof would rest on promise 5 being perfect. A cheater that spoils only repeated inputs, or its own coalition's requests, meets few canaries or none. |
+| count on the look-back over older hops | 14.9% | A cheater can space its bad hops wider than the hops that are kept. |
+| only the draw, and escrow after the first hit | 15.2% | Chosen. |
+
+With *k* hits needed, a miss takes all bad hops but the last *k* − 1 going undrawn (`miss_chances` in `coverage.rs`):
+
+| *k* | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| coverage | 14.88% | 15.06% | 15.23% | 15.54% | 15.91% |
+
+One hit is proof if the noise bound is right, but then one flipped bit in a home computer is a verdict. Two would save 1.2% of the
+audits over three. We took three: blame is final, and the second glitch in a machine's life is not rare enough.
+
+## The wrong guess: forgetting hits
+
+The first design forgot a hit when its escrow ended. Writing the proof showed the hole. A cheater sees when it is drawn, because
+it is asked to open. So it can cheat until then, lie low for 2,000 requests, and try again; each try has its one chance in a
+million, and the promise is for each cheater, not each try. Now hits are never forgotten, and three that are too far apart to
+convict mean escrow for good. That leaves at most three tries, 8.8 × 10⁻⁷ together, which fits under the coverage that the
+coin-tossing reading needs anyway. It cost no coverage, and gave a result that was not asked for: a cheater at any rate, however
+low, spoils about 20 hops in its life.
+
+## The e-value
+
+An e-detector with a bet for every starting point needs a logarithm or a division for each clean hop, and a stake that suits both
+a burst and three hits in 2,000. Betting on the *gaps* between hits needs a counter, and its proof is one line. Weights of
+1/(*n*(*n*+1)) would cost the millionth newcomer 27.6 nats, and as much again after a million clean hops; the telescoping
+1/log₂ weights cost 19.4 each. The null's glitch rate, 2⁻⁴⁸, is then the largest power of two at which three hits convict for any
+32-bit id after any 32-bit record. In practice the rule is "three hits"; the e-value is what lets experiments loosen the budget,
+let honest volunteers glitch at the null's edge, and see the rate of false blame stay under it.
+
+## Cost
+
+`cargo run --release -p hearthmesh-judge --example costs`: 52 ns to apply a clean hop in a pool of 4,000, with all three signs and
+the baseline, and 1.4 µs for an auditor to read one. Records sit in a vector by id, and no clean hop needs a logarithm.
