@@ -19,6 +19,8 @@ pub struct Machine {
     pub arithmetic: Arithmetic,
     /// Its one-way delay.
     pub delay_ms: f64,
+    /// Whether it takes links over QUIC, as one behind a NAT would.
+    pub quic: bool,
 }
 
 /// A volunteer leaves for good, and a newcomer joins its stage.
@@ -46,7 +48,8 @@ pub fn machine(scenario: &Scenario, name: Name) -> Machine {
     let class = scenario.cheater(name).and_then(|cheater| cheater.class).unwrap_or(drawn);
     let [least, most] = scenario.pool.link_delay_ms;
     let delay_ms = rng.random_range(least..=most);
-    Machine { name, arithmetic: Arithmetic::draw(class, &mut rng), delay_ms }
+    let arithmetic = Arithmetic::draw(class, &mut rng);
+    Machine { name, arithmetic, delay_ms, quic: rng.random_bool(scenario.pool.quic_share) }
 }
 
 /// The churn, in order of time. Those whom the scenario names stay, or it would not test what it

@@ -125,7 +125,8 @@ impl Cheater {
         if lying_low || (plan.only_when_adjacent && !seen.partner_adjacent) {
             return Move::Behave;
         }
-        let spared = seen.suspect && plan.evades(Evasion::SpotCanaries);
+        let wary = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::ToldCanaries);
+        let spared = seen.suspect && wary;
         let grown = if plan.ramp_s > 0.0 { (seen.now_s - plan.from_s) / plan.ramp_s } else { 1.0 };
         let strength = plan.strength * grown.min(1.0);
 

@@ -34,6 +34,9 @@ pub struct Report {
     pub peak_rss_mib: Option<ByRole>,
     /// Further figures, with their units in their names.
     pub figures: BTreeMap<String, f64>,
+    /// All that the red team found, if volunteers were tapped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub red_team: Option<serde_json::Value>,
     /// The faults that were carried out.
     pub faults: Vec<FaultReport>,
     /// The run, second by second.
@@ -194,5 +197,15 @@ impl ByRole {
     /// The sum over gateways, auditors and verifiers.
     pub fn trusted(&self) -> f64 {
         self.gateway + self.auditor + self.verifier
+    }
+
+    /// What was added since `earlier`.
+    pub fn less(self, earlier: Self) -> Self {
+        Self {
+            gateway: self.gateway - earlier.gateway,
+            auditor: self.auditor - earlier.auditor,
+            verifier: self.verifier - earlier.verifier,
+            volunteer: self.volunteer - earlier.volunteer,
+        }
     }
 }

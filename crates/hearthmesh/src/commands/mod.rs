@@ -2,15 +2,20 @@
 
 mod auditor;
 mod backup;
+mod demo;
+mod drill;
 mod evidence;
 mod gateway;
 mod init;
 mod invite;
+mod lab;
 mod relay;
+mod remote;
 mod score;
 mod self_test;
 mod standing;
 mod token;
+mod up;
 mod verdicts;
 mod verifier;
 mod volunteer;
@@ -27,6 +32,15 @@ pub enum Command {
     Gateway(gateway::Args),
     /// Recompute the hops that gateways pick
     Auditor(auditor::Args),
+    /// Watch a small pool catch a cheater; needs no set-up
+    Demo(demo::Args),
+    /// Start a scenario's pool on this machine, with no traffic and no faults
+    Up(up::Args),
+    /// Run a scenario on real processes, and check what clients saw against each promise
+    Drill(drill::Args),
+    /// Run a drill, step by step, on a pool that is spread over several machines
+    #[command(subcommand)]
+    RemoteDrill(remote::Step),
     /// Serve one stage of a pool from this machine
     Volunteer(Box<volunteer::Args>),
     /// Find this machine's hardware class, or learn that it would be flagged
@@ -53,6 +67,8 @@ pub enum Command {
     Evidence(evidence::Args),
     /// Score recorded hops against the noise bound
     Score(score::Args),
+    #[command(subcommand, hide = true)]
+    Lab(lab::Command),
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -67,6 +83,11 @@ impl Command {
         match self {
             Self::Gateway(args) => gateway::run(args),
             Self::Auditor(args) => auditor::run(args),
+            Self::Demo(args) => demo::run(args),
+            Self::Up(args) => up::run(args),
+            Self::Drill(args) => drill::run(args),
+            Self::RemoteDrill(step) => remote::run(step),
+            Self::Lab(command) => lab::run(command),
             Self::Volunteer(args) => volunteer::run(*args),
             Self::SelfTest(args) => self_test::run(args),
             Self::Standing(args) => standing::run(args),

@@ -108,6 +108,8 @@ pub enum Schedule {
 pub enum Evasion {
     /// Spares the requests that it expects to be checked.
     SpotCanaries,
+    /// Is handed the true label of every injected canary, and spares those.
+    ToldCanaries,
     /// Behaves while it sees more checks than usual.
     StopWhenWatched,
     /// Claims to have lost the record of what it altered.

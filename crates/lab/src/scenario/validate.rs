@@ -108,6 +108,7 @@ fn pool(pool: &PoolPlan) -> Checked {
     let [least, most] = pool.link_delay_ms;
     not_negative(least, "pool.link_delay_ms")?;
     within(most, least..MAX_S, "pool.link_delay_ms", "must be [least, most]")?;
+    share(pool.quic_share, "pool.quic_share")?;
     not_negative(pool.churn_per_hour, "pool.churn_per_hour")
 }
 

@@ -1,0 +1,79 @@
+//! `hearthmesh drill`: a scenario on real processes, held to each promise.
+
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail};
+use hearthmesh_lab::{
+    cluster::{Cluster, Site},
+    drill,
+    progress::say,
+    report::Report,
+    scenario::Scenario,
+};
+
+use super::{Outcome, stop_signal};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario file
+    scenario: PathBuf,
+    /// Where to write the report, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// A new folder in which to keep the disks, the logs and the clients' record
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Instead of the scenario's own seed
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+#[tokio::main(worker_threads = 4)]
+pub async fn run(args: Args) -> Result<Outcome> {
+    let scenario = Scenario::load(&args.scenario)?;
+    let scenario = Arc::new(Scenario { seed: args.seed.unwrap_or(scenario.seed), ..scenario });
+    if let Some(path) = &args.report {
+        // Better to learn of a bad path now than after the run.
+        write_json(path, &())?;
+        std::fs::remove_file(path)?;
+    }
+    let scratch = tempfile::Builder::new().prefix("hearthmesh-drill-").tempdir()?;
+    let dir = args.dir.as_deref().unwrap_or(scratch.path());
+    if dir.join("pool.toml").exists() {
+        bail!("{} already holds a pool; a drill needs a new folder", dir.display());
+    }
+    let site = Site::prepare(scenario.clone(), dir, scenario.pool.verification)?;
+    let (report, record) = tokio::select! {
+        ended = async { drill::run(&*Cluster::start(site).await?).await } => ended?,
+        _ = stop_signal() => bail!("interrupted"),
+    };
+    if args.dir.is_some() {
+        write_json(&dir.join("record.json"), &record)?;
+    } else if !report.passed() {
+        let again =
+            format!("hearthmesh drill {} --seed {}", args.scenario.display(), scenario.seed);
+        say(format!("To run it again and keep the logs: {again} --dir DIR"));
+    }
+    conclude(&report, args.report.as_deref())
+}
+
+/// Saves and prints a report.
+pub fn conclude(report: &Report, path: Option<&Path>) -> Result<Outcome> {
+    path.map(|path| write_json(path, report)).transpose()?;
+    say(drill::summarise(report));
+    Ok(if report.passed() { Outcome::Fine } else { Outcome::Failed })
+}
+
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    let write = || {
+        let mut file = BufWriter::new(File::create(path)?);
+        serde_json::to_writer_pretty(&mut file, value)?;
+        file.flush()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

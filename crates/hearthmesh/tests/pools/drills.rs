@@ -1,0 +1,118 @@
+//! `drill` and `demo`.
+
+use serde_json::{Value, json};
+
+use super::{hearthmesh, read_json, turn, write_scenario};
+
+/// The report and the clients' record of a drill that must pass.
+fn drill(scenario: &str) -> (Value, Value) {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let (report, pool) = (dir.path().join("report.json"), dir.path().join("pool"));
+    let mut drill = hearthmesh();
+    drill.arg("drill").arg(write_scenario(dir.path(), scenario));
+    let ended = drill.arg("--report").arg(&report).arg("--dir").arg(&pool).output().unwrap();
+    let said = [ended.stdout, ended.stderr].concat();
+    assert!(ended.status.success(), "{}", String::from_utf8_lossy(&said));
+    (read_json(&report), read_json(&pool.join("record.json")))
+}
+
+fn between<'a>(list: &'a Value, key: &str, from_s: f64, until_s: f64) -> Vec<&'a Value> {
+    let all = list.as_array().unwrap().iter();
+    all.filter(|it| (from_s..until_s).contains(&it[key].as_f64().unwrap())).collect()
+}
+
+/// The cheater carries over 2,000 requests before the leader is killed, so a pool that keeps
+/// promise 2 passes every time.
+#[test]
+fn a_cheater_is_flagged_and_the_verdict_outlives_the_leader_and_answers_outlive_the_majority() {
+    let (report, record) = drill(
+        r#"
+        duration_s = 54
+        pool.pipelines = 1
+        traffic = { rate = 120, rows = { median = 2, p99 = 16, max = 64 } }
+        cheater = [{ volunteer = "s3-0", share = 0.05, strength = 1.5 }]
+        fault = [{ at_s = 36, for_s = 11, do = "kill", target = "leader" },
+                 { at_s = 41, for_s = 6, do = "kill", target = "verifiers:majority" }]
+        "#,
+    );
+    for promise in ["no_false_blame", "detection", "saved_verdicts", "no_majority"] {
+        assert_eq!(report["promises"][promise], true, "{promise}");
+    }
+    assert!(report["cheaters"][0]["flagged_after_requests"].as_u64().unwrap() <= 2000);
+    assert_eq!(report["honest_flagged"], json!([]));
+
+    let verdicts = |from_s, until_s| {
+        let reads = between(&record["reads"], "start_s", from_s, until_s).into_iter();
+        reads.map(|read| &read["verdicts"]).filter(|it| !it.is_null()).collect::<Vec<_>>()
+    };
+    let before = *verdicts(35.0, 36.0).last().unwrap();
+    assert_eq!((&before[0]["volunteer"], &before[1]), (&json!("s3-0"), &Value::Null));
+    let after = verdicts(36.5, 41.0);
+    assert!(!after.is_empty() && after.iter().all(|it| *it == before));
+
+    let without_majority = between(&record["exchanges"], "due_s", 43.5, 46.5);
+    assert!(without_majority.len() > 200);
+    for answer in without_majority.iter().map(|exchange| &exchange["outcome"]["Ok"]) {
+        assert_eq!((&answer["right"], &answer["audited"]), (&json!(true), &json!(false)));
+    }
+}
+
+#[test]
+fn promises_hold_through_every_kind_of_fault_and_quirk() {
+    let (report, _) = drill(
+        r#"
+        duration_s = 36
+        pool = { pipelines = 2, link_delay_ms = [0, 2], churn_per_hour = 20 }
+        traffic = { rate = 60, rows = { median = 2, p99 = 16, max = 64 } }
+        cheater = [{ volunteer = "s2-0", share = 0.5, evade = ["withhold", "new-identity"] },
+                   { volunteer = "s8-1", share = 0.5, attack = "non-finite", from_s = 12 },
+                   { volunteer = "s6-1", attack = "bad-receipt" }]
+        quirk = [{ volunteer = "s1-0", at_s = 3, change = "summation-order" },
+                 { volunteer = "s4-1", at_s = 3, change = "slow" },
+                 { volunteer = "s5-2", at_s = 9, change = "lose-disk" }]
+        fault = [{ at_s = 3, for_s = 4, do = "cut-off", target = "leader" },
+                 { at_s = 8, for_s = 1, do = "rollback", target = "verifier:1", age_s = 8 },
+                 { at_s = 10, for_s = 3, do = "pause", target = "volunteers:10%" },
+                 { at_s = 15, for_s = 1, do = "wipe", target = "leader" },
+                 { at_s = 20, for_s = 3, do = "full-disk", target = "verifier:3" },
+                 { at_s = 22, for_s = 2, do = "kill", target = "auditors:all" },
+                 { at_s = 26, for_s = 2, do = "kill", target = "gateway:0" }]
+        "#,
+    );
+    assert_eq!(report["faults"].as_array().unwrap().len(), 7);
+    assert_eq!(report["promises"]["detection"], true);
+    assert_eq!(report["promises"]["no_majority"], Value::Null);
+    for promise in
+        ["right_answers", "tainted_receipts", "evidence_stands_alone", "flagged_stay_out"]
+    {
+        assert_eq!(report["also_promised"][promise], true, "{promise}");
+    }
+}
+
+#[test]
+fn without_verification_answers_are_right_and_nothing_is_promised() {
+    let (report, _) = drill("duration_s = 2\npool = { pipelines = 1, verification = false }");
+    assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
+    assert_eq!(report["also_promised"]["right_answers"], true);
+    assert!(report["promises"].as_object().unwrap().values().all(Value::is_null));
+    assert_eq!(report["hops"]["recomputed_by_trusted"], 0);
+}
+
+#[test]
+fn the_demo_shows_its_dashboard_and_the_cheater_caught() {
+    let _turn = turn();
+    let ended = hearthmesh().args(["demo", "--duration-s", "50"]).output().unwrap();
+    let said = String::from_utf8(ended.stdout).unwrap();
+    assert!(ended.status.success(), "{said}{}", String::from_utf8_lossy(&ended.stderr));
+    assert!(said.starts_with("Dashboard: http://127.0.0.1:"), "{said}");
+    assert!(said.contains("verdict 1: s3-0 is flagged") && !said.contains("verdict 2"), "{said}");
+}
+
+#[test]
+fn a_bad_scenario_exits_with_2_and_names_the_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = write_scenario(dir.path(), "[traffic]\nrate = -1");
+    let ended = hearthmesh().arg("drill").arg(scenario).output().unwrap();
+    assert_eq!(ended.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("line 2"));
+}

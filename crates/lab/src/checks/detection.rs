@@ -1,0 +1,119 @@
+//! Promise 2: a cheater is flagged within 2,000 requests through it.
+//!
+//! Where the record leaves doubt whether a request counts, it counts.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{History, Ruling};
+use crate::{
+    deadline::{DEADLINE, Deadline, SHARE},
+    record::{Answer, Confession, Exchange, ReceiptStatus},
+    report::CheaterReport,
+    scenario::{CheaterPlan, Evasion, Schedule},
+};
+
+/// One cheater's hops, set against what clients saw.
+pub struct Career<'a> {
+    pub plan: &'a CheaterPlan,
+    /// Each hop, with the answer that came of it. A canary has none, nor has a failed trip.
+    pub hops: Vec<(&'a Confession, Option<&'a Answer>)>,
+    pub flagged_s: Option<f64>,
+    deadline: Deadline,
+}
+
+impl<'a> Career<'a> {
+    pub fn of_all(history: &History<'a>) -> Vec<Self> {
+        history.scenario.cheaters.iter().map(|plan| Self::new(history, plan)).collect()
+    }
+
+    fn new(history: &History<'a>, plan: &'a CheaterPlan) -> Self {
+        let confessions = history.record.confessions.get(&plan.volunteer);
+        let hops = with_answers(history, plan, confessions.map_or(&[], Vec::as_slice));
+        let flagged_s = history.flagged.get(&plan.volunteer).copied();
+
+        let mut deadline = Deadline::default();
+        let by_chance = is_left_to_chance(plan, &hops);
+        for (hop, answer) in &hops {
+            let unverified = answer.is_some_and(|answer| {
+                !answer.audited || answer.later == Some(ReceiptStatus::Unverified)
+            });
+            let counts = history.scenario.pool.verification
+                && history.health.is_calm(hop.gateway, hop.at_s, hop.at_s)
+                && flagged_s.is_none_or(|flagged_s| hop.at_s <= flagged_s);
+            if counts && !unverified {
+                let stopped = hop.hidden_by_both && !answer.is_some_and(is_trusted);
+                let grown = hop.at_s >= plan.from_s + plan.ramp_s;
+                let active = grown && plan.until_s.is_none_or(|until_s| hop.at_s < until_s);
+                deadline.handle_request(hop.beyond && !stopped, by_chance && active);
+            }
+        }
+        Self { plan, hops, flagged_s, deadline }
+    }
+
+    pub fn report(&self) -> CheaterReport {
+        let altered = || self.hops.iter().filter(|(hop, _)| hop.altered);
+        let since_first_altered = |flagged_s| {
+            let hops = self.hops.iter().skip_while(|(hop, _)| !hop.altered);
+            hops.take_while(|(hop, _)| hop.at_s <= flagged_s).count() as u64
+        };
+        let elapsed = |at_s| self.deadline.elapsed().unwrap_or_else(|| since_first_altered(at_s));
+        CheaterReport {
+            volunteer: self.plan.volunteer,
+            attack: self.plan.attack,
+            carried: self.hops.len() as u64,
+            altered: altered().count() as u64,
+            flagged_after_requests: self.flagged_s.map(elapsed),
+            flagged_at_s: self.flagged_s,
+            corrupt_answers: altered().filter(|(_, answer)| answer.is_some()).count() as u64,
+        }
+    }
+}
+
+/// Whether the user was never told to distrust it.
+pub fn is_trusted(answer: &Answer) -> bool {
+    use ReceiptStatus::{Tainted, Unverified};
+    answer.audited && !matches!(answer.later, Some(Tainted | Unverified))
+}
+
+/// Whether each request at full strength was beyond the bound with a probability of 5% or more.
+fn is_left_to_chance(plan: &CheaterPlan, hops: &[(&Confession, Option<&Answer>)]) -> bool {
+    let grown = hops.iter().map(|hop| hop.0).filter(|hop| hop.at_s >= plan.from_s + plan.ramp_s);
+    let always_beyond =
+        grown.filter(|hop| hop.altered).all(|hop| hop.beyond && !hop.hidden_by_both);
+    use Evasion::{Drop, SpotCanaries, StopWhenWatched, ToldCanaries};
+    let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, Drop];
+    let picky = plan.only_when_adjacent || picky.iter().any(|evasion| plan.evades(*evasion));
+    plan.schedule == Schedule::Random && plan.share >= SHARE && always_beyond && !picky
+}
+
+/// An answer came of the last hop with its input and gateway that ran while it was awaited.
+fn with_answers<'a>(
+    history: &History<'a>,
+    plan: &CheaterPlan,
+    hops: &'a [Confession],
+) -> Vec<(&'a Confession, Option<&'a Answer>)> {
+    let place = plan.volunteer.stage.position();
+    let mut awaited = FxHashMap::<_, Vec<(&Exchange, &Answer)>>::default();
+    for pair in history.record.answers().filter(|pair| pair.1.route[place] == plan.volunteer) {
+        awaited.entry((pair.0.input, pair.0.gateway)).or_default().push(pair);
+    }
+    let mut taken = FxHashSet::default();
+    let matched = hops.iter().rev().map(|hop| {
+        let candidates = awaited.get(&(hop.input, hop.gateway)).into_iter().flatten().rev();
+        let mut during = candidates.filter(|(it, _)| (it.sent_s..=it.done_s).contains(&hop.at_s));
+        (hop, during.find(|(_, answer)| taken.insert(&answer.receipt)).map(|pair| pair.1))
+    });
+    let mut matched: Vec<_> = matched.collect();
+    matched.reverse();
+    matched
+}
+
+pub fn check(careers: &[Career]) -> Ruling {
+    let caught = |career: &Career| career.flagged_s.and(career.deadline.elapsed()).is_some();
+    let missed = careers.iter().filter(|career| career.deadline.is_missed()).map(|career| {
+        let (name, count) = (career.plan.volunteer, career.deadline.elapsed().unwrap_or_default());
+        let fate = if career.flagged_s.is_some() { "flagged only" } else { "still not flagged" };
+        format!("{name} was {fate} after {count} requests; {DEADLINE} are allowed")
+    });
+    Ruling::new(careers.iter().any(caught), missed)
+}

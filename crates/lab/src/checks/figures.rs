@@ -1,0 +1,64 @@
+//! The counts and times of a report.
+
+use super::{History, answers, detection::Career, service};
+use crate::{
+    record::{Exchange, Injury},
+    report::{FaultReport, Latency, Report, Requests, Second},
+};
+
+/// The time before a fault with which it is compared.
+const BEFORE_S: f64 = 10.0;
+
+pub fn report(history: &History, careers: &[Career]) -> Report {
+    let record = history.record;
+    let seconds = 0..history.scenario.duration_s.ceil() as u32;
+    Report {
+        requests: Requests {
+            sent: record.exchanges.len() as u64,
+            answered: record.answers().count() as u64,
+            wrong: answers::honest(history).filter(|(_, answer)| !answer.right).count() as u64,
+            unverified: record.answers().filter(|(_, answer)| !answer.audited).count() as u64,
+            canaries: 0,
+        },
+        latency_ms: latency(&record.exchanges),
+        cheaters: careers.iter().map(Career::report).collect(),
+        faults: record.injuries.iter().map(|injury| fault(history, injury)).collect(),
+        timeline: seconds
+            .map(|at_s| second(due(history, at_s.into(), (at_s + 1).into())))
+            .collect(),
+        ..Report::default()
+    }
+}
+
+fn due<'a>(history: &History<'a>, from_s: f64, until_s: f64) -> &'a [Exchange] {
+    let exchanges = &history.record.exchanges;
+    let place = |at_s| exchanges.partition_point(|exchange| exchange.due_s < at_s);
+    &exchanges[place(from_s)..place(until_s)]
+}
+
+fn latency(exchanges: &[Exchange]) -> Latency {
+    Latency::of(exchanges.iter().map(Exchange::latency_ms))
+}
+
+fn second(exchanges: &[Exchange]) -> Second {
+    let answers = || exchanges.iter().filter_map(|exchange| exchange.outcome.as_ref().ok());
+    Second {
+        sent: exchanges.len() as u32,
+        failed: (exchanges.len() - answers().count()) as u32,
+        unverified: answers().filter(|answer| !answer.audited).count() as u32,
+        latency_ms: latency(exchanges),
+    }
+}
+
+fn fault(history: &History, injury: &Injury) -> FaultReport {
+    let during = second(due(history, injury.start_s(), injury.end_s()));
+    FaultReport {
+        fault: injury.fault,
+        hit: injury.nodes.iter().map(ToString::to_string).collect(),
+        sent_during: during.sent.into(),
+        failed_during: during.failed.into(),
+        latency_during_ms: during.latency_ms,
+        latency_before_ms: latency(due(history, injury.start_s() - BEFORE_S, injury.start_s())),
+        verdicts_resumed_after_s: service::resumed_after_s(history, injury),
+    }
+}

@@ -1,0 +1,143 @@
+//! When the pool had what the promises assume, going by the faults that were carried out.
+//!
+//! Between a sure majority and a sure lack of one lies doubt, of which nothing is demanded: a
+//! replica with a full disk stops only at its next write, and a restarted one may be waiting for
+//! more peers than are up.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    record::{Injury, Node, Record},
+    scenario::{Harm, Scenario},
+};
+
+/// How long the pool may take to get over an outage.
+pub const RECOVERY_S: f64 = 5.0;
+/// A restarted replica that has had enough peers for this long is taken to have caught up at once.
+const REJOIN_S: f64 = 3.0;
+
+/// Stretches of time, in order and apart.
+#[derive(Clone, Debug, Default)]
+pub struct Spans(Vec<(f64, f64)>);
+
+/// The pool's state over time.
+pub struct Health {
+    /// There surely was no majority.
+    pub no_majority: Spans,
+    /// There may have been none.
+    pub doubtful_majority: Spans,
+    /// That, or no auditor, or the leader was lost.
+    outages: Spans,
+    harmed: BTreeMap<Node, Spans>,
+}
+
+impl Spans {
+    pub fn new(spans: impl IntoIterator<Item = (f64, f64)>) -> Self {
+        let mut spans: Vec<_> = spans.into_iter().collect();
+        spans.sort_by(|a, b| a.0.total_cmp(&b.0));
+        spans.dedup_by(|next, kept| {
+            let joins = next.0 <= kept.1;
+            kept.1 = if joins { kept.1.max(next.1) } else { kept.1 };
+            joins
+        });
+        Self(spans)
+    }
+
+    /// The times at which at least `count` of `parts` hold.
+    pub fn at_least(count: usize, parts: &[Self]) -> Self {
+        let spans = parts.iter().flat_map(|part| &part.0);
+        let mut edges: Vec<f64> = spans.flat_map(|span| [span.0, span.1]).collect();
+        edges.sort_by(f64::total_cmp);
+        let pieces = edges.windows(2).map(|pair| (pair[0], pair[1])).filter(|span| span.0 < span.1);
+        let holding = |span: (f64, f64)| parts.iter().filter(|it| it.cover(span.0, span.1)).count();
+        Self::new(pieces.filter(|span| holding(*span) >= count))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (f64, f64)> {
+        self.0.iter().copied()
+    }
+
+    /// Whether they hold at any moment of this time.
+    pub fn touch(&self, from_s: f64, until_s: f64) -> bool {
+        self.first_ending_after(from_s).is_some_and(|span| span.0 <= until_s)
+    }
+
+    /// Whether they hold throughout this time.
+    pub fn cover(&self, from_s: f64, until_s: f64) -> bool {
+        self.first_ending_after(from_s).is_some_and(|span| span.0 <= from_s && until_s <= span.1)
+    }
+
+    fn first_ending_after(&self, at_s: f64) -> Option<(f64, f64)> {
+        self.0.get(self.0.partition_point(|span| span.1 < at_s)).copied()
+    }
+}
+
+impl Health {
+    pub fn new(scenario: &Scenario, record: &Record) -> Self {
+        let pool = &scenario.pool;
+        let mut injuries = BTreeMap::<Node, Vec<&Injury>>::new();
+        for injury in &record.injuries {
+            injury.nodes.iter().for_each(|node| injuries.entry(*node).or_default().push(injury));
+        }
+        let of = |node| injuries.get(&node).into_iter().flatten();
+        let span = |injury: &&Injury| (injury.start_s(), injury.end_s());
+        let harmed = |node| Spans::new(of(node).map(span));
+        let verifiers = || (0..pool.verifiers).map(Node::Verifier);
+
+        let stopped =
+            |node| Spans::new(of(node).filter(|it| it.fault.harm != Harm::FullDisk).map(span));
+        let too_many = pool.verifiers - pool.majority() + 1;
+        let no_majority = Spans::at_least(too_many, &verifiers().map(stopped).collect::<Vec<_>>());
+
+        // To catch up, a replica needs a majority besides itself, or else every other replica.
+        let down: Vec<_> = verifiers().map(harmed).collect();
+        let short_handed = Spans::at_least((too_many - 1).max(1), &down);
+        let unproved = |node| {
+            Spans::new(of(node).map(|injury| match injury.fault.harm {
+                Harm::Pause | Harm::CutOff => span(injury),
+                _ => (injury.start_s(), caught_up_s(record, node, injury.end_s(), &short_handed)),
+            }))
+        };
+        let unproved: Vec<_> = verifiers().map(unproved).collect();
+        let doubtful_majority = Spans::at_least(too_many, &unproved);
+
+        let auditors: Vec<_> = (0..pool.auditors).map(Node::Auditor).map(harmed).collect();
+        let no_auditor = Spans::at_least(pool.auditors, &auditors);
+        let elections = record.injuries.iter().filter(|injury| injury.hit_leader);
+        let elections = elections.map(|injury| (injury.start_s(), injury.start_s()));
+        let outages =
+            Spans::new(doubtful_majority.iter().chain(no_auditor.iter()).chain(elections));
+        let harmed = injuries.keys().map(|node| (*node, harmed(*node))).collect();
+        Self { no_majority, doubtful_majority, outages, harmed }
+    }
+
+    /// When `node` was under a fault.
+    pub fn harmed(&self, node: Node) -> &Spans {
+        static NEVER: Spans = Spans(Vec::new());
+        self.harmed.get(&node).unwrap_or(&NEVER)
+    }
+
+    /// By when the last outage, and the last fault that is ever undone, are to be over.
+    pub fn recovered_s(&self) -> Option<f64> {
+        let ends = |spans: &Spans| spans.0.iter().map(|span| span.1).collect::<Vec<_>>();
+        let undone = self.harmed.values().flat_map(ends).filter(|end_s| end_s.is_finite());
+        let last_s = undone.chain(ends(&self.outages)).fold(-RECOVERY_S, f64::max);
+        last_s.is_finite().then_some(last_s + RECOVERY_S)
+    }
+
+    /// Whether `gateway` had a majority and an auditor all this time, and for `RECOVERY_S` before.
+    pub fn is_calm(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
+        let troubles = [&self.outages, self.harmed(Node::Gateway(gateway))];
+        !troubles.iter().any(|spans| spans.touch(from_s - RECOVERY_S, until_s))
+    }
+}
+
+/// When a replica that came back at `back_s` was seen to have caught up, or else had what it takes.
+fn caught_up_s(record: &Record, node: Node, back_s: f64, short_handed: &Spans) -> f64 {
+    let reads = record.good_reads().filter(|(read, _)| read.from == node && read.start_s >= back_s);
+    let seen_s = reads.map(|(read, _)| read.end_s).fold(f64::INFINITY, f64::min);
+    let chances = std::iter::once(back_s).chain(short_handed.iter().map(|span| span.1));
+    let mut chances = chances.filter(|at_s| *at_s >= back_s);
+    let able_s = chances.find(|at_s| !short_handed.touch(at_s.next_up(), at_s + REJOIN_S));
+    seen_s.min(able_s.unwrap_or(f64::INFINITY))
+}

@@ -1,0 +1,241 @@
+//! Each check is proved on the history of a pool that keeps its promises, with one known bug put in.
+
+use std::{ops::Range, sync::Arc};
+
+use hearthmesh_protocol::{Name, Stage};
+
+use super::judge;
+use crate::{
+    record::{Answer, Confession, Exchange, Injury, Node, Read, ReceiptStatus, Record, Verdict},
+    report::Report,
+    scenario::Scenario,
+};
+
+/// 200 requests a second through two pipelines. The leader is lost at 30 s, and a majority from
+/// 40 s to 50 s.
+const SCENARIO: &str = r#"
+    duration_s = 80
+    pool = { pipelines = 2, spares = 0 }
+    cheater = [{ volunteer = "s3-0", schedule = "every-nth" }]
+    fault = [{ at_s = 30, for_s = 2, do = "kill", target = "leader" },
+             { at_s = 40, for_s = 10, do = "pause", target = "verifiers:majority" }]
+"#;
+const OUTAGE: Range<f64> = 40.0..50.0;
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn verdict(index: u64, volunteer: &str) -> Verdict {
+    Verdict { index, kind: "flagged".into(), volunteer: name(volunteer), hash: volunteer.into() }
+}
+
+/// A history in which the cheater is flagged at `flagged_s`.
+fn history(flagged_s: f64) -> Record {
+    let faults = Scenario::parse(SCENARIO).unwrap().faults;
+    let injury = |place: usize, count| {
+        let nodes = (0..count).map(Node::Verifier).collect();
+        Injury { fault: faults[place], nodes, hit_leader: true }
+    };
+    let mut record =
+        Record { injuries: vec![injury(0, 1), injury(1, 3)], end_s: 81.0, ..Record::default() };
+    let hops = record.confessions.entry(name("s3-0")).or_default();
+    for number in 0..16_000 {
+        let (due_s, index) = (f64::from(number) / 200.0, number % 2);
+        let mut route = std::array::from_fn(|at| Name { stage: Stage::at(at).unwrap(), index });
+        route[2].index = index.max((due_s > flagged_s).into());
+        let cheated = route[2].index == 0;
+        let (input, at_s, beyond) = (number.into(), due_s + 0.001, hops.len() % 20 == 0);
+        let hop = Confession {
+            issued_s: due_s,
+            at_s,
+            input,
+            altered: beyond,
+            beyond,
+            ..Default::default()
+        };
+        hops.extend(cheated.then_some(hop));
+        let answer = Answer {
+            audited: !(OUTAGE.start + 1.0..OUTAGE.end + 1.0).contains(&due_s),
+            route,
+            receipt: number.to_string(),
+            right: !(cheated && beyond),
+            later: (cheated && flagged_s < 80.0).then_some(ReceiptStatus::Tainted),
+        };
+        let (sent_s, done_s, outcome) = (due_s, due_s + 0.004, Ok(answer));
+        let (gateway, user, refusals) = (0, 0, Vec::new());
+        record.exchanges.push(Exchange {
+            due_s,
+            sent_s,
+            done_s,
+            gateway,
+            user,
+            input,
+            refusals,
+            outcome,
+        });
+    }
+    for number in 0..810 {
+        let start_s = f64::from(number) / 10.0;
+        let shown = Vec::from_iter((start_s >= flagged_s).then(|| verdict(1, "s3-0")));
+        let sure = !OUTAGE.contains(&start_s) && !(30.0..31.0).contains(&start_s);
+        let (from, verdicts) = (Node::Gateway(number as usize % 2), sure.then(|| shown.into()));
+        record.reads.push(Read { from, start_s, end_s: start_s + 0.01, verdicts });
+    }
+    record.evidence.insert(1, true);
+    record
+}
+
+fn report(record: &Record) -> Report {
+    judge(&Scenario::parse(SCENARIO).unwrap(), record)
+}
+
+/// What is broken once `bug` is put in.
+fn broken_by(bug: impl FnOnce(&mut Record)) -> Vec<String> {
+    let mut record = history(5.0);
+    bug(&mut record);
+    let report = report(&record);
+    let others = report.also_promised.iter().map(|(name, held)| (name.as_str(), *held));
+    let all = report.promises.named().into_iter().chain(others);
+    let broken: Vec<_> = all.filter(|it| it.1 == Some(false)).map(|it| it.0.to_owned()).collect();
+    assert_eq!(report.passed(), broken.is_empty());
+    broken
+}
+
+fn change_answers(record: &mut Record, due_s: Range<f64>, change: impl Fn(&mut Answer)) {
+    let exchanges = record.exchanges.iter_mut().filter(|exchange| due_s.contains(&exchange.due_s));
+    exchanges.flat_map(|exchange| &mut exchange.outcome).for_each(change);
+}
+
+fn show(record: &mut Record, start_s: Range<f64>, verdicts: Option<&[Verdict]>) {
+    let reads = record.reads.iter_mut().filter(|read| start_s.contains(&read.start_s));
+    reads.for_each(|read| read.verdicts = verdicts.map(Arc::from));
+}
+
+#[test]
+fn a_pool_that_keeps_its_promises_passes() {
+    let report = report(&history(5.0));
+    assert_eq!(report.violations, [""; 0]);
+    assert_eq!(report.promises.named().map(|it| it.1)[..4], [Some(true); 4]);
+    assert_eq!(report.cheaters[0].flagged_after_requests, Some(501));
+    assert_eq!(report.cheaters[0].corrupt_answers, 26);
+    assert_eq!(report.faults[0].verdicts_resumed_after_s.map(f64::round), Some(1.0));
+}
+
+#[test]
+fn what_was_not_put_to_the_test_is_not_kept() {
+    let mut record = history(f64::INFINITY);
+    record.exchanges.truncate(1000);
+    record.confessions.values_mut().for_each(|hops| hops.truncate(500));
+    record.injuries.clear();
+    assert_eq!(
+        report(&record).promises.named().map(|it| it.1),
+        [Some(true), None, None, None, None]
+    );
+    assert_eq!(report(&Record::default()).promises.no_false_blame, None);
+}
+
+#[test]
+fn blaming_the_honest_is_caught() {
+    let both = [verdict(1, "s3-0"), verdict(2, "s4-0")];
+    assert_eq!(broken_by(|it| show(it, 80.5..81.0, Some(&both))), ["no_false_blame"]);
+    let innocent = |hop: &mut Confession| (hop.altered, hop.beyond) = (false, false);
+    let too_early = |it: &mut Record| it.confessions.values_mut().flatten().for_each(innocent);
+    assert_eq!(broken_by(too_early), ["no_false_blame"]);
+}
+
+#[test]
+fn a_quiet_expulsion_is_caught() {
+    let starve = |it: &mut Record| change_answers(it, 55.0..80.0, |it| it.route[5].index = 1);
+    assert_eq!(broken_by(starve), ["no_false_blame"]);
+}
+
+#[test]
+fn a_verdict_one_request_late_is_caught() {
+    let after = |flagged_s: f64| {
+        let mut record = history(flagged_s);
+        let seen = record.reads.iter_mut().find(|read| read.start_s >= flagged_s).unwrap();
+        (seen.start_s, seen.end_s) = (flagged_s, flagged_s);
+        let report = report(&record);
+        (report.cheaters[0].flagged_after_requests, report.promises.detection)
+    };
+    assert_eq!(after(19.995), (Some(2000), Some(true)));
+    assert_eq!(after(20.005), (Some(2001), Some(false)));
+    assert_eq!(report(&history(f64::INFINITY)).promises.detection, Some(false));
+}
+
+#[test]
+fn a_stale_read_is_caught() {
+    assert_eq!(broken_by(|it| show(it, 10.0..10.05, Some(&[]))), ["saved_verdicts"]);
+}
+
+#[test]
+fn a_slow_read_may_show_less_than_one_that_overtook_it() {
+    assert_eq!(broken_by(|it| it.reads[49].end_s = 6.0), [""; 0]);
+}
+
+#[test]
+fn a_verdict_that_was_shown_before_its_sync_and_made_again_is_caught() {
+    let again = [Verdict { hash: "another".into(), ..verdict(1, "s3-0") }];
+    assert_eq!(broken_by(|it| show(it, 50.0..81.0, Some(&again))), ["saved_verdicts"]);
+}
+
+#[test]
+fn verdicts_lost_to_a_vote_from_an_empty_disk_are_caught() {
+    assert_eq!(broken_by(|it| show(it, 31.0..40.0, Some(&[]))), ["saved_verdicts"]);
+}
+
+#[test]
+fn a_verdict_that_counts_twice_is_caught() {
+    for index in [1, 2] {
+        let twice = [verdict(1, "s3-0"), verdict(index, "s3-0")];
+        assert_eq!(broken_by(|it| show(it, 50.0..81.0, Some(&twice))), ["saved_verdicts"]);
+    }
+}
+
+#[test]
+fn guessing_without_a_majority_is_caught() {
+    let vouch = |it: &mut Record| change_answers(it, 42.0..42.01, |it| it.audited = true);
+    assert_eq!(broken_by(vouch), ["no_majority"]);
+    let read = |it: &mut Record| show(it, 45.0..45.05, Some(&[verdict(1, "s3-0")]));
+    assert_eq!(broken_by(read), ["no_majority"]);
+}
+
+#[test]
+fn failing_without_a_majority_is_caught_even_if_another_gateway_steps_in() {
+    let refuse = |it: &mut Exchange| it.refusals.push((1, "503".into()));
+    let broken = broken_by(|it| it.exchanges[9000..9010].iter_mut().for_each(refuse));
+    assert_eq!(broken, ["no_majority", "answers_through_faults"]);
+}
+
+#[test]
+fn a_slow_recovery_is_caught() {
+    let dawdle = |it: &mut Record| change_answers(it, 50.0..55.2, |it| it.audited = false);
+    assert_eq!(broken_by(dawdle), ["no_majority", "stays_audited"]);
+    assert_eq!(broken_by(|it| show(it, 30.0..33.1, None)), ["verdicts_resume"]);
+}
+
+#[test]
+fn a_verdict_dropped_in_an_outage_is_caught() {
+    let mut record = history(f64::INFINITY);
+    for hop in record.confessions.values_mut().flatten() {
+        hop.beyond = OUTAGE.contains(&hop.at_s);
+    }
+    let promises = report(&record).promises;
+    assert_eq!((promises.detection, promises.no_majority), (None, Some(false)));
+}
+
+#[test]
+fn a_wrong_answer_is_caught() {
+    let spoil = |it: &mut Record| change_answers(it, 60.0..60.001, |it| it.right = false);
+    assert_eq!(broken_by(spoil), ["right_answers"]);
+}
+
+#[test]
+fn ignoring_a_verdict_is_caught() {
+    let hire = |it: &mut Record| change_answers(it, 7.1..7.2, |it| it.route[2].index = 0);
+    assert_eq!(broken_by(hire), ["no_work_after_verdict"]);
+    let vouch = |it: &mut Answer| it.later = Some(ReceiptStatus::Audited);
+    assert_eq!(broken_by(|it| change_answers(it, 0.0..0.001, vouch)), ["tainted_receipts"]);
+    assert_eq!(broken_by(|it| it.evidence = [(1, false)].into()), ["evidence_stands_alone"]);
+}

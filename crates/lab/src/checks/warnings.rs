@@ -1,0 +1,72 @@
+//! What follows from a verdict: no more work, tainted receipts, and evidence that anyone can check.
+
+use super::{History, Ruling};
+use crate::record::{Node, ReceiptStatus, Record};
+
+/// How long gateways that reach a majority may take to act on a verdict.
+const ACT_S: f64 = 2.0;
+
+pub fn no_work_after_verdict(history: &History) -> Ruling {
+    let (record, mut ruling) = (history.record, Ruling::default());
+    for (name, seen_s) in &history.flagged {
+        let too_late = |at_s: f64| at_s > seen_s + ACT_S;
+        let mut answers =
+            record.answers().filter(|(it, answer)| answer.audited && too_late(it.sent_s));
+        ruling.tested |= record.answers().any(|(it, answer)| answer.audited && too_late(it.sent_s));
+        let answered = answers.find(|(_, answer)| answer.route.contains(name));
+        // Only the cheater knows of canaries, and of trips that failed.
+        let mut hops = record.confessions.get(name).into_iter().flatten();
+        let carried = hops.find(|hop| {
+            too_late(hop.issued_s)
+                && history.health.is_calm(hop.gateway, hop.issued_s, hop.issued_s)
+        });
+        if let Some(at_s) = answered.map(|(it, _)| it.sent_s).or(carried.map(|hop| hop.issued_s)) {
+            ruling
+                .breaches
+                .push(format!("{name}, flagged at {seen_s:.2} s, got work at {at_s:.2} s"));
+        }
+    }
+    ruling
+}
+
+/// Every answer through a flagged volunteer ends up tainted, and none that only the honest and
+/// healthy served.
+pub fn tainted_receipts(history: &History) -> Ruling {
+    let (scenario, record, mut ruling) = (history.scenario, history.record, Ruling::default());
+    let may_taint = |name| {
+        let hurt = history.health.harmed(Node::Volunteer(name)).iter().next().is_some();
+        let odd = scenario.quirks.iter().any(|quirk| quirk.volunteer == name);
+        hurt || odd || scenario.cheater(name).is_some() || record.departures.contains_key(&name)
+    };
+    for (exchange, answer) in record.answers() {
+        let Some(status) = answer.later else { continue };
+        let known =
+            |name| history.flagged.get(name).is_some_and(|at_s| at_s + ACT_S < record.end_s);
+        let informed = history.health.is_calm(exchange.gateway, record.end_s, record.end_s);
+        let blamed = answer.route.iter().find(|name| informed && known(*name));
+        let gateway = history.health.harmed(Node::Gateway(exchange.gateway));
+        let lost = status == ReceiptStatus::Expired && gateway.touch(exchange.sent_s, record.end_s);
+        let (tainted, receipt) = (status == ReceiptStatus::Tainted, &answer.receipt);
+        if let Some(name) = blamed.filter(|_| !tainted && !lost) {
+            ruling.breaches.push(format!("{receipt} went through {name}, and is {status:?}"));
+        }
+        if tainted && !answer.route.into_iter().any(may_taint) {
+            ruling.breaches.push(format!("{receipt} had only honest volunteers, and is tainted"));
+        }
+        ruling.tested |= blamed.is_some();
+    }
+    ruling.breaches.extend(record.refused_receipts.iter().cloned());
+    ruling
+}
+
+pub fn evidence(record: &Record) -> Ruling {
+    let refused = record.evidence.iter().filter(|(_, stood)| !**stood);
+    let refused = refused.map(|(index, _)| format!("verdict {index} fails `evidence check`"));
+    Ruling::new(!record.evidence.is_empty(), refused)
+}
+
+pub fn flagged_stay_out(record: &Record) -> Ruling {
+    let back = record.comebacks.iter().filter(|(_, let_in)| **let_in);
+    let back = back.map(|(name, _)| format!("{name} got back in under a new key"));
+    Ruling::new(!record.comebacks.is_empty(), back)
+}

@@ -1,0 +1,128 @@
+//! Gets an answer from one gateway or another, as a sensible client would.
+//!
+//! Invariant: no gateway is asked twice for one request, so a retry hides none of its failures.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Client, NoAnswer, Question};
+use crate::{
+    clock::Clock,
+    record::{Answer, Exchange},
+    scenario::Scenario,
+};
+
+/// A request that has had no answer for this long has failed.
+const GIVE_UP_S: f64 = 30.0;
+/// A gateway that has answered nobody for this long, plus the lines' delay, may be frozen.
+const SILENCE_S: f64 = 1.0;
+/// A gateway that failed gets one request in this time, until it answers again.
+const SHUN_S: f64 = 1.0;
+const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
+
+/// What all users know of the gateways, as a load balancer would.
+pub struct Failover {
+    client: Client,
+    clock: Clock,
+    silence_s: f64,
+    gateways: Vec<Mutex<Standing>>,
+}
+
+#[derive(Default)]
+struct Standing {
+    answered_s: f64,
+    shunned_until_s: Option<f64>,
+}
+
+impl Failover {
+    pub fn new(client: Client, scenario: &Scenario, clock: Clock) -> Self {
+        // A trip crosses each of eight volunteers' lines twice.
+        let silence_s = SILENCE_S + 16.0 * scenario.pool.link_delay_ms[1] / 1e3;
+        let gateways = client.pool.gateways.iter().map(|_| Mutex::default()).collect();
+        Self { client, clock, silence_s, gateways }
+    }
+
+    /// Fills in `exchange`, and gives the answer's values.
+    pub async fn ask(&self, exchange: &mut Exchange, question: &Question) -> Option<Bytes> {
+        let (mut untried, user) = (self.order(), exchange.user);
+        let mut waiting = FuturesUnordered::new();
+        let mut moves_on = true;
+        loop {
+            if moves_on && let Some(gateway) = untried.next() {
+                (exchange.gateway, exchange.sent_s) = (gateway, self.clock.now_s());
+                let (sent_s, reply) = (exchange.sent_s, self.client.infer(gateway, user, question));
+                waiting.push(async move { (gateway, sent_s, reply.await) });
+            }
+            let reply = tokio::select! {
+                reply = waiting.next() => Some(reply?),
+                () = sleep(LOOK_UP_EVERY) => None,
+            };
+            exchange.done_s = self.clock.now_s();
+            moves_on = match reply {
+                Some((gateway, sent_s, reply)) => {
+                    (exchange.gateway, exchange.sent_s) = (gateway, sent_s);
+                    if let Some(values) = self.take(exchange, reply) {
+                        return Some(values);
+                    }
+                    true
+                }
+                None if exchange.done_s > exchange.due_s + GIVE_UP_S => {
+                    exchange.outcome = Err(format!("no answer in {GIVE_UP_S} s"));
+                    return None;
+                }
+                None => self.has_gone_silent(exchange),
+            };
+        }
+    }
+
+    fn take(
+        &self,
+        exchange: &mut Exchange,
+        reply: Result<(Answer, Bytes), NoAnswer>,
+    ) -> Option<Bytes> {
+        let mut standing = self.gateways[exchange.gateway].lock();
+        match reply {
+            Ok((answer, values)) => {
+                *standing = Standing { answered_s: exchange.done_s, shunned_until_s: None };
+                exchange.outcome = Ok(answer);
+                Some(values)
+            }
+            Err(why) => {
+                standing.shunned_until_s = Some(exchange.done_s + SHUN_S);
+                exchange.refusals.push((exchange.gateway, why.to_string()));
+                exchange.outcome = Err(why.to_string());
+                None
+            }
+        }
+    }
+
+    fn has_gone_silent(&self, exchange: &Exchange) -> bool {
+        let mut standing = self.gateways[exchange.gateway].lock();
+        let silent = exchange.done_s > exchange.sent_s.max(standing.answered_s) + self.silence_s;
+        if silent {
+            standing.shunned_until_s = Some(exchange.done_s + SHUN_S);
+        }
+        silent
+    }
+
+    /// Every gateway, from one that is not shunned if there is one.
+    fn order(&self) -> impl Iterator<Item = usize> + use<> {
+        let (count, now_s) = (self.gateways.len(), self.clock.now_s());
+        let from = move |first| (first..first + count).map(move |index| index % count);
+        let drawn = rand::random_range(0..count);
+        let first =
+            from(drawn).find(|gateway| match &mut self.gateways[*gateway].lock().shunned_until_s {
+                Some(until_s) if *until_s > now_s => false,
+                Some(until_s) => {
+                    *until_s = now_s + SHUN_S;
+                    true
+                }
+                None => true,
+            });
+        from(first.unwrap_or(drawn))
+    }
+}

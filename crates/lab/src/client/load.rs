@@ -1,0 +1,230 @@
+//! The load generator. Open loop: a request leaves when it is due, whatever became of the others.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use hearthmesh_model::{Model, Tensor};
+use hearthmesh_protocol::Digest;
+use rand::Rng;
+use rayon::prelude::*;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, mpsc},
+    time::sleep,
+};
+
+use super::{
+    Client, Question, RETRY,
+    checker::{Checker, Sample},
+    failover::Failover,
+};
+use crate::{
+    arrivals::{Arrival, Arrivals, InputPlan},
+    clock::Clock,
+    inputs::Inputs,
+    progress::Progress,
+    record::{Exchange, fingerprint},
+    redteam::TruthWriter,
+    scenario::{InputKind, Scenario},
+};
+
+/// Inputs are made this many ahead of their time, in batches.
+const MADE_AHEAD: usize = 4096;
+const BATCH: usize = 64;
+/// Each takes a socket. A request that finds no room has failed.
+const MOST_IN_FLIGHT: usize = 8192;
+const WARM_UP_AT_ONCE: usize = 64;
+/// How soon a wait for the next request notices that the load is to stop.
+const STOP_CHECK: Duration = Duration::from_millis(100);
+
+/// A scenario's traffic, aimed at one pool.
+pub struct Load {
+    scenario: Arc<Scenario>,
+    client: Client,
+    model: Model,
+    inputs: Inputs,
+    truth: TruthWriter,
+    stopped: AtomicBool,
+}
+
+/// The requests to come, with their inputs made.
+pub struct Supply(crossbeam_channel::Receiver<Result<Prepared>>);
+
+struct Prepared {
+    arrival: Arrival,
+    question: Question,
+    fingerprint: u64,
+}
+
+impl Load {
+    /// Every input is noted in `tap_dir` before it is sent.
+    pub fn new(
+        scenario: Arc<Scenario>,
+        client: Client,
+        model: Model,
+        tap_dir: &Path,
+    ) -> Result<Arc<Self>> {
+        let (inputs, truth) = (Inputs::new(&model), TruthWriter::open(tap_dir)?);
+        Ok(Arc::new(Self { scenario, client, model, inputs, truth, stopped: false.into() }))
+    }
+
+    /// Sends a few requests for each pipeline, again and again until each comes back audited.
+    pub async fn warm_up(&self) -> Result<()> {
+        let (pool, rows) = (&self.scenario.pool, self.scenario.traffic.rows);
+        let requests = (0..2 * pool.per_stage() as usize + 2 * pool.gateways).map(async |number| {
+            loop {
+                let seed = rand::rng().random();
+                let rows = rand::random_range(1..=2 * rows.median as usize).min(rows.max);
+                let input = InputPlan { kind: InputKind::Normal, rows, seed, hot: None };
+                let question = self.prepare(Arrival { at_s: 0.0, user: 0, input })?.question;
+                match self.client.infer(number % pool.gateways, 0, &question).await {
+                    Ok((answer, _)) if answer.audited || !pool.verification => return Ok(()),
+                    _ => sleep(RETRY).await,
+                }
+            }
+        });
+        stream::iter(requests).buffer_unordered(WARM_UP_AT_ONCE).try_collect().await
+    }
+
+    /// Starts making inputs, and waits until enough are made.
+    pub async fn supply(self: &Arc<Self>) -> Supply {
+        let (load, (made, supply)) = (self.clone(), crossbeam_channel::bounded(MADE_AHEAD));
+        let maker = thread::spawn(move || {
+            let mut arrivals = Arrivals::new(&load.scenario).peekable();
+            while arrivals.peek().is_some() {
+                let batch: Vec<_> = arrivals.by_ref().take(BATCH).collect();
+                let batch: Vec<_> = batch.into_par_iter().map(|it| load.prepare(it)).collect();
+                if batch.into_iter().any(|prepared| made.send(prepared).is_err()) {
+                    return;
+                }
+            }
+        });
+        while !supply.is_full() && !maker.is_finished() {
+            sleep(RETRY).await;
+        }
+        Supply(supply)
+    }
+
+    /// Sends no more requests.
+    pub fn stop(&self) {
+        self.stopped.store(true, Relaxed);
+    }
+
+    /// Sends each request when it is due. Gives them all, in order, once they have ended, and what
+    /// is then left to do: checking the last of their answers.
+    pub async fn run(self: &Arc<Self>, supply: Supply, clock: Clock) -> Result<Unchecked> {
+        let (ended, mut endings) = mpsc::channel(MOST_IN_FLIGHT);
+        let (load, runtime) = (self.clone(), Handle::current());
+        // The runtime's timers tick in milliseconds, which would add to latencies and mark real
+        // requests' times.
+        let pacer = thread::spawn(move || load.pace(supply, clock, &runtime, ended));
+
+        let checker = Checker::start(self.scenario.clone(), self.model.clone());
+        let mut all = Unchecked { exchanges: Vec::new(), right: Vec::new(), checker };
+        let progress = Progress::new("Traffic", (self.scenario.duration_s * 1e3) as u64);
+        let (mut shown_ms, mut failed) = (0, 0);
+        while let Some((exchange, values)) = endings.recv().await {
+            let exchange: Exchange = exchange;
+            match (&exchange.outcome, values) {
+                (Ok(answer), Some((x, y))) => {
+                    let sample = Sample { place: all.exchanges.len(), x, y, route: answer.route };
+                    all.right.extend(all.checker.submit(sample));
+                }
+                _ => failed += 1,
+            }
+            let now_ms = (exchange.due_s * 1e3) as u64;
+            all.exchanges.push(exchange);
+            if now_ms > shown_ms + 200 {
+                progress.describe(format!("{} requests, {failed} failed", all.exchanges.len()));
+                progress.advance(now_ms - std::mem::replace(&mut shown_ms, now_ms));
+            }
+        }
+        pacer.join().expect("a panic ends the process").map(|()| all)
+    }
+
+    fn pace(
+        &self,
+        supply: Supply,
+        clock: Clock,
+        runtime: &Handle,
+        ended: mpsc::Sender<Ending>,
+    ) -> Result<()> {
+        let failover = Arc::new(Failover::new(self.client.clone(), &self.scenario, clock));
+        let room = Arc::new(Semaphore::new(MOST_IN_FLIGHT));
+        for prepared in supply.0 {
+            let Prepared { arrival: Arrival { at_s, user, .. }, question, fingerprint } = prepared?;
+            if !self.wait_until(clock.instant(at_s)) {
+                return Ok(());
+            }
+            let mut exchange = Exchange {
+                due_s: at_s,
+                sent_s: at_s,
+                done_s: at_s,
+                gateway: 0,
+                user,
+                input: fingerprint,
+                refusals: Vec::new(),
+                outcome: Err(format!("{MOST_IN_FLIGHT} requests were already waiting")),
+            };
+            let (failover, ended) = (failover.clone(), ended.clone());
+            let seat = room.clone().try_acquire_owned();
+            runtime.spawn(async move {
+                let y =
+                    if seat.is_ok() { failover.ask(&mut exchange, &question).await } else { None };
+                ended.send((exchange, y.map(|y| (question.values(), y)))).await.ok();
+                drop(seat);
+            });
+        }
+        self.wait_until(clock.instant(self.scenario.duration_s));
+        Ok(())
+    }
+
+    /// False if the load was stopped.
+    fn wait_until(&self, due: Instant) -> bool {
+        while !self.stopped.load(Relaxed) {
+            match due.checked_duration_since(Instant::now()) {
+                Some(left) => thread::sleep(left.min(STOP_CHECK)),
+                None => return true,
+            }
+        }
+        false
+    }
+
+    fn prepare(&self, arrival: Arrival) -> Result<Prepared> {
+        let InputPlan { kind, rows, seed, .. } = arrival.input;
+        let x = self.inputs.make(kind, rows, seed);
+        self.truth.record(&x, kind == InputKind::Crafted)?;
+        let fingerprint = fingerprint(&Digest::of(&Tensor::pack(&x)).hash);
+        Ok(Prepared { arrival, question: Question::new(&x), fingerprint })
+    }
+}
+
+/// A request that has ended, with the values that went in and came out.
+type Ending = (Exchange, Option<(bytes::Bytes, bytes::Bytes)>);
+
+/// All requests, some of whose answers have yet to be checked.
+pub struct Unchecked {
+    exchanges: Vec<Exchange>,
+    right: Vec<usize>,
+    checker: Checker,
+}
+
+impl Unchecked {
+    /// Takes all cores until it is done. Gives the requests in the order in which they were due.
+    pub fn check(mut self) -> Vec<Exchange> {
+        for place in self.right.into_iter().chain(self.checker.finish()) {
+            self.exchanges[place].outcome.iter_mut().for_each(|answer| answer.right = true);
+        }
+        self.exchanges.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
+        self.exchanges
+    }
+}

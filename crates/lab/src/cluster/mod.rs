@@ -1,0 +1,232 @@
+//! A scenario's pool, as processes on this machine.
+//!
+//! Invariant: no process outlives the [`Cluster`], nor the command that holds it, however that ends.
+
+pub mod injuries;
+mod process;
+mod site;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use hearthmesh_model::Model;
+use hearthmesh_node::operator::Role;
+use hearthmesh_protocol::Name;
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use serde_json::json;
+pub use site::Site;
+use tokio::{
+    io::AsyncReadExt,
+    signal::unix::{self, SignalKind},
+    time::{Instant, sleep, timeout},
+};
+
+use self::process::{Condition, Process, Recipe, Usage};
+use crate::{
+    cast::{self, Machine},
+    client::{Client, load::Load},
+    clock::Clock,
+    progress::Progress,
+    record::Node,
+    report::ByRole,
+};
+
+/// How long a pool may go without a step forward while it starts.
+const START_PATIENCE: Duration = Duration::from_secs(90);
+/// How long trusted nodes get to end by themselves.
+const STOP_PATIENCE: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(20);
+
+/// The running pool.
+pub struct Cluster {
+    /// Its files.
+    pub site: Site,
+    /// For talking to it.
+    pub client: Client,
+    /// Its scenario's traffic.
+    pub load: Arc<Load>,
+    processes: Mutex<BTreeMap<Node, Process>>,
+    crashes: Mutex<Vec<(Node, String)>>,
+}
+
+impl Cluster {
+    /// Starts every process, and waits until requests come back audited from every gateway.
+    pub async fn start(site: Site) -> Result<Arc<Self>> {
+        let client = Client::new(site.pool.clone(), &site.secret);
+        let model = Model::open(site.dir.model_file())?;
+        let load = Load::new(site.scenario.clone(), client.clone(), model, &site.tap_dir())?;
+        let (processes, crashes) = Default::default();
+        let cluster = Arc::new(Self { site, client, load, processes, crashes });
+        tokio::spawn(reap(Arc::downgrade(&cluster), unix::signal(SignalKind::child())?));
+        tokio::select! {
+            started = cluster.bring_up() => started?,
+            crashed = cluster.first_crash() => bail!(crashed),
+        }
+        Ok(cluster)
+    }
+
+    async fn bring_up(&self) -> Result<()> {
+        type Named = fn(usize) -> Node;
+        let roles: [(_, Named); 3] = [
+            (Role::Verifier, Node::Verifier),
+            (Role::Auditor, Node::Auditor),
+            (Role::Gateway, Node::Gateway),
+        ];
+        for (role, node) in roles {
+            for index in 0..role.peers(&self.site.pool).len() {
+                self.add(node(index), self.site.trusted(node(index), role, index)?)?;
+            }
+        }
+        // Volunteers that found no gateway would back off before they tried again.
+        self.in_time("the gateways reached no majority", self.client.ledger_is_readable()).await?;
+
+        let founders = cast::founders(&self.site.scenario);
+        let progress = Progress::new("Starting volunteers", 2 * founders.len() as u64);
+        for machine in &founders {
+            self.add_volunteer(*machine)?;
+            progress.advance(1);
+            tokio::task::yield_now().await;
+        }
+        for Machine { name, .. } in founders {
+            let leash = self.processes.lock()[&Node::Volunteer(name)].leash()?;
+            leash.set_nonblocking(true)?;
+            let mut leash = tokio::net::UnixStream::from_std(leash)?;
+            if self.in_time(&format!("{name} did not join"), leash.read_u8()).await?.is_err() {
+                bail!(self.first_crash().await);
+            }
+            progress.advance(1);
+        }
+        self.in_time("requests did not come back audited", self.load.warm_up()).await?
+    }
+
+    /// Waits for one step of the start.
+    async fn in_time<T>(&self, or_else: &str, step: impl Future<Output = T>) -> Result<T> {
+        let logs = self.site.dir.0.join("logs");
+        let late = || format!("{or_else} within {START_PATIENCE:?}; see {}", logs.display());
+        timeout(START_PATIENCE, step).await.ok().with_context(late)
+    }
+
+    async fn first_crash(&self) -> String {
+        loop {
+            if let Some((node, status)) = self.crashes.lock().first() {
+                let log = fs::read_to_string(&self.processes.lock()[node].recipe.log);
+                let log = log.unwrap_or_default();
+                let last_words = log.lines().rev().take(5).collect::<Vec<_>>().into_iter().rev();
+                let last_words = last_words.collect::<Vec<_>>().join("\n");
+                return format!("{node} ended as the pool started ({status}):\n{last_words}");
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Starts the scenario's time, for cheaters and quirks too, and writes `cluster.json`.
+    pub fn open(&self) -> Result<Clock> {
+        let (site, processes) = (&self.site, self.processes.lock());
+        let processes = processes.iter().map(|(node, process)| {
+            json!({
+                "name": node.to_string(),
+                "role": node.role(),
+                "pid": process.pid(),
+                "url": self.client.url(*node),
+                "data_dir": process.recipe.data_dir,
+                "command": process.recipe.command,
+                "log": process.recipe.log,
+            })
+        });
+        let cluster = serde_json::to_string_pretty(&json!({
+            "model": site.dir.model_file(),
+            "pool": site.dir.pool_file(),
+            "token": self.client.unlimited_token(),
+            "operator_token": self.client.operator_token(),
+            "processes": processes.collect::<Vec<_>>(),
+        }))?;
+        let clock = Clock::start();
+        write_whole(&site.start_file(), &clock.zero_unix_s().to_string())?;
+        write_whole(&site.cluster_file(), &cluster)?;
+        Ok(clock)
+    }
+
+    /// Starts a volunteer.
+    pub fn add_volunteer(&self, machine: Machine) -> Result<()> {
+        self.add(Node::Volunteer(machine.name), self.site.volunteer(machine)?)
+    }
+
+    fn add(&self, node: Node, recipe: Recipe) -> Result<()> {
+        let mut processes = self.processes.lock();
+        let process = processes.entry(node).or_insert(Process::new(recipe));
+        process.put_in(Condition::default()).with_context(|| format!("cannot start {node}"))
+    }
+
+    /// Tells a volunteer to drain its work and leave.
+    pub fn dismiss(&self, name: Name) {
+        self.with(Node::Volunteer(name), |process| process.end(Signal::TERM));
+    }
+
+    fn with<T>(&self, node: Node, act: impl FnOnce(&mut Process) -> T) -> T {
+        act(self.processes.lock().get_mut(&node).expect("nodes are never forgotten"))
+    }
+
+    /// The processes that have ended without being told to.
+    pub fn crashes(&self) -> Vec<String> {
+        self.crashes.lock().iter().map(|(node, status)| format!("{node} ended: {status}")).collect()
+    }
+
+    /// Each role's CPU time so far, and the peak size of its largest process.
+    pub fn usage(&self) -> (ByRole, ByRole) {
+        let processes = self.processes.lock();
+        let [gateway, auditor, verifier, volunteer] =
+            ["gateway", "auditor", "verifier", "volunteer"].map(|role| {
+                let members = processes.iter().filter(|(node, _)| node.role() == role);
+                members.fold(Usage::default(), |sum, (_, process)| sum.and(Some(process.usage())))
+            });
+        let by_role = |figure: fn(Usage) -> f64| ByRole {
+            gateway: figure(gateway),
+            auditor: figure(auditor),
+            verifier: figure(verifier),
+            volunteer: figure(volunteer),
+        };
+        (by_role(|usage| usage.cpu_s), by_role(|usage| usage.peak_rss_mib))
+    }
+
+    /// Ends every process. Volunteers are not asked, as they would give up their seats.
+    pub async fn stop(&self) {
+        for (node, process) in self.processes.lock().iter_mut() {
+            process.end(if matches!(node, Node::Volunteer(_)) {
+                Signal::KILL
+            } else {
+                Signal::TERM
+            });
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        let any_left = || self.processes.lock().values().any(|process| process.pid().is_some());
+        while any_left() && Instant::now() < deadline {
+            sleep(POLL).await;
+        }
+        self.processes.lock().values_mut().for_each(|process| drop(process.bury()));
+    }
+}
+
+/// Clears away ended processes at once, since scripts that kill one wait for its id to go.
+async fn reap(cluster: Weak<Cluster>, mut child_changed: unix::Signal) {
+    while child_changed.recv().await.is_some() {
+        let Some(cluster) = cluster.upgrade() else { return };
+        let mut processes = cluster.processes.lock();
+        let crashed = processes.iter_mut().filter_map(|(node, it)| Some((*node, it.reap()?)));
+        let crashed: Vec<_> = crashed.map(|(node, status)| (node, status.to_string())).collect();
+        drop(processes);
+        cluster.crashes.lock().extend(crashed);
+    }
+}
+
+/// Whoever waits for the file never sees a part of it.
+fn write_whole(path: &Path, text: &str) -> std::io::Result<()> {
+    let partial = path.with_extension("partial");
+    fs::write(&partial, text).and_then(|()| fs::rename(partial, path))
+}

@@ -1,0 +1,236 @@
+//! The folder and the ports of a pool on this machine.
+//!
+//! Invariants:
+//! - Keys and settings lie outside every node's disk, so that a disk can be wiped or replaced.
+//! - A node's port stays its own while it is down: it is below those that the kernel hands out, and
+//!   other pools leave it alone because this one holds the UDP port of the same number.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
+    ops::Range,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use hearthmesh_model::{Arithmetic, Model};
+use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
+use hearthmesh_protocol::{Identity, Invitation, Name, Peer, Pool, PoolSecret, PublicKey, Terms};
+
+use super::process::Recipe;
+use crate::{
+    cast::{self, Machine},
+    cheater::shared_secret,
+    puppet::volunteer::{Brief, Plot},
+    record::Node,
+    scenario::{Attack, Harm, Rows, Scenario},
+};
+
+/// Linux hands out ports from 32768 up.
+const PORTS: Range<u16> = 10_000..32_768;
+const PORT_TRIES: usize = 1000;
+const ALL_TAPPED_PER_STAGE: u32 = 32;
+
+/// A pool's files.
+pub struct Site {
+    /// Where they are; absolute.
+    pub dir: PoolDir,
+    /// The pool file.
+    pub pool: Arc<Pool>,
+    /// The pool's secret.
+    pub secret: PoolSecret,
+    /// What is to run here.
+    pub scenario: Arc<Scenario>,
+    /// Whether volunteers write down what they see, for the red team.
+    pub tapped: bool,
+    _ports: Vec<UdpSocket>,
+}
+
+impl Site {
+    /// Founds the scenario's pool in `dir`, or takes up the one that is there.
+    pub fn prepare(scenario: Arc<Scenario>, dir: &Path, tapped: bool) -> Result<Self> {
+        let make = || {
+            let folders = ["data", "logs"].map(|name| dir.join(name));
+            folders.iter().try_for_each(fs::create_dir_all).and_then(|()| dir.canonicalize())
+        };
+        let dir = PoolDir(make().with_context(|| format!("cannot make {}", dir.display()))?);
+        let mut ports = Vec::new();
+        let (pool, secret) = if dir.pool_file().exists() {
+            let (pool, secret) = dir.open()?;
+            ensure!(fits(&pool, &scenario), "{} holds another scenario's pool", dir.0.display());
+            let peers = Role::ALL.into_iter().flat_map(|role| role.peers(&pool));
+            for port in peers.flat_map(|peer| [port_of(&peer.address), port_of(&peer.url)]) {
+                let port = port?;
+                let busy = || format!("port {port} is taken; is this pool still running?");
+                ports.push(reserve(port).with_context(busy)?);
+            }
+            (pool, secret)
+        } else {
+            let mut place =
+                |count| (0..count).map(|_| addresses(&mut ports)).collect::<Result<_>>();
+            dir.found(&Plan {
+                model: Model::generate(scenario.seed, scenario.pool.width),
+                max_rows: max_rows(&scenario),
+                verification: scenario.pool.verification,
+                relay: None,
+                gateways: place(scenario.pool.gateways)?,
+                auditors: place(scenario.pool.auditors)?,
+                verifiers: place(scenario.pool.verifiers)?,
+            })?
+        };
+        let site = Self { dir, pool: Arc::new(pool), secret, scenario, tapped, _ports: ports };
+        fs::remove_dir_all(site.tap_dir()).ok();
+        for stale in [site.cluster_file(), site.start_file()] {
+            fs::remove_file(stale).ok();
+        }
+        Ok(site)
+    }
+
+    /// A pool that an operator has set up in `dir`, and whose nodes run elsewhere.
+    pub fn elsewhere(scenario: Arc<Scenario>, dir: &Path) -> Result<Self> {
+        let dir = PoolDir(std::path::absolute(dir)?);
+        let (pool, secret) = dir.open()?;
+        ensure!(
+            fits(&pool, &scenario),
+            "the scenario's [pool] is not the one in {}",
+            dir.0.display()
+        );
+        Ok(Self { dir, pool: Arc::new(pool), secret, scenario, tapped: false, _ports: Vec::new() })
+    }
+
+    /// Lists the processes.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.dir.0.join("cluster.json")
+    }
+
+    /// Tells cheaters and quirks when the scenario's time began.
+    pub fn start_file(&self) -> PathBuf {
+        self.dir.0.join("started")
+    }
+
+    /// Where the red team's taps go, with the record of which inputs were real.
+    pub fn tap_dir(&self) -> PathBuf {
+        self.dir.0.join("taps")
+    }
+
+    /// All of a small pool; of a large one, a tenth of each stage.
+    fn is_in_coalition(&self, name: Name) -> bool {
+        self.scenario.pool.per_stage() <= ALL_TAPPED_PER_STAGE
+            || (name.index as usize + name.stage.position()).is_multiple_of(10)
+    }
+
+    /// Where a cheater logs its hops.
+    pub fn diary_file(&self, name: Name) -> PathBuf {
+        self.dir.0.join(format!("logs/{name}.diary"))
+    }
+
+    /// How to start a gateway, an auditor or a verifier.
+    pub(super) fn trusted(&self, node: Node, role: Role, index: usize) -> Result<Recipe> {
+        let key = self.dir.key_file(role, index);
+        self.recipe(node, [("--pool", self.dir.pool_file()), ("--key", key)])
+    }
+
+    /// Writes a volunteer's brief, and says how to start it.
+    pub(super) fn volunteer(&self, machine: Machine) -> Result<Recipe> {
+        let brief = self.write_brief(machine, self.address_of(machine.name)?)?;
+        let files = [("--pool", self.dir.pool_file()), ("--brief", brief)];
+        self.recipe(Node::Volunteer(machine.name), files)
+    }
+
+    /// Writes the brief of a volunteer that is to take links at `listen`, and says where.
+    pub fn write_brief(&self, machine: Machine, listen: SocketAddr) -> Result<PathBuf> {
+        let (name, scenario) = (machine.name, &self.scenario);
+        let (serial, index) = (cast::number_of(name), Some(name.index));
+        let terms = Terms { serial, stage: name.stage, index, escorts: None };
+        let plot = scenario.cheater(name).map(|plan| Plot {
+            plan: plan.clone(),
+            secret: shared_secret(scenario, plan),
+            partner: plan.partner.map(|partner| self.identity(partner).public_key()),
+            victims: if plan.attack == Attack::FrameNext { self.after(name) } else { Vec::new() },
+            diary: self.diary_file(name),
+        });
+        let brief = Brief {
+            machine,
+            key: self.identity(name).seed(),
+            invitation: Invitation::issue(&self.secret.authority(), terms).to_string(),
+            listen,
+            start_file: self.start_file(),
+            quirks: scenario.quirks.iter().filter(|it| it.volunteer == name).copied().collect(),
+            plot,
+            tap_dir: self.tap_dir(),
+            tapped: self.tapped && self.is_in_coalition(name),
+        };
+        let path = self.dir.0.join(format!("briefs/{name}.json"));
+        fs::create_dir_all(self.dir.0.join("briefs"))?;
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        file?.write_all(&serde_json::to_vec(&brief)?)?;
+        Ok(path)
+    }
+
+    fn recipe(&self, node: Node, files: [(&str, PathBuf); 2]) -> Result<Recipe> {
+        let stem = node.to_string().replace(':', "-");
+        let data_dir = self.dir.0.join("data").join(&stem);
+        fs::create_dir_all(&data_dir)?;
+        let text = |path: &Path| path.to_str().map(str::to_owned).context("a path is not UTF-8");
+        let mut command = vec![text(&std::env::current_exe()?)?, "lab".into(), node.role().into()];
+        for (flag, path) in files.into_iter().chain([("--data-dir", data_dir.clone())]) {
+            command.extend([flag.to_owned(), text(&path)?]);
+        }
+        let cuts = self.scenario.faults.iter().any(|fault| fault.harm == Harm::CutOff);
+        let may_be_cut = cuts || self.scenario.chaos.is_some();
+        let log = self.dir.0.join(format!("logs/{stem}.log"));
+        Ok(Recipe { command, data_dir, log, may_be_cut })
+    }
+
+    /// The founders of the stage after that of `name`.
+    fn after(&self, name: Name) -> Vec<(PublicKey, Arithmetic)> {
+        let founders = cast::founders(&self.scenario).into_iter();
+        let next = founders.filter(|other| Some(other.name.stage) == name.stage.next());
+        next.map(|other| (self.identity(other.name).public_key(), other.arithmetic)).collect()
+    }
+
+    fn identity(&self, name: Name) -> Identity {
+        Identity::from_seed(self.secret.derive(&format!("hearthmesh lab volunteer {name}")))
+    }
+
+    /// Each volunteer has a loopback address to itself, so one reserved port does for thousands.
+    fn address_of(&self, name: Name) -> Result<SocketAddr> {
+        let block = u32::from(Ipv4Addr::new(127, 16 + 16 * name.stage.position() as u8, 0, 1));
+        Ok((Ipv4Addr::from(block + name.index), port_of(&self.pool.gateways[0].address)?).into())
+    }
+}
+
+/// Users outside the scenario may send what its defaults allow.
+fn max_rows(scenario: &Scenario) -> usize {
+    scenario.traffic.rows.max.max(Rows::default().max)
+}
+
+fn fits(pool: &Pool, scenario: &Scenario) -> bool {
+    let plan = &scenario.pool;
+    let counts = [&pool.gateways, &pool.auditors, &pool.verifiers].map(Vec::<Peer>::len);
+    counts == [plan.gateways, plan.auditors, plan.verifiers]
+        && (pool.width, pool.verification) == (plan.width, plan.verification)
+        && pool.max_rows >= max_rows(scenario)
+}
+
+fn addresses(ports: &mut Vec<UdpSocket>) -> Result<Addresses> {
+    let mut free = || {
+        let mut tries = (0..PORT_TRIES).map(|_| reserve(rand::random_range(PORTS)));
+        let Some(socket) = tries.find_map(Result::ok) else { bail!("no loopback port is free") };
+        Ok(ports.push_mut(socket).local_addr()?)
+    };
+    Ok(Addresses { address: free()?.to_string(), url: format!("http://{}", free()?) })
+}
+
+fn reserve(port: u16) -> std::io::Result<UdpSocket> {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| socket)
+}
+
+fn port_of(address: &str) -> Result<u16> {
+    let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
+    port.with_context(|| format!("`{address}` in the pool file has no port"))
+}

@@ -1,0 +1,52 @@
+//! The gateways' own counts of their work. They are reported, and no promise is judged by them.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::{client::Client, record::Node, report::Report};
+
+/// How much each counter has grown, across restarts.
+#[derive(Default)]
+pub struct Counters(Mutex<BTreeMap<(Node, String), Counter>>);
+
+struct Counter {
+    last: f64,
+    grown: f64,
+}
+
+impl Counters {
+    /// Asks every gateway and auditor. Gives the audits that those who answered have yet to finish.
+    pub async fn scrape(&self, client: &Client) -> f64 {
+        let nodes = client.gateways().chain(client.auditors());
+        let pending = nodes.map(async |node| {
+            let metrics = client.metrics(node).await.unwrap_or_default();
+            let mut counters = self.0.lock();
+            for (name, now) in metrics.iter().filter(|(name, _)| name.ends_with("_total")) {
+                let first = Counter { last: *now, grown: 0.0 };
+                let counter = counters.entry((node, name.clone())).or_insert(first);
+                counter.grown += if *now < counter.last { *now } else { now - counter.last };
+                counter.last = *now;
+            }
+            metrics.get("hearthmesh_audits_pending").copied().unwrap_or_default()
+        });
+        join_all(pending).await.into_iter().sum()
+    }
+
+    pub fn enter(&self, report: &mut Report) {
+        let counters = self.0.lock();
+        let grown = |what: &str, gateways_only: bool| {
+            let name = format!("hearthmesh_{what}_total");
+            let wanted = |node| !gateways_only || matches!(node, Node::Gateway(_));
+            let matching = counters.iter().filter(|(key, _)| key.1 == name && wanted(key.0));
+            matching.map(|(_, counter)| counter.grown).sum::<f64>()
+        };
+        report.requests.canaries = grown("canaries", true) as u64;
+        report.hops.served = grown("hops_served", true) as u64;
+        report.hops.recomputed_by_trusted = grown("hops_recomputed", true) as u64;
+        let bytes = grown("link_bytes_sent", false) + grown("link_bytes_received", false);
+        let each = bytes / report.requests.answered.max(1) as f64;
+        report.figures.insert("gateway_and_auditor_link_bytes_per_answer".into(), each);
+    }
+}

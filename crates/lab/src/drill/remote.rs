@@ -1,0 +1,79 @@
+//! A drill on a pool that is spread over several machines. Whoever runs those starts the nodes and
+//! causes the faults, and says afterwards what they did.
+
+use anyhow::{Context, Result};
+use hearthmesh_model::Model;
+use serde::Deserialize;
+
+use super::{READ_PAUSE_UNDER_FAULTS, session::Session};
+use crate::{
+    checks,
+    client::{Client, load::Load},
+    clock::Clock,
+    cluster::Site,
+    progress::say,
+    puppet::diary,
+    record::{Injury, Node, Record},
+    report::Report,
+    scenario::{Fault, Harm},
+};
+
+/// A fault that somebody else caused. A power cut is a `kill`, and a partition a `cut-off` of the
+/// side without the clients' gateways.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OutsideFault {
+    #[serde(rename = "do")]
+    harm: Harm,
+    nodes: Vec<Node>,
+    from_unix_s: f64,
+    until_unix_s: Option<f64>,
+}
+
+/// Sends the scenario's traffic and reads verdicts throughout.
+pub async fn load(site: &Site) -> Result<(Report, Record)> {
+    let (scenario, client) = (&site.scenario, Client::new(site.pool.clone(), &site.secret));
+    let model = Model::open(site.dir.model_file())?;
+    let load = Load::new(scenario.clone(), client.clone(), model, &site.tap_dir())?;
+    say("Waiting for requests to come back audited");
+    load.warm_up().await?;
+    let (supply, clock) = (load.supply().await, Clock::start());
+    say(format!("The traffic starts at {:.3} s since 1970", clock.zero_unix_s()));
+
+    let session = Session::new(client, clock);
+    let traffic = async {
+        let unchecked = load.run(supply, clock).await;
+        session.drain(Some(0.0)).await;
+        session.let_verdicts_spread().await;
+        unchecked
+    };
+    let unchecked = session.watch(READ_PAUSE_UNDER_FAULTS, traffic).await?;
+    let mut record = Record::default();
+    session.complete(&mut record, unchecked, scenario, &site.dir).await?;
+    let mut report = checks::judge_blind(scenario, &record);
+    session.counters.enter(&mut report);
+    Ok((report, record))
+}
+
+/// Holds `record` to every promise, once the cheaters' diaries have been brought to the site.
+pub fn judge(site: &Site, mut record: Record, faults: Vec<OutsideFault>) -> Result<Report> {
+    for name in site.scenario.cheaters.iter().map(|cheater| cheater.volunteer) {
+        let path = site.diary_file(name);
+        let missing = || format!("copy {} from the machine that ran {name}", path.display());
+        diary::read(&path, name, &mut record).with_context(missing)?;
+    }
+    for OutsideFault { harm, nodes, from_unix_s, until_unix_s } in faults {
+        let first = nodes.first().context("a fault hit no node")?;
+        let fault = Fault {
+            at_s: from_unix_s - record.zero_unix_s,
+            for_s: until_unix_s.map(|until_unix_s| until_unix_s - from_unix_s),
+            harm,
+            target: first.to_string().parse().map_err(anyhow::Error::msg)?,
+            age_s: 0.0,
+            one_way: None,
+        };
+        let hit_leader = nodes.iter().any(|node| matches!(node, Node::Verifier(_)));
+        record.injuries.push(Injury { fault, nodes, hit_leader });
+    }
+    Ok(checks::judge(&site.scenario, &record))
+}

@@ -1,0 +1,142 @@
+//! The clients' side of a drill, which needs nothing of a pool but its addresses.
+
+use std::{collections::BTreeSet, process::Stdio, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use hearthmesh_node::operator::PoolDir;
+use tokio::{process::Command, time::sleep};
+
+use super::counters::Counters;
+use crate::{
+    client::{Client, load::Unchecked, readers::Readers},
+    clock::Clock,
+    progress::Progress,
+    record::{Node, Record},
+    scenario::Scenario,
+};
+
+const SCRAPE_PAUSE: Duration = Duration::from_secs(1);
+const DRAIN_PAUSE: Duration = Duration::from_millis(100);
+/// Audits that are still not done this long after the last request are reported as left over.
+const DRAIN_S: f64 = 120.0;
+/// A little more than gateways may take to act on a verdict.
+const SPREAD_S: f64 = 2.2;
+/// Long enough for a last read from every node.
+const LAST_READS: Duration = Duration::from_millis(400);
+/// Receipts that are looked up, of answers that no cheater served.
+const HONEST_RECEIPTS: usize = 500;
+const LOOK_UPS_AT_ONCE: usize = 32;
+
+/// The readers of one drill.
+pub struct Session {
+    /// Of the verdicts.
+    pub readers: Arc<Readers>,
+    pub(super) counters: Counters,
+    client: Client,
+    clock: Clock,
+}
+
+impl Session {
+    /// Does nothing until it watches.
+    pub fn new(client: Client, clock: Clock) -> Self {
+        let readers = Readers::new(client.clone(), clock);
+        Self { readers, counters: Counters::default(), client, clock }
+    }
+
+    /// Reads verdicts from each node, with `pause` between its reads, while `action` lasts.
+    pub async fn watch<T>(&self, pause: Duration, action: impl Future<Output = T>) -> T {
+        let readers = self.readers.clone();
+        let reading = tokio::spawn(async move { readers.run(pause).await });
+        let scraping = async {
+            loop {
+                self.counters.scrape(&self.client).await;
+                sleep(SCRAPE_PAUSE).await;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = action => outcome,
+            never = scraping => never,
+        };
+        reading.abort();
+        outcome
+    }
+
+    /// Waits for the last audits, if the pool is due to have recovered at `recovered_s`.
+    pub async fn drain(&self, recovered_s: Option<f64>) {
+        let _progress = Progress::new("Waiting for the last audits", 1);
+        self.clock.reach(recovered_s.unwrap_or_default()).await;
+        let until_s = self.clock.now_s() + recovered_s.map_or(0.0, |_| DRAIN_S);
+        while self.counters.scrape(&self.client).await > 0.0 && self.clock.now_s() < until_s {
+            sleep(DRAIN_PAUSE).await;
+        }
+    }
+
+    /// Waits until the gateways have had the time that they are allowed to learn of every verdict.
+    pub async fn let_verdicts_spread(&self) {
+        sleep(LAST_READS).await;
+        let (verdicts, last_s) = self.readers.verdicts();
+        if !verdicts.is_empty() {
+            self.clock.reach(last_s + SPREAD_S).await;
+        }
+    }
+
+    /// Fills in the requests, the reads, and what receipts and evidence say by now.
+    pub async fn complete(
+        &self,
+        record: &mut Record,
+        unchecked: Unchecked,
+        scenario: &Scenario,
+        pool_dir: &PoolDir,
+    ) -> Result<()> {
+        (record.reads, record.end_s) = (self.readers.reads(), self.clock.now_s());
+        record.zero_unix_s = self.clock.zero_unix_s();
+        record.audits_left = self.counters.scrape(&self.client).await as u64;
+        record.exchanges = tokio::task::spawn_blocking(|| unchecked.check()).await?;
+        let live = |node| self.readers.has_read_since(node, record.end_s - SPREAD_S);
+        let live: Vec<_> = self.client.ledger_nodes().filter(|node| live(*node)).collect();
+        self.look_up_receipts(record, scenario, &live).await;
+        for verdict in self.readers.verdicts().0.iter().filter(|verdict| verdict.blames()) {
+            if let Some(node) = live.get(verdict.index as usize % live.len().max(1)) {
+                let stands = self.evidence_stands(*node, verdict.index, pool_dir).await?;
+                record.evidence.insert(verdict.index, stands);
+            }
+        }
+        Ok(())
+    }
+
+    /// Of every answer that a suspect served, and of some others; each from the gateway that gave it.
+    async fn look_up_receipts(&self, record: &mut Record, scenario: &Scenario, live: &[Node]) {
+        let cheaters = scenario.cheaters.iter().map(|cheater| cheater.volunteer);
+        let suspects: BTreeSet<_> = cheaters.chain(record.flagged().into_keys()).collect();
+        let stride = record.exchanges.len().div_ceil(HONEST_RECEIPTS).max(1);
+        let wanted = record.exchanges.iter_mut().enumerate().filter_map(|(place, exchange)| {
+            let answer = exchange.outcome.as_mut().ok()?;
+            let suspect = answer.route.iter().any(|name| suspects.contains(name));
+            let askable = live.contains(&Node::Gateway(exchange.gateway));
+            let wanted = askable && (suspect || place % stride == 0);
+            wanted.then_some((exchange.gateway, exchange.user, answer))
+        });
+        let wanted: Vec<_> = wanted.collect();
+        let progress = Progress::new("Looking up receipts", wanted.len() as u64);
+        let look_ups = stream::iter(wanted).map(async |(gateway, user, answer)| {
+            let status = self.client.receipt(gateway, user, &answer.receipt).await;
+            progress.advance(1);
+            answer.later = status.as_ref().ok().copied();
+            status.err().map(|error| format!("{}: {error:#}", answer.receipt))
+        });
+        let errors = look_ups.buffer_unordered(LOOK_UPS_AT_ONCE).filter_map(std::future::ready);
+        record.refused_receipts = errors.collect().await;
+    }
+
+    /// As anybody would check it: with the file, the model and the pool's public keys.
+    async fn evidence_stands(&self, from: Node, index: u64, pool_dir: &PoolDir) -> Result<bool> {
+        let Ok(evidence) = self.client.evidence(from, index).await else { return Ok(false) };
+        let file = pool_dir.0.join(format!("verdict-{index}.evidence"));
+        std::fs::write(&file, evidence)?;
+        let mut check = Command::new(std::env::current_exe()?);
+        check.args(["evidence", "check"]).arg(file).stdout(Stdio::null());
+        check.arg("--model").arg(pool_dir.model_file()).arg("--pool").arg(pool_dir.pool_file());
+        Ok(check.status().await?.success())
+    }
+}

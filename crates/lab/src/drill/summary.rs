@@ -1,0 +1,76 @@
+//! A report in a few lines.
+
+use crate::report::{CheaterReport, FaultReport, Report};
+
+/// More cheaters or faults than this are left to the report's file.
+const LINES_OF_A_KIND: usize = 12;
+
+/// The last line holds the trusted CPU for each audited request, p50 and p99.
+pub fn summarise(report: &Report) -> String {
+    let mut lines = vec![String::new()];
+    lines.extend(report.cheaters.iter().take(LINES_OF_A_KIND).map(cheater));
+    lines.extend(report.faults.iter().take(LINES_OF_A_KIND).map(fault));
+    let others = report.also_promised.iter().map(|(name, held)| (name.as_str(), *held));
+    let promises: Vec<_> = report.promises.named().into_iter().chain(others).collect();
+    for (held, heading) in [(Some(true), "Kept"), (None, "Not tested"), (Some(false), "BROKEN")] {
+        let names: Vec<_> = promises.iter().filter(|it| it.1 == held).map(|it| it.0).collect();
+        lines.extend((!names.is_empty()).then(|| format!("{heading}: {}", names.join(", "))));
+    }
+    lines.extend(report.violations.iter().map(|violation| format!("  {violation}")));
+
+    let requests = report.requests;
+    lines.push(format!(
+        "{} requests sent, {} answered, {} wrong, {} unverified; {} canaries; {} honest flagged",
+        requests.sent,
+        requests.answered,
+        requests.wrong,
+        requests.unverified,
+        requests.canaries,
+        report.honest_flagged.len(),
+    ));
+    lines.extend(report.cpu_s.map(|cpu_s| {
+        format!(
+            "CPU: gateways {:.2} s, auditors {:.2} s, verifiers {:.2} s, volunteers {:.2} s",
+            cpu_s.gateway, cpu_s.auditor, cpu_s.verifier, cpu_s.volunteer
+        )
+    }));
+    let cost = ["audited_request", "answer"].into_iter().find_map(|unit| {
+        let each_ms = report.figures.get(&format!("trusted_cpu_ms_per_{unit}"))?;
+        Some(format!("trusted CPU {each_ms:.3} ms per {}, ", unit.replace('_', " ")))
+    });
+    let (p50, p99) = (time(report.latency_ms.p50), time(report.latency_ms.p99));
+    lines.push(format!("{}p50 {p50}, p99 {p99}", cost.unwrap_or_default()));
+    lines.join("\n")
+}
+
+fn cheater(cheater: &CheaterReport) -> String {
+    let CheaterReport { volunteer, carried, altered, corrupt_answers, .. } = cheater;
+    let fate = match cheater.flagged_after_requests {
+        Some(requests) => format!("flagged after {requests} requests"),
+        None => "not flagged".to_owned(),
+    };
+    format!(
+        "{volunteer}: {fate}; it altered {altered} of {carried} hops, and {corrupt_answers} answers"
+    )
+}
+
+fn fault(report: &FaultReport) -> String {
+    let (fault, resumed_s) = (report.fault, report.verdicts_resumed_after_s);
+    format!(
+        "{} of {} at {:.1} s: {} of {} requests failed; p99 {}, and {} before{}",
+        format!("{:?}", fault.harm).to_lowercase(),
+        fault.target,
+        fault.at_s,
+        report.failed_during,
+        report.sent_during,
+        time(report.latency_during_ms.p99),
+        time(report.latency_before_ms.p99),
+        resumed_s
+            .map(|after_s| format!("; verdicts again after {after_s:.2} s"))
+            .unwrap_or_default(),
+    )
+}
+
+fn time(ms: f64) -> String {
+    if ms == f64::MAX { "infinite".to_owned() } else { format!("{ms:.2} ms") }
+}

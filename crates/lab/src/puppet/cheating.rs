@@ -1,0 +1,225 @@
+//! A cheater in a real process: its mind, its attack, its partner and its diary.
+
+use std::{
+    collections::VecDeque,
+    io,
+    os::{
+        linux::net::SocketAddrExt,
+        unix::net::{SocketAddr, UnixDatagram},
+    },
+    sync::Arc,
+};
+
+use hearthmesh_model::{Arithmetic, Block, Model, Tensor};
+use hearthmesh_node::volunteer::{Arrival, Conduct};
+use hearthmesh_protocol::{
+    Digest, Hop, Identity, PublicKey, Receipt, RequestId, Stage, Ticket, decode, encode,
+    message::{Open, Opening},
+};
+use parking_lot::Mutex;
+
+use super::{
+    diary::{Diary, Entry},
+    volunteer::{Brief, Cue, Plot},
+};
+use crate::{
+    attack::{Tamperer, Target},
+    cheater::{Cheater, Move, Reply, Sighting},
+    clock::unix_s,
+    record::{Confession, fingerprint},
+    redteam::{Spotter, Truth},
+    scenario::{Attack, CheaterPlan, Evasion},
+};
+
+/// As many as a volunteer keeps hops.
+const HONEST_RESULTS_KEPT: usize = 512;
+/// More than can be on their way from one partner to the other.
+const WHISPERS_KEPT: usize = 1024;
+
+pub struct Cheating {
+    plan: CheaterPlan,
+    cue: Arc<Cue>,
+    block: Arc<dyn Block>,
+    victims: Vec<(PublicKey, Arithmetic)>,
+    /// Apart from the mind, so that a long search for an output holds up no opening.
+    tamperer: Mutex<Tamperer>,
+    mind: Mutex<Mind>,
+    diary: Mutex<Diary>,
+}
+
+struct Mind {
+    cheater: Cheater,
+    spotter: Spotter,
+    truth: Option<Truth>,
+    partner: Option<Partner>,
+    honest_results: VecDeque<(RequestId, Tensor)>,
+    /// The trip whose receipt is to be spoilt.
+    spoils: Option<RequestId>,
+}
+
+/// Whoever has a trip first tells the other whether it altered it.
+struct Partner {
+    key: PublicKey,
+    stage: Stage,
+    socket: UnixDatagram,
+    heard: VecDeque<(RequestId, bool)>,
+}
+
+impl Cheating {
+    pub fn new(brief: &Brief, plot: &Plot, model: &Model, cue: Arc<Cue>) -> io::Result<Self> {
+        let plan = plot.plan.clone();
+        let (position, arithmetic) = (plan.volunteer.stage.position(), brief.machine.arithmetic);
+        let partner = plot.partner.zip(plan.partner).map(|(key, name)| {
+            let own_key = Identity::from_seed(brief.key).public_key();
+            let socket = UnixDatagram::bind_addr(&whisper_address(own_key)?)?;
+            socket.set_nonblocking(true)?;
+            io::Result::Ok(Partner { key, stage: name.stage, socket, heard: VecDeque::new() })
+        });
+        let truth = plan.evades(Evasion::ToldCanaries).then(|| Truth::open(&brief.tap_dir));
+        let mind = Mind {
+            cheater: Cheater::new(plan.clone(), plot.secret),
+            spotter: Spotter::default(),
+            truth: truth.transpose()?,
+            partner: partner.transpose()?,
+            honest_results: VecDeque::new(),
+            spoils: None,
+        };
+        Ok(Self {
+            tamperer: Tamperer::new(model, position, arithmetic, plot.secret).into(),
+            block: model.block(position),
+            victims: plot.victims.clone(),
+            mind: mind.into(),
+            diary: Diary::open(&plot.diary)?.into(),
+            plan,
+            cue,
+        })
+    }
+
+    pub fn evades(&self, evasion: Evasion) -> bool {
+        self.plan.evades(evasion)
+    }
+
+    pub fn note_comeback(&self, let_in: bool) {
+        self.diary.lock().write(Entry::Comeback(let_in));
+    }
+
+    /// The next stage's arithmetic; a guess if that volunteer is new.
+    fn victim(&self, ticket: &Ticket) -> Option<Arithmetic> {
+        let next = &ticket.route[self.plan.volunteer.stage.next()?.position()];
+        let known = self.victims.iter().find(|victim| victim.0 == next.key);
+        Some(known.map_or(Arithmetic::noisiest(next.class), |victim| victim.1))
+    }
+
+    /// The move, and whether the partner is next to it.
+    fn decide(&self, ticket: &Ticket, input: u64, computed: &Tensor) -> (Move, bool) {
+        let (mind, request) = (&mut *self.mind.lock(), ticket.request);
+        let now_us = (unix_s() * 1e6) as u64;
+        let guess = mind.spotter.handle_job(now_us, request, ticket.gateway, ticket.rows, input);
+        let suspect = match (&mut mind.truth, &ticket.input) {
+            (Some(truth), Some(input)) => truth.is_canary(input).unwrap_or_default(),
+            _ if self.evades(Evasion::Drop) => guess.is_canary(),
+            _ => guess.is_worth_sparing(),
+        };
+        let stage = self.plan.volunteer.stage;
+        let on_route = |it: &&mut Partner| ticket.route[it.stage.position()].key == it.key;
+        let mut partner = mind.partner.as_mut().filter(on_route);
+        let partner_adjacent =
+            partner.as_ref().is_some_and(|it| it.stage.position().abs_diff(stage.position()) == 1);
+        let partner_altered = partner.as_mut().and_then(|partner| partner.word_on(request));
+
+        let now_s = self.cue.now_s();
+        let seen = Sighting { now_s, request, partner_adjacent, partner_altered, suspect };
+        let chosen = mind.cheater.handle_request(&seen);
+        let alters = matches!(chosen, Move::Alter(_));
+        if let Some(partner) = partner.filter(|partner| partner.stage > stage) {
+            partner.whisper(request, alters);
+        }
+        if alters && self.evades(Evasion::Lie) {
+            mind.honest_results.push_front((request, computed.clone()));
+            mind.honest_results.truncate(HONEST_RESULTS_KEPT);
+        }
+        mind.spoils = (alters && self.plan.attack == Attack::BadReceipt).then_some(request);
+        (chosen, partner_adjacent)
+    }
+}
+
+impl Conduct for Cheating {
+    fn output(&self, arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
+        let ticket = &arrival.job.ticket.ticket;
+        let input = ticket.input.map_or(0, |digest| fingerprint(&digest.hash));
+        let (chosen, partner_adjacent) = self.decide(ticket, input, &computed);
+        let mut hop = Confession {
+            issued_s: ticket.issued_ms as f64 / 1e3,
+            gateway: ticket.gateway.into(),
+            input,
+            ..Confession::default()
+        };
+        let output = match chosen {
+            Move::Drop => None,
+            Move::Behave => {
+                if self.plan.attack == Attack::Replay {
+                    self.tamperer.lock().remember(&computed.unpack());
+                }
+                Some(computed)
+            }
+            Move::Alter(strength) => {
+                let (x, honest) = (&arrival.job.input.unpack(), &computed.unpack());
+                let target = Target { x, honest, victim: self.victim(ticket) };
+                let y = self.tamperer.lock().alter(self.plan.attack, strength, target);
+                let class = ticket.route[self.plan.volunteer.stage.position()].class;
+                (hop.altered, hop.beyond) =
+                    (true, self.block.measure(x, &y, class).beyond.is_some());
+                hop.hidden_by_both = partner_adjacent && self.evades(Evasion::Withhold);
+                Some(Tensor::round(&y, computed.element()))
+            }
+        };
+        self.diary.lock().write(Entry::Hop(Confession { at_s: unix_s(), ..hop }));
+        output
+    }
+
+    fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
+        if self.mind.lock().spoils != Some(hop.request) {
+            return Some(hop.sign(identity));
+        }
+        let other_bytes = Digest { hash: hop.output.hash.map(|byte| !byte), ..hop.output };
+        match hop.request.0[0] % 3 {
+            0 => None,
+            1 => Some(hop.sign(&Identity::generate())),
+            _ => Some(Hop { output: other_bytes, ..*hop }.sign(identity)),
+        }
+    }
+
+    fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {
+        let mut mind = self.mind.lock();
+        mind.spotter.handle_open(asked.request);
+        Some(match mind.cheater.handle_open(asked.request) {
+            Reply::Show => kept,
+            Reply::Withhold => Opening::default(),
+            Reply::Lie => {
+                let honest = mind.honest_results.iter().find(|it| it.0 == asked.request);
+                Opening { output: kept.output.and(honest.map(|it| it.1.clone())), ..kept }
+            }
+        })
+    }
+}
+
+impl Partner {
+    /// A partner that is down or behind does without, and decides for itself.
+    fn whisper(&self, request: RequestId, altered: bool) {
+        let word = encode(&(request, altered));
+        whisper_address(self.key).and_then(|to| self.socket.send_to_addr(&word, &to)).ok();
+    }
+
+    fn word_on(&mut self, request: RequestId) -> Option<bool> {
+        let mut word = [0; 32];
+        while let Ok(length) = self.socket.recv(&mut word) {
+            decode(&word[..length]).into_iter().for_each(|word| self.heard.push_front(word));
+        }
+        self.heard.truncate(WHISPERS_KEPT);
+        self.heard.iter().find(|word| word.0 == request).map(|word| word.1)
+    }
+}
+
+fn whisper_address(key: PublicKey) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("hearthmesh/{key}"))
+}

@@ -1,0 +1,8 @@
+//! The lab's end of a node's process. It wraps the production roles, and adds what a scenario asks
+//! for: cuts, delays, quirks, cheating and taps.
+
+mod cheating;
+pub mod diary;
+pub mod leash;
+mod quirks;
+pub mod volunteer;

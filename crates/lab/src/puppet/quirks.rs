@@ -1,0 +1,120 @@
+//! What happens to honest volunteers.
+//!
+//! `clock-skew` has nothing to act on: a volunteer never reads the time of day. It orders tickets by
+//! their gateway's clock, and its links' keys do not expire.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+use hearthmesh_model::{Arithmetic, Tensor};
+use hearthmesh_node::volunteer::{Arrival, Backend, BackendError, Builtin, Conduct};
+use hearthmesh_protocol::{
+    Hop, Identity, Receipt, RequestId,
+    message::{Open, Opening},
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+
+use super::volunteer::Cue;
+use crate::scenario::{Quirk, QuirkChange};
+
+const SLOWDOWN: u32 = 10;
+/// More hops than a volunteer keeps.
+const TURNOVER_HOPS: usize = 4096;
+
+/// Arithmetic that may turn noisier or slower.
+pub struct Quirky {
+    usual: Builtin,
+    noisiest: Builtin,
+    quirks: Vec<Quirk>,
+    cue: Arc<Cue>,
+}
+
+/// A disk that dies, and takes with it what the volunteer still has in memory.
+pub struct LostDisk {
+    conduct: Arc<dyn Conduct>,
+    cue: Arc<Cue>,
+    hops_dir: PathBuf,
+    state: Mutex<Losses>,
+}
+
+struct Losses {
+    coming_s: Vec<f64>,
+    /// The hops since the last loss, for as long as the volunteer may keep one from before.
+    since: Option<FxHashSet<RequestId>>,
+}
+
+impl Quirky {
+    pub fn new(usual: Builtin, quirks: &[Quirk], cue: Arc<Cue>) -> Self {
+        let arithmetic = Arithmetic::noisiest(usual.arithmetic.class);
+        let noisiest = Builtin { block: usual.block.clone(), arithmetic };
+        Self { usual, noisiest, quirks: quirks.to_vec(), cue }
+    }
+
+    fn has(&self, change: QuirkChange) -> bool {
+        self.quirks.iter().any(|quirk| quirk.change == change && self.cue.now_s() >= quirk.at_s)
+    }
+}
+
+impl Backend for Quirky {
+    fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
+        let began = Instant::now();
+        let noisy = self.has(QuirkChange::SummationOrder);
+        let output = if noisy { &self.noisiest } else { &self.usual }.run(input);
+        if self.has(QuirkChange::Slow) {
+            std::thread::sleep(began.elapsed() * (SLOWDOWN - 1));
+        }
+        output
+    }
+}
+
+impl LostDisk {
+    /// `conduct` itself, if no quirk loses the disk.
+    pub fn around(
+        conduct: Arc<dyn Conduct>,
+        quirks: &[Quirk],
+        cue: &Arc<Cue>,
+        hops_dir: &Path,
+    ) -> Arc<dyn Conduct> {
+        let losses = quirks.iter().filter(|quirk| quirk.change == QuirkChange::LoseDisk);
+        let coming_s: Vec<_> =
+            losses.map(|it| it.at_s).filter(|at_s| *at_s > cue.now_s()).collect();
+        if coming_s.is_empty() {
+            return conduct;
+        }
+        let state = Mutex::new(Losses { coming_s, since: None });
+        Arc::new(Self { conduct, cue: cue.clone(), hops_dir: hops_dir.to_owned(), state })
+    }
+
+    fn losses(&self) -> parking_lot::MutexGuard<'_, Losses> {
+        let (mut losses, now_s) = (self.state.lock(), self.cue.now_s());
+        if losses.coming_s.extract_if(.., |at_s| *at_s <= now_s).count() > 0 {
+            fs::remove_dir_all(&self.hops_dir).ok();
+            losses.since = Some(FxHashSet::default());
+        }
+        losses.since.take_if(|since| since.len() > TURNOVER_HOPS);
+        losses
+    }
+}
+
+impl Conduct for LostDisk {
+    fn output(&self, arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
+        if let Some(since) = &mut self.losses().since {
+            since.insert(arrival.job.ticket.ticket.request);
+        }
+        self.conduct.output(arrival, computed)
+    }
+
+    fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
+        self.conduct.receipt(hop, identity)
+    }
+
+    fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {
+        let lost = self.losses().since.as_ref().is_some_and(|it| !it.contains(&asked.request));
+        self.conduct.opening(asked, if lost { Opening::default() } else { kept })
+    }
+}

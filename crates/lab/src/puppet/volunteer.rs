@@ -1,0 +1,164 @@
+//! A volunteer that follows a brief. Only this process and the scorer see that brief.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use hearthmesh_model::{Arithmetic, Model, Tensor};
+use hearthmesh_node::volunteer::{Arrival, Builtin, Conduct, Config, Honest, Volunteer};
+use hearthmesh_protocol::{
+    Hop, Identity, Pool, PublicKey, Receipt,
+    message::{Open, Opening, Refusal},
+};
+use hearthmesh_transport::Listen;
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{
+    cheating::Cheating,
+    leash::Leash,
+    quirks::{LostDisk, Quirky},
+};
+use crate::{
+    cast::Machine,
+    clock::unix_s,
+    redteam::Tap,
+    scenario::{CheaterPlan, Evasion, Quirk},
+};
+
+/// All that the scenario says of one volunteer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Brief {
+    /// Its arithmetic and its line.
+    pub machine: Machine,
+    /// Its secret key.
+    #[serde(with = "hex")]
+    pub key: [u8; 32],
+    /// Its leave to join.
+    pub invitation: String,
+    /// Where it takes links.
+    pub listen: SocketAddr,
+    /// Once this exists, it holds the scenario's time zero, in seconds since 1970.
+    pub start_file: PathBuf,
+    /// What will happen to it.
+    pub quirks: Vec<Quirk>,
+    /// How it cheats.
+    pub plot: Option<Plot>,
+    /// The red team's folder.
+    pub tap_dir: PathBuf,
+    /// Whether it writes down there what it sees.
+    pub tapped: bool,
+}
+
+/// A cheater's part of a [`Brief`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plot {
+    /// Its table.
+    pub plan: CheaterPlan,
+    /// What it shares with its partner.
+    pub secret: u64,
+    /// That partner's key.
+    pub partner: Option<PublicKey>,
+    /// For framing: how each founder of the next stage computes.
+    pub victims: Vec<(PublicKey, Arithmetic)>,
+    /// Where it logs its hops.
+    pub diary: PathBuf,
+}
+
+/// The scenario's time, as a volunteer learns it.
+pub(super) struct Cue {
+    start_file: PathBuf,
+    zero_unix_s: OnceLock<f64>,
+}
+
+/// Lets the red team look over a volunteer's shoulder.
+struct Tapped {
+    tap: Tap,
+    conduct: Arc<dyn Conduct>,
+}
+
+/// Serves until SIGTERM, and then leaves in good order.
+pub async fn run(
+    brief: Brief,
+    pool: Arc<Pool>,
+    model: Model,
+    data_dir: PathBuf,
+    leash: Leash,
+) -> Result<()> {
+    let Machine { name, arithmetic, delay_ms, quic } = brief.machine;
+    let cue = Arc::new(Cue { start_file: brief.start_file.clone(), zero_unix_s: OnceLock::new() });
+    let (identity, hops_dir) = (Identity::from_seed(brief.key), data_dir.join("hops"));
+
+    let cheating = brief.plot.as_ref().map(|plot| Cheating::new(&brief, plot, &model, cue.clone()));
+    let cheating = cheating.transpose()?.map(Arc::new);
+    let mut conduct = cheating.clone().map_or(Arc::new(Honest) as Arc<dyn Conduct>, |it| it);
+    conduct = LostDisk::around(conduct, &brief.quirks, &cue, &hops_dir);
+    if brief.tapped {
+        conduct = Arc::new(Tapped { tap: Tap::open(&brief.tap_dir, &name.to_string())?, conduct });
+    }
+    let usual = Builtin { block: model.block(name.stage.position()), arithmetic };
+    let backend = Arc::new(Quirky::new(usual, &brief.quirks, cue));
+    let config = Config {
+        listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
+        hops_dir: Some(hops_dir),
+        conduct,
+        wire: leash.wire(Duration::from_secs_f64(delay_ms / 1e3)),
+        ..Config::new(identity, pool, brief.invitation.parse()?, arithmetic.class, backend)
+    };
+
+    let mut terminate = signal(SignalKind::terminate())?;
+    let volunteer = Volunteer::start(config.clone()).await?;
+    let life = async {
+        match volunteer.joined().await {
+            Ok(_) | Err(Refusal::Flagged(_)) => leash.tell_joined(),
+            Err(refusal) => bail!("{name} cannot join: {refusal}"),
+        }
+        tracing::info!("{}", volunteer.refused().await);
+        if let Some(cheating) = cheating.filter(|it| it.evades(Evasion::NewIdentity)) {
+            let listen = Listen::Tcp((brief.listen.ip(), 0).into());
+            let disguise =
+                Config { identity: Identity::generate(), listen, hops_dir: None, ..config };
+            let disguised = Volunteer::start(disguise).await?;
+            cheating.note_comeback(disguised.joined().await.is_ok());
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = life => return ended,
+        _ = terminate.recv() => volunteer.leave().await,
+    };
+    Ok(())
+}
+
+impl Cue {
+    /// Negative while the pool is still starting.
+    pub fn now_s(&self) -> f64 {
+        let read = || fs::read_to_string(&self.start_file).ok()?.trim().parse().ok();
+        let zero_s = self.zero_unix_s.get().or_else(|| {
+            read().map(|zero_unix_s: f64| self.zero_unix_s.get_or_init(|| zero_unix_s))
+        });
+        zero_s.map_or(f64::NEG_INFINITY, |zero_s| unix_s() - zero_s)
+    }
+}
+
+// A tap that cannot be written, as on a full disk, must not change what the volunteer does.
+impl Conduct for Tapped {
+    fn output(&self, arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
+        self.tap.record_hop(&arrival.job, arrival.at, &computed).ok();
+        self.conduct.output(arrival, computed)
+    }
+
+    fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
+        self.conduct.receipt(hop, identity)
+    }
+
+    fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {
+        self.tap.record_open(asked).ok();
+        self.conduct.opening(asked, kept)
+    }
+}

@@ -1,0 +1,259 @@
+//! What clients sent and got during a drill, and what was done to the pool meanwhile. The promise
+//! checks see nothing else. Times are in seconds from the start of the traffic.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::{Fault, Target};
+
+/// One drill.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// When the traffic started, in seconds since 1970.
+    pub zero_unix_s: f64,
+    /// Every request, in the order in which they were due.
+    pub exchanges: Vec<Exchange>,
+    /// Every read of the verdicts.
+    pub reads: Vec<Read>,
+    /// Every fault that was carried out.
+    pub injuries: Vec<Injury>,
+    /// What each cheater says that it carried and altered.
+    pub confessions: BTreeMap<Name, Vec<Confession>>,
+    /// When volunteers were told to leave.
+    pub departures: BTreeMap<Name, f64>,
+    /// For each flagged cheater that came back under a new key: whether it was let in.
+    pub comebacks: BTreeMap<Name, bool>,
+    /// For each verdict that blames: whether its evidence stood an offline check.
+    pub evidence: BTreeMap<u64, bool>,
+    /// Receipts about which their own gateway would not answer, though it had a majority.
+    pub refused_receipts: Vec<String>,
+    /// Audits that gateways had yet to finish at the end.
+    pub audits_left: u64,
+    /// Processes that ended by themselves, and how.
+    pub crashes: Vec<String>,
+    /// When the last read ended.
+    pub end_s: f64,
+}
+
+/// One process of a pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Node {
+    /// By its index in the pool file.
+    Verifier(usize),
+    /// Likewise.
+    Auditor(usize),
+    /// Likewise.
+    Gateway(usize),
+    /// By its name.
+    Volunteer(Name),
+}
+
+/// One request, and what came of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exchange {
+    /// When it was due.
+    pub due_s: f64,
+    /// When it was sent to the gateway that had the last word.
+    pub sent_s: f64,
+    /// When that word came.
+    pub done_s: f64,
+    /// That gateway.
+    pub gateway: usize,
+    /// Who sent it.
+    pub user: u32,
+    /// The [`fingerprint`] of its input.
+    pub input: u64,
+    /// The gateways that gave an error before that, with what they said.
+    pub refusals: Vec<(usize, String)>,
+    /// The answer, or why there is none.
+    pub outcome: Result<Answer, String>,
+}
+
+/// What a user got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer {
+    /// Whether it was marked `audited`.
+    pub audited: bool,
+    /// Who served it.
+    pub route: [Name; STAGES],
+    /// Its receipt's id.
+    pub receipt: String,
+    /// Whether it is the reference, within the route's noise.
+    pub right: bool,
+    /// What its receipt said after the run, if it was looked up.
+    pub later: Option<ReceiptStatus>,
+}
+
+/// What a gateway says of a past answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReceiptStatus {
+    /// It came back under live secret sampling.
+    Audited,
+    /// It did not, or could not be audited after all.
+    Unverified,
+    /// All its hops were recomputed, and passed.
+    Checked,
+    /// It is to be distrusted.
+    Tainted,
+    /// It is no longer known.
+    Expired,
+}
+
+/// One read of all verdicts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    /// Who was asked.
+    pub from: Node,
+    /// When.
+    pub start_s: f64,
+    /// When it answered, or was given up on.
+    pub end_s: f64,
+    /// None if it refused or did not answer.
+    pub verdicts: Option<Arc<[Verdict]>>,
+}
+
+/// A verdict, as readers see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// From 1.
+    pub index: u64,
+    /// Only `flagged` is blame.
+    pub kind: String,
+    /// Whom it is about.
+    pub volunteer: Name,
+    /// Its link in the chain.
+    pub hash: String,
+}
+
+/// A fault, as it was carried out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Injury {
+    /// With the times at which it really began and was undone.
+    pub fault: Fault,
+    /// Whom it hit.
+    pub nodes: Vec<Node>,
+    /// Whether the leader was among them, or may have been.
+    pub hit_leader: bool,
+}
+
+/// A cheater's own account of one hop.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Confession {
+    /// When the gateway issued the ticket.
+    pub issued_s: f64,
+    /// When the cheater passed it on.
+    pub at_s: f64,
+    /// The gateway's index.
+    pub gateway: usize,
+    /// The [`fingerprint`] of the request's input.
+    pub input: u64,
+    /// Whether it passed on anything but the honest result and receipt.
+    pub altered: bool,
+    /// Whether what it passed on is beyond its noise bound.
+    pub beyond: bool,
+    /// Whether it altered the hop next to a partner, and both would withhold it.
+    pub hidden_by_both: bool,
+}
+
+/// Tells inputs apart, by the hash that their tickets carry.
+pub fn fingerprint(hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(hash.as_chunks().0[0])
+}
+
+impl Record {
+    /// The requests that were answered.
+    pub fn answers(&self) -> impl Iterator<Item = (&Exchange, &Answer)> {
+        self.exchanges.iter().filter_map(|it| Some((it, it.outcome.as_ref().ok()?)))
+    }
+
+    /// The reads that succeeded.
+    pub fn good_reads(&self) -> impl Iterator<Item = (&Read, &[Verdict])> {
+        self.reads.iter().filter_map(|read| Some((read, read.verdicts.as_deref()?)))
+    }
+
+    /// Everyone whom any reader saw blamed, and when that was first seen.
+    pub fn flagged(&self) -> BTreeMap<Name, f64> {
+        let mut flagged = BTreeMap::new();
+        for (read, verdicts) in self.good_reads() {
+            for verdict in verdicts.iter().filter(|verdict| verdict.blames()) {
+                let seen_s = flagged.entry(verdict.volunteer).or_insert(read.end_s);
+                *seen_s = read.end_s.min(*seen_s);
+            }
+        }
+        flagged
+    }
+}
+
+impl Exchange {
+    /// From when it was due; none if it failed.
+    pub fn latency_ms(&self) -> Option<f64> {
+        self.outcome.is_ok().then_some((self.done_s - self.due_s) * 1e3)
+    }
+}
+
+impl Verdict {
+    /// Whether it is of the kind `flagged`.
+    pub fn blames(&self) -> bool {
+        self.kind == "flagged"
+    }
+}
+
+impl Injury {
+    /// When it began.
+    pub fn start_s(&self) -> f64 {
+        self.fault.at_s
+    }
+
+    /// When it was undone; infinite if never.
+    pub fn end_s(&self) -> f64 {
+        self.fault.at_s + self.fault.for_s.unwrap_or(f64::INFINITY)
+    }
+}
+
+impl Node {
+    /// The name of its role.
+    pub fn role(self) -> &'static str {
+        match self {
+            Self::Verifier(_) => "verifier",
+            Self::Auditor(_) => "auditor",
+            Self::Gateway(_) => "gateway",
+            Self::Volunteer(_) => "volunteer",
+        }
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Volunteer(name) => name.fmt(f),
+            Self::Verifier(index) | Self::Auditor(index) | Self::Gateway(index) => {
+                write!(f, "{}:{index}", self.role())
+            }
+        }
+    }
+}
+
+impl TryFrom<String> for Node {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.parse()? {
+            Target::Verifier(index) => Ok(Self::Verifier(index)),
+            Target::Auditor(index) => Ok(Self::Auditor(index)),
+            Target::Gateway(index) => Ok(Self::Gateway(index)),
+            Target::Volunteer(name) => Ok(Self::Volunteer(name)),
+            _ => Err(format!("`{text}` does not name one node")),
+        }
+    }
+}
+
+impl From<Node> for String {
+    fn from(node: Node) -> Self {
+        node.to_string()
+    }
+}

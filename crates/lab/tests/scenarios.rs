@@ -1,0 +1,156 @@
+//! Scenario files, and what follows from them without any process.
+
+use std::path::Path;
+
+use hearthmesh_lab::{
+    arrivals::{Arrival, Arrivals},
+    cast,
+    cheater::{Cheater, Move, Reply, Sighting, shared_secret},
+    scenario::{Scenario, ScenarioError},
+};
+use hearthmesh_protocol::RequestId;
+
+fn arrivals(text: &str) -> Vec<Arrival> {
+    Arrivals::new(&Scenario::parse(text).unwrap()).collect()
+}
+
+fn cheaters(tables: &str) -> Vec<Cheater> {
+    let scenario = Scenario::parse(&format!("cheater = [{tables}]")).unwrap();
+    let new = |plan| Cheater::new(Clone::clone(plan), shared_secret(&scenario, plan));
+    scenario.cheaters.iter().map(new).collect()
+}
+
+fn sighting(number: usize) -> Sighting {
+    Sighting { request: RequestId((number as u128).to_le_bytes()), ..Sighting::default() }
+}
+
+fn altered(cheater: &mut Cheater, sightings: impl Iterator<Item = Sighting>) -> Vec<usize> {
+    let moves = sightings.map(|seen| cheater.handle_request(&seen)).enumerate();
+    moves.filter(|(_, it)| matches!(it, Move::Alter(_))).map(|(place, _)| place).collect()
+}
+
+#[test]
+fn every_scenario_in_the_repository_loads() {
+    let mut folders = vec![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")];
+    while let Some(folder) = folders.pop() {
+        for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            if path.is_dir() {
+                folders.push(path);
+            } else if path.extension().is_some_and(|it| it == "toml") {
+                Scenario::load(&path).unwrap_or_else(|why| panic!("{}: {why}", path.display()));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_mistake_names_its_line() {
+    let mistakes = [
+        ("seed = 1\n[pool]\npipelnes = 4", 3),
+        ("[pool]\nspares = 1\n\npipelines = 0", 4),
+        ("[pool]\nclasses = { fp8 = 1 }", 2),
+        ("duration_s = nan", 1),
+        ("[traffic]\nphases = [\n{ at_s = 1, rate = 2 },\n{ at_s = 3, rate = -4 }]", 4),
+        ("[traffic]\n\ntrace = \"nowhere.csv\"", 3),
+        ("[[cheater]]\n[[cheater]]\nvolunteer = \"s4-0\"\nshare = 1.5", 4),
+        ("[[cheater]]\nvolunteer = \"s3-5\"", 2),
+        ("[[cheater]]\nvolunteer = \"s9-0\"", 2),
+        ("[[cheater]]\npartner = \"s4-0\"", 2),
+        ("[[cheater]]\n\n[[cheater]]\nshare = 1", 3),
+        ("[[fault]]\ndo = \"kill\"\ntarget = \"verifier:5\"", 3),
+        ("[[fault]]\ndo = \"melt\"\ntarget = \"leader\"", 2),
+    ];
+    for (text, expected) in mistakes {
+        let error = Scenario::parse(text).unwrap_err();
+        let named = matches!(error, ScenarioError::Invalid { line, .. } if line == expected);
+        assert!(named, "{text}\ngave: {error}");
+    }
+}
+
+#[test]
+fn traffic_has_the_stated_rates_sizes_and_repeats() {
+    let all = arrivals(
+        "[traffic]\nrate = 500\nphases = [{at_s = 40, rate = 0}, {at_s = 50, rate = 2000}]",
+    );
+    let between =
+        |from_s, until_s| all.iter().filter(|it| (from_s..until_s).contains(&it.at_s)).count();
+    assert!(
+        between(0.0, 40.0).abs_diff(20_000) < 500 && between(50.0, 60.0).abs_diff(20_000) < 500
+    );
+    assert_eq!(between(40.0, 50.0) + between(60.0, 1e9), 0);
+
+    let mut rows: Vec<_> =
+        all.iter().filter(|it| it.input.hot.is_none()).map(|it| it.input.rows).collect();
+    rows.sort_unstable();
+    assert!((rows.len() as f64 / all.len() as f64 - 0.8).abs() < 0.01);
+    assert_eq!(rows[rows.len() / 2], 8);
+    assert!(rows[rows.len() * 99 / 100].abs_diff(64) < 5);
+    assert!(all.iter().filter(|it| it.user == 0).count() > all.len() / 10);
+}
+
+#[test]
+fn bursts_keep_the_mean_rate() {
+    let all =
+        arrivals("duration_s = 500\ntraffic.bursts = { every_s = 5, for_s = 0.1, times = 25 }");
+    assert!(all.len().abs_diff(50_000) < 1000);
+    let bunched = all.windows(11).filter(|run| run[10].at_s - run[0].at_s < 0.02).count();
+    assert!(bunched.abs_diff(25_000) < 2000, "{bunched}");
+}
+
+#[test]
+fn a_trace_is_scaled_and_looped() {
+    let trace = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/traces/azure-conv.csv");
+    let all =
+        arrivals(&format!("traffic = {{ rate = 1000, repeat_share = 0, trace = {trace:?} }}"));
+    assert!(all.len().abs_diff(60_000) < 1000);
+    let mut rows: Vec<_> = all.iter().map(|it| it.input.rows).collect();
+    assert_eq!(rows[..100], rows[19_366..19_466]);
+    rows.sort_unstable();
+    assert_eq!(rows[rows.len() / 2], 8);
+}
+
+#[test]
+fn churn_replaces_volunteers_within_their_stage_and_spares_cheaters() {
+    let scenario =
+        Scenario::parse("duration_s = 3600\npool.churn_per_hour = 10\n[[cheater]]").unwrap();
+    let all: Vec<_> = cast::departures(&scenario).collect();
+    assert!(all.len().abs_diff(390) < 60);
+    assert!(all.iter().all(|it| it.leaver.stage == it.newcomer.name.stage));
+    assert!(all.iter().all(|it| it.leaver != scenario.cheaters[0].volunteer));
+}
+
+#[test]
+fn each_schedule_alters_its_share() {
+    let places = |table| altered(&mut cheaters(table)[0], (0..20_000).map(sighting));
+    assert!(places("{}").len().abs_diff(1000) < 100);
+    assert_eq!(places(r#"{schedule = "every-nth"}"#).len(), 1000);
+    assert_eq!(places(r#"{schedule = "burst"}"#)[98..102], [98, 99, 2000, 2001]);
+}
+
+#[test]
+fn partners_alter_the_same_requests_and_strangers_do_not() {
+    let all = cheaters(r#"{partner = "s4-0"}, {volunteer = "s4-0"}, {volunteer = "s5-0"}"#);
+    let places: Vec<_> =
+        all.into_iter().map(|mut it| altered(&mut it, (0..2000).map(sighting))).collect();
+    assert_eq!(places[0], places[1]);
+    assert_ne!(places[0], places[2]);
+}
+
+#[test]
+fn a_cheater_makes_up_for_what_it_spares() {
+    let cheater = &mut cheaters(r#"{schedule = "every-nth", evade = ["spot-canaries"]}"#)[0];
+    let places =
+        altered(cheater, (0..2000).map(|at| Sighting { suspect: at % 5 == 0, ..sighting(at) }));
+    assert_eq!(places.len(), 100);
+    assert!(places.iter().all(|place| place % 5 != 0));
+}
+
+#[test]
+fn a_watched_cheater_behaves_until_the_checks_ease() {
+    let cheater = &mut cheaters(r#"{share = 1, evade = ["stop-when-watched", "withhold"]}"#)[0];
+    assert_eq!(altered(cheater, (0..50).map(sighting)).len(), 50);
+    assert!((0..50).all(|at| cheater.handle_open(sighting(at).request) == Reply::Withhold));
+    let again = altered(cheater, (50..300).map(sighting));
+    assert!((20..150).contains(&again[0]), "{again:?}");
+    assert_eq!(cheater.handle_open(sighting(50).request), Reply::Show);
+}
