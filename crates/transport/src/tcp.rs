@@ -79,7 +79,7 @@ async fn handshake(
     let probes = TcpKeepalive::new().with_time(probe_after).with_interval(Duration::from_secs(1));
     SockRef::from(&socket).set_tcp_keepalive(&probes)?;
     #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+    limit_retransmission(&socket)?;
     // The link's own queue is the bound.
     tls.set_buffer_limit(None);
 
@@ -96,6 +96,21 @@ async fn handshake(
     let peer = tls.peer_certificates().and_then(keys::shown_key);
     let peer = peer.ok_or_else(|| io::Error::other("the peer showed no ed25519 key"))?;
     Ok((peer, Arc::new(Stream { socket, tls: Mutex::new(tls) })))
+}
+
+/// Left alone, TCP would wait about as long after a partition as the partition lasted.
+#[cfg(target_os = "linux")]
+fn limit_retransmission(socket: &TcpStream) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let longest_wait_ms: libc::c_int = 1_000;
+    let (value, size) = (&raw const longest_wait_ms, size_of::<libc::c_int>() as _);
+    // SAFETY: the descriptor is open, and the option is an `int` that outlives the call. Kernels
+    // before 6.15 refuse it, and the timeout below has to do.
+    unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value.cast(), size)
+    };
+    SockRef::from(socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED))
 }
 
 impl Stream {
@@ -150,6 +165,8 @@ impl Stream {
                 _ => break Err(PeerMisbehaved::BadRecord.into()),
             }
         };
+        // rustls gives back its buffer only when it next reads, which on an idle link is never.
+        let _ = tls.read_tls(&mut NothingYet);
         if !plain.is_empty() {
             to.push(plain.into());
         }
@@ -198,6 +215,14 @@ impl Sink for Arc<Stream> {
 
     /// The kernel sends what it holds, even after the socket is closed.
     async fn finish(&mut self) {}
+}
+
+struct NothingYet;
+
+impl Read for NothingYet {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
+    }
 }
 
 /// The socket as plain, non-blocking `Read` and `Write`.
