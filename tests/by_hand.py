@@ -1,0 +1,124 @@
+"""A pool set up as people would: one command for each node, and volunteers who bring no files."""
+
+import contextlib
+import ctypes
+import json
+import random
+import re
+import signal
+import subprocess
+import urllib.request
+
+import numpy as np
+from common import BINARY, eventually, hearthmesh
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+PR_SET_PDEATHSIG = 1
+JSON_LENGTH = "Inference-Header-Content-Length"
+RELAY_PORT = 7400
+WIDTH = 256
+
+
+class Process:
+    """Runs in `folder` and logs there. It dies with the thread that started it."""
+
+    def __init__(self, folder, *command):
+        folder.mkdir(exist_ok=True)
+        self.folder, self.command, self.log = folder, [str(part) for part in command], folder / "log"
+        self.start()
+
+    def start(self):
+        with open(self.log, "w") as log:
+            self.child = subprocess.Popen(
+                self.command, cwd=self.folder, stdout=log, stderr=log,
+                preexec_fn=lambda: LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
+            )
+
+    def says(self, pattern, within_s=60):
+        """Waits until it prints `pattern`, and gives the last group."""
+
+        def look():
+            ended = self.child.poll() is not None
+            found = re.search(pattern, self.log.read_text())
+            assert found or not ended, self.log.read_text()
+            return found
+
+        found = eventually(look, f"{self.log} says {pattern}", within_s)
+        return found[found.lastindex or 0]
+
+    def stop(self, how=signal.SIGKILL):
+        self.child.send_signal(how)
+        return self.child.wait(timeout=60)
+
+
+class Pool(contextlib.ExitStack):
+    """The trusted nodes, all on `host`: by default a loopback address of their own."""
+
+    def __init__(self, folder, host=None, relay=False):
+        super().__init__()
+        host = host or "127." + ".".join(str(random.randrange(1, 255)) for _ in range(3))
+        self.folder, self.files, self.url = folder, folder / "pool", f"http://{host}:8100"
+        hosts = ["--gateways", host, "--auditors", host, "--verifiers", ",".join([host] * 3)]
+        hearthmesh("init", self.files, *hosts, *(["--relay", f"{host}:{RELAY_PORT}"] if relay else []))
+        self.pool_file = ["--pool", self.files / "pool.toml"]
+        self.token = hearthmesh("token", "ada", "--rate", 0, *self.pool_file).stdout.strip()
+        for key in (self.files / "keys").iterdir():
+            role = key.stem.split("-")[0]
+            disk = [] if role == "relay" else ["--data-dir", "data"]
+            self.run(key.stem, BINARY, role, *self.pool_file, "--key", key, *disk)
+        eventually(lambda: self.get("/v1/status").get("majority"), "the pool is up", 60)
+
+    def run(self, name, *command):
+        process = Process(self.folder / name, *command)
+        self.callback(process.stop)
+        return process
+
+    def invite(self, stage):
+        return hearthmesh("invite", "--stage", stage, *self.pool_file).stdout.strip()
+
+    def volunteer(self, name, invitation, *options):
+        join = ["--join", self.url, "--invitation", invitation]
+        return self.run(name, BINARY, "volunteer", *join, *options)
+
+    def get(self, path):
+        """Empty if the gateway does not answer."""
+        with contextlib.suppress(OSError), urllib.request.urlopen(self.url + path, timeout=10) as answer:
+            return json.load(answer)
+        return {}
+
+    def infer(self, x):
+        """The output, and the answer's parameters."""
+        given = {"name": "x", "datatype": "FP32", "shape": x.shape}
+        given["parameters"] = {"binary_data_size": x.nbytes}
+        head = json.dumps({"inputs": [given], "parameters": {"binary_data_output": True}}).encode()
+        headers = {"Authorization": f"Bearer {self.token}", JSON_LENGTH: len(head)}
+        url = self.url + "/v2/models/hearthmesh/infer"
+        with urllib.request.urlopen(urllib.request.Request(url, head + x.tobytes(), headers), timeout=60) as answer:
+            body, cut = answer.read(), int(answer.headers[JSON_LENGTH])
+        return np.frombuffer(body[cut:], "<f4").reshape(x.shape), json.loads(body[:cut])["parameters"]
+
+    def await_audits(self):
+        audited = lambda: self.infer(normal(1))[1]["integrity"] == "audited"
+        eventually(audited, "answers are audited")
+
+    def reference(self, x):
+        """All eight stages, in double precision."""
+        file = (self.files / "model.safetensors").read_bytes()
+        start = 8 + int.from_bytes(file[:8], "little")
+        header = json.loads(file[8:start])
+
+        def weights(name):
+            first, last = header[name]["data_offsets"]
+            return np.frombuffer(file[start + first : start + last], "<f4").reshape(header[name]["shape"])
+
+        x = x.astype("f8")
+        for stage in range(1, 9):
+            gate, up, down = (weights(f"stage{stage}.{part}") for part in ("gate", "up", "down"))
+            n = x / np.sqrt((x * x).mean(axis=1, keepdims=True) + 1e-6)
+            gated = n @ gate
+            x = x + (gated / (1 + np.exp(-gated)) * (n @ up)) @ down
+        return x
+
+
+def normal(rows):
+    return np.random.default_rng().standard_normal((rows, WIDTH), "f4")
