@@ -1,0 +1,54 @@
+//! The dashboard's files and the API's description, which are built into the binary.
+
+use axum::{Router, http::header, routing::get};
+
+/// The browser is to load nothing from anywhere else, so a token typed here stays here.
+const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; form-action 'none'";
+
+macro_rules! built_in {
+    ($path:expr) => {
+        include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/../../", $path))
+    };
+}
+
+macro_rules! web {
+    ($($name:literal),* $(,)?) => {
+        [$((concat!("/web/", $name), built_in!(concat!("web/", $name)))),*]
+    };
+}
+
+pub fn routes() -> Router {
+    let styles = web!["base.css", "dashboard.css"];
+    let scripts = web![
+        "answers.js",
+        "app.js",
+        "cases.js",
+        "dom.js",
+        "gateway.js",
+        "map.js",
+        "overview.js",
+        "plot.js",
+        "token.js",
+        "verdict.js",
+        "volunteer.js",
+    ];
+    let by_type: [(_, &[_]); _] = [
+        ("text/html; charset=utf-8", &[("/", built_in!("web/index.html"))]),
+        ("application/json", &[("/openapi.json", built_in!("docs/openapi.json"))]),
+        ("image/svg+xml", &web!["icon.svg"]),
+        ("text/css; charset=utf-8", &styles),
+        ("text/javascript; charset=utf-8", &scripts),
+    ];
+    let mut routes = Router::new();
+    for (media_type, files) in by_type {
+        let headers = [
+            (header::CONTENT_TYPE, media_type),
+            (header::CACHE_CONTROL, "no-cache"),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+        ];
+        for (path, text) in files {
+            routes = routes.route(path, get((headers.clone(), *text)));
+        }
+    }
+    routes
+}

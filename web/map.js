@@ -1,0 +1,55 @@
+// The pool by stage. Volunteers are in order of name: who works with whom is not public.
+import { h, legend, note, number } from "./dom.js";
+import { pool, watch } from "./gateway.js";
+
+const STANDINGS = ["serving", "away", "revoked", "flagged"];
+// By the most volunteers in a stage: the side of a cell and the gap, in pixels.
+const SIZES = [[10, 70, 5], [60, 16, 3], [200, 9, 2], [800, 6, 1], [Infinity, 3, 0]];
+
+function cell({ name, class: hardware, standing }, named) {
+  const title = `${name}, ${hardware}, ${standing}`;
+  // Tabbing through thousands of cells helps nobody; the search box is there instead.
+  const tabindex = named || standing === "flagged" ? null : -1;
+  const label = named && [name, h("small", {}, standing === "serving" ? hardware : standing)];
+  return h("a", { class: standing, href: `#/volunteers/${name}`, title, tabindex }, label);
+}
+
+export function mapCard(signal) {
+  const stages = Array.from({ length: 8 }, () => ({ tally: h("span"), cells: h("div", { class: "cells" }) }));
+  const column = ({ tally, cells }, i) =>
+    h("div", { class: "stage" }, h("header", {}, h("b", {}, `Stage ${i + 1}`), tally), cells);
+  const map = h("div", { class: "map" }, stages.map(column));
+  const empty = note("Nobody has joined yet. An operator invites a volunteer with ", h("code", {}, "hearthmesh invite"), ".");
+
+  watch(["status"], signal, () =>
+    stages.forEach(({ tally }, i) => {
+      const online = pool.status?.reachable[i];
+      tally.textContent = online === undefined ? "–" : `${number(online)} online`;
+      tally.className = online === 0 ? "bad" : online === 1 ? "warn" : "plain";
+    }),
+  );
+  watch(["volunteers"], signal, () => {
+    const members = stages.map((_, i) => pool.volunteers?.filter(({ name }) => name[1] === `${i + 1}`) ?? []);
+    const size = SIZES.find(([most]) => members.every((list) => list.length <= most));
+    const named = size === SIZES[0];
+    map.classList.toggle("named", named);
+    map.style.setProperty("--cell", `min(100%, ${size[1]}px)`);
+    map.style.setProperty("--gap", `${size[2]}px`);
+    stages.forEach(({ cells }, i) => cells.replaceChildren(...members[i].map((one) => cell(one, named))));
+    empty.hidden = pool.volunteers?.length !== 0;
+  });
+
+  const name = h("input", { placeholder: "s3-0", "aria-label": "A volunteer's name", required: "", size: 8 });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = `#/volunteers/${encodeURIComponent(name.value.trim())}`;
+  };
+  const search = h("form", { onsubmit }, name, h("button", {}, "Find"));
+  return h("section", { class: "card" },
+    h("div", { class: "heading" }, h("h2", {}, "The pool, by stage"), search),
+    note("Each request passes through one volunteer of every stage, in order."),
+    map,
+    empty,
+    legend(STANDINGS.map((standing) => [standing, standing])),
+  );
+}

@@ -1,0 +1,84 @@
+// The first page: whether answers are audited, who serves, and the verdicts.
+import { receiptCard } from "./answers.js";
+import { badge, banner, card, h, note, number, p, tile, when } from "./dom.js";
+import { pool, watch } from "./gateway.js";
+import { mapCard } from "./map.js";
+
+const VERDICTS_SHOWN = 200;
+
+export function condition(status) {
+  const is = (tone, word, title, words) => ({ tone, word, title, words });
+  const unverified = (why) => is("warn", "Unverified", "Answers are not being audited", why);
+  if (status === undefined) return is("plain", "Connecting", "Connecting…", "Asking the gateway.");
+  if (status === null) {
+    return is("bad", "Offline", "The gateway does not answer", "What is shown below may be out of date.");
+  }
+  const unserved = status.reachable.flatMap((serving, i) => (serving ? [] : [i + 1]));
+  if (unserved.length) {
+    const stages = unserved.length === 8 ? "any stage" : `stage ${unserved.join(", ")}`;
+    const why = `No volunteer is serving ${stages}. A request needs one at each of the eight.`;
+    return is("bad", "Not serving", "The pool cannot answer requests", why);
+  }
+  if (!status.verification) return unverified("This pool runs with verification turned off.");
+  if (!status.majority) {
+    return unverified(
+      "No majority of verifiers can be reached. Requests are still answered, and marked unverified. " +
+        "Saved verdicts stand; new ones wait until the majority is back.",
+    );
+  }
+  if (!status.auditing) {
+    return unverified("No auditor can be reached. Requests are still answered, and marked unverified.");
+  }
+  const how = "Trusted machines recompute a secret sample of every volunteer's work. A volunteer that " +
+    "tampers is flagged, gets no more work, and its past answers are marked tainted.";
+  return is("good", "Auditing", "Answers are being audited", how);
+}
+
+function tiles() {
+  const { status, volunteers } = pool;
+  const standing = (word) => volunteers?.filter((volunteer) => volunteer.standing === word).length;
+  const shown = (value) => (value === undefined ? "–" : number(value));
+  return [
+    tile(shown(standing("serving")), "volunteers serving"),
+    tile(shown(standing("flagged")), "flagged for tampering", standing("flagged") ? "bad" : ""),
+    tile(shown(status?.auditors), "auditors ready", status?.auditors === 0 ? "warn" : ""),
+    tile(status ? (status.majority ? "Yes" : "No") : "–", "verifier majority", status?.majority === false ? "warn" : ""),
+  ];
+}
+
+function verdicts() {
+  const row = ({ index, kind, volunteer, time_ms }) =>
+    h("li", {}, h("a", { href: `#/verdicts/${index}` },
+      h("span", { class: "note" }, `#${index}`),
+      h("b", {}, volunteer),
+      badge(kind === "flagged" ? "bad" : "plain", kind),
+      time_ms && h("time", { class: "note" }, when(time_ms)),
+    ));
+  const latest = pool.verdicts.slice(-VERDICTS_SHOWN).reverse();
+  return [
+    !pool.status?.majority && note("The ledger cannot be read now, so this list may be behind."),
+    pool.status?.majority && !latest.length && note("None so far. They appear here as they are saved."),
+    latest.length > 0 && h("ol", { class: "verdicts" }, latest.map(row)),
+    pool.verdicts.length > latest.length && note(`The latest ${VERDICTS_SHOWN} of ${number(pool.verdicts.length)}.`),
+  ].filter(Boolean);
+}
+
+export function overview(signal) {
+  const headline = h("div", { role: "status" });
+  const figures = h("div", { class: "tiles" });
+  const ledger = h("div", { class: "stack" });
+  watch(["status"], signal, () => {
+    const { tone, title, words } = condition(pool.status);
+    headline.replaceChildren(banner(tone, title, p(words)));
+  });
+  watch(["status", "volunteers"], signal, () => figures.replaceChildren(...tiles()));
+  let drawn;
+  watch(["status", "verdicts"], signal, () => {
+    // Drawing the list again would lose the reader's place in it.
+    const state = `${pool.status?.majority} ${pool.verdicts.length}`;
+    if (state !== drawn) ledger.replaceChildren(...verdicts());
+    drawn = state;
+  });
+  const side = h("div", { class: "stack" }, card("Verdicts", ledger), receiptCard(signal));
+  return [headline, figures, h("div", { class: "overview" }, mapCard(signal), side)];
+}
