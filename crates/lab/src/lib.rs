@@ -12,6 +12,7 @@ pub mod deadline;
 pub mod drill;
 pub mod faults;
 pub mod inputs;
+pub mod page;
 pub mod progress;
 pub mod puppet;
 pub mod record;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use hearthmesh_ledger::{Directory, Head, check_backup};
 use hearthmesh_node::{
     http::get,
-    operator::{Grant, Rights, TokenKey, fresh_serial},
+    operator::TokenKey,
 };
 
 use super::Outcome;
@@ -36,9 +36,7 @@ pub struct RestoreArgs {
 
 pub fn backup(args: BackupArgs) -> Result<Outcome> {
     let (pool, secret) = args.pool.load()?;
-    let (serial, rights) = (fresh_serial(), Rights::Operator);
-    let grant = Grant { user: "backup", serial, requests_per_s: 0, rights };
-    let token = TokenKey::new(&secret).issue(grant)?;
+    let token = TokenKey::new(&secret).for_command("backup")?;
     // An earlier backup of that name stays until the new one has been read back whole.
     let partial = args.file.with_added_extension("partial");
     for verifier in &pool.verifiers {

@@ -11,6 +11,7 @@ mod invite;
 mod lab;
 mod relay;
 mod remote;
+mod revoke;
 mod score;
 mod self_test;
 mod standing;
@@ -55,6 +56,8 @@ pub enum Command {
     Invite(invite::Args),
     /// Make a token for a user or an operator
     Token(token::Args),
+    /// Withdraw a token or an invitation
+    Revoke(revoke::Args),
     /// Run one replica of the ledger
     Verifier(verifier::Args),
     /// Copy the ledger of a running pool to a file
@@ -95,6 +98,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
+            Self::Revoke(args) => revoke::run(args),
             Self::Verifier(args) => verifier::run(args),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),

@@ -7,7 +7,7 @@ mod server;
 mod stall;
 mod tls;
 
-pub use client::get;
+pub use client::{get, put};
 pub use monitor::{Metric, Monitored, monitoring};
 pub use problem::{Problem, bearer, operator_only};
 pub use server::serve;

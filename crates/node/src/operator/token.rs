@@ -75,6 +75,12 @@ impl TokenKey {
         Ok(format!("{claims}.{}", self.tag(&claims)))
     }
 
+    /// An operator's token for a command that holds the pool's secret; `command` names it in logs.
+    pub fn for_command(&self, command: &str) -> Result<String, BadToken> {
+        let (serial, rights) = (super::fresh_serial(), Rights::Operator);
+        self.issue(Grant { user: command, serial, requests_per_s: 0, rights })
+    }
+
     /// What `token` says, if this key made it. It may since have been revoked.
     pub fn check<'a>(&self, token: &'a str) -> Result<Grant<'a>, BadToken> {
         let read = || {

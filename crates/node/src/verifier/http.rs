@@ -45,6 +45,15 @@ pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
         .with_state(Arc::new(Api { ledger, pool, identity, tokens: TokenKey::new(&node.secret) }))
 }
 
+/// Served over gateways' links only; a gateway shows it to operators.
+pub fn secret_router(ledger: Ledger<Court>) -> Router {
+    let cases = async move || {
+        let cases = ledger.read(|court, _| court.judge.watch_list()).await?;
+        Ok::<_, Problem>(Json(json!({ "cases": cases })))
+    };
+    Router::new().route("/v1/cases", get(cases))
+}
+
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         Self::unavailable(refusal)

@@ -48,7 +48,8 @@ pub async fn run(node: Trusted) -> Result<()> {
         ledger.clone(),
         endpoint.clone(),
     ));
-    endpoint.serve(Arc::new(Door::new(node.pool.clone(), ledger, router.clone())));
+    let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
+    endpoint.serve(Arc::new(Door::new(node.pool.clone(), ledger, for_gateways)));
     tokio::select! {
         never = replica => match never {},
         ended = crate::http::serve(&node, router) => ended,

@@ -8,32 +8,27 @@
 
 use std::time::{Duration, Instant};
 
-use hearthmesh_protocol::{Name, Standing};
+use hearthmesh_judge::Kind;
+use hearthmesh_protocol::Standing;
 use parking_lot::RwLock;
-use serde::Deserialize;
-use serde_json::Value;
 use tokio::{sync::Mutex, time::timeout};
 
 use super::Api;
+use crate::verifier::{Listing, Verdict};
 
 const MAX_WAIT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Feed {
     /// Verdict `n` is at `n - 1`.
-    verdicts: RwLock<Vec<Value>>,
+    verdicts: RwLock<Vec<Verdict>>,
     /// When the last read began, and whether it succeeded. All who wait for one share the next.
     last_read: Mutex<Option<(Instant, bool)>>,
 }
 
-#[derive(Deserialize)]
-struct List {
-    verdicts: Vec<Value>,
-}
-
 impl Feed {
     /// The verdict with this index, as far as the copy goes.
-    pub fn verdict(&self, index: u64) -> Option<Value> {
+    pub fn verdict(&self, index: u64) -> Option<Verdict> {
         self.verdicts.read().get(usize::try_from(index.checked_sub(1)?).ok()?).cloned()
     }
 }
@@ -58,17 +53,13 @@ impl Api {
     }
 
     async fn read_new_verdicts(&self) -> Option<()> {
-        loop {
-            let after = self.feed.verdicts.read().len();
-            let page = self.core.read(format!("/v1/verdicts?after={after}")).await.ok()?;
-            let List { verdicts } = serde_json::from_slice(&page.body).ok()?;
-            if verdicts.is_empty() {
-                return Some(());
-            }
-            let blame = verdicts.iter().filter(|verdict| verdict["kind"] == "flagged");
-            self.book
-                .flag(blame.filter_map(|verdict| Name::deserialize(&verdict["volunteer"]).ok()));
-            self.feed.verdicts.write().extend(verdicts);
-        }
+        let after = self.feed.verdicts.read().len();
+        let page = self.core.read(format!("/v1/verdicts?after={after}")).await.ok()?;
+        let Listing { verdicts } = serde_json::from_slice(&page.body).ok()?;
+        self.book.flag(verdicts.iter().map(|verdict| match verdict.decision.kind {
+            Kind::Flagged => verdict.decision.volunteer,
+        }));
+        self.feed.verdicts.write().extend(verdicts);
+        Some(())
     }
 }

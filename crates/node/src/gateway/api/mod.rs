@@ -4,6 +4,7 @@
 //! escorts or seats.
 
 mod core;
+mod dashboard;
 mod feed;
 mod inference;
 mod limits;
@@ -82,6 +83,7 @@ impl Api {
             .merge(pool::routes())
             .merge(operators::routes())
             .with_state(self.clone())
+            .merge(dashboard::routes())
             .merge(monitoring(&self.node.secret, self.clone()))
     }
 

@@ -12,7 +12,7 @@ use hearthmesh_protocol::Report;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{Api, Path, Shared};
+use super::{Api, Path, Shared, verdicts::relay};
 use crate::http::{Problem, operator_only};
 
 const MAX_SAVE_WAIT: Duration = Duration::from_secs(5);
@@ -31,7 +31,7 @@ pub fn routes() -> Router<Arc<Api>> {
 
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {
     operator_only(api.caller(&headers)?)?;
-    api.relay("/v1/cases".into()).await
+    api.read("/v1/cases".into()).await.map(relay)
 }
 
 async fn revoke(api: &Api, headers: &HeaderMap, report: Report) -> Result<Json<Value>, Problem> {

@@ -1,13 +1,12 @@
 //! The ledger, which is public. Every read goes to a verifier, so a gateway is never behind one.
 
 use std::{
-    convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use axum::{
-    Router,
+    Json, Router,
     http::{HeaderMap, StatusCode, header},
     response::{
         IntoResponse, Response, Sse,
@@ -16,6 +15,8 @@ use axum::{
     routing::get,
 };
 use futures::stream;
+use hearthmesh_judge::Evidence;
+use hearthmesh_protocol::message::Page;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -28,15 +29,14 @@ const STREAM_PERIOD: Duration = Duration::from_millis(250);
 
 pub fn routes() -> Router<Arc<Api>> {
     let list = async |api: Shared, Query(After { after })| {
-        api.relay_public(format!("/v1/verdicts?after={after}")).await
+        api.read_public(format!("/v1/verdicts?after={after}")).await.map(relay)
     };
-    let evidence = async |api: Shared, Path(index): Path<u64>| {
-        api.relay_public(format!("/v1/verdicts/{index}/evidence")).await
-    };
-    let checkpoint = async |api: Shared| api.relay_public("/v1/checkpoint".into()).await;
+    let evidence = async |api: Shared, Path(index)| api.evidence(index).await.map(relay);
+    let checkpoint = async |api: Shared| api.read_public("/v1/checkpoint".into()).await.map(relay);
     Router::new()
         .route("/v1/verdicts", get(list))
         .route("/v1/verdicts/stream", get(follow))
+        .route("/v1/verdicts/{index}", get(summary))
         .route("/v1/verdicts/{index}/evidence", get(evidence))
         .route("/v1/checkpoint", get(checkpoint))
 }
@@ -48,19 +48,38 @@ struct After {
 }
 
 impl Api {
-    /// Bounded, since it takes no token to ask.
-    async fn relay_public(&self, path: String) -> Result<Response, Problem> {
-        let busy = |_| Problem::unavailable("too many are reading the ledger; try again shortly");
-        let _turn = self.public_reads.try_acquire().map_err(busy)?;
-        self.relay(path).await
+    async fn evidence(&self, index: u64) -> Result<Page, Problem> {
+        self.read_public(format!("/v1/verdicts/{index}/evidence")).await
     }
 
-    pub(super) async fn relay(&self, path: String) -> Result<Response, Problem> {
-        let late = |_| Problem::unavailable("no majority of verifiers answered in time");
-        let page = timeout(MAX_READ_WAIT, self.core.read(path)).await.map_err(late)??;
-        let status = StatusCode::from_u16(page.status).unwrap_or(StatusCode::BAD_GATEWAY);
-        Ok((status, [(header::CONTENT_TYPE, page.content_type)], page.body).into_response())
+    /// Bounded, since it takes no token to ask.
+    async fn read_public(&self, path: String) -> Result<Page, Problem> {
+        let busy = |_| Problem::unavailable("too many are reading the ledger; try again shortly");
+        let _turn = self.public_reads.try_acquire().map_err(busy)?;
+        self.read(path).await
     }
+
+    pub(super) async fn read(&self, path: String) -> Result<Page, Problem> {
+        let late = |_| Problem::unavailable("no majority of verifiers answered in time");
+        Ok(timeout(MAX_READ_WAIT, self.core.read(path)).await.map_err(late)??)
+    }
+}
+
+/// A verifier's answer, as it is.
+pub fn relay(page: Page) -> Response {
+    let status = StatusCode::from_u16(page.status).unwrap_or(StatusCode::BAD_GATEWAY);
+    (status, [(header::CONTENT_TYPE, page.content_type)], page.body).into_response()
+}
+
+/// The evidence without its tensors: what a verdict's page says and plots.
+async fn summary(api: Shared, Path(index): Path<u64>) -> Result<Response, Problem> {
+    let page = api.evidence(index).await?;
+    if page.status != StatusCode::OK {
+        return Ok(relay(page));
+    }
+    let evidence = Evidence::open(&page.body, api.pool().authority);
+    let evidence = evidence.map_err(|why| Problem::new(StatusCode::BAD_GATEWAY, why))?;
+    Ok(Json(evidence.summary()).into_response())
 }
 
 /// Server-sent events: each verdict once and in order, with its index as the event's id. Without a
@@ -80,8 +99,7 @@ async fn follow(
         loop {
             if let Some(verdict) = api.feed.verdict(index) {
                 let event = Event::default().id(index.to_string()).event("verdict");
-                let event = Ok::<_, Infallible>(event.data(verdict.to_string()));
-                return Some((event, (api, place, index)));
+                return Some((event.json_data(verdict), (api, place, index)));
             }
             let since = Instant::now();
             sleep(STREAM_PERIOD).await;
