@@ -9,10 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use hearthmesh_ledger::{Directory, Head, check_backup};
-use hearthmesh_node::{
-    http::get,
-    operator::TokenKey,
-};
+use hearthmesh_node::{http::get, operator::TokenKey};
 
 use super::Outcome;
 use crate::settings::OperatorArgs;

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use hearthmesh_lab::{
     cluster::{Cluster, Site},
-    drill,
+    drill, page,
     progress::say,
     report::Report,
     scenario::Scenario,
@@ -22,7 +22,7 @@ use super::{Outcome, stop_signal};
 pub struct Args {
     /// The scenario file
     scenario: PathBuf,
-    /// Where to write the report, as JSON
+    /// Where to write the report, as JSON; a page with plots goes beside it
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     /// A new folder in which to keep the disks, the logs and the clients' record
@@ -64,9 +64,19 @@ pub async fn run(args: Args) -> Result<Outcome> {
 
 /// Saves and prints a report.
 pub fn conclude(report: &Report, path: Option<&Path>) -> Result<Outcome> {
-    path.map(|path| write_json(path, report)).transpose()?;
+    path.map(|path| write_report(path, "A drill, on real processes", report)).transpose()?;
     say(drill::summarise(report));
     Ok(if report.passed() { Outcome::Fine } else { Outcome::Failed })
+}
+
+/// Writes a report as JSON and, unless that went to a pipe or the like, as a page beside it.
+pub fn write_report(path: &Path, title: &str, report: &impl serde::Serialize) -> Result<()> {
+    write_json(path, report)?;
+    if path.symlink_metadata().is_ok_and(|file| file.is_file()) {
+        let page = page::write(path, title, report).context("cannot write the report's page")?;
+        eprintln!("The report, with plots: {}", page.display());
+    }
+    Ok(())
 }
 
 pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<()> {

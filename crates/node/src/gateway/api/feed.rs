@@ -8,7 +8,7 @@
 
 use std::time::{Duration, Instant};
 
-use hearthmesh_judge::Kind;
+use hearthmesh_judge::VerdictKind;
 use hearthmesh_protocol::Standing;
 use parking_lot::RwLock;
 use tokio::{sync::Mutex, time::timeout};
@@ -57,7 +57,7 @@ impl Api {
         let page = self.core.read(format!("/v1/verdicts?after={after}")).await.ok()?;
         let Listing { verdicts } = serde_json::from_slice(&page.body).ok()?;
         self.book.flag(verdicts.iter().map(|verdict| match verdict.decision.kind {
-            Kind::Flagged => verdict.decision.volunteer,
+            VerdictKind::Flagged => verdict.decision.volunteer,
         }));
         self.feed.verdicts.write().extend(verdicts);
         Some(())
