@@ -19,6 +19,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hearthmesh_judge::Reader;
+use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, Peer, PublicKey, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
@@ -51,6 +52,7 @@ pub async fn run(node: Trusted) -> Result<()> {
         endpoint,
         node,
     });
+    (0..STAGES).for_each(|position| auditor.node.model.block(position).prepare());
     auditor.endpoint.serve(Arc::new(Door(auditor.clone())));
     tokio::select! {
         served = http::serve(&auditor.node, http::monitoring(&auditor.node.secret, auditor.clone())) => served,

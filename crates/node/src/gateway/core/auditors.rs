@@ -16,7 +16,7 @@ use hearthmesh_protocol::{
 };
 use tokio::{sync::watch, time::sleep};
 
-use super::{Gateway, State, records::News};
+use super::{Gateway, State, callee::Callee, records::News};
 use crate::gateway::answers::Mark;
 
 /// Together, well within the 2 s in which results have to be marked.
@@ -29,15 +29,16 @@ const REST_MS: u64 = 1_000;
 
 pub(super) struct Auditors(Vec<Auditor>);
 
-#[derive(Default)]
 struct Auditor {
+    callee: Callee,
     ready: watch::Sender<bool>,
     rests_until_ms: AtomicU64,
 }
 
 impl Auditors {
-    pub(super) fn new(count: usize) -> Self {
-        Self((0..count).map(|_| Auditor::default()).collect())
+    pub(super) fn new(callees: Vec<Callee>) -> Self {
+        let one = |callee| Auditor { callee, ready: Default::default(), rests_until_ms: 0.into() };
+        Self(callees.into_iter().map(one).collect())
     }
 
     pub(super) fn ready(&self) -> usize {
@@ -64,9 +65,9 @@ impl Gateway {
             // Gateways that see the same auditors ask the same one for each escort.
             let mut escorts = self.state.lock().dispatcher.escorts();
             escorts.retain(|order| self.auditors.pick(order.suspect.0 as usize) == Some(index));
-            let (peer, ping) = (&self.node.pool.auditors[index], encode(&ToAuditor::Ping(escorts)));
-            let pong = self.call(peer, ping, PING_TIMEOUT).await;
-            let rested = self.now_ms() >= self.auditors.0[index].rests_until_ms.load(Relaxed);
+            let (auditor, ping) = (&self.auditors.0[index], encode(&ToAuditor::Ping(escorts)));
+            let pong = auditor.callee.call(ping, PING_TIMEOUT).await;
+            let rested = self.now_ms() >= auditor.rests_until_ms.load(Relaxed);
             self.set_ready(
                 index,
                 rested && pong.is_some_and(|pong| matches!(decode(&pong), Ok(true))),
@@ -115,7 +116,7 @@ impl Gateway {
             let mut ready = auditor.ready.subscribe();
             let reply = tokio::select! {
                 biased;
-                reply = self.call(&self.node.pool.auditors[index], job.clone(), AUDIT_TIMEOUT) => reply,
+                reply = auditor.callee.call(job.clone(), AUDIT_TIMEOUT) => reply,
                 _ = ready.wait_for(|ready| !ready) => continue,
             };
             if let Some(Ok(Some(findings))) = reply.map(|reply| decode::<AuditReply>(&reply)) {

@@ -73,7 +73,7 @@ impl Gateway {
             self.decide(|State { dispatcher, records, .. }, _| {
                 records.tidy(dispatcher, &self.book)
             });
-            let behind = progress.roster_version == 0 && failures > self.node.pool.verifiers.len();
+            let behind = progress.roster_version == 0 && failures > self.verifiers.len();
             let limit = if behind { PROGRESS_TIMEOUT_MAX } else { PROGRESS_TIMEOUT };
             let settled = match self.ledger.stuck.load(Relaxed) {
                 false => {
@@ -192,10 +192,10 @@ impl Gateway {
 
     /// Asks the leader first, and then the others, any of which may know a newer one.
     pub(super) async fn read_ledger(&self, path: String) -> Result<Page, Unavailable> {
-        let (verifiers, read) = (&self.node.pool.verifiers, encode(&ToVerifier::Read(path)));
+        let (verifiers, read) = (&self.verifiers, encode(&ToVerifier::Read(path)));
         let (first, give_up) = (*self.ledger.leader.borrow(), Instant::now() + READ_TIMEOUT);
         for peer in verifiers.iter().cycle().skip(first).take(verifiers.len()) {
-            let reply = self.call(peer, read.clone(), READ_TIMEOUT).await;
+            let reply = peer.call(read.clone(), READ_TIMEOUT).await;
             if let Some(Ok(Ok(page))) = reply.map(|reply| decode::<Result<_, Unavailable>>(&reply))
             {
                 return Ok(page);
@@ -209,8 +209,8 @@ impl Gateway {
 
     /// On failure, moves on to the verifier most likely to lead.
     async fn call_leader<T: DeserializeOwned>(&self, message: Bytes, limit: Duration) -> Option<T> {
-        let (verifiers, asked) = (&self.node.pool.verifiers, *self.ledger.leader.borrow());
-        let reply = self.call(&verifiers[asked], message, limit).await;
+        let (verifiers, asked) = (&self.verifiers, *self.ledger.leader.borrow());
+        let reply = verifiers[asked].call(message, limit).await;
         let hint = match reply.map(|reply| decode::<Result<T, Unavailable>>(&reply)) {
             Some(Ok(Ok(answer))) => return Some(answer),
             Some(Ok(Err(Unavailable { leader }))) => leader.map(usize::from),

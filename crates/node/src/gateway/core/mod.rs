@@ -5,6 +5,7 @@
 //! and marks that follow from the change are acted on.
 
 mod auditors;
+mod callee;
 mod canaries;
 mod door;
 mod ledger;
@@ -24,7 +25,7 @@ use bytes::Bytes;
 use hearthmesh_dispatch::{Cargo, Config, Dispatcher};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Peer, Report, Roster, encode,
+    Digest, Report, Roster, encode,
     message::{Page, ToGateway, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
@@ -36,7 +37,7 @@ use tokio::{
 
 pub(super) use self::door::Door;
 use self::{
-    auditors::Auditors, canaries::Canaries, ledger::Ledger, patience::Patience,
+    auditors::Auditors, callee::Callee, canaries::Canaries, ledger::Ledger, patience::Patience,
     presence::Presences, records::Records, request::Admission,
 };
 use super::{
@@ -64,6 +65,8 @@ pub(super) struct Gateway {
     room: Notify,
     auditors: Auditors,
     ledger: Ledger,
+    verifiers: Vec<Callee>,
+    gateways: Vec<Callee>,
     canaries: Canaries,
 }
 
@@ -100,16 +103,18 @@ impl Gateway {
         Arc::new_cyclic(|this| Self {
             this: this.clone(),
             index,
-            endpoint,
             book,
             started: Instant::now(),
             started_ms: date_ms(),
             state: Mutex::new(state),
             admission: Admission::default(),
             room: Notify::new(),
-            auditors: Auditors::new(node.pool.auditors.len()),
+            auditors: Auditors::new(Callee::all(&endpoint, &node.pool.auditors)),
+            verifiers: Callee::all(&endpoint, &node.pool.verifiers),
+            gateways: Callee::all(&endpoint, &node.pool.gateways),
             ledger: Ledger::default(),
             canaries: Canaries::new(node.pool.width),
+            endpoint,
             node,
         })
     }
@@ -155,18 +160,6 @@ impl Gateway {
     fn instant(&self, at_ms: u64) -> Instant {
         self.started + Duration::from_millis(at_ms)
     }
-
-    /// Calls a trusted node, dialling it if need be.
-    async fn call(&self, peer: &Peer, message: Bytes, limit: Duration) -> Option<Bytes> {
-        let call = async {
-            let link = match self.endpoint.connected(&peer.key) {
-                Some(link) => link,
-                None => self.endpoint.connect(peer.key, &peer.link_address()).await.ok()?,
-            };
-            link.call(message, limit).await.ok()
-        };
-        timeout(limit, call).await.ok()?
-    }
 }
 
 #[async_trait]
@@ -206,8 +199,8 @@ impl Core for Gateway {
     }
 
     async fn ask_gateway(&self, gateway: u16, question: Bytes) -> Option<Bytes> {
-        let peer = self.node.pool.gateways.get(usize::from(gateway))?;
-        self.call(peer, encode(&ToGateway::Question(question)), ASK_GATEWAY_TIMEOUT).await
+        let peer = self.gateways.get(usize::from(gateway))?;
+        peer.call(encode(&ToGateway::Question(question)), ASK_GATEWAY_TIMEOUT).await
     }
 
     fn roster(&self) -> Arc<Roster> {

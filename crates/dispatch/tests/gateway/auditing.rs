@@ -1,0 +1,76 @@
+//! The draw, escrow and look-back.
+
+use std::collections::BTreeSet;
+
+use hearthmesh_dispatch::Release;
+use hearthmesh_judge::coverage;
+use hearthmesh_protocol::{Cause, Findings, StageSet};
+
+use crate::pool::{CANARY, Pool, REAL, seat, stage};
+
+#[test]
+fn real_trips_are_drawn_at_the_coverage_and_opened_as_canaries_are() {
+    let mut pool = Pool::new(4, 1, 1);
+    let mut scopes = |cargo, trips| -> Vec<_> {
+        (0..trips).flat_map(|_| pool.smooth_trip(cargo).1).map(|order| order.scope).collect()
+    };
+    let (drawn, injected) = (scopes(REAL, 100_000), scopes(CANARY, 200));
+    assert!((drawn.len() as f64 / 100_000.0 - coverage()).abs() < 0.005);
+    assert_eq!(injected.len(), 200);
+    assert!(drawn.iter().all(|scope| injected.contains(scope)));
+    assert!(injected.iter().all(|scope| drawn.contains(scope)));
+}
+
+#[test]
+fn an_answer_through_escrow_waits_and_is_dropped_if_the_hop_is_not_shown() {
+    let mut pool = Pool::new(1, 1, 2);
+    pool.amend(seat(5, 0), |member| member.orders.escrow = true);
+    pool.sync_all();
+    let gateway = &mut pool.gateways[0];
+    let trip = gateway.start(0, REAL, &[]).unwrap();
+    assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
+    let order = gateway.poll_audit().unwrap();
+    assert_eq!(order.gate, StageSet::only(stage(5)));
+    assert!(gateway.handle_findings(0, &order, Some(Findings::default())).tainted);
+}
+
+#[test]
+fn look_back_checks_each_remaining_hop_once_and_insists_on_the_unsettled() {
+    let mut pool = Pool::new(1, 1, 3);
+    let mut orders: Vec<_> = (0..100).flat_map(|_| pool.smooth_trip(REAL).1).collect();
+    (0..2).for_each(|_| pool.sync_all());
+    pool.trip(0, CANARY).unwrap();
+    (0..99).for_each(|_| assert!(pool.trip(0, REAL).is_ok()));
+    for _ in 0..2 {
+        pool.amend(seat(3, 0), |member| member.orders.look_backs += 1);
+        pool.sync_all();
+    }
+    orders.extend(pool.clear_audits(0));
+
+    assert!(orders.iter().all(|order| order.scope.hops.contains(stage(3))));
+    let serials: BTreeSet<_> = orders.iter().map(|order| order.serial).collect();
+    assert_eq!((serials.len(), orders.len()), (200, 200));
+    let mut looked_back = orders.iter().filter(|order| order.cause == Cause::LookBack);
+    assert!(looked_back.all(|order| order.scope.due == (order.serial >= 100)));
+}
+
+#[test]
+fn an_audit_that_nobody_can_make_writes_off_the_undrawn_trips_too() {
+    let mut pool = Pool::new(1, 1, 4);
+    pool.trip(0, CANARY).unwrap();
+    (0..30).for_each(|_| assert!(pool.trip(0, REAL).is_ok()));
+    let order = pool.gateways[0].poll_audit().unwrap();
+    pool.gateways[0].handle_findings(0, &order, None);
+    assert_eq!(pool.gateways[0].poll_written_off().len(), 31);
+}
+
+#[test]
+fn a_trip_that_ends_in_values_that_are_not_finite_is_always_audited() {
+    let mut pool = Pool::new(1, 1, 5);
+    for _ in 0..20 {
+        let gateway = &mut pool.gateways[0];
+        let trip = gateway.start(0, REAL, &[]).unwrap();
+        assert_eq!(gateway.handle_return(0, trip.serial, 3, false), Release::Never);
+        assert_eq!(gateway.poll_audit().unwrap().scope.hops, StageSet::first(3));
+    }
+}

@@ -1,0 +1,7 @@
+//! Dispatchers, a settlement clock and a roster, driven by hand.
+
+mod auditing;
+mod gathering;
+mod pool;
+mod routing;
+mod settling;

@@ -1,0 +1,119 @@
+//! A pool in which nothing happens unless a test makes it.
+
+use hearthmesh_dispatch::{AuditOrder, Cargo, Clock, Config, Departure, Dispatcher, NoRoute};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Address, Change, Finding, Findings, Member, Name, Orders, Outcome, PublicKey, Reading, Roster,
+    RosterUpdate, Stage, Standing, VolunteerId,
+};
+
+pub const REAL: Cargo = Cargo { canary: false, repeat: false };
+pub const CANARY: Cargo = Cargo { canary: true, repeat: false };
+
+pub struct Pool {
+    pub now_ms: u64,
+    pub roster: Roster,
+    pub clock: Clock,
+    pub gateways: Vec<Dispatcher>,
+}
+
+/// The volunteer that starts in this seat; `stage` counts from 1.
+pub fn seat(stage: u8, pipeline: u32) -> VolunteerId {
+    VolunteerId(pipeline * 8 + u32::from(stage) - 1)
+}
+
+pub fn stage(number: u8) -> Stage {
+    number.try_into().unwrap()
+}
+
+pub fn clean(order: &AuditOrder) -> Findings {
+    let outcome = Outcome::Within(Reading::default());
+    let hops = order.scope.hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() });
+    Findings { hops: hops.collect(), ..Findings::default() }
+}
+
+impl Pool {
+    pub fn new(pipelines: u32, gateways: usize, seed: u8) -> Self {
+        let dispatcher = |gateway: usize| {
+            let mut seed = [seed; 32];
+            seed[0] = gateway as u8;
+            let gateway = gateway as u16;
+            let config = Config { gateway, gateways, incarnation: 1, verification: true, seed };
+            let mut dispatcher = Dispatcher::new(config, Roster::default());
+            dispatcher.handle_auditors(0, true);
+            dispatcher
+        };
+        let (clock, gateways) =
+            (Clock::new(1, gateways, 0), (0..gateways).map(dispatcher).collect());
+        let mut pool = Self { now_ms: 0, roster: Roster::default(), clock, gateways };
+        for (pipeline, number) in (0..pipelines).flat_map(|p| (1..=8).map(move |s| (p, s))) {
+            pool.enrol(seat(number, pipeline), stage(number), None);
+            pool.roster.apply(Change::Seat(stage(number), pipeline, Some(seat(number, pipeline))));
+        }
+        pool.sync_all();
+        pool
+    }
+
+    /// Adds a member with no seat, and makes it reachable.
+    pub fn enrol(&mut self, id: VolunteerId, stage: Stage, escorts: Option<VolunteerId>) {
+        let member = Member {
+            name: Name { stage, index: id.0 },
+            key: PublicKey([0; 32]),
+            invitation: id.0.into(),
+            class: Class::Bf16,
+            address: Address::Tcp(String::new()),
+            standing: Standing::Serving,
+            orders: Orders::default(),
+            escorts,
+        };
+        self.roster.apply(Change::Member(id, member));
+        self.sync_all();
+        self.gateways.iter_mut().for_each(|gateway| gateway.handle_reachable(id, true));
+    }
+
+    pub fn amend(&mut self, id: VolunteerId, change: impl FnOnce(&mut Member)) {
+        let mut member = self.roster.members[&id].clone();
+        change(&mut member);
+        self.roster.apply(Change::Member(id, member));
+    }
+
+    pub fn sync(&mut self, gateway: usize) {
+        let (asked, progress) = self.gateways[gateway].progress(self.now_ms);
+        let update = match progress.roster_version == self.roster.version {
+            true => RosterUpdate::Changes(Vec::new()),
+            false => RosterUpdate::Whole(self.roster.clone().into()),
+        };
+        let settled = self.clock.handle(self.now_ms, progress, update).unwrap();
+        self.gateways[gateway].handle_settled(self.now_ms, asked, settled);
+    }
+
+    pub fn sync_all(&mut self) {
+        (0..self.gateways.len()).for_each(|gateway| self.sync(gateway));
+    }
+
+    /// Sends a trip and brings it back.
+    pub fn trip(&mut self, gateway: usize, cargo: Cargo) -> Result<Departure, NoRoute> {
+        let trip = self.gateways[gateway].start(self.now_ms, cargo, &[])?;
+        self.gateways[gateway].handle_return(self.now_ms, trip.serial, 8, true);
+        Ok(trip)
+    }
+
+    /// Clears every audit that waits, and gives their orders.
+    pub fn clear_audits(&mut self, gateway: usize) -> Vec<AuditOrder> {
+        let (now_ms, gateway) = (self.now_ms, &mut self.gateways[gateway]);
+        let next = || {
+            let order = gateway.poll_audit()?;
+            gateway.handle_findings(now_ms, &order, Some(clean(&order)));
+            gateway.poll_batch(u64::MAX, 0);
+            Some(order)
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    /// A trip that is audited and soon settled.
+    pub fn smooth_trip(&mut self, cargo: Cargo) -> (Departure, Vec<AuditOrder>) {
+        let (trip, orders) = (self.trip(0, cargo).unwrap(), self.clear_audits(0));
+        self.sync_all();
+        (trip, orders)
+    }
+}

@@ -1,0 +1,79 @@
+//! Who gets work, and how much.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_dispatch::NoRoute;
+use hearthmesh_protocol::{Change, Route, Standing, VolunteerId};
+
+use crate::pool::{CANARY, Pool, REAL, seat, stage};
+
+const TRIPS: usize = 20_000;
+
+/// One in fifty is a canary.
+fn routes(pool: &mut Pool) -> Vec<Route> {
+    pool.sync_all();
+    (0..TRIPS).map(|n| pool.smooth_trip(if n % 50 == 0 { CANARY } else { REAL }).0.route).collect()
+}
+
+fn shares(routes: &[Route]) -> BTreeMap<VolunteerId, f64> {
+    let mut shares = BTreeMap::new();
+    routes.iter().flatten().for_each(|id| *shares.entry(*id).or_default() += 1.0 / TRIPS as f64);
+    shares
+}
+
+#[test]
+fn pipelines_are_used_as_dealt_and_evenly() {
+    let routes = routes(&mut Pool::new(5, 1, 1));
+    assert!(routes.iter().all(|route| route.iter().all(|id| id.0 / 8 == route[0].0 / 8)));
+    assert!(shares(&routes).values().all(|share| (share - 0.2).abs() < 0.015));
+}
+
+#[test]
+fn the_flagged_and_the_unreachable_get_nothing_and_their_work_is_spread() {
+    let mut pool = Pool::new(5, 1, 2);
+    pool.amend(seat(3, 0), |member| member.standing = Standing::Flagged);
+    pool.gateways[0].handle_reachable(seat(6, 4), false);
+    let shares = shares(&routes(&mut pool));
+    assert!(!shares.contains_key(&seat(3, 0)) && !shares.contains_key(&seat(6, 4)));
+    assert!((1..5).all(|pipeline| (shares[&seat(3, pipeline)] - 0.25).abs() < 0.02));
+}
+
+#[test]
+fn a_stage_with_nobody_is_named() {
+    let mut pool = Pool::new(1, 1, 3);
+    pool.gateways[0].handle_reachable(seat(4, 0), false);
+    assert_eq!(pool.trip(0, REAL).unwrap_err(), NoRoute::Unserved(stage(4)));
+}
+
+#[test]
+fn a_separated_pair_never_meet_and_neither_is_starved() {
+    let (mut pool, pair) = (Pool::new(5, 1, 4), [seat(3, 1), seat(4, 1)]);
+    pool.roster.apply(Change::Separate(pair[0], pair[1]));
+    let routes = routes(&mut pool);
+    assert!(routes.iter().all(|route| route[2..4] != pair));
+    let shares = shares(&routes);
+    assert!(shares.values().all(|share| (0.14..0.26).contains(share)), "{shares:?}");
+}
+
+#[test]
+fn a_suspect_is_escorted_and_probed_at_its_usual_rate() {
+    let (mut pool, suspect, escort) = (Pool::new(5, 1, 5), seat(4, 2), VolunteerId(100));
+    pool.amend(suspect, |member| member.orders.probe = Some(1));
+    pool.enrol(escort, stage(3), Some(suspect));
+    let (mut routes, mut probes, mut asked) = (Vec::new(), 0.0, 0.0);
+    for n in 0..TRIPS {
+        let (trip, orders) = pool.smooth_trip(if n % 50 == 0 { CANARY } else { REAL });
+        assert_eq!(trip.route[3] == suspect, trip.route[2] == escort);
+        for order in orders.iter().filter(|_| trip.route[3] == suspect) {
+            probes += f64::from(order.scope.probes.contains(stage(4)));
+            asked += f64::from(order.scope.openers.contains(stage(4)));
+        }
+        routes.push(trip.route);
+    }
+    let shares = shares(&routes);
+    let carried = shares[&suspect] * TRIPS as f64;
+    assert!((shares[&suspect] - 0.2).abs() < 0.01);
+    assert!((0.048..0.065).contains(&(probes / carried)), "{probes} probes in {carried}");
+    assert!((asked / carried - 0.085).abs() < 0.015, "asked {asked} times in {carried}");
+    assert!(shares[&seat(3, 2)] > 0.14, "the escort starves the one that it displaces");
+}
