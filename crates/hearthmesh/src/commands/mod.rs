@@ -9,6 +9,7 @@ mod gateway;
 mod init;
 mod invite;
 mod lab;
+mod red_team;
 mod relay;
 mod remote;
 mod revoke;
@@ -72,6 +73,8 @@ pub enum Command {
     Score(score::Args),
     #[command(subcommand, hide = true)]
     Lab(lab::Command),
+    /// Train a classifier to tell injected canaries from real requests
+    RedTeam(red_team::Args),
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -105,6 +108,7 @@ impl Command {
             Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
             Self::Score(args) => score::run(args),
+            Self::RedTeam(args) => red_team::run(args),
         }
     }
 }

@@ -1,0 +1,140 @@
+//! Taps without processes: a scenario's traffic and the gateways' injectors in virtual time.
+//!
+//! Only the first stage is tapped, on links with no delay or jitter to hide behind. Routes are
+//! random, nobody cheats and nothing breaks.
+
+use hearthmesh_dispatch::canary::{Content, RecentInputs, Schedule};
+use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_protocol::Digest;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use super::{
+    Leak, Secrecy, View,
+    glimpse::Glimpse,
+    short,
+    tap::{Sight, Taps},
+    truth::Origin,
+};
+use crate::{
+    arrivals::{Arrival, Arrivals, InputPlan},
+    scenario::{InputKind, Scenario},
+};
+
+/// Neither the injector nor a tap looks at more rows of a live input than this.
+const ROWS_MADE: usize = 4;
+/// From a hop's arrival to its signature.
+const HOP_US: u64 = 500;
+
+/// Sets the red team on the gateways' own injector, or else on one with a `leak`.
+pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
+    let live: Vec<Arrival> = Arrivals::new(scenario).collect();
+    let leaked = leak.map(|leak| leak.inject(&live, &mut scenario.rng("leak", 0)));
+    let gateways = scenario.pool.gateways;
+    let trips = (0..gateways).into_par_iter().flat_map_iter(|index| {
+        let own = |arrival: &&Arrival| arrival.user as usize % gateways == index;
+        let mut gateway = Gateway::new(scenario, index);
+        match &leaked {
+            None => gateway.serve_and_inject(live.iter().filter(own)),
+            Some(canaries) => {
+                live.iter().filter(own).for_each(|arrival| gateway.serve(arrival, false));
+                canaries.iter().filter(own).for_each(|arrival| gateway.serve(arrival, true));
+            }
+        }
+        gateway.trips
+    });
+    let (mut sights, origins): (Vec<Sight>, FxHashMap<u64, Origin>) =
+        trips.map(|(sight, origin)| (sight, (sight.request, origin))).unzip();
+    sights.sort_by_key(|sight| sight.at_us);
+    let volunteers = STAGES * scenario.pool.per_stage() as usize;
+    let views = [View::Alone, View::FirstStage];
+    Secrecy::of(&Taps(sights), &|sight| origins[&sight.request], volunteers, &views)
+}
+
+struct Gateway<'a> {
+    scenario: &'a Scenario,
+    index: usize,
+    rng: ChaCha8Rng,
+    trips: Vec<(Sight, Origin)>,
+}
+
+impl<'a> Gateway<'a> {
+    fn new(scenario: &'a Scenario, index: usize) -> Self {
+        Self { scenario, index, rng: scenario.rng("rehearsal", index as u64), trips: Vec::new() }
+    }
+
+    fn serve_and_inject<'b>(&mut self, live: impl Iterator<Item = &'b Arrival>) {
+        let mut recent = RecentInputs::default();
+        let mut schedule = Schedule::new(self.rng.random());
+        let mut content = Content::new(self.rng.random(), self.scenario.pool.width);
+        for arrival in live {
+            let now_us = time_us(arrival);
+            while let Some(due_us) = schedule.next_due_us().filter(|due_us| *due_us <= now_us) {
+                let input = content.make(schedule.poll(due_us).expect("it is due")).input;
+                self.send(due_us, input.rows(), &input, Origin::Canary);
+            }
+            let input = self.head(arrival.input);
+            let sighting = recent.note(&Digest::of(&input).hash);
+            schedule.handle_arrival(now_us, arrival.input.rows as u32, sighting);
+            content.observe(&input, sighting);
+            self.send(now_us, arrival.input.rows, &input, origin(arrival));
+        }
+    }
+
+    fn serve(&mut self, arrival: &Arrival, is_canary: bool) {
+        let origin = if is_canary { Origin::Canary } else { origin(arrival) };
+        self.send(time_us(arrival), arrival.input.rows, &self.head(arrival.input), origin);
+    }
+
+    fn head(&self, plan: InputPlan) -> Tensor {
+        use rand::SeedableRng;
+        let (w, mut r) = (self.scenario.pool.width, ChaCha8Rng::seed_from_u64(plan.seed));
+        let mut m = hearthmesh_model::Matrix::zeros(plan.rows.min(ROWS_MADE), w);
+        m.values_mut().fill_with(|| r.sample(rand_distr::StandardNormal));
+        let loud = rand::seq::index::sample(&mut r, w, 3);
+        for row in m.values_mut().chunks_mut(w) {
+            match plan.kind {
+                InputKind::Outliers => loud.iter().for_each(|c| row[c] *= 60.0),
+                InputKind::Scales => {
+                    let s = 10f32.powf(r.random_range(-3.0..2.0));
+                    row.iter_mut().for_each(|v| *v *= s)
+                }
+                InputKind::Sparse => row.iter_mut().for_each(|v| {
+                    if !r.random_bool(0.02) {
+                        *v = 0.0
+                    }
+                }),
+                _ => {}
+            }
+        }
+        Tensor::pack(&m)
+    }
+
+    fn send(&mut self, at_us: u64, rows: usize, input: &Tensor, origin: Origin) {
+        let sight = Sight {
+            at_us,
+            signed_us: at_us + HOP_US,
+            issued_ms: at_us / 1000,
+            request: self.rng.random(),
+            input: short(&Digest::of(input).hash),
+            gateway: self.index as u16,
+            route: [self.rng.random_range(0..self.scenario.pool.per_stage()); STAGES],
+            position: 0,
+            rows: rows as u32,
+            value_bytes: [input.element().size() as u8; 2],
+            glimpse: Glimpse::of(input, input),
+            opened: None,
+        };
+        self.trips.push((sight, origin));
+    }
+}
+
+fn time_us(arrival: &Arrival) -> u64 {
+    (arrival.at_s * 1e6) as u64
+}
+
+fn origin(arrival: &Arrival) -> Origin {
+    if arrival.input.kind == InputKind::Crafted { Origin::Attacker } else { Origin::User }
+}
