@@ -1,0 +1,40 @@
+//! What the injector costs a gateway: `cargo run --release -p hearthmesh-dispatch --example
+//! canary_cost`.
+
+use std::{hint::black_box, time::Instant};
+
+use hearthmesh_dispatch::canary::{Content, RecentInputs, Schedule};
+use hearthmesh_model::{Matrix, Tensor};
+use rand::Rng;
+use rand_distr::{Exp1, StandardNormal};
+
+const REQUESTS: u32 = 1_000_000;
+const ROWS: usize = 12;
+const WIDTH: usize = 256;
+
+fn main() {
+    let mut rng = rand::rng();
+    let mut matrix = Matrix::zeros(ROWS, WIDTH);
+    matrix.values_mut().fill_with(|| rng.sample(StandardNormal));
+    let input = Tensor::pack(&matrix);
+    let mut recent = RecentInputs::default();
+    let (mut schedule, mut content) = (Schedule::new(rng.random()), Content::new(rng.random(), WIDTH));
+    let (started, mut making_s, mut canaries, mut now_us) = (Instant::now(), 0.0, 0, 0);
+    for _ in 0..REQUESTS {
+        now_us += (1000.0 * rng.sample::<f64, _>(Exp1)) as u64;
+        if let Some(plan) = schedule.poll(now_us) {
+            let began = Instant::now();
+            black_box(content.make(plan));
+            (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
+        }
+        let sighting = recent.note(&rng.random());
+        schedule.handle_arrival(now_us, ROWS as u32, sighting);
+        content.observe(&input, sighting);
+    }
+    let each_us = |seconds: f64, count: u32| seconds * 1e6 / f64::from(count);
+    println!(
+        "{:.2} µs for each live request, with {:.1} µs to make each of {canaries} canaries",
+        each_us(started.elapsed().as_secs_f64(), REQUESTS),
+        each_us(making_s, canaries)
+    );
+}

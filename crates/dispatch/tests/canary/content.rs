@@ -1,0 +1,125 @@
+use hearthmesh_dispatch::canary::{Content, Plan, Sighting};
+use hearthmesh_judge::{Trial, direction};
+use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Model, Tensor};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand_distr::StandardNormal;
+
+const WIDTH: usize = 256;
+
+/// Gives a value from its channel and a normal draw.
+type Values = fn(usize, f32) -> f32;
+
+/// What hostile users might send, all of the time, to make canaries predictable or degenerate.
+const POISONS: [(&str, Values); 9] = [
+    ("zeros", |_, _| 0.0),
+    ("ones", |_, _| 1.0),
+    ("one fixed row", |channel, _| (channel as f32).sin() + 0.5),
+    ("one value", |channel, _| f32::from(channel == 7)),
+    ("one huge channel", |channel, z| if channel == 7 { 1e30 } else { z }),
+    ("eight loud channels", |channel, z| if channel < 8 { 200.0 } else { z }),
+    ("denormals", |_, z| z * 1e-42),
+    ("the largest values", |_, z| f32::MAX.copysign(z)),
+    ("every size at once", |_, z| (25.0 * z).exp().min(f32::MAX)),
+];
+
+fn input(values: Values, rng: &mut StdRng) -> Matrix {
+    let all = (0..4 * WIDTH).map(|at| values(at % WIDTH, rng.sample(StandardNormal)));
+    Matrix::new(WIDTH, all.collect()).unwrap()
+}
+
+fn taught(inputs: usize, mut make: impl FnMut(&mut StdRng) -> Tensor) -> Content {
+    let (mut content, mut rng) = (Content::new([1; 32], WIDTH), StdRng::seed_from_u64(2));
+    (0..inputs).for_each(|_| content.observe(&make(&mut rng), Sighting::default()));
+    content
+}
+
+fn fresh(content: &mut Content, rows: u32) -> Tensor {
+    let canary = content.make(Plan { rows, sighting: Sighting::default() });
+    assert!(canary.fresh);
+    canary.input
+}
+
+fn cosine(a: &[f32], b: &[f32]) -> f32 {
+    let dot = |a: &[f32], b: &[f32]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f32>();
+    dot(a, b) / (dot(a, a) * dot(b, b)).sqrt()
+}
+
+#[test]
+fn poisoned_canaries_stay_in_range_and_prefer_no_direction() {
+    for (name, values) in POISONS {
+        let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
+        let mut sum = [0.0; WIDTH];
+        for _ in 0..400 {
+            let row = fresh(&mut content, 1).unpack();
+            let norm = row.values().iter().map(|value| value * value).sum::<f32>().sqrt();
+            assert!((2e-4..1100.0).contains(&(norm / 16.0)), "{name}: a norm of {norm}");
+            sum.iter_mut().zip(row.values()).for_each(|(sum, value)| *sum += value / norm);
+        }
+        // A random walk of 400 unit steps ends about 20 away.
+        let distance = sum.iter().map(|value| value * value).sum::<f32>().sqrt();
+        assert!(distance < 70.0, "{name}: {distance}");
+    }
+}
+
+#[test]
+fn poisoned_canaries_keep_honest_errors_inside_the_null_of_the_direction_test() {
+    let block = Model::generate(1, WIDTH).block(0);
+    for (name, values) in POISONS {
+        let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
+        for class in Class::ALL {
+            let (mut trial, mut odds) = (Trial::default(), Vec::new());
+            for _ in 0..48 {
+                let x = fresh(&mut content, 1).unpack();
+                let y = block.run(&x, &Arithmetic::noisiest(class));
+                let agreement = trial.bet(&direction(&*block, class, &x, y.row(0)));
+                odds.extend(agreement.map(|cosine| Trial::odds(cosine, WIDTH)));
+            }
+            let mean = odds.iter().sum::<f64>() / odds.len() as f64;
+            println!("{name}, {class}: {} probes count, mean odds {mean:.3}", odds.len());
+            assert!(mean < 1.0, "{name}, {class}: the odds average {mean}");
+        }
+    }
+}
+
+#[test]
+fn a_canary_copies_neither_the_signs_nor_the_sizes_of_the_only_input_ever_seen() {
+    let secret = input(|_, z| z, &mut StdRng::seed_from_u64(3));
+    let mut content = taught(1, |_| Tensor::pack(&secret));
+    let centred_sizes = |row: &[f32]| row.iter().map(|value| value.abs() - 0.8).collect::<Vec<_>>();
+    for _ in 0..100 {
+        let canary = fresh(&mut content, 1).unpack();
+        for row in secret.values().chunks(WIDTH) {
+            assert!(cosine(row, canary.values()).abs() < 0.3);
+            assert!(cosine(&centred_sizes(row), &centred_sizes(canary.values())).abs() < 0.3);
+        }
+    }
+}
+
+#[test]
+fn canaries_have_the_precision_and_the_element_of_live_inputs() {
+    for precision in [Element::Bf16, Element::F16, Element::F32] {
+        for element in [precision, Element::F32] {
+            let exact = |rng: &mut StdRng| Tensor::round(&input(|_, z| z, rng), precision).unpack();
+            let canary = fresh(&mut taught(20, |rng| Tensor::round(&exact(rng), element)), 4);
+            assert_eq!(canary.element(), element);
+            assert_eq!(Tensor::pack(&canary.unpack()).element(), precision);
+        }
+    }
+}
+
+#[test]
+fn a_channel_that_is_loud_in_all_live_inputs_is_loud_in_canaries() {
+    let values: Values = |channel, z| if channel == 99 { 60.0 * z } else { z };
+    let canary = fresh(&mut taught(50, |rng| Tensor::pack(&input(values, rng))), 16).unpack();
+    let energy = |channel: usize| (0..16).map(|row| canary.row(row)[channel].powi(2)).sum::<f32>();
+    assert!((0..WIDTH).all(|channel| channel == 99 || 100.0 * energy(channel) < energy(99)));
+}
+
+#[test]
+fn a_repeat_is_an_earlier_canary_and_is_not_fresh() {
+    let mut content = Content::new([1; 32], WIDTH);
+    let second = Plan { rows: 2, sighting: Sighting { times_before: 1, requests_ago: 9 } };
+    let (first, again, other) = (content.make(second), content.make(second), content.make(second));
+    assert!(first.fresh && !again.fresh && other.fresh);
+    assert!(first.input == again.input && first.input != other.input);
+}

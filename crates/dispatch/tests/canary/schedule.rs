@@ -1,0 +1,97 @@
+use hearthmesh_dispatch::canary::{Plan, RecentInputs, Schedule, Sighting};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand_distr::Exp1;
+
+const SECOND_US: u64 = 1_000_000;
+
+/// Poisson arrivals at `rate(second)`, which must be positive.
+fn arrivals(seconds: u64, rate: impl Fn(u64) -> f64) -> Vec<u64> {
+    let (mut rng, mut times_us) = (StdRng::seed_from_u64(1), Vec::new());
+    for second in 0..seconds {
+        let mut within = 0.0;
+        while {
+            within += rng.sample::<f64, _>(Exp1) / rate(second);
+            within < 1.0
+        } {
+            times_us.push(second * SECOND_US + (within * 1e6) as u64);
+        }
+    }
+    times_us
+}
+
+fn canaries(seed: u8, times_us: &[u64], sighting: Sighting) -> Vec<(u64, Plan)> {
+    let (mut schedule, mut sent) = (Schedule::new([seed; 32]), Vec::new());
+    for &now_us in times_us.iter().chain(&[u64::MAX]) {
+        while let Some(due_us) = schedule.next_due_us().filter(|due_us| *due_us <= now_us) {
+            sent.push((due_us, schedule.poll(due_us).unwrap()));
+        }
+        schedule.handle_arrival(now_us.min(u64::MAX / 2), 8, sighting);
+    }
+    sent
+}
+
+/// The share of canaries among the trips of the seconds that pass `test`.
+fn share(times_us: &[u64], sent: &[(u64, Plan)], test: impl Fn(u64) -> bool) -> f64 {
+    let live = times_us.iter().filter(|at_us| test(*at_us / SECOND_US)).count();
+    let injected = sent.iter().filter(|(at_us, _)| test(at_us / SECOND_US)).count();
+    injected as f64 / (live + injected) as f64
+}
+
+#[test]
+fn canaries_are_two_percent_of_busy_and_of_quiet_seconds() {
+    for (busy_one_in, busy_rate, quiet_rate) in [(2, 200.0, 20.0), (50, 2000.0, 40.0), (20, 200.0, 2.0)] {
+        let is_busy = |second: u64| (second / 5).is_multiple_of(busy_one_in);
+        let times_us = arrivals(20_000, |second| if is_busy(second) { busy_rate } else { quiet_rate });
+        let sent = canaries(1, &times_us, Sighting::default());
+        for busy in [true, false] {
+            let share = share(&times_us, &sent, |second| is_busy(second) == busy);
+            assert!((0.017..0.023).contains(&share), "{share} at {busy_rate}, busy: {busy}");
+        }
+    }
+}
+
+#[test]
+fn canaries_stop_when_live_traffic_does() {
+    let times_us = arrivals(5, |_| 1000.0);
+    for seed in 0..100 {
+        let last_us = canaries(seed, &times_us, Sighting::default()).last().unwrap().0;
+        assert!(last_us < 5 * SECOND_US + 50_000, "a canary at {last_us} µs");
+    }
+}
+
+#[test]
+fn a_restarted_gateway_sends_its_share_within_its_first_few_hundred_requests() {
+    let times_us = arrivals(3, |_| 100.0);
+    let sent = (0..=255).flat_map(|seed| canaries(seed, &times_us, Sighting::default()));
+    let share = sent.count() as f64 / (256 * times_us.len()) as f64;
+    assert!((0.016..0.024).contains(&share), "{share}");
+}
+
+#[test]
+fn the_timetable_depends_on_the_secret() {
+    let times_us = arrivals(100, |_| 100.0);
+    let [one, other] = [1, 2].map(|seed| canaries(seed, &times_us, Sighting::default()));
+    assert!(one.iter().filter(|canary| other.contains(canary)).count() < 2);
+}
+
+#[test]
+fn canaries_follow_ordinary_repeats_and_not_popular_inputs() {
+    let times_us = arrivals(10, |_| 100.0);
+    for (times_before, repeats) in [(0, false), (1, true), (3, true), (40, false)] {
+        let sent = canaries(1, &times_us, Sighting { times_before, requests_ago: 5 });
+        assert!(!sent.is_empty());
+        assert!(sent.iter().all(|(_, plan)| plan.sighting.is_repeat() == repeats));
+    }
+}
+
+#[test]
+fn an_input_that_keeps_coming_is_remembered_and_one_that_does_not_is_forgotten() {
+    let hash = |number: u32| std::array::from_fn(|byte| number.to_le_bytes()[byte % 4]);
+    let mut recent = RecentInputs::default();
+    for round in 0..20 {
+        let requests_ago = if round == 0 { 0 } else { 10_000 };
+        assert_eq!(recent.note(&hash(0)), Sighting { times_before: round, requests_ago });
+        assert!((1..10_000).all(|fresh| !recent.note(&hash(round * 10_000 + fresh)).is_repeat()));
+    }
+    assert!(!recent.note(&hash(1)).is_repeat());
+}
