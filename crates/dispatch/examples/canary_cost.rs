@@ -18,7 +18,8 @@ fn main() {
     matrix.values_mut().fill_with(|| rng.sample(StandardNormal));
     let input = Tensor::pack(&matrix);
     let mut recent = RecentInputs::default();
-    let (mut schedule, mut content) = (Schedule::new(rng.random()), Content::new(rng.random(), WIDTH));
+    let (mut schedule, mut content) =
+        (Schedule::new(rng.random()), Content::new(rng.random(), WIDTH));
     let (started, mut making_s, mut canaries, mut now_us) = (Instant::now(), 0.0, 0, 0);
     for _ in 0..REQUESTS {
         now_us += (1000.0 * rng.sample::<f64, _>(Exp1)) as u64;

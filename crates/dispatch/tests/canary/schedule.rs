@@ -39,12 +39,26 @@ fn share(times_us: &[u64], sent: &[(u64, Plan)], test: impl Fn(u64) -> bool) -> 
 
 #[test]
 fn canaries_are_two_percent_of_busy_and_of_quiet_seconds() {
-    for (busy_one_in, busy_rate, quiet_rate) in [(2, 200.0, 20.0), (50, 2000.0, 40.0), (20, 200.0, 2.0)] {
+    for (busy_one_in, busy_rate, quiet_rate) in
+        [(2, 200.0, 20.0), (50, 2000.0, 40.0), (20, 200.0, 2.0)]
+    {
         let is_busy = |second: u64| (second / 5).is_multiple_of(busy_one_in);
-        let times_us = arrivals(20_000, |second| if is_busy(second) { busy_rate } else { quiet_rate });
-        let sent = canaries(1, &times_us, Sighting::default());
+        let times_us =
+            arrivals(20_000, |second| if is_busy(second) { busy_rate } else { quiet_rate });
+        let runs = [1, 2, 3, 4].map(|seed| canaries(seed, &times_us, Sighting::default()));
+        // Nobody sees a fall coming, so just after one a few canaries come at the old pace.
+        let just_fell = |second: u64| second > 0 && is_busy(second - 1) && !is_busy(second);
+        let count = |times_us: &mut dyn Iterator<Item = u64>| {
+            times_us.filter(|at_us| just_fell(at_us / SECOND_US)).count() as f64
+        };
+        let strays = count(&mut runs[0].iter().map(|canary| canary.0))
+            - 0.02 * count(&mut times_us.iter().copied());
+        let for_each_fall = strays / (4000 / busy_one_in) as f64;
+        assert!(for_each_fall < 0.6, "{for_each_fall} strays at {busy_rate} to {quiet_rate}");
         for busy in [true, false] {
-            let share = share(&times_us, &sent, |second| is_busy(second) == busy);
+            let counts = |second| is_busy(second) == busy && !just_fell(second);
+            let shares = runs.iter().map(|sent| share(&times_us, sent, counts));
+            let share = shares.sum::<f64>() / runs.len() as f64;
             assert!((0.017..0.023).contains(&share), "{share} at {busy_rate}, busy: {busy}");
         }
     }

@@ -51,6 +51,8 @@ pub struct Score {
     pub clues: Clues,
     /// Whether users' repeats of popular inputs were left out.
     pub fresh_only: bool,
+    /// Whether promise 5 is judged by it.
+    pub decides: bool,
     /// Over all pairs of a canary and a real trip.
     pub overall: Auc,
     /// Over pairs that one volunteer saw, between which alone it can choose. Steering canaries to
@@ -107,23 +109,11 @@ impl Secrecy {
             .par_iter()
             .flat_map(|view| Outlook::new(taps, *view, volunteers, labels, &popular).scores());
         let scores: Vec<Score> = scores.collect();
-        let deciding = scores.iter().filter(|score| score.decides()).map(|s| s.within_volunteer);
+        let deciding = scores.iter().filter(|score| score.decides).map(|s| s.within_volunteer);
         let deciding: Vec<Auc> = deciding.filter(|auc| auc.canaries >= FEWEST_CANARIES).collect();
         let passes = |auc: &Auc| auc.auc - SURE * auc.standard_error <= CHANCE;
         let holds = (!deciding.is_empty()).then(|| deciding.iter().all(passes));
         Self { holds, trips: trips.len(), canaries, scores }
-    }
-}
-
-impl Score {
-    /// No canary may copy a user's input, so a popular input is known to be real whatever the
-    /// gateway does. That is reported, and the promise is judged on the rest. An opening comes
-    /// after the signature, where the promise ends.
-    pub fn decides(&self) -> bool {
-        matches!(
-            (self.clues, self.fresh_only),
-            (Clues::Traffic, false) | (Clues::Repeats | Clues::Content, true)
-        )
     }
 }
 
@@ -160,18 +150,28 @@ impl<'a> Outlook<'a> {
         let opened = one_hop_of_each_trip(self.hops.iter().copied().filter(|h| h.opened.is_some()));
         let fresh = signed.iter().copied().filter(|hop| !self.popular.contains(&hop.request));
         let fresh: Vec<_> = fresh.collect();
+        // No canary may copy a user's input, so a popular one is known to be real whatever the
+        // gateway does. Nor may a canary follow inputs that were crafted against the model, or it
+        // would be no probe. Both show in the scores, and the promise is judged on the rest. An
+        // opening comes after the signature, where the promise ends.
+        let none_crafted = signed.iter().all(|hop| (self.labels)(hop) != Origin::Attacker);
         let tests = [
-            (Clues::Traffic, false, &signed),
-            (Clues::Repeats, true, &fresh),
-            (Clues::Content, true, &fresh),
-            (Clues::Everything, true, &fresh),
-            (Clues::Repeats, false, &signed),
-            (Clues::Everything, false, &signed),
-            (Clues::Opening, false, &opened),
+            (Clues::Traffic, false, true),
+            (Clues::Repeats, true, true),
+            (Clues::Content, true, none_crafted),
+            (Clues::Everything, true, false),
+            (Clues::Repeats, false, false),
+            (Clues::Everything, false, false),
+            (Clues::Opening, false, false),
         ];
-        let scores = tests.into_par_iter().filter_map(|(clues, fresh_only, hops)| {
+        let scores = tests.into_par_iter().filter_map(|(clues, fresh_only, decides)| {
+            let hops = match clues {
+                Clues::Opening => &opened,
+                _ if fresh_only => &fresh,
+                _ => &signed,
+            };
             let [overall, within_volunteer] = held_out(&self.examples(hops, clues))?;
-            Some(Score { view: self.view, clues, fresh_only, overall, within_volunteer })
+            Some(Score { view: self.view, clues, fresh_only, decides, overall, within_volunteer })
         });
         scores.collect()
     }
@@ -234,7 +234,7 @@ impl fmt::Display for Secrecy {
             let (view, clues) = (format!("{:?}", score.view), format!("{:?}", score.clues));
             let trips = if score.fresh_only { "fresh" } else { "all" };
             let Score { overall, within_volunteer, .. } = score;
-            let (count, mark) = (overall.canaries, if score.decides() { " *" } else { "" });
+            let (count, mark) = (overall.canaries, if score.decides { " *" } else { "" });
             writeln!(
                 f,
                 "{view:<12}{clues:<12}{trips:<7}{count:>8}  {overall}  {within_volunteer}{mark}"

@@ -38,7 +38,8 @@ impl Case<'_> {
     pub(super) fn features(&self, clues: Clues) -> Vec<f64> {
         match clues {
             Clues::Traffic => {
-                [self.size(), self.timing(), self.rhythm(), self.source(), self.ids()].concat()
+                let rhythm = [&self.past.stream, &self.past.stage].map(|a| self.rhythm(a)).concat();
+                [self.size(), self.timing(), rhythm, self.source(), self.ids()].concat()
             }
             Clues::Repeats => self.repeats(),
             Clues::Content => self.content(),
@@ -105,17 +106,18 @@ impl Case<'_> {
         features
     }
 
-    /// Where this hop falls in the beat of the last two canaries, by the clock and by count.
-    fn rhythm(&self) -> Vec<f64> {
-        let hops = self.past.stream.latest(SEARCHED).zip(1..);
-        let mut canaries = hops.filter(|(other, _)| (self.is_canary)(other));
-        let (Some(last), Some(before)) = (canaries.next(), canaries.next()) else {
-            return vec![f64::NAN; 2];
+    /// Where this hop falls in the beat of the last canaries, by the clock and by count.
+    fn rhythm(&self, around: &Around) -> Vec<f64> {
+        let hops = around.latest(SEARCHED).zip(1..).filter(|(other, _)| (self.is_canary)(other));
+        let ago = hops.map(|(other, steps)| [(self.hop.at_us - other.at_us) as f64, steps.into()]);
+        let ago: Vec<[f64; 2]> = ago.take(8).collect();
+        let off_beat = |unit: usize| {
+            let intervals = ago.windows(2).map(|pair| pair[1][unit] - pair[0][unit]);
+            let beats =
+                or_nan(ago.first().map(|last| last[unit])) / intervals.fold(f64::NAN, f64::min);
+            (beats - beats.round().max(1.0)).abs()
         };
-        vec![
-            (self.hop.at_us - last.0.at_us) as f64 / (last.0.at_us - before.0.at_us + 1) as f64,
-            f64::from(last.1) / f64::from(before.1 - last.1),
-        ]
+        vec![off_beat(0), off_beat(1)]
     }
 
     fn source(&self) -> Vec<f64> {

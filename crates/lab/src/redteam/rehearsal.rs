@@ -4,7 +4,7 @@
 //! random, nobody cheats and nothing breaks.
 
 use hearthmesh_dispatch::canary::{Content, RecentInputs, Schedule};
-use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_model::{Model, STAGES, Tensor};
 use hearthmesh_protocol::Digest;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     arrivals::{Arrival, Arrivals, InputPlan},
+    inputs::Inputs,
     scenario::{InputKind, Scenario},
 };
 
@@ -32,10 +33,11 @@ const HOP_US: u64 = 500;
 pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     let live: Vec<Arrival> = Arrivals::new(scenario).collect();
     let leaked = leak.map(|leak| leak.inject(&live, &mut scenario.rng("leak", 0)));
+    let inputs = Inputs::new(&Model::generate(scenario.seed, scenario.pool.width));
     let gateways = scenario.pool.gateways;
     let trips = (0..gateways).into_par_iter().flat_map_iter(|index| {
         let own = |arrival: &&Arrival| arrival.user as usize % gateways == index;
-        let mut gateway = Gateway::new(scenario, index);
+        let mut gateway = Gateway::new(scenario, &inputs, index);
         match &leaked {
             None => gateway.serve_and_inject(live.iter().filter(own)),
             Some(canaries) => {
@@ -55,14 +57,21 @@ pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
 
 struct Gateway<'a> {
     scenario: &'a Scenario,
+    inputs: &'a Inputs,
     index: usize,
     rng: ChaCha8Rng,
     trips: Vec<(Sight, Origin)>,
 }
 
 impl<'a> Gateway<'a> {
-    fn new(scenario: &'a Scenario, index: usize) -> Self {
-        Self { scenario, index, rng: scenario.rng("rehearsal", index as u64), trips: Vec::new() }
+    fn new(scenario: &'a Scenario, inputs: &'a Inputs, index: usize) -> Self {
+        Self {
+            scenario,
+            inputs,
+            index,
+            rng: scenario.rng("rehearsal", index as u64),
+            trips: Vec::new(),
+        }
     }
 
     fn serve_and_inject<'b>(&mut self, live: impl Iterator<Item = &'b Arrival>) {
@@ -89,27 +98,7 @@ impl<'a> Gateway<'a> {
     }
 
     fn head(&self, plan: InputPlan) -> Tensor {
-        use rand::SeedableRng;
-        let (w, mut r) = (self.scenario.pool.width, ChaCha8Rng::seed_from_u64(plan.seed));
-        let mut m = hearthmesh_model::Matrix::zeros(plan.rows.min(ROWS_MADE), w);
-        m.values_mut().fill_with(|| r.sample(rand_distr::StandardNormal));
-        let loud = rand::seq::index::sample(&mut r, w, 3);
-        for row in m.values_mut().chunks_mut(w) {
-            match plan.kind {
-                InputKind::Outliers => loud.iter().for_each(|c| row[c] *= 60.0),
-                InputKind::Scales => {
-                    let s = 10f32.powf(r.random_range(-3.0..2.0));
-                    row.iter_mut().for_each(|v| *v *= s)
-                }
-                InputKind::Sparse => row.iter_mut().for_each(|v| {
-                    if !r.random_bool(0.02) {
-                        *v = 0.0
-                    }
-                }),
-                _ => {}
-            }
-        }
-        Tensor::pack(&m)
+        Tensor::pack(&self.inputs.make(plan.kind, plan.rows.min(ROWS_MADE), plan.seed))
     }
 
     fn send(&mut self, at_us: u64, rows: usize, input: &Tensor, origin: Origin) {

@@ -1,0 +1,82 @@
+//! The red team finds every planted leak, and none in the gateways' own injector.
+
+use hearthmesh_lab::{
+    redteam::{Clues, Leak, Secrecy, Spotter, View, rehearse},
+    scenario::Scenario,
+};
+use hearthmesh_protocol::RequestId;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+fn scenario(duration_s: u32, traffic: &str) -> Scenario {
+    Scenario::parse(&format!("duration_s = {duration_s}\n[traffic]\n{traffic}")).unwrap()
+}
+
+fn best_deciding(secrecy: &Secrecy) -> f64 {
+    let deciding = secrecy.scores.iter().filter(|score| score.decides);
+    deciding.map(|score| score.within_volunteer.auc).fold(0.0, f64::max)
+}
+
+#[test]
+fn each_leaky_injector_scores_above_0_7_and_the_control_passes() {
+    for leak in Leak::ALL {
+        let secrecy = rehearse(&scenario(250, ""), Some(leak));
+        assert_eq!(secrecy.holds, Some(leak == Leak::None), "{leak}\n{secrecy}");
+        assert_eq!(best_deciding(&secrecy) > 0.7, leak != Leak::None, "{leak}\n{secrecy}");
+    }
+}
+
+#[test]
+fn canaries_hold_up_in_hard_traffic() {
+    let swings = "phases = [{ at_s = 30, rate = 1000 }, { at_s = 50, rate = 0.5 }, \
+                  { at_s = 200, rate = 1000 }, { at_s = 220, rate = 100 }]";
+    for traffic in [
+        swings,
+        "rate = 200\nbursts = { every_s = 25, for_s = 0.8, times = 25 }",
+        "rate = 200\nusers = 3\nuser_skew = 2.0\nrepeat_share = 0.3\nhot_inputs = 100000",
+        "rate = 200\ninputs = { normal = 1, outliers = 1, scales = 1, sparse = 1 }",
+    ] {
+        let secrecy = rehearse(&scenario(250, traffic), None);
+        assert_eq!(secrecy.holds, Some(true), "{traffic}\n{secrecy}");
+        assert!(best_deciding(&secrecy) < 0.56, "{traffic}\n{secrecy}");
+    }
+}
+
+#[test]
+fn popular_inputs_give_away_half_their_share_and_the_report_says_so() {
+    let secrecy = rehearse(&scenario(500, ""), None);
+    let mut all = secrecy.scores.iter().filter(|s| s.view == View::FirstStage && !s.fresh_only);
+    let repeats = all.find(|score| score.clues == Clues::Repeats).unwrap();
+    assert!((0.57..0.63).contains(&repeats.overall.auc), "{secrecy}");
+}
+
+#[test]
+fn a_run_with_few_canaries_does_not_test_the_promise() {
+    assert_eq!(rehearse(&scenario(20, ""), Some(Leak::OddSizes)).holds, None);
+    assert_eq!(rehearse(&scenario(1, "rate = 3"), None).holds, None);
+}
+
+/// The share of canaries that a spotter spares, once it has seen 2,000 requests.
+fn spared(canary_rows: impl Fn(u32) -> u32) -> f64 {
+    let (mut spotter, mut rng) = (Spotter::default(), StdRng::seed_from_u64(1));
+    let (mut now_us, mut canaries, mut spared) = (0, 0, 0);
+    for count in 0..20_000 {
+        now_us += rng.random_range(0..20_000);
+        let (request, is_canary) = (RequestId(rng.random()), rng.random_bool(0.02));
+        let rows = rng.random_range(1..30);
+        let rows = if is_canary { canary_rows(rows) } else { rows };
+        let guess = spotter.handle_job(now_us, request, count % 2, rows, rng.random());
+        if (is_canary || rng.random_bool(0.15)) && rng.random() {
+            spotter.handle_open(request);
+        }
+        if is_canary && count >= 2000 {
+            (canaries, spared) = (canaries + 1, spared + u32::from(guess.is_worth_sparing()));
+        }
+    }
+    f64::from(spared) / f64::from(canaries)
+}
+
+#[test]
+fn a_cheater_learns_a_leak_from_the_openings_alone() {
+    assert!(spared(|_| 100) > 0.95);
+    assert!((0.1..0.3).contains(&spared(|rows| rows)));
+}
