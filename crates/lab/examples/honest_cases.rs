@@ -1,0 +1,99 @@
+//! What the judge does about a pool that is entirely honest, with real arithmetic for every hop.
+//!
+//! Each case costs trusted CPU, so there should be next to none. Escorts are tried on the same
+//! inputs, since they must stay inside the bound like anyone else.
+//!
+//! `cargo run --release -p hearthmesh-lab --example honest_cases -- [AUDITS]`
+
+use hearthmesh_judge::{Judge, Reader, dithered};
+use hearthmesh_lab::{inputs::Inputs, scenario::InputKind};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use hearthmesh_protocol::{
+    Address, Audit, Batch, BatchId, Cause, Enrolment, Finding, Findings, Outcome, PoolSecret,
+    PublicKey, Report, RequestId, Stage, Terms, VolunteerId,
+};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+const WIDTH: usize = 256;
+const PIPELINES: usize = 10;
+
+struct Pool {
+    model: Model,
+    reader: Reader,
+    machines: Vec<Arithmetic>,
+}
+
+fn main() {
+    use InputKind::{Crafted, Normal, Outliers, Scales, Sparse};
+    let audits = std::env::args().nth(1).map_or(20_000, |count| count.parse().expect("a count"));
+    let (model, rng) = (Model::generate(1, WIDTH), &mut ChaCha8Rng::seed_from_u64(1));
+    let inputs = Inputs::new(&model);
+    let machines = (0..PIPELINES * STAGES).map(|index| {
+        let class = Class::ALL[(index / STAGES + index % STAGES * 2) % Class::ALL.len()];
+        if rng.random_ratio(1, 5) {
+            Arithmetic::noisiest(class)
+        } else {
+            Arithmetic::draw(class, rng)
+        }
+    });
+    let reader = Reader::new(&PoolSecret([1; 32]), WIDTH);
+    let pool = Pool { machines: machines.collect(), model, reader };
+
+    let all = [Normal, Outliers, Scales, Sparse, Crafted];
+    for kinds in all.chunks(1).chain([&all[..]]) {
+        let audited = (0..audits).into_par_iter().map(|seed| {
+            let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+            let kind = *kinds.choose(rng).expect("not empty");
+            pool.audit(inputs.make(kind, rng.random_range(1..=3), seed), rng)
+        });
+        let (audited, escort_drifts): (Vec<_>, Vec<_>) = audited.unzip();
+        let mut judge = Judge::default();
+        let reports = pool.enrolments().chain(audited.into_iter().map(Report::Audit));
+        for (report, sequence) in reports.zip(1..) {
+            let id = BatchId { gateway: 0, incarnation: 1, sequence };
+            judge.apply(&Batch { id, time_ms: 0, entropy: [0; 32], reports: vec![report] });
+        }
+        let escort_drift = escort_drifts.into_iter().fold(0.0, f32::max);
+        println!("{kinds:?}: {:?}; worst drift of an escort {escort_drift:.2}", judge.tally());
+    }
+}
+
+impl Pool {
+    fn enrolments(&self) -> impl Iterator<Item = Report> {
+        self.machines.iter().enumerate().map(|(index, machine)| {
+            let stage = Stage::at(index % STAGES).expect("a remainder");
+            Report::Enrol(Enrolment {
+                terms: Terms { serial: index as u64, stage, index: None, escorts: None },
+                key: PublicKey([index as u8; 32]),
+                class: machine.class,
+                address: Address::Tcp(String::new()),
+            })
+        })
+    }
+
+    /// Sends `x` through a pipeline. Also gives the drift of an escort in place of its first stage.
+    fn audit(&self, mut x: Matrix, rng: &mut impl Rng) -> (Audit, f32) {
+        let (first, request) = (rng.random_range(0..PIPELINES) * STAGES, RequestId(rng.random()));
+        let (block, class) = (self.model.block(0), self.machines[first].class);
+        let escorted = block.measure(&x, &dithered(&*block, class, &x, rng), class);
+
+        let (mut hops, mut before) = (Vec::new(), None);
+        for stage in Stage::all() {
+            let block = self.model.block(stage.position());
+            let machine = &self.machines[first + stage.position()];
+            let y = block.run(&x, machine);
+            let measured = block.measure(&x, &y, machine.class);
+            assert_eq!(measured.beyond, None, "an honest hop left the bound");
+            let (reading, residual) =
+                self.reader.read(request, (&x, &y), &measured, before.as_ref());
+            hops.push(Finding { stage, outcome: Outcome::Within(reading) });
+            (x, before) = (y, Some(residual));
+        }
+        let route = std::array::from_fn(|position| VolunteerId((first + position) as u32));
+        let findings = Findings { hops, ..Findings::default() };
+        let audit = Audit { request, route, cause: Cause::Drawn, repeat: false, findings };
+        (audit, escorted.beyond.map_or(escorted.level, |beyond| beyond.drift))
+    }
+}
