@@ -19,3 +19,4 @@ pub mod record;
 pub mod redteam;
 pub mod report;
 pub mod scenario;
+pub mod simulate;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Class, format::Format};
 
 /// A class, and the choices that kernels of that class are free to make.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Arithmetic {
     /// The precisions.
     pub class: Class,
@@ -22,7 +22,7 @@ pub struct Arithmetic {
 }
 
 /// The order of a dot product's terms.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Order {
     /// First to last.
@@ -37,7 +37,7 @@ pub enum Order {
 
 /// How much of a block runs without storing values in the class's type. Each level includes those
 /// before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fusion {
     /// Even the squares, their mean and its root are stored: the formula typed as it is written.

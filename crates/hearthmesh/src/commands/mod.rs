@@ -15,6 +15,7 @@ mod remote;
 mod revoke;
 mod score;
 mod self_test;
+mod simulate;
 mod standing;
 mod token;
 mod up;
@@ -69,6 +70,8 @@ pub enum Command {
     Verdicts(verdicts::Args),
     /// Recheck a verdict offline
     Evidence(evidence::Args),
+    /// Run a scenario in virtual time, with the same routing and deciding code
+    Simulate(simulate::Args),
     /// Score recorded hops against the noise bound
     Score(score::Args),
     #[command(subcommand, hide = true)]
@@ -107,6 +110,7 @@ impl Command {
             Self::Restore(args) => backup::restore(args),
             Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
+            Self::Simulate(args) => simulate::run(args),
             Self::Score(args) => score::run(args),
             Self::RedTeam(args) => red_team::run(args),
         }

@@ -65,6 +65,11 @@ impl Tamperer {
         &self.direction
     }
 
+    /// Takes other randomness from now on, but keeps its direction.
+    pub fn reseed(&mut self, seed: u64) {
+        self.rng = ChaCha8Rng::seed_from_u64(seed);
+    }
+
     /// Keeps an honest output for `replay`. A cheater with that attack calls it on hops it spares.
     pub fn remember(&mut self, honest: &Matrix) {
         self.earlier.insert(honest.rows(), honest.clone());

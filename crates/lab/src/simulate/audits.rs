@@ -1,0 +1,97 @@
+//! Auditors: they gather a trip's tensors by the production rule, and score each hop.
+
+use hearthmesh_dispatch::{Ask, AuditOrder, Gathering};
+use hearthmesh_protocol::{Findings, StageSet};
+
+use super::{
+    agenda::{MS, SECOND},
+    career::Career,
+    trips::Trip,
+    volunteers::Volunteers,
+    world::{Chore, World},
+};
+use crate::cheater::Reply;
+
+/// How long an auditor waits for a volunteer that says nothing.
+const OPENING_DEADLINE_US: u64 = 2 * SECOND;
+/// An audit's own time, beside its rows', at a width of 256.
+const AUDIT_US: u64 = MS;
+const ROW_US: f64 = 10.0;
+
+impl World<'_> {
+    pub fn has_auditor(&self) -> bool {
+        self.auditors.contains(&0)
+    }
+
+    pub fn start_audits(&mut self, index: usize) {
+        while let Some(order) = self.gateways[index].dispatcher.poll_audit() {
+            let (takes_us, findings) = self.audit(index, &order);
+            let ended = Chore::Findings(Box::new((order, findings)));
+            self.plan(index, self.agenda.now_us() + takes_us, ended);
+        }
+    }
+
+    /// What an auditor will find, and how long that takes.
+    fn audit(&mut self, index: usize, order: &AuditOrder) -> (u64, Option<Findings>) {
+        let (has_auditor, gateway) = (self.has_auditor(), &mut self.gateways[index]);
+        let Some(trip) = gateway.trips.get_mut(order.serial).filter(|_| has_auditor) else {
+            return (OPENING_DEADLINE_US, None);
+        };
+        let holds_ends = order.serial >= gateway.dispatcher.finished_below();
+        let mut gathering = Gathering::new(order.scope, trip.ran.into(), holds_ends, holds_ends);
+        let (mut asks, mut takes_us, mut round_us) = (gathering.first_asks(), AUDIT_US, 0);
+        while !asks.is_empty() {
+            let mut failed = StageSet::NONE;
+            for ask in asks {
+                let (wait_us, input, output) = open(&self.volunteers, &mut self.careers, trip, ask);
+                round_us = round_us.max(wait_us);
+                if !gathering.handle_opening(ask, input, output) {
+                    failed.insert(ask.stage);
+                }
+            }
+            takes_us += std::mem::take(&mut round_us);
+            asks = failed.iter().flat_map(|stage| gathering.ask_around(stage)).collect();
+        }
+
+        let seen = order.scope.hops.iter().filter(|stage| gathering.can_recompute(*stage));
+        let (seen, hands): (StageSet, _) = (seen.collect(), self.volunteers.hands(trip));
+        let hops = self.bench.examine(trip, &hands, (order.scope, seen), &mut self.careers);
+        let recomputed = seen.iter().count();
+        self.scorecard.hops_recomputed += recomputed as u64;
+        let row_us = ROW_US * (self.scenario.pool.width as f64 / 256.0).powi(2);
+        takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
+        let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
+        (takes_us, Some(Findings { hops, unopened, withheld }))
+    }
+
+    pub fn end_audit(&mut self, index: usize, order: &AuditOrder, findings: Option<Findings>) {
+        let findings = findings.filter(|_| self.has_auditor());
+        let (gateway, now_ms) = (&mut self.gateways[index], self.agenda.now_ms());
+        let conclusion = gateway.dispatcher.handle_findings(now_ms, order, findings);
+        if let Some(trip) = gateway.trips.get_mut(order.serial).filter(|_| conclusion.tainted) {
+            trip.alterations.iter().for_each(|it| self.careers[it.career].handle_taint(trip));
+        }
+        match (order.gate.is_empty(), conclusion.tainted) {
+            (true, _) => {}
+            (false, true) => self.retry(index, order.serial),
+            (false, false) => self.answer(index, order.serial),
+        }
+    }
+}
+
+/// How long a volunteer takes to answer, and whether it shows the input and output that it signed.
+fn open(
+    volunteers: &Volunteers,
+    careers: &mut [Career],
+    trip: &Trip,
+    ask: Ask,
+) -> (u64, bool, bool) {
+    let position = ask.stage.position();
+    let volunteer = &volunteers[trip.route[position]];
+    if !volunteer.answers() {
+        return (if volunteer.is_dead() { 0 } else { OPENING_DEADLINE_US }, false, false);
+    }
+    let reply = volunteer.career.map_or(Reply::Show, |it| careers[it].handle_open(trip.request));
+    let shows = volunteer.holds(trip.hop_numbers[position]) && reply != Reply::Withhold;
+    (2 * volunteer.delay_us, shows && ask.input, shows && ask.output && reply != Reply::Lie)
+}

@@ -1,0 +1,201 @@
+//! One cheater: the lab's mind and tools, and the count of its requests for promise 2.
+
+use std::collections::VecDeque;
+
+use hearthmesh_protocol::RequestId;
+
+use super::{Stock, agenda::SECOND, trips::Trip, volunteers::Volunteers, world::TRAFFIC_BEGINS_US};
+use crate::{
+    attack::Tamperer,
+    cast,
+    cheater::{Cheater, Move, Reply, Sighting, shared_secret},
+    deadline::{Deadline, SHARE},
+    redteam::Spotter,
+    report::CheaterReport,
+    scenario::{Attack, CheaterPlan, Evasion, Scenario, Schedule},
+};
+
+/// Hops are counted this long after, by when nothing more can become of them.
+const UNCOUNTED_MAX: usize = 4_096;
+
+pub struct Career {
+    mind: Cheater,
+    spotter: Option<Spotter>,
+    pub tamperer: Tamperer,
+    /// Its latest hops, the last of which has the number `report.carried - 1`.
+    uncounted: VecDeque<Entry>,
+    deadline: Deadline,
+    /// Whether each request at full strength has been beyond the bound with a chance of 5%.
+    by_chance: bool,
+    first_altered: Option<u64>,
+    /// Trusted answers that it and its partner altered side by side.
+    pub spoilt_together: u64,
+    report: CheaterReport,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    counts: bool,
+    at_full_strength: bool,
+    beyond: bool,
+    /// Both holders of one of its tensors would withhold it, which counts as stopped unless a user
+    /// is left trusting the answer.
+    hidden: bool,
+    trusted: bool,
+}
+
+/// The circumstances of a hop.
+pub struct Visit {
+    pub now_us: u64,
+    pub gateway: u16,
+    /// The position of its partner, if that is on the route.
+    pub partner: Option<usize>,
+    /// Whether promise 2 counts it, as far as is known yet.
+    pub counts: bool,
+}
+
+/// The trip ends up reported as unverified, so it counts for no cheater.
+pub fn write_off(careers: &mut [Career], volunteers: &Volunteers, trip: &Trip) {
+    for index in trip.route.iter().filter_map(|id| volunteers[*id].career) {
+        careers[index].amend(trip, |entry| entry.counts = false);
+    }
+}
+
+impl Career {
+    pub fn new(scenario: &Scenario, plan: &CheaterPlan, stock: &Stock) -> Self {
+        let (secret, name) = (shared_secret(scenario, plan), plan.volunteer);
+        let arithmetic = cast::machine(scenario, name).arithmetic;
+        let guesses = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::Drop);
+        let picky =
+            [Evasion::StopWhenWatched, Evasion::ToldCanaries].iter().any(|it| plan.evades(*it));
+        let picky = picky || guesses || plan.only_when_adjacent;
+        Self {
+            mind: Cheater::new(plan.clone(), secret),
+            spotter: guesses.then(Spotter::default),
+            tamperer: Tamperer::new(stock.model(), name.stage.position(), arithmetic, secret),
+            uncounted: VecDeque::new(),
+            deadline: Deadline::default(),
+            by_chance: plan.schedule == Schedule::Random && plan.share >= SHARE && !picky,
+            first_altered: None,
+            spoilt_together: 0,
+            report: CheaterReport {
+                volunteer: name,
+                attack: plan.attack,
+                carried: 0,
+                altered: 0,
+                flagged_after_requests: None,
+                flagged_at_s: None,
+                corrupt_answers: 0,
+            },
+        }
+    }
+
+    pub fn plan(&self) -> &CheaterPlan {
+        self.mind.plan()
+    }
+
+    pub fn has_altered(&self) -> bool {
+        self.first_altered.is_some()
+    }
+
+    pub fn handle_hop(&mut self, trip: &Trip, visit: Visit) -> Move {
+        let (plan, request, input) = (self.mind.plan(), trip.request, trip.job.input);
+        let guess = self.spotter.as_mut().map(|spotter| {
+            spotter.handle_job(visit.now_us, request, visit.gateway, input.rows as u32, input.seed)
+        });
+        let suspect = match guess {
+            _ if plan.evades(Evasion::ToldCanaries) => trip.job.cargo.canary,
+            Some(guess) if plan.evades(Evasion::Drop) => guess.is_canary(),
+            guess => guess.is_some_and(|guess| guess.is_worth_sparing()),
+        };
+        let position = plan.volunteer.stage.position();
+        let partner_adjacent = visit.partner.is_some_and(|at| at.abs_diff(position) == 1);
+        let partner_altered = (visit.partner.filter(|at| *at < position))
+            .map(|at| trip.alterations.iter().any(|altered| altered.position == at));
+        let now_s = visit.now_us.saturating_sub(TRAFFIC_BEGINS_US) as f64 / SECOND as f64;
+        let grown = now_s >= plan.from_s + plan.ramp_s;
+        let entry = Entry {
+            counts: visit.counts && self.report.flagged_at_s.is_none(),
+            at_full_strength: grown && plan.until_s.is_none_or(|until_s| now_s < until_s),
+            hidden: partner_adjacent && plan.evades(Evasion::Withhold),
+            ..Entry::default()
+        };
+        self.report.carried += 1;
+        self.uncounted.push_back(entry);
+        self.count_all_but(UNCOUNTED_MAX);
+        self.mind.handle_request(&Sighting {
+            now_s,
+            request,
+            partner_adjacent,
+            partner_altered,
+            suspect,
+        })
+    }
+
+    /// It altered the hop that it has just decided on.
+    pub fn handle_altered(&mut self, beyond: bool) {
+        self.report.altered += 1;
+        self.first_altered.get_or_insert(self.report.carried - 1);
+        let entry = self.uncounted.back_mut().expect("it was just entered");
+        entry.beyond = beyond;
+        self.by_chance &= !entry.at_full_strength || (beyond && !entry.hidden);
+    }
+
+    pub fn handle_open(&mut self, request: RequestId) -> Reply {
+        self.spotter.iter_mut().for_each(|spotter| spotter.handle_open(request));
+        self.mind.handle_open(request)
+    }
+
+    /// An answer that it altered reached its user.
+    pub fn handle_answer(&mut self, trip: &Trip, audited: bool, calm: bool) {
+        self.report.corrupt_answers += 1;
+        self.amend(trip, |entry| entry.trusted = audited);
+        let next = self.plan().volunteer.stage.position() + 1;
+        let partner = self.plan().partner.map(|name| name.stage.position());
+        let together =
+            partner == Some(next) && trip.alterations.iter().any(|it| it.position == next);
+        let grown = self.uncounted.back().is_some_and(|entry| entry.at_full_strength);
+        self.spoilt_together += u64::from(together && grown && audited && calm);
+    }
+
+    pub fn handle_taint(&mut self, trip: &Trip) {
+        self.amend(trip, |entry| entry.trusted = false);
+    }
+
+    /// Readers can see its verdict from now on.
+    pub fn handle_verdict(&mut self, now_s: f64) {
+        self.report.flagged_at_s = Some(now_s);
+        self.report.flagged_after_requests = self.first_altered.map(|it| self.report.carried - it);
+    }
+
+    /// Its report, and promise 2's count.
+    pub fn conclude(&mut self) -> (CheaterReport, &Deadline) {
+        self.count_all_but(0);
+        let mut report = self.report.clone();
+        let since_first_altered = report.flagged_after_requests;
+        report.flagged_after_requests =
+            since_first_altered.map(|it| self.deadline.elapsed().unwrap_or(it));
+        (report, &self.deadline)
+    }
+
+    /// Whether the promise on colluders states a time for catching it.
+    pub fn pushes_hard(&self) -> bool {
+        self.plan().attack == Attack::Steer && self.plan().strength >= 0.3
+    }
+
+    fn amend(&mut self, trip: &Trip, edit: impl FnOnce(&mut Entry)) {
+        let number = trip.hop_numbers[self.plan().volunteer.stage.position()];
+        let first = self.report.carried - self.uncounted.len() as u64;
+        let place = u64::from(number).checked_sub(first);
+        place.and_then(|place| self.uncounted.get_mut(place as usize)).map(edit);
+    }
+
+    fn count_all_but(&mut self, latest: usize) {
+        let ready = self.uncounted.len().saturating_sub(latest);
+        for entry in self.uncounted.drain(..ready).filter(|entry| entry.counts) {
+            let stopped = entry.hidden && !entry.trusted;
+            let at_risk = self.by_chance && entry.at_full_strength;
+            self.deadline.handle_request(entry.beyond && !stopped, at_risk);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The shell around each gateway's [`Dispatcher`]: users' requests, canaries and chores.
+
+use std::collections::VecDeque;
+
+use hearthmesh_dispatch::{
+    Cargo, Config, Dispatcher,
+    canary::{Content, RecentInputs, Schedule},
+};
+use hearthmesh_protocol::{Batch, PoolSecret, Roster, VolunteerId, digest_of};
+use rand::Rng;
+
+use super::{
+    Scores,
+    trips::{Job, Trips},
+    world::{Chore, Event, GatewayId, World},
+};
+use crate::{
+    arrivals::InputPlan,
+    scenario::{InputKind, PoolPlan},
+};
+
+pub struct Gateway {
+    pub id: GatewayId,
+    pub dispatcher: Dispatcher,
+    pub trips: Trips,
+    /// Requests for which there is no route yet, each with whom to avoid.
+    pub waiting: VecDeque<(Job, Vec<VolunteerId>)>,
+    /// Batches that are not saved yet, oldest first. They are on its disk.
+    pub spool: VecDeque<Batch>,
+    pub is_saving: bool,
+    /// When it next looks for a batch to seal.
+    pub seal_at_ms: u64,
+    /// It has tried its links to all volunteers with lower ids.
+    pub met_below: u32,
+    /// How many faults are in force on it.
+    pub harms: u32,
+    /// What came up while it was frozen or cut off.
+    pub deferred: Vec<Chore>,
+    /// Promises 2 and 4 hold for it from this time on.
+    pub calm_from_us: u64,
+    recent: RecentInputs,
+    schedule: Schedule,
+    content: Content,
+    /// Of the last live request. Stands in for `content` where no tensors are made.
+    latest_kind: InputKind,
+}
+
+impl Gateway {
+    pub fn new(id: GatewayId, pool: &PoolPlan, secret: &PoolSecret, roster: Roster) -> Self {
+        let seed = |purpose| digest_of(purpose, &(secret.0, id.index, id.life));
+        let config = Config {
+            gateway: id.index,
+            gateways: pool.gateways,
+            incarnation: id.life.into(),
+            verification: pool.verification,
+            seed: seed("dispatcher"),
+        };
+        Self {
+            id,
+            dispatcher: Dispatcher::new(config, roster),
+            trips: Trips::default(),
+            waiting: VecDeque::new(),
+            spool: VecDeque::new(),
+            is_saving: false,
+            seal_at_ms: u64::MAX,
+            met_below: 0,
+            harms: 0,
+            deferred: Vec::new(),
+            calm_from_us: 0,
+            recent: RecentInputs::default(),
+            schedule: Schedule::new(seed("schedule")),
+            content: Content::new(seed("content"), pool.width),
+            latest_kind: InputKind::Normal,
+        }
+    }
+}
+
+impl World<'_> {
+    /// Sets a new gateway going.
+    pub fn open_gateway(&mut self, index: usize) {
+        let (now_ms, has_auditor) = (self.agenda.now_ms(), self.has_auditor());
+        self.gateways[index].dispatcher.handle_auditors(now_ms, has_auditor);
+        self.meet_volunteers(index);
+        self.plan(index, 0, Chore::Progress);
+    }
+
+    pub fn plan(&mut self, index: usize, at_us: u64, chore: Chore) {
+        self.agenda.at(at_us, Event::Gateway(self.gateways[index].id, chore));
+    }
+
+    /// A gateway that answers, at random.
+    pub fn any_gateway(&mut self) -> Option<usize> {
+        let count = self.gateways.len();
+        let first = self.rng.random_range(0..count);
+        (first..count).chain(0..first).find(|index| self.gateways[*index].harms == 0)
+    }
+
+    /// A user sends a request.
+    pub fn send(&mut self, mut job: Job) {
+        let Some(index) = self.any_gateway() else { return self.fail(&job) };
+        if self.scenario.pool.verification {
+            self.inject_canary(index);
+            let (gateway, input) = (&mut self.gateways[index], job.input);
+            let mut hash = [0; 32];
+            hash[..8].copy_from_slice(&input.seed.to_le_bytes());
+            let sighting = gateway.recent.note(&hash);
+            job.cargo.repeat = sighting.is_repeat();
+            gateway.schedule.handle_arrival(self.agenda.now_us(), input.rows as u32, sighting);
+            match self.settings.scores {
+                Scores::Real => gateway.content.observe(&self.bench.tensor(&input), sighting),
+                Scores::Pooled if input.kind == InputKind::Crafted => {}
+                Scores::Pooled => gateway.latest_kind = input.kind,
+            }
+            self.plan_canary(index);
+        }
+        self.start_trip(index, job, Vec::new());
+    }
+
+    pub fn handle_chore(&mut self, id: GatewayId, chore: Chore) {
+        let index = usize::from(id.index);
+        let gateway = &mut self.gateways[index];
+        if gateway.id != id {
+            return;
+        }
+        if gateway.harms > 0 {
+            return gateway.deferred.push(chore);
+        }
+        match chore {
+            Chore::End(serial, ending) => self.end_trip(index, serial, ending),
+            Chore::Canary => self.inject_canary(index),
+            Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
+            Chore::Progress => self.report_progress(index),
+            Chore::Seal => self.seal(index),
+            Chore::Saved => self.save(index),
+        }
+        self.start_audits(index);
+        self.plan_seal(index);
+    }
+
+    fn plan_canary(&mut self, index: usize) {
+        if let Some(due_us) = self.gateways[index].schedule.next_due_us() {
+            self.plan(index, due_us, Chore::Canary);
+        }
+    }
+
+    fn inject_canary(&mut self, index: usize) {
+        let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
+        let Some(plan) = gateway.schedule.poll(now_us) else { return };
+        let (kind, rows) = (gateway.latest_kind, plan.rows as usize);
+        let mut job = Job {
+            due_us: now_us,
+            input: InputPlan { kind, rows, seed: self.bench.secret_number(), hot: None },
+            made: None,
+            cargo: Cargo { canary: true, repeat: plan.sighting.is_repeat() },
+            tries: 0,
+        };
+        if self.settings.scores == Scores::Real {
+            let canary = gateway.content.make(plan);
+            (job.input.rows, job.cargo.repeat) = (canary.input.rows(), !canary.fresh);
+            job.made = Some(canary.input.unpack().into());
+        }
+        self.scorecard.requests.canaries += 1;
+        self.plan_canary(index);
+        self.start_trip(index, job, Vec::new());
+    }
+}

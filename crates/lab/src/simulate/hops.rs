@@ -1,0 +1,113 @@
+//! A trip on its way through the volunteers.
+//!
+//! Honest volunteers that no fault can hit are passed in one step, so most trips cost one event.
+
+use hearthmesh_model::STAGES;
+use hearthmesh_protocol::Route;
+
+use super::{
+    agenda::SECOND,
+    career::Visit,
+    scores::Made,
+    trips::{Ending, TripId},
+    world::{Chore, Event, World},
+};
+use crate::{cheater::Move, scenario::Attack};
+
+/// A gateway waits this long for a trip of which it hears nothing. A real one learns how long.
+const OVERDUE_US: u64 = SECOND;
+
+impl World<'_> {
+    /// Sends a new trip to its first stage.
+    pub fn set_out(&mut self, id: TripId, route: Route) {
+        let first = &self.volunteers[route[0]];
+        let arrives_us = self.agenda.now_us() + first.delay_us;
+        match self.hop_by_hop || first.career.is_some() {
+            true => self.agenda.at(arrives_us, Event::Hop(id, 0)),
+            false => self.pass_on(id, 0, arrives_us),
+        }
+    }
+
+    /// The trip has just reached the stage at `position`.
+    pub fn travel(&mut self, id: TripId, position: usize) {
+        let gateway = &mut self.gateways[usize::from(id.gateway.index)];
+        let trip = gateway.trips.get_mut(id.serial).filter(|_| gateway.id == id.gateway);
+        let Some(trip) = trip else { return };
+        let (volunteer, overdue_us) =
+            (&self.volunteers[trip.route[position]], trip.sent_us + OVERDUE_US);
+        // The sender can tell that a process is dead, but not that it is frozen or cut off.
+        if volunteer.is_dead() {
+            return self.end_at(id, 0, Ending::FellOut(position.saturating_sub(1) as u8));
+        }
+        if !volunteer.answers() {
+            // The gateway pings an overdue trip's volunteers.
+            self.agenda.at(overdue_us, Event::Notice(trip.route[position]));
+            return self.end_at(id, overdue_us, Ending::Overdue);
+        }
+        let Some(index) = volunteer.career else {
+            return self.pass_on(id, position, self.agenda.now_us());
+        };
+
+        trip.hop_numbers[position] = volunteer.served;
+        let now_us = self.agenda.now_us();
+        let counts = gateway.calm_from_us <= now_us
+            && gateway.dispatcher.is_audited(self.agenda.now_ms(), id.serial);
+        let career = &mut self.careers[index];
+        let partner = career.plan().partner.map(|name| name.stage.position());
+        let partner = partner
+            .filter(|at| Some(self.volunteers[trip.route[*at]].name) == career.plan().partner);
+        let visit = Visit { now_us, gateway: id.gateway.index, partner, counts };
+        match career.handle_hop(trip, visit) {
+            Move::Behave => {}
+            Move::Drop => {
+                self.volunteers[trip.route[position]].served += 1;
+                return self.end_at(id, overdue_us, Ending::Overdue);
+            }
+            Move::Alter(strength) => {
+                let hands = self.volunteers.hands(trip);
+                let Made { beyond, finite } =
+                    self.bench.alter(trip, &hands, (index, &mut self.careers), strength);
+                let career = &mut self.careers[index];
+                career.handle_altered(beyond);
+                // The next stage refuses a bad receipt, and sends back what is not finite.
+                let ending = match career.plan().attack {
+                    Attack::BadReceipt => Some(Ending::FellOut(position as u8)),
+                    _ if !finite => {
+                        Some(Ending::Returned { ran: position as u8 + 1, whole: false })
+                    }
+                    _ => None,
+                };
+                if let Some(ending) = ending {
+                    let next = trip.route.get(position + 1);
+                    let detour_us = next.map_or(0, |next| 2 * self.volunteers[*next].delay_us);
+                    let volunteer = &mut self.volunteers[trip.route[position]];
+                    let left_us = volunteer.serve(now_us, trip.job.input.rows);
+                    return self.end_at(id, left_us + detour_us, ending);
+                }
+            }
+        }
+        self.pass_on(id, position, now_us);
+    }
+
+    /// Lets the stage at `from` serve the trip, and then all who need no event of their own.
+    fn pass_on(&mut self, id: TripId, from: usize, mut at_us: u64) {
+        let gateway = &mut self.gateways[usize::from(id.gateway.index)];
+        let trip = gateway.trips.get_mut(id.serial).expect("it is under way");
+        for position in from..STAGES {
+            let volunteer = &mut self.volunteers[trip.route[position]];
+            if position > from {
+                at_us += volunteer.delay_us;
+                if self.hop_by_hop || volunteer.career.is_some() {
+                    return self.agenda.at(at_us, Event::Hop(id, position as u8));
+                }
+            }
+            trip.hop_numbers[position] = volunteer.served;
+            at_us = volunteer.serve(at_us, trip.job.input.rows);
+        }
+        self.end_at(id, at_us, Ending::Returned { ran: STAGES as u8, whole: true });
+    }
+
+    fn end_at(&mut self, id: TripId, at_us: u64, ending: Ending) {
+        self.agenda.at(at_us, Event::Gateway(id.gateway, Chore::End(id.serial, ending)));
+    }
+}

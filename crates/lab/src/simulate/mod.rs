@@ -1,0 +1,98 @@
+//! A whole pool in virtual time, with no sockets. See `docs/simulator.md`.
+//!
+//! Gateways decide with the production [`Dispatcher`](hearthmesh_dispatch::Dispatcher), and the
+//! ledger with the production [`Judge`](hearthmesh_judge::Judge). What is modelled is the rest:
+//! links, disks, Raft, and the time that work takes.
+//!
+//! Invariant: a run is a function of its scenario and its [`Settings`].
+
+mod agenda;
+mod audits;
+mod career;
+mod gateways;
+mod hops;
+mod injuries;
+mod ledger;
+mod scorecard;
+mod scores;
+mod trips;
+mod verifiers;
+mod volunteers;
+mod world;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use hearthmesh_judge::{Budget, Tally};
+use hearthmesh_protocol::Name;
+use serde::Serialize;
+
+pub use self::scores::{Scores, Stock};
+use self::world::World;
+use crate::{report::Report, scenario::Scenario};
+
+/// What decides a run, beside its scenario.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Stands for all the pool's secrets: draws, routes, ids, deals, canaries and dither.
+    pub secret_seed: u64,
+    /// Where audited hops get their scores.
+    pub scores: Scores,
+    /// The judge's budget. Only experiments change it.
+    pub budget: Budget,
+    /// For experiments: the chance that an audit takes an honest hop for a hit.
+    pub glitch_rate: f64,
+    /// For experiments: ends the traffic once every cheater is flagged.
+    pub until_caught: bool,
+}
+
+/// One run's report.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Run {
+    /// What a drill would report too.
+    #[serde(flatten)]
+    pub report: Report,
+    /// With the scenario and `scores`, this repeats the run exactly.
+    pub secret_seed: u64,
+    /// Whether every audited hop was really computed, or drawn from a pool of such hops.
+    pub scores: Scores,
+    /// What the judge saw and did.
+    pub judge: Tally,
+    /// The pairs with a cheater in them that were kept apart at the end, upstream first.
+    pub separated: Vec<[Name; 2]>,
+}
+
+impl Settings {
+    /// The pool as it is in production.
+    pub fn new(secret_seed: u64, scores: Scores) -> Self {
+        Self {
+            secret_seed,
+            scores,
+            budget: Budget::default(),
+            glitch_rate: 0.0,
+            until_caught: false,
+        }
+    }
+}
+
+/// Runs `scenario` once. `stock` has to be of the scenario's width.
+pub fn run(scenario: &Scenario, stock: &Stock, settings: Settings) -> Run {
+    World::new(scenario, stock, settings).run()
+}
+
+/// `job` of each number below `count`, on every core, in order.
+///
+/// Not on rayon's threads: a run waits for the [`Stock`], which needs those.
+pub fn in_parallel<T: Send>(count: usize, job: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        numbers.take_while(|number| *number < count).map(|number| (number, job(number))).collect()
+    };
+    let mut done: Vec<(usize, T)> = std::thread::scope(|scope| {
+        let threads = rayon::current_num_threads().min(count);
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn::<_, Vec<_>>(work)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("a run ends well")).collect()
+    });
+    done.sort_unstable_by_key(|(number, _)| *number);
+    done.into_iter().map(|(_, result)| result).collect()
+}

@@ -1,0 +1,271 @@
+//! What users got, kept as counts so that a run of any length fits in memory, and the report.
+//!
+//! Invariant: a promise that the run did not put to the test is never reported as kept. Raft is not
+//! simulated and no classifier is trained, so promises 3 and 5 are left to drills.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_protocol::{Name, VolunteerId};
+
+use super::{
+    Run,
+    agenda::{MS, SECOND},
+    world::World,
+};
+use crate::{
+    deadline::DEADLINE,
+    report::{Hops, Latency, Promises, Report, Requests},
+};
+
+/// How long after the loss of a majority results may still be marked audited.
+const NOTICE_US: u64 = 2 * SECOND;
+/// With fewer requests due to it, a volunteer's count is mostly chance.
+const ENOUGH_DUE: f64 = 100.0;
+/// Routes may well favour the quick, but not by more than this.
+const LEAST_OF_DUE: f64 = 0.25;
+/// Latencies are counted by the top bits of their `f32`, which is to within 0.8%.
+const LATENCY_SHIFT: u32 = 16;
+
+#[derive(Default)]
+pub struct Scorecard {
+    pub requests: Requests,
+    pub trips: u64,
+    pub hops_recomputed: u64,
+    pub honest_flagged: Vec<Name>,
+    /// Cheaters that are flagged.
+    pub caught: usize,
+    pub comebacks: u64,
+    pub comebacks_let_in: u64,
+    latencies: Vec<u64>,
+    /// Since when there has been no majority, and whether that is all that is wrong.
+    outage: Option<(u64, bool)>,
+    /// Of the answers that came over 2 s into an outage, those that were marked audited.
+    late_marks: Share,
+    /// Of the requests in an outage, those that failed.
+    outage_failures: Share,
+    /// Of the answers when nothing was wrong, those that were marked unverified.
+    calm_unverified: Share,
+    /// The healthy honest volunteer with the least of its due, and that part.
+    least_share: Option<(f64, Name)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    some: u64,
+    all: u64,
+}
+
+impl Share {
+    fn count(&mut self, is_one: bool) {
+        (self.some, self.all) = (self.some + u64::from(is_one), self.all + 1);
+    }
+
+    fn is_rare(self) -> bool {
+        self.some * 1_000 <= self.all
+    }
+}
+
+impl Scorecard {
+    pub fn handle_answer(&mut self, now_us: u64, due_us: u64, audited: bool, calm: bool) {
+        self.requests.answered += 1;
+        self.requests.unverified += u64::from(!audited);
+        let bin = (((now_us - due_us).max(1) as f32).to_bits() >> LATENCY_SHIFT) as usize;
+        if self.latencies.len() <= bin {
+            self.latencies.resize(bin + 1, 0);
+        }
+        self.latencies[bin] += 1;
+        if calm {
+            self.calm_unverified.count(!audited);
+        }
+        if let Some((since_us, _)) = self.outage {
+            self.outage_failures.count(false);
+            if now_us > since_us + NOTICE_US {
+                self.late_marks.count(audited);
+            }
+        }
+    }
+
+    pub fn handle_failure(&mut self, due_us: u64) {
+        if self.outage.is_some_and(|(since_us, alone)| alone && since_us <= due_us) {
+            self.outage_failures.count(true);
+        }
+    }
+
+    pub fn handle_health(&mut self, now_us: u64, has_majority: bool, all_serve: bool) {
+        let (since_us, alone) = self.outage.unwrap_or((now_us, true));
+        self.outage = (!has_majority).then_some((since_us, alone && all_serve));
+    }
+
+    /// A failed request is infinitely slow.
+    fn latency_ms(&self, percent: u64) -> f64 {
+        let mut rank = (self.requests.sent * percent).div_ceil(100);
+        let bin = self.latencies.iter().position(|count| {
+            rank = rank.saturating_sub(*count);
+            rank == 0
+        });
+        let none = if self.requests.sent == 0 { 0.0 } else { f64::MAX };
+        bin.map_or(none, |bin| f64::from(f32::from_bits((bin as u32) << LATENCY_SHIFT)) / MS as f64)
+    }
+}
+
+/// Gathers the breaches of each promise.
+#[derive(Default)]
+struct Rulings(Vec<String>);
+
+impl Rulings {
+    fn rule(
+        &mut self,
+        promise: &str,
+        tested: bool,
+        breaches: impl IntoIterator<Item = String>,
+    ) -> Option<bool> {
+        let before = self.0.len();
+        self.0.extend(breaches.into_iter().map(|breach| format!("{promise}: {breach}")));
+        if self.0.len() > before { Some(false) } else { tested.then_some(true) }
+    }
+}
+
+impl World<'_> {
+    /// Compares a healthy honest volunteer's work so far with its due.
+    pub fn weigh_share(&mut self, id: VolunteerId) {
+        let (volunteer, card) = (&mut self.volunteers[id], &mut self.scorecard);
+        let Some(since) = volunteer.due_since.take() else { return };
+        let due = (card.trips - since) as f64 / f64::from(self.scenario.pool.per_stage());
+        let share = f64::from(volunteer.served) / due;
+        if due >= ENOUGH_DUE && card.least_share.is_none_or(|(least, _)| share < least) {
+            card.least_share = Some((share, volunteer.name));
+        }
+    }
+
+    pub fn conclude(mut self) -> Run {
+        (0..self.volunteers.all.len() as u32).for_each(|id| self.weigh_share(VolunteerId(id)));
+        self.scorecard.requests.wrong = self.bench.answers_wrong;
+        let (separated, mut rulings) = (self.separated(), Rulings::default());
+        let (mut cheaters, mut missed, mut detected) = (Vec::new(), Vec::new(), false);
+        for (report, deadline) in self.careers.iter_mut().map(|career| career.conclude()) {
+            let (name, count) = (report.volunteer, deadline.elapsed());
+            detected |= report.flagged_at_s.and(count).is_some();
+            missed.extend(count.filter(|_| deadline.is_missed()).map(|count| {
+                format!("{name} carried {count} requests unflagged; {DEADLINE} are allowed")
+            }));
+            cheaters.push(report);
+        }
+        let card = &self.scorecard;
+        let promises = Promises {
+            no_false_blame: self.no_false_blame(&mut rulings),
+            detection: rulings.rule("detection", detected, missed),
+            no_majority: self.no_majority(&mut rulings),
+            ..Promises::default()
+        };
+        let escorts = self.volunteers.all.iter().filter(|volunteer| volunteer.is_escort());
+        let figures = [
+            ("escort_hops", Some(escorts.map(|escort| f64::from(escort.served)).sum())),
+            ("trips", Some(card.trips as f64)),
+            ("volunteers_enrolled", Some(self.volunteers.all.len() as f64)),
+            ("verifier_replays", Some(self.verifiers.replays.len() as f64)),
+            ("least_share_of_due", card.least_share.map(|(share, _)| share)),
+        ];
+        let report = Report {
+            promises,
+            also_promised: self.also_promised(&separated, &mut rulings),
+            violations: rulings.0,
+            requests: card.requests,
+            latency_ms: Latency { p50: card.latency_ms(50), p99: card.latency_ms(99) },
+            honest_flagged: card.honest_flagged.clone(),
+            cheaters,
+            hops: Hops {
+                served: self.volunteers.all.iter().map(|it| u64::from(it.served)).sum(),
+                recomputed_by_trusted: card.hops_recomputed,
+            },
+            figures: figures
+                .into_iter()
+                .filter_map(|(name, it)| Some((name.into(), it?)))
+                .collect(),
+            ..Report::default()
+        };
+        let (secret_seed, scores) = (self.settings.secret_seed, self.settings.scores);
+        Run { report, secret_seed, scores, judge: self.verifiers.judge.tally(), separated }
+    }
+
+    fn no_false_blame(&self, rulings: &mut Rulings) -> Option<bool> {
+        let card = &self.scorecard;
+        let flagged =
+            card.honest_flagged.iter().map(|name| format!("{name} is honest, and was flagged"));
+        let starved = card.least_share.filter(|(share, _)| *share < LEAST_OF_DUE);
+        let starved =
+            starved.map(|(share, name)| format!("{name} got {share:.2} of its share of work"));
+        let tested = self.verifiers.judge.tally().clean_hops > 0;
+        rulings.rule("no_false_blame", tested, flagged.chain(starved))
+    }
+
+    fn no_majority(&self, rulings: &mut Rulings) -> Option<bool> {
+        let Scorecard { late_marks, outage_failures, calm_unverified, .. } = self.scorecard;
+        if late_marks.all == 0 || !self.scenario.pool.verification {
+            return None;
+        }
+        let breaches = [
+            (late_marks.some > 0, late_marks, "answers over 2 s into an outage are marked audited"),
+            (!outage_failures.is_rare(), outage_failures, "requests failed during an outage"),
+            (!calm_unverified.is_rare(), calm_unverified, "answers were unverified in calm times"),
+        ];
+        let breaches = breaches.into_iter().filter(|(is_breach, ..)| *is_breach);
+        let breaches = breaches.map(|(_, it, what)| format!("{} of {} {what}", it.some, it.all));
+        rulings.rule("no_majority", true, breaches)
+    }
+
+    fn also_promised(
+        &self,
+        separated: &[[Name; 2]],
+        rulings: &mut Rulings,
+    ) -> BTreeMap<String, Option<bool>> {
+        let (card, replays) = (&self.scorecard, &self.verifiers.replays);
+        let pairs =
+            self.careers.iter().filter(|career| career.pushes_hard()).filter_map(|career| {
+                let pair = [career.plan().volunteer, career.plan().partner?];
+                (pair[0].stage.next() == Some(pair[1].stage))
+                    .then_some((pair, career.spoilt_together))
+            });
+        let ended = |pair: &[Name; 2]| {
+            separated.contains(pair) || pair.iter().all(|name| self.flagged.contains_key(name))
+        };
+        let unstopped =
+            pairs.clone().find(|(_, spoilt)| *spoilt > DEADLINE).map(|([up, down], spoilt)| {
+                format!("{up} and {down} pushed {spoilt} answers side by side")
+            });
+        let count = |count: u64, what: &str| (count > 0).then(|| format!("{count} {what}"));
+        let calm = card.calm_unverified;
+        let promised_audits = self.scenario.pool.verification && calm.all > 0;
+        let unverified = count(calm.some, "answers were unverified with nothing wrong");
+        let differed = replays.iter().filter(|same| !**same).count() as u64;
+        let checks = [
+            (
+                "right_answers",
+                self.bench.answers_checked > 0,
+                count(card.requests.wrong, "were wrong"),
+            ),
+            ("colluders", pairs.clone().any(|(pair, _)| ended(&pair)), unstopped),
+            (
+                "audited_when_calm",
+                promised_audits,
+                unverified.filter(|_| promised_audits && !calm.is_rare()),
+            ),
+            ("flagged_stay_out", card.comebacks > 0, count(card.comebacks_let_in, "got back in")),
+            (
+                "judge_replays_alike",
+                !replays.is_empty(),
+                count(differed, "restored judges differed"),
+            ),
+        ];
+        let ruled = |(name, tested, breach): (&str, _, _)| {
+            (name.into(), rulings.rule(name, tested, breach))
+        };
+        checks.into_iter().map(ruled).collect()
+    }
+
+    fn separated(&self) -> Vec<[Name; 2]> {
+        let pairs = self.verifiers.judge.roster().separated.iter();
+        let pairs = pairs.map(|(up, down)| [&self.volunteers[*up], &self.volunteers[*down]]);
+        let with_a_cheater = pairs.filter(|pair| pair.iter().any(|it| it.career.is_some()));
+        with_a_cheater.map(|pair| pair.map(|volunteer| volunteer.name)).collect()
+    }
+}

@@ -1,0 +1,271 @@
+//! What a cheater really sends, and what an auditor finds in a hop: by real arithmetic, or drawn
+//! from a [`Stock`] of hops that were really computed.
+//!
+//! Probes are really computed either way, so no verdict by direction rests on a drawn score.
+
+mod real;
+mod stock;
+
+use std::{fmt, sync::Arc};
+
+use hearthmesh_judge::Reader;
+use hearthmesh_model::{Arithmetic, Class, Element, Matrix, STAGES, Tensor};
+use hearthmesh_protocol::{
+    Digest, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, RequestId, Stage, StageSet,
+    message::Scope,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+pub use self::stock::Stock;
+use self::stock::{Deed, Sample, Shelf, Situation};
+use super::{Settings, career::Career, trips::Trip};
+use crate::{
+    arrivals::{Arrivals, InputPlan},
+    cheater::mix,
+    scenario::{Attack, Scenario},
+};
+
+/// The rows that may be really computed at each stage over all runs, at a width of 256: about a
+/// minute of one core.
+const REAL_ROWS_MAX: f64 = 60_000.0;
+/// An altered row costs as much as this many audited ones.
+const ALTERED_ROW_COST: f64 = 3.0;
+/// Under a ramp, pooled scores follow the strength in so many steps.
+const RAMP_STEPS: f32 = 8.0;
+
+/// Where audited hops get their scores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scores {
+    /// Every audited or altered hop is really computed.
+    Real,
+    /// They are drawn from pools of really computed ones.
+    Pooled,
+}
+
+/// Who computes a hop.
+#[derive(Clone, Copy, Debug)]
+pub struct Hand {
+    pub arithmetic: Arithmetic,
+    /// The arithmetic whose pooled scores stand for its own.
+    pub stocked: Arithmetic,
+    pub is_escort: bool,
+}
+
+/// What a cheater did to a trip.
+#[derive(Clone, Debug)]
+pub struct Alteration {
+    pub career: usize,
+    pub position: usize,
+    attack: Attack,
+    strength: f32,
+    /// If it was really computed.
+    output: Option<Box<Matrix>>,
+}
+
+/// What came of an alteration.
+pub struct Made {
+    pub beyond: bool,
+    pub finite: bool,
+}
+
+/// One run's means of scoring.
+pub struct Bench<'a> {
+    stock: &'a Stock,
+    settings: Settings,
+    reader: Reader,
+    rng: ChaCha8Rng,
+    secret: u64,
+    /// Saves taking the stock's lock.
+    shelves: FxHashMap<Situation, Arc<Shelf>>,
+    /// Honest routes' answers that were compared with the reference, and the wrong ones among them.
+    pub answers_checked: u64,
+    pub answers_wrong: u64,
+}
+
+impl Scores {
+    /// Real arithmetic, if so many `runs` of `scenario` can afford it.
+    pub fn affordable(scenario: &Scenario, runs: usize) -> Self {
+        let altered: f64 = scenario.cheaters.iter().map(|cheater| cheater.share).sum();
+        let altered = altered / f64::from(scenario.pool.per_stage());
+        let share = hearthmesh_judge::coverage() + ALTERED_ROW_COST * altered;
+        let row_cost = share * runs as f64 * (scenario.pool.width as f64 / 256.0).powi(2).max(0.05);
+        let mut cost = 0.0;
+        let too_much = Arrivals::new(scenario).any(|arrival| {
+            cost += row_cost * arrival.input.rows as f64;
+            cost > REAL_ROWS_MAX
+        });
+        if too_much { Self::Pooled } else { Self::Real }
+    }
+}
+
+impl fmt::Display for Scores {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(if *self == Self::Real { "real" } else { "pooled" })
+    }
+}
+
+impl<'a> Bench<'a> {
+    pub fn new(stock: &'a Stock, secret: &PoolSecret, settings: Settings) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(secret.derive("simulated bench"));
+        Self {
+            stock,
+            settings,
+            reader: Reader::new(secret, stock.model().width()),
+            secret: rng.random(),
+            rng,
+            shelves: FxHashMap::default(),
+            answers_checked: 0,
+            answers_wrong: 0,
+        }
+    }
+
+    pub fn secret_number(&mut self) -> u64 {
+        self.rng.random()
+    }
+
+    /// A user's input, as its gateway sees it.
+    pub fn tensor(&self, input: &InputPlan) -> Tensor {
+        Tensor::pack(&self.stock.inputs().make(input.kind, input.rows, input.seed))
+    }
+
+    /// Lets the cheater with this `index` alter its hop of `trip`.
+    pub fn alter(
+        &mut self,
+        trip: &mut Trip,
+        hands: &[Hand; STAGES],
+        (index, careers): (usize, &mut [Career]),
+        mut strength: f32,
+    ) -> Made {
+        let plan = careers[index].plan();
+        let (position, attack) = (plan.volunteer.stage.position(), plan.attack);
+        if self.settings.scores == Scores::Pooled && strength < plan.strength as f32 {
+            let step = plan.strength as f32 / RAMP_STEPS;
+            strength = (strength / step).floor().max(0.5) * step;
+        }
+        trip.alterations.push(Alteration {
+            career: index,
+            position,
+            attack,
+            strength,
+            output: None,
+        });
+        match self.settings.scores {
+            _ if attack == Attack::BadReceipt => Made { beyond: false, finite: true },
+            Scores::Real => {
+                let (x, y) = self.compute_hop(trip, hands, position, careers);
+                let class = hands[position].arithmetic.class;
+                let beyond = self.stock.model().block(position).measure(&x, &y, class).beyond;
+                let finite = y.values().iter().all(|value| value.is_finite());
+                trip.alterations.last_mut().expect("it was just pushed").output = Some(y.into());
+                Made { beyond: beyond.is_some(), finite }
+            }
+            Scores::Pooled => {
+                let Sample { beyond, finite, .. } = self.draw(trip, hands, position);
+                Made { beyond: beyond.is_some(), finite }
+            }
+        }
+    }
+
+    /// A finding for each hop in `scope`, of which those in `seen` can be recomputed.
+    pub fn examine(
+        &mut self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        (scope, seen): (Scope, StageSet),
+        careers: &mut [Career],
+    ) -> Vec<Finding> {
+        let mut findings = match self.settings.scores {
+            Scores::Real => self.examine_really(trip, hands, (scope, seen), careers),
+            Scores::Pooled => self.examine_by_stock(trip, hands, (scope, seen), careers),
+        };
+        let glitch_rate = self.settings.glitch_rate;
+        for finding in findings.iter_mut().filter(|it| glitch_rate > 0.0 && seen.contains(it.stage))
+        {
+            if self.rng.random_bool(glitch_rate) {
+                finding.outcome = hit(trip.request, finding.stage, 1.0 + f32::EPSILON);
+            }
+        }
+        findings
+    }
+
+    fn examine_by_stock(
+        &mut self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        (scope, seen): (Scope, StageSet),
+        careers: &mut [Career],
+    ) -> Vec<Finding> {
+        let mut findings = Vec::<Finding>::with_capacity(STAGES);
+        for stage in scope.hops.iter() {
+            let follows_a_reading = findings.last().is_some_and(|before| {
+                before.stage.next() == Some(stage)
+                    && matches!(before.outcome, Outcome::Within(_) | Outcome::Probed { .. })
+            });
+            let sample = seen.contains(stage).then(|| self.draw(trip, hands, stage.position()));
+            let outcome = match sample {
+                None => Outcome::Unseen,
+                Some(Sample { beyond: Some(drift), .. }) => hit(trip.request, stage, drift),
+                Some(_) if scope.probes.contains(stage) => self.probe(trip, hands, stage, careers),
+                Some(Sample { mut reading, .. }) => {
+                    reading.alignment = reading.alignment.filter(|_| follows_a_reading);
+                    Outcome::Within(reading)
+                }
+            };
+            findings.push(Finding { stage, outcome });
+        }
+        findings
+    }
+
+    /// The same input through the same volunteers always draws the same score, as its rounding
+    /// would repeat. That is what makes a popular input dangerous.
+    fn draw(&mut self, trip: &Trip, hands: &[Hand; STAGES], position: usize) -> Sample {
+        let deed = |position: usize| {
+            let altered = trip.alterations.iter().find(|it| it.position == position);
+            Deed::new(&hands[position], altered.map(|it| (it.attack, it.strength)))
+        };
+        let upstream = position.checked_sub(1).map(deed);
+        let situation = Situation::new(position, trip.job.input.kind, upstream, deed(position));
+        let shelf = self.shelves.entry(situation).or_insert_with(|| self.stock.shelf(situation));
+
+        let route = trip.route[..=position].iter();
+        let mut number =
+            route.fold(trip.job.input.seed, |sum, id| sum.rotate_left(13) ^ u64::from(id.0));
+        let is_new = hands[..=position].iter().any(|hand| hand.is_escort)
+            || trip.alterations.first().is_some_and(|first| first.position <= position);
+        if is_new {
+            number ^= u128::from_le_bytes(trip.request.0) as u64;
+        }
+        shelf.draw(mix(number ^ self.secret))
+    }
+}
+
+fn hit(request: RequestId, stage: Stage, drift: f32) -> Outcome {
+    Outcome::Beyond { drift, exhibit: hollow_exhibit(request, stage) }
+}
+
+/// The judge trusts auditors and never opens an exhibit, so no rows are cut and nothing is signed.
+fn hollow_exhibit(request: RequestId, stage: Stage) -> Box<Exhibit> {
+    let nothing = Digest { element: Element::F32, hash: [0; 32] };
+    Box::new(Exhibit {
+        hop: Hop {
+            request,
+            model: [0; 32],
+            stage,
+            volunteer: PublicKey([0; 32]),
+            class: Class::Fp32,
+            rows: 0,
+            width: 0,
+            input: nothing,
+            output: nothing,
+        },
+        signature: Default::default(),
+        row: 0,
+        input_rows: 0..0,
+        input_proof: Default::default(),
+        output_proof: Default::default(),
+    })
+}

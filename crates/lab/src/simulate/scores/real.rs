@@ -1,0 +1,158 @@
+//! Real arithmetic. Only what a cheater sends is kept; honest hops are computed when they are
+//! needed, which for most is never.
+
+use hearthmesh_judge::{Residual, direction, dithered};
+use hearthmesh_model::{Matrix, STAGES};
+use hearthmesh_protocol::{Finding, Outcome, Stage, StageSet, message::Scope};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::{Bench, Hand, Scores, hit, hollow_exhibit};
+use crate::{
+    attack::Target,
+    inputs::answer_error,
+    simulate::{career::Career, trips::Trip},
+};
+
+/// Checking an answer costs two audits, so only one in so many of those audited is checked.
+const ANSWERS_PER_CHECK: u8 = 8;
+
+impl Bench<'_> {
+    pub(super) fn examine_really(
+        &mut self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        (scope, seen): (Scope, StageSet),
+        careers: &mut [Career],
+    ) -> Vec<Finding> {
+        let mut findings = Vec::new();
+        // The stage last examined, its output, and its error if that is inside the bound.
+        let mut before: Option<(Stage, Matrix, Option<Residual>)> = None;
+        for stage in scope.hops.iter() {
+            if !seen.contains(stage) {
+                findings.push(Finding { stage, outcome: Outcome::Unseen });
+                continue;
+            }
+            let position = stage.position();
+            let (x, residual) = match before.take().filter(|it| it.0.next() == Some(stage)) {
+                Some((_, output, residual)) => (output, residual),
+                None => (self.input_at(trip, hands, position, careers), None),
+            };
+            let y = self.output_at(trip, hands, (position, &x), careers);
+            let is_probe = scope.probes.contains(stage);
+            let (outcome, residual) =
+                self.score(trip, hands, (stage, is_probe), (&x, &y), residual);
+            findings.push(Finding { stage, outcome });
+            before = Some((stage, y, residual));
+        }
+        if let Some((Stage::LAST, answer, _)) = before
+            && trip.alterations.is_empty()
+            && trip.request.0[0].is_multiple_of(ANSWERS_PER_CHECK)
+        {
+            let (classes, x) =
+                (hands.map(|it| it.arithmetic.class), self.input_at(trip, hands, 0, careers));
+            self.answers_checked += 1;
+            self.answers_wrong +=
+                u64::from(answer_error(self.stock.model(), &classes, &x, &answer) > 1.0);
+        }
+        findings
+    }
+
+    /// Really computes a probe of a run whose other scores are pooled.
+    pub(super) fn probe(
+        &mut self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        stage: Stage,
+        careers: &mut [Career],
+    ) -> Outcome {
+        let (x, y) = self.compute_hop(trip, hands, stage.position(), careers);
+        self.score(trip, hands, (stage, true), (&x, &y), None).0
+    }
+
+    /// The input and the output of the hop at `position`.
+    pub(super) fn compute_hop(
+        &self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        position: usize,
+        careers: &mut [Career],
+    ) -> (Matrix, Matrix) {
+        let x = self.input_at(trip, hands, position, careers);
+        let y = self.output_at(trip, hands, (position, &x), careers);
+        (x, y)
+    }
+
+    fn input_at(
+        &self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        position: usize,
+        careers: &mut [Career],
+    ) -> Matrix {
+        let earlier = trip.alterations.iter().rev().filter(|it| it.position < position);
+        let mut kept =
+            earlier.filter_map(|it| Some((it.position + 1, it.output.as_deref()?.clone())));
+        let (from, x) = kept.next().unwrap_or_else(|| {
+            let input = trip.job.input;
+            // Direction is read from a single row, so a pooled run's probes need no more.
+            let rows = if self.settings.scores == Scores::Real { input.rows } else { 1 };
+            let planned = || self.stock.inputs().make(input.kind, rows, input.seed);
+            (0, trip.job.made.as_deref().cloned().unwrap_or_else(planned))
+        });
+        (from..position).fold(x, |x, position| self.output_at(trip, hands, (position, &x), careers))
+    }
+
+    fn output_at(
+        &self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        (position, x): (usize, &Matrix),
+        careers: &mut [Career],
+    ) -> Matrix {
+        let (block, hand) = (self.stock.model().block(position), &hands[position]);
+        if hand.is_escort {
+            let seed = u128::from_le_bytes(trip.request.0) as u64 ^ self.secret ^ position as u64;
+            return dithered(
+                &*block,
+                hand.arithmetic.class,
+                x,
+                &mut ChaCha8Rng::seed_from_u64(seed),
+            );
+        }
+        let Some(altered) = trip.alterations.iter().find(|it| it.position == position) else {
+            return block.run(x, &hand.arithmetic);
+        };
+        altered.output.as_deref().cloned().unwrap_or_else(|| {
+            // A framer is granted its victim's very arithmetic, which is the worst case.
+            let victim = hands.get(position + 1).map(|next| next.arithmetic);
+            let target = Target { x, honest: &block.run(x, &hand.arithmetic), victim };
+            careers[altered.career].tamperer.alter(altered.attack, altered.strength, target)
+        })
+    }
+
+    /// What [`Reader::examine`](hearthmesh_judge::Reader::examine) does, less the exhibits.
+    fn score(
+        &self,
+        trip: &Trip,
+        hands: &[Hand; STAGES],
+        (stage, is_probe): (Stage, bool),
+        (x, y): (&Matrix, &Matrix),
+        before: Option<Residual>,
+    ) -> (Outcome, Option<Residual>) {
+        let (block, request) = (self.stock.model().block(stage.position()), trip.request);
+        let class = hands[stage.position()].arithmetic.class;
+        let measured = block.measure(x, y, class);
+        if let Some(beyond) = measured.beyond {
+            return (hit(request, stage, beyond.drift), None);
+        }
+        let (reading, residual) = self.reader.read(request, (x, y), &measured, before.as_ref());
+        if !is_probe {
+            return (Outcome::Within(reading), Some(residual));
+        }
+        let row = self.reader.row(request, x.rows());
+        let direction = direction(&*block, class, &x.slice(block.rows_needed(row)), y.row(row));
+        let (direction, exhibit) = (Box::new(direction), hollow_exhibit(request, stage));
+        (Outcome::Probed { reading, direction, exhibit }, Some(residual))
+    }
+}

@@ -1,0 +1,302 @@
+//! Pools of really computed hops: one shelf for each situation that a run meets.
+//!
+//! A shelf is small, and drawing from it as it is would give every volunteer the steady direction
+//! of its shelf's chance mean. So a draw keeps only a mean that is more than chance, such as a push
+//! or a framer's work, and mirrors each value of the rest at random.
+//!
+//! Invariant: a shelf is a function of the stock's seed and its situation, whoever asks first.
+
+use std::{
+    hash::Hash,
+    sync::{Arc, OnceLock},
+};
+
+use hearthmesh_judge::{Reader, Residual, dithered};
+use hearthmesh_model::{Arithmetic, Class, Element, Fusion, Matrix, Model, Order, STAGES};
+use hearthmesh_protocol::{PoolSecret, Reading, RequestId, SKETCH_LEN, digest_of};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use super::Hand;
+use crate::{
+    attack::{Tamperer, Target},
+    cheater::mix,
+    inputs::Inputs,
+    scenario::{Attack, InputKind},
+};
+
+const SAMPLES: usize = 64;
+/// Hops have from one row to this many. Fewer rows only make a hop's level vary more.
+const ROWS_MAX: usize = 3;
+/// A mean is kept if its square is this many deviations above what chance would give.
+const SIGNIFICANT: f32 = 5.0;
+
+/// The model, and all hops computed on it so far. Any number of runs may share one.
+pub struct Stock {
+    seed: u64,
+    model: Model,
+    inputs: Inputs,
+    /// No simulated attack uses the pool's secret projection, so the stock can have its own.
+    reader: Reader,
+    /// For each sample of a kind, what every stage is given on an honest route.
+    routes: Cache<InputKind, Vec<Vec<Matrix>>>,
+    shelves: Cache<Situation, Shelf>,
+    lead_ins: Cache<(usize, InputKind, Deed), Vec<Computed>>,
+}
+
+type Slot<V> = Arc<OnceLock<Arc<V>>>;
+
+struct Cache<K, V>(Mutex<FxHashMap<K, Slot<V>>>);
+
+/// What a volunteer does on a hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Deed {
+    Honest(Arithmetic),
+    Escort(Class),
+    /// With the bits of its strength.
+    Attack(Class, Attack, u32),
+}
+
+/// All that a pooled score depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Situation {
+    position: usize,
+    kind: InputKind,
+    upstream: Option<Deed>,
+    own: Deed,
+}
+
+/// What an audit of one hop found.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    pub reading: Reading,
+    /// Its drift, if that is beyond the bound.
+    pub beyond: Option<f32>,
+    pub finite: bool,
+}
+
+pub struct Shelf {
+    samples: [Sample; SAMPLES],
+    mean_sketch: [i16; SKETCH_LEN],
+    mean_alignment: i16,
+}
+
+struct Computed {
+    output: Matrix,
+    sample: Sample,
+    residual: Option<Residual>,
+}
+
+impl Deed {
+    pub fn new(hand: &Hand, attack: Option<(Attack, f32)>) -> Self {
+        match attack {
+            Some((attack, strength)) => {
+                Self::Attack(hand.stocked.class, attack, strength.to_bits())
+            }
+            None if hand.is_escort => Self::Escort(hand.stocked.class),
+            None => Self::Honest(hand.stocked),
+        }
+    }
+
+    fn arithmetic(self) -> Arithmetic {
+        match self {
+            Self::Honest(arithmetic) => arithmetic,
+            Self::Escort(class) | Self::Attack(class, ..) => ordinary(class),
+        }
+    }
+}
+
+fn ordinary(class: Class) -> Arithmetic {
+    Arithmetic {
+        class,
+        order: Order::Forward,
+        block_size: 32,
+        fusion: Fusion::Activation,
+        truncates: false,
+    }
+}
+
+impl Situation {
+    /// Only a push or a framing reaches into the next hop. Of any other upstream, what matters is
+    /// the type that it stores, since an input which is exact already is not rounded again.
+    pub fn new(position: usize, kind: InputKind, upstream: Option<Deed>, own: Deed) -> Self {
+        let upstream = upstream.map(|upstream| match (upstream, own) {
+            (Deed::Attack(_, Attack::Steer, _), _) => upstream,
+            (Deed::Attack(_, Attack::FrameNext, _), Deed::Honest(_)) => upstream,
+            (_, Deed::Attack(..)) => Deed::Honest(ordinary(Class::Fp32)),
+            _ => Deed::Honest(ordinary(match upstream.arithmetic().class.element() {
+                Element::F32 => Class::Fp32,
+                Element::F16 => Class::Fp16,
+                Element::Bf16 => Class::Bf16,
+            })),
+        });
+        Self { position, kind, upstream, own }
+    }
+}
+
+impl Stock {
+    /// For the model that `seed` gives at this `width`. Computes no hop yet.
+    pub fn new(seed: u64, width: usize) -> Self {
+        let model = Model::generate(seed, width);
+        Self {
+            seed,
+            inputs: Inputs::new(&model),
+            model,
+            reader: Reader::new(&PoolSecret(digest_of("stock", &seed)), width),
+            routes: Cache::new(),
+            shelves: Cache::new(),
+            lead_ins: Cache::new(),
+        }
+    }
+
+    /// The model.
+    pub fn model(&self) -> &Model {
+        &self.model
+    }
+
+    pub(super) fn inputs(&self) -> &Inputs {
+        &self.inputs
+    }
+
+    pub(super) fn shelf(&self, situation: Situation) -> Arc<Shelf> {
+        let Situation { position, kind, upstream, own } = situation;
+        self.shelves.get(situation, || {
+            let routes = self.routes(kind);
+            let lead_in = upstream.map(|deed| {
+                let make = || {
+                    let hop = |n: usize| (n, &routes[n][position - 1], None);
+                    each_sample(|n| self.compute(position - 1, deed, own.arithmetic(), hop(n)))
+                };
+                match deed {
+                    Deed::Attack(_, Attack::FrameNext, _) => Arc::new(make()),
+                    _ => self.lead_ins.get((position - 1, kind, deed), make),
+                }
+            });
+            Shelf::new(&each_sample(|n| {
+                let before = lead_in.as_ref().map(|hops| &hops[n]);
+                let x = before.map_or(&routes[n][0], |before| &before.output);
+                let hop = (n, x, before.and_then(|before| before.residual.as_ref()));
+                self.compute(position, own, own.arithmetic(), hop).sample
+            }))
+        })
+    }
+
+    fn routes(&self, kind: InputKind) -> Arc<Vec<Vec<Matrix>>> {
+        self.routes.get(kind, || {
+            self.inputs.prepare(kind);
+            each_sample(|n| {
+                let mut tensors =
+                    vec![self.inputs.make(kind, 1 + n % ROWS_MAX, self.rng(n, 0).random())];
+                for position in 0..STAGES - 1 {
+                    tensors.push(
+                        self.model.block(position).run(&tensors[position], &ordinary(Class::Fp32)),
+                    );
+                }
+                tensors
+            })
+        })
+    }
+
+    /// Sample `n` of a hop, whose next stage computes as `victim`.
+    fn compute(
+        &self,
+        position: usize,
+        deed: Deed,
+        victim: Arithmetic,
+        (n, x, before): (usize, &Matrix, Option<&Residual>),
+    ) -> Computed {
+        let (block, arithmetic) = (self.model.block(position), deed.arithmetic());
+        let rng = &mut self.rng(n, 1 + position);
+        let output = match deed {
+            Deed::Honest(_) => block.run(x, &arithmetic),
+            Deed::Escort(class) => dithered(&*block, class, x, rng),
+            Deed::Attack(_, attack, strength) => {
+                let mut tamperer = Tamperer::new(&self.model, position, arithmetic, self.seed);
+                tamperer.reseed(rng.random());
+                if attack == Attack::Replay {
+                    let earlier = self.inputs.make(InputKind::Normal, x.rows(), rng.random());
+                    tamperer.remember(&block.run(&earlier, &arithmetic));
+                }
+                let target = Target { x, honest: &block.run(x, &arithmetic), victim: Some(victim) };
+                tamperer.alter(attack, f32::from_bits(strength), target)
+            }
+        };
+        let measured = block.measure(x, &output, arithmetic.class);
+        let (beyond, request) = (measured.beyond.map(|it| it.drift), RequestId([n as u8; 16]));
+        let read =
+            beyond.is_none().then(|| self.reader.read(request, (x, &output), &measured, before));
+        let (reading, residual) = read.unzip();
+        let finite = output.values().iter().all(|value| value.is_finite());
+        Computed {
+            output,
+            sample: Sample { reading: reading.unwrap_or_default(), beyond, finite },
+            residual,
+        }
+    }
+
+    fn rng(&self, n: usize, purpose: usize) -> ChaCha8Rng {
+        ChaCha8Rng::from_seed(digest_of("stock sample", &(self.seed, n, purpose)))
+    }
+}
+
+fn each_sample<T: Send>(make: impl Fn(usize) -> T + Send + Sync) -> Vec<T> {
+    (0..SAMPLES).into_par_iter().with_min_len(8).map(make).collect()
+}
+
+impl<K: Eq + Hash, V> Cache<K, V> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn get(&self, key: K, make: impl FnOnce() -> V) -> Arc<V> {
+        let slot = self.0.lock().entry(key).or_default().clone();
+        slot.get_or_init(|| Arc::new(make())).clone()
+    }
+}
+
+impl Shelf {
+    fn new(samples: &[Sample]) -> Self {
+        let readings = samples.iter().filter(|it| it.beyond.is_none()).map(|it| it.reading);
+        let sketches: Vec<_> = readings.clone().map(|reading| reading.sketch).collect();
+        let alignments: Vec<_> =
+            readings.filter_map(|reading| Some([reading.alignment?])).collect();
+        Self {
+            samples: samples.try_into().expect("one for each"),
+            mean_sketch: significant_mean(&sketches),
+            mean_alignment: significant_mean(&alignments)[0],
+        }
+    }
+
+    /// The sample that `number`, which is to look random, picks.
+    pub fn draw(&self, number: u64) -> Sample {
+        let mut sample = self.samples[number as usize % SAMPLES];
+        let flips = mix(number);
+        let mirror = |value: &mut i8, mean: i16, is_flipped: bool| {
+            let mirrored = (2 * mean - i16::from(*value)).clamp(-127, 127) as i8;
+            *value = if is_flipped { mirrored } else { *value };
+        };
+        let bytes = flips.to_le_bytes();
+        for (place, value) in sample.reading.sketch.iter_mut().enumerate() {
+            mirror(value, self.mean_sketch[place], bytes[place / 8] & 1 << (place % 8) != 0);
+        }
+        if let Some(alignment) = &mut sample.reading.alignment {
+            mirror(alignment, self.mean_alignment, flips >> 63 == 1);
+        }
+        sample
+    }
+}
+
+/// The mean of `vectors`, or zero if chance could explain it.
+fn significant_mean<const N: usize>(vectors: &[[i8; N]]) -> [i16; N] {
+    let count = vectors.len().max(1) as f32;
+    let mean: [f32; N] = std::array::from_fn(|place| {
+        vectors.iter().map(|it| f32::from(it[place])).sum::<f32>() / count
+    });
+    let squares: f32 = vectors.iter().flatten().map(|value| f32::from(*value).powi(2)).sum();
+    let by_chance = squares / (count * count) * (1.0 + SIGNIFICANT * (2.0 / N as f32).sqrt());
+    let is_significant = mean.iter().map(|value| value * value).sum::<f32>() > by_chance;
+    mean.map(|value| if is_significant { value.round() as i16 } else { 0 })
+}

@@ -1,0 +1,290 @@
+//! Volunteers' machines: joining, serving, keeping hops, quirks and leaving.
+
+use std::ops::{Index, IndexMut};
+
+use hearthmesh_model::{Arithmetic, Class, STAGES};
+use hearthmesh_protocol::{
+    Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
+    message::EscortOrder,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{
+    agenda::{MS, SECOND},
+    scores::Hand,
+    trips::Trip,
+    world::{Event, World},
+};
+use crate::{
+    cast::{Departure, Machine},
+    scenario::{Quirk, QuirkChange},
+};
+
+/// The hops that a volunteer keeps on disk, and about how many of them it has in memory too.
+const HOPS_KEPT: u32 = 512;
+const HOPS_IN_MEMORY: u32 = 48;
+/// The time of a hop, beside its arithmetic: two signatures, hashes and a write.
+const HOP_US: u64 = 200;
+/// The time of one row at a width of 256.
+const ROW_US: f64 = 50.0;
+const SLOWDOWN: u64 = 10;
+const ASK_AGAIN_US: u64 = 2 * SECOND;
+/// The machines of each class and stage whose own arithmetic the pooled scores use.
+const STOCKED_MACHINES: usize = 3;
+
+pub struct Volunteer {
+    pub delay_us: u64,
+    row_ns: u64,
+    slowdown: u64,
+    /// Its latest stretch of work.
+    busy_us: (u64, u64),
+    pub served: u32,
+    /// It has lost the hops with lower numbers.
+    pub keeps_from: u32,
+    /// From this hop on, its arithmetic is its class's noisiest.
+    noisiest_from: u32,
+    pub career: Option<usize>,
+    /// The faults in force on it: those that end its process, those that silence it, and full disks.
+    pub kills: u32,
+    pub silences: u32,
+    pub full_disks: u32,
+    pub is_leaving: bool,
+    pub name: Name,
+    hand: Hand,
+    pub applicant: usize,
+    /// The pool's trips so far when it joined; none once it has a reason to get less work.
+    pub due_since: Option<u64>,
+}
+
+/// Somebody with an invitation.
+struct Applicant {
+    enrolment: Enrolment,
+    machine: Machine,
+    enrolled_as: Option<VolunteerId>,
+    /// A flagged cheater under a new key asks only so often.
+    asks_left: u32,
+}
+
+#[derive(Default)]
+pub struct Volunteers {
+    /// By id.
+    pub all: Vec<Volunteer>,
+    pub by_name: FxHashMap<Name, VolunteerId>,
+    applicants: Vec<Applicant>,
+    by_key: FxHashMap<PublicKey, usize>,
+    escorts: FxHashSet<EscortOrder>,
+    stocked: FxHashMap<(usize, Class), Vec<Arithmetic>>,
+}
+
+impl Volunteer {
+    pub fn is_dead(&self) -> bool {
+        self.kills > 0
+    }
+
+    pub fn answers(&self) -> bool {
+        self.kills + self.silences == 0
+    }
+
+    pub fn is_escort(&self) -> bool {
+        self.hand.is_escort
+    }
+
+    /// Serves a hop that arrives at `at_us`, and gives the time at which its output is on its way.
+    pub fn serve(&mut self, at_us: u64, rows: usize) -> u64 {
+        // Trips are walked ahead of time, so one may arrive before the latest stretch of work.
+        let (from_us, until_us) = self.busy_us;
+        let work_us = (HOP_US + rows as u64 * self.row_ns / 1_000) * self.slowdown;
+        let queued = (from_us..until_us).contains(&at_us);
+        self.busy_us =
+            if queued { (from_us, until_us + work_us) } else { (at_us, at_us + work_us) };
+        self.served += 1;
+        self.busy_us.1 + self.delay_us
+    }
+
+    /// Whether it can still open its hop with this number.
+    pub fn holds(&self, number: u32) -> bool {
+        let kept = if self.full_disks > 0 { HOPS_IN_MEMORY } else { HOPS_KEPT };
+        (self.keeps_from.max(self.served.saturating_sub(kept))..self.served).contains(&number)
+    }
+}
+
+impl Volunteers {
+    /// Who computed each hop of `trip`, or would, as they were at the time.
+    pub fn hands(&self, trip: &Trip) -> [Hand; STAGES] {
+        std::array::from_fn(|position| {
+            let volunteer = &self[trip.route[position]];
+            let number = trip.hop_numbers[position].min(volunteer.served);
+            if number < volunteer.noisiest_from {
+                return volunteer.hand;
+            }
+            let noisiest = Arithmetic::noisiest(volunteer.hand.arithmetic.class);
+            Hand { arithmetic: noisiest, stocked: noisiest, ..volunteer.hand }
+        })
+    }
+
+    /// In a large pool, machines share the pooled scores of the first few of their class.
+    fn stock(&mut self, name: Name, arithmetic: Arithmetic) -> Arithmetic {
+        let stocked = self.stocked.entry((name.stage.position(), arithmetic.class)).or_default();
+        if stocked.len() < STOCKED_MACHINES {
+            stocked.push(arithmetic);
+            return arithmetic;
+        }
+        stocked[name.index as usize % STOCKED_MACHINES]
+    }
+}
+
+impl Index<VolunteerId> for Volunteers {
+    type Output = Volunteer;
+
+    fn index(&self, id: VolunteerId) -> &Volunteer {
+        &self.all[id.0 as usize]
+    }
+}
+
+impl IndexMut<VolunteerId> for Volunteers {
+    fn index_mut(&mut self, id: VolunteerId) -> &mut Volunteer {
+        &mut self.all[id.0 as usize]
+    }
+}
+
+impl World<'_> {
+    pub fn invite(&mut self, machine: Machine) {
+        let Name { stage, index } = machine.name;
+        let serial = self.volunteers.applicants.len() as u64;
+        self.add_applicant(
+            Terms { serial, stage, index: Some(index), escorts: None },
+            machine,
+            u32::MAX,
+        );
+    }
+
+    /// A flagged cheater tries its invitation with a new key.
+    pub fn come_back(&mut self, id: VolunteerId) {
+        let old = &self.volunteers.applicants[self.volunteers[id].applicant];
+        self.add_applicant(old.enrolment.terms, old.machine, 2);
+        self.scorecard.comebacks += 1;
+    }
+
+    /// The auditors start the escorts that a gateway asks for.
+    pub fn start_escorts(&mut self, index: usize) {
+        for order in self.gateways[index].dispatcher.escorts() {
+            if self.has_auditor() && self.volunteers.escorts.insert(order) {
+                let (serial, stage) = (self.volunteers.applicants.len() as u64, order.stage);
+                let terms = Terms { serial, stage, index: None, escorts: Some(order.suspect) };
+                let (name, arithmetic) =
+                    (Name { stage, index: 0 }, Arithmetic::noisiest(order.class));
+                self.add_applicant(
+                    terms,
+                    Machine { name, arithmetic, delay_ms: 0.0, quic: false },
+                    30,
+                );
+            }
+        }
+    }
+
+    fn add_applicant(&mut self, terms: Terms, machine: Machine, asks_left: u32) {
+        let number = self.volunteers.applicants.len();
+        let key = PublicKey(digest_of("simulated key", &number));
+        let (class, address) = (machine.arithmetic.class, Address::Quic(Vec::new()));
+        let enrolment = Enrolment { terms, key, class, address };
+        self.volunteers.by_key.insert(key, number);
+        self.volunteers.applicants.push(Applicant {
+            enrolment,
+            machine,
+            enrolled_as: None,
+            asks_left,
+        });
+        self.agenda.after(0, Event::Apply(number));
+    }
+
+    /// Asks again and again, until the roster has it as serving or it has no more hope of that.
+    pub fn apply(&mut self, number: usize) {
+        let applicant = &mut self.volunteers.applicants[number];
+        let wants_work = applicant.enrolled_as.is_none_or(|id| {
+            let (volunteer, members) =
+                (&self.volunteers.all[id.0 as usize], &self.verifiers.judge.roster().members);
+            let is_away = members.get(&id).is_some_and(|member| member.standing == Standing::Away);
+            is_away && volunteer.answers() && !volunteer.is_leaving && !volunteer.is_escort()
+        });
+        if !wants_work || applicant.asks_left == 0 {
+            return;
+        }
+        applicant.asks_left -= 1;
+        let enrolment = applicant.enrolment.clone();
+        self.report(Report::Enrol(enrolment));
+        self.agenda.after(ASK_AGAIN_US, Event::Apply(number));
+    }
+
+    /// Starts the machines of those whom the ledger has just enrolled.
+    pub fn welcome_newcomers(&mut self) {
+        let next_id = |volunteers: &Volunteers| VolunteerId(volunteers.all.len() as u32);
+        let (members, volunteers) = (&self.verifiers.judge.roster().members, &mut self.volunteers);
+        while let Some(member) = members.get(&next_id(volunteers)) {
+            let (id, number) = (next_id(volunteers), volunteers.by_key[&member.key]);
+            let Applicant { machine, enrolment, enrolled_as, .. } =
+                &mut volunteers.applicants[number];
+            *enrolled_as = Some(id);
+            let (Machine { name, arithmetic, delay_ms, .. }, is_escort) =
+                (*machine, member.escorts.is_some());
+            self.scorecard.comebacks_let_in += u64::from(enrolment.terms.serial != number as u64);
+            let mut stocked = arithmetic;
+            let mut career = None;
+            if !is_escort {
+                volunteers.by_name.insert(name, id);
+                stocked = volunteers.stock(name, arithmetic);
+                career = self.scenario.cheaters.iter().position(|plan| plan.volunteer == name);
+            }
+            volunteers.all.push(Volunteer {
+                delay_us: (delay_ms * MS as f64) as u64,
+                row_ns: (1e3 * ROW_US * (self.scenario.pool.width as f64 / 256.0).powi(2)) as u64,
+                slowdown: 1,
+                busy_us: (0, 0),
+                served: 0,
+                keeps_from: 0,
+                noisiest_from: u32::MAX,
+                career,
+                kills: 0,
+                silences: 0,
+                full_disks: 0,
+                is_leaving: false,
+                name: member.name,
+                hand: Hand { arithmetic, stocked, is_escort },
+                applicant: number,
+                due_since: (career.is_none() && !is_escort).then_some(self.scorecard.trips),
+            });
+        }
+    }
+
+    pub fn handle_quirk(&mut self, quirk: Quirk) {
+        let Some(&id) = self.volunteers.by_name.get(&quirk.volunteer) else { return };
+        let volunteer = &mut self.volunteers[id];
+        match quirk.change {
+            QuirkChange::SummationOrder => {
+                volunteer.noisiest_from = volunteer.noisiest_from.min(volunteer.served);
+            }
+            QuirkChange::Slow => (volunteer.slowdown, volunteer.due_since) = (SLOWDOWN, None),
+            // No volunteer reads the time of day.
+            QuirkChange::ClockSkew => {}
+            QuirkChange::LoseDisk => volunteer.keeps_from = volunteer.served,
+        }
+    }
+
+    /// The leaver asks for no more work, and a newcomer applies.
+    pub fn replace(&mut self, departure: Departure) {
+        if let Some(id) = self.volunteers.by_name.remove(&departure.leaver) {
+            self.weigh_share(id);
+            self.volunteers[id].is_leaving = true;
+            self.notice(id);
+            self.report(Report::Leave(id));
+            self.drain(id);
+        }
+        self.invite(departure.newcomer);
+    }
+
+    pub fn drain(&mut self, id: VolunteerId) {
+        match self.gateways.iter().any(|it| it.harms == 0 && it.dispatcher.is_needed(id)) {
+            true => self.agenda.after(SECOND, Event::Drain(id)),
+            false => self.volunteers[id].kills += 1,
+        }
+    }
+}
