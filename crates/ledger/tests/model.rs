@@ -92,7 +92,11 @@ struct World {
 enum Action {
     Campaign(Ballot),
     /// A call for a vote, an acknowledgement or a testimony, as the caller needs.
-    Call { from: Seat, to: Seat, is_held_up: bool },
+    Call {
+        from: Seat,
+        to: Seat,
+        is_held_up: bool,
+    },
     Deliver,
     Conclude(Seat),
     Restart(Seat, Disk),
@@ -152,7 +156,9 @@ impl World {
             return None;
         };
         let may_elect = last(caller.log) >= last(peer.log).max(peer.floor);
-        if peer.survey.is_some() || caller.vote < peer.vote || promise == Promise::Vote && !may_elect
+        if peer.survey.is_some()
+            || caller.vote < peer.vote
+            || promise == Promise::Vote && !may_elect
         {
             return None;
         }
@@ -209,7 +215,15 @@ impl Model for Scope {
     fn init_states(&self) -> Vec<World> {
         let replicas = vec![Replica::new(self.seats); self.seats];
         let (won_with, won_twice) = ([0; 4], false);
-        vec![World { replicas, held_up: None, restarts: 0, lost: None, won_with, won_twice, committed: 0 }]
+        vec![World {
+            replicas,
+            held_up: None,
+            restarts: 0,
+            lost: None,
+            won_with,
+            won_twice,
+            committed: 0,
+        }]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
@@ -225,7 +239,8 @@ impl Model for Scope {
             }
             actions.extend(replica.survey.as_ref().map(|_| Action::Conclude(from)));
             if world.restarts < self.restarts && from < self.restartable {
-                let disks = [Disk::Intact, Disk::Empty, Disk::AsAtTheStart, Disk::WithoutItsEntries];
+                let disks =
+                    [Disk::Intact, Disk::Empty, Disk::AsAtTheStart, Disk::WithoutItsEntries];
                 let allowed = if world.lost.is_none_or(|lost| lost == from) { 4 } else { 1 };
                 actions.extend(disks[..allowed].iter().map(|&disk| Action::Restart(from, disk)));
             }
@@ -242,7 +257,9 @@ impl Model for Scope {
                 replica.vote = (is_ready && ballot > replica.vote).then_some(ballot)?;
                 replica.open_office(seat, Promise::Vote);
             }
-            Action::Call { from, to, is_held_up: true } => next.held_up = Some(next.call(from, to)?),
+            Action::Call { from, to, is_held_up: true } => {
+                next.held_up = Some(next.call(from, to)?)
+            }
             Action::Call { from, to, .. } => {
                 next.call(from, to).and_then(|reply| next.deliver(reply, self));
             }
@@ -278,11 +295,14 @@ impl Model for Scope {
                 };
                 !world.won_twice && world.won_with.iter().enumerate().all(holds_earlier)
             }),
-            Property::sometimes("every ballot commits, with restarts", |scope: &Self, world: &World| {
-                world.committed.count_ones() as usize == scope.owners.len()
-                    && world.restarts == scope.restarts
-                    && world.replicas.iter().all(|replica| replica.survey.is_none())
-            }),
+            Property::sometimes(
+                "every ballot commits, with restarts",
+                |scope: &Self, world: &World| {
+                    world.committed.count_ones() as usize == scope.owners.len()
+                        && world.restarts == scope.restarts
+                        && world.replicas.iter().all(|replica| replica.survey.is_none())
+                },
+            ),
         ]
     }
 }

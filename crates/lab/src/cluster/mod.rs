@@ -28,7 +28,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::process::{Condition, Process, Recipe, Usage};
+pub use self::process::{Condition, Process, Recipe, Usage};
 use crate::{
     cast::{self, Machine},
     client::{Client, load::Load},

@@ -31,20 +31,28 @@ pub struct Recipe {
 /// What the faults that are in force on a node add up to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Condition {
+    /// Killed.
     pub dead: bool,
+    /// Stopped by a signal.
     pub paused: bool,
+    /// Every write fails.
     pub disk_full: bool,
+    /// Which of its traffic is held back.
     pub cut: Cut,
 }
 
 /// What a node has used, over all its lives.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
+    /// User and system time.
     pub cpu_s: f64,
+    /// Its largest resident size.
     pub peak_rss_mib: f64,
 }
 
+/// A node, over all its lives.
 pub struct Process {
+    /// How it is started.
     pub recipe: Recipe,
     life: Option<Life>,
     earlier_lives: Usage,
@@ -59,10 +67,12 @@ struct Life {
 }
 
 impl Process {
+    /// One that has not been started.
     pub fn new(recipe: Recipe) -> Self {
         Self { recipe, life: None, earlier_lives: Usage::default() }
     }
 
+    /// Of its present life.
     pub fn pid(&self) -> Option<u32> {
         self.life.as_ref().map(|life| life.child.id())
     }
@@ -132,6 +142,7 @@ impl Process {
         last_usage.is_none().then_some(status)
     }
 
+    /// What it has used so far.
     pub fn usage(&self) -> Usage {
         let life = self.life.as_ref();
         self.earlier_lives.and(life.and_then(|it| Usage::of(it.child.id()).or(it.last_usage)))

@@ -128,7 +128,7 @@ impl Site {
     }
 
     /// How to start a gateway, an auditor or a verifier.
-    pub(super) fn trusted(&self, node: Node, role: Role, index: usize) -> Result<Recipe> {
+    pub fn trusted(&self, node: Node, role: Role, index: usize) -> Result<Recipe> {
         let key = self.dir.key_file(role, index);
         self.recipe(node, [("--pool", self.dir.pool_file()), ("--key", key)])
     }

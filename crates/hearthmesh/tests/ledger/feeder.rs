@@ -1,0 +1,134 @@
+//! Speaks to the verifiers as a gateway does, with made-up findings of the real sizes.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
+
+use hearthmesh_lab::cluster::Site;
+use hearthmesh_model::{Class, Matrix, STAGES, Tensor};
+use hearthmesh_node::operator::{Role, read_secret};
+use hearthmesh_protocol::{
+    Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
+    Identity, Outcome, Peer, PublicKey, Reading, Report, RequestId, Stage, Terms, VolunteerId,
+    decode, encode,
+    message::{ToVerifier, Unavailable},
+};
+use hearthmesh_transport::{Config, Endpoint, Listen};
+use rand::Rng;
+use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
+
+const CLASS: Class = Class::Bf16;
+
+pub struct Feeder {
+    endpoint: Endpoint,
+    verifiers: Vec<Peer>,
+    leader: AtomicUsize,
+    /// Locked while a batch is on its way, since they must be saved in order.
+    last_batch: Mutex<BatchId>,
+}
+
+impl Feeder {
+    pub async fn new(site: &Site, gateway: usize) -> Self {
+        let key = read_secret(&site.dir.key_file(Role::Gateway, gateway)).unwrap();
+        let config = Config::new(Identity::from_seed(key), Listen::Nowhere);
+        let id = BatchId { gateway: gateway as u16, incarnation: rand::random(), sequence: 0 };
+        Self {
+            endpoint: Endpoint::bind(config).await.unwrap(),
+            verifiers: site.pool.verifiers.clone(),
+            leader: AtomicUsize::new(0),
+            last_batch: Mutex::new(id),
+        }
+    }
+
+    /// Calls one verifier after another until one takes the call.
+    pub async fn call<T: DeserializeOwned>(&self, call: &ToVerifier) -> T {
+        let call = encode(call);
+        for _ in 0..2000 {
+            let seat = self.leader.load(Relaxed);
+            let peer = &self.verifiers[seat % self.verifiers.len()];
+            if let Ok(link) = self.endpoint.connect(peer.key, &peer.link_address()).await
+                && let Ok(reply) = link.call(call.clone(), Duration::from_secs(2)).await
+                && let Ok(answer) = decode::<Result<T, Unavailable>>(&reply).unwrap()
+            {
+                return answer;
+            }
+            self.leader.fetch_max(seat + 1, Relaxed);
+            tokio::time::sleep(Duration::from_millis(25)).await;
+        }
+        panic!("no verifier took the call");
+    }
+
+    pub async fn save(&self, reports: Vec<Report>) {
+        let mut id = self.last_batch.lock().await;
+        id.sequence += 1;
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let batch = Batch { id: *id, time_ms, entropy: rand::random(), reports };
+        self.call::<u64>(&ToVerifier::Submit(batch)).await;
+    }
+
+    /// Enrols volunteers stage by stage, so that each eight of them are a pipeline.
+    pub async fn enrol(&self, volunteers: u32) {
+        let enrolment = |number: u32| {
+            let (serial, stage) = (number.into(), stage_of(number));
+            Report::Enrol(Enrolment {
+                terms: Terms { serial, stage, index: None, escorts: None },
+                key: PublicKey(rand::random()),
+                class: CLASS,
+                address: Address::Tcp("volunteer.example:7000".into()),
+            })
+        };
+        for reports in (0..volunteers).map(enrolment).collect::<Vec<_>>().chunks(1024) {
+            self.save(reports.to_vec()).await;
+        }
+    }
+
+    /// Saves as many hits as it takes to flag a volunteer.
+    pub async fn convict(&self, volunteer: u32) {
+        for _ in 0..hearthmesh_judge::HITS_NEEDED {
+            self.save(vec![hit(volunteer)]).await;
+        }
+    }
+}
+
+fn stage_of(volunteer: u32) -> Stage {
+    Stage::at(volunteer as usize % STAGES).unwrap()
+}
+
+/// All eight hops of a request through `pipeline`, inside the bound.
+pub fn clean_audit(pipeline: u32) -> Audit {
+    let rng = &mut rand::rng();
+    let finding = |stage| {
+        let sketch = std::array::from_fn(|_| rng.random_range(-40..=40));
+        let (level, alignment) = (rng.random_range(0.27..0.29), Some(rng.random_range(-4..=4)));
+        Finding { stage, outcome: Outcome::Within(Reading { level, sketch, alignment }) }
+    };
+    Audit {
+        request: RequestId(rand::random()),
+        route: std::array::from_fn(|at| VolunteerId(pipeline * STAGES as u32 + at as u32)),
+        cause: Cause::Drawn,
+        repeat: false,
+        findings: Findings { hops: Stage::all().map(finding).collect(), ..Findings::default() },
+    }
+}
+
+fn hit(volunteer: u32) -> Report {
+    let (mut audit, stage) = (clean_audit(volunteer / STAGES as u32), stage_of(volunteer));
+    let (key, tensor) = (Identity::generate(), Tensor::pack(&Matrix::zeros(8, 256)));
+    let hop = Hop {
+        request: audit.request,
+        model: [0; 32],
+        stage,
+        volunteer: key.public_key(),
+        class: CLASS,
+        rows: 8,
+        width: 256,
+        input: Digest::of(&tensor),
+        output: Digest::of(&tensor),
+    };
+    let receipt = hop.check(hop.sign(&key).signature).unwrap();
+    let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 0..1), (&tensor, 0)));
+    audit.findings.hops[stage.position()].outcome = Outcome::Beyond { drift: 1.5, exhibit };
+    Report::Audit(audit)
+}

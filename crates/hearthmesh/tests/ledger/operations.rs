@@ -1,0 +1,189 @@
+//! What the runbook tells an operator to do, and what it says needs no operator.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
+use hearthmesh_lab::cluster::Condition;
+use hearthmesh_protocol::{Identity, Pool, Report};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+use crate::{
+    feeder::{Feeder, clean_audit},
+    verifiers::{Verifiers, wait_for},
+};
+
+/// Verifiers with a stand-in gateway, driven from the test's own thread.
+struct Ledger {
+    pool: Verifiers,
+    feeder: Feeder,
+    runtime: Runtime,
+    flagged: u32,
+}
+
+impl Ledger {
+    /// Starts the verifiers, and saves a first verdict.
+    fn start(verifiers: usize) -> Self {
+        let (pool, runtime) = (Verifiers::start(verifiers, 1), Runtime::new().unwrap());
+        let feeder = runtime.block_on(Feeder::new(&pool.site, 0));
+        runtime.block_on(feeder.enrol(64));
+        let mut ledger = Self { pool, feeder, runtime, flagged: 0 };
+        ledger.add_verdict();
+        (0..verifiers).for_each(|seat| assert_eq!(ledger.pool.verdicts(seat).len(), 1));
+        ledger
+    }
+
+    fn add_verdict(&mut self) {
+        self.runtime.block_on(self.feeder.convict(self.flagged));
+        self.flagged += 1;
+    }
+
+    /// Saves enough that the log is compacted, and whoever lacks its start needs a snapshot.
+    fn outgrow_the_log(&self) {
+        for _ in 0..400 {
+            let audits = (0..64).map(|_| Report::Audit(clean_audit(7))).collect();
+            self.runtime.block_on(self.feeder.save(audits));
+        }
+    }
+
+    /// Every verifier shows the same `count` verdicts, which begin with `earlier`, and their evidence.
+    fn expect(&self, count: usize, earlier: &[Value]) -> Vec<Value> {
+        let verdicts = self.pool.verdicts(0);
+        assert_eq!((verdicts.len(), &verdicts[..earlier.len()]), (count, earlier));
+        for seat in 0..self.pool.processes.len() {
+            assert_eq!(self.pool.verdicts(seat), verdicts);
+            for verdict in &verdicts {
+                let path = format!("/v1/verdicts/{}/evidence", verdict["index"]);
+                let evidence = wait_for(|| self.pool.bytes(seat, &path));
+                assert_eq!(verdict["evidence_hash"], blake3::hash(&evidence).to_string());
+            }
+        }
+        verdicts
+    }
+}
+
+#[test]
+fn verifiers_rejoin_from_empty_old_and_corrupt_disks() {
+    let mut ledger = Ledger::start(5);
+    let (first, old_disk) = (ledger.expect(1, &[]), fs::read(ledger.pool.database(1)).unwrap());
+    ledger.add_verdict();
+    ledger.outgrow_the_log();
+
+    ledger.pool.wipe(0);
+    ledger.pool.run(0);
+    let both = ledger.expect(2, &first);
+
+    (0..5).for_each(|seat| ledger.pool.kill(seat));
+    fs::write(ledger.pool.database(1), old_disk).unwrap();
+    (0..5).for_each(|seat| ledger.pool.run(seat));
+    ledger.expect(2, &both);
+
+    ledger.pool.kill(2);
+    let mut rotten = fs::read(ledger.pool.database(2)).unwrap();
+    rotten.iter_mut().skip(4096).step_by(97).for_each(|byte| *byte ^= 1);
+    fs::write(ledger.pool.database(2), rotten).unwrap();
+    ledger.pool.run(2);
+    ledger.add_verdict();
+    ledger.expect(3, &both);
+    assert!(ledger.pool.database(2).with_extension("corrupt").exists());
+}
+
+#[test]
+fn a_full_disk_is_named_and_the_leader_that_has_it_is_replaced() {
+    let mut ledger = Ledger::start(3);
+    let (leader, _) = ledger.pool.leader();
+    let full = Condition { disk_full: true, ..Condition::default() };
+    ledger.pool.processes[leader].put_in(full).unwrap();
+    ledger.add_verdict();
+    let fault =
+        wait_for(|| Some(ledger.pool.json(leader, "/v1/replica")?["fault"].as_str()?.to_owned()));
+    assert!(fault.contains("the disk is full"), "{fault}");
+    ledger.pool.run(leader);
+    ledger.expect(2, &[]);
+}
+
+#[test]
+fn a_verifier_is_replaced_by_one_with_a_new_key() {
+    let mut ledger = Ledger::start(5);
+    ledger.pool.wipe(4);
+    let (dir, key) = (ledger.pool.site.dir.clone(), Identity::generate());
+    let key_file = dir.key_file(hearthmesh_node::operator::Role::Verifier, 4);
+    fs::remove_file(&key_file).unwrap();
+    hearthmesh_node::operator::write_secret(&key_file, &key.seed()).unwrap();
+    let mut pool = Pool::clone(&ledger.pool.site.pool);
+    pool.verifiers[4].key = key.public_key();
+    fs::write(dir.pool_file(), pool.to_toml()).unwrap();
+    for seat in 0..4 {
+        ledger.pool.kill(seat);
+        ledger.pool.run(seat);
+        ledger.pool.verdicts(seat);
+        ledger.add_verdict();
+    }
+    ledger.pool.run(4);
+    ledger.expect(5, &[]);
+}
+
+#[test]
+fn a_backup_revives_a_wiped_majority_and_the_survivor_keeps_what_came_later() {
+    let mut ledger = Ledger::start(3);
+    assert!(ledger.pool.bytes(0, "/v1/backup").is_none(), "a backup takes an operator's token");
+    ledger.pool.expect(0, "backup saved");
+    ledger.add_verdict();
+    let verdicts = ledger.expect(2, &[]);
+
+    let saved = fs::read(ledger.pool.folder.path().join("saved")).unwrap();
+    fs::write(ledger.pool.folder.path().join("short"), &saved[..saved.len() - 1]).unwrap();
+    ledger.pool.kill(2);
+    ledger.pool.expect(2, "restore saved --data-dir data/verifier-2");
+    for seat in 0..2 {
+        ledger.pool.wipe(seat);
+        ledger.pool.expect(2, &format!("restore short --data-dir data/verifier-{seat}"));
+        ledger.pool.expect(0, &format!("restore saved --data-dir data/verifier-{seat}"));
+        ledger.pool.run(seat);
+    }
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(ledger.pool.json(0, "/v1/verdicts").is_none(), "restored disks wait for the survivor");
+    ledger.pool.run(2);
+    ledger.add_verdict();
+    ledger.expect(3, &verdicts);
+}
+
+#[test]
+fn a_reader_follows_resumes_and_raises_the_alarm_on_a_shrunken_or_forked_chain() {
+    let mut ledger = Ledger::start(1);
+    ledger.pool.expect(0, "backup saved");
+    let mut follow = ledger.pool.command("verdicts --follow --json --pin pin");
+    let mut follower = follow.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    ledger.add_verdict();
+    let followed: Vec<_> = lines.by_ref().take(2).map(Result::unwrap).collect();
+    let pin = ledger.pool.folder.path().join("pin");
+    wait_for(|| fs::read_to_string(&pin).ok().filter(|pin| pin.contains(r#""count":2"#)));
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    let followed: Vec<Value> = followed.iter().map(|line| line.parse().unwrap()).collect();
+    ledger.expect(2, &followed);
+
+    ledger.add_verdict();
+    let resumed = ledger.pool.expect(0, "verdicts --pin pin");
+    assert!(resumed.contains("s3-0") && !resumed.contains("s2-0"), "{resumed}");
+
+    // With no survivor, going back to a backup really loses verdicts.
+    ledger.pool.wipe(0);
+    ledger.pool.expect(0, "restore saved --data-dir data/verifier-0");
+    ledger.pool.run(0);
+    ledger.expect(1, &followed[..1]);
+    assert!(ledger.pool.expect(1, "verdicts --pin pin").contains("shrunk from 3 verdicts to 1"));
+    for _ in 0..3 {
+        ledger.add_verdict();
+        ledger.pool.expect(1, "verdicts --pin pin");
+    }
+    assert!(ledger.pool.expect(1, "verdicts --pin pin").contains("forked"));
+
+    let mut stranger = Pool::clone(&ledger.pool.site.pool);
+    stranger.verifiers[0].key = Identity::generate().public_key();
+    fs::write(ledger.pool.folder.path().join("other.toml"), stranger.to_toml()).unwrap();
+    assert!(ledger.pool.expect(1, "verdicts --pool other.toml").contains("signed"));
+}
