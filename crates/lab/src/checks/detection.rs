@@ -19,6 +19,8 @@ pub struct Career<'a> {
     pub hops: Vec<(&'a Confession, Option<&'a Answer>)>,
     pub flagged_s: Option<f64>,
     deadline: Deadline,
+    /// The requests that count, for one that never went beyond its bound.
+    since_first_altered: u64,
 }
 
 impl<'a> Career<'a> {
@@ -31,7 +33,7 @@ impl<'a> Career<'a> {
         let hops = with_answers(history, plan, confessions.map_or(&[], Vec::as_slice));
         let flagged_s = history.flagged.get(&plan.volunteer).copied();
 
-        let mut deadline = Deadline::default();
+        let (mut deadline, mut since_first_altered, mut begun) = (Deadline::default(), 0, false);
         let by_chance = is_left_to_chance(plan, &hops);
         for (hop, answer) in &hops {
             let unverified = answer.is_some_and(|answer| {
@@ -40,29 +42,27 @@ impl<'a> Career<'a> {
             let counts = history.scenario.pool.verification
                 && history.health.is_calm(hop.gateway, hop.at_s, hop.at_s)
                 && flagged_s.is_none_or(|flagged_s| hop.at_s <= flagged_s);
+            begun |= hop.altered;
             if counts && !unverified {
+                since_first_altered += u64::from(begun);
                 let stopped = hop.hidden_by_both && !answer.is_some_and(is_trusted);
                 let grown = hop.at_s >= plan.from_s + plan.ramp_s;
                 let active = grown && plan.until_s.is_none_or(|until_s| hop.at_s < until_s);
                 deadline.handle_request(hop.beyond && !stopped, by_chance && active);
             }
         }
-        Self { plan, hops, flagged_s, deadline }
+        Self { plan, hops, flagged_s, deadline, since_first_altered }
     }
 
     pub fn report(&self) -> CheaterReport {
         let altered = || self.hops.iter().filter(|(hop, _)| hop.altered);
-        let since_first_altered = |flagged_s| {
-            let hops = self.hops.iter().skip_while(|(hop, _)| !hop.altered);
-            hops.take_while(|(hop, _)| hop.at_s <= flagged_s).count() as u64
-        };
-        let elapsed = |at_s| self.deadline.elapsed().unwrap_or_else(|| since_first_altered(at_s));
+        let elapsed = self.deadline.elapsed().unwrap_or(self.since_first_altered);
         CheaterReport {
             volunteer: self.plan.volunteer,
             attack: self.plan.attack,
             carried: self.hops.len() as u64,
             altered: altered().count() as u64,
-            flagged_after_requests: self.flagged_s.map(elapsed),
+            flagged_after_requests: self.flagged_s.map(|_| elapsed),
             flagged_at_s: self.flagged_s,
             corrupt_answers: altered().filter(|(_, answer)| answer.is_some()).count() as u64,
         }
@@ -109,7 +109,9 @@ fn with_answers<'a>(
 }
 
 pub fn check(careers: &[Career]) -> Ruling {
-    let caught = |career: &Career| career.flagged_s.and(career.deadline.elapsed()).is_some();
+    let caught = |career: &Career| {
+        career.flagged_s.is_some() && career.hops.iter().any(|(hop, _)| hop.beyond)
+    };
     let missed = careers.iter().filter(|career| career.deadline.is_missed()).map(|career| {
         let (name, count) = (career.plan.volunteer, career.deadline.elapsed().unwrap_or_default());
         let fate = if career.flagged_s.is_some() { "flagged only" } else { "still not flagged" };

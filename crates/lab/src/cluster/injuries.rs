@@ -249,11 +249,9 @@ impl<'a> Injurer<'a> {
             ..=5 => nodes.iter().map(Node::to_string).collect::<Vec<_>>().join(", "),
             count => format!("{count} nodes"),
         };
-        let way = fault.one_way.map(|way| format!(" ({way:?})")).unwrap_or_default();
-        announce(
-            self.clock.now_s(),
-            format!("{:?}{way}{suffix}: {whom}", fault.harm).to_lowercase(),
-        );
+        let way =
+            fault.one_way.map_or("", |way| if way == OneWay::In { " (in)" } else { " (out)" });
+        announce(self.clock.now_s(), format!("{}{way}{suffix}: {whom}", fault.harm));
     }
 }
 

@@ -58,7 +58,7 @@ fn fault(report: &FaultReport) -> String {
     let (fault, resumed_s) = (report.fault, report.verdicts_resumed_after_s);
     format!(
         "{} of {} at {:.1} s: {} of {} requests failed; p99 {}, and {} before{}",
-        format!("{:?}", fault.harm).to_lowercase(),
+        fault.harm,
         fault.target,
         fault.at_s,
         report.failed_during,

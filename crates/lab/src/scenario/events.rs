@@ -192,6 +192,12 @@ pub enum Harm {
     FullDisk,
 }
 
+impl fmt::Display for Harm {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
 impl Harm {
     /// Whether the process forgets what it had synced.
     pub fn loses_state(self) -> bool {

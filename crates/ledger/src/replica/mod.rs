@@ -114,12 +114,15 @@ impl<M: Machine> Replica<M> {
         let raft = raft.map_err(|error| Fault::Raft(error.to_string()))?;
         let mut server = self.raft.get_or_init(|| raft).server_metrics();
         let stopped = async {
+            let mut logged = None;
             while server.changed().await.is_ok() {
                 let (state, leader) = {
                     let server = server.borrow_watched();
                     (server.state, server.current_leader)
                 };
-                tracing::info!(?state, leader, "the replica's role changed");
+                if logged.replace((state, leader)) != Some((state, leader)) {
+                    tracing::info!(?state, leader, "the replica's role changed");
+                }
             }
             let metrics = self.raft.get().map(|raft| raft.metrics().borrow_watched().clone());
             let why = metrics.and_then(|metrics| metrics.running_state.err());
