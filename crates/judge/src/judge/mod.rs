@@ -103,7 +103,7 @@ impl Judge {
         }
         self.now_ms = self.now_ms.max(batch.time_ms);
         for forgotten in self.membership.advance(batch.time_ms, &batch.entropy) {
-            self.records.take(forgotten);
+            self.records.forget(forgotten);
         }
         // Canaries go first, so that evidence publishes their rows rather than users'.
         let (mut verdicts, mut of_users) = (Vec::new(), Vec::new());
@@ -152,7 +152,10 @@ impl Judge {
 
     fn enrol(&mut self, enrolment: &Enrolment) {
         match self.membership.enrol(enrolment) {
-            Enrolled::Newcomer(volunteer) => self.records.open(volunteer, enrolment.class),
+            Enrolled::Newcomer(volunteer) => {
+                self.records.open(volunteer, enrolment.key, enrolment.class);
+                self.give_orders(volunteer);
+            }
             // Its hits and its case stay: changing class wipes no slate.
             Enrolled::Reclassed(volunteer) => {
                 if let Some(record) = self.records.get_mut(volunteer) {

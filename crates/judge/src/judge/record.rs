@@ -1,7 +1,9 @@
 //! All that the judge remembers of one volunteer.
 
+use std::collections::BTreeMap;
+
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Orders, Reading, VolunteerId};
+use hearthmesh_protocol::{Orders, PublicKey, Reading, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,6 +21,7 @@ const REST_DOUBLINGS_MAX: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
+    key: PublicKey,
     pub hits: Hits,
     pub escrow: Escrow,
     pub look_backs: u32,
@@ -48,13 +51,19 @@ pub(super) struct Watch {
     rests_until: u64,
 }
 
-/// The records by id. Ids are dense, and this is read for every hop.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Records(Vec<Option<Box<Record>>>);
+pub(super) struct Records {
+    /// Ids are dense, and this is read for every hop.
+    by_id: Vec<Option<Box<Record>>>,
+    /// Of forgotten members with a hit, so that staying away wipes no slate. At most one for each
+    /// invitation.
+    shelved: BTreeMap<PublicKey, Box<Record>>,
+}
 
 impl Record {
-    fn new(class: Class) -> Self {
+    fn new(key: PublicKey, class: Class) -> Self {
         Self {
+            key,
             hits: Hits::default(),
             escrow: Escrow::default(),
             look_backs: 0,
@@ -126,21 +135,31 @@ impl Record {
 }
 
 impl Records {
-    pub fn open(&mut self, volunteer: VolunteerId, class: Class) {
+    pub fn open(&mut self, volunteer: VolunteerId, key: PublicKey, class: Class) {
+        let mut record = Box::new(Record::new(key, class));
+        if let Some(earlier) = self.shelved.remove(&key) {
+            (record.hits, record.escrow) = (earlier.hits, earlier.escrow);
+        }
         let index = volunteer.0 as usize;
-        self.0.resize(self.0.len().max(index + 1), None);
-        self.0[index] = Some(Box::new(Record::new(class)));
+        self.by_id.resize(self.by_id.len().max(index + 1), None);
+        self.by_id[index] = Some(record);
+    }
+
+    pub fn forget(&mut self, volunteer: VolunteerId) {
+        if let Some(record) = self.take(volunteer).filter(|record| !record.hits.found.is_empty()) {
+            self.shelved.insert(record.key, record);
+        }
     }
 
     pub fn get(&self, volunteer: VolunteerId) -> Option<&Record> {
-        self.0.get(volunteer.0 as usize)?.as_deref()
+        self.by_id.get(volunteer.0 as usize)?.as_deref()
     }
 
     pub fn get_mut(&mut self, volunteer: VolunteerId) -> Option<&mut Record> {
-        self.0.get_mut(volunteer.0 as usize)?.as_deref_mut()
+        self.by_id.get_mut(volunteer.0 as usize)?.as_deref_mut()
     }
 
     pub fn take(&mut self, volunteer: VolunteerId) -> Option<Box<Record>> {
-        self.0.get_mut(volunteer.0 as usize)?.take()
+        self.by_id.get_mut(volunteer.0 as usize)?.take()
     }
 }

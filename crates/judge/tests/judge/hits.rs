@@ -131,6 +131,26 @@ fn lying_low_or_changing_class_after_each_hit_wipes_no_slate() {
 }
 
 #[test]
+fn staying_away_until_forgotten_wipes_no_slate() {
+    let mut bench = Bench::new(Class::Bf16);
+    for _ in 0..2 {
+        let hit = bench.hit();
+        bench.report(THIRD, Cause::Drawn, hit);
+    }
+    bench.submit(vec![Report::Leave(THIRD)]);
+    bench.batch.time_ms += 2 * 24 * 3_600_000;
+    bench.submit(vec![bench.enrolment(THIRD)]);
+    let newcomer = VolunteerId(3 * STAGES as u32);
+    assert!(bench.orders(newcomer).escrow);
+
+    let hit = bench.hit();
+    let mut audit = bench.audit(THIRD, Cause::Escrow, vec![hit]);
+    audit.route[2] = newcomer;
+    bench.submit(vec![Report::Audit(audit)]);
+    assert_eq!(bench.flagged(), [newcomer]);
+}
+
+#[test]
 fn three_hits_too_far_apart_to_convict_mean_escrow_for_good() {
     let mut bench = Bench::with(Budget { false_blame: 1e-6, glitch_rate: 1e-7 }, 1, Class::Bf16, 1);
     for _ in 0..3 {
