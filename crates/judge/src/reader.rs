@@ -5,7 +5,7 @@
 
 use hearthmesh_model::{Block, Matrix, Measurement, Tensor};
 use hearthmesh_protocol::{
-    CheckedReceipt, Exhibit, Outcome, PoolSecret, Reading, RequestId, SKETCH_LEN,
+    BadSignature, Exhibit, Hop, Outcome, PoolSecret, Reading, RequestId, SKETCH_LEN, Signature,
 };
 
 use crate::direction::{direction, dot, quantised, unexplained};
@@ -39,32 +39,35 @@ impl Reader {
         Self { row_key: secret.derive("hearthmesh row"), projection }
     }
 
-    /// Recomputes the hop that `receipt` signs, whose tensors the caller has matched to it.
+    /// Recomputes the hop that was signed so, whose tensors the caller has matched to it. The
+    /// signature is checked only if the hop is to be shown as an exhibit.
     ///
     /// `before` is what this returned for the stage before in the same trip, if that was checked.
     pub fn examine(
         &self,
         block: &dyn Block,
-        receipt: &CheckedReceipt,
+        (hop, signature): (&Hop, Signature),
         (input, output): (&Tensor, &Tensor),
         is_probe: bool,
         before: Option<&Residual>,
-    ) -> (Outcome, Option<Residual>) {
-        let (hop, x, y) = (receipt.hop(), input.unpack(), output.unpack());
+    ) -> Result<(Outcome, Option<Residual>), BadSignature> {
+        let (x, y) = (input.unpack(), output.unpack());
         let measured = block.measure(&x, &y, hop.class);
-        let cut = |row| Exhibit::cut(receipt, (input, block.rows_needed(row)), (output, row));
+        let cut = |row| {
+            let receipt = hop.check(signature)?;
+            Ok(Box::new(Exhibit::cut(&receipt, (input, block.rows_needed(row)), (output, row))))
+        };
         if let Some(beyond) = measured.beyond {
-            let exhibit = Box::new(cut(beyond.row));
-            return (Outcome::Beyond { drift: beyond.drift, exhibit }, None);
+            return Ok((Outcome::Beyond { drift: beyond.drift, exhibit: cut(beyond.row)? }, None));
         }
         let (reading, residual) = self.read(hop.request, (&x, &y), &measured, before);
         if !is_probe {
-            return (Outcome::Within(reading), Some(residual));
+            return Ok((Outcome::Within(reading), Some(residual)));
         }
         let row = self.row(hop.request, x.rows());
         let direction = direction(block, hop.class, &x.slice(block.rows_needed(row)), y.row(row));
-        let (direction, exhibit) = (Box::new(direction), Box::new(cut(row)));
-        (Outcome::Probed { reading, direction, exhibit }, Some(residual))
+        let (direction, exhibit) = (Box::new(direction), cut(row)?);
+        Ok((Outcome::Probed { reading, direction, exhibit }, Some(residual)))
     }
 
     /// Sums up a hop that is inside the bound, from its input, its output and their measurement.

@@ -1,13 +1,16 @@
 //! Node keys, signatures and where a node can be dialled.
 
-use std::{fmt, net::SocketAddr, str::FromStr};
+use std::{fmt, net::SocketAddr, str::FromStr, sync::Arc};
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A node's secret key.
 #[derive(Clone)]
-pub struct Identity(SigningKey);
+pub struct Identity {
+    seed: [u8; 32],
+    pair: Arc<Ed25519KeyPair>,
+}
 
 impl Identity {
     /// A new key, from the operating system's randomness.
@@ -17,24 +20,25 @@ impl Identity {
 
     /// The key that `seed` stands for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed))
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        Self { seed, pair: pair.into() }
     }
 
     /// The secret itself, for key files and handshakes.
     pub fn seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.seed
     }
 
     /// The name by which others know this node.
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.pair.public_key().as_ref().try_into().expect("a key has 32 bytes"))
     }
 
     /// Signs a digest. Each kind of statement hashes under its own context, so that a signature
     /// on one kind can never pass for another.
     pub fn sign(&self, digest: &[u8; 32]) -> Signature {
-        let signature = self.0.sign(digest);
-        Signature([*signature.r_bytes(), *signature.s_bytes()])
+        let signature = self.pair.sign(digest);
+        Signature(signature.as_ref().as_chunks().0.try_into().expect("a signature has 64 bytes"))
     }
 }
 
@@ -56,10 +60,8 @@ pub struct BadSignature;
 impl PublicKey {
     /// Checks a signature made by [`Identity::sign`].
     pub fn verify(&self, digest: &[u8; 32], signature: &Signature) -> Result<(), BadSignature> {
-        let [r, s] = signature.0;
-        let signature = ed25519_dalek::Signature::from_components(r, s);
-        let key = VerifyingKey::from_bytes(&self.0).map_err(|_| BadSignature)?;
-        key.verify_strict(digest, &signature).map_err(|_| BadSignature)
+        let key = UnparsedPublicKey::new(&ED25519, &self.0);
+        key.verify(digest, signature.0.as_flattened()).map_err(|_| BadSignature)
     }
 }
 

@@ -18,7 +18,9 @@ pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};
 pub use names::{Name, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{Peer, Pool, PoolError, PoolSecret, Relay, SignedPool};
-pub use receipt::{CheckedReceipt, Digest, Hop, Receipt, SignedTicket, Ticket, Trail, Waypoint};
+pub use receipt::{
+    CheckedReceipt, Digest, Hop, Receipt, SealKey, SignedTicket, Ticket, Trail, Waypoint,
+};
 pub use report::{Batch, BatchId, Enrolment, Report};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use settlement::{Marks, Progress, Settled, Stamp};

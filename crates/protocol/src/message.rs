@@ -6,8 +6,8 @@ use hearthmesh_model::{Class, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Batch, Findings, Invitation, Name, Progress, Receipt, RequestId, SignedTicket, Stage,
-    StageSet, Standing, Trail, VolunteerId,
+    Address, Batch, Findings, Invitation, Name, Progress, Receipt, RequestId, SealKey,
+    SignedTicket, Stage, StageSet, Standing, Trail, VolunteerId,
 };
 
 /// To a volunteer.
@@ -80,6 +80,8 @@ pub struct Hello {
     pub address: Address,
     /// The hash of the weights that it has.
     pub model: [u8; 32],
+    /// What it seals its receipts with.
+    pub seal_key: SealKey,
 }
 
 /// The volunteer is enrolled.

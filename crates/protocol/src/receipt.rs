@@ -2,9 +2,16 @@
 //!
 //! Invariant: a receipt does not repeat its input's digest. That is taken from the receipt before
 //! it, or from the ticket, so a trail whose signatures hold has no gap between its hops.
+//!
+//! A receipt is made out twice. Its signature convinces anyone, and costs 30 µs to check: the next
+//! stage checks it, and an auditor when the hop becomes evidence. Its seal convinces only gateways,
+//! costs 1 µs, and is checked on every trip. A seal also covers the signature before it, so a trail
+//! whose seals hold can have a bad signature only where two neighbours both broke the rules, and
+//! those two could as well withhold the tensor between them.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use hearthmesh_model::{Class, Element, STAGES, Tensor};
 use serde::{Deserialize, Serialize};
 
@@ -97,9 +104,38 @@ impl Ticket {
         stage: Stage,
         receipts: &[Receipt],
     ) -> Result<CheckedReceipt, BadSignature> {
-        let receipt = receipts.get(stage.position()).ok_or(BadSignature)?;
-        let hop = self.hop(model, stage, receipts, receipt.output).ok_or(BadSignature)?;
+        let (hop, receipt) = self.claim(model, stage, receipts).ok_or(BadSignature)?;
         hop.check(receipt.signature)
+    }
+
+    /// What the receipt of `stage` among `receipts` says, unchecked.
+    pub fn claim(
+        &self,
+        model: [u8; 32],
+        stage: Stage,
+        receipts: &[Receipt],
+    ) -> Option<(Hop, Receipt)> {
+        let receipt = *receipts.get(stage.position())?;
+        Some((self.hop(model, stage, receipts, receipt.output)?, receipt))
+    }
+
+    /// Checks a trail as a gateway does: every seal, and the last signature, which no stage has
+    /// checked. Fails with the first stage whose receipt does not hold.
+    pub fn check_seals(
+        &self,
+        model: [u8; 32],
+        keys: &[SealKey; STAGES],
+        receipts: &[Receipt],
+    ) -> Result<(), Stage> {
+        for (stage, key) in Stage::all().zip(keys).take(receipts.len()) {
+            let (hop, receipt) = self.claim(model, stage, receipts).ok_or(stage)?;
+            let seal = key.seal(&hop, &receipt, &receipts[..stage.position()]);
+            verify_slices_are_equal(&seal, &receipt.seal).map_err(|_| stage)?;
+            if stage.position() + 1 == receipts.len() {
+                hop.check(receipt.signature).map_err(|_| stage)?;
+            }
+        }
+        Ok(())
     }
 
     fn digest(&self) -> [u8; 32] {
@@ -148,7 +184,7 @@ pub struct Hop {
 impl Hop {
     /// Signs it as the volunteer.
     pub fn sign(&self, volunteer: &Identity) -> Receipt {
-        Receipt { output: self.output, signature: volunteer.sign(&self.digest()) }
+        Receipt { output: self.output, signature: volunteer.sign(&self.digest()), seal: [0; _] }
     }
 
     /// Checks that the volunteer signed it.
@@ -169,6 +205,34 @@ pub struct Receipt {
     pub output: Digest,
     /// Its signature on the whole hop.
     pub signature: Signature,
+    /// See [`SealKey`].
+    pub seal: [u8; 16],
+}
+
+/// The secret with which a volunteer seals its receipts. It tells only the gateways.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SealKey([u8; 32]);
+
+impl SealKey {
+    /// The same at every start of `volunteer`.
+    pub fn of(volunteer: &Identity) -> Self {
+        Self(blake3::derive_key("hearthmesh seal", &volunteer.seed()))
+    }
+
+    /// The seal for `receipt`, which is about `hop` and follows `earlier` receipts.
+    pub fn seal(&self, hop: &Hop, receipt: &Receipt, earlier: &[Receipt]) -> [u8; 16] {
+        let before = earlier.last().map(|before| before.signature).unwrap_or_default();
+        let ([r, s], [r_before, s_before]) = (receipt.signature.0, before.0);
+        let sealed = [hop.digest(), r, s, r_before, s_before];
+        let hash = blake3::keyed_hash(&self.0, sealed.as_flattened());
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+impl fmt::Debug for SealKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SealKey(..)")
+    }
 }
 
 /// A hop whose signature was checked. Only this can become evidence.
@@ -176,13 +240,6 @@ pub struct Receipt {
 pub struct CheckedReceipt {
     pub(crate) hop: Hop,
     pub(crate) signature: Signature,
-}
-
-impl CheckedReceipt {
-    /// What was signed.
-    pub fn hop(&self) -> &Hop {
-        &self.hop
-    }
 }
 
 /// The record of a trip that came back.

@@ -150,8 +150,10 @@ impl Bench {
             input: Digest::of(&input),
             output: Digest::of(&output),
         };
-        let receipt = hop.check(hop.sign(&identity(volunteer)).signature).expect("just signed");
-        self.reader.examine(&*block_of(volunteer), &receipt, (&input, &output), is_probe, before)
+        let signed = (&hop, hop.sign(&identity(volunteer)).signature);
+        let found =
+            self.reader.examine(&*block_of(volunteer), signed, (&input, &output), is_probe, before);
+        found.expect("just signed")
     }
 
     /// Audits one real hop, and tells the judge.

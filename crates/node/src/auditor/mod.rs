@@ -21,7 +21,7 @@ use bytes::Bytes;
 use hearthmesh_judge::Reader;
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    Finding, Findings, Outcome, Peer, PublicKey, decode, encode,
+    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
@@ -80,26 +80,43 @@ impl Auditor {
     }
 
     fn examine(&self, job: &AuditJob, gathered: &Gathered) -> Findings {
-        let (trail, mut before) = (&job.trail, None);
-        let hops = job.scope.hops.iter().map(|stage| {
+        let (AuditJob { trail, scope, .. }, mut before) = (job, None);
+        let (unopened, withheld) = (gathered.unopened, gathered.withheld);
+        let mut findings = Findings { hops: Vec::with_capacity(STAGES), unopened, withheld };
+        for stage in scope.hops.iter() {
             let previous = before.take().filter(|(earlier, _)| Some(*earlier) == stage.previous());
             let seen = gathered.tensors_of(stage).filter(|(input, _)| input.is_finite());
-            let receipt = seen.and_then(|_| {
-                trail.ticket.check(self.node.pool.model, stage, &trail.receipts).ok()
+            let claim = trail.ticket.claim(self.node.pool.model, stage, &trail.receipts);
+            let examined = seen.zip(claim).map(|(tensors, (hop, receipt))| {
+                self.hops_recomputed.fetch_add(1, Relaxed);
+                let (block, signed) =
+                    (self.node.model.block(stage.position()), (&hop, receipt.signature));
+                let previous = previous.as_ref().map(|(_, residual)| residual);
+                self.reader.examine(
+                    &*block,
+                    signed,
+                    tensors,
+                    scope.probes.contains(stage),
+                    previous,
+                )
             });
-            let Some((tensors, receipt)) = seen.zip(receipt) else {
-                return Finding { stage, outcome: Outcome::Unseen };
+            let outcome = match examined {
+                Some(Ok((outcome, residual))) => {
+                    before = residual.map(|residual| (stage, residual));
+                    outcome
+                }
+                // Its seal held, so it sent a bad signature and the next stage let that pass.
+                Some(Err(BadSignature)) => {
+                    findings.withheld.insert(stage);
+                    findings.unopened =
+                        findings.unopened.union([stage].into_iter().chain(stage.next()).collect());
+                    Outcome::Unseen
+                }
+                None => Outcome::Unseen,
             };
-            let (block, is_probe) =
-                (self.node.model.block(stage.position()), job.scope.probes.contains(stage));
-            let previous = previous.as_ref().map(|(_, residual)| residual);
-            let (outcome, residual) =
-                self.reader.examine(&*block, &receipt, tensors, is_probe, previous);
-            before = residual.map(|residual| (stage, residual));
-            self.hops_recomputed.fetch_add(1, Relaxed);
-            Finding { stage, outcome }
-        });
-        Findings { hops: hops.collect(), unopened: gathered.unopened, withheld: gathered.withheld }
+            findings.hops.push(Finding { stage, outcome });
+        }
+        findings
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {

@@ -28,7 +28,7 @@ pub use backend::{Backend, BackendError, Builtin};
 pub use conduct::{Arrival, Conduct, Honest};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Address, Identity, Invitation, Pool, Stage,
+    Address, Identity, Invitation, Pool, SealKey, Stage,
     message::{Hello, Refusal, Welcome},
 };
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Wire};
@@ -133,6 +133,7 @@ impl Volunteer {
             class: config.class,
             address: address.ok_or_else(|| io::Error::other("a volunteer must listen"))?,
             model: config.pool.model,
+            seal_key: SealKey::of(&config.identity),
         };
         let node = Arc::new(Node {
             membership: Membership::new(hello, &config.pool),

@@ -13,7 +13,7 @@ use std::{
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Pool, Receipt, encode,
+    Digest, Pool, Receipt, SealKey, encode,
     message::{Failure, Job, Return, ToGateway, ToVolunteer},
 };
 use tokio::{
@@ -47,7 +47,8 @@ struct Task {
 pub fn spawn(node: Arc<Node>) -> io::Result<Queue> {
     let backlog = Arc::new(Semaphore::new(backlog_bytes(&node.config.pool) / UNIT_BYTES));
     let (tasks, waiting) = mpsc::channel();
-    let worker = Worker { node, runtime: Handle::current() };
+    let worker =
+        Worker { seal_key: SealKey::of(&node.config.identity), node, runtime: Handle::current() };
     let serve = move || waiting.iter().for_each(|task| worker.serve(task));
     std::thread::Builder::new().name("compute".into()).spawn(serve)?;
     Ok(Queue { tasks, backlog })
@@ -64,6 +65,7 @@ impl Queue {
 
 struct Worker {
     node: Arc<Node>,
+    seal_key: SealKey,
     runtime: Handle,
 }
 
@@ -91,7 +93,10 @@ impl Worker {
         let hop =
             digest.and_then(|it| ticket.hop(config.pool.model, config.stage(), &receipts, it));
         let kept = hop.map(|hop| {
-            receipts.extend(config.conduct.receipt(&hop, &config.identity));
+            if let Some(receipt) = config.conduct.receipt(&hop, &config.identity) {
+                let seal = self.seal_key.seal(&hop, &receipt, &receipts);
+                receipts.push(Receipt { seal, ..receipt });
+            }
             store.remember(KeptHop {
                 request: hop.request,
                 digests: [hop.input, hop.output],

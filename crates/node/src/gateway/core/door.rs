@@ -7,7 +7,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Enrolment, Peer, PublicKey, Report, RequestId, Stage, decode, encode,
+    Enrolment, Peer, PublicKey, Report, RequestId, SealKey, Stage, decode, encode,
     message::{Hello, Refusal, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -88,11 +88,11 @@ impl Door {
         if hello.model != pool.model {
             return refuse(reply, Refusal::OtherModel);
         }
-        let Hello { class, address, .. } = hello;
+        let Hello { class, address, seal_key, .. } = hello;
         let enrolment = Enrolment { terms, key: link.peer(), class, address };
         let known = self.gateway.state.lock().answer(&enrolment);
         if !matches!(known, Err(Refusal::NotYet)) {
-            return self.gateway.conclude_greeting(link, enrolment, known, reply);
+            return self.gateway.conclude_greeting(link, (enrolment, seal_key), known, reply);
         }
         let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
         let next = next_enrolment.entry(terms.serial).or_insert(now);
@@ -114,7 +114,7 @@ impl Door {
                 answer => answer,
             };
             drop(state);
-            gateway.conclude_greeting(&link, enrolment, answer, reply);
+            gateway.conclude_greeting(&link, (enrolment, seal_key), answer, reply);
         });
     }
 
@@ -139,7 +139,7 @@ impl Gateway {
     fn conclude_greeting(
         &self,
         link: &Link,
-        enrolment: Enrolment,
+        (enrolment, seal_key): (Enrolment, SealKey),
         answer: Result<Welcome, Refusal>,
         reply: Reply,
     ) {
@@ -148,7 +148,7 @@ impl Gateway {
         // Checked under the lock, since `on_close` may have come and gone.
         if answer.is_ok() && !link.is_closed() {
             link.accept(self.node.pool.max_message_bytes(1));
-            state.arrive(link.clone(), enrolment);
+            state.arrive(link.clone(), enrolment, seal_key);
             self.room.notify_waiters();
         }
     }

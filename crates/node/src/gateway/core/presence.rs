@@ -9,7 +9,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures::FutureExt;
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    Enrolment, PublicKey, Report, Roster, Route, Standing, VolunteerId, Waypoint, encode,
+    Enrolment, PublicKey, Report, Roster, Route, SealKey, Standing, VolunteerId, Waypoint, encode,
     message::{Refusal, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::Link;
@@ -24,10 +24,17 @@ const DISMISS_AFTER: Duration = Duration::from_secs(2);
 /// One that is unreachable at two looks this far apart gives up its seat, until it is back.
 const ABSENCE_LOOK_EVERY: Duration = Duration::from_secs(45);
 
+/// What it takes to send a volunteer work and to check what comes back.
+#[derive(Clone)]
+pub(super) struct Contact {
+    pub(super) link: Link,
+    pub(super) waypoint: Arc<Waypoint>,
+    pub(super) seal_key: SealKey,
+}
+
 pub(super) struct Presence {
-    link: Link,
+    contact: Contact,
     enrolment: Enrolment,
-    waypoint: Arc<Waypoint>,
     pinged: bool,
     silent: bool,
     leaving: bool,
@@ -38,7 +45,7 @@ pub(super) struct Presences {
     present: HashMap<PublicKey, Presence>,
     ids: HashMap<PublicKey, VolunteerId>,
     keys: FxHashMap<VolunteerId, PublicKey>,
-    reachable: FxHashMap<VolunteerId, (Link, Arc<Waypoint>)>,
+    reachable: FxHashMap<VolunteerId, Contact>,
 }
 
 impl Presences {
@@ -52,9 +59,9 @@ impl Presences {
         }
     }
 
-    /// The link to the first stage of a route that the dispatcher has just given, and all eight.
-    pub(super) fn directions(&self, route: &Route) -> (Link, [Arc<Waypoint>; STAGES]) {
-        (self.reachable[&route[0]].0.clone(), route.map(|id| self.reachable[&id].1.clone()))
+    /// For a route that the dispatcher has just given.
+    pub(super) fn contacts(&self, route: &Route) -> [&Contact; STAGES] {
+        route.map(|id| &self.reachable[&id])
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
@@ -63,11 +70,16 @@ impl Presences {
 }
 
 impl State {
-    pub(super) fn arrive(&mut self, link: Link, enrolment: Enrolment) {
+    pub(super) fn arrive(&mut self, link: Link, enrolment: Enrolment, seal_key: SealKey) {
         let Enrolment { key, class, .. } = enrolment;
         let waypoint = Arc::new(Waypoint { key, class, address: enrolment.address.clone() });
-        let presence =
-            Presence { link, enrolment, waypoint, pinged: false, silent: false, leaving: false };
+        let presence = Presence {
+            contact: Contact { link, waypoint, seal_key },
+            enrolment,
+            pinged: false,
+            silent: false,
+            leaving: false,
+        };
         self.presences.present.insert(key, presence);
         self.review(key);
     }
@@ -133,7 +145,7 @@ impl State {
                 }
                 // It dials again and is told why, once the trips that it is on have passed.
                 Standing::Flagged | Standing::Revoked => {
-                    let link = presence.link.clone();
+                    let link = presence.contact.link.clone();
                     tokio::spawn(sleep(DISMISS_AFTER).map(move |()| link.close()));
                 }
                 Standing::Serving | Standing::Away => {}
@@ -146,7 +158,7 @@ impl State {
         let fit = self.presences.present.get(&key).filter(|presence| {
             !presence.silent && !presence.leaving && self.answer(&presence.enrolment).is_ok()
         });
-        let fit = fit.map(|presence| (presence.link.clone(), presence.waypoint.clone()));
+        let fit = fit.map(|presence| presence.contact.clone());
         self.dispatcher.handle_reachable(id, fit.is_some());
         if let Some(fit) = fit {
             self.presences.reachable.insert(id, fit);
@@ -160,7 +172,10 @@ impl State {
     }
 
     fn presence_on(&mut self, link: &Link) -> Option<&mut Presence> {
-        self.presences.present.get_mut(&link.peer()).filter(|presence| presence.link == *link)
+        self.presences
+            .present
+            .get_mut(&link.peer())
+            .filter(|presence| presence.contact.link == *link)
     }
 }
 
@@ -170,7 +185,9 @@ impl Gateway {
     pub(super) fn ping(&self, route: &Route, patience: Duration) {
         let mut state = self.state.lock();
         for id in route {
-            let Some((link, _)) = state.presences.reachable.get(id).cloned() else { continue };
+            let Some(Contact { link, .. }) = state.presences.reachable.get(id).cloned() else {
+                continue;
+            };
             if let Some(presence) = state.presence_on(&link)
                 && !std::mem::replace(&mut presence.pinged, true)
             {

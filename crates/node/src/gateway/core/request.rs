@@ -9,7 +9,7 @@ use std::{
 use hearthmesh_dispatch::{Cargo, Departure, NoRoute, Release};
 use hearthmesh_model::{STAGES, Tensor};
 use hearthmesh_protocol::{
-    Digest, Route, Stage, Ticket, VolunteerId, encode,
+    Digest, Route, SealKey, Stage, Ticket, VolunteerId, encode,
     message::{Failure, Job, Return, ToVolunteer},
 };
 use hearthmesh_transport::Link;
@@ -116,6 +116,7 @@ struct Trip {
     serial: u64,
     route: Route,
     ticket: Ticket,
+    seal_keys: [SealKey; STAGES],
     started: Instant,
     phase: Phase,
 }
@@ -168,7 +169,7 @@ impl Request<'_> {
     async fn start_trip(&mut self) -> Result<(), InferError> {
         let (gateway, asked) = (self.gateway, Instant::now());
         let turn = gateway.admission.turnstile.lock().await;
-        let (departure, ticket, first) = loop {
+        let (trip, first) = loop {
             let room = gateway.room.notified();
             let patient = asked.elapsed() < CONGESTION_WAIT;
             let wait = match gateway.decide(|state, now_ms| self.depart(state, now_ms, patient)) {
@@ -183,10 +184,9 @@ impl Request<'_> {
         };
         drop(turn);
 
-        let signed = ticket.clone().sign(&gateway.node.identity);
-        let job = Job { ticket: signed, receipts: Vec::new(), input: self.input.clone() };
-        let Departure { serial, route, .. } = departure;
-        self.trips.push(Trip { serial, route, ticket, started: Instant::now(), phase: Phase::Out });
+        let (serial, ticket) = (trip.serial, trip.ticket.clone().sign(&gateway.node.identity));
+        let job = Job { ticket, receipts: Vec::new(), input: self.input.clone() };
+        self.trips.push(trip);
         if first.send(encode(&ToVolunteer::Job(job.into()))).is_err() {
             _ = self.listener.send((serial, News::Failed(Stage::FIRST, Failure::Unable)));
         }
@@ -198,14 +198,17 @@ impl Request<'_> {
         state: &mut State,
         now_ms: u64,
         patient: bool,
-    ) -> Result<(Departure, Ticket, Link), NoRoute> {
+    ) -> Result<(Trip, Link), NoRoute> {
         let departure = match state.dispatcher.start(now_ms, self.cargo, &self.avoid) {
             Err(NoRoute::Congested) if !patient => {
                 state.dispatcher.start_unverified(now_ms, self.cargo, &self.avoid)
             }
             started => started,
         }?;
-        let (first, route) = state.presences.directions(&departure.route);
+        let Departure { serial, route, .. } = departure;
+        let contacts = state.presences.contacts(&route);
+        let (first, seal_keys) =
+            (contacts[0].link.clone(), contacts.map(|contact| contact.seal_key));
         let ticket = Ticket {
             request: departure.request,
             gateway: self.gateway.index,
@@ -213,11 +216,14 @@ impl Request<'_> {
             rows: self.input.rows() as u32,
             width: self.input.width() as u32,
             input: self.digest,
-            route,
+            route: contacts.map(|contact| contact.waypoint.clone()),
         };
         state.records.open(&departure, ticket.clone(), self.input.clone(), self.listener.clone());
         state.counters.trips += 1;
-        Ok((departure, ticket, first))
+        Ok((
+            Trip { serial, route, ticket, seal_keys, started: Instant::now(), phase: Phase::Out },
+            first,
+        ))
     }
 
     /// Gives the output, if this makes it an answer.
@@ -283,9 +289,7 @@ impl Request<'_> {
             return Err(from);
         }
         if self.digest.is_some() {
-            for stage in Stage::all().take(ran) {
-                trip.ticket.check(gateway.node.pool.model, stage, &receipts).map_err(|_| stage)?;
-            }
+            trip.ticket.check_seals(gateway.node.pool.model, &trip.seal_keys, &receipts)?;
             if receipts.last().is_none_or(|last| last.output != Digest::of(&output)) {
                 return Err(from);
             }
