@@ -20,6 +20,7 @@ pub fn dithered(block: &dyn Block, class: Class, x: &Matrix, rng: &mut impl Rng)
         order: Order::Forward,
         block_size: 64,
         fusion: Fusion::Everything,
+        reciprocal: false,
         truncates: false,
     };
     let mut x = x.clone();

@@ -16,6 +16,8 @@ pub struct Arithmetic {
     pub block_size: usize,
     /// Which intermediate values are never stored.
     pub fusion: Fusion,
+    /// Whether it multiplies a row by one over its root mean square, or divides by the root.
+    pub reciprocal: bool,
     /// Whether `tf32` operands and `f32` running sums are cut instead of rounded, as on tensor
     /// cores. `fp32` has none, and ignores this.
     pub truncates: bool,
@@ -66,6 +68,7 @@ impl Arithmetic {
             block_size: *block_sizes.choose(rng).expect("not empty"),
             fusion: *fusions.choose(rng).expect("not empty"),
             truncates: class == Class::Tf32 && rng.random(),
+            reciprocal: rng.random(),
         }
     }
 
@@ -77,6 +80,7 @@ impl Arithmetic {
             // An f32 running sum rounds after every term even inside a block.
             block_size: if class == Class::Fp16Acc16 { 1 } else { usize::from(u16::MAX) },
             fusion: Fusion::Norm,
+            reciprocal: false,
             truncates: class == Class::Tf32,
         }
     }

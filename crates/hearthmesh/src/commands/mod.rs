@@ -14,6 +14,7 @@ mod relay;
 mod remote;
 mod revoke;
 mod score;
+mod search_bound;
 mod self_test;
 mod simulate;
 mod standing;
@@ -78,6 +79,8 @@ pub enum Command {
     Lab(lab::Command),
     /// Train a classifier to tell injected canaries from real requests
     RedTeam(red_team::Args),
+    /// Search for an honest row that lies beyond the noise bound
+    SearchBound(search_bound::Args),
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -113,6 +116,7 @@ impl Command {
             Self::Simulate(args) => simulate::run(args),
             Self::Score(args) => score::run(args),
             Self::RedTeam(args) => red_team::run(args),
+            Self::SearchBound(args) => search_bound::run(args),
         }
     }
 }

@@ -5,6 +5,8 @@
 //! `strength`, unless the undistorted output already drifts more.
 
 mod frame;
+pub mod search;
+mod sums;
 
 use std::{collections::BTreeMap, sync::Arc};
 

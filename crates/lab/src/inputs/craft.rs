@@ -46,8 +46,7 @@ pub fn aligned(weights: &Weights, units: usize, rng: &mut impl Rng) -> Vec<f32> 
     x
 }
 
-/// A row whose normalised values `victim` rounds by as much as it can, each the way that the block
-/// amplifies most.
+/// A row whose normalised values `victim` rounds by as much as it can, all to one effect.
 pub fn steered(weights: &Weights, victim: &Arithmetic, rng: &mut impl Rng) -> Vec<f32> {
     // Rounding errs most just above a power of two: put most values there, and the rest near zero.
     let size = rng.random_range(1.02..1.1);
@@ -58,7 +57,7 @@ pub fn steered(weights: &Weights, victim: &Arithmetic, rng: &mut impl Rng) -> Ve
         .collect();
     victim.class.round(&mut x);
     let slope = Slope::at(weights, &x);
-    let aim = slope.pull(&most_amplified(&slope, normal(x.len(), rng), 12));
+    let aim = slope.pull(&weak_spot(&slope, rng));
     let mut options: Vec<f32> = Vec::new();
     for x in &x {
         options.extend((0..48).map(|_| x * rng.random_range(0.96..1.08)));
@@ -66,6 +65,16 @@ pub fn steered(weights: &Weights, victim: &Arithmetic, rng: &mut impl Rng) -> Ve
     victim.class.round(&mut options);
     steer_rounding(&mut x, &options, &aim, victim);
     x
+}
+
+/// Where to aim errors: at one output value, or the way that the block amplifies most.
+pub fn weak_spot(slope: &Slope, rng: &mut impl Rng) -> Vec<f32> {
+    let width = slope.branch.len();
+    if rng.random() {
+        let column = rng.random_range(0..width);
+        return (0..width).map(|c| f32::from(c == column)).collect();
+    }
+    most_amplified(slope, normal(width, rng), 12)
 }
 
 /// Turns `direction`, among outputs, toward the one in which the block amplifies errors most.
@@ -122,14 +131,19 @@ pub fn climb(
         for row in usize::from(round == 0)..BROOD {
             mutate(brood.row_mut(row), victim.class.roundoff(), rng);
         }
-        let drifts = block.drift(&brood, &block.run(&brood, victim), victim.class);
-        for (row, drift) in drifts.into_iter().enumerate() {
-            if drift > best.1 {
-                best = (brood.row(row).to_vec(), drift);
-            }
+        let found = worst_row(block, victim, &brood);
+        if found.1 > best.1 {
+            best = found;
         }
     }
     best
+}
+
+/// The row of `x` on which `victim` drifts most, and that drift.
+pub fn worst_row(block: &dyn Block, victim: &Arithmetic, x: &Matrix) -> (Vec<f32>, f32) {
+    let drifts = block.drift(x, &block.run(x, victim), victim.class).into_iter().enumerate();
+    let (row, drift) = drifts.max_by(|a, b| a.1.total_cmp(&b.1)).expect("a matrix has a row");
+    (x.row(row).to_vec(), drift)
 }
 
 /// Most changes are a few last places, which keep the roundings won so far.

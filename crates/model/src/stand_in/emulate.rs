@@ -15,7 +15,8 @@ pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Mat
     class.round(y.values_mut());
     let mut n = y.values().to_vec();
     for row in n.chunks_exact_mut(width) {
-        normalise(row, if fusion < Fusion::Norm { class.stored() } else { Format::F32 });
+        let format = if fusion < Fusion::Norm { class.stored() } else { Format::F32 };
+        normalise(row, format, arithmetic.reciprocal);
     }
     arithmetic.make_operands(&mut n);
 
@@ -49,7 +50,7 @@ pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Mat
 
 /// Divides `row` by its root mean square, keeping each intermediate value in `format`.
 #[inline(always)]
-fn normalise(row: &mut [f32], format: Format) {
+fn normalise(row: &mut [f32], format: Format, reciprocal: bool) {
     let mut sums = [0.0; 16];
     for values in row.chunks(sums.len()) {
         for (sum, value) in sums.iter_mut().zip(values) {
@@ -58,8 +59,11 @@ fn normalise(row: &mut [f32], format: Format) {
     }
     let mean = format.round(sums.iter().sum::<f32>() / row.len() as f32);
     let root = format.round(format.round(mean + EPSILON as f32).sqrt());
-    for value in row {
-        *value /= root;
+    if reciprocal {
+        let factor = format.round(1.0 / root);
+        row.iter_mut().for_each(|value| *value *= factor);
+    } else {
+        row.iter_mut().for_each(|value| *value /= root);
     }
 }
 
