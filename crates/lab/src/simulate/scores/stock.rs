@@ -115,6 +115,7 @@ fn ordinary(class: Class) -> Arithmetic {
         order: Order::Forward,
         block_size: 32,
         fusion: Fusion::Activation,
+        reciprocal: false,
         truncates: false,
     }
 }
