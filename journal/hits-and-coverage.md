@@ -42,3 +42,18 @@ let honest volunteers glitch at the null's edge, and see the rate of false blame
 
 `cargo run --release -p hearthmesh-judge --example costs`: 52 ns to apply a clean hop in a pool of 4,000, with all three signs and
 the baseline, and 1.4 µs for an auditor to read one. Records sit in a vector by id, and no clean hop needs a logarithm.
+
+## Escrow that the cheater cannot see
+
+The simulator found what the proof does not mind. In about 3 runs of 10 the first drawn hit is one of a cheater's first two bad hops,
+so the look-back cannot complete the evidence. A `stop-when-watched` cheater then saw every hop opened, and lay low for its whole
+escrow. That breaks no promise, since it is far below 5%, but the verdict came late or never. A shorter escrow would have cost the
+proof, and two hits instead of three would only have halved the problem. But every tensor has a second holder: after a hit, escrow and
+look-back now ask the neighbours, and the suspect is asked no more often than before. It costs one more message for each hop in escrow.
+
+| 800 such cheaters (5%, 1.05 times the bound; stages 1, 3, 5 and 8) | median requests to the verdict | over 2,000, or never |
+| --- | --- | --- |
+| the suspect opens | 135 to 194, by stage | 235 |
+| its neighbours open | 69 to 88 | 0 (at most 980) |
+
+A neighbour that colludes can still warn it. Then the proof above is all that holds.

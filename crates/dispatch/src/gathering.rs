@@ -43,9 +43,12 @@ impl Gathering {
         }
     }
 
-    /// The first questions: to the scope's openers.
+    /// The first questions: to the scope's openers, and for what they do not hold, to its hops.
     pub fn first_asks(&mut self) -> Vec<Ask> {
-        self.ask(self.scope.openers, self.missing)
+        let mut asks = self.ask(self.scope.openers, self.missing);
+        let unasked = self.missing & !(self.sender_asked | self.receiver_asked);
+        asks.extend(self.ask(self.scope.hops, unasked));
+        asks
     }
 
     /// Questions to the other holders of what `stage` was asked for and has not shown.

@@ -13,6 +13,8 @@ pub(crate) struct Volunteer {
     /// The batch that tells of its latest hit or failure to open. Until the roster shows what came
     /// of that batch, this gateway keeps it in escrow on its own account.
     pub(crate) reported_in: u64,
+    /// This gateway has seen a hit of it.
+    pub(crate) was_hit: bool,
     /// Its audited trips that were unsettled when last looked at, oldest first.
     pub(crate) unsettled: VecDeque<u64>,
     pub(crate) in_flight: u32,

@@ -117,7 +117,10 @@ impl Dispatcher {
         // extra canaries that are steered to it, or it would see more openings than usual.
         let parity = steered_to.map_or(self.rng.random_range(0..2), |s| (s.position() + 1) % 2);
         let alternate = hops.iter().filter(|stage| stage.position() % 2 == parity);
-        let openers = if hops == ran { escrowed.union(alternate.collect()) } else { hops };
+        let unaware: StageSet =
+            escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();
+        let others = if hops == ran { alternate.collect() } else { neighbours(unaware) };
+        let openers = escrowed.without(unaware).union(others);
         let gate = if usable { escrowed } else { StageSet::NONE };
         let scope = Scope { hops, openers, probes: StageSet::NONE, due: true };
         self.order(AuditOrder { serial, scope, cause, gate });
@@ -148,7 +151,7 @@ impl Dispatcher {
             .filter(|(_, (_, trip))| trip.ran.without(trip.claimed).contains(stage))
             .map(|(_, (serial, trip))| {
                 let due = trip.audited && serial >= settled_below;
-                let scope = Scope { hops, openers: hops, probes: StageSet::NONE, due };
+                let scope = Scope { hops, openers: neighbours(hops), probes: StageSet::NONE, due };
                 AuditOrder { serial, scope, cause: Cause::LookBack, gate: StageSet::NONE }
             })
             .collect();
@@ -243,6 +246,7 @@ impl Dispatcher {
     fn doubt(&mut self, id: VolunteerId, sequence: u64, hit: bool) {
         if let Some(volunteer) = self.volunteers.each.get_mut(&id) {
             volunteer.reported_in = sequence;
+            volunteer.was_hit |= hit;
         }
         if hit && !self.is_flagged(id) {
             self.look_back(id);
@@ -254,7 +258,19 @@ impl Dispatcher {
         volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
     }
 
+    /// A cheater that saw its escrow would lie low until it ends, so after a hit its tensors come
+    /// from its neighbours. One that only failed to open has to hand them over itself.
+    fn is_kept_unaware(&self, id: VolunteerId) -> bool {
+        self.volunteers.each.get(&id).is_some_and(|v| v.was_hit || v.orders.look_backs > 0)
+    }
+
     fn is_flagged(&self, id: VolunteerId) -> bool {
         self.volunteers.each.get(&id).is_some_and(|v| !v.serving) && self.roster().is_flagged(id)
     }
+}
+
+/// The other holders of the tensors of `stages`.
+fn neighbours(stages: StageSet) -> StageSet {
+    let around = stages.iter().flat_map(|stage| stage.previous().into_iter().chain(stage.next()));
+    around.collect::<StageSet>().without(stages)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::Release;
+use hearthmesh_dispatch::{Gathering, Release};
 use hearthmesh_judge::coverage;
 use hearthmesh_protocol::{Cause, Findings, StageSet};
 
@@ -52,6 +52,37 @@ fn look_back_checks_each_remaining_hop_once_and_insists_on_the_unsettled() {
     assert_eq!((serials.len(), orders.len()), (200, 200));
     let mut looked_back = orders.iter().filter(|order| order.cause == Cause::LookBack);
     assert!(looked_back.all(|order| order.scope.due == (order.serial >= 100)));
+}
+
+#[test]
+fn after_a_hit_a_volunteer_is_asked_to_open_no_more_often_than_before() {
+    for number in [1, 5, 8] {
+        let mut pool = Pool::new(1, 1, 6);
+        pool.amend(seat(number, 0), |member| {
+            (member.orders.escrow, member.orders.look_backs) = (true, 1)
+        });
+        pool.sync_all();
+        let orders: Vec<_> = (0..2000).flat_map(|_| pool.smooth_trip(REAL).1).collect();
+        let asks =
+            orders.iter().flat_map(|it| Gathering::new(it.scope, 8, true, true).first_asks());
+        let asked = asks.filter(|ask| ask.stage == stage(number)).count() as f64;
+        assert!(
+            orders.len() == 2000 && (asked / 2000.0 - coverage() / 2.0).abs() < 0.02,
+            "{asked}"
+        );
+    }
+}
+
+#[test]
+fn a_look_back_asks_the_first_stage_for_an_input_that_only_it_still_holds() {
+    let mut pool = Pool::new(1, 1, 7);
+    (0..10).for_each(|_| drop(pool.smooth_trip(REAL)));
+    pool.amend(seat(1, 0), |member| member.orders.look_backs = 1);
+    pool.sync_all();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    let asks = Gathering::new(order.scope, 8, false, false).first_asks();
+    let asked: Vec<_> = asks.iter().map(|ask| (ask.stage, ask.input, ask.output)).collect();
+    assert_eq!(asked, [(stage(2), true, false), (stage(1), true, false)]);
 }
 
 #[test]

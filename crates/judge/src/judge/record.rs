@@ -139,6 +139,7 @@ impl Records {
         let mut record = Box::new(Record::new(key, class));
         if let Some(earlier) = self.shelved.remove(&key) {
             (record.hits, record.escrow) = (earlier.hits, earlier.escrow);
+            record.look_backs = earlier.look_backs;
         }
         let index = volunteer.0 as usize;
         self.by_id.resize(self.by_id.len().max(index + 1), None);
