@@ -125,6 +125,7 @@ impl TrustedArgs {
             pool: Arc::new(pool),
             secret,
             identity,
+            key_file: self.key.clone(),
             model,
             listen,
             http,

@@ -7,10 +7,7 @@ use futures::Stream;
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Disk, Fault, Head, Machine, Network, Record, Seat,
@@ -54,6 +51,11 @@ pub enum Refusal {
     /// It has not yet proved that it holds all that it may have promised.
     #[error("this verifier is catching up with its peers")]
     Rejoining,
+    /// It once held this many verdicts, and the pool has not shown it those again.
+    #[error(
+        "this verifier is waiting for the {0} verdicts that it held before; if that lasts while a majority is up, they are lost: see the runbook"
+    )]
+    ShortOfPin(u64),
     /// Only the leader takes proposals. Holds the leader's seat, if known.
     #[error("this verifier does not lead")]
     NotLeader(Option<Seat>),
@@ -102,12 +104,10 @@ pub struct Status {
 }
 
 /// A handle on one replica. Cheap to clone.
-pub struct Ledger<M: Machine>(Arc<Shared<M>>);
+pub struct Ledger<M: Machine>(Arc<Mutex<Present<M>>>);
 
-struct Shared<M: Machine> {
-    replica: Mutex<Result<Arc<Replica<M>>, Refusal>>,
-    progress: watch::Sender<()>,
-}
+/// The present life, or why there is none.
+type Present<M> = Result<Arc<Replica<M>>, Refusal>;
 
 impl<M: Machine> Clone for Ledger<M> {
     fn clone(&self) -> Self {
@@ -124,8 +124,7 @@ impl<M: Machine> Ledger<M> {
         network: Arc<dyn Network>,
         blank: B,
     ) -> (Self, impl Future<Output = Infallible> + Send + 'static) {
-        let replica = Mutex::new(Err(Refusal::Rejoining));
-        let ledger = Self(Arc::new(Shared { replica, progress: watch::Sender::new(()) }));
+        let ledger = Self(Arc::new(Mutex::new(Err(Refusal::Rejoining))));
         let lives = ledger.clone().live(settings, disk, network, blank);
         (ledger, Runtime::scope(settings.seed, lives))
     }
@@ -146,7 +145,7 @@ impl<M: Machine> Ledger<M> {
         look: impl FnOnce(&M) -> T,
     ) -> Result<T, Refusal> {
         let replica = self.replica()?;
-        let raft = replica.caught_up().ok_or(Refusal::Rejoining)?;
+        let raft = replica.ready()?;
         if !raft.is_leader() {
             return Err(Refusal::NotLeader(self.leader()));
         }
@@ -159,7 +158,7 @@ impl<M: Machine> Ledger<M> {
     /// On any replica: a linearizable look at the machine and at all saved verdicts.
     pub async fn read<T>(&self, look: impl FnOnce(&M, &[Record]) -> T) -> Result<T, Refusal> {
         let replica = self.replica()?;
-        replica.become_current(self.progress()).await?;
+        replica.become_current().await?;
         Ok(replica.look(look))
     }
 
@@ -172,7 +171,7 @@ impl<M: Machine> Ledger<M> {
     /// The evidence of the verdict at `index`, or `None` if surely no such verdict is saved.
     pub async fn evidence(&self, index: u64) -> Result<Option<Bytes>, Refusal> {
         let replica = self.replica()?;
-        replica.become_current(self.progress()).await?;
+        replica.become_current().await?;
         if !(1..=replica.applied.lock().head.count).contains(&index) {
             return Ok(None);
         }
@@ -185,8 +184,8 @@ impl<M: Machine> Ledger<M> {
         &self,
     ) -> Result<impl Stream<Item = Result<Bytes, Fault>> + use<M>, Refusal> {
         let replica = self.replica()?;
-        replica.become_current(self.progress()).await?;
-        let raft = replica.caught_up().ok_or(Refusal::Rejoining)?;
+        replica.become_current().await?;
+        let raft = replica.ready()?;
         let snapshot = raft.with_state_machine(|applier| Box::pin(ready(applier.capture()))).await;
         let (meta, image) = snapshot.map_err(|_| Refusal::Rejoining)?;
         Ok(export(replica.peers.store.clone(), meta, image))
@@ -196,7 +195,7 @@ impl<M: Machine> Ledger<M> {
     /// majority acknowledged a call that it made `within` the last while. Asks nobody.
     pub fn leading(&self, within: Duration) -> Option<u64> {
         let replica = self.replica().ok()?;
-        let metrics = replica.caught_up()?.metrics();
+        let metrics = replica.ready().ok()?.metrics();
         let metrics = metrics.borrow_watched();
         let leads = metrics.state.is_leader()
             && metrics.last_applied?.leader_id == metrics.vote.leader_id
@@ -207,7 +206,7 @@ impl<M: Machine> Ledger<M> {
     /// Whether it has lately heard from a majority, or from a leader: a sign of health, no promise.
     pub fn is_in_touch(&self) -> bool {
         let contact = || {
-            let metrics = self.replica().ok()?.caught_up()?.metrics();
+            let metrics = self.replica().ok()?.ready().ok()?.metrics();
             metrics.borrow_watched().last_leader_contact
         };
         self.leading(LEASE).is_some() || contact().is_some_and(|at| at.elapsed() <= LEASE)
@@ -216,11 +215,6 @@ impl<M: Machine> Ledger<M> {
     /// The seat that this replica takes for the leader.
     pub fn leader(&self) -> Option<Seat> {
         self.replica().ok()?.leader()
-    }
-
-    /// Changes whenever this replica has applied something.
-    pub fn progress(&self) -> watch::Receiver<()> {
-        self.0.progress.subscribe()
     }
 
     /// What this replica is doing.
@@ -232,7 +226,7 @@ impl<M: Machine> Ledger<M> {
             Err(Refusal::Failed(why)) => return Status { phase: Phase::Failed(why), ..blank },
             Err(_) => return blank,
         };
-        let phase = match replica.caught_up() {
+        let phase = match replica.ready().ok() {
             Some(raft) if raft.is_leader() => Phase::Leading,
             Some(_) => Phase::Following(replica.leader()),
             None if replica.raft.get().is_some() => Phase::CatchingUp,
@@ -248,8 +242,8 @@ impl<M: Machine> Ledger<M> {
         }
     }
 
-    fn replica(&self) -> Result<Arc<Replica<M>>, Refusal> {
-        self.0.replica.lock().clone()
+    fn replica(&self) -> Present<M> {
+        self.0.lock().clone()
     }
 
     /// Runs one life after another. A fault is handled as a crash is: by starting from the disk.
@@ -264,38 +258,25 @@ impl<M: Machine> Ledger<M> {
         let mut nonce = settings.seed as u32;
         loop {
             nonce = nonce.wrapping_add(1);
-            let fault = match Store::open(disk.clone()).await {
-                Ok(store) => {
-                    let (network, progress) = (network.clone(), self.0.progress.clone());
-                    let (machine, after) = (blank(), (outlived, nonce));
-                    let life = async {
-                        let (replica, applier) = Replica::start(
-                            &settings,
-                            store.clone(),
-                            network,
-                            machine,
-                            progress,
-                            after,
-                        )
+            let opened = Store::open(disk.clone()).await;
+            let life = async {
+                let (store, network) = (opened.clone()?, network.clone());
+                let (replica, applier) =
+                    Replica::start(&settings, store.clone(), network, blank(), (outlived, nonce))
                         .await?;
-                        let replica = Arc::new(replica);
-                        *self.0.replica.lock() = Ok(replica.clone());
-                        replica.run(applier, &settings).await
-                    };
-                    let fault = tokio::select! {
-                        biased;
-                        fault = store.failed() => fault,
-                        Err(fault) = life => fault,
-                    };
-                    self.stop(&fault).await;
-                    store.close().await;
-                    fault
-                }
-                Err(fault) => {
-                    self.stop(&fault).await;
-                    fault
+                let replica = Arc::new(replica);
+                *self.0.lock() = Ok(replica.clone());
+                tokio::select! {
+                    biased;
+                    fault = store.failed() => Err(fault),
+                    ended = replica.run(applier, &settings) => ended,
                 }
             };
+            let Err(fault) = life.await;
+            self.stop(&fault).await;
+            if let Ok(store) = opened {
+                store.close().await;
+            }
             match fault {
                 Fault::Outlived(later) => outlived = later,
                 _ => sleep(FAULT_RETRY).await,
@@ -305,7 +286,7 @@ impl<M: Machine> Ledger<M> {
 
     async fn stop(&self, fault: &Fault) {
         let refusal = Refusal::from(fault.clone());
-        let before = std::mem::replace(&mut *self.0.replica.lock(), Err(refusal.clone()));
+        let before = std::mem::replace(&mut *self.0.lock(), Err(refusal.clone()));
         if before.as_ref().err() != Some(&refusal) {
             tracing::error!(%fault, "the replica stopped, and will start again");
         }

@@ -15,6 +15,8 @@ pub struct Trusted {
     pub secret: PoolSecret,
     /// Its node key, which the pool file lists.
     pub identity: Identity,
+    /// Where that key is kept, which is not on its disk.
+    pub key_file: PathBuf,
     /// The weights that the pool file names.
     pub model: Model,
     /// Where it takes links.

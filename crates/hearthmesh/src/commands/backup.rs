@@ -66,7 +66,7 @@ fn download(url: &str, token: &str, to: &Path) -> Result<Head> {
 pub fn restore(args: RestoreArgs) -> Result<Outcome> {
     let (file, directory) = (args.file.display(), args.data_dir.display());
     let backup = File::open(&args.file).with_context(|| format!("cannot read {file}"))?;
-    let head = Directory::new(&args.data_dir).restore(BufReader::new(backup));
+    let head = Directory::new(&args.data_dir, None).restore(BufReader::new(backup));
     let head = head.with_context(|| format!("cannot restore {file} into {directory}"))?;
     println!("Restored {} verdicts into {directory}.", head.count);
     println!("Now start every verifier: this one waits for them all, in case one has more.");

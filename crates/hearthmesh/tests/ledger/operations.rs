@@ -92,6 +92,28 @@ fn verifiers_rejoin_from_empty_old_and_corrupt_disks() {
 }
 
 #[test]
+fn verifiers_that_all_go_back_together_refuse_to_show_fewer_verdicts() {
+    let mut ledger = Ledger::start(3);
+    (0..3).for_each(|seat| ledger.pool.kill(seat));
+    let old_disks = [0, 1, 2].map(|seat| fs::read(ledger.pool.database(seat)).unwrap());
+    (0..3).for_each(|seat| ledger.pool.run(seat));
+    ledger.add_verdict();
+    let pool = &mut ledger.pool;
+    for seat in 0..3 {
+        let pin = pool.folder.path().join(format!("keys/verifier-{seat}.pin"));
+        wait_for(|| fs::read_to_string(&pin).ok().filter(|pin| pin.starts_with("2 ")));
+    }
+    for disks in [old_disks, Default::default()] {
+        (0..3).for_each(|seat| pool.kill(seat));
+        (0..3).for_each(|seat| fs::write(pool.database(seat), &disks[seat]).unwrap());
+        (0..3).for_each(|seat| pool.run(seat));
+        wait_for(|| pool.json(0, "/v1/replica")?["leader"].as_u64());
+        let refusal = pool.expect(2, "verdicts");
+        assert!((0..3).all(|seat| pool.json(seat, "/v1/verdicts").is_none()), "{refusal}");
+    }
+}
+
+#[test]
 fn a_full_disk_is_named_and_the_leader_that_has_it_is_replaced() {
     let mut ledger = Ledger::start(3);
     let (leader, _) = ledger.pool.leader();
@@ -172,6 +194,7 @@ fn a_reader_follows_resumes_and_raises_the_alarm_on_a_shrunken_or_forked_chain()
 
     // With no survivor, going back to a backup really loses verdicts.
     ledger.pool.wipe(0);
+    fs::remove_file(ledger.pool.folder.path().join("keys/verifier-0.pin")).unwrap();
     ledger.pool.expect(0, "restore saved --data-dir data/verifier-0");
     ledger.pool.run(0);
     ledger.expect(1, &followed[..1]);

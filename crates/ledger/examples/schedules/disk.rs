@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use hearthmesh_ledger::{Disk, Fault};
+use hearthmesh_ledger::{Disk, Fault, Head};
 use parking_lot::Mutex;
 use rand::Rng;
 use redb::{BackendError, Builder, Database, StorageBackend};
@@ -163,6 +163,13 @@ impl Disk for Mount {
     fn set_aside(&self) -> io::Result<()> {
         self.change(|drive| drive.replace(File::default())).map_err(io::Error::other)
     }
+
+    // Without a pin, a replica that had lost a verdict shows it, and the check can see that.
+    fn pinned(&self) -> Head {
+        Head::default()
+    }
+
+    fn pin(&self, _: Head) {}
 
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) {
         let (lag, process) = (self.drive.lock().lag, self.process.clone());

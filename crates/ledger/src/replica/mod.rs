@@ -4,7 +4,7 @@
 //! - The new incarnation is on disk before any peer hears of it.
 //! - Raft does not exist until the survey has concluded and its vote is on disk. Until then the
 //!   replica answers surveys, and nothing else.
-//! - No read is served until the log has reached the floor.
+//! - No read is served until the log has reached the floor, and the chain its pin.
 
 mod read;
 mod serve;
@@ -27,7 +27,7 @@ use tokio::{
 };
 
 use crate::{
-    Fault, Machine, Network, Record, Seat, Settings,
+    Fault, Machine, Network, Record, Refusal, Seat, Settings,
     peers::{Link, Peers},
     raft::{self, LeaderId, LogId, Types, Vote},
     rejoin::{Condition, Findings, Incarnation, Incarnations, Survey},
@@ -53,6 +53,7 @@ pub struct Replica<M: Machine> {
     pub raft: OnceLock<Raft<Types, Applier<M>>>,
     pub seats: usize,
     caught_up: AtomicBool,
+    progress: watch::Sender<()>,
     rounds: read::Rounds,
     /// The incarnations that are surely on disk.
     saved: Mutex<Incarnations>,
@@ -66,7 +67,6 @@ impl<M: Machine> Replica<M> {
         store: Arc<Store>,
         network: Arc<dyn Network>,
         machine: M,
-        progress: watch::Sender<()>,
         (outlived, nonce): (Incarnation, u32),
     ) -> Result<(Self, Applier<M>), Fault> {
         let Settings { seat, seats, compact_after_bytes, .. } = *settings;
@@ -82,13 +82,15 @@ impl<M: Machine> Replica<M> {
             known.0[seat] = outlived.max(known.of(seat)).next(nonce);
         };
         store.save_standing(begin).await?;
-        let applier = Applier::new(store.clone(), machine, progress, compact_after_bytes)?;
+        let progress = watch::Sender::new(());
+        let applier = Applier::new(store.clone(), machine, progress.clone(), compact_after_bytes)?;
         let replica = Self {
             peers: Arc::new(Peers::new(seat, seats, store, network)),
             applied: applier.applied(),
             raft: OnceLock::new(),
             seats,
             caught_up: AtomicBool::new(false),
+            progress,
             rounds: read::Rounds::default(),
             saved: Mutex::default(),
             arriving: Mutex::default(),
@@ -128,12 +130,24 @@ impl<M: Machine> Replica<M> {
             let why = metrics.and_then(|metrics| metrics.running_state.err());
             Err::<Infallible, _>(Fault::Raft(why.map(|why| why.to_string()).unwrap_or_default()))
         };
-        futures::try_join!(stopped, self.catch_up()).map(|(never, ())| never)
+        let serve = async {
+            self.catch_up().await?;
+            self.keep_to_pin().await
+        };
+        futures::try_join!(stopped, serve).map(|(never, _)| never)
     }
 
-    /// Raft, once the log holds all that a past life may have acknowledged.
-    pub fn caught_up(&self) -> Option<&Raft<Types, Applier<M>>> {
-        self.raft.get().filter(|_| self.caught_up.load(Ordering::Acquire))
+    /// Raft, or else why this replica cannot be relied on yet.
+    pub fn ready(&self) -> Result<&Raft<Types, Applier<M>>, Refusal> {
+        let raft = self.raft.get().ok_or(Refusal::Rejoining)?;
+        let pinned = self.peers.store.pinned.count;
+        if self.caught_up.load(Ordering::Acquire) {
+            Ok(raft)
+        } else if self.testimony().last >= *self.peers.floor.lock() && pinned > 0 {
+            Err(Refusal::ShortOfPin(pinned))
+        } else {
+            Err(Refusal::Rejoining)
+        }
     }
 
     /// The seat that Raft takes for the leader.
@@ -209,9 +223,26 @@ impl<M: Machine> Replica<M> {
             }
         };
         tokio::select! { biased; () = reached => {}, () = lower_floor => {} }
-        self.peers.store.save_standing(|standing| standing.condition = Condition::Whole).await?;
-        self.caught_up.store(true, Ordering::Release);
-        tracing::info!("the replica has caught up");
-        Ok(())
+        self.peers.store.save_standing(|standing| standing.condition = Condition::Whole).await
+    }
+
+    /// Opens the replica to readers once its chain holds the pin, and moves the pin on from there.
+    /// Within promise 3 that takes one commit; beyond it, the replica stays shut.
+    async fn keep_to_pin(&self) -> Result<Infallible, Fault> {
+        let (store, mut progress) = (&self.peers.store, self.progress.subscribe());
+        let mut pinned = store.pinned;
+        loop {
+            let head = self.applied.lock().head;
+            if head.count >= pinned.count && store.contents().head_at(pinned.count) == Some(pinned)
+            {
+                if !self.caught_up.swap(true, Ordering::Release) {
+                    tracing::info!("the replica has caught up");
+                }
+                if head != std::mem::replace(&mut pinned, head) {
+                    store.pin(head).await?;
+                }
+            }
+            progress.changed().await.map_err(|_| Fault::Closed)?;
+        }
     }
 }

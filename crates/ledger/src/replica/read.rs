@@ -11,7 +11,7 @@ use std::{
 use futures::FutureExt;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use tokio::{
-    sync::{Mutex, watch},
+    sync::Mutex,
     time::{sleep, timeout},
 };
 
@@ -35,8 +35,9 @@ pub struct Rounds {
 
 impl<M: Machine> Replica<M> {
     /// Waits until this replica has applied all that was committed when the call began.
-    pub async fn become_current(&self, mut progress: watch::Receiver<()>) -> Result<(), Refusal> {
-        self.caught_up().ok_or(Refusal::Rejoining)?;
+    pub async fn become_current(&self) -> Result<(), Refusal> {
+        self.ready()?;
+        let mut progress = self.progress.subscribe();
         let reach_read_point = async {
             let (entries, head) = self.find_read_point().await;
             let is_there = || {
@@ -60,7 +61,7 @@ impl<M: Machine> Replica<M> {
     /// If a majority still follows this replica: how many entries it has applied, and their chain.
     /// They include every entry that was committed when the call began.
     pub(super) async fn read_point(&self) -> Option<(u64, Head)> {
-        self.caught_up()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+        self.ready().ok()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
         let applied = self.applied.lock();
         Some((applied.meta.last_log_id.next_index(), applied.head))
     }

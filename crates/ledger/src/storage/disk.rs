@@ -2,14 +2,14 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
 use redb::{Builder, Database};
 use tokio::sync::oneshot;
 
-use crate::rejoin::Incarnation;
+use crate::{Head, rejoin::Incarnation};
 
 /// A place for one redb database.
 pub trait Disk: Send + Sync + 'static {
@@ -18,6 +18,13 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Moves a corrupt database out of the way, so that `open` makes an empty one. May block.
     fn set_aside(&self) -> io::Result<()>;
+
+    /// The last head that [`Disk::pin`] was given, or the empty chain's. May block.
+    fn pinned(&self) -> Head;
+
+    /// Notes how far the chain has come, somewhere that need not share the database's fate. That is
+    /// the only way to see that all replicas have gone back together. Best effort; may block.
+    fn pin(&self, head: Head);
 
     /// Runs work that blocks on this disk, somewhere that it holds up no heartbeat.
     fn spawn(&self, work: Box<dyn FnOnce() + Send>);
@@ -90,16 +97,19 @@ pub(super) async fn run<T: Send + 'static>(
 
 /// A verifier's data directory.
 #[derive(Clone, Debug)]
-pub struct Directory(PathBuf);
+pub struct Directory {
+    path: PathBuf,
+    pin_file: Option<PathBuf>,
+}
 
 impl Directory {
-    /// The directory at `path`, which is made when first needed.
-    pub fn new(path: &Path) -> Self {
-        Self(path.to_owned())
+    /// The directory at `path`, which is made when first needed. `pin_file` should lie outside it.
+    pub fn new(path: &Path, pin_file: Option<PathBuf>) -> Self {
+        Self { path: path.to_owned(), pin_file }
     }
 
     fn file(&self) -> PathBuf {
-        self.0.join("ledger.redb")
+        self.path.join("ledger.redb")
     }
 
     /// Has `fill` write a new database, which takes the place of the present one only when whole.
@@ -119,13 +129,17 @@ impl Directory {
 
     /// A synced file can still vanish in a power cut if the names that lead to it are not.
     fn sync_names(&self) -> io::Result<()> {
-        self.0.canonicalize()?.ancestors().take(2).try_for_each(|name| File::open(name)?.sync_all())
+        self.path
+            .canonicalize()?
+            .ancestors()
+            .take(2)
+            .try_for_each(|name| File::open(name)?.sync_all())
     }
 }
 
 impl Disk for Directory {
     fn open(&self, builder: &Builder) -> Result<Database, Fault> {
-        fs::create_dir_all(&self.0)?;
+        fs::create_dir_all(&self.path)?;
         let database = builder.create(self.file())?;
         self.sync_names()?;
         Ok(database)
@@ -133,6 +147,31 @@ impl Disk for Directory {
 
     fn set_aside(&self) -> io::Result<()> {
         fs::rename(self.file(), self.file().with_extension("corrupt"))
+    }
+
+    fn pinned(&self) -> Head {
+        let read = || {
+            let text = fs::read_to_string(self.pin_file.as_ref()?).ok()?;
+            let (count, hash) = text.trim().split_once(' ')?;
+            Some(Head {
+                count: count.parse().ok()?,
+                hash: blake3::Hash::from_hex(hash).ok()?.into(),
+            })
+        };
+        read().unwrap_or_default()
+    }
+
+    fn pin(&self, Head { count, hash }: Head) {
+        let Some(path) = &self.pin_file else { return };
+        let partial = path.with_added_extension("partial");
+        let write = || {
+            let mut file = File::create(&partial)?;
+            file.write_all(format!("{count} {}\n", blake3::Hash::from(hash)).as_bytes())?;
+            file.sync_all().and_then(|()| fs::rename(&partial, path))
+        };
+        if let Err(error) = write() {
+            tracing::warn!(%error, path = %path.display(), "cannot pin the chain");
+        }
     }
 
     fn spawn(&self, work: Box<dyn FnOnce() + Send>) {

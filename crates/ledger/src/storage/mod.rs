@@ -92,6 +92,8 @@ enum Synced {
 
 /// One life's access to the disk.
 pub struct Store {
+    /// How far the chain had come in earlier lives, as far as they pinned it.
+    pub pinned: Head,
     disk: Arc<dyn Disk>,
     database: Arc<RwLock<Option<Database>>>,
     contents: Mutex<Contents>,
@@ -103,12 +105,20 @@ impl Store {
     /// Checks the disk and reads it.
     pub async fn open(disk: Arc<dyn Disk>) -> Result<Arc<Self>, Fault> {
         let opening = disk.clone();
-        let (database, contents) = disk::run(&*disk, move || tables::open(&*opening)).await?;
+        let open = move || Ok((tables::open(&*opening)?, opening.pinned()));
+        let ((database, contents), pinned) = disk::run(&*disk, open).await?;
         let database = Arc::new(RwLock::new(Some(database)));
         let (changes, queue) = mpsc::channel(WAITING_CHANGES);
         let fault = watch::Sender::new(None);
         tokio::spawn(write_behind(disk.clone(), database.clone(), queue, fault.clone()));
-        Ok(Arc::new(Self { disk, database, contents: Mutex::new(contents), changes, fault }))
+        Ok(Arc::new(Self {
+            pinned,
+            disk,
+            database,
+            contents: Mutex::new(contents),
+            changes,
+            fault,
+        }))
     }
 
     /// Releases the disk for the next life, whoever still holds this store.
@@ -134,9 +144,8 @@ impl Store {
 
     /// Waits for the fault that ends this life.
     pub async fn failed(&self) -> Fault {
-        let mut faults = self.fault.subscribe();
-        let fault = faults.wait_for(Option::is_some).await.map(|fault| fault.clone());
-        fault.ok().flatten().unwrap_or(Fault::Closed)
+        self.fault.subscribe().wait_for(Option::is_some).await.ok();
+        self.first_fault()
     }
 
     /// Changes the standing, and waits until that and all before it are on disk.
@@ -146,6 +155,16 @@ impl Store {
             Ok(Some(Change::Standing(contents.standing.clone())))
         })
         .await
+    }
+
+    /// Pins `head` for later lives.
+    pub async fn pin(&self, head: Head) -> Result<(), Fault> {
+        let disk = self.disk.clone();
+        let pin = move || {
+            disk.pin(head);
+            Ok(())
+        };
+        disk::run(&*self.disk, pin).await
     }
 
     /// Replaces the vote, and waits until it is on disk.
@@ -184,13 +203,17 @@ impl Store {
         disk::run(&*self.disk, read).await.map_err(|fault| self.fail(fault))
     }
 
+    fn first_fault(&self) -> Fault {
+        self.fault.borrow().clone().unwrap_or(Fault::Closed)
+    }
+
     async fn write(
         &self,
         edit: impl FnOnce(&mut Contents) -> Result<Option<Change>, Fault>,
     ) -> Result<(), Fault> {
         let (synced, wait) = oneshot::channel();
         self.submit(edit, Synced::Caller(synced)).await?;
-        wait.await.map_err(|_| Fault::Closed)
+        wait.await.map_err(|_| self.first_fault())
     }
 
     async fn submit(
@@ -198,7 +221,7 @@ impl Store {
         edit: impl FnOnce(&mut Contents) -> Result<Option<Change>, Fault>,
         synced: Synced,
     ) -> Result<(), Fault> {
-        let place = self.changes.reserve().await.map_err(|_| Fault::Closed)?;
+        let place = self.changes.reserve().await.map_err(|_| self.first_fault())?;
         // Queued under the lock, so that the disk sees the order that memory saw.
         let mut contents = self.contents.lock();
         place.send((edit(&mut contents).map_err(|fault| self.fail(fault))?, synced));

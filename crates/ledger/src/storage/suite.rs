@@ -36,7 +36,7 @@ struct OnFiles;
 impl StoreBuilder<Types, Log, Applier<Stateless>, TempDir> for OnFiles {
     async fn build(&self) -> Result<(TempDir, Log, Applier<Stateless>), StorageError<Types>> {
         let directory = TempDir::new().unwrap();
-        let store = Store::open(Arc::new(Directory::new(directory.path()))).await.unwrap();
+        let store = Store::open(Arc::new(Directory::new(directory.path(), None))).await.unwrap();
         let applier = Applier::new(store.clone(), Stateless, watch::Sender::new(()), 0).unwrap();
         Ok((directory, Log(store), applier))
     }

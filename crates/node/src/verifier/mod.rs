@@ -39,7 +39,7 @@ pub async fn run(node: Trusted) -> Result<()> {
     let authority = node.secret.authority();
     let (ledger, replica) = Ledger::new(
         Settings::new(seat, verifiers.len(), rand::random()),
-        Arc::new(Directory::new(&node.data_dir)),
+        Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
         Arc::new(Seats::new(endpoint.clone(), verifiers)),
         move || Court::new(authority.clone()),
     );
