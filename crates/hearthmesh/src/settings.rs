@@ -160,7 +160,11 @@ impl TrustedArgs {
                 "the pool file lists {shown} among the {other}s; run `hearthmesh {other}` with it, \
                  or give --key one of keys/{role}-*.key"
             ),
-            None => bail!("the pool file does not list {shown}; use one of its keys/{role}-*.key"),
+            None => bail!(
+                "the pool file does not list {shown}; use one of its keys/{role}-*.key, or list \
+                 this one as key = \"{}\"",
+                identity.public_key()
+            ),
         }
     }
 }

@@ -310,7 +310,7 @@ impl Model for Scope {
 const SAFETY: &str = "a ballot is won once, by a log that holds all that earlier ones ever commit";
 
 fn explore(scope: Scope) -> impl Checker<Scope> {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
     let checker = scope.clone().checker().threads(threads).spawn_dfs().join();
     println!("{} states in {scope:?}", checker.unique_state_count());
     checker
@@ -339,6 +339,12 @@ fn each_rule_is_needed() {
         let steps = explore(Scope { without: Some(rule), ..FIVE }).assert_any_discovery(SAFETY);
         println!("without {rule:?}: lost after {} steps", steps.into_actions().len());
     }
+}
+
+#[test]
+#[ignore = "takes hours"]
+fn no_committed_entry_is_lost_with_two_restarts_among_five() {
+    explore(Scope { restarts: 2, ..FIVE }).assert_properties();
 }
 
 #[test]
