@@ -1,13 +1,23 @@
 //! What clients sent and got during a drill, and what was done to the pool meanwhile. The promise
 //! checks see nothing else. Times are in seconds from the start of the traffic.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    fs::File,
+    io::{self, BufWriter, Write},
+    path::Path,
+    sync::Arc,
+};
 
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Fault, Target};
+
+/// What [`Record::save`] calls its file.
+pub const FILE_NAME: &str = "record.json";
 
 /// One drill.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -166,6 +176,13 @@ pub fn fingerprint(hash: &[u8; 32]) -> u64 {
 }
 
 impl Record {
+    /// Writes it into `dir`, as JSON.
+    pub fn save(&self, dir: &Path) -> io::Result<()> {
+        let mut file = BufWriter::new(File::create(dir.join(FILE_NAME))?);
+        serde_json::to_writer(&mut file, self)?;
+        file.flush()
+    }
+
     /// The requests that were answered.
     pub fn answers(&self) -> impl Iterator<Item = (&Exchange, &Answer)> {
         self.exchanges.iter().filter_map(|it| Some((it, it.outcome.as_ref().ok()?)))

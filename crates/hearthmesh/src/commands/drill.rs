@@ -1,7 +1,7 @@
 //! `hearthmesh drill`: a scenario on real processes, held to each promise.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{BufWriter, Write},
     path::{Path, PathBuf},
     sync::Arc,
@@ -37,10 +37,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
     let scenario = Arc::new(Scenario { seed: args.seed.unwrap_or(scenario.seed), ..scenario });
-    if let Some(path) = &args.report {
-        // Better to learn of a bad path now than after the run.
-        write_json(path, &())?;
-        std::fs::remove_file(path)?;
+    // Better to learn of a bad path now than after the run.
+    if let Some(folder) = args.report.as_ref().and_then(|path| path.parent()) {
+        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
     }
     let scratch = tempfile::Builder::new().prefix("hearthmesh-drill-").tempdir()?;
     let dir = args.dir.as_deref().unwrap_or(scratch.path());
@@ -53,7 +52,7 @@ pub async fn run(args: Args) -> Result<Outcome> {
         _ = stop_signal() => bail!("interrupted"),
     };
     if args.dir.is_some() {
-        write_json(&dir.join("record.json"), &record)?;
+        record.save(dir)?;
     } else if !report.passed() {
         let again =
             format!("hearthmesh drill {} --seed {}", args.scenario.display(), scenario.seed);

@@ -8,12 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use hearthmesh_lab::{cast, cluster::Site, drill::remote, progress::say, scenario::Scenario};
-
-use super::{
-    Outcome,
-    drill::{conclude, write_json},
+use hearthmesh_lab::{
+    cast, cluster::Site, drill::remote, progress::say, record, scenario::Scenario,
 };
+
+use super::{Outcome, drill::conclude};
 
 const FIRST_VOLUNTEER_PORT: u16 = 20_000;
 
@@ -67,11 +66,11 @@ pub async fn run(step: Step) -> Result<Outcome> {
         Step::Cast { site, hosts } => cast(&site.open()?, &hosts),
         Step::Load { site, report: path } => {
             let (report, record) = remote::load(&site.open()?).await?;
-            write_json(&site.dir.join("record.json"), &record)?;
+            record.save(&site.dir)?;
             conclude(&report, path.as_deref())
         }
         Step::Judge { site, faults, report: path } => {
-            let record = read_json(&site.dir.join("record.json"))?;
+            let record = read_json(&site.dir.join(record::FILE_NAME))?;
             let faults = faults.as_deref().map(read_json).transpose()?.unwrap_or_default();
             conclude(&remote::judge(&site.open()?, record, faults)?, path.as_deref())
         }

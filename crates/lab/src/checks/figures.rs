@@ -12,6 +12,8 @@ const BEFORE_S: f64 = 10.0;
 pub fn report(history: &History, careers: &[Career]) -> Report {
     let record = history.record;
     let seconds = 0..history.scenario.duration_s.ceil() as u32;
+    // Part of the latency, but the load generator's own doing unless a gateway failed.
+    let send_delays_ms = record.exchanges.iter().map(|it| Some((it.sent_s - it.due_s) * 1e3));
     Report {
         requests: Requests {
             sent: record.exchanges.len() as u64,
@@ -26,6 +28,7 @@ pub fn report(history: &History, careers: &[Career]) -> Report {
         timeline: seconds
             .map(|at_s| second(due(history, at_s.into(), (at_s + 1).into())))
             .collect(),
+        figures: [("send_delay_ms_p99".into(), Latency::of(send_delays_ms).p99)].into(),
         ..Report::default()
     }
 }

@@ -50,6 +50,8 @@ pub struct Cluster {
     pub site: Site,
     /// For talking to it.
     pub client: Client,
+    /// When its first process was started.
+    pub began: Instant,
     /// Its scenario's traffic.
     pub load: Arc<Load>,
     processes: Mutex<BTreeMap<Node, Process>>,
@@ -63,7 +65,8 @@ impl Cluster {
         let model = Model::open(site.dir.model_file())?;
         let load = Load::new(site.scenario.clone(), client.clone(), model, &site.tap_dir())?;
         let (processes, crashes) = Default::default();
-        let cluster = Arc::new(Self { site, client, load, processes, crashes });
+        let cluster =
+            Arc::new(Self { site, client, began: Instant::now(), load, processes, crashes });
         tokio::spawn(reap(Arc::downgrade(&cluster), unix::signal(SignalKind::child())?));
         tokio::select! {
             started = cluster.bring_up() => started?,
@@ -193,6 +196,16 @@ impl Cluster {
             volunteer: figure(volunteer),
         };
         (by_role(|usage| usage.cpu_s), by_role(|usage| usage.peak_rss_mib))
+    }
+
+    /// The memory that each honest volunteer has to itself, in rising order.
+    pub fn volunteers_own_mib(&self) -> Vec<f64> {
+        let is_honest = |node| matches!(node, Node::Volunteer(name) if self.site.scenario.cheater(name).is_none());
+        let processes = self.processes.lock();
+        let honest = processes.iter().filter(|(node, _)| is_honest(**node));
+        let mut sizes: Vec<_> = honest.map(|(_, process)| process.usage().own_mib).collect();
+        sizes.sort_by(f64::total_cmp);
+        sizes
     }
 
     /// Ends every process. Volunteers are not asked, as they would give up their seats.

@@ -48,6 +48,8 @@ pub struct Usage {
     pub cpu_s: f64,
     /// Its largest resident size.
     pub peak_rss_mib: f64,
+    /// Memory that it shares with no other process, when it was last looked at.
+    pub own_mib: f64,
 }
 
 /// A node, over all its lives.
@@ -180,15 +182,21 @@ impl Usage {
         let ticks = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
         let ticks: f64 = ticks.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        let peak_kib: f64 = peak.trim_end_matches("kB").trim().parse().ok()?;
+        let mib = |field: &str| {
+            let size = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some(size.trim_end_matches("kB").trim().parse::<f64>().ok()? / 1024.0)
+        };
         let cpu_s = ticks / rustix::param::clock_ticks_per_second() as f64;
-        Some(Self { cpu_s, peak_rss_mib: peak_kib / 1024.0 })
+        Some(Self { cpu_s, peak_rss_mib: mib("VmHWM:")?, own_mib: mib("RssAnon:")? })
     }
 
     /// The sum of the times, and the larger of the sizes.
     pub fn and(self, other: Option<Self>) -> Self {
-        let Self { cpu_s, peak_rss_mib } = other.unwrap_or_default();
-        Self { cpu_s: self.cpu_s + cpu_s, peak_rss_mib: self.peak_rss_mib.max(peak_rss_mib) }
+        let Self { cpu_s, peak_rss_mib, own_mib } = other.unwrap_or_default();
+        Self {
+            cpu_s: self.cpu_s + cpu_s,
+            peak_rss_mib: self.peak_rss_mib.max(peak_rss_mib),
+            own_mib: self.own_mib.max(own_mib),
+        }
     }
 }

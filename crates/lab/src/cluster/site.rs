@@ -13,6 +13,7 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -32,6 +33,7 @@ use crate::{
 /// Linux hands out ports from 32768 up.
 const PORTS: Range<u16> = 10_000..32_768;
 const PORT_TRIES: usize = 1000;
+const PORT_PATIENCE: Duration = Duration::from_secs(5);
 const ALL_TAPPED_PER_STAGE: u32 = 32;
 
 /// A pool's files.
@@ -65,7 +67,7 @@ impl Site {
             for port in peers.flat_map(|peer| [port_of(&peer.address), port_of(&peer.url)]) {
                 let port = port?;
                 let busy = || format!("port {port} is taken; is this pool still running?");
-                ports.push(reserve(port).with_context(busy)?);
+                ports.push(reserve_again(port).with_context(busy)?);
             }
             (pool, secret)
         } else {
@@ -228,6 +230,17 @@ fn addresses(ports: &mut Vec<UdpSocket>) -> Result<Addresses> {
 fn reserve(port: u16) -> std::io::Result<UdpSocket> {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
     TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map(|_| socket)
+}
+
+/// The nodes of a command that was killed a moment ago may not have ended yet.
+fn reserve_again(port: u16) -> std::io::Result<UdpSocket> {
+    let deadline = Instant::now() + PORT_PATIENCE;
+    loop {
+        match reserve(port) {
+            Err(_) if Instant::now() < deadline => std::thread::sleep(super::POLL),
+            reserved => return reserved,
+        }
+    }
 }
 
 fn port_of(address: &str) -> Result<u16> {

@@ -30,6 +30,7 @@ const READ_PAUSE_UNDER_FAULTS: Duration = Duration::from_millis(100);
 /// Runs the scenario on its started pool, and then stops that.
 pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     let (site, scenario) = (&cluster.site, &cluster.site.scenario);
+    let start_s = cluster.began.elapsed().as_secs_f64();
     let supply = cluster.load.supply().await;
     let (cpu_before_s, _) = cluster.usage();
     let clock = cluster.open()?;
@@ -51,6 +52,7 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
         .await?;
     session.complete(&mut record, unchecked, scenario, &site.dir).await?;
     record.crashes = cluster.crashes();
+    let own_mib = cluster.volunteers_own_mib();
     cluster.stop().await;
 
     for name in scenario.cheaters.iter().map(|cheater| cheater.volunteer) {
@@ -61,6 +63,12 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     let mut report = checks::judge(&Scenario { duration_s, ..Scenario::clone(scenario) }, &record);
     session.counters.enter(&mut report);
     enter_usage(&mut report, cpu_after_s.less(cpu_before_s), peak_rss_mib);
+    let figures = [
+        ("start_s", Some(&start_s)),
+        ("volunteer_own_mib_median", own_mib.get(own_mib.len() / 2)),
+        ("volunteer_own_mib_most", own_mib.last()),
+    ];
+    report.figures.extend(figures.into_iter().filter_map(|(name, it)| Some((name.into(), *it?))));
     if site.tapped {
         let _progress = Progress::new("Training the red team", 1);
         let secrecy =

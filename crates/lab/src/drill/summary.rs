@@ -3,7 +3,7 @@
 use crate::report::{CheaterReport, FaultReport, Report};
 
 /// More cheaters or faults than this are left to the report's file.
-const LINES_OF_A_KIND: usize = 12;
+const LINES_OF_A_KIND: usize = 40;
 
 /// The last line holds the trusted CPU for each audited request, p50 and p99.
 pub fn summarise(report: &Report) -> String {
