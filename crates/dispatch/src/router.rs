@@ -32,7 +32,7 @@ const OWED_MAX: usize = 64;
 /// With this many trips in flight a pipeline may be slow, so a second is considered.
 const BUSY_TRIPS: u32 = 4;
 /// One trip in so many through a suspect should be a probe.
-const TRIPS_PER_PROBE: u32 = 20;
+pub(crate) const TRIPS_PER_PROBE: u32 = 20;
 
 /// Why a trip cannot start now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,6 +12,7 @@ use hearthmesh_protocol::{Audit, Cause, Findings, Report, StageSet, VolunteerId,
 use rand::Rng;
 
 use super::Dispatcher;
+use crate::{canary, router::TRIPS_PER_PROBE};
 
 /// With this many audits waiting, audited trips wait too.
 const WAITING_MAX: usize = 1_024;
@@ -113,9 +114,15 @@ impl Dispatcher {
             _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
             _ => return plain,
         };
-        // Every other stage holds all the tensors between them. A suspect is not asked about the
-        // extra canaries that are steered to it, or it would see more openings than usual.
-        let parity = steered_to.map_or(self.rng.random_range(0..2), |s| (s.position() + 1) % 2);
+        // Every other stage holds all the tensors between them. A suspect is asked about fewer of
+        // the canaries that are steered to it, so that it sees as many openings as ever.
+        let parity = match steered_to {
+            Some(suspect) => {
+                let asked = self.rng.random_bool(0.5 * canary::SHARE * f64::from(TRIPS_PER_PROBE));
+                (suspect.position() + usize::from(!asked)) % 2
+            }
+            None => self.rng.random_range(0..2),
+        };
         let alternate = hops.iter().filter(|stage| stage.position() % 2 == parity);
         let unaware: StageSet =
             escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();

@@ -110,26 +110,6 @@ impl Dispatcher {
         if audited && self.audits.is_full() {
             return Err(NoRoute::Congested);
         }
-        self.depart(now_ms, cargo, avoid, audited)
-    }
-
-    /// Starts a trip that has waited long enough for [`NoRoute::Congested`] to pass.
-    pub fn start_unverified(
-        &mut self,
-        now_ms: u64,
-        cargo: Cargo,
-        avoid: &[VolunteerId],
-    ) -> Result<Departure, NoRoute> {
-        self.depart(now_ms, cargo, avoid, false)
-    }
-
-    fn depart(
-        &mut self,
-        now_ms: u64,
-        cargo: Cargo,
-        avoid: &[VolunteerId],
-        audited: bool,
-    ) -> Result<Departure, NoRoute> {
         let quota = (UNSETTLED_MAX as usize / self.config.gateways).max(1);
         let fresh_canary = cargo.canary && !cargo.repeat;
         let settlement = &self.settlement;

@@ -16,7 +16,7 @@ use super::{
 use crate::arrivals::{Arrival, InputPlan};
 
 /// How long a request waits for audits to catch up, before it goes unverified.
-const CONGESTION_US: u64 = 3 * SECOND;
+const CONGESTION_US: u64 = 6 * SECOND;
 /// How long it waits for a stage that nobody serves.
 const UNSERVED_US: u64 = 5 * SECOND;
 /// After this long, or this many trips, a request fails.
@@ -125,7 +125,8 @@ impl World<'_> {
         }
         let departure = match gateway.dispatcher.start(now_ms, job.cargo, &avoid) {
             Err(NoRoute::Congested) if waited_us > CONGESTION_US => {
-                gateway.dispatcher.start_unverified(now_ms, job.cargo, &avoid)
+                self.fail(&job);
+                return Ok(());
             }
             Err(NoRoute::Unserved(_)) if waited_us > UNSERVED_US => {
                 self.fail(&job);

@@ -30,8 +30,9 @@ const TRIPS_MAX: usize = 12;
 const TRIPS_OUT_MAX: usize = 3;
 /// A request is given up after this, or after several hedges' time if that is longer.
 const DEADLINE: Duration = Duration::from_secs(30);
-/// Longer than it takes to give up on a gateway or an auditor. After it the trip is unverified.
-const CONGESTION_WAIT: Duration = Duration::from_secs(3);
+/// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
+/// congested after it is overloaded. Serving it unverified would only add to the load.
+const CONGESTION_WAIT: Duration = Duration::from_secs(6);
 /// Long enough for volunteers to dial a gateway that has just started.
 const ROUTE_WAIT: Duration = Duration::from_secs(5);
 /// Requests under way: room for a stall of a few seconds, and for each pipeline's long links.
@@ -171,14 +172,14 @@ impl Request<'_> {
         let turn = gateway.admission.turnstile.lock().await;
         let (trip, first) = loop {
             let room = gateway.room.notified();
-            let patient = asked.elapsed() < CONGESTION_WAIT;
-            let wait = match gateway.decide(|state, now_ms| self.depart(state, now_ms, patient)) {
+            let wait = match gateway.decide(|state, now_ms| self.depart(state, now_ms)) {
                 Ok(departed) => break departed,
-                Err(NoRoute::Congested) => CONGESTION_WAIT,
+                Err(NoRoute::Congested) if asked.elapsed() < CONGESTION_WAIT => CONGESTION_WAIT,
                 Err(NoRoute::Unserved(_)) if asked.elapsed() < ROUTE_WAIT => ROUTE_WAIT,
                 // A trip that is still out may yet come back.
                 Err(_) if self.trips.iter().any(|trip| trip.phase == Phase::Late) => return Ok(()),
-                Err(_) => return Err(InferError::NoRoute),
+                Err(NoRoute::Congested) => return Err(InferError::Overloaded),
+                Err(NoRoute::Unserved(_)) => return Err(InferError::NoRoute),
             };
             _ = timeout_at(asked + wait, room).await;
         };
@@ -193,18 +194,8 @@ impl Request<'_> {
         Ok(())
     }
 
-    fn depart(
-        &self,
-        state: &mut State,
-        now_ms: u64,
-        patient: bool,
-    ) -> Result<(Trip, Link), NoRoute> {
-        let departure = match state.dispatcher.start(now_ms, self.cargo, &self.avoid) {
-            Err(NoRoute::Congested) if !patient => {
-                state.dispatcher.start_unverified(now_ms, self.cargo, &self.avoid)
-            }
-            started => started,
-        }?;
+    fn depart(&self, state: &mut State, now_ms: u64) -> Result<(Trip, Link), NoRoute> {
+        let departure = state.dispatcher.start(now_ms, self.cargo, &self.avoid)?;
         let Departure { serial, route, .. } = departure;
         let contacts = state.presences.contacts(&route);
         let (first, seal_keys) =
