@@ -50,6 +50,14 @@ that the bound allows it helps on both sides (`--example probe_power`, `bf16`; t
 | 0.3, stage 8, rows of all scales | 35 | 27 |
 | worst honest odds | 0.37 | 0.24 |
 
+## Giving up too soon
+
+A case used to be dropped after 12 probes if its e-value was below 1. In 100 simulated runs of the hardest pair (`fp16`, stages 7 and 8,
+0.3 times the bound, rows of all scales), 3 of the 200 colluders were let go that way and took over 2,000 requests: a weak push loses
+its first bets, while the sum of its errors is still mostly noise. A case now goes on until the logarithm of its e-value is below −3.5,
+which an honest volunteer reaches about as soon as before. Then none of 800 took more than 1,024. In a pool of only two pipelines,
+where few canaries can be steered, 9 of 800 such `bf16` colluders still took over 2,000.
+
 ## One secret row
 
 Summing a request's rows would strengthen a push by the root of their number, but an honest bias just as much, and users choose the

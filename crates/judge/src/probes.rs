@@ -17,8 +17,9 @@ const STAKES: [f64; 3] = [0.95, 0.6, 0.25];
 /// Rows that the block treats alike are rounded alike. So a probe counts only if the cosine between
 /// its branch and that of each earlier probe is at most this.
 const LIKENESS_MAX: f64 = 0.5;
-/// A case that has lost its bets after this many probes is dropped.
-const PROBES_TO_ACQUIT: usize = 12;
+/// A case is dropped once the logarithm of its e-value is below this, which takes an honest
+/// volunteer about ten probes. A weak push loses its first few bets too, until its direction shows.
+const LOG_E_VALUE_TO_ACQUIT: f64 = -3.5;
 /// No case takes more. This caps the evidence.
 const PROBES_MAX: usize = 96;
 
@@ -82,7 +83,6 @@ impl Trial {
 
     /// Whether more probes are not worth their cost.
     pub fn is_futile(&self) -> bool {
-        let taken = self.branches.len();
-        taken == PROBES_MAX || (taken >= PROBES_TO_ACQUIT && self.log_e_value() < 0.0)
+        self.branches.len() == PROBES_MAX || self.log_e_value() < LOG_E_VALUE_TO_ACQUIT
     }
 }
