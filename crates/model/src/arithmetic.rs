@@ -94,23 +94,6 @@ impl Arithmetic {
             self.class.operand().round_all(values);
         }
     }
-
-    /// The machines whose errors the noise bound takes into account on each input. Between them
-    /// they make the roundings that an attacker can steer furthest: those of the normalised input,
-    /// which nearly all machines share, and those of long running sums.
-    pub(crate) fn shadows(class: Class) -> Vec<Self> {
-        let noisiest = Self::noisiest(class);
-        let literal = Self { fusion: Fusion::Nothing, ..noisiest };
-        let backward = Self { order: Order::Backward, ..noisiest };
-        match class {
-            Class::Fp32 => vec![noisiest, backward],
-            Class::Tf32 => vec![noisiest, Self { truncates: false, ..noisiest }],
-            Class::Fp16Acc16 => vec![noisiest, backward, literal],
-            Class::Fp16 | Class::Bf16 => {
-                vec![noisiest, literal, Self { fusion: Fusion::Activation, ..noisiest }]
-            }
-        }
-    }
 }
 
 impl Order {

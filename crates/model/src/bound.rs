@@ -1,55 +1,64 @@
 //! The noise bound: how far from the reference an honest row can lie. See `docs/noise-bound.md`.
 //!
 //! Invariants:
-//! - A drift is the same bits on every processor, and is never NaN.
-//! - A row's drift is at most its drift in its first [`Envelope`]. So whatever that envelope
-//!   clears, the bound clears, and an auditor rarely needs the rest.
+//! - A drift is the same bits on every processor, is never NaN, and doubles when the error does.
+//! - A row's drift is at most the [`Tests`] of its errors in its first [`Envelope`]. So whatever
+//!   those clear, the bound clears, and an auditor rarely needs the rest.
+
+use std::sync::Arc;
 
 use crate::{Matrix, lanes};
 
 /// The share of a row's whole allowance that one value may use.
-const SINGLE_VALUE_SHARE: f32 = 0.5;
+pub(crate) const SINGLE_VALUE_SHARE: f32 = 0.5;
 
-/// The bound is at least this many times the error of any shadow. On ordinary inputs that changes
-/// nothing; it takes effect where an input was built to line roundings up.
-const SHADOW_HEADROOM: f32 = 2.0;
+/// The share of the allowance that is kept, beside steered roundings, for all the others.
+const UNSTEERED_SHARE: f32 = 0.45;
+
+/// Steps toward the direction that shows an error to be furthest out of reach, and their length.
+const REFINEMENTS: usize = 2;
+const REFINEMENT_RATE: f32 = 0.4;
 
 /// The noise bound of one class on one input, row by row.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Bound {
     pub(crate) rows: Vec<RowBound>,
 }
 
 /// The noise bound of one row.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct RowBound {
     /// One for each result that an honest machine may be rounding toward. Nearly always just one.
-    envelopes: Vec<Envelope>,
-    /// At least 1.
-    widening: f32,
+    pub(crate) envelopes: Vec<Envelope>,
 }
 
 /// An exact result, and the errors allowed around it.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(crate) struct Envelope {
     pub reference: Vec<f64>,
-    pub allowance: Allowance,
+    /// Multiplying errors by these gives a norm of 1 at the edge of what independent roundings do.
+    pub scales: Vec<f32>,
+    /// Any multiple of this from -1 to 1 may be added: one rounding that moves every value.
+    pub shared: Vec<f32>,
+    pub reach: Arc<dyn Reach>,
     /// The class can overflow on this input, so a value that is not finite is no error.
     pub may_overflow: bool,
 }
 
-/// The errors allowed in a row: an ellipsoid, with a cap on each single value.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Allowance {
-    /// Multiplying errors by these makes the ellipsoid a ball of radius 1...
-    pub scales: Vec<f32>,
-    /// ...stretched by this vector, in scaled units, along which roundings move all values at once.
-    pub stretch: Vec<f32>,
+/// What roundings can do when an attacker lines them up.
+pub(crate) trait Reach: Send + Sync {
+    /// The largest dot product of the error with `direction`.
+    fn along(&self, direction: &[f32]) -> f64;
+
+    /// Half the gradient, by `direction`, of the square of [`along`](Self::along). `None` where the
+    /// reach is too short for a better direction to matter.
+    fn gradient(&self, direction: &[f32]) -> Option<Vec<f32>>;
 }
 
 /// The two tests of a row's scaled errors. Each is a norm of them.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Tests {
+    /// NaN or infinite if any error is.
     pub whole_row: f32,
     pub single_value: f32,
 }
@@ -70,17 +79,6 @@ impl Bound {
 }
 
 impl RowBound {
-    /// `shadows` are the outputs of emulated honest machines.
-    pub(crate) fn new<'a>(
-        envelopes: Vec<Envelope>,
-        shadows: impl Iterator<Item = &'a [f32]>,
-    ) -> Self {
-        let narrow = Self { envelopes, widening: 1.0 };
-        let drifts = shadows.map(|shadow| narrow.drift(shadow)).filter(|drift| drift.is_finite());
-        let widening = drifts.fold(1.0, |most: f32, drift| most.max(SHADOW_HEADROOM * drift));
-        Self { widening, ..narrow }
-    }
-
     /// The exact output, for the input as the class stores it.
     pub fn reference(&self) -> &[f64] {
         &self.envelopes[0].reference
@@ -88,74 +86,106 @@ impl RowBound {
 
     /// For each value, the error that gives a drift of 1 if all values err so, with random signs.
     pub fn limits(&self) -> Vec<f32> {
-        self.envelopes[0].allowance.limits().map(|limit| limit * self.widening).collect()
+        limits(&self.envelopes[0].scales).collect()
     }
 
-    /// The norm of an error, spread evenly over the row, whose drift is 1.
+    /// The norm of an error, spread evenly over the row, whose drift is about 1.
     pub fn radius(&self) -> f64 {
-        let scales = &self.envelopes[0].allowance.scales;
-        let squares: f64 = scales.iter().map(|scale| f64::from(*scale).powi(2)).sum();
-        f64::from(self.widening) / (squares / scales.len() as f64).sqrt()
-    }
-
-    /// How many times wider the shadows made the bound than the estimate alone.
-    pub fn widening(&self) -> f32 {
-        self.widening
+        let scales = &self.envelopes[0].scales;
+        let squares: f64 = scales.iter().map(|scale| f64::from(*scale) * f64::from(*scale)).sum();
+        1.0 / (squares / scales.len() as f64).sqrt()
     }
 
     /// The drift of `y`, as a multiple of this bound.
     pub fn drift(&self, y: &[f32]) -> f32 {
-        let drifts = self.envelopes.iter().map(|envelope| envelope.drift(y));
-        drifts.fold(f32::INFINITY, f32::min) / self.widening
+        self.least(y, |envelope, errors| Tests::of(errors).drift().min(envelope.steered(errors)))
+    }
+
+    /// What the drift would be if roundings could not be lined up. Never less than the drift.
+    pub fn drift_by_estimate(&self, y: &[f32]) -> f32 {
+        self.least(y, |_, errors| Tests::of(errors).drift())
+    }
+
+    /// The errors of `y` in the units of [`Measurement::error`](crate::Measurement::error).
+    pub(crate) fn scaled_errors(&self, y: &[f32]) -> Vec<f32> {
+        self.envelopes[0].scaled_errors(y)
+    }
+
+    fn least(&self, y: &[f32], drift: impl Fn(&Envelope, &[f32]) -> f32) -> f32 {
+        if y.len() != self.reference().len() {
+            return f32::INFINITY;
+        }
+        let drifts = self.envelopes.iter().map(|envelope| {
+            let all_overflowed = envelope.may_overflow && !y.iter().any(|y| y.is_finite());
+            if all_overflowed { 0.0 } else { drift(envelope, &envelope.scaled_errors(y)) }
+        });
+        drifts.fold(f32::INFINITY, f32::min)
     }
 }
 
 impl Envelope {
-    pub(crate) fn drift(&self, y: &[f32]) -> f32 {
-        if y.len() != self.reference.len() {
-            return f32::INFINITY;
-        }
-        if self.may_overflow && !y.iter().any(|value| value.is_finite()) {
-            return 0.0;
-        }
-        let Tests { whole_row, single_value } = self.allowance.test(&self.scaled_errors(y));
-        if whole_row.is_nan() { f32::INFINITY } else { whole_row.max(single_value) }
-    }
-
-    pub(crate) fn scaled_errors(&self, y: &[f32]) -> Vec<f32> {
-        let values = y.iter().zip(&self.reference).zip(&self.allowance.scales);
+    fn scaled_errors(&self, y: &[f32]) -> Vec<f32> {
+        let values = y.iter().zip(&self.reference).zip(&self.scales);
         let scaled = values.map(|((y, exact), scale)| match self.may_overflow && !y.is_finite() {
             true => 0.0,
             false => ((f64::from(*y) - exact) * f64::from(*scale)) as f32,
         });
         scaled.collect()
     }
+
+    /// The drift of `errors` taken as the shared rounding plus lined-up ones. May be NaN.
+    fn steered(&self, errors: &[f32]) -> f32 {
+        let shared: Vec<f32> = self.shared.iter().zip(&self.scales).map(|(a, b)| a * b).collect();
+        // The multiple for which its own square and the rest's add up to least.
+        let multiple = lanes::dot(errors, &shared) / (1.0 + lanes::dot(&shared, &shared));
+        let rest: Vec<f32> = errors.iter().zip(&shared).map(|(e, s)| e - multiple * s).collect();
+        let of_rest = self.out_of_reach(&rest);
+        (multiple * multiple + of_rest * of_rest).sqrt()
+    }
+
+    /// How many times further `errors` go than lined-up roundings can, at most their [`Tests`].
+    /// Honest errors are within reach in every direction, so any direction may be tried.
+    fn out_of_reach(&self, errors: &[f32]) -> f32 {
+        let tests = Tests::of(errors);
+        let unit: Vec<f32> = errors.iter().map(|error| error / tests.whole_row).collect();
+        let (mut direction, mut most) = (unit.clone(), 0.0f32);
+        for step in 0..=REFINEMENTS {
+            let unscaled: Vec<f32> =
+                direction.iter().zip(&self.scales).map(|(a, b)| a * b).collect();
+            let reach = self.reach.along(&unscaled) as f32;
+            let unsteered = UNSTEERED_SHARE * UNSTEERED_SHARE;
+            let square = reach * reach + unsteered * lanes::dot(&direction, &direction);
+            let times = lanes::dot(errors, &direction) / square.sqrt();
+            if !(square.is_finite() && times < tests.drift()) {
+                return tests.drift();
+            }
+            most = most.max(times);
+            let gradient = (step < REFINEMENTS).then(|| self.reach.gradient(&unscaled)).flatten();
+            let Some(gradient) = gradient else { break };
+            for (c, value) in direction.iter_mut().enumerate() {
+                let uphill = gradient[c] * self.scales[c] + unsteered * *value;
+                *value += REFINEMENT_RATE * (unit[c] - uphill / square);
+            }
+        }
+        most
+    }
 }
 
-impl Allowance {
-    /// `whole_row` is NaN or infinite if any error is.
+impl Tests {
     #[inline(always)]
-    pub(crate) fn test(&self, errors: &[f32]) -> Tests {
-        let stretch = &self.stretch;
-        // The split of the errors into a multiple of the stretch and a rest that costs least.
-        let along = lanes::dot(errors, stretch) / (1.0 + lanes::dot(stretch, stretch));
-        let rest = lanes::sum(errors, stretch, |e, s| (e - along * s) * (e - along * s));
-        let single_value =
-            lanes::largest(errors, stretch, |e, s| e.abs() / (SINGLE_VALUE_SHARE + s.abs()));
-        Tests { whole_row: (rest + along * along).sqrt(), single_value }
+    pub(crate) fn of(errors: &[f32]) -> Self {
+        let single_value = lanes::largest_size(errors) / SINGLE_VALUE_SHARE;
+        Self { whole_row: lanes::dot(errors, errors).sqrt(), single_value }
     }
 
-    /// The most that the tests can move if the errors, before scaling, move by a vector of norm
-    /// `norm` whose values are at most `each_value` in size.
-    #[inline(always)]
-    pub(crate) fn sensitivity(&self, norm: f32, each_value: f32) -> Tests {
-        let scale = lanes::largest_size(&self.scales);
-        Tests { whole_row: norm * scale, single_value: each_value * scale / SINGLE_VALUE_SHARE }
+    fn drift(self) -> f32 {
+        if self.whole_row.is_nan() { f32::INFINITY } else { self.whole_row.max(self.single_value) }
     }
+}
 
-    #[inline(always)]
-    pub(crate) fn limits(&self) -> impl Iterator<Item = f32> {
-        let root = (self.scales.len() as f32).sqrt();
-        self.scales.iter().map(move |scale| 1.0 / (scale * root))
-    }
+/// The limits of single values, as [`RowBound::limits`] gives them.
+#[inline(always)]
+pub(crate) fn limits(scales: &[f32]) -> impl Iterator<Item = f32> {
+    let root = (scales.len() as f32).sqrt();
+    scales.iter().map(move |scale| 1.0 / (scale * root))
 }

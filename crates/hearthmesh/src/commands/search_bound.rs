@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         .reduce(Findings::default, Findings::merge);
     progress.finish_and_clear();
 
-    println!("class       start          trials      rows  worst  no shadows     seed  victim");
+    println!("class       start          trials      rows  worst    estimate     seed  victim");
     for ((class, start), worst) in &findings.0 {
         let (start, victim) = (format!("{start:?}"), &worst.victim);
         println!(
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> Result<Outcome> {
             worst.trials,
             worst.rows,
             worst.drift,
-            worst.without_shadows,
+            worst.by_estimate,
             worst.seed,
             victim.order,
             victim.block_size,

@@ -173,19 +173,31 @@ fn calibrate<T>(strength: f32, unit: f64, mut make: impl FnMut(f64) -> (f32, T))
     if low.1.0 >= strength {
         return low.1.1;
     }
-    let mut size = unit * f64::from(strength);
-    for _ in 0..24 {
+    let (mut size, floor) = (unit * f64::from(strength), f64::from(low.1.0).powi(2));
+    // A hair to the right side of `strength`.
+    let wanted = f64::from(strength) * if strength > 1.0 { 1.0025 } else { 0.9975 };
+    for step in 0..24 {
         let made = make(size);
-        let (close, over) = ((made.0 / strength - 1.0).abs() < 0.005, made.0 > strength);
-        if close && over == (strength > 1.0) {
+        let drift = f64::from(made.0);
+        if (drift / wanted - 1.0).abs() < 0.002 {
             return made.1;
         }
-        if over {
+        // Squares of drifts add up, until rounding makes steps of them; then only halving helps.
+        let guess = size * ((wanted * wanted - floor) / (drift * drift - floor)).sqrt();
+        if made.0 > strength {
             high = Some((size, made))
         } else {
             low = (size, made)
         }
-        size = high.as_ref().map_or(2.0 * size, |(high, _)| (low.0 + high) / 2.0);
+        let ceiling = high.as_ref().map_or(3.0 * size, |(high, _)| *high);
+        size = if step < 4 && guess > low.0 && guess < ceiling {
+            guess
+        } else {
+            (low.0 + ceiling) / 2.0
+        };
+        if ceiling - low.0 < 1e-3 * ceiling {
+            break;
+        }
     }
     high.filter(|_| strength > 1.0).unwrap_or(low).1.1
 }

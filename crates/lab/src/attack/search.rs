@@ -49,8 +49,8 @@ pub struct Worst {
     pub rows: u64,
     /// The largest drift. Above 1, the bound has failed.
     pub drift: f32,
-    /// The largest drift of a trial's best row if the bound had no shadows.
-    pub without_shadows: f32,
+    /// The largest drift of a trial's best row if the bound allowed only for independent roundings.
+    pub by_estimate: f32,
     /// The seed of the trial that found `drift`.
     pub seed: u64,
     /// Its victim.
@@ -81,7 +81,7 @@ impl Findings {
             let merged = Worst {
                 trials: old.trials + new.trials,
                 rows: old.rows + new.rows,
-                without_shadows: old.without_shadows.max(new.without_shadows),
+                by_estimate: old.by_estimate.max(new.by_estimate),
                 ..if new.drift > old.drift { new } else { old }
             };
             self.0.insert(key, merged);
@@ -129,9 +129,10 @@ pub fn trial(block: &StandIn, seed: u64, effort: Effort) -> Findings {
     };
     let (x, drift) = craft::climb(block, &victim, x, effort.rounds, rng);
     let x = Matrix::new(x.len(), x).expect("one row");
-    let without_shadows = drift * block.bound(&x, class).rows()[0].widening();
+    let by_estimate =
+        block.bound(&x, class).rows()[0].drift_by_estimate(block.run(&x, &victim).row(0));
     let rows = (effort.rounds * craft::BROOD) as u64;
-    let worst = Worst { trials: 1, rows, drift, without_shadows, seed, victim };
+    let worst = Worst { trials: 1, rows, drift, by_estimate, seed, victim };
     Findings([((class, start), worst)].into())
 }
 

@@ -4,11 +4,11 @@
 //! column's norms predict. Invariant: the result is continuous in the row's values, so a first pass
 //! that knows them to a fraction of the bound knows the bound too.
 
-use super::{EPSILON, Weights};
-use crate::{Class, bound::Allowance, format::Format, lanes};
+use super::Weights;
+use crate::{Class, format::Format, lanes};
 
 /// The deviation of a rounding's relative error, in unit roundoffs, over all mantissas.
-const DEVIATION: f32 = 0.425;
+pub(super) const DEVIATION: f32 = 0.425;
 
 /// A typical kernel adds this many terms to a running sum at a time.
 const TYPICAL_BLOCK: f32 = 16.0;
@@ -17,11 +17,6 @@ const TYPICAL_BLOCK: f32 = 16.0;
 /// a few roundings can all be at their worst (as in Bernstein's inequality).
 const CONCENTRATION: f32 = 4.0;
 
-/// Unit roundoffs by which the whole branch may be too large or too small. Rounding the mean
-/// square, its sum with epsilon and its root can add up to 2.5, and the branch grows as the 2.2nd
-/// power of the normalised input; cutting `tf32` operands can add up to 6.4.
-const BRANCH_ROUNDOFFS: f32 = 10.0;
-
 /// No error this small counts, so it does not matter whether a machine flushes `f32` denormals.
 const SMALLEST_LIMIT: f32 = 1e-15;
 
@@ -29,7 +24,7 @@ const SMALLEST_LIMIT: f32 = 1e-15;
 /// machines of a class err alike, and 20 times where summation order or truncation sets them apart.
 fn deviations(class: Class) -> f32 {
     match class {
-        Class::Fp16 | Class::Bf16 => 3.1,
+        Class::Fp16 | Class::Bf16 => 2.95,
         Class::Tf32 | Class::Fp16Acc16 => 13.0,
         Class::Fp32 => 16.0,
     }
@@ -64,7 +59,8 @@ pub(super) struct Trace {
 /// Space for [`Estimator::estimate`], to be used again.
 #[derive(Default)]
 pub(super) struct Estimate {
-    pub allowance: Allowance,
+    /// What each error is multiplied by, so that a norm of 1 is the limit.
+    pub scales: Vec<f32>,
     unit_variances: Vec<f32>,
 }
 
@@ -83,6 +79,12 @@ pub(super) struct Estimator<'a> {
 struct SumNoise {
     of_sum: f32,
     of_terms: f32,
+}
+
+impl Trace {
+    pub(super) fn normalised(&self) -> Vec<f32> {
+        self.x.iter().map(|x| (f64::from(*x) * self.normaliser) as f32).collect()
+    }
 }
 
 impl Norms {
@@ -154,15 +156,13 @@ impl<'a> Estimator<'a> {
     pub(super) fn estimate(&self, trace: &Trace, estimate: &mut Estimate) {
         let shared = self.branch_variance(trace, &mut estimate.unit_variances);
         let width = trace.x.len();
-        let Allowance { scales, stretch } = &mut estimate.allowance;
-        scales.resize(width, 0.0);
-        stretch.resize(width, 0.0);
+        estimate.scales.resize(width, 0.0);
         let (branch, shares) = (&trace.branch[..width], &self.norms.output_shares[..width]);
-        let (scales, stretch) = (&mut scales[..width], &mut stretch[..width]);
+        let scales = &mut estimate.scales[..width];
 
         let root = (width as f32).sqrt();
         let (per_deviation, stored_root) = (self.limit_per_deviation() * root, self.stored.sqrt());
-        let along_branch = self.along_branch(trace.normaliser);
+
         for c in 0..width {
             let (d, y) = (branch[c], (trace.x[c] + branch[c]).abs());
             // Where squaring y would overflow, its rounding is all that matters.
@@ -173,7 +173,6 @@ impl<'a> Estimator<'a> {
             let (deviation, least) = (variance.sqrt(), stored_root * y);
             let deviation = if deviation > least { deviation } else { least };
             scales[c] = 1.0 / (per_deviation * deviation + SMALLEST_LIMIT * root);
-            stretch[c] = along_branch * d * scales[c];
         }
     }
 
@@ -212,15 +211,6 @@ impl<'a> Estimator<'a> {
         let largest_few = lanes::dot(variances, variances) / total.max(f32::MIN_POSITIVE);
         let terms = lanes::sum(&trace.h, down_norms, |h, norm| h * h * norm);
         total + CONCENTRATION * largest_few + second.of_terms * terms
-    }
-
-    /// The share of the branch by which all of it may be off.
-    fn along_branch(&self, normaliser: f64) -> f32 {
-        // A mean square near epsilon is a denormal in f16, and so far coarser than a roundoff.
-        let stored = self.class.stored();
-        let denormal_roundoff = stored.roundoff() * f64::from(stored.denormal_below());
-        let of_mean_square = denormal_roundoff * (normaliser * normaliser).min(1.0 / EPSILON);
-        BRANCH_ROUNDOFFS * (self.class.operand().roundoff() + of_mean_square / 2.0) as f32
     }
 }
 

@@ -52,7 +52,7 @@ pub(super) fn product(row: &[f64], matrix: &[f32]) -> Vec<f64> {
 
 /// `1 / (1 + exp(-g))`, to a few units in the last place.
 #[inline(always)]
-fn sigmoid(g: f64) -> f64 {
+pub(super) fn sigmoid(g: f64) -> f64 {
     /// Adding this rounds to a whole number, and leaves it in the mantissa's low bits.
     const SHIFTER: f64 = 1.5 * (1u64 << 52) as f64;
     let exponent = (-g).clamp(-700.0, 700.0) * std::f64::consts::LOG2_E;

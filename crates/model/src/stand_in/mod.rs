@@ -1,20 +1,24 @@
 //! The stand-in stage: `n = x / sqrt(mean(x²) + 1e-6)`, `y = x + (silu(n·gate) * (n·up))·down`.
 //!
-//! An audit settles each row at the cheapest of three levels: the integer first pass, the exact
-//! reference with the estimate, and the whole bound with its shadows. Only the last finds a hit.
+//! An audit clears most rows in the first pass. Only the bound itself ever finds a hit.
 
 mod emulate;
 mod estimate;
 mod exact;
 mod first_pass;
 mod product;
+mod reach;
 mod slope;
 mod weights;
 
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use estimate::{Estimate, Estimator, Norms, Trace};
 use first_pass::FirstPass;
+use reach::Steerable;
 pub use slope::Slope;
 pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
@@ -79,7 +83,15 @@ impl StandIn {
         let mut estimate = Estimate::default();
         Estimator::new(self.norms(), class).estimate(&trace, &mut estimate);
         let may_overflow = self.may_overflow(&trace, class);
-        Envelope { reference, allowance: estimate.allowance, may_overflow }
+        let steerable = Steerable::new(&self.weights, &trace, class);
+        let shared = steerable.normaliser_effect(&trace, class);
+        Envelope {
+            reference,
+            scales: estimate.scales,
+            shared,
+            reach: Arc::new(steerable),
+            may_overflow,
+        }
     }
 
     fn may_overflow(&self, trace: &Trace, class: Class) -> bool {
@@ -93,8 +105,9 @@ impl StandIn {
     }
 
     /// The envelope of the input as the class stores it, then any other that honest machines hit.
-    fn envelopes(&self, x: &[f32], class: Class) -> Vec<Envelope> {
-        let stored = stored(x, class);
+    fn row_bound(&self, x: &[f32], class: Class) -> RowBound {
+        let mut stored = x.to_vec();
+        class.round(&mut stored);
         let mut envelopes = vec![self.envelope(&stored, class)];
         // Where a square or their sum overflows, the normalised row is zero and so is the branch.
         let squares = stored.iter().map(|x| f64::from(*x) * f64::from(*x));
@@ -108,14 +121,8 @@ impl StandIn {
         if stored != x {
             envelopes.push(self.envelope(x, class));
         }
-        envelopes
+        RowBound { envelopes }
     }
-}
-
-fn stored(x: &[f32], class: Class) -> Vec<f32> {
-    let mut x = x.to_vec();
-    class.round(&mut x);
-    x
 }
 
 impl Block for StandIn {
@@ -135,12 +142,8 @@ impl Block for StandIn {
     }
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
-        let shadows: Vec<Matrix> =
-            Arithmetic::shadows(class).iter().map(|shadow| self.run(x, shadow)).collect();
-        let rows = (0..x.rows()).map(|row| {
-            RowBound::new(self.envelopes(x.row(row), class), shadows.iter().map(|y| y.row(row)))
-        });
-        Bound { rows: rows.collect() }
+        self.check_width(x);
+        Bound { rows: (0..x.rows()).map(|row| self.row_bound(x.row(row), class)).collect() }
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
@@ -155,13 +158,10 @@ impl Block for StandIn {
         let mut beyond = None;
         for &row in &doubtful {
             if beyond.is_none() {
-                let envelope = self.envelope(&stored(x.row(row), class), class);
-                error.row_mut(row).copy_from_slice(&envelope.scaled_errors(y.row(row)));
-                if envelope.drift(y.row(row)) > 1.0 {
-                    let drift =
-                        self.drift(&x.slice(row..row + 1), &y.slice(row..row + 1), class)[0];
-                    beyond = (drift > 1.0).then_some(Exceedance { row, drift });
-                }
+                let bound = self.row_bound(x.row(row), class);
+                error.row_mut(row).copy_from_slice(&bound.scaled_errors(y.row(row)));
+                let drift = bound.drift(y.row(row));
+                beyond = (drift > 1.0).then_some(Exceedance { row, drift });
             }
             for e in error.row_mut(row) {
                 *e = if e.is_nan() { 0.0 } else { e.clamp(-LARGEST_ERROR, LARGEST_ERROR) };
@@ -175,20 +175,11 @@ impl Block for StandIn {
         if let Some(pass) = self.first_pass() {
             return pass.forecast(self.norms(), x, class);
         }
-        let (mut output, mut limits) = (x.clone(), x.clone());
-        for row in 0..x.rows() {
-            let envelope = self.envelope(&stored(x.row(row), class), class);
-            output
-                .row_mut(row)
-                .iter_mut()
-                .zip(&envelope.reference)
-                .for_each(|(y, e)| *y = *e as f32);
-            limits
-                .row_mut(row)
-                .iter_mut()
-                .zip(envelope.allowance.limits())
-                .for_each(|(a, b)| *a = b);
-        }
+        let bound = self.bound(x, class);
+        let output = bound.rows.iter().flat_map(|row| row.reference()).map(|y| *y as f32).collect();
+        let limits = bound.rows.iter().flat_map(RowBound::limits).collect();
+        let [output, limits] = [output, limits]
+            .map(|values| Matrix::new(x.width(), values).expect("the input's shape"));
         Forecast { output, limits }
     }
 

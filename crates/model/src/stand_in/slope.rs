@@ -1,13 +1,19 @@
-//! The block's derivative at one row, for searches that attack the noise bound.
+//! The block's derivative at one row: for the noise bound, and for searches that attack it.
+//!
+//! Invariant: the same bits on every processor.
 
 use multiversion::multiversion;
 
-use super::{EPSILON, Weights, emulate::sigmoid, estimate::slopes};
+use super::{
+    EPSILON, Weights,
+    emulate::sigmoid,
+    estimate::{Trace, slopes},
+};
 use crate::lanes;
 
 /// The branch (`y - x`) near one row, as a linear function of the normalised row. In plain `f32`.
-pub struct Slope<'a> {
-    weights: &'a Weights,
+pub struct Slope {
+    weights: Weights,
     /// What the row is multiplied by to normalise it.
     pub normaliser: f32,
     /// The branch at the row.
@@ -16,22 +22,37 @@ pub struct Slope<'a> {
     pub units: Vec<(f32, f32)>,
 }
 
-impl<'a> Slope<'a> {
+impl Slope {
     /// Linearises the block at `x`.
-    pub fn at(weights: &'a Weights, x: &[f32]) -> Self {
+    pub fn at(weights: &Weights, x: &[f32]) -> Self {
         let [gate, up, down] = weights.matrices();
         let normaliser = 1.0 / (lanes::dot(x, x) / x.len() as f32 + EPSILON as f32).sqrt();
         let n: Vec<f32> = x.iter().map(|x| x * normaliser).collect();
         let (units, h) = activate(&times(&n, gate), &times(&n, up));
-        Self { weights, normaliser, branch: times(&h, down), units }
+        Self { weights: weights.clone(), normaliser, branch: times(&h, down), units }
+    }
+
+    /// Linearises the block along the exact values of a row.
+    pub(super) fn along(weights: &Weights, trace: &Trace) -> Self {
+        let units = (0..trace.g.len()).map(|j| slopes(trace.g[j], trace.u[j], trace.sigmoid[j]));
+        Self {
+            weights: weights.clone(),
+            normaliser: trace.normaliser as f32,
+            branch: trace.branch.clone(),
+            units: units.collect(),
+        }
     }
 
     /// How the branch moves when the normalised row moves by `step`.
     pub fn push(&self, step: &[f32]) -> Vec<f32> {
-        let [gate, up, down] = self.weights.matrices();
+        let [gate, up, _] = self.weights.matrices();
         let steps = times(step, gate).into_iter().zip(times(step, up));
         let h = self.units.iter().zip(steps).map(|((by_g, by_u), (g, u))| by_g * g + by_u * u);
-        times(&h.collect::<Vec<_>>(), down)
+        self.push_from_hidden(&h.collect::<Vec<_>>())
+    }
+
+    pub(super) fn push_from_hidden(&self, steps: &[f32]) -> Vec<f32> {
+        times(steps, self.weights.matrices()[2])
     }
 
     /// How much a move of each hidden unit moves the branch along `direction`.
@@ -41,8 +62,12 @@ impl<'a> Slope<'a> {
 
     /// How much a move of each normalised value moves the branch along `direction`.
     pub fn pull(&self, direction: &[f32]) -> Vec<f32> {
+        self.pull_from_hidden(&self.pull_to_hidden(direction))
+    }
+
+    pub(super) fn pull_from_hidden(&self, by_unit: &[f32]) -> Vec<f32> {
         let [gate, up, _] = self.weights.matrices();
-        let units = self.units.iter().zip(self.pull_to_hidden(direction));
+        let units = self.units.iter().zip(by_unit);
         let (g, u): (Vec<_>, Vec<_>) = units.map(|((by_g, by_u), h)| (by_g * h, by_u * h)).unzip();
         let (by_gate, by_up) = (times_transposed(&g, gate), times_transposed(&u, up));
         by_gate.iter().zip(by_up).map(|(g, u)| g + u).collect()

@@ -3,10 +3,15 @@
 //! A row is scaled by a power of two, rounded, and written in base 256 with digits from -128 to
 //! 127. It gets as many digits as its tolerance needs, and what the rounding lost is measured.
 
+use std::ops::{Add, Mul};
+
 use super::kernel::{DEPTH, DIGIT_BIAS, Packed};
 use crate::{lanes, stand_in::WEIGHT_STEPS};
 
-const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
+pub(super) const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
+
+/// Of a value read in `f32`: its top sum, the last addition, the factor and the multiplication.
+pub(super) const ROUNDINGS: f32 = 4.0;
 
 /// Some rows, and their products with a matrix.
 #[derive(Default)]
@@ -78,37 +83,61 @@ impl Digits {
         matrix.multiply(&self.lines, self.line_count, &mut self.sums);
     }
 
-    /// Fills `out` with `factor` times row `row` of the product, from column `from` on. Each value
-    /// is rounded at most [`Self::roundings`] times.
+    /// Fills `out` with `factor` times row `row` of the product, from column `from` on. In `f32`
+    /// each value is rounded at most [`ROUNDINGS`] times.
     #[inline(always)]
-    pub(super) fn read(&self, row: usize, from: usize, factor: f64, out: &mut [f32]) {
+    pub(super) fn read<T: Float>(&self, row: usize, from: usize, factor: f64, out: &mut [T]) {
         let Row { first_line, digits, step } = self.rows[row];
-        let factor = (factor * f64::from(step) / f64::from(WEIGHT_STEPS)) as f32;
+        let factor = T::from_f64(factor * f64::from(step) / f64::from(WEIGHT_STEPS));
         let sums = &self.sums[first_line * self.columns + from..];
         match digits {
-            2 => self.join::<2>(sums, factor, out),
-            3 => self.join::<3>(sums, factor, out),
-            _ => self.join::<4>(sums, factor, out),
+            2 => self.join::<T, 2>(sums, factor, out),
+            3 => self.join::<T, 3>(sums, factor, out),
+            _ => self.join::<T, 4>(sums, factor, out),
         }
     }
 
     #[inline(always)]
-    fn join<const DIGITS: usize>(&self, sums: &[i32], factor: f32, out: &mut [f32]) {
+    fn join<T: Float, const DIGITS: usize>(&self, sums: &[i32], factor: T, out: &mut [T]) {
         let count = out.len();
         let lines: [&[i32]; DIGITS] = std::array::from_fn(|i| &sums[i * self.columns..][..count]);
         for (column, out) in out.iter_mut().enumerate() {
-            let mut total = lines[0][column] as f32;
+            let mut total = T::from_i32(lines[0][column]);
             for (digit, line) in lines.iter().enumerate().skip(1) {
-                total = (line[column] as f32).mul_add((1 << (8 * digit)) as f32, total);
+                total = total + T::from_i32(line[column]) * T::from_i32(1 << (8 * digit));
             }
             *out = total * factor;
         }
     }
+}
 
-    /// How often a value of a product over `terms` terms is rounded: the last addition, the factor
-    /// and the multiplication by it, and the top sum itself if it can pass 2^24.
-    pub(super) fn roundings(terms: usize) -> f32 {
-        if terms <= 1024 { 3.0 } else { 4.0 }
+/// What a product can be read as.
+pub(super) trait Float: Copy + Add<Output = Self> + Mul<Output = Self> {
+    fn from_i32(value: i32) -> Self;
+    fn from_f64(value: f64) -> Self;
+}
+
+impl Float for f32 {
+    #[inline(always)]
+    fn from_i32(value: i32) -> Self {
+        value as f32
+    }
+
+    #[inline(always)]
+    fn from_f64(value: f64) -> Self {
+        value as f32
+    }
+}
+
+impl Float for f64 {
+    #[inline(always)]
+    fn from_i32(value: i32) -> Self {
+        value.into()
+    }
+
+    #[inline(always)]
+    fn from_f64(value: f64) -> Self {
+        value
     }
 }
 

@@ -9,7 +9,7 @@ mod kernel;
 
 use std::cell::RefCell;
 
-use digits::Digits;
+use digits::{Digits, F32_ROUNDOFF, ROUNDINGS};
 use kernel::Packed;
 use multiversion::multiversion;
 
@@ -17,8 +17,13 @@ use super::{
     EPSILON, Weights,
     emulate::sigmoid,
     estimate::{Estimate, Estimator, Norms, Trace, slopes},
+    exact,
 };
-use crate::{Class, Forecast, Matrix, bound::Tests, lanes};
+use crate::{
+    Class, Forecast, Matrix,
+    bound::{self, SINGLE_VALUE_SHARE, Tests},
+    lanes,
+};
 
 /// The rest is left for the allowance, which is estimated from slightly wrong values too.
 const CLEARED_BELOW: f32 = 0.92;
@@ -34,8 +39,6 @@ const TYPICAL_BRANCH: f32 = 0.8;
 
 /// Rows in flight: enough to hide the fetching of weights, few enough to stay in the second cache.
 const BATCH_ROWS: usize = 24;
-
-const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
 
 /// Roundoffs in `g * sigmoid(g) * u`: a test holds `sigmoid` to three.
 const ACTIVATION_ROUNDINGS: f32 = 5.0;
@@ -56,6 +59,8 @@ struct Scratch {
     hidden: Digits,
     rows: Vec<Row>,
     estimate: Estimate,
+    /// `g` and `u` of one row.
+    fine: Vec<f64>,
 }
 
 #[derive(Default)]
@@ -120,7 +125,7 @@ fn run(
     scratch: &mut Scratch,
     mut goal: Goal,
 ) {
-    let Scratch { inputs, hidden, rows, estimate } = scratch;
+    let Scratch { inputs, hidden, rows, estimate, fine } = scratch;
     rows.resize_with(BATCH_ROWS, Row::default);
     let estimator = Estimator::new(norms, class);
     let share = estimator.typical_share() / pass.down_gain;
@@ -137,8 +142,8 @@ fn run(
         inputs.multiply(&pass.gate_and_up);
         hidden.clear();
         for (index, row) in rows.iter_mut().enumerate() {
-            row.activate(pass, inputs, index);
-            let size = lanes::dot(&row.trace.h, &row.trace.h).sqrt();
+            let size =
+                row.activate(pass, inputs, index, (class == Class::Fp32).then_some(&mut *fine));
             row.slack += hidden.push(&row.trace.h, HIDDEN_SHARE * share * size);
         }
         hidden.multiply(&pass.down);
@@ -181,39 +186,55 @@ impl Row {
         self.slack = lost * self.trace.normaliser as f32;
     }
 
+    /// Fills in the hidden units, and returns their norm. The bound of `fp32` has no room for the
+    /// worst case of doing so in `f32`, so that class brings space to do it in `f64`.
     #[inline(always)]
-    fn activate(&mut self, pass: &FirstPass, inputs: &Digits, index: usize) {
+    fn activate(
+        &mut self,
+        pass: &FirstPass,
+        inputs: &Digits,
+        index: usize,
+        fine: Option<&mut Vec<f64>>,
+    ) -> f32 {
         let Trace { x, normaliser, g, u, sigmoid: sigmoids, h, .. } = &mut self.trace;
         let count = pass.hidden;
         let [g, u, sigmoids, h] = [g, u, sigmoids, h].map(|values| {
             values.resize(count, 0.0);
             &mut values[..count]
         });
-        inputs.read(index, 0, *normaliser, g);
-        inputs.read(index, count, *normaliser, u);
+        let mut roundings = 1.0;
+        if let Some(fine) = fine {
+            fine.resize(2 * count, 0.0);
+            inputs.read(index, 0, *normaliser, fine);
+            let (fine_g, fine_u) = (&fine[..count], &fine[count..][..count]);
+            for j in 0..count {
+                let sigmoid = exact::sigmoid(fine_g[j]);
+                (g[j], u[j], sigmoids[j]) = (fine_g[j] as f32, fine_u[j] as f32, sigmoid as f32);
+                h[j] = (fine_g[j] * sigmoid * fine_u[j]) as f32;
+            }
+        } else {
+            inputs.read(index, 0, *normaliser, g);
+            inputs.read(index, count, *normaliser, u);
+            for j in 0..count {
+                sigmoids[j] = sigmoid(g[j]);
+                h[j] = g[j] * sigmoids[j] * u[j];
+            }
+            roundings = ACTIVATION_ROUNDINGS;
+            self.slack += ROUNDINGS * F32_ROUNDOFF * lanes::dot(x, x).sqrt() * *normaliser as f32;
+        }
 
-        // Until it is needed, `h` holds each unit's steepness, and then its own rounding error.
-        let roundings = Digits::roundings(x.len());
-        for j in 0..count {
-            sigmoids[j] = sigmoid(g[j]);
+        let steepness = |j: usize| {
             let (by_g, by_u) = slopes(g[j], u[j], sigmoids[j]);
-            h[j] = by_g * by_g + by_u * by_u;
-        }
-        let steepest = lanes::largest_size(h).sqrt();
-        for j in 0..count {
-            let (by_g, by_u) = slopes(g[j], u[j], sigmoids[j]);
-            h[j] = roundings * (by_g * g[j]).abs()
-                + (roundings + ACTIVATION_ROUNDINGS) * (by_u * u[j]).abs();
-        }
-        let rounded = F32_ROUNDOFF * lanes::dot(h, h).sqrt();
-        for j in 0..count {
-            h[j] = g[j] * sigmoids[j] * u[j];
-        }
-
+            by_g * by_g + by_u * by_u
+        };
+        let steepest = (0..count).map(|j| steepness(j).to_bits()).fold(0, u32::max);
+        let steepest = f32::from_bits(steepest).sqrt();
         // Between the true g and u and ours, a slope changes by at most this times the distance.
         let curvature = 1.1 + lanes::largest_size(u) / 2.0;
-        let moved = self.slack * pass.gate_and_up_gain;
-        self.slack = moved * (steepest + (curvature + moved) * moved) + rounded;
+        let (moved, size) = (self.slack * pass.gate_and_up_gain, lanes::dot(h, h).sqrt());
+        self.slack =
+            moved * (steepest + (curvature + moved) * moved) + roundings * F32_ROUNDOFF * size;
+        size
     }
 
     /// Writes the scaled errors of `y`, and tells whether it is certainly inside the bound.
@@ -226,27 +247,27 @@ impl Row {
         y: &[f32],
         errors: &mut [f32],
     ) -> bool {
-        let (Trace { x, branch, .. }, allowance) = (&self.trace, &estimate.allowance);
-        let values = y.iter().zip(x).zip(branch).zip(&allowance.scales);
+        let (Trace { x, branch, .. }, scales) = (&self.trace, &estimate.scales);
+        let values = y.iter().zip(x).zip(branch).zip(scales);
         for (error, (((y, x), branch), scale)) in errors.iter_mut().zip(values) {
             *error = ((y - x) - branch) * scale;
         }
-        let seen = allowance.test(errors);
-        let Tests { whole_row, single_value } = allowance
-            .sensitivity(self.slack * pass.down_gain, self.slack * norms.longest_down_column);
+        let seen = Tests::of(errors);
+        let slack = self.slack * lanes::largest_size(scales);
         // The branch's own last roundings, and that of `y - x`.
-        let scaled_branch = lanes::sum(branch, &allowance.scales, |d, s| (d * s) * (d * s)).sqrt();
-        let rounded = (Digits::roundings(pass.hidden) + 1.0) * F32_ROUNDOFF * scaled_branch;
+        let scaled_branch = lanes::sum(branch, scales, |d, s| (d * s) * (d * s)).sqrt();
+        let rounded = (ROUNDINGS + 1.0) * F32_ROUNDOFF * scaled_branch;
+        let single_value = (slack * norms.longest_down_column + rounded) / SINGLE_VALUE_SHARE;
         // A NaN anywhere makes this false.
-        seen.whole_row + whole_row + rounded < CLEARED_BELOW
-            && seen.single_value + single_value + 2.0 * rounded < CLEARED_BELOW
+        seen.whole_row + slack * pass.down_gain + rounded < CLEARED_BELOW
+            && seen.single_value + single_value < CLEARED_BELOW
     }
 
     #[inline(always)]
     fn forecast(&self, estimate: &Estimate, forecast: &mut Forecast, row: usize) {
         let outputs = self.trace.x.iter().zip(&self.trace.branch).map(|(x, branch)| x + branch);
         forecast.output.row_mut(row).iter_mut().zip(outputs).for_each(|(to, from)| *to = from);
-        let limits = estimate.allowance.limits();
+        let limits = bound::limits(&estimate.scales);
         forecast.limits.row_mut(row).iter_mut().zip(limits).for_each(|(to, from)| *to = from);
     }
 }
