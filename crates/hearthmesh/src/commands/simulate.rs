@@ -1,6 +1,6 @@
 //! `simulate`: a scenario in virtual time.
 
-use std::{fs, path::PathBuf};
+use std::{fs::File, path::PathBuf};
 
 use anyhow::{Context, Result};
 use hearthmesh_lab::{
@@ -9,7 +9,7 @@ use hearthmesh_lab::{
     simulate::{self, Run, Scores, Settings, Stock},
 };
 
-use super::Outcome;
+use super::{Outcome, drill::write_report};
 
 /// Runs whose lines are printed even if they passed.
 const RUNS_SHOWN: usize = 10;
@@ -42,12 +42,10 @@ enum ScoresArg {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let (scenario, count) = (Scenario::load(&args.scenario)?, args.runs as usize);
-    let write = |text: &[u8]| {
-        let Some(path) = &args.report else { return Ok(()) };
-        fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
-    };
-    // Better to find out now than after a long run.
-    write(b"")?;
+    if let Some(path) = &args.report {
+        // Better to find out now than after a long run.
+        File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let scores = match args.scores {
         Some(ScoresArg::Real) => Scores::Real,
         Some(ScoresArg::Pooled) => Scores::Pooled,
@@ -64,7 +62,10 @@ pub fn run(args: Args) -> Result<Outcome> {
         run
     });
     drop(progress);
-    write(&serde_json::to_vec_pretty(&serde_json::json!({ "runs": runs }))?)?;
+    if let Some(path) = &args.report {
+        let title = format!("Simulation of {}", args.scenario.display());
+        write_report(path, &title, &serde_json::json!({ "runs": runs }))?;
+    }
 
     let failed: Vec<_> = runs.iter().filter(|run| !run.report.passed()).collect();
     runs.iter().take(RUNS_SHOWN).for_each(|run| say(describe(run)));

@@ -125,7 +125,6 @@ impl World<'_> {
             return self.scorecard.honest_flagged.push(verdict.name);
         };
         career.handle_verdict(now_s);
-        self.scorecard.caught += 1;
         if career.plan().evades(Evasion::NewIdentity) {
             self.come_back(verdict.volunteer);
         }

@@ -41,8 +41,11 @@ pub struct Settings {
     pub budget: Budget,
     /// For experiments: the chance that an audit takes an honest hop for a hit.
     pub glitch_rate: f64,
-    /// For experiments: ends the traffic once every cheater is flagged.
+    /// For experiments: ends the traffic at the last cheater's verdict, or with none at the first.
     pub until_caught: bool,
+    /// For experiments: reports the ledger's load in bytes, and the real time that the judge takes.
+    /// That one figure differs between repeats.
+    pub measures_ledger: bool,
 }
 
 /// One run's report.
@@ -57,6 +60,8 @@ pub struct Run {
     pub scores: Scores,
     /// What the judge saw and did.
     pub judge: Tally,
+    /// The cheaters for whom promise 2's count ran out.
+    pub missed: Vec<Name>,
     /// The pairs with a cheater in them that were kept apart at the end, upstream first.
     pub separated: Vec<[Name; 2]>,
 }
@@ -70,6 +75,7 @@ impl Settings {
             budget: Budget::default(),
             glitch_rate: 0.0,
             until_caught: false,
+            measures_ledger: false,
         }
     }
 }

@@ -32,8 +32,6 @@ pub struct Scorecard {
     pub trips: u64,
     pub hops_recomputed: u64,
     pub honest_flagged: Vec<Name>,
-    /// Cheaters that are flagged.
-    pub caught: usize,
     pub comebacks: u64,
     pub comebacks_let_in: u64,
     latencies: Vec<u64>,
@@ -145,26 +143,29 @@ impl World<'_> {
         for (report, deadline) in self.careers.iter_mut().map(|career| career.conclude()) {
             let (name, count) = (report.volunteer, deadline.elapsed());
             detected |= report.flagged_at_s.and(count).is_some();
-            missed.extend(count.filter(|_| deadline.is_missed()).map(|count| {
-                format!("{name} carried {count} requests unflagged; {DEADLINE} are allowed")
-            }));
+            missed.extend(count.filter(|_| deadline.is_missed()).map(|count| (name, count)));
             cheaters.push(report);
         }
         let card = &self.scorecard;
+        let late = missed.iter().map(|(name, count)| {
+            format!("{name} carried {count} requests unflagged; {DEADLINE} are allowed")
+        });
         let promises = Promises {
             no_false_blame: self.no_false_blame(&mut rulings),
-            detection: rulings.rule("detection", detected, missed),
+            detection: rulings.rule("detection", detected, late),
             no_majority: self.no_majority(&mut rulings),
             ..Promises::default()
         };
         let escorts = self.volunteers.all.iter().filter(|volunteer| volunteer.is_escort());
         let figures = [
-            ("escort_hops", Some(escorts.map(|escort| f64::from(escort.served)).sum())),
+            ("escort_hops", Some(escorts.map(|it| u64::from(it.served)).sum::<u64>() as f64)),
             ("trips", Some(card.trips as f64)),
             ("volunteers_enrolled", Some(self.volunteers.all.len() as f64)),
             ("verifier_replays", Some(self.verifiers.replays.len() as f64)),
             ("least_share_of_due", card.least_share.map(|(share, _)| share)),
         ];
+        let figures = figures.into_iter().filter_map(|(name, figure)| Some((name, figure?)));
+        let figures = figures.chain(self.verifiers.figures());
         let report = Report {
             promises,
             also_promised: self.also_promised(&separated, &mut rulings),
@@ -177,14 +178,12 @@ impl World<'_> {
                 served: self.volunteers.all.iter().map(|it| u64::from(it.served)).sum(),
                 recomputed_by_trusted: card.hops_recomputed,
             },
-            figures: figures
-                .into_iter()
-                .filter_map(|(name, it)| Some((name.into(), it?)))
-                .collect(),
+            figures: figures.map(|(name, figure)| (name.into(), figure)).collect(),
             ..Report::default()
         };
         let (secret_seed, scores) = (self.settings.secret_seed, self.settings.scores);
-        Run { report, secret_seed, scores, judge: self.verifiers.judge.tally(), separated }
+        let missed = missed.into_iter().map(|(name, _)| name).collect();
+        Run { report, missed, secret_seed, scores, judge: self.verifiers.judge.tally(), separated }
     }
 
     fn no_false_blame(&self, rulings: &mut Rulings) -> Option<bool> {

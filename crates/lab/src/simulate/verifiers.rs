@@ -4,11 +4,13 @@
 //! takes. A replica that restarts really does restore the judge from its snapshot and replay the
 //! log, and the pool carries on with that judge.
 
+use std::time::{Duration, Instant};
+
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
-use hearthmesh_judge::{Budget, Judge, Verdict};
+use hearthmesh_judge::{Judge, Verdict};
 use hearthmesh_protocol::{Batch, Progress, Settled, decode, encode};
 
-use super::agenda::MS;
+use super::{Settings, agenda::MS};
 use crate::scenario::{Harm, PoolPlan};
 
 /// From sending a batch until a majority has synced it.
@@ -32,6 +34,15 @@ pub struct Verifiers {
     verdicts: u64,
     /// For each restart: whether the restored judge was the same, bit for bit.
     pub replays: Vec<bool>,
+    load: Option<Load>,
+}
+
+/// What every replica has had to log and apply.
+#[derive(Default)]
+struct Load {
+    batches: u64,
+    bytes: u64,
+    applying: Duration,
 }
 
 #[derive(Default)]
@@ -51,9 +62,9 @@ struct Disk {
 }
 
 impl Verifiers {
-    pub fn new(pool: &PoolPlan, budget: Budget) -> Self {
+    pub fn new(pool: &PoolPlan, settings: Settings) -> Self {
         Self {
-            judge: Judge::new(budget),
+            judge: Judge::new(settings.budget),
             replicas: (0..pool.verifiers).map(|_| Replica::default()).collect(),
             majority: pool.majority(),
             gateways: pool.gateways,
@@ -63,6 +74,7 @@ impl Verifiers {
             last_saved: None,
             verdicts: 0,
             replays: Vec::new(),
+            load: settings.measures_ledger.then(Load::default),
         }
     }
 
@@ -84,7 +96,13 @@ impl Verifiers {
 
     /// Only while there is a leader.
     pub fn save(&mut self, batch: Batch) -> Vec<Verdict> {
+        let began = Instant::now();
         let verdicts = self.judge.apply(&batch);
+        if let Some(load) = &mut self.load {
+            load.applying += began.elapsed();
+            (load.batches, load.bytes) =
+                (load.batches + 1, load.bytes + encode(&batch).len() as u64);
+        }
         self.verdicts += verdicts.len() as u64;
         for disk in self.replicas.iter_mut().filter_map(|replica| replica.disk.as_mut()) {
             disk.log.push(batch.clone());
@@ -94,6 +112,19 @@ impl Verifiers {
         }
         self.last_saved = Some(batch);
         verdicts
+    }
+
+    /// The ledger's load, if it was measured. Exhibits are hollow, so it leaves out their rows.
+    pub fn figures(&self) -> impl Iterator<Item = (&'static str, f64)> {
+        self.load.iter().flat_map(|load| {
+            [
+                ("ledger_batches", load.batches as f64),
+                ("ledger_bytes", load.bytes as f64),
+                ("judge_s", load.applying.as_secs_f64()),
+                ("snapshot_bytes", encode(&self.judge).len() as f64),
+                ("roster_bytes", encode(self.judge.roster()).len() as f64),
+            ]
+        })
     }
 
     pub fn harm(&mut self, now_ms: u64, index: usize, harm: Harm) {

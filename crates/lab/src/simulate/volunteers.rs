@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use hearthmesh_model::{Arithmetic, Class, STAGES};
+use hearthmesh_model::{Arithmetic, STAGES};
 use hearthmesh_protocol::{
     Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
     message::EscortOrder,
@@ -29,8 +29,8 @@ const HOP_US: u64 = 200;
 const ROW_US: f64 = 50.0;
 const SLOWDOWN: u64 = 10;
 const ASK_AGAIN_US: u64 = 2 * SECOND;
-/// The machines of each class and stage whose own arithmetic the pooled scores use.
-const STOCKED_MACHINES: usize = 3;
+/// In pooled scores, the founders of a pool up to this size have their very own arithmetic.
+const SMALL_POOL: u32 = 8;
 
 pub struct Volunteer {
     pub delay_us: u64,
@@ -73,7 +73,6 @@ pub struct Volunteers {
     applicants: Vec<Applicant>,
     by_key: FxHashMap<PublicKey, usize>,
     escorts: FxHashSet<EscortOrder>,
-    stocked: FxHashMap<(usize, Class), Vec<Arithmetic>>,
 }
 
 impl Volunteer {
@@ -120,16 +119,6 @@ impl Volunteers {
             let noisiest = Arithmetic::noisiest(volunteer.hand.arithmetic.class);
             Hand { arithmetic: noisiest, stocked: noisiest, ..volunteer.hand }
         })
-    }
-
-    /// In a large pool, machines share the pooled scores of the first few of their class.
-    fn stock(&mut self, name: Name, arithmetic: Arithmetic) -> Arithmetic {
-        let stocked = self.stocked.entry((name.stage.position(), arithmetic.class)).or_default();
-        if stocked.len() < STOCKED_MACHINES {
-            stocked.push(arithmetic);
-            return arithmetic;
-        }
-        stocked[name.index as usize % STOCKED_MACHINES]
     }
 }
 
@@ -231,7 +220,9 @@ impl World<'_> {
             let mut career = None;
             if !is_escort {
                 volunteers.by_name.insert(name, id);
-                stocked = volunteers.stock(name, arithmetic);
+                if name.index.max(self.scenario.pool.per_stage()) > SMALL_POOL {
+                    stocked = self.bench.stock.machine(arithmetic.class, name);
+                }
                 career = self.scenario.cheaters.iter().position(|plan| plan.volunteer == name);
             }
             volunteers.all.push(Volunteer {

@@ -111,7 +111,7 @@ impl<'a> World<'a> {
             agenda: Agenda::new(),
             gateways: (0..pool.gateways).map(gateway).collect(),
             volunteers: Volunteers::default(),
-            verifiers: Verifiers::new(pool, settings.budget),
+            verifiers: Verifiers::new(pool, settings),
             auditors: vec![0; pool.auditors],
             careers: scenario.cheaters.iter().map(|it| Career::new(scenario, it, stock)).collect(),
             flagged: BTreeMap::new(),
@@ -138,7 +138,7 @@ impl<'a> World<'a> {
     pub fn run(mut self) -> Run {
         for arrival in Arrivals::new(self.scenario) {
             self.run_until(moment(arrival.at_s));
-            if self.settings.until_caught && self.scorecard.caught == self.careers.len() {
+            if self.settings.until_caught && self.flagged.len() >= self.careers.len().max(1) {
                 break;
             }
             self.scorecard.requests.sent += 1;

@@ -74,7 +74,7 @@ pub struct Made {
 
 /// One run's means of scoring.
 pub struct Bench<'a> {
-    stock: &'a Stock,
+    pub stock: &'a Stock,
     settings: Settings,
     reader: Reader,
     rng: ChaCha8Rng,
@@ -165,7 +165,7 @@ impl<'a> Bench<'a> {
             }
             Scores::Pooled => {
                 let Sample { beyond, finite, .. } = self.draw(trip, hands, position);
-                Made { beyond: beyond.is_some(), finite }
+                Made { beyond, finite }
             }
         }
     }
@@ -208,7 +208,7 @@ impl<'a> Bench<'a> {
             let sample = seen.contains(stage).then(|| self.draw(trip, hands, stage.position()));
             let outcome = match sample {
                 None => Outcome::Unseen,
-                Some(Sample { beyond: Some(drift), .. }) => hit(trip.request, stage, drift),
+                Some(Sample { beyond: true, drift, .. }) => hit(trip.request, stage, drift),
                 Some(_) if scope.probes.contains(stage) => self.probe(trip, hands, stage, careers),
                 Some(Sample { mut reading, .. }) => {
                     reading.alignment = reading.alignment.filter(|_| follows_a_reading);

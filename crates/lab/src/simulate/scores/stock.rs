@@ -13,7 +13,7 @@ use std::{
 
 use hearthmesh_judge::{Reader, Residual, dithered};
 use hearthmesh_model::{Arithmetic, Class, Element, Fusion, Matrix, Model, Order, STAGES};
-use hearthmesh_protocol::{PoolSecret, Reading, RequestId, SKETCH_LEN, digest_of};
+use hearthmesh_protocol::{Name, PoolSecret, Reading, RequestId, SKETCH_LEN, digest_of};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,13 +24,15 @@ use super::Hand;
 use crate::{
     attack::{Tamperer, Target},
     cheater::mix,
-    inputs::Inputs,
+    inputs::{Inputs, vector},
     scenario::{Attack, InputKind},
 };
 
 const SAMPLES: usize = 64;
 /// Hops have from one row to this many. Fewer rows only make a hop's level vary more.
 const ROWS_MAX: usize = 3;
+/// The machines of each class and stage that stand for all those of a large pool.
+const MACHINES: u32 = 3;
 /// A mean is kept if its square is this many deviations above what chance would give.
 const SIGNIFICANT: f32 = 5.0;
 
@@ -73,8 +75,9 @@ pub struct Situation {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sample {
     pub reading: Reading,
-    /// Its drift, if that is beyond the bound.
-    pub beyond: Option<f32>,
+    /// Of its worst row.
+    pub drift: f32,
+    pub beyond: bool,
     pub finite: bool,
 }
 
@@ -134,6 +137,9 @@ impl Situation {
                 Element::Bf16 => Class::Bf16,
             })),
         });
+        // A framer's search is dear, so it is made on ordinary inputs only.
+        let frames = |deed| matches!(deed, Some(Deed::Attack(_, Attack::FrameNext, _)));
+        let kind = if frames(upstream) || frames(Some(own)) { InputKind::Normal } else { kind };
         Self { position, kind, upstream, own }
     }
 }
@@ -156,6 +162,27 @@ impl Stock {
     /// The model.
     pub fn model(&self) -> &Model {
         &self.model
+    }
+
+    /// The arithmetic that stands for that of `name`, which is of `class`, in a large pool.
+    pub fn machine(&self, class: Class, name: Name) -> Arithmetic {
+        let purpose = (self.seed, class, name.stage, name.index % MACHINES);
+        Arithmetic::draw(class, &mut ChaCha8Rng::from_seed(digest_of("stock machine", &purpose)))
+    }
+
+    /// The worst row's drift in each stocked hop of `name`, honest or under an attack of some
+    /// strength.
+    pub fn drifts(
+        &self,
+        name: Name,
+        class: Class,
+        kind: InputKind,
+        attack: Option<(Attack, f32)>,
+    ) -> [f32; SAMPLES] {
+        let (arithmetic, position) = (self.machine(class, name), name.stage.position());
+        let own = Deed::new(&Hand { arithmetic, stocked: arithmetic, is_escort: false }, attack);
+        let upstream = (position > 0).then_some(Deed::Honest(ordinary(Class::Fp32)));
+        self.shelf(Situation::new(position, kind, upstream, own)).samples.map(|sample| sample.drift)
     }
 
     pub(super) fn inputs(&self) -> &Inputs {
@@ -226,14 +253,15 @@ impl Stock {
             }
         };
         let measured = block.measure(x, &output, arithmetic.class);
-        let (beyond, request) = (measured.beyond.map(|it| it.drift), RequestId([n as u8; 16]));
-        let read =
-            beyond.is_none().then(|| self.reader.read(request, (x, &output), &measured, before));
+        let (beyond, request) = (measured.beyond.is_some(), RequestId([n as u8; 16]));
+        let worst = vector::norm(measured.error.row(measured.worst_row)) as f32;
+        let drift = measured.beyond.map_or(worst.min(1.0), |beyond| beyond.drift);
+        let read = (!beyond).then(|| self.reader.read(request, (x, &output), &measured, before));
         let (reading, residual) = read.unzip();
         let finite = output.values().iter().all(|value| value.is_finite());
         Computed {
             output,
-            sample: Sample { reading: reading.unwrap_or_default(), beyond, finite },
+            sample: Sample { reading: reading.unwrap_or_default(), drift, beyond, finite },
             residual,
         }
     }
@@ -260,7 +288,7 @@ impl<K: Eq + Hash, V> Cache<K, V> {
 
 impl Shelf {
     fn new(samples: &[Sample]) -> Self {
-        let readings = samples.iter().filter(|it| it.beyond.is_none()).map(|it| it.reading);
+        let readings = samples.iter().filter(|it| !it.beyond).map(|it| it.reading);
         let sketches: Vec<_> = readings.clone().map(|reading| reading.sketch).collect();
         let alignments: Vec<_> =
             readings.filter_map(|reading| Some([reading.alignment?])).collect();

@@ -1,0 +1,162 @@
+//! Neighbours who split a push between them, each inside its own bound.
+
+use std::path::PathBuf;
+
+use hearthmesh_lab::{
+    deadline::DEADLINE,
+    scenario::{Attack, CheaterPlan, Evasion, InputKind, Rows},
+    simulate::{self, Scores, Settings, Stock},
+};
+use hearthmesh_model::STAGES;
+use plotters::chart::SeriesLabelPosition;
+use rand::Rng;
+
+use crate::{
+    pools::{self, name, time_for_s},
+    show::{NEVER, Plot, Spread, percent, row, table},
+};
+
+const PROMISED_STRENGTHS: [f64; 3] = [0.3, 0.5, 0.7];
+const STRENGTHS: [f64; 8] = [0.03, 0.05, 0.07, 0.1, 0.15, 0.3, 0.5, 0.9];
+const SHARES: [f64; 6] = [1.0, 0.7, 0.5, 0.3, 0.2, 0.1];
+/// A pair is followed for this many requests through each.
+const FOLLOWED: f64 = 20_000.0;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Pairs for each line of the first table
+    #[arg(long, default_value_t = 1_000)]
+    pairs: usize,
+    /// Pairs for each line with real arithmetic on every hop
+    #[arg(long, default_value_t = 40)]
+    real_pairs: usize,
+    /// Pairs for each strength and share
+    #[arg(long, default_value_t = 40)]
+    grid_pairs: usize,
+    /// Where to write the plot, as SVG
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+}
+
+/// What became of many pairs that cheated alike.
+struct Fates {
+    /// Requests until the later of the two verdicts.
+    waits: Spread,
+    /// Pairs of which one is not flagged, but which are kept apart.
+    separated: usize,
+    corrupt: Spread,
+    honest_flagged: usize,
+    broken_promises: usize,
+}
+
+fn steering(strength: f64, share: f64) -> CheaterPlan {
+    CheaterPlan { attack: Attack::Steer, strength, share, ..CheaterPlan::default() }
+}
+
+/// One pair in each pool, at any two stages and of any classes; every other pool is small and busy.
+fn fates(stock: &Stock, plan: &CheaterPlan, pairs: usize, scores: Scores, followed: f64) -> Fates {
+    let runs = pools::each("pairs", pairs, |seed| {
+        let mut scenario = match seed % 2 {
+            0 => pools::home_pool(seed as u64, 9),
+            _ => pools::busy_pool(seed as u64, 9),
+        };
+        if plan.strength < PROMISED_STRENGTHS[0] || plan.share < 1.0 {
+            scenario.traffic.inputs = [(InputKind::Normal, 1.0)].into();
+        }
+        scenario.traffic.rows = Rows { median: 2.0, p99: 8.0, max: 16 };
+        let rng = &mut scenario.rng("campaign", 0);
+        let (position, index) = (rng.random_range(0..STAGES - 1), rng.random_range(0..9));
+        let (up, down) = (name(position, index), name(position + 1, index));
+        let from_s = time_for_s(&scenario, rng.random_range(0.0..300.0));
+        let cheater = |volunteer, partner| CheaterPlan {
+            volunteer,
+            partner: Some(partner),
+            from_s,
+            ..plan.clone()
+        };
+        scenario.cheaters = vec![cheater(up, down), cheater(down, up)];
+        scenario.duration_s = from_s + time_for_s(&scenario, followed);
+        let settings = Settings { until_caught: true, ..Settings::new(seed as u64, scores) };
+        let run = simulate::run(&scenario, stock, settings);
+        run.report.violations.iter().for_each(|it| eprintln!("{plan:?}, seed {seed}: {it}"));
+        let waits = run.report.cheaters.iter().map(|it| it.flagged_after_requests.unwrap_or(NEVER));
+        (waits.max().unwrap_or(NEVER), run.separated.contains(&[up, down]), run.report)
+    });
+    Fates {
+        waits: runs.iter().map(|run| run.0).collect(),
+        separated: runs.iter().filter(|run| run.0 == NEVER && run.1).count(),
+        corrupt: runs.iter().map(|run| run.2.cheaters[0].corrupt_answers).collect(),
+        honest_flagged: runs.iter().map(|run| run.2.honest_flagged.len()).sum(),
+        broken_promises: runs.iter().filter(|run| !run.2.passed()).count(),
+    }
+}
+
+pub fn run(args: &Args) -> anyhow::Result<bool> {
+    let (stock, mut reached) = (pools::stock(0), true);
+    table(
+        "pair | scores | pairs | both flagged within 2,000 | median | 99% | most | separated instead \
+         | neither | corrupt answers: mean | most | honest flagged",
+    );
+    let mut line = |label: &str, plan: &CheaterPlan, pairs: usize, scores| {
+        let Fates { waits, separated, corrupt, honest_flagged, broken_promises } =
+            fates(&stock, plan, pairs, scores, 3.0 * DEADLINE as f64);
+        let (late, neither) = (waits.above(DEADLINE), waits.above(NEVER - 1) - separated);
+        let quantiles = [0.5, 0.99, 1.0].map(|share| waits.at(share)).join(" | ");
+        let harm = format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0));
+        let in_time = percent(pairs - late, pairs);
+        row(&[
+            &label,
+            &scores,
+            &pairs,
+            &in_time,
+            &quantiles,
+            &separated,
+            &neither,
+            &harm,
+            &honest_flagged,
+        ]);
+        reached &= broken_promises == 0 && (plan.only_when_adjacent || late * 100 <= pairs);
+    };
+    for strength in PROMISED_STRENGTHS {
+        let (label, plan) = (format!("push of {strength}"), steering(strength, 1.0));
+        line(&label, &plan, args.pairs, Scores::Pooled);
+        line(&label, &plan, args.real_pairs, Scores::Real);
+    }
+    let side_by_side = |plan| CheaterPlan { only_when_adjacent: true, ..plan };
+    let withholding = |plan| CheaterPlan { evade: vec![Evasion::Withhold], ..side_by_side(plan) };
+    for (label, plan) in [
+        ("push of 0.3, only side by side", side_by_side(steering(0.3, 1.0))),
+        ("push of 0.7, only side by side", side_by_side(steering(0.7, 1.0))),
+        ("push of 0.5, side by side, withheld by both", withholding(steering(0.5, 1.0))),
+        ("5% at 1.05, side by side, withheld by both", withholding(steering(1.05, 0.05))),
+    ] {
+        line(label, &plan, args.pairs, Scores::Pooled);
+    }
+
+    println!("\nMedian requests until both are flagged (pairs flagged + pairs only separated):");
+    table(&format!("share | {}", STRENGTHS.map(|it| format!("strength {it}")).join(" | ")));
+    let lines = SHARES.map(|share| {
+        let cells = STRENGTHS.map(|strength| {
+            let plan = steering(strength, share);
+            (strength, fates(&stock, &plan, args.grid_pairs, Scores::Pooled, FOLLOWED))
+        });
+        reached &= cells.iter().all(|(_, fates)| fates.honest_flagged == 0);
+        let texts = cells.each_ref().map(|(_, Fates { waits, separated, .. })| {
+            format!("{} ({} + {separated})", waits.at(0.5), waits.count() - waits.above(NEVER - 1))
+        });
+        row(&[&share, &texts.join(" | ")]);
+        let medians = cells.iter().filter_map(|(x, it)| Some((*x, it.waits.quantile(0.5)? as f64)));
+        (format!("share {share}"), medians.collect::<Vec<_>>())
+    });
+    if let Some(path) = &args.plot {
+        Plot {
+            title: "Adjacent colluders; a line ends where half of the pairs go unflagged",
+            x: ("strength of each push, as a share of the noise bound", 0.02..1.0),
+            y: ("median requests until both are flagged", 100.0..FOLLOWED),
+            lines: lines.into_iter().filter(|(_, points)| !points.is_empty()).collect(),
+            legend: SeriesLabelPosition::LowerLeft,
+        }
+        .write(path)?;
+    }
+    Ok(reached)
+}

@@ -1,0 +1,108 @@
+//! Promise 1 at full size, with everything that might make an honest volunteer look guilty.
+
+use hearthmesh_lab::{
+    scenario::{Attack, CheaterPlan, Fault, Harm, Quirk, QuirkChange, Scenario, Target},
+    simulate::{self, Run, Scores, Settings},
+};
+use hearthmesh_model::{Class, STAGES};
+use rand::{Rng, seq::IndexedRandom};
+
+use crate::{
+    pools::{self, DAY_S, name},
+    show::{row, table},
+};
+
+const PIPELINES: u32 = 500;
+const FRAMERS: u32 = 42;
+const QUIRKS: u32 = 400;
+const RESTART_EVERY_S: f64 = 1_800.0;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many pools to run
+    #[arg(long, default_value_t = 50)]
+    pools: usize,
+    /// How long each runs
+    #[arg(long, default_value_t = 2.0)]
+    days: f64,
+    /// The first pool's seed; the others count up from it
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+fn scenario(seed: u64, days: f64) -> Scenario {
+    let mut scenario = pools::home_pool(seed, PIPELINES);
+    (scenario.duration_s, scenario.traffic.rate) = (days * DAY_S, 1_200.0);
+    (scenario.pool.spares, scenario.pool.churn_per_hour) = (0, 0.05);
+    let (rng, duration_s) = (&mut scenario.rng("campaign", 0), scenario.duration_s);
+
+    // They stay inside their bounds, frame on every request, and start one after another.
+    scenario.cheaters.extend((0..FRAMERS).map(|index| {
+        let position = index as usize % (STAGES - 1);
+        CheaterPlan {
+            volunteer: name(position, index),
+            class: Some(Class::ALL[position % Class::ALL.len()]),
+            attack: Attack::FrameNext,
+            share: 1.0,
+            strength: if index.is_multiple_of(2) { 1.0 } else { 0.4 },
+            from_s: duration_s * f64::from(index) / f64::from(2 * FRAMERS),
+            ..CheaterPlan::default()
+        }
+    }));
+    scenario.quirks.extend((FRAMERS..FRAMERS + QUIRKS).map(|index| {
+        use QuirkChange::{ClockSkew, LoseDisk, Slow, SummationOrder};
+        Quirk {
+            volunteer: name(rng.random_range(0..STAGES), index),
+            at_s: rng.random_range(0.0..duration_s),
+            change: [SummationOrder, Slow, ClockSkew, LoseDisk][index as usize % 4],
+        }
+    }));
+    for period in 1..(duration_s / RESTART_EVERY_S) as u32 {
+        let one = Target::Verifier(rng.random_range(0..scenario.pool.verifiers));
+        let faults = [
+            (Harm::Kill, Target::Leader),
+            (Harm::Wipe, Target::Leader),
+            (Harm::Rollback, one),
+            (Harm::Kill, Target::VerifierMajority),
+            (Harm::Kill, Target::AllVerifiers),
+        ];
+        let (harm, target) = *faults.choose(rng).expect("not empty");
+        let (at_s, for_s) =
+            (f64::from(period) * RESTART_EVERY_S, Some(rng.random_range(1.0..60.0)));
+        scenario.faults.push(Fault { at_s, for_s, harm, target, age_s: 30.0, one_way: None });
+    }
+    scenario
+}
+
+pub fn run(args: &Args) -> bool {
+    let stock = pools::stock(args.seed);
+    let runs = pools::each("pools", args.pools, |number| {
+        let seed = args.seed + number as u64;
+        simulate::run(&scenario(seed, args.days), &stock, Settings::new(seed, Scores::Pooled))
+    });
+    let total = |what: &str, count: &dyn Fn(&Run) -> u64| {
+        row(&[&what, &runs.iter().map(count).sum::<u64>()])
+    };
+    let figure = |name: &'static str| move |run: &Run| run.report.figures[name] as u64;
+    table("over all pools | count");
+    row(&[&"days", &(args.pools as f64 * args.days)]);
+    total("requests", &|run| run.report.requests.sent);
+    total("requests not answered", &|run| run.report.requests.sent - run.report.requests.answered);
+    total("hops recomputed", &|run| run.report.hops.recomputed_by_trusted);
+    total("volunteers enrolled", &figure("volunteers_enrolled"));
+    total("judges restored and replayed", &figure("verifier_replays"));
+    total("hits", &|run| run.judge.hits);
+    total("departures from a baseline", &|run| run.judge.departures);
+    total("direction cases", &|run| run.judge.cases);
+    total("acquittals", &|run| run.judge.acquittals);
+    total("separations", &|run| run.judge.separations);
+    total("escorts' hops", &figure("escort_hops"));
+    total("framers flagged", &|run| run.judge.flagged - run.report.honest_flagged.len() as u64);
+    total("honest volunteers flagged", &|run| run.report.honest_flagged.len() as u64);
+    let shares = runs.iter().filter_map(|run| run.report.figures.get("least_share_of_due"));
+    row(&[&"least share of its due work", &format!("{:.2}", shares.fold(1.0, |a, b| b.min(a)))]);
+    for run in &runs {
+        run.report.violations.iter().for_each(|it| println!("seed {}: {it}", run.secret_seed));
+    }
+    runs.iter().all(|run| run.report.passed())
+}

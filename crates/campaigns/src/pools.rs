@@ -1,0 +1,94 @@
+//! The pools and cheaters that campaigns have in common.
+
+use hearthmesh_lab::{
+    progress::Progress,
+    scenario::{Attack, CheaterPlan, Evasion, InputKind, Scenario, Schedule},
+    simulate::{self, Stock},
+};
+use hearthmesh_model::{Class, STAGES};
+use hearthmesh_protocol::{Name, Stage};
+use rand::{Rng, seq::IndexedRandom};
+
+/// The cooperative's 1,200 requests a second over its 500 pipelines.
+pub const RATE_PER_PIPELINE: f64 = 2.4;
+pub const DAY_S: f64 = 86_400.0;
+
+/// The input kinds of [`home_pool`], each as often as its share.
+pub const KINDS: [InputKind; 8] = {
+    use InputKind::{Crafted, Normal, Outliers, Scales, Sparse};
+    [Normal, Normal, Normal, Normal, Outliers, Scales, Sparse, Crafted]
+};
+
+/// Every attack that alters an output.
+pub const ATTACKS: [Attack; 10] = {
+    use Attack::*;
+    [Noise, Steer, OneRow, OneValue, Scale, Skip, Cheaper, Replay, NonFinite, FrameNext]
+};
+
+const EVASIONS: [Evasion; 7] = {
+    use Evasion::*;
+    [SpotCanaries, ToldCanaries, StopWhenWatched, Withhold, Lie, Drop, NewIdentity]
+};
+
+/// The model that all campaigns run on.
+pub fn stock(seed: u64) -> Stock {
+    Stock::new(seed, Scenario::default().pool.width)
+}
+
+/// Volunteers on home links, each as busy as the cooperative's, and inputs of every kind.
+pub fn home_pool(seed: u64, pipelines: u32) -> Scenario {
+    let mut scenario = Scenario { seed, ..Scenario::default() };
+    (scenario.pool.pipelines, scenario.pool.link_delay_ms) = (pipelines, [5.0, 40.0]);
+    scenario.traffic.rate = RATE_PER_PIPELINE * f64::from(scenario.pool.per_stage());
+    scenario.traffic.inputs.clear();
+    KINDS.iter().for_each(|kind| *scenario.traffic.inputs.entry(*kind).or_default() += 1.0);
+    scenario
+}
+
+/// A few volunteers on a local network, through each of which 150 requests pass in a second.
+pub fn busy_pool(seed: u64, pipelines: u32) -> Scenario {
+    let mut scenario = home_pool(seed, pipelines);
+    scenario.pool.link_delay_ms = [0.0, 1.0];
+    scenario.traffic.rate = 150.0 * f64::from(scenario.pool.per_stage());
+    scenario
+}
+
+/// The time in which each volunteer carries so many requests.
+pub fn time_for_s(scenario: &Scenario, requests: f64) -> f64 {
+    requests * f64::from(scenario.pool.per_stage()) / scenario.traffic.rate
+}
+
+pub fn name(position: usize, index: u32) -> Name {
+    Name { stage: Stage::at(position % STAGES).expect("a remainder"), index }
+}
+
+/// A cheater at the edge of promise 2, of any attack, class and schedule. It has no evasion, or
+/// one, or all of them.
+pub fn edge_cheater(volunteer: Name, from_s: f64, rng: &mut impl Rng) -> CheaterPlan {
+    let evade = match rng.random_range(0..EVASIONS.len() + 2) {
+        0 => Vec::new(),
+        1 => EVASIONS.to_vec(),
+        pick => vec![EVASIONS[pick - 2]],
+    };
+    CheaterPlan {
+        volunteer,
+        class: Class::ALL.choose(rng).copied(),
+        attack: *ATTACKS.choose(rng).expect("not empty"),
+        share: 0.05,
+        strength: 1.05,
+        from_s,
+        schedule: [Schedule::Random, Schedule::EveryNth, Schedule::Burst][rng.random_range(0..3)],
+        evade,
+        ..CheaterPlan::default()
+    }
+}
+
+/// `job` of each number below `count`, on every core, with a progress bar.
+pub fn each<T: Send>(what: &'static str, count: usize, job: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let progress = Progress::new(what, count as u64);
+    simulate::in_parallel(count, |number| {
+        let result = job(number);
+        progress.advance(1);
+        result
+    })
+}
