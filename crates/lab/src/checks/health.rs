@@ -91,7 +91,18 @@ impl Health {
 
         // To catch up, a replica needs a majority besides itself, or else every other replica.
         let down: Vec<_> = verifiers().map(harmed).collect();
-        let short_handed = Spans::at_least((too_many - 1).max(1), &down);
+        let too_few = Spans::at_least((too_many - 1).max(1), &down);
+        // Once two have lost their state together, stopping for good is the right thing to do.
+        let lossy = |node| of(node).filter(|injury| injury.fault.harm.loses_state());
+        let amnesiac = |node| {
+            Spans::new(
+                lossy(node)
+                    .map(|it| (it.start_s(), caught_up_s(record, node, it.end_s(), &too_few))),
+            )
+        };
+        let beyond_promise = Spans::at_least(2, &verifiers().map(amnesiac).collect::<Vec<_>>());
+        let for_good = beyond_promise.iter().map(|span| (span.0, f64::INFINITY));
+        let short_handed = Spans::new(too_few.iter().chain(for_good));
         let unproved = |node| {
             Spans::new(of(node).map(|injury| match injury.fault.harm {
                 Harm::Pause | Harm::CutOff => span(injury),

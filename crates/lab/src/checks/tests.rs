@@ -8,7 +8,7 @@ use super::judge;
 use crate::{
     record::{Answer, Confession, Exchange, Injury, Node, Read, ReceiptStatus, Record, Verdict},
     report::Report,
-    scenario::Scenario,
+    scenario::{Harm, Scenario},
 };
 
 /// 200 requests a second through two pipelines. The leader is lost at 30 s, and a majority from
@@ -45,7 +45,7 @@ fn history(flagged_s: f64) -> Record {
         let mut route = std::array::from_fn(|at| Name { stage: Stage::at(at).unwrap(), index });
         route[2].index = index.max((due_s > flagged_s).into());
         let cheated = route[2].index == 0;
-        let (input, at_s, beyond) = (number.into(), due_s + 0.001, hops.len() % 20 == 0);
+        let (input, at_s, beyond) = (number.into(), due_s + 0.001, hops.len().is_multiple_of(20));
         let hop = Confession {
             issued_s: due_s,
             at_s,
@@ -213,6 +213,19 @@ fn a_slow_recovery_is_caught() {
     let dawdle = |it: &mut Record| change_answers(it, 50.0..55.2, |it| it.audited = false);
     assert_eq!(broken_by(dawdle), ["no_majority", "stays_audited"]);
     assert_eq!(broken_by(|it| show(it, 30.0..33.1, None)), ["verdicts_resume"]);
+}
+
+#[test]
+fn stopping_for_good_is_right_only_once_two_replicas_have_lost_their_state() {
+    let stop_after = |harm| {
+        broken_by(|it| {
+            it.injuries[1].fault.harm = harm;
+            change_answers(it, 50.0..80.0, |it| it.audited = false);
+            show(it, 50.0..81.0, None);
+        })
+    };
+    assert_eq!(stop_after(Harm::Wipe), [""; 0]);
+    assert_eq!(stop_after(Harm::Kill), ["no_majority", "stays_audited"]);
 }
 
 #[test]
