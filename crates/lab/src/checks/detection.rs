@@ -40,7 +40,7 @@ impl<'a> Career<'a> {
                 !answer.audited || answer.later == Some(ReceiptStatus::Unverified)
             });
             let counts = history.scenario.pool.verification
-                && history.health.is_calm(hop.gateway, hop.at_s, hop.at_s)
+                && history.health.is_served(hop.gateway, hop.at_s, hop.at_s)
                 && flagged_s.is_none_or(|flagged_s| hop.at_s <= flagged_s);
             begun |= hop.altered;
             if counts && !unverified {

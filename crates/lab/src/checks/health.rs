@@ -26,8 +26,10 @@ pub struct Health {
     pub no_majority: Spans,
     /// There may have been none.
     pub doubtful_majority: Spans,
-    /// That, or no auditor, or the leader was lost.
+    /// That, or there was no auditor.
     outages: Spans,
+    /// The leader was lost.
+    elections: Spans,
     harmed: BTreeMap<Node, Spans>,
 }
 
@@ -115,11 +117,10 @@ impl Health {
         let auditors: Vec<_> = (0..pool.auditors).map(Node::Auditor).map(harmed).collect();
         let no_auditor = Spans::at_least(pool.auditors, &auditors);
         let elections = record.injuries.iter().filter(|injury| injury.hit_leader);
-        let elections = elections.map(|injury| (injury.start_s(), injury.start_s()));
-        let outages =
-            Spans::new(doubtful_majority.iter().chain(no_auditor.iter()).chain(elections));
+        let elections = Spans::new(elections.map(|injury| (injury.start_s(), injury.start_s())));
+        let outages = Spans::new(doubtful_majority.iter().chain(no_auditor.iter()));
         let harmed = injuries.keys().map(|node| (*node, harmed(*node))).collect();
-        Self { no_majority, doubtful_majority, outages, harmed }
+        Self { no_majority, doubtful_majority, outages, elections, harmed }
     }
 
     /// When `node` was under a fault.
@@ -132,14 +133,21 @@ impl Health {
     pub fn recovered_s(&self) -> Option<f64> {
         let ends = |spans: &Spans| spans.0.iter().map(|span| span.1).collect::<Vec<_>>();
         let undone = self.harmed.values().flat_map(ends).filter(|end_s| end_s.is_finite());
-        let last_s = undone.chain(ends(&self.outages)).fold(-RECOVERY_S, f64::max);
+        let troubles = [&self.outages, &self.elections].into_iter().flat_map(ends);
+        let last_s = undone.chain(troubles).fold(-RECOVERY_S, f64::max);
         last_s.is_finite().then_some(last_s + RECOVERY_S)
     }
 
     /// Whether `gateway` had a majority and an auditor all this time, and for `RECOVERY_S` before.
-    pub fn is_calm(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
+    pub fn is_served(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
         let troubles = [&self.outages, self.harmed(Node::Gateway(gateway))];
         !troubles.iter().any(|spans| spans.touch(from_s - RECOVERY_S, until_s))
+    }
+
+    /// That, and the leader was not lost either.
+    pub fn is_calm(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
+        self.is_served(gateway, from_s, until_s)
+            && !self.elections.touch(from_s - RECOVERY_S, until_s)
     }
 }
 
