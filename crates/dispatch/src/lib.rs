@@ -12,7 +12,7 @@ mod trips;
 mod volunteers;
 
 pub use clock::{Clock, MAJORITY_LEASE_MS};
-pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release};
+pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release, Seconds};
 pub use gathering::{Ask, Gathering};
 pub use router::NoRoute;
 pub use settlement::{Asked, LEASE_MS};

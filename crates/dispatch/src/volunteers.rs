@@ -15,6 +15,8 @@ pub(crate) struct Volunteer {
     pub(crate) reported_in: u64,
     /// This gateway has seen a hit of it.
     pub(crate) was_hit: bool,
+    /// It gave a false opinion, and is asked for no more.
+    pub(crate) has_misled: bool,
     /// Its audited trips that were unsettled when last looked at, oldest first.
     pub(crate) unsettled: VecDeque<u64>,
     pub(crate) in_flight: u32,

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
 
+/// Beyond this the draw would have to take most requests.
+pub const BAD_SECONDS_MAX: f64 = 0.75;
+
 /// What anyone needs to join the pool or to recheck its verdicts. Written as TOML.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,6 +24,10 @@ pub struct Pool {
     pub max_rows: usize,
     /// When false there are no receipts, canaries or audits; only for measuring their cost.
     pub verification: bool,
+    /// If set, volunteers recompute each other's drawn hops. Promise 2 then holds only while at most
+    /// this share of a stage would give a false opinion.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bad_seconds: Option<f64>,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay: Option<Relay>,
@@ -78,6 +85,11 @@ pub enum PoolError {
     /// A size is zero.
     #[error("`width` and `max_rows` must both be at least 1")]
     EmptyShape,
+    /// The share of bad seconds is not a share that can be allowed for.
+    #[error(
+        "`bad_seconds` must be from 0 to {BAD_SECONDS_MAX}; leave it out for no second opinions"
+    )]
+    BadSeconds,
     /// One key is listed twice.
     #[error("the key {0} is listed twice; give each node its own key")]
     SharedKey(PublicKey),
@@ -100,6 +112,9 @@ impl Pool {
         }
         if pool.width == 0 || pool.max_rows == 0 {
             return Err(PoolError::EmptyShape);
+        }
+        if pool.bad_seconds.is_some_and(|share| !(0.0..=BAD_SECONDS_MAX).contains(&share)) {
+            return Err(PoolError::BadSeconds);
         }
         let mut keys: Vec<_> = roles.iter().flat_map(|(_, peers)| *peers).map(|p| p.key).collect();
         keys.sort_unstable();

@@ -68,15 +68,9 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(coverage: f64) -> Self {
         let (waiting, older) = Default::default();
-        Self {
-            coverage: hearthmesh_judge::coverage(),
-            waiting,
-            older,
-            under_way: 0,
-            older_under_way: 0,
-        }
+        Self { coverage, waiting, older, under_way: 0, older_under_way: 0 }
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -260,7 +254,7 @@ impl Dispatcher {
         }
     }
 
-    fn in_escrow(&self, id: VolunteerId) -> bool {
+    pub(super) fn in_escrow(&self, id: VolunteerId) -> bool {
         let volunteer = self.volunteers.each.get(&id);
         volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
     }

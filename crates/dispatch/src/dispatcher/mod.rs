@@ -8,6 +8,7 @@
 //!   sent, or until it is settled.
 
 mod audits;
+mod opinions;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use hearthmesh_protocol::{
     Address, Batch, BatchId, Progress, Report, RequestId, Roster, RosterUpdate, Route, Settled,
     Stage, StageSet, VolunteerId, message::EscortOrder,
 };
+pub use opinions::Seconds;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -42,6 +44,8 @@ pub struct Config {
     pub incarnation: u64,
     /// When false nothing is audited.
     pub verification: bool,
+    /// With second opinions: the share of bad seconds to allow for.
+    pub bad_seconds: Option<f64>,
     /// The secret behind draws, routes and ids.
     pub seed: [u8; 32],
 }
@@ -88,7 +92,7 @@ impl Dispatcher {
             trips: Trips::default(),
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
-            audits: audits::Queue::new(),
+            audits: audits::Queue::new(opinions::coverage(config.bad_seconds)),
             has_auditor: false,
             auditing: false,
             pressed: false,

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{Gathering, Release};
+use hearthmesh_dispatch::{Gathering, Release, Seconds};
 use hearthmesh_judge::coverage;
-use hearthmesh_protocol::{Cause, Findings, StageSet};
+use hearthmesh_protocol::{Cause, Findings, StageSet, message::Opinions};
 
-use crate::pool::{CANARY, Pool, REAL, seat, stage};
+use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
 
 #[test]
 fn real_trips_are_drawn_at_the_coverage_and_opened_as_canaries_are() {
@@ -104,4 +104,47 @@ fn a_trip_that_ends_in_values_that_are_not_finite_is_always_audited() {
         assert_eq!(gateway.handle_return(0, trip.serial, 3, false), Release::Never);
         assert_eq!(gateway.poll_audit().unwrap().scope.hops, StageSet::first(3));
     }
+}
+
+#[test]
+fn with_second_opinions_the_draw_is_wider_and_a_caught_second_is_not_asked_again() {
+    let mut pool = Pool::with_seconds(5, 1, 6, Some(0.2));
+    let (mut drawn, mut liar_asked) = (0.0, 0);
+    for _ in 0..50_000 {
+        let trip = pool.trip(0, REAL).unwrap();
+        let gateway = &mut pool.gateways[0];
+        if let Some(order) = gateway.poll_audit() {
+            let seconds = gateway.draw_seconds(&order);
+            assert!(
+                seconds.volunteers.iter().zip(trip.route).all(|(it, first)| *it != Some(first))
+            );
+            let lied = seconds.volunteers[2] == Some(seat(3, 1));
+            let misled = if lied { StageSet::only(stage(3)) } else { StageSet::NONE };
+            gateway.handle_opinions(&order, &seconds, Opinions { misled, ..Opinions::default() });
+            gateway.handle_findings(0, &order, Some(clean(&order)));
+            (drawn, liar_asked) = (drawn + 1.0, liar_asked + u32::from(lied));
+        }
+        pool.sync_all();
+    }
+    assert!((drawn / 50_000.0 * 0.8 - coverage()).abs() < 0.005);
+    assert_eq!(liar_asked, 1);
+}
+
+#[test]
+fn a_hop_that_a_second_cleared_while_a_case_opened_is_looked_back_on() {
+    let mut pool = Pool::with_seconds(1, 1, 7, Some(0.2));
+    let order = loop {
+        pool.trip(0, REAL).unwrap();
+        if let Some(order) = pool.gateways[0].poll_audit() {
+            break order;
+        }
+    };
+    pool.amend(seat(3, 0), |member| (member.orders.escrow, member.orders.look_backs) = (true, 1));
+    pool.sync_all();
+    pool.clear_audits(0);
+    let opinions = Opinions { cleared: StageSet::ALL, ..Opinions::default() };
+    pool.gateways[0].handle_opinions(&order, &Seconds::default(), opinions);
+    let again = pool.gateways[0].poll_audit().unwrap();
+    assert_eq!((again.serial, again.scope.hops), (order.serial, StageSet::only(stage(3))));
+    assert!(again.scope.due);
 }

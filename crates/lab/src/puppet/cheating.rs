@@ -14,7 +14,7 @@ use hearthmesh_model::{Arithmetic, Block, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Digest, Hop, Identity, PublicKey, Receipt, RequestId, Stage, Ticket, decode, encode,
-    message::{Open, Opening},
+    message::{Open, Opening, Opinion},
 };
 use parking_lot::Mutex;
 
@@ -187,6 +187,11 @@ impl Conduct for Cheating {
             1 => Some(hop.sign(&Identity::generate())),
             _ => Some(Hop { output: other_bytes, ..*hop }.sign(identity)),
         }
+    }
+
+    /// The worst accomplice: it does the work, so that only a bad hop can show it up.
+    fn opinion(&self, found: Opinion) -> Opinion {
+        Opinion { beyond: false, ..found }
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {

@@ -14,7 +14,7 @@ use hearthmesh_model::{Arithmetic, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Backend, BackendError, Builtin, Conduct};
 use hearthmesh_protocol::{
     Hop, Identity, Receipt, RequestId,
-    message::{Open, Opening},
+    message::{Open, Opening, Opinion},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -111,6 +111,10 @@ impl Conduct for LostDisk {
 
     fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
         self.conduct.receipt(hop, identity)
+    }
+
+    fn opinion(&self, found: Opinion) -> Opinion {
+        self.conduct.opinion(found)
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {

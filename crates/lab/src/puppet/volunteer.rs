@@ -13,7 +13,7 @@ use hearthmesh_model::{Arithmetic, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Builtin, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
     Hop, Identity, Pool, PublicKey, Receipt,
-    message::{Open, Opening, Refusal},
+    message::{Open, Opening, Opinion, Refusal},
 };
 use hearthmesh_transport::Listen;
 use serde::{Deserialize, Serialize};
@@ -105,6 +105,7 @@ pub async fn run(
     let backend = Arc::new(Quirky::new(usual, &brief.quirks, cue));
     let config = Config {
         listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
+        block: Some(model.block(name.stage.position())),
         hops_dir: Some(hops_dir),
         conduct,
         wire: leash.wire(Duration::from_secs_f64(delay_ms / 1e3)),
@@ -155,6 +156,10 @@ impl Conduct for Tapped {
 
     fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
         self.conduct.receipt(hop, identity)
+    }
+
+    fn opinion(&self, found: Opinion) -> Opinion {
+        self.conduct.opinion(found)
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use hearthmesh_protocol::Name;
+use hearthmesh_protocol::{BAD_SECONDS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
 use super::{CheaterPlan, Fault, Harm, PoolPlan, Scenario, ScenarioError, Target, Traffic};
@@ -108,6 +108,8 @@ fn pool(pool: &PoolPlan) -> Checked {
     let [least, most] = pool.link_delay_ms;
     not_negative(least, "pool.link_delay_ms")?;
     within(most, least..MAX_S, "pool.link_delay_ms", "must be [least, most]")?;
+    let rule = format!("must be from 0 to {BAD_SECONDS_MAX}");
+    within(pool.bad_seconds.unwrap_or_default(), 0.0..=BAD_SECONDS_MAX, "pool.bad_seconds", &rule)?;
     share(pool.quic_share, "pool.quic_share")?;
     not_negative(pool.churn_per_hour, "pool.churn_per_hour")
 }

@@ -53,6 +53,7 @@ impl Gateway {
             gateways: pool.gateways,
             incarnation: id.life.into(),
             verification: pool.verification,
+            bad_seconds: pool.bad_seconds,
             seed: seed("dispatcher"),
         };
         Self {
@@ -128,7 +129,7 @@ impl World<'_> {
         match chore {
             Chore::End(serial, ending) => self.end_trip(index, serial, ending),
             Chore::Canary => self.inject_canary(index),
-            Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
+            Chore::Findings(ended) => self.end_audit(index, &ended.0, &ended.1, ended.2),
             Chore::Progress => self.report_progress(index),
             Chore::Seal => self.seal(index),
             Chore::Saved => self.save(index),

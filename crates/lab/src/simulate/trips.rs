@@ -15,7 +15,7 @@ use super::{
 };
 use crate::arrivals::{Arrival, InputPlan};
 
-/// How long a request waits for audits to catch up, before it goes unverified.
+/// How long a request waits for audits to catch up, before it is refused.
 const CONGESTION_US: u64 = 6 * SECOND;
 /// How long it waits for a stage that nobody serves.
 const UNSERVED_US: u64 = 5 * SECOND;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_dispatch::AuditOrder;
-use hearthmesh_protocol::{Findings, Name, PoolSecret, VolunteerId, digest_of};
+use hearthmesh_dispatch::{AuditOrder, Seconds};
+use hearthmesh_protocol::{Name, PoolSecret, VolunteerId, digest_of, message::AuditReply};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -65,7 +65,7 @@ pub struct GatewayId {
 pub enum Chore {
     End(u64, Ending),
     Canary,
-    Findings(Box<(AuditOrder, Option<Findings>)>),
+    Findings(Box<(AuditOrder, Seconds, AuditReply)>),
     Progress,
     Seal,
     Saved,

@@ -40,14 +40,13 @@ impl Gathered {
 
 /// None if this auditor seems to be the one that is cut off.
 pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered> {
-    let AuditJob { trail, scope, input, output } = job;
+    let AuditJob { trail, scope, input, output, .. } = job;
     let (ticket, ran) = (&trail.ticket, trail.receipts.len().min(STAGES));
     let mut tensors: [Option<Tensor>; STAGES + 1] = Default::default();
     (tensors[ran], tensors[0]) = (output.clone(), input.clone());
     let mut gathering = Gathering::new(*scope, ran, input.is_some(), output.is_some());
 
-    let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
-    let limit = OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S);
+    let limit = time_to_open(ticket);
     let mut hedge_at = Some(Instant::now() + limit / HEDGE_PART);
     let (mut asks, mut asked) = (gathering.first_asks(), FuturesUnordered::new());
     let mut met_silence = false;
@@ -84,6 +83,11 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
         return None;
     }
     Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld() })
+}
+
+pub(super) fn time_to_open(ticket: &Ticket) -> Duration {
+    let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
+    OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S)
 }
 
 /// Keeps `shown` as tensor `at`, if it is the one that was signed for.

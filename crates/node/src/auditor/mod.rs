@@ -6,6 +6,7 @@
 mod escorts;
 mod gather;
 mod openers;
+mod seconds;
 
 use std::{
     sync::{
@@ -21,7 +22,7 @@ use bytes::Bytes;
 use hearthmesh_judge::Reader;
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, decode, encode,
+    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, StageSet, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
@@ -74,16 +75,26 @@ struct Auditor {
 impl Auditor {
     async fn audit(self: Arc<Self>, job: Box<AuditJob>) -> AuditReply {
         let gathered = gather::gather(&self.openers, &job).await?;
+        let said = seconds::ask(&self.openers, &job, &gathered).await;
+        let hops = job.scope.hops.without(said.cleared(&job));
+        let examine = move |this: &Self| {
+            let findings = this.examine(&job, hops, &gathered);
+            let opinions = said.judge(&job, &findings);
+            (findings, opinions)
+        };
+        if hops.is_empty() {
+            return Some(examine(&self));
+        }
         let _core = self.cores.acquire().await.ok()?;
         let this = self.clone();
-        spawn_blocking(move || this.examine(&job, &gathered)).await.ok()
+        spawn_blocking(move || examine(&this)).await.ok()
     }
 
-    fn examine(&self, job: &AuditJob, gathered: &Gathered) -> Findings {
+    fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {
         let (AuditJob { trail, scope, .. }, mut before) = (job, None);
         let (unopened, withheld) = (gathered.unopened, gathered.withheld);
         let mut findings = Findings { hops: Vec::with_capacity(STAGES), unopened, withheld };
-        for stage in scope.hops.iter() {
+        for stage in hops.iter() {
             let previous = before.take().filter(|(earlier, _)| Some(*earlier) == stage.previous());
             let seen = gathered.tensors_of(stage).filter(|(input, _)| input.is_finite());
             let claim = trail.ticket.claim(self.node.pool.model, stage, &trail.receipts);

@@ -9,11 +9,13 @@ use std::{
 };
 
 use bytes::Bytes;
+use hearthmesh_model::Measurement;
 use hearthmesh_protocol::{
     Peer, PublicKey, decode, encode,
-    message::{Failure, Job, Open, Opening, ToVolunteer},
+    message::{Failure, Job, Open, Opening, Opinion, Review, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
+use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use super::{
     Arrival, Node,
@@ -21,10 +23,14 @@ use super::{
     worker::Queue,
 };
 
+/// Second opinions under way at once; each takes a thread.
+const REVIEWS_MAX: usize = 3;
+
 pub struct Door {
     node: Arc<Node>,
     own_key: PublicKey,
     queue: Queue,
+    reviews: Arc<Semaphore>,
 }
 
 impl Handler for Door {
@@ -54,6 +60,9 @@ impl Handler for Door {
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
             }
+            (Ok(ToVolunteer::Review(review)), Some(reply)) if self.is_auditor(peer) => {
+                self.review(review, reply);
+            }
             _ => link.close(),
         }
     }
@@ -61,7 +70,12 @@ impl Handler for Door {
 
 impl Door {
     pub fn new(node: Arc<Node>, queue: Queue) -> Self {
-        Self { own_key: node.config.identity.public_key(), node, queue }
+        Self {
+            own_key: node.config.identity.public_key(),
+            node,
+            queue,
+            reviews: Semaphore::new(REVIEWS_MAX).into(),
+        }
     }
 
     fn is_auditor(&self, key: PublicKey) -> bool {
@@ -101,6 +115,22 @@ impl Door {
             drop(endpoint.connect(next.key, &next.address));
         }
         Ok(())
+    }
+
+    /// Declines, by dropping `reply`, if it cannot or is busy with others.
+    fn review(&self, Review { class, input, output }: Review, reply: Reply) {
+        let Node { config, .. } = &*self.node;
+        let block = config.block.clone().filter(|block| block.width() == input.width());
+        let Some((block, turn)) = block.zip(self.reviews.clone().try_acquire_owned().ok()) else {
+            return;
+        };
+        let conduct = config.conduct.clone();
+        spawn_blocking(move || {
+            let Measurement { beyond, level, .. } =
+                block.measure(&input.unpack(), &output.unpack(), class);
+            reply.send(encode(&conduct.opinion(Opinion { beyond: beyond.is_some(), level })));
+            drop(turn);
+        });
     }
 
     fn open(&self, open: Open, reply: Reply) {

@@ -26,7 +26,7 @@ use std::{
 
 pub use backend::{Backend, BackendError, Builtin};
 pub use conduct::{Arrival, Conduct, Honest};
-use hearthmesh_model::Class;
+use hearthmesh_model::{Block, Class};
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pool, SealKey, Stage,
     message::{Hello, Refusal, Welcome},
@@ -55,6 +55,8 @@ pub struct Config {
     pub class: Class,
     /// What computes its stage. The caller has checked that it uses the pool's weights.
     pub backend: Arc<dyn Backend>,
+    /// Its stage's weights, with which it gives second opinions. With none it declines to.
+    pub block: Option<Arc<dyn Block>>,
     /// Where the stage before it delivers.
     pub listen: Listen,
     /// The address to give out, if not the one that it listens on.
@@ -87,6 +89,7 @@ impl Config {
             class,
             backend,
             listen: Listen::Tcp(([127, 0, 0, 1], 0).into()),
+            block: None,
             advertise: None,
             hops_dir: None,
             conduct: Arc::new(Honest),
@@ -121,7 +124,7 @@ impl Volunteer {
         let endpoint = Endpoint::bind(hearthmesh_transport::Config {
             relay: config.pool.relay.clone().map(|relay| RelayPass { relay, invitation }),
             wire: config.wire.clone(),
-            frame_limit_bytes: config.pool.max_message_bytes(1),
+            frame_limit_bytes: config.pool.max_message_bytes(2),
             queue_bytes: worker::backlog_bytes(&config.pool),
             lobby_seats: LOBBY_SEATS,
             ..hearthmesh_transport::Config::new(config.identity.clone(), config.listen.clone())

@@ -9,9 +9,9 @@ use std::{
 };
 
 use futures::future::join_all;
-use hearthmesh_dispatch::AuditOrder;
+use hearthmesh_dispatch::{AuditOrder, Seconds};
 use hearthmesh_protocol::{
-    Findings, Outcome, decode, encode,
+    Outcome, decode, encode,
     message::{AuditJob, AuditReply, ToAuditor},
 };
 use tokio::{sync::watch, time::sleep};
@@ -87,12 +87,19 @@ impl Gateway {
         }
     }
 
-    pub(super) async fn audit(self: Arc<Self>, order: AuditOrder, job: Option<AuditJob>) {
-        let findings = match job {
+    pub(super) async fn audit(
+        self: Arc<Self>,
+        order: AuditOrder,
+        seconds: Seconds,
+        job: Option<AuditJob>,
+    ) {
+        let reply = match job {
             Some(job) => self.findings(order.serial as usize, job).await,
             None => None,
         };
         self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
+            let (findings, opinions) = reply.unzip();
+            dispatcher.handle_opinions(&order, &seconds, opinions.unwrap_or_default());
             let hops = findings.iter().flat_map(|findings| &findings.hops);
             counters.hops_recomputed +=
                 hops.filter(|h| h.outcome != Outcome::Unseen).count() as u64;
@@ -108,7 +115,7 @@ impl Gateway {
     }
 
     /// None once no auditor is left to try.
-    async fn findings(&self, start: usize, job: AuditJob) -> Option<Findings> {
+    async fn findings(&self, start: usize, job: AuditJob) -> AuditReply {
         let job = encode(&ToAuditor::Audit(job.into()));
         for _ in 0..2 * self.auditors.0.len() {
             let index = self.auditors.pick(start)?;

@@ -90,6 +90,7 @@ impl Gateway {
             gateways: node.pool.gateways.len(),
             incarnation,
             verification: node.pool.verification,
+            bad_seconds: node.pool.bad_seconds,
             seed: rand::random(),
         };
         let roster = ledger::saved_roster(&node.data_dir);
@@ -141,7 +142,9 @@ impl Gateway {
             records.mark(serial, Mark::Unverified, &self.book);
         }
         while let Some(order) = dispatcher.poll_audit() {
-            tokio::spawn(self.handle().audit(order, records.job(&order)));
+            let seconds = dispatcher.draw_seconds(&order);
+            let job = records.job(&order, &seconds, dispatcher.roster());
+            tokio::spawn(self.handle().audit(order, seconds, job));
         }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.ledger.batch_due.notify_one();
