@@ -223,8 +223,6 @@ pub struct AuditJob {
     pub input: Option<Tensor>,
     /// The output of the last stage that ran, likewise.
     pub output: Option<Tensor>,
-    /// The tensors between the stages, which the gateway relayed.
-    pub between: Vec<Tensor>,
     /// Whom to ask for a second opinion on each hop.
     pub seconds: [Option<PublicKey>; STAGES],
     /// The hops to recompute whatever their second says.

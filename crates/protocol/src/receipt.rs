@@ -70,11 +70,6 @@ impl Ticket {
         tensor.rows() == self.rows as usize && tensor.width() == self.width as usize
     }
 
-    /// For a link on which the gateway has proved its key.
-    pub fn unsigned(self) -> SignedTicket {
-        SignedTicket { signature: Signature::default(), ticket: self }
-    }
-
     /// Signs it as the gateway.
     pub fn sign(self, gateway: &Identity) -> SignedTicket {
         SignedTicket { signature: gateway.sign(&self.digest()), ticket: self }

@@ -46,10 +46,6 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
     (tensors[ran], tensors[0]) = (output.clone(), input.clone());
     let mut gathering = Gathering::new(*scope, ran, input.is_some(), output.is_some());
 
-    for (stage, tensor) in Stage::all().zip(&job.between) {
-        let shown = keep(trail, &mut tensors, stage.position() + 1, Some(tensor.clone()));
-        gathering.handle_opening(Ask { stage, input: false, output: false }, false, shown);
-    }
     let limit = time_to_open(ticket);
     let mut hedge_at = Some(Instant::now() + limit / HEDGE_PART);
     let (mut asks, mut asked) = (gathering.first_asks(), FuturesUnordered::new());

@@ -168,7 +168,7 @@ struct Door(Arc<Auditor>);
 impl Handler for Door {
     fn admit(&self, peer: &PublicKey) -> Admission {
         match self.0.is_gateway(*peer) {
-            true => Admission::Member { frame_limit_bytes: self.0.node.pool.max_message_bytes(9) },
+            true => Admission::Member { frame_limit_bytes: self.0.node.pool.max_message_bytes(2) },
             false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
         }
     }

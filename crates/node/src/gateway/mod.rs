@@ -23,7 +23,7 @@ pub async fn run(node: Trusted, retention: Duration) -> Result<()> {
     let index = Peer::index_in(&node.pool.gateways, node.identity.public_key());
     let index = index.context("the pool file lists no gateway with this key")? as u16;
     // Room for a burst of the largest audits, which all share one link.
-    let queue_bytes = node.links().queue_bytes.max(256 * node.pool.max_message_bytes(9));
+    let queue_bytes = node.links().queue_bytes.max(256 * node.pool.max_message_bytes(2));
     let endpoint = Endpoint::bind(Config { queue_bytes, ..node.links() }).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
 

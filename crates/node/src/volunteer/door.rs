@@ -109,6 +109,11 @@ impl Door {
 
         // What follows overlaps with the arithmetic, and so adds nothing to the hop's time.
         vouched.get_or_init(|| !pool.verification || gate::is_vouched_for(pool, stage, job));
+        if let Some(next) = stage.next().map(|next| &ticket.route[next.position()])
+            && endpoint.connected(&next.key).is_none()
+        {
+            drop(endpoint.connect(next.key, &next.address));
+        }
         Ok(())
     }
 

@@ -42,7 +42,7 @@ pub fn check_ticket(
     if route[stage.position()].key != own {
         return Err(Unwanted::OtherVolunteer);
     }
-    if source != gateway {
+    if source != stage.previous().map_or(gateway, |previous| route[previous.position()].key) {
         return Err(Unwanted::WrongSource);
     }
     // The link already proves what the gateway's own signature would.

@@ -97,10 +97,18 @@ impl Worker {
                 let seal = self.seal_key.seal(&hop, &receipt, &receipts);
                 receipts.push(Receipt { seal, ..receipt });
             }
+            store.remember(KeptHop {
+                request: hop.request,
+                digests: [hop.input, hop.output],
+                input: job.input.clone(),
+                output: output.clone(),
+            })
         });
         self.pass_on(job, receipts, output, backlog);
         hops_served.fetch_add(1, Relaxed);
-        drop(kept);
+        if let Some(kept) = kept {
+            store.write(kept);
+        }
     }
 
     fn compute(&self, job: &Job) -> Result<Tensor, BackendError> {
@@ -122,7 +130,24 @@ impl Worker {
         output: Tensor,
         backlog: OwnedSemaphorePermit,
     ) {
-        self.give_back(job, receipts, output);
-        drop(backlog);
+        let Some(next) = self.node.config.stage().next() else {
+            return self.give_back(job, receipts, output);
+        };
+        let ticket = &job.ticket.ticket;
+        let next = &ticket.route[next.position()];
+        let onward = Job { ticket: job.ticket.clone(), receipts, input: output };
+        let message = encode(&ToVolunteer::Job(Box::new(onward)));
+        let link = self.node.endpoint.connected(&next.key);
+        if link.is_some_and(|link| link.send(message.clone()).is_ok()) {
+            return;
+        }
+        let (node, ticket, next) = (self.node.clone(), ticket.clone(), next.clone());
+        self.runtime.spawn(async move {
+            let link = node.endpoint.connect(next.key, &next.address).await;
+            if !link.is_ok_and(|link| link.send(message).is_ok()) {
+                node.membership.report(&ticket, Failure::NextUnreachable);
+            }
+            drop(backlog);
+        });
     }
 }

@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use hearthmesh_protocol::{
     Enrolment, Peer, PublicKey, Report, RequestId, SealKey, Stage, decode, encode,
-    message::{Hello, Job, Refusal, ToGateway, ToVolunteer, Welcome},
+    message::{Hello, Refusal, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use parking_lot::Mutex;
@@ -44,18 +44,6 @@ impl Handler for Door {
             || Peer::index_in(&self.gateway.node.pool.gateways, link.peer()).is_some();
         match (decode(&body), reply) {
             (Ok(ToGateway::Return(returned)), None) => {
-                let onward = {
-                    let mut state = self.gateway.state.lock();
-                    let by = state.presences.id_of(&link.peer());
-                    let onward = by.and_then(|by| state.records.relay(by, &returned));
-                    onward.map(|(next, ticket)| (state.presences.link(next), ticket))
-                };
-                if let Some((next, ticket)) = onward {
-                    let (receipts, input) = (returned.receipts, returned.output);
-                    let job = Job { ticket: ticket.unsigned(), receipts, input };
-                    _ = next.map(|next| next.send(encode(&ToVolunteer::Job(job.into()))));
-                    return;
-                }
                 self.end_trip(link, returned.request, |stage| News::Returned(stage, returned));
             }
             (Ok(ToGateway::Failure(request, failure)), None) => {

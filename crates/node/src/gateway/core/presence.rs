@@ -64,10 +64,6 @@ impl Presences {
         route.map(|id| &self.reachable[&id])
     }
 
-    pub(super) fn link(&self, id: VolunteerId) -> Option<Link> {
-        Some(self.reachable.get(&id)?.link.clone())
-    }
-
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
         self.ids.get(key).copied()
     }

@@ -39,7 +39,6 @@ struct Record {
     route: Route,
     input: Option<Tensor>,
     output: Option<Tensor>,
-    between: Vec<Tensor>,
     listener: Option<Listener>,
     stranded: bool,
     answer: Option<u64>,
@@ -73,7 +72,6 @@ impl Records {
             route: trip.route,
             input: Some(input),
             output: None,
-            between: Vec::new(),
             listener: Some(listener),
             stranded: false,
             answer: None,
@@ -94,21 +92,6 @@ impl Records {
             self.out.remove(&request);
             self.tell(serial, news(stage));
         }
-    }
-
-    /// If `returned` is a hop on the way: keeps its tensor, and says who gets it next.
-    pub(super) fn relay(
-        &mut self,
-        by: VolunteerId,
-        returned: &Return,
-    ) -> Option<(VolunteerId, Ticket)> {
-        let record = self.get_mut(*self.out.get(&returned.request)?)?;
-        let at = record.between.len();
-        let next = *record.route.get(at + 1)?;
-        (record.route[at] == by && returned.output.is_finite()).then(|| {
-            record.between.push(returned.output.clone());
-            (next, record.trail.ticket.clone())
-        })
     }
 
     /// Tells the requests whose trips go through `volunteer` that it is gone.
@@ -151,7 +134,7 @@ impl Records {
         seconds: &Seconds,
         roster: &Roster,
     ) -> Option<AuditJob> {
-        let Record { trail, input, output, between, .. } = self.get(order.serial)?;
+        let Record { trail, input, output, .. } = self.get(order.serial)?;
         let last = Stage::at(trail.receipts.len().checked_sub(1)?)?;
         let if_needed = |tensor: &Option<Tensor>, stage| {
             tensor.as_ref().filter(|_| order.scope.hops.contains(stage)).cloned()
@@ -159,7 +142,6 @@ impl Records {
         Some(AuditJob {
             trail: trail.clone(),
             scope: order.scope,
-            between: between.clone(),
             input: if_needed(input, Stage::FIRST),
             output: if_needed(output, last),
             seconds: seconds.volunteers.map(|id| Some(roster.members.get(&id?)?.key)),
@@ -205,7 +187,7 @@ impl Records {
         for serial in std::mem::replace(&mut self.holding_from, finished_below)..finished_below {
             self.close(serial);
             if let Some(record) = self.get_mut(serial) {
-                (record.input, record.output, record.between) = (None, None, Vec::new());
+                (record.input, record.output) = (None, None);
             }
         }
         self.kept.drain(..(dispatcher.forgotten_below() - self.first) as usize);
