@@ -1,6 +1,7 @@
 //! Whole pools on real processes, through the command line alone.
 
 mod drills;
+mod evidence;
 mod up;
 
 use std::{
