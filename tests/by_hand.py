@@ -8,6 +8,7 @@ import re
 import signal
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import numpy as np
 from common import BINARY, eventually, hearthmesh
@@ -102,22 +103,26 @@ class Pool(contextlib.ExitStack):
         eventually(audited, "answers are audited")
 
     def reference(self, x):
-        """All eight stages, in double precision."""
-        file = (self.files / "model.safetensors").read_bytes()
-        start = 8 + int.from_bytes(file[:8], "little")
-        header = json.loads(file[8:start])
+        return reference(self.files / "model.safetensors", x)
 
-        def weights(name):
-            first, last = header[name]["data_offsets"]
-            return np.frombuffer(file[start + first : start + last], "<f4").reshape(header[name]["shape"])
 
-        x = x.astype("f8")
-        for stage in range(1, 9):
-            gate, up, down = (weights(f"stage{stage}.{part}") for part in ("gate", "up", "down"))
-            n = x / np.sqrt((x * x).mean(axis=1, keepdims=True) + 1e-6)
-            gated = n @ gate
-            x = x + (gated / (1 + np.exp(-gated)) * (n @ up)) @ down
-        return x
+def reference(model_file, x):
+    """All eight stages, in double precision."""
+    file = Path(model_file).read_bytes()
+    start = 8 + int.from_bytes(file[:8], "little")
+    header = json.loads(file[8:start])
+
+    def weights(name):
+        first, last = header[name]["data_offsets"]
+        return np.frombuffer(file[start + first : start + last], "<f4").reshape(header[name]["shape"])
+
+    x = x.astype("f8")
+    for stage in range(1, 9):
+        gate, up, down = (weights(f"stage{stage}.{part}") for part in ("gate", "up", "down"))
+        n = x / np.sqrt((x * x).mean(axis=1, keepdims=True) + 1e-6)
+        gated = n @ gate
+        x = x + (gated / (1 + np.exp(-gated)) * (n @ up)) @ down
+    return x
 
 
 def normal(rows):

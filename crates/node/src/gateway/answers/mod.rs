@@ -9,6 +9,8 @@
 mod pages;
 mod receipt_id;
 mod shelf;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeSet,

@@ -65,6 +65,11 @@ impl Pacer {
         allowed
     }
 
+    /// Gives back a turn that came to nothing.
+    pub fn refund(&self, user: UserId, rate: Rate) {
+        self.0.lock().entry(user).and_modify(|full_at| *full_at -= rate.every);
+    }
+
     /// Holds a caller to the rate in their token.
     pub fn pace(&self, grant: &Grant<'_>, user: UserId) -> Result<(), Problem> {
         let per_s = grant.requests_per_s;

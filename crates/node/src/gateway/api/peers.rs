@@ -73,7 +73,9 @@ impl Api {
         if !self.limits.full_checks.allows(stub.user, FULL_CHECKS, Instant::now()) {
             return Err(CheckRefusal::OverQuota);
         }
-        self.core.check_in_full(stub.serial).await.map_err(CheckRefusal::Core)
+        let begun = self.core.check_in_full(stub.serial).await;
+        let refund = |_: &_| self.limits.full_checks.refund(stub.user, FULL_CHECKS);
+        begun.inspect_err(refund).map_err(CheckRefusal::Core)
     }
 
     /// Asks one gateway, which may be this one.

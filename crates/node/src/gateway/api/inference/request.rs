@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use hearthmesh_model::{Element, Tensor};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 
-use super::numbers::Numbers;
+use super::numbers::{self, NotNumbers};
 
 /// Just inside the range of fp16, the narrowest class.
 const MAX_MAGNITUDE: f32 = 60_000.0;
@@ -42,6 +42,10 @@ pub enum BadRequest {
     JsonLength,
     #[error("the body is not an inference request: {0:.300}")]
     Json(String),
+    #[error("`data` must be a list of finite numbers, flat or in whole rows; see byte {0}")]
+    NotNumbers(usize),
+    #[error("apart from `data`, the JSON must be at most {MAX_ENVELOPE_BYTES} bytes")]
+    Envelope,
     #[error("give exactly one input, named `x`")]
     InputName,
     #[error("the only output is named `y`")]
@@ -84,7 +88,8 @@ struct Input<'a> {
     datatype: Cow<'a, str>,
     shape: Vec<i64>,
     parameters: Option<Parameters>,
-    data: Option<Numbers>,
+    /// Empty, since its values were cut out.
+    data: Option<Vec<IgnoredAny>>,
 }
 
 #[derive(Deserialize)]
@@ -111,8 +116,15 @@ pub fn decode(
     let length =
         json_length.map_or(Some(body.len()), |text| str::from_utf8(text).ok()?.parse().ok());
     let length = length.filter(|length| *length <= body.len()).ok_or(BadRequest::JsonLength)?;
-    let envelope: Envelope = serde_json::from_slice(&body[..length])
-        .map_err(|error| BadRequest::Json(error.to_string()))?;
+    let cut = numbers::cut(&body[..length], takes.width, MAX_ENVELOPE_BYTES);
+    let cut = cut.map_err(|NotNumbers(at)| BadRequest::NotNumbers(at))?;
+    let (values, rest) = cut.map(|cut| (cut.values, cut.rest)).unzip();
+    let json = rest.as_deref().unwrap_or(&body[..length]);
+    if json.len() > MAX_ENVELOPE_BYTES {
+        return Err(BadRequest::Envelope);
+    }
+    let envelope: Envelope =
+        serde_json::from_slice(json).map_err(|error| BadRequest::Json(error.to_string()))?;
 
     let outputs = envelope.outputs.unwrap_or_default();
     if outputs.iter().any(|output| output.name != "y") {
@@ -125,9 +137,11 @@ pub fn decode(
     let expected = input.check(takes)? * takes.width * size_of::<f32>();
     let declared = input.parameters.and_then(|parameters| parameters.binary_data_size);
     let given = body.len() - length;
-    let bytes = match (input.data, declared) {
-        (Some(Numbers(bytes)), None) if given == 0 && bytes.len() == expected => bytes.into(),
-        (Some(Numbers(bytes)), None) if given == 0 => {
+    // What was cut out may have been the `data` of something else.
+    let values = values.filter(|_| input.data.is_some_and(|data| data.is_empty()));
+    let bytes = match (values, declared) {
+        (Some(bytes), None) if given == 0 && bytes.len() == expected => bytes.into(),
+        (Some(bytes), None) if given == 0 => {
             return Err(BadRequest::Count { expected: expected / 4, given: bytes.len() / 4 });
         }
         (None, Some(declared)) if declared == expected && given == expected => body.slice(length..),
@@ -173,4 +187,58 @@ fn check_values(bytes: &[u8], width: usize) -> Result<(), BadRequest> {
             BadRequest::NotFinite { row, column, value }
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, sample::Index};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    const TAKES: Shape = Shape { max_rows: 4, width: 3 };
+
+    fn request(id: &str, rows: &[[f32; 3]], flat: bool) -> Value {
+        let data = if flat { json!(rows.as_flattened()) } else { json!(rows) };
+        let input =
+            json!({ "name": "x", "datatype": "FP32", "shape": [rows.len(), 3], "data": data });
+        json!({ "id": id, "extra": { "data": [1], "deeper": { "data": [2] } }, "inputs": [input] })
+    }
+
+    fn rows() -> impl Strategy<Value = Vec<[f32; 3]>> {
+        let any_in_range = any::<f32>().prop_filter("in range", |v| v.abs() <= MAX_MAGNITUDE);
+        vec(prop::array::uniform3(prop_oneof![-9f32..9.0, any_in_range]), 1..=4)
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn json_is_read_to_the_bit_whatever_surrounds_it(
+            id in r#"(["\\\[\]{}:,1 ]|"data"){0,12}"#, rows in rows(), flat: bool, pretty: bool,
+        ) {
+            let request = request(&id, &rows, flat);
+            let text = if pretty { format!("{request:#}") } else { request.to_string() };
+            let (tensor, form) = decode(text.into(), None, TAKES).unwrap();
+            let bits = |values: &[f32]| values.iter().map(|v| v.to_bits()).collect::<Vec<_>>();
+            prop_assert_eq!(bits(tensor.unpack().values()), bits(rows.as_flattened()));
+            prop_assert_eq!(form, Form { id: Some(id), binary: false });
+        }
+
+        #[test]
+        fn a_damaged_request_is_refused_or_gives_a_tensor_that_the_pool_takes(
+            rows in rows(), flat: bool, json_length in prop::option::weighted(0.2, 0..400usize),
+            damage in vec((any::<Index>(), 0..4usize, r#"[\[\]{}",:\\e0-9.-]{0,2}|NaN|.?"#), 1..4),
+        ) {
+            let mut body = request("id", &rows, flat).to_string().into_bytes();
+            for (at, length, instead) in damage {
+                let at = at.index(body.len());
+                body.splice(at..body.len().min(at + length), instead.bytes());
+            }
+            let json_length = json_length.map(|length| length.to_string().into_bytes());
+            if let Ok((tensor, _)) = decode(body.into(), json_length.as_deref(), TAKES) {
+                prop_assert!(tensor.width() == 3 && tensor.rows() <= 4 && tensor.is_finite());
+            }
+        }
+    }
 }

@@ -1,0 +1,138 @@
+"""What users and operators learn after the fact. One pool, with a cheater; the faults come last."""
+
+import json
+import shutil
+import time
+
+import openapi_spec_validator
+import pytest
+from common import eventually, hearthmesh
+from up import CHEATER, SPEC, WITH_CHEATER, Up
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    with Up(tmp_path_factory.mktemp("answers"), WITH_CHEATER) as pool:
+        pool.ada = pool.token("ada")
+        pool.answers = pool.catch_cheater(pool.ada)
+        pool.bad = [answer for answer in pool.answers if CHEATER in answer["route"].split(",")]
+        # Asked at once, of the gateway that did not show the verdict, before its roster has news.
+        pool.said_at_once = pool.gateways[1].status(pool.bad[0], pool.ada)
+        for gateway in pool.gateways:
+            idle = lambda: gateway.get(f"/v1/volunteers/{CHEATER}")["standing"] == "flagged"
+            eventually(idle, "the cheater gets no more work")
+        yield pool
+
+
+def tainted(gateway, token):
+    receipts, from_ms = [], 0
+    while from_ms is not None:
+        page = gateway.get(f"/v1/tainted?from_ms={from_ms}", token)
+        assert page["complete"]
+        receipts, from_ms = receipts + [answer["receipt"] for answer in page["answers"]], page["next_from_ms"]
+    return receipts
+
+
+def test_exactly_the_answers_through_the_cheater_are_tainted_at_every_gateway(pool):
+    assert pool.said_at_once == "tainted"
+    for gateway in pool.gateways:
+        for answer in pool.answers[:50] + pool.answers[-50:]:
+            assert (gateway.status(answer, pool.ada) == "tainted") == (answer in pool.bad)
+        assert sorted(tainted(gateway, pool.ada)) == sorted(answer["receipt"] for answer in pool.bad)
+
+
+def test_nobody_else_can_read_a_receipt(pool):
+    gateway, receipt, eve = pool.gateways[0], pool.bad[0]["receipt"], pool.token("eve")
+    assert gateway.call("GET", f"/v1/receipts/{receipt}", eve).status_code == 404
+    assert gateway.call("POST", f"/v1/receipts/{receipt}/check", eve).status_code == 404
+    assert gateway.call("GET", f"/v1/receipts/{receipt}", None).status_code == 401
+    assert gateway.call("GET", f"/v1/receipts/{receipt.swapcase()}", pool.ada).status_code == 404
+    assert tainted(gateway, eve) == []
+
+
+def test_an_answer_is_checked_in_full_on_request_within_a_quota(pool):
+    token, statuses = pool.token("doubter"), []
+    while 429 not in statuses:
+        assert len(statuses) < 200
+        answer = pool.gateways[0].answer(token)
+        statuses.append(pool.gateways[1].call("POST", f"/v1/receipts/{answer['receipt']}/check", token).status_code)
+        if statuses[-1] == 202:
+            eventually(lambda: pool.gateways[0].status(answer, token) == "checked", "it is checked", 10)
+    assert statuses.count(202) == 20
+
+
+def test_the_stream_resumes_where_its_reader_left_off(pool):
+    def first_line(**options):
+        with pool.gateways[1].call("GET", "/v1/verdicts/stream", None, stream=True, **options) as stream:
+            lines = (line.decode() for line in stream.iter_lines(1))
+            return next(line for line in lines if line.startswith(("data:", ":")))
+
+    [verdict] = pool.gateways[0].get("/v1/verdicts")["verdicts"]
+    assert json.loads(first_line().removeprefix("data:")) == verdict
+    assert first_line(headers={"Last-Event-ID": "1"}) == ":", "nothing but the keep-alive"
+
+
+def test_secrets_are_for_operators_only(pool):
+    for path in ["/v1/cases", "/metrics"]:
+        statuses = [pool.gateways[0].call("GET", path, token).status_code for token in (None, pool.ada, pool.operator)]
+        assert statuses == [401, 403, 200]
+    assert pool.gateways[0].call("PUT", "/v1/revoked/tokens/1", pool.ada).status_code == 403
+    assert pool.gateways[0].session.get(pool.nodes["verifier:0"]["url"] + "/v1/cases").status_code == 404
+
+
+def test_the_server_does_all_that_its_openapi_document_says(pool):
+    gateway = pool.gateways[0]
+    assert gateway.session.get(gateway.url + "/openapi.json").json() == SPEC
+    openapi_spec_validator.validate(SPEC)
+    samples = {"id": pool.bad[0]["receipt"], "index": 1, "name": CHEATER, "serial": 987654321}
+    tokens = {"user": pool.ada, "operator": pool.operator, "invitation": pool.command("invite", "--stage", 1)}
+    gateway.answer()
+    for template, operations in SPEC["paths"].items():
+        for method, operation in operations.items():
+            if "requestBody" not in operation:
+                token = next((tokens[kind] for need in operation.get("security", []) for kind in need), None)
+                with gateway.call(method.upper(), template.format(**samples), token, stream=True) as response:
+                    assert response.status_code == 200, template
+    assert gateway.called == {(method, path) for path in SPEC["paths"] for method in SPEC["paths"][path]}
+    assert gateway.call("GET", "/v1/verdicts/2").status_code == 404
+    assert gateway.call("GET", "/v1/verdicts?after=x").status_code == 400
+
+
+def test_what_a_gateway_publishes_is_enough_to_recheck_a_verdict(pool, tmp_path):
+    for name, path in {"evidence": "/v1/verdicts/1/evidence", "pool.toml": "/v1/pool.toml"}.items():
+        (tmp_path / name).write_bytes(pool.gateways[0].call("GET", path, None).content)
+    hearthmesh("evidence", "check", "evidence", "--model", pool.cluster["model"], "--pool", "pool.toml", cwd=tmp_path)
+
+
+def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
+    own, other = pool.gateways
+    fine, bad = own.answer(pool.ada), pool.bad[0]
+    time.sleep(4)
+    before = own.status(fine, pool.ada)
+    assert before in ("audited", "checked")
+
+    pool.kill("gateway:0")
+    assert other.status(bad, pool.ada) == "tainted"
+    assert other.call("GET", f"/v1/receipts/{fine['receipt']}", pool.ada).status_code == 503
+    assert not other.get("/v1/tainted", pool.ada)["complete"]
+    pool.restart("gateway:0")
+    assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [before, "tainted"]
+    assert len(tainted(own, pool.ada)) == len(pool.bad)
+
+    pool.kill("gateway:0")
+    shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+    pool.restart("gateway:0")
+    assert [own.status(answer, pool.ada) for answer in (fine, bad)] == ["unverified", "tainted"]
+
+
+def test_without_a_majority_taints_stand_and_new_answers_are_unverified(pool):
+    pool.kill("verifier:0", "verifier:1")
+    for gateway in pool.gateways:
+        eventually(lambda: not gateway.get("/v1/status")["majority"], "the loss is seen", within_s=5)
+    for gateway in pool.gateways:
+        assert gateway.call("GET", "/v1/verdicts").status_code == 503
+        assert gateway.status(pool.bad[-1], pool.ada) == "tainted"
+        answer = gateway.answer()
+        receipt = pool.gateways[0].get(f"/v1/receipts/{answer['receipt']}")
+        assert (answer["integrity"], receipt["current"]) == ("unverified", False)
+        assert receipt["status"] in ("unverified", "checked")

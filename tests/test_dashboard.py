@@ -1,0 +1,164 @@
+"""The dashboard and the reports' pages, in a real browser. Screenshots go to out/screenshots."""
+
+import shutil
+import time
+
+import pytest
+from common import ROOT, hearthmesh
+from playwright.sync_api import expect, sync_playwright
+from up import CHEATER, WITH_CHEATER, Up
+
+SIZES = {"wide": {"width": 1280, "height": 760}, "narrow": {"width": 375, "height": 720}}
+expect.set_options(timeout=20_000)
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    with Up(tmp_path_factory.mktemp("dashboard"), WITH_CHEATER) as pool:
+        yield pool
+
+
+@pytest.fixture(scope="module")
+def browser():
+    program = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])))
+    # No name resolves, so the browser can reach nothing but loopback.
+    offline = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*", "--disable-quic", "--no-proxy-server"]
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=program, args=offline)
+
+
+@pytest.fixture
+def page(browser):
+    with browser.new_context(viewport=SIZES["wide"]) as context:
+        page, complaints, urls = context.new_page(), [], []
+        page.on("pageerror", lambda error: complaints.append(error))
+        page.on("console", lambda line: line.type == "error" and "Failed to load" not in line.text and complaints.append(line))
+        page.on("request", lambda request: urls.append(request.url))
+        yield page
+        assert not complaints
+        assert all(url.startswith(("http://127.", "file:")) for url in urls)
+
+
+def look(page, name):
+    """Takes a picture at each width, at which nothing may stick out or have come out as junk."""
+    for size in ["narrow", "wide"]:
+        page.set_viewport_size(SIZES[size])
+        page.screenshot(path=ROOT / "out" / "screenshots" / f"{name}-{size}.png", full_page=True)
+        assert page.evaluate("document.documentElement.scrollWidth") <= SIZES[size]["width"]
+    assert not [junk for junk in ("undefined", "NaN", "[object", ">null<", ">false<") if junk in page.inner_html("main")]
+
+
+def test_a_verdict_arrives_live_and_is_explained(pool, page):
+    page.goto(pool.gateways[0].url)
+    expect(page.locator("h1")).to_have_text("Answers are being audited")
+    expect(page.locator(".cells a.serving")).to_have_count(24)
+    expect(page.get_by_text("None so far")).to_be_visible()
+    look(page, "quiet")
+
+    pool.answers = pool.catch_cheater()
+    expect(page.locator(".cells a.flagged")).to_contain_text(CHEATER)
+    expect(page.locator(".verdicts b")).to_have_text([CHEATER])
+    look(page, "caught")
+    page.locator(".verdicts a").click()
+    expect(page.locator("h1")).to_have_text(f"{CHEATER} is flagged")
+    steps = pool.gateways[0].get("/v1/verdicts/1")["steps"]
+    expect(page.locator("figure")).to_have_count(3)
+    expect(page.locator("figure").first.locator(".dot.bad")).to_have_count(len(steps))
+    look(page, "verdict")
+
+    page.goto(f"{pool.gateways[0].url}/#/volunteers/{CHEATER}")
+    expect(page.get_by_role("link", name="See what it did")).to_be_visible()
+    look(page, "volunteer")
+
+
+def test_a_pasted_receipt_says_whether_to_trust_the_answer(pool, page):
+    bad = next(answer for answer in pool.answers if CHEATER in answer["route"])
+    page.goto(pool.gateways[1].url + "/#/answers")
+
+    def paste(receipt, token=pool.cluster["token"]):
+        page.get_by_label("Receipt").fill(receipt)
+        page.get_by_label("Your token").first.fill(token)
+        page.get_by_role("button", name="Look up").click()
+
+    paste(bad["receipt"], pool.token("eve"))
+    expect(page.get_by_role("alert")).to_contain_text("no answer of yours")
+    fresh = (pool.gateways[0].answer() for _ in range(50))
+    paste(next(answer for answer in fresh if not time.sleep(0.5) and pool.gateways[0].status(answer) == "audited")["receipt"])
+    page.get_by_role("button", name="Check it in full").click()
+    expect(page.get_by_text("Trust it: checked in full")).to_be_visible()
+    paste(bad["receipt"])
+    expect(page.get_by_text("Do not trust it")).to_be_visible()
+    page.get_by_role("button", name="List them").click()
+    expect(page.locator("tbody")).to_contain_text(bad["receipt"])
+    look(page, "answers")
+
+
+def test_open_cases_take_an_operators_token(pool, page):
+    page.goto(pool.gateways[0].url + "/#/cases")
+    for token, words in [(pool.cluster["token"], "this is for operators"), (pool.operator, "No case is open")]:
+        page.get_by_label("An operator's token").fill(token)
+        page.get_by_role("button", name="Show").click()
+        expect(page.get_by_text(words).or_(page.locator("tbody"))).to_be_visible()
+        assert token == pool.operator or not page.locator("tbody").count()
+    look(page, "cases")
+
+
+def pretend(page, pool, each_stage):
+    """Replaces the list of volunteers; all else still comes from the real gateway."""
+    standing = lambda n: "flagged" if n % 97 == 3 else "away" if n % 23 == 5 else "serving"
+    names = [f"s{stage}-{index}" for stage in range(1, 9) for index in range(each_stage)]
+    volunteers = [{"name": name, "class": "bf16", "standing": standing(n)} for n, name in enumerate(names)]
+    status = pool.gateways[0].get("/v1/status") | {"reachable": [each_stage] * 8}
+    page.route("**/v1/volunteers", lambda route: route.fulfill(json={"volunteers": volunteers}))
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.goto(pool.gateways[0].url)
+
+
+def test_an_empty_pool_says_what_to_do(pool, page):
+    pretend(page, pool, 0)
+    expect(page.locator("h1")).to_have_text("The pool cannot answer requests")
+    expect(page.get_by_text("Nobody has joined yet")).to_be_visible()
+    look(page, "empty")
+
+
+def test_four_thousand_volunteers_fit_on_a_screen_and_are_drawn_quickly(pool, page):
+    meter = page.context.new_cdp_session(page)
+    meter.send("Performance.enable", {"timeDomain": "threadTicks"})
+    pretend(page, pool, 500)
+    page.locator(".cells a").nth(3999).wait_for()
+    cpu_s = {one["name"]: one["value"] for one in meter.send("Performance.getMetrics")["metrics"]}["TaskDuration"]
+    print(f"4,000 volunteers loaded and drawn in {cpu_s:.2f} s of CPU")
+    assert cpu_s < 2
+    assert page.locator(".map").bounding_box()["height"] < 500
+    look(page, "busy")
+    page.get_by_label("A volunteer's name").fill("s5-1")
+    page.get_by_role("button", name="Find").click()
+    expect(page.locator("h1")).to_have_text("s5-1 is serving")
+
+
+def test_the_page_tells_when_the_majority_goes_and_comes_and_when_its_gateway_goes(pool, page):
+    page.goto(pool.gateways[0].url)
+    expect(page.locator("#pulse")).to_have_text("Auditing")
+    pool.kill("verifier:0", "verifier:1")
+    expect(page.get_by_text("No majority of verifiers can be reached")).to_be_visible()
+    look(page, "no-majority")
+    pool.restart("verifier:0", "verifier:1")
+    expect(page.locator("#pulse")).to_have_text("Auditing")
+    pool.kill("gateway:0")
+    expect(page.locator("h1")).to_have_text("The gateway does not answer")
+    pool.restart("gateway:0")
+    expect(page.locator("#pulse")).to_have_text("Auditing")
+    expect(page.locator(".verdicts b")).to_have_text([CHEATER])
+
+
+@pytest.mark.parametrize("command", [["drill"], ["simulate", "--runs", 20]], ids=lambda command: command[0])
+def test_a_report_comes_with_a_page_of_plots(page, tmp_path, command):
+    traffic = "[traffic]\nrate = 60\nrows = { median = 2, p99 = 8, max = 16 }\n"
+    fault = '[[fault]]\nat_s = 6\nfor_s = 2\ndo = "kill"\ntarget = "leader"\n'
+    (tmp_path / "scenario.toml").write_text("duration_s = 12\n" + WITH_CHEATER + traffic + fault)
+    hearthmesh(*command, "scenario.toml", "--report", "report.json", cwd=tmp_path)
+    page.goto((tmp_path / "report.html").as_uri())
+    expect(page.locator("h1")).to_have_text("Every promise that was put to the test held")
+    expect(page.locator("figure")).to_have_count(3)
+    expect(page.get_by_role("cell", name=CHEATER).first).to_be_visible()
+    look(page, command[0])

@@ -1,0 +1,164 @@
+"""The Open Inference Protocol, with the real client and with hostile ones."""
+
+import gzip
+import json
+import socket
+import time
+from urllib.parse import urlparse
+
+import numpy as np
+import pytest
+import tritonclient.http as triton
+from by_hand import JSON_LENGTH, WIDTH, normal, reference
+from common import eventually
+from tritonclient.utils import InferenceServerException
+from up import HONEST, INFER, Up, request_for
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    # All fp32, so that an answer differs from the reference by far less than any mix-up would.
+    with Up(tmp_path_factory.mktemp("inference"), HONEST + "classes = { fp32 = 1 }\n") as pool:
+        yield pool
+
+
+@pytest.fixture
+def client(pool):
+    with triton.InferenceServerClient(urlparse(pool.gateways[0].url).netloc) as client:
+        yield client
+
+
+def infer(pool, client, x, binary_in=True, binary_out=None, token=None, **options):
+    given = triton.InferInput("x", list(x.shape), "FP32").set_data_from_numpy(x, binary_in)
+    wanted = None if binary_out is None else [triton.InferRequestedOutput("y", binary_out)]
+    headers = {"Authorization": f"Bearer {token or pool.cluster['token']}"}
+    return client.infer("hearthmesh", [given], outputs=wanted, headers=headers, **options)
+
+
+def assert_right(pool, x, y):
+    expected = reference(pool.cluster["model"], x)
+    assert y.dtype == np.float32 and y.shape == x.shape
+    assert np.abs(y - expected).max() < 1e-4 * np.abs(expected).max()
+
+
+@pytest.mark.parametrize("rows", [1, 256])
+@pytest.mark.parametrize("binary_out", [False, True, None])
+@pytest.mark.parametrize("binary_in", [False, True])
+def test_tritonclient_gets_right_answers(pool, client, rows, binary_in, binary_out):
+    x = normal(rows)
+    result = infer(pool, client, x, binary_in, binary_out, request_id='say "data":[1]')
+    assert_right(pool, x, result.as_numpy("y"))
+    response = result.get_response()
+    assert response["id"] == 'say "data":[1]'
+    assert ("data" in response["outputs"][0]) == (binary_out is False)
+    assert [name[:3] for name in response["parameters"]["route"].split(",")] == [f"s{n}-" for n in range(1, 9)]
+    assert pool.gateways[1].status(response["parameters"]) in ("audited", "checked")
+
+
+@pytest.mark.parametrize("algorithm", ["gzip", "deflate"])
+def test_tritonclient_may_compress_and_name_the_version(pool, client, algorithm):
+    x = normal(9)
+    options = {"request_compression_algorithm": algorithm, "response_compression_algorithm": algorithm}
+    assert_right(pool, x, infer(pool, client, x, model_version="1", **options).as_numpy("y"))
+
+
+def test_tritonclient_reads_metadata_and_errors(pool, client):
+    assert client.is_server_live() and client.is_server_ready() and client.is_model_ready("hearthmesh", "1")
+    assert not client.is_model_ready("llama")
+    assert "binary_tensor_data" in client.get_server_metadata()["extensions"]
+    assert client.get_model_metadata("hearthmesh")["inputs"] == [{"name": "x", "datatype": "FP32", "shape": [-1, WIDTH]}]
+    with pytest.raises(InferenceServerException, match="401.*not one of this pool's"):
+        infer(pool, client, normal(256), binary_in=False, token="guess")
+
+
+def test_data_may_come_by_rows_and_indented(pool):
+    x = normal(3)
+    body = json.dumps(request_for(x, data=x.tolist()), indent=2, sort_keys=True)
+    y = pool.gateways[0].call("POST", INFER, data=body).json()["outputs"][0]["data"]
+    assert_right(pool, x, np.array(y, "f4").reshape(x.shape))
+
+
+def with_value(value):
+    x = normal(2)
+    x[1, 7] = value
+    return x
+
+
+def text(x, **changes):
+    return {"data": json.dumps(request_for(x, **changes))}
+
+
+def binary(x, cut=0):
+    head = request_for(x, parameters={"binary_data_size": x.nbytes})
+    del head["inputs"][0]["data"]
+    head = json.dumps(head).encode()
+    return {"data": head + x.tobytes()[cut:], "headers": {JSON_LENGTH: str(len(head))}}
+
+
+WRONG = {
+    "width": (text(normal(1)[:, :255]), 400, "must be [rows, 256]"),
+    "no rows": (text(normal(0)), 400, "1 to 256 rows"),
+    "too many rows": (binary(normal(257)), 400, "1 to 256 rows"),
+    "negative rows": (text(normal(1), shape=[-1, WIDTH]), 400, "not [-1, 256]"),
+    "rank": (text(normal(1), shape=[1, 1, WIDTH]), 400, "not [1, 1, 256]"),
+    "count": (text(normal(1), shape=[2, WIDTH]), 400, "512 values, but `data` has 256"),
+    "type": (text(normal(1), datatype="FP16"), 400, "must be FP32"),
+    "name": (text(normal(1), name="z"), 400, "named `x`"),
+    "strings": (text(normal(1), data=["1"] * WIDTH), 400, "number"),
+    "NaN as text": (text(with_value(np.nan)), 400, "x[1, 7] is NaN"),
+    "infinity as text": (text(with_value(-np.inf)), 400, "x[1, 7] is -inf"),
+    "beyond f32": (text(normal(1), data=[1e39] * WIDTH), 400, "finite"),
+    "NaN as bytes": (binary(with_value(np.nan)), 400, "x[1, 7] is NaN"),
+    "beyond fp16": (binary(with_value(60001)), 400, "within ±60,000"),
+    "short bytes": (binary(normal(1), cut=4), 400, "1020 follow"),
+    "header length": (text(normal(1)) | {"headers": {JSON_LENGTH: "99999999"}}, 400, JSON_LENGTH),
+    "no body": ({}, 400, "not an inference request"),
+    "deep": ({"data": '{"inputs":[{"data":' + "[" * 100_000}, 400, ""),
+    "huge": ({"data": b" " * 20_000_000}, 413, "larger than"),
+    "bomb": ({"data": gzip.compress(b" " * 50_000_000), "headers": {"Content-Encoding": "gzip"}}, 413, "larger than"),
+    "encoding": (text(normal(1)) | {"headers": {"Content-Encoding": "br"}}, 415, "gzip or deflate"),
+    "no token": (text(normal(1)) | {"token": None}, 401, "Authorization: Bearer"),
+}
+
+
+@pytest.mark.parametrize("case", WRONG)
+def test_a_wrong_request_is_told_what_is_wrong_and_harms_nothing(pool, case):
+    request, status, words = WRONG[case]
+    response = pool.gateways[0].call("POST", INFER, **request)
+    assert response.status_code == status and words in response.json()["error"]
+    pool.gateways[0].answer()
+
+
+def test_an_endless_body_is_cut_off(pool):
+    pieces = (b" " * 65536 for _ in range(200))
+    assert pool.gateways[0].call("POST", INFER, data=pieces).status_code == 413
+
+
+def test_a_flood_is_held_to_its_rate_and_others_are_not(pool):
+    gateway, token, began = pool.gateways[0], pool.token("flooder", rate=1), time.monotonic()
+    statuses = [gateway.call("POST", INFER, token, json=request_for(normal(1))).status_code for _ in range(60)]
+    assert set(statuses) == {200, 429}
+    assert 2 <= statuses.count(200) <= 3 + time.monotonic() - began
+    gateway.answer(pool.token("bystander", rate=1))
+
+
+def test_a_revoked_token_works_at_no_gateway(pool):
+    old, new = pool.token("ada"), pool.token("ada")
+    answer = pool.gateways[0].answer(old)
+    pool.command("revoke", "token", old)
+    for gateway in pool.gateways:
+        refused = lambda: gateway.call("POST", INFER, old, json=request_for(normal(1))).status_code == 401
+        eventually(refused, "the token is refused", within_s=5)
+        assert gateway.status(answer, new) in ("audited", "checked")
+
+
+def test_stalled_clients_are_dropped_and_hold_nobody_up(pool):
+    url = urlparse(pool.gateways[0].url)
+    head = f"POST {INFER} HTTP/1.1\r\nAuthorization: Bearer {pool.cluster['token']}\r\n"
+    stalled = []
+    for sent in ["", head, head + "Content-Length: 9000\r\n\r\n{"] * 100:
+        stalled.append(socket.create_connection((url.hostname, url.port), timeout=45))
+        stalled[-1].sendall(sent.encode())
+    pool.gateways[0].answer()
+    replies = [connection.makefile("rb").read() for connection in stalled]
+    assert all(reply.startswith(b"HTTP/1.1 408") for reply in replies[2::3])
