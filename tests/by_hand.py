@@ -52,12 +52,17 @@ class Process:
         return self.child.wait(timeout=60)
 
 
+def own_loopback_address():
+    """On which the usual ports are free."""
+    return "127." + ".".join(str(random.randrange(1, 255)) for _ in range(3))
+
+
 class Pool(contextlib.ExitStack):
     """The trusted nodes, all on `host`: by default a loopback address of their own."""
 
     def __init__(self, folder, host=None, relay=False):
         super().__init__()
-        host = host or "127." + ".".join(str(random.randrange(1, 255)) for _ in range(3))
+        host = host or own_loopback_address()
         self.folder, self.files, self.url = folder, folder / "pool", f"http://{host}:8100"
         hosts = ["--gateways", host, "--auditors", host, "--verifiers", ",".join([host] * 3)]
         hearthmesh("init", self.files, *hosts, *(["--relay", f"{host}:{RELAY_PORT}"] if relay else []))

@@ -1,7 +1,9 @@
 """The Open Inference Protocol, with the real client and with hostile ones."""
 
+import contextlib
 import gzip
 import json
+import resource
 import socket
 import time
 from urllib.parse import urlparse
@@ -12,7 +14,7 @@ import tritonclient.http as triton
 from by_hand import JSON_LENGTH, WIDTH, normal, reference
 from common import eventually
 from tritonclient.utils import InferenceServerException
-from up import HONEST, INFER, Up, request_for
+from up import HONEST, INFER, Gateway, Up, request_for
 
 
 @pytest.fixture(scope="module")
@@ -150,6 +152,15 @@ def test_a_revoked_token_works_at_no_gateway(pool):
         refused = lambda: gateway.call("POST", INFER, old, json=request_for(normal(1))).status_code == 401
         eventually(refused, "the token is refused", within_s=5)
         assert gateway.status(answer, new) in ("audited", "checked")
+
+
+def test_idle_connections_cannot_keep_a_client_out(pool):
+    url, hard_limit = urlparse(pool.gateways[1].url), resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with contextlib.ExitStack() as idle:
+        first, *_ = [idle.enter_context(socket.create_connection((url.hostname, url.port), 5)) for _ in range(9000)]
+        Gateway(pool.gateways[1].url, pool.cluster["token"]).answer()
+        assert first.recv(1) == b"", "the idlest made room"
 
 
 def test_stalled_clients_are_dropped_and_hold_nobody_up(pool):

@@ -39,7 +39,7 @@ export function mapCard(signal) {
     empty.hidden = pool.volunteers?.length !== 0;
   });
 
-  const name = h("input", { placeholder: "s3-0", "aria-label": "A volunteer's name", required: "", size: 8 });
+  const name = h("input", { placeholder: "Name", "aria-label": "A volunteer's name", required: "", size: 8 });
   const onsubmit = (event) => {
     event.preventDefault();
     location.hash = `#/volunteers/${encodeURIComponent(name.value.trim())}`;

@@ -2,7 +2,7 @@
 import { h, legend, number, svg } from "./dom.js";
 
 const HEIGHT = 240;
-const MARGIN = { left: 50, right: 14, top: 24, bottom: 38 };
+const MARGIN = { left: 50, right: 22, top: 24, bottom: 38 };
 
 // An axis over `values`. One that it cannot hold, such as infinity, is drawn at the edge.
 function scale(axis, values, from, to, wanted) {
@@ -25,18 +25,7 @@ function scale(axis, values, from, to, wanted) {
   };
 }
 
-function marks({ kind, tone, points, width = 1 }, x, y) {
-  if (kind === "bars") {
-    return points.map(([from, value]) =>
-      svg("rect", {
-        class: `bar ${tone}`,
-        x: x.at(from),
-        width: Math.max(1, x.at(from + width) - x.at(from) - 1),
-        y: y.at(value),
-        height: y.at(0) - y.at(value),
-      }),
-    );
-  }
+function marks({ kind, tone, points }, x, y) {
   const r = points.length > 20 ? 2.5 : 4;
   const dot = ([a, b]) =>
     svg("circle", { class: `dot ${tone}`, cx: x.at(a), cy: y.at(b), r }, svg("title", {}, y.text(b)));
@@ -50,9 +39,8 @@ function marks({ kind, tone, points, width = 1 }, x, y) {
 function draw({ series, rules = [], bands = [], ...axes }, width) {
   const [left, right] = [MARGIN.left, width - MARGIN.right];
   const [top, bottom] = [MARGIN.top, HEIGHT - MARGIN.bottom];
-  const ends = ({ kind, points, width = 1 }) => points.map(([a]) => (kind === "bars" ? a + width : a));
   const heights = series.flatMap(({ points }) => points.map(([, b]) => b));
-  const x = scale(axes.x, series.flatMap(ends), left, right, width / 70);
+  const x = scale(axes.x, series.flatMap(({ points }) => points.map(([a]) => a)), left, right, width / 70);
   const y = scale(axes.y, heights.concat(rules.map((rule) => rule.y)), bottom, top, 5);
   const across = (value, style) =>
     svg("line", { class: style, x1: left, x2: right, y1: y.at(value), y2: y.at(value) });
@@ -60,7 +48,7 @@ function draw({ series, rules = [], bands = [], ...axes }, width) {
     svg("text", { x: a, y: b, "text-anchor": anchor, class: style }, words);
   const band = ({ from, to, tone }) => {
     const size = { width: Math.max(2, x.at(to) - x.at(from)), height: bottom - top };
-    return svg("rect", { class: `band ${tone}`, x: x.at(from), y: top, ...size });
+    return svg("rect", { class: `band ${tone} ${from === to ? "instant" : ""}`, x: x.at(from), y: top, ...size });
   };
   return svg(
     "svg",
@@ -79,7 +67,7 @@ function draw({ series, rules = [], bands = [], ...axes }, width) {
 }
 
 // spec: { x, y: { label, log?, whole?, from?, to?, format? },
-//         series: [{ name, tone, kind: "line" | "dots" | "dotted-line" | "bars", points, width? }],
+//         series: [{ name, tone, kind: "line" | "dots" | "dotted-line", points }],
 //         rules?: [{ y, label, tone }], bands?: [{ from, to, name, tone }] }
 export function plot(spec) {
   const canvas = h("div", {}, draw(spec, 560));

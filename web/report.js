@@ -30,9 +30,14 @@ function promises(runs) {
     const share = (n) => (runs.length > 1 ? ` in ${number(n)} of ${count(runs.length, "run")}` : "");
     const untested = badge("plain", "not put to the test");
     const result = broken ? badge("bad", `broken${share(broken)}`) : held ? badge("good", `held${share(held)}`) : untested;
-    return [result, PROMISES[key] ?? `Also: ${words(key)}`];
+    return [result, PROMISES[key] ?? words(key)];
   };
-  return card("The promises", table(["Result", "Promise"], [...keys].map(row)));
+  const rows = [...keys].map(row);
+  const five = rows.splice(0, Object.keys(PROMISES).length);
+  return h("div", { class: "halves" },
+    card("The five promises", table(["Result", "Promise"], five)),
+    rows.length > 0 && card("Also checked", h("div", { class: "tall" }, table(["Result", "Check"], rows))),
+  );
 }
 
 function totals(runs) {
@@ -51,8 +56,7 @@ function totals(runs) {
   );
 }
 
-function timelines({ timeline, faults, cheaters }, suffix) {
-  if (!timeline.length) return null;
+function timelines({ timeline, faults, cheaters }) {
   const points = (of) => timeline.map((second, at) => [at, of(second)]);
   const until = (fault) => Math.min(timeline.length, fault.at_s + (fault.for_s ?? Infinity));
   const verdicts = cheaters.flatMap((cheater) => cheater.flagged_at_s ?? []);
@@ -72,9 +76,22 @@ function timelines({ timeline, faults, cheaters }, suffix) {
     line(key, tone, (second) => second[key]),
   );
   return h("div", { class: "halves" },
-    card(`Requests${suffix}`, plot({ ...shared, y: { label: "requests a second", whole: true }, series: requests })),
-    card(`Waits${suffix}`,
+    card("Requests", plot({ ...shared, y: { label: "requests a second", whole: true }, series: requests })),
+    card("Waits",
       plot({ ...shared, y: { label: "ms; a failed request is off the top", log: true }, series: [waits("p50", "calm"), waits("p99", "warn")] })),
+  );
+}
+
+// The simulator keeps no timeline, so its runs are compared instead.
+function byRun(runs) {
+  const dots = (name, tone, of) => ({ name, tone, kind: "dots", points: runs.map((run, i) => [i + 1, of(run)]) });
+  const x = { label: "run", whole: true };
+  const wait = (name, tone) => dots(name, tone, (run) => run.latency_ms[name]);
+  const share = (name, tone, of) => dots(name, tone, ({ requests }) => (100 * of(requests)) / (requests.sent || 1));
+  const shares = [share("unverified", "warn", (n) => n.unverified), share("failed", "bad", (n) => n.sent - n.answered)];
+  return h("div", { class: "halves" },
+    card("Requests", plot({ x, y: { label: "% of those sent" }, series: shares })),
+    card("Waits", plot({ x, y: { label: "ms, in virtual time" }, series: [wait("p50", "calm"), wait("p99", "warn")] })),
   );
 }
 
@@ -132,7 +149,7 @@ function page({ title, report }) {
       : banner("good", "Every promise that was put to the test held", note(title)),
     totals(runs),
     promises(runs),
-    timelines(detailed, suffix),
+    report.runs ? byRun(runs) : timelines(report),
     cheaters(runs),
     faults(detailed, suffix),
     costs(detailed, suffix),

@@ -36,7 +36,7 @@ function driftPlot(summary) {
   const exhibits = steps.map((step, i) => [history.length + i + 1, step.drift]);
   const log = steps.some((step) => step.drift > 8);
   return plot({
-    x: { label: "checked hops: the latest clean ones, then the evidence", whole: true },
+    x: { label: "latest clean hops, then the evidence", whole: true },
     y: { label: "drift, as a multiple of the noise bound", log },
     series: [
       { name: "clean hops", tone: "calm", kind: "dots", points: history.map((drift, i) => [i + 1, drift]) },
@@ -55,7 +55,7 @@ function evidencePlot(summary) {
     x: { label: isHit(summary) ? "wrong results found" : "test inputs", whole: true },
     y: { label: "odds against honest noise (e-value)", whole: true, format: (n) => powerOfTen(Math.round(n)) },
     series: [{ tone: "bad", kind: "dotted-line", points }],
-    rules: [{ y: summary.log10_threshold, label: "needed for a verdict", tone: "warn" }],
+    rules: [{ y: summary.log10_threshold, label: "threshold", tone: "warn" }],
   });
 }
 
@@ -110,8 +110,10 @@ export async function verdict(_signal, index) {
       p("It gets no more work, and every answer that went through it is tainted."), note(record)),
     card("How sure is this?", certainty(summary)),
     h("div", { class: "halves" },
-      card("Its drift against its baseline and the bound", driftPlot(summary)),
-      card("The evidence, growing to the verdict", evidencePlot(summary))),
+      card("Its drift against its baseline and the bound", driftPlot(summary),
+        note("Drift is how far a result is from the exact one. A baseline starts from a default and is learned from clean hops.")),
+      card("The evidence, growing to the verdict", evidencePlot(summary),
+        isHit(summary) && note("However strong the odds, a verdict takes at least three, so that a stray glitch leads to nothing."))),
     hopsAround(summary),
     recheck(index, summary),
   ];

@@ -37,10 +37,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
     let scenario = Arc::new(Scenario { seed: args.seed.unwrap_or(scenario.seed), ..scenario });
-    // Better to learn of a bad path now than after the run.
-    if let Some(folder) = args.report.as_ref().and_then(|path| path.parent()) {
-        fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-    }
+    args.report.as_deref().map(make_folder_for).transpose()?;
     let scratch = tempfile::Builder::new().prefix("hearthmesh-drill-").tempdir()?;
     let dir = args.dir.as_deref().unwrap_or(scratch.path());
     if dir.join("pool.toml").exists() {
@@ -66,6 +63,12 @@ pub fn conclude(report: &Report, path: Option<&Path>) -> Result<Outcome> {
     path.map(|path| write_report(path, "A drill, on real processes", report)).transpose()?;
     say(drill::summarise(report));
     Ok(if report.passed() { Outcome::Fine } else { Outcome::Failed })
+}
+
+/// Better to learn of a bad path before a long run than after it.
+pub fn make_folder_for(file: &Path) -> Result<()> {
+    let Some(folder) = file.parent() else { return Ok(()) };
+    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))
 }
 
 /// Writes a report as JSON and, unless that went to a pipe or the like, as a page beside it.

@@ -13,7 +13,8 @@ pub struct Args {
     #[command(flatten)]
     pub node: TrustedArgs,
     /// How long users can look up their receipts
-    #[arg(long, default_value_t = 3600)]
+    #[arg(long, env = "HEARTHMESH_RETENTION_S", default_value_t = 3600)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     retention_s: u64,
     /// Threads for requests; one costs the least for each
     #[arg(long, default_value_t = 1)]

@@ -1,15 +1,18 @@
 //! `simulate`: a scenario in virtual time.
 
-use std::{fs::File, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use hearthmesh_lab::{
     progress::{Progress, say},
     scenario::Scenario,
     simulate::{self, Run, Scores, Settings, Stock},
 };
 
-use super::{Outcome, drill::write_report};
+use super::{
+    Outcome,
+    drill::{make_folder_for, write_report},
+};
 
 /// Runs whose lines are printed even if they passed.
 const RUNS_SHOWN: usize = 10;
@@ -21,7 +24,7 @@ pub struct Args {
     /// How many runs, each with other secrets
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
-    /// Where to write the report, as JSON
+    /// Where to write the report, as JSON; a page with plots goes beside it
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
     /// The seed of the first run's secrets; later runs count up from it [default: random]
@@ -42,10 +45,7 @@ enum ScoresArg {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let (scenario, count) = (Scenario::load(&args.scenario)?, args.runs as usize);
-    if let Some(path) = &args.report {
-        // Better to find out now than after a long run.
-        File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    args.report.as_deref().map(make_folder_for).transpose()?;
     let scores = match args.scores {
         Some(ScoresArg::Real) => Scores::Real,
         Some(ScoresArg::Pooled) => Scores::Pooled,
@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     });
     drop(progress);
     if let Some(path) = &args.report {
-        let title = format!("Simulation of {}", args.scenario.display());
+        let title = format!("A simulation of {}, with {scores} scores", args.scenario.display());
         write_report(path, &title, &serde_json::json!({ "runs": runs }))?;
     }
 

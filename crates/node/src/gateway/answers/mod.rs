@@ -147,12 +147,7 @@ impl AnswerBook {
 
     /// Every answer below `serial` is settled, and so stays `audited` through a crash.
     pub fn settled_below(&self, serial: u64) {
-        self.pages.lock().decide_below(serial, State::Settled);
-    }
-
-    /// The lease or the last auditor is lost: every unsettled answer is `unverified` from now on.
-    pub fn abandon_unsettled(&self) {
-        self.pages.lock().decide_below(u64::MAX, State::Unverified);
+        self.pages.lock().settle_below(serial);
     }
 
     /// Saves and tidies the book, for ever.

@@ -46,7 +46,7 @@ pub struct Pages {
     pages: VecDeque<Page>,
     next_serial: u64,
     /// No answer below this is unsettled.
-    decided_below: u64,
+    settled_below: u64,
     unsaved_rows: Vec<Stub>,
     /// How many taints there have been.
     pub taints: u64,
@@ -95,11 +95,13 @@ impl Pages {
         });
     }
 
-    /// Gives every unsettled answer below `serial` its `outcome`.
-    pub fn decide_below(&mut self, serial: u64, outcome: State) {
-        let serials = self.decided_below..serial.min(self.next_serial);
-        self.decided_below = serials.end.max(serials.start);
-        self.change(serials, |state| if state == State::Unsettled { outcome } else { state });
+    pub fn settle_below(&mut self, serial: u64) {
+        let serials = self.settled_below..serial.min(self.next_serial);
+        self.settled_below = serials.end.max(serials.start);
+        self.change(
+            serials,
+            |state| if state == State::Unsettled { State::Settled } else { state },
+        );
     }
 
     fn change(&mut self, serials: Range<u64>, step: impl Fn(State) -> State) {

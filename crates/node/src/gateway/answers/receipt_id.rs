@@ -2,7 +2,7 @@
 //!
 //! An id is the answer's [`Stub`], encrypted and authenticated under a key that all gateways
 //! share. So any gateway, even one with an empty disk, knows whose answer it was, how old it is and
-//! whom it went through; and the user learns nothing, not even how many answers came between two.
+//! whom it went through; and the user cannot tell how many answers came between two.
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};

@@ -31,7 +31,7 @@ pub trait Core: Send + Sync + 'static {
     async fn submit(&self, report: Report) -> Result<(), Unavailable>;
 
     /// Has the gateway with this index run [`Api::reply`](super::Api::reply) on `question`.
-    async fn ask_gateway(&self, gateway: u16, question: Bytes) -> Option<Bytes>;
+    async fn ask_gateway(&self, gateway: u16, question: Bytes, limit: Duration) -> Option<Bytes>;
 
     /// The latest that it has. Called for each request.
     fn roster(&self) -> Arc<Roster>;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_protocol::{decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::task::spawn_blocking;
 
 use super::{Api, CheckError, limits::FULL_CHECKS};
 use crate::{
@@ -15,8 +15,6 @@ use crate::{
 };
 
 pub const ANSWERS_PER_LIST: usize = 500;
-/// Enough for the other gateway to wait out two reads of the ledger.
-const MAX_WAIT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Question {
@@ -27,6 +25,17 @@ pub enum Question {
     Tainted(UserId, u64),
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
     Check(Stub),
+}
+
+impl Question {
+    fn max_wait(self) -> Duration {
+        match self {
+            // Enough for the other gateway to wait out two reads of the ledger,
+            Self::Status(_) => Duration::from_secs(4),
+            // and also to scan its book, or to finish the answer's own audits.
+            Self::Tainted(..) | Self::Check(_) => Duration::from_secs(8),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,7 +92,7 @@ impl Api {
         let reply = if gateway == self.book.gateway() {
             self.reply(encode(&what)).await
         } else {
-            timeout(MAX_WAIT, self.core.ask_gateway(gateway, encode(&what))).await.ok()??
+            self.core.ask_gateway(gateway, encode(&what), what.max_wait()).await?
         };
         decode(&reply).ok()
     }

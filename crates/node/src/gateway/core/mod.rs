@@ -46,7 +46,6 @@ use super::{
 };
 use crate::{Trusted, operator::UserId};
 
-const ASK_GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full check waits this long for the answer's own audits to finish.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -201,9 +200,9 @@ impl Core for Gateway {
         self.save_report(report).await
     }
 
-    async fn ask_gateway(&self, gateway: u16, question: Bytes) -> Option<Bytes> {
+    async fn ask_gateway(&self, gateway: u16, question: Bytes, limit: Duration) -> Option<Bytes> {
         let peer = self.gateways.get(usize::from(gateway))?;
-        peer.call(encode(&ToGateway::Question(question)), ASK_GATEWAY_TIMEOUT).await
+        peer.call(encode(&ToGateway::Question(question)), limit).await
     }
 
     fn roster(&self) -> Arc<Roster> {

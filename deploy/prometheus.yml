@@ -1,0 +1,23 @@
+# Put your own hosts here, and the output of `hearthmesh token prometheus --operator` in the file
+# `hearthmesh.token` beside this one.
+
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: hearthmesh-gateway
+    scheme: https
+    authorization: { credentials_file: hearthmesh.token }
+    static_configs:
+      - targets: [g0.example.org:8100, g1.example.org:8100]
+  - job_name: hearthmesh-auditor
+    authorization: { credentials_file: hearthmesh.token }
+    static_configs:
+      - targets: [a0.example.org:8200, a1.example.org:8200]
+  - job_name: hearthmesh-verifier
+    authorization: { credentials_file: hearthmesh.token }
+    static_configs:
+      - targets: [v0.example.org:8300, v1.example.org:8300, v2.example.org:8300, v3.example.org:8300, v4.example.org:8300]
