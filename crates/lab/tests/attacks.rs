@@ -3,13 +3,17 @@
 use std::sync::LazyLock;
 
 use hearthmesh_lab::{
-    attack::{Tamperer, Target},
+    attack::{
+        Tamperer, Target,
+        search::{Effort, Findings, Start, trial},
+    },
     inputs::{Inputs, answer_error},
     scenario::{Attack, InputKind},
 };
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, StandIn};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 
 static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, 256));
 static INPUTS: LazyLock<Inputs> = LazyLock::new(|| Inputs::new(&MODEL));
@@ -151,5 +155,35 @@ fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
         }
         println!("{kind:?}: right answers up to {most}, wrong ones from {least}");
         assert!(most < 0.6 && least > 1.0, "{kind:?}");
+    }
+}
+
+#[test]
+fn steered_roundings_break_an_estimate_alone_but_not_the_bound() {
+    let block = StandIn::new(MODEL.weights(0).clone());
+    let trials =
+        (0..360).into_par_iter().map(|seed| trial(&block, seed, Effort { rounds: 3, tries: 64 }));
+    let findings = trials.reduce(Findings::default, Findings::merge);
+    assert!(findings.drift() < 0.9, "{findings:?}");
+    for attack in [(Class::Fp32, Start::SteeredSums), (Class::Bf16, Start::SteeredInput)] {
+        assert!(findings.0[&attack].by_estimate > 1.0, "{:?}", findings.0[&attack]);
+    }
+}
+
+/// A row that the first pass leaves in doubt costs fifty times as much.
+#[test]
+fn the_first_pass_clears_nearly_all_honest_rows_of_every_kind() {
+    let (block, rng) = (StandIn::new(MODEL.weights(0).clone()), &mut ChaCha8Rng::seed_from_u64(1));
+    for kind in KINDS {
+        let doubtful = Class::ALL.map(|class| {
+            let hops = (0..100).map(|seed| {
+                let x = INPUTS.make(kind, 10, seed);
+                block.doubtful_rows(&x, &block.run(&x, &Arithmetic::draw(class, rng)), class).len()
+            });
+            hops.sum::<usize>()
+        });
+        println!("{kind:?}: of 1,000 rows in each class, {doubtful:?} are doubtful");
+        let most = if kind == InputKind::Crafted { 250 } else { 25 };
+        assert!(doubtful.iter().sum::<usize>() < most, "{kind:?}");
     }
 }

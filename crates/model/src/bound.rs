@@ -15,6 +15,9 @@ pub(crate) const SINGLE_VALUE_SHARE: f32 = 0.5;
 /// The share of the allowance that is kept, beside steered roundings, for all the others.
 const UNSTEERED_SHARE: f32 = 0.45;
 
+/// The shared rounding is not worth taking out unless it explains this much of the squared error.
+const SHARED_AT_LEAST: f32 = 0.05;
+
 /// Steps toward the direction that shows an error to be furthest out of reach, and their length.
 const REFINEMENTS: usize = 2;
 const REFINEMENT_RATE: f32 = 0.4;
@@ -98,7 +101,7 @@ impl RowBound {
 
     /// The drift of `y`, as a multiple of this bound.
     pub fn drift(&self, y: &[f32]) -> f32 {
-        self.least(y, |envelope, errors| Tests::of(errors).drift().min(envelope.steered(errors)))
+        self.least(y, Envelope::drift)
     }
 
     /// What the drift would be if roundings could not be lined up. Never less than the drift.
@@ -133,14 +136,18 @@ impl Envelope {
         scaled.collect()
     }
 
-    /// The drift of `errors` taken as the shared rounding plus lined-up ones. May be NaN.
-    fn steered(&self, errors: &[f32]) -> f32 {
+    fn drift(&self, errors: &[f32]) -> f32 {
+        let drift = self.out_of_reach(errors);
         let shared: Vec<f32> = self.shared.iter().zip(&self.scales).map(|(a, b)| a * b).collect();
         // The multiple for which its own square and the rest's add up to least.
         let multiple = lanes::dot(errors, &shared) / (1.0 + lanes::dot(&shared, &shared));
+        let explained = multiple * multiple * lanes::dot(&shared, &shared);
+        if explained < SHARED_AT_LEAST * lanes::dot(errors, errors) {
+            return drift;
+        }
         let rest: Vec<f32> = errors.iter().zip(&shared).map(|(e, s)| e - multiple * s).collect();
         let of_rest = self.out_of_reach(&rest);
-        (multiple * multiple + of_rest * of_rest).sqrt()
+        drift.min((multiple * multiple + of_rest * of_rest).sqrt())
     }
 
     /// How many times further `errors` go than lined-up roundings can, at most their [`Tests`].

@@ -1,5 +1,9 @@
 //! Number formats, emulated inside `f32` without branches so that loops over them vectorise.
 
+use multiversion::multiversion;
+
+use crate::Element;
+
 /// A binary floating-point format that `f32` can hold exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Format {
@@ -11,6 +15,7 @@ pub(crate) enum Format {
 
 const F16_MAX: f32 = 65504.0;
 const F16_MIN_NORMAL: f32 = 1.0 / 16384.0;
+const F16_SMALLEST: f32 = F16_MIN_NORMAL / 1024.0;
 const EXPONENT_BITS: u32 = 0x7f80_0000;
 
 impl Format {
@@ -80,21 +85,102 @@ impl Format {
     }
 }
 
+/// The narrowest element that holds every one of `values` exactly.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(crate) fn narrowest(values: &[f32]) -> Element {
+    // No early exit, so that these loops vectorise.
+    let fits_f16 = |value: &f32| from_f16(to_f16(*value)).to_bits() == value.to_bits();
+    if values.iter().fold(0, |bits, value| bits | value.to_bits()) & 0xffff == 0 {
+        Element::Bf16
+    } else if values.iter().fold(true, |fit, value| fit & fits_f16(value)) {
+        Element::F16
+    } else {
+        Element::F32
+    }
+}
+
+/// `values` as little-endian `element`s, rounded to nearest.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(crate) fn encode(values: &[f32], element: Element) -> Vec<u8> {
+    let mut bytes = vec![0; values.len() * element.size()];
+    let to_bf16 = |value: f32| (Format::Bf16.round(value).to_bits() >> 16) as u16;
+    match element {
+        Element::F32 => convert(values, bytes.as_chunks_mut().0, f32::to_le_bytes),
+        Element::F16 => convert(values, bytes.as_chunks_mut().0, |v| to_f16(v).to_le_bytes()),
+        Element::Bf16 => convert(values, bytes.as_chunks_mut().0, |v| to_bf16(v).to_le_bytes()),
+    }
+    bytes
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(crate) fn decode(bytes: &[u8], element: Element) -> Vec<f32> {
+    let mut values = vec![0.0; bytes.len() / element.size()];
+    let from_bf16 = |bytes| f32::from_bits(u32::from(u16::from_le_bytes(bytes)) << 16);
+    match element {
+        Element::F32 => convert(bytes.as_chunks().0, &mut values, f32::from_le_bytes),
+        Element::F16 => {
+            convert(bytes.as_chunks().0, &mut values, |b| from_f16(u16::from_le_bytes(b)))
+        }
+        Element::Bf16 => convert(bytes.as_chunks().0, &mut values, from_bf16),
+    }
+    values
+}
+
+#[inline(always)]
+fn convert<A: Copy, B>(from: &[A], to: &mut [B], each: impl Fn(A) -> B) {
+    for (to, from) in to.iter_mut().zip(from) {
+        *to = each(*from);
+    }
+}
+
+#[inline(always)]
+fn to_f16(value: f32) -> u16 {
+    let size = Format::F16.round(value).abs();
+    // A denormal's bits are those of its sum with the smallest normal, less that one's.
+    let (normal, less) =
+        if size < F16_MIN_NORMAL { (size + F16_MIN_NORMAL, 113) } else { (size, 112) };
+    let bits = ((normal.to_bits() >> 13) - (less << 10)).min(0x7c00);
+    (if value.is_nan() { 0x7e00 } else { bits } | value.to_bits() >> 16 & 0x8000) as u16
+}
+
+#[inline(always)]
+fn from_f16(bits: u16) -> f32 {
+    let (sign, size) = (u32::from(bits & 0x8000) << 16, u32::from(bits & 0x7fff));
+    let size = match size {
+        ..0x400 => (size as i32 as f32 * F16_SMALLEST).to_bits(),
+        0x400..0x7c00 => (size << 13) + (112 << 23),
+        _ => size << 13 | EXPONENT_BITS,
+    };
+    f32::from_bits(sign | size)
+}
+
 #[cfg(test)]
 mod tests {
     use half::{bf16, f16};
 
-    use super::Format;
+    use super::*;
 
     #[test]
-    fn rounding_matches_the_half_crate_on_ties_denormals_and_overflow() {
-        for high in 0..=u32::MAX >> 12 {
-            for low in [0, 1, 0xfff] {
-                let value = f32::from_bits(high << 12 | low);
-                let same = |a: f32, b: f32| a.to_bits() == b.to_bits() || a.is_nan() && b.is_nan();
-                assert!(same(Format::F16.round(value), f16::from_f32(value).to_f32()), "{value}");
-                assert!(same(Format::Bf16.round(value), bf16::from_f32(value).to_f32()), "{value}");
+    fn conversions_match_the_half_crate_on_ties_denormals_and_overflow() {
+        let patterns =
+            (0..=u32::MAX >> 12).flat_map(|high| [0, 1, 0xfff].map(|low| high << 12 | low));
+        let values: Vec<f32> = patterns.map(f32::from_bits).collect();
+        let same = |a: f32, b: f32| a.to_bits() == b.to_bits() || a.is_nan() && b.is_nan();
+        let check = |format: Format, element, expected: fn(f32) -> f32| {
+            let stored = decode(&encode(&values, element), element);
+            for (value, stored) in values.iter().zip(stored) {
+                assert!(same(format.round(*value), expected(*value)), "{value}");
+                assert!(same(stored, expected(*value)), "{value}");
             }
-        }
+        };
+        check(Format::F16, Element::F16, |value| f16::from_f32(value).to_f32());
+        check(Format::Bf16, Element::Bf16, |value| bf16::from_f32(value).to_f32());
+        check(Format::F32, Element::F32, |value| value);
+        assert_eq!(encode(&[-1.5, 6e-8], Element::F16), [0, 0xbe, 1, 0]);
+        let narrowest_of = |value| narrowest(&[0.0, value]);
+        assert_eq!(
+            [2049.0, 257.0, 256.0].map(narrowest_of),
+            [Element::F32, Element::F16, Element::Bf16]
+        );
     }
 }

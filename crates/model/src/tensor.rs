@@ -5,8 +5,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use half::{bf16, f16};
+
 use serde::{Deserialize, Serialize};
+
+use crate::format::{decode, encode, narrowest};
 
 /// The values do not fill whole rows.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -129,38 +131,18 @@ impl Tensor {
 
     /// Stores `matrix` in the narrowest element that loses nothing.
     pub fn pack(matrix: &Matrix) -> Self {
-        let values = matrix.values();
-        let fits_f16 = |v: &f32| f16::from_f32(*v).to_f32().to_bits() == v.to_bits();
-        let element = if values.iter().all(|v| v.to_bits() & 0xffff == 0) {
-            Element::Bf16
-        } else if values.iter().all(fits_f16) {
-            Element::F16
-        } else {
-            Element::F32
-        };
-        Self::round(matrix, element)
+        Self::round(matrix, narrowest(matrix.values()))
     }
 
     /// Stores `matrix` as `element`, rounding to nearest.
     pub fn round(matrix: &Matrix, element: Element) -> Self {
-        let values = matrix.values().iter();
-        let bytes: Vec<u8> = match element {
-            Element::F32 => values.flat_map(|v| v.to_le_bytes()).collect(),
-            Element::F16 => values.flat_map(|v| f16::from_f32(*v).to_le_bytes()).collect(),
-            Element::Bf16 => values.flat_map(|v| bf16::from_f32(*v).to_le_bytes()).collect(),
-        };
-        Self { element, width: matrix.width() as u32, bytes: bytes.into() }
+        let bytes = encode(matrix.values(), element).into();
+        Self { element, width: matrix.width() as u32, bytes }
     }
 
     /// The values, exactly.
     pub fn unpack(&self) -> Matrix {
-        let (pairs, quads) = (self.bytes.as_chunks::<2>().0, self.bytes.as_chunks::<4>().0);
-        let values = match self.element {
-            Element::F32 => quads.iter().map(|b| f32::from_le_bytes(*b)).collect(),
-            Element::F16 => pairs.iter().map(|b| f16::from_le_bytes(*b).to_f32()).collect(),
-            Element::Bf16 => pairs.iter().map(|b| bf16::from_le_bytes(*b).to_f32()).collect(),
-        };
-        Matrix { width: self.width(), values }
+        Matrix { width: self.width(), values: decode(&self.bytes, self.element) }
     }
 
     /// Whether no value is NaN or infinite.

@@ -84,3 +84,20 @@ pub(super) fn sigmoid(g: f32) -> f32 {
     let power = f32::from_bits(shifted.to_bits().wrapping_add(127) << 23);
     1.0 / series.mul_add(power, 1.0)
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::stand_in::exact;
+
+    #[test]
+    fn both_sigmoids_are_as_exact_as_the_first_pass_assumes() {
+        for step in -800_000..800_000 {
+            let g = step as f32 * 1e-4;
+            let sigmoid = 1.0 / (1.0 + f64::from(-g).exp());
+            assert!(
+                (f64::from(super::sigmoid(g)) / sigmoid - 1.0).abs() < 4.0 / f64::from(1 << 24)
+            );
+            assert!((exact::sigmoid(g.into()) / sigmoid - 1.0).abs() < 1e-13);
+        }
+    }
+}

@@ -4,6 +4,8 @@
 //! column's norms predict. Invariant: the result is continuous in the row's values, so a first pass
 //! that knows them to a fraction of the bound knows the bound too.
 
+use itertools::izip;
+
 use super::Weights;
 use crate::{Class, format::Format, lanes};
 
@@ -76,9 +78,12 @@ pub(super) struct Estimator<'a> {
 }
 
 /// The variance of a stored dot product, per square of the sum and per sum of squared terms.
+#[derive(Clone, Copy)]
 struct SumNoise {
     of_sum: f32,
     of_terms: f32,
+    /// Whatever their size.
+    least: f32,
 }
 
 impl Trace {
@@ -124,19 +129,25 @@ impl<'a> Estimator<'a> {
             ratio * ratio
         };
         let stored = relative(class.stored());
+        let denormal = class.stored().denormal_below() / (DEVIATION * 3f32.sqrt());
+        let denormal = denormal * denormal;
         // In a random order, the partial sum after a share t of the terms has a mean square of
         // t² times the squared sum plus t(1 - t) times the sum of squares.
         let sum_noise = |terms: usize| {
             let additions = relative(class.running_sum()) * terms as f32 / TYPICAL_BLOCK;
             let inside_blocks = relative(Format::F32) * TYPICAL_BLOCK / 2.0;
-            SumNoise { of_sum: stored + additions / 3.0, of_terms: additions / 6.0 + inside_blocks }
+            SumNoise {
+                of_sum: stored + additions / 3.0,
+                of_terms: additions / 6.0 + inside_blocks,
+                least: denormal * (1.0 + additions),
+            }
         };
-        let denormal = class.stored().denormal_below() / (DEVIATION * 3f32.sqrt());
+
         Self {
             norms,
             class,
             stored,
-            denormal: denormal * denormal,
+            denormal,
             first: sum_noise(norms.input_shares.len()),
             second: sum_noise(norms.down_rows.len()),
         }
@@ -157,59 +168,55 @@ impl<'a> Estimator<'a> {
         let shared = self.branch_variance(trace, &mut estimate.unit_variances);
         let width = trace.x.len();
         estimate.scales.resize(width, 0.0);
-        let (branch, shares) = (&trace.branch[..width], &self.norms.output_shares[..width]);
-        let scales = &mut estimate.scales[..width];
-
+        let Self { norms, stored, second, .. } = *self;
         let root = (width as f32).sqrt();
         let (per_deviation, stored_root) = (self.limit_per_deviation() * root, self.stored.sqrt());
 
-        for c in 0..width {
-            let (d, y) = (branch[c], (trace.x[c] + branch[c]).abs());
+        let values = izip!(&mut estimate.scales, &trace.x, &trace.branch, &norms.output_shares);
+        for (scale, x, d, share) in values {
+            let y = (x + d).abs();
             // Where squaring y would overflow, its rounding is all that matters.
             let squarable = if y < 1e18 { y } else { 0.0 };
-            let variance = shares[c] * shared
-                + self.second.of_sum * d * d
-                + (self.stored * squarable * squarable + self.denormal);
+            let variance = share * shared
+                + second.of_sum * d * d
+                + (stored * squarable * squarable + second.least);
             let (deviation, least) = (variance.sqrt(), stored_root * y);
             let deviation = if deviation > least { deviation } else { least };
-            scales[c] = 1.0 / (per_deviation * deviation + SMALLEST_LIMIT * root);
+            *scale = 1.0 / (per_deviation * deviation + SMALLEST_LIMIT * root);
         }
     }
 
     /// The variance that the hidden units hand to the branch, summed over its values.
     #[inline(always)]
     fn branch_variance(&self, trace: &Trace, variances: &mut Vec<f32>) -> f32 {
-        let Self { norms, stored, denormal, first, second, .. } = self;
+        let Self { norms, stored, denormal, first, second, .. } = *self;
         let normaliser = trace.normaliser as f32;
         let n_square = lanes::sum(&trace.x, &norms.input_shares, |x, share| {
             (x * normaliser) * (x * normaliser) * share
         });
         let per_weight = (1.0 + first.of_terms) * n_square + denormal;
 
-        let hidden = trace.h.len();
-        variances.resize(hidden, 0.0);
-        let variances = &mut variances[..hidden];
-        let [g, u, sigmoid, gate_norms, up_norms, down_norms] = [
-            &trace.g,
-            &trace.u,
-            &trace.sigmoid,
+        variances.resize(trace.h.len(), 0.0);
+        let values = izip!(&trace.g, &trace.u, &trace.sigmoid);
+        let units = izip!(
+            &mut *variances,
+            values,
             &norms.gate_columns,
             &norms.up_columns,
-            &norms.down_rows,
-        ]
-        .map(|values| &values[..hidden]);
-        for j in 0..hidden {
-            let (g, u, h) = (g[j], u[j], trace.h[j]);
-            let (by_g, by_u) = slopes(g, u, sigmoid[j]);
-            let of_g = per_weight * gate_norms[j] + first.of_sum * g * g + denormal;
-            let of_u = per_weight * up_norms[j] + first.of_sum * u * u + denormal;
+            &norms.down_rows
+        );
+        for (variance, (&g, &u, &sigmoid), gate_norm, up_norm, down_norm) in units {
+            let (by_g, by_u) = slopes(g, u, sigmoid);
+            let h = by_u * u;
+            let of_g = per_weight * gate_norm + first.of_sum * g * g + first.least;
+            let of_u = per_weight * up_norm + first.of_sum * u * u + first.least;
             let own = (stored + 1.0) * h * h + denormal * (u * u + 1.0);
-            variances[j] = (by_g * by_g * of_g + by_u * by_u * of_u + own) * down_norms[j];
+            *variance = (by_g * by_g * of_g + by_u * by_u * of_u + own) * down_norm;
         }
 
         let total = lanes::sum(variances, variances, |variance, _| variance);
         let largest_few = lanes::dot(variances, variances) / total.max(f32::MIN_POSITIVE);
-        let terms = lanes::sum(&trace.h, down_norms, |h, norm| h * h * norm);
+        let terms = lanes::sum(&trace.h, &norms.down_rows, |h, norm| h * h * norm);
         total + CONCENTRATION * largest_few + second.of_terms * terms
     }
 }

@@ -108,21 +108,25 @@ impl StandIn {
     fn row_bound(&self, x: &[f32], class: Class) -> RowBound {
         let mut stored = x.to_vec();
         class.round(&mut stored);
-        let mut envelopes = vec![self.envelope(&stored, class)];
-        // Where a square or their sum overflows, the normalised row is zero and so is the branch.
-        let squares = stored.iter().map(|x| f64::from(*x) * f64::from(*x));
-        if squares.clone().any(|square| square > f64::from(class.stored().largest()))
-            || squares.sum::<f64>() > 0.98 * f64::from(f32::MAX)
-        {
-            let reference = stored.iter().map(|x| f64::from(*x)).collect();
-            envelopes.push(Envelope { reference, ..envelopes[0].clone() });
-        }
         // A machine finer than its class takes the input as it comes.
-        if stored != x {
-            envelopes.push(self.envelope(x, class));
+        let inputs = if stored == x { vec![x] } else { vec![&stored, x] };
+        let mut envelopes = Vec::new();
+        for x in inputs {
+            let envelope = self.envelope(x, class);
+            let reference = x.iter().map(|x| f64::from(*x));
+            let vanished = branch_may_vanish(x, class)
+                .then(|| Envelope { reference: reference.collect(), ..envelope.clone() });
+            envelopes.extend([envelope].into_iter().chain(vanished));
         }
         RowBound { envelopes }
     }
+}
+
+/// Where a square or their sum overflows, the normalised row is zero and so is the branch.
+fn branch_may_vanish(x: &[f32], class: Class) -> bool {
+    let mut squares = x.iter().map(|x| f64::from(*x) * f64::from(*x));
+    squares.clone().sum::<f64>() > 0.98 * f64::from(f32::MAX)
+        || squares.any(|square| square > f64::from(class.stored().largest()))
 }
 
 impl Block for StandIn {

@@ -15,7 +15,7 @@ use super::{
 use crate::{Class, bound::Reach, format::Format};
 
 /// On top of a worst case that leaves out second-order effects.
-const HEADROOM: f64 = 1.25;
+const HEADROOM: f64 = 1.35;
 
 /// Deviations gained on each term of a running sum. The best of a million tries gains 4.9, and the
 /// best of the thousand or so values that a term can take in `f16` gains 3.2.
@@ -28,7 +28,8 @@ fn gain_per_term(class: Class) -> f64 {
 const HIDDEN_GAIN: f64 = 1.2;
 
 /// Unit roundoffs by which the normaliser may be off, with a factor of two to spare: rounding the
-/// squares, their mean, its sum with epsilon, the root and its reciprocal can add up to 3.5.
+/// squares, their mean, its sum with epsilon, the root and its reciprocal can add up to 3.5. Cutting
+/// `tf32` operands shrinks them all, which has much the same effect, by up to 3.
 const NORMALISER_ROUNDOFFS: f64 = 7.0;
 
 /// The roundings of one row that an attacker can steer.
@@ -89,7 +90,7 @@ impl Steerable {
         let stored = class.stored();
         let denormal_error = stored.roundoff() * f64::from(stored.denormal_below());
         let of_mean_square = denormal_error * trace.normaliser * trace.normaliser;
-        let share = NORMALISER_ROUNDOFFS * (stored.roundoff() + of_mean_square / 2.0);
+        let share = NORMALISER_ROUNDOFFS * (class.operand().roundoff() + of_mean_square / 2.0);
         let step: Vec<f32> = trace.normalised().iter().map(|n| n * share as f32).collect();
         self.slope.push(&step)
     }

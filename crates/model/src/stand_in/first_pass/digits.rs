@@ -5,6 +5,8 @@
 
 use std::ops::{Add, Mul};
 
+use itertools::izip;
+
 use super::kernel::{DEPTH, DIGIT_BIAS, Packed};
 use crate::{lanes, stand_in::WEIGHT_STEPS};
 
@@ -99,12 +101,11 @@ impl Digits {
 
     #[inline(always)]
     fn join<T: Float, const DIGITS: usize>(&self, sums: &[i32], factor: T, out: &mut [T]) {
-        let count = out.len();
-        let lines: [&[i32]; DIGITS] = std::array::from_fn(|i| &sums[i * self.columns..][..count]);
-        for (column, out) in out.iter_mut().enumerate() {
-            let mut total = T::from_i32(lines[0][column]);
-            for (digit, line) in lines.iter().enumerate().skip(1) {
-                total = total + T::from_i32(line[column]) * T::from_i32(1 << (8 * digit));
+        let line = |digit: usize| &sums[digit.min(DIGITS - 1) * self.columns..];
+        for (out, a, b, c, d) in izip!(out, line(0), line(1), line(2), line(3)) {
+            let mut total = T::from_i32(*a);
+            for (digit, sum) in (1..DIGITS).zip([b, c, d]) {
+                total = total + T::from_i32(*sum) * T::from_i32(1 << (8 * digit));
             }
             *out = total * factor;
         }

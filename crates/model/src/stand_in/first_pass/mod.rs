@@ -10,6 +10,7 @@ mod kernel;
 use std::cell::RefCell;
 
 use digits::{Digits, F32_ROUNDOFF, ROUNDINGS};
+use itertools::izip;
 use kernel::Packed;
 use multiversion::multiversion;
 
@@ -40,8 +41,8 @@ const TYPICAL_BRANCH: f32 = 0.8;
 /// Rows in flight: enough to hide the fetching of weights, few enough to stay in the second cache.
 const BATCH_ROWS: usize = 24;
 
-/// Roundoffs in `g * sigmoid(g) * u`: a test holds `sigmoid` to three.
-const ACTIVATION_ROUNDINGS: f32 = 5.0;
+/// Roundoffs in `g * sigmoid(g) * u`: a test holds `sigmoid` to four.
+const ACTIVATION_ROUNDINGS: f32 = 6.0;
 
 /// One stage's weights as bytes.
 pub(super) struct FirstPass {
@@ -198,37 +199,36 @@ impl Row {
     ) -> f32 {
         let Trace { x, normaliser, g, u, sigmoid: sigmoids, h, .. } = &mut self.trace;
         let count = pass.hidden;
-        let [g, u, sigmoids, h] = [g, u, sigmoids, h].map(|values| {
+        for values in [&mut *g, u, sigmoids, h] {
             values.resize(count, 0.0);
-            &mut values[..count]
-        });
+        }
         let mut roundings = 1.0;
         if let Some(fine) = fine {
             fine.resize(2 * count, 0.0);
             inputs.read(index, 0, *normaliser, fine);
-            let (fine_g, fine_u) = (&fine[..count], &fine[count..][..count]);
-            for j in 0..count {
-                let sigmoid = exact::sigmoid(fine_g[j]);
-                (g[j], u[j], sigmoids[j]) = (fine_g[j] as f32, fine_u[j] as f32, sigmoid as f32);
-                h[j] = (fine_g[j] * sigmoid * fine_u[j]) as f32;
+            let (fine_g, fine_u) = fine.split_at(count);
+            for (value, h, g, u) in izip!(&mut *sigmoids, &mut *h, fine_g, fine_u) {
+                let sigmoid = exact::sigmoid(*g);
+                (*value, *h) = (sigmoid as f32, (g * sigmoid * u) as f32);
             }
+            izip!(&mut *g, fine_g).for_each(|(g, fine)| *g = *fine as f32);
+            izip!(&mut *u, fine_u).for_each(|(u, fine)| *u = *fine as f32);
         } else {
             inputs.read(index, 0, *normaliser, g);
             inputs.read(index, count, *normaliser, u);
-            for j in 0..count {
-                sigmoids[j] = sigmoid(g[j]);
-                h[j] = g[j] * sigmoids[j] * u[j];
+            for (value, h, g, u) in izip!(&mut *sigmoids, &mut *h, &*g, &*u) {
+                *value = sigmoid(*g);
+                *h = g * *value * u;
             }
             roundings = ACTIVATION_ROUNDINGS;
             self.slack += ROUNDINGS * F32_ROUNDOFF * lanes::dot(x, x).sqrt() * *normaliser as f32;
         }
 
-        let steepness = |j: usize| {
-            let (by_g, by_u) = slopes(g[j], u[j], sigmoids[j]);
+        let steepness = izip!(&*g, &*u, &*sigmoids).map(|(g, u, sigmoid)| {
+            let (by_g, by_u) = slopes(*g, *u, *sigmoid);
             by_g * by_g + by_u * by_u
-        };
-        let steepest = (0..count).map(|j| steepness(j).to_bits()).fold(0, u32::max);
-        let steepest = f32::from_bits(steepest).sqrt();
+        });
+        let steepest = f32::from_bits(steepness.map(f32::to_bits).fold(0, u32::max)).sqrt();
         // Between the true g and u and ours, a slope changes by at most this times the distance.
         let curvature = 1.1 + lanes::largest_size(u) / 2.0;
         let (moved, size) = (self.slack * pass.gate_and_up_gain, lanes::dot(h, h).sqrt());
@@ -248,8 +248,7 @@ impl Row {
         errors: &mut [f32],
     ) -> bool {
         let (Trace { x, branch, .. }, scales) = (&self.trace, &estimate.scales);
-        let values = y.iter().zip(x).zip(branch).zip(scales);
-        for (error, (((y, x), branch), scale)) in errors.iter_mut().zip(values) {
+        for (error, y, x, branch, scale) in izip!(&mut *errors, y, x, branch, scales) {
             *error = ((y - x) - branch) * scale;
         }
         let seen = Tests::of(errors);
@@ -269,5 +268,44 @@ impl Row {
         forecast.output.row_mut(row).iter_mut().zip(outputs).for_each(|(to, from)| *to = from);
         let limits = bound::limits(&estimate.scales);
         forecast.limits.row_mut(row).iter_mut().zip(limits).for_each(|(to, from)| *to = from);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{Model, Slope};
+
+    #[test]
+    fn its_error_is_within_its_slack_even_when_aimed() {
+        let (model, mut rng) = (Model::generate(1, 256), StdRng::seed_from_u64(1));
+        let weights = model.weights(0);
+        let (pass, norms) = (FirstPass::new(weights).unwrap(), Norms::new(weights));
+        let mut closest: f64 = 0.0;
+        for trial in 0..400 {
+            // Whole steps of two digits, each then moved by almost half a step the worst way.
+            let step = 1.0 / 8192.0;
+            let mut x: Vec<f32> =
+                (0..256).map(|_| rng.random_range(-20000..20000) as f32 * step).collect();
+            let slope = Slope::at(weights, &x);
+            let worst = (0..4).fold(x.clone(), |aim, _| slope.pull(&slope.push(&aim)));
+            x.iter_mut().zip(worst).for_each(|(x, aim)| *x += 0.49 * step * aim.signum());
+            x[0] *= if trial % 4 == 3 { 1000.0 } else { 1.0 };
+
+            let class = [Class::Tf32, Class::Fp32][trial % 2];
+            pass.forecast(&norms, &Matrix::new(256, x.clone()).unwrap(), class);
+            let (branch, slack) = SCRATCH.with_borrow(|scratch| {
+                (scratch.rows[0].trace.branch.clone(), scratch.rows[0].slack)
+            });
+            let exact = exact::output(weights, &x).0;
+            let errors =
+                izip!(exact, &x, &branch).map(|(y, x, d)| y - f64::from(*x) - f64::from(*d));
+            let rounded = ROUNDINGS * F32_ROUNDOFF * lanes::dot(&branch, &branch).sqrt();
+            let most = f64::from(slack * pass.down_gain + rounded);
+            closest = closest.max(errors.map(|error| error * error).sum::<f64>().sqrt() / most);
+        }
+        assert!((0.05..1.0).contains(&closest), "{closest}");
     }
 }
