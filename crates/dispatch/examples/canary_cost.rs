@@ -23,13 +23,15 @@ fn main() {
     let (started, mut making_s, mut canaries, mut now_us) = (Instant::now(), 0.0, 0, 0);
     for _ in 0..REQUESTS {
         now_us += (1000.0 * rng.sample::<f64, _>(Exp1)) as u64;
-        if let Some(plan) = schedule.poll(now_us) {
+        let due = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
+        let alone = due.and_then(|due_us| schedule.poll(due_us));
+        let sighting = recent.note(&rng.random());
+        let ahead = schedule.handle_arrival(now_us, false, ROWS as u32, sighting);
+        for plan in alone.into_iter().chain(ahead) {
             let began = Instant::now();
             black_box(content.make(plan));
             (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
         }
-        let sighting = recent.note(&rng.random());
-        schedule.handle_arrival(now_us, ROWS as u32, sighting);
         content.observe(&input, sighting);
     }
     let each_us = |seconds: f64, count: u32| seconds * 1e6 / f64::from(count);

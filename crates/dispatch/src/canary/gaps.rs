@@ -3,11 +3,16 @@
 //! Invariant: at every moment a canary is `SHARE` times as likely as a live request, as far as the
 //! past tells. Then the past tells a volunteer nothing about which of the two has just come.
 //!
-//! After each trip, look up the `n` gaps that followed earlier trips at the same pace. The `k`-th
-//! longest is proposed with chance `SHARE / k`, and the proposal lapses if a live request comes
-//! first. If the coming gap is like those, it outlasts the `k`-th longest with chance
-//! `k / (n + 1)`. So each of the `n` is equally likely to be the gap before a canary, whatever
-//! their distribution. In a silence no canary is sent at all.
+//! Requests reach a gateway in *clumps*, back to back, with pauses between. After each trip, look
+//! up the `n` gaps that followed earlier trips at the same pace. A canary can play three parts:
+//! - **Alone**, between two pauses. The `k`-th longest gap is proposed with chance `SHARE / k`, and
+//!   lapses if a live request comes first. The coming gap outlasts it with chance `k / (n + 1)`, so
+//!   each of the `n` is equally likely to come before a canary, whatever their distribution.
+//! - **Joining** a clump. Each short gap is proposed with chance `SHARE / n`, and never lapses.
+//! - **Leading** a clump: it goes out just ahead of a live request that ends a pause.
+//!
+//! The last two keep their place in the order of requests however late a busy gateway's timers
+//! are. In a silence no canary is sent at all.
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -17,40 +22,77 @@ use super::{SHARE, ring::Ring};
 /// Gaps remembered for each pace.
 const REMEMBERED: usize = 128;
 
-/// The sum of `1 / k` up to `REMEMBERED` is below this.
-const HARMONIC_BOUND: f64 = 5.5;
+/// One more than the sum of `1 / k` up to `REMEMBERED`, rounded up.
+const MOST_CHANCES: f64 = 6.5;
 
 /// Trips over which the two paces are averaged: one to notice a burst, one to tell it from luck.
 const SPANS: [f64; 2] = [3.0, 24.0];
 
+/// A shorter gap is no pause: it is about what a gateway takes to send one request on its way.
+static PAUSE: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("PAUSE").map_or(40, |v| v.parse().unwrap()));
+static LATE: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("LATE").map_or(300, |v| v.parse().unwrap()));
+
 /// Longer gaps count as this long. It bounds the number of paces.
 const LONGEST_US: u64 = 1 << 30;
+
+/// A canary to come.
+#[derive(Clone, Copy)]
+pub(super) struct Proposal {
+    pub due_us: u64,
+    /// If it is to come alone: when it is too late for that. Else it goes before the next live
+    /// request at the latest.
+    pub lapses_us: Option<u64>,
+}
 
 /// What followed earlier trips.
 #[derive(Default)]
 pub(super) struct Gaps {
-    by_pace: FxHashMap<Pace, Ring<u32, REMEMBERED>>,
+    by_pace: FxHashMap<Pace, Ring<Gap, REMEMBERED>>,
+    /// The gap before the last live request, until it is known what followed.
+    open: Option<(Pace, Gap)>,
     last_trip_us: Option<u64>,
+    paused: bool,
     /// Running means of the logarithm of the gap, so that one silence is soon forgotten.
     log_gaps: [f64; 2],
 }
 
-/// The typical recent gap over each of `SPANS`, in octaves.
-type Pace = [u8; 2];
+/// The typical recent gap over each of `SPANS`, in octaves, and whether the last was a pause.
+type Pace = ([u8; 2], bool);
+
+/// The gap before a live request.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Gap {
+    length_us: u32,
+    is_pause: bool,
+    then_paused: bool,
+}
 
 impl Gaps {
-    /// Learns from a live request.
-    pub(super) fn handle_live(&mut self, now_us: u64) {
-        if let Some(gap_us) = self.gap_us(now_us) {
-            self.by_pace.entry(self.pace()).or_default().push(gap_us);
+    /// Learns from a live request. True if a canary is to lead it.
+    pub(super) fn handle_live(&mut self, now_us: u64, queued: bool, rng: &mut impl Rng) -> bool {
+        let Some(length_us) = self.gap_us(now_us) else {
+            self.last_trip_us = Some(now_us);
+            return false;
+        };
+        let is_pause = !queued && length_us >= *PAUSE;
+        let gap = Gap { length_us, is_pause, then_paused: true };
+        if let Some((pace, before)) = self.open.replace((self.pace(), gap)) {
+            self.by_pace.entry(pace).or_default().push(Gap { then_paused: is_pause, ..before });
         }
-        self.handle_trip(now_us);
+        self.handle_trip(now_us, is_pause);
+        is_pause
+            && rng.random_bool(SHARE)
+            && self.short_gap_us(rng).is_some()
+            && !self.clump_is_chance(rng)
     }
 
     /// Canaries are part of the past that volunteers see, so they too set the pace.
-    pub(super) fn handle_trip(&mut self, now_us: u64) {
+    pub(super) fn handle_trip(&mut self, now_us: u64, after_pause: bool) {
         if let Some(gap_us) = self.gap_us(now_us) {
-            let log_gap = f64::from(gap_us + 1).log2();
+            self.paused = after_pause;
+            let log_gap = f64::from(gap_us.max(50)).log2();
             let is_first = self.log_gaps == [0.0; 2];
             for (mean, span) in self.log_gaps.iter_mut().zip(SPANS) {
                 *mean += (log_gap - *mean) / if is_first { 1.0 } else { span };
@@ -59,19 +101,52 @@ impl Gaps {
         self.last_trip_us = Some(now_us);
     }
 
-    /// When to send a canary, unless a live request comes first. Call it once after each trip.
-    pub(super) fn propose(&self, rng: &mut impl Rng) -> Option<u64> {
-        let mut left = rng.random::<f64>() / SHARE;
-        if left > HARMONIC_BOUND {
+    /// Call it once after each trip.
+    pub(super) fn propose(&self, rng: &mut impl Rng) -> Option<Proposal> {
+        let (last_us, chances) = (self.last_trip_us?, rng.random::<f64>() / SHARE);
+        if chances < 1.0 {
+            let due_us = last_us + u64::from(self.short_gap_us(rng)?);
+            return Some(Proposal { due_us, lapses_us: None });
+        }
+        let pause_us = u64::from(self.lone_pause_us(chances, rng)?);
+        let due_us = last_us + pause_us;
+        Some(Proposal { due_us, lapses_us: Some(due_us + pause_us / 4 + u64::from(*LATE)) })
+    }
+
+    /// A gap at random, if it is short.
+    fn short_gap_us(&self, rng: &mut impl Rng) -> Option<u32> {
+        let gap = self.by_pace.get(&self.pace())?.pick(rng)?;
+        (!gap.is_pause).then_some(gap.length_us)
+    }
+
+    /// The `k`-th longest gap, where `chances` lies past the first `k - 1` terms of
+    /// `1 + 1 + 1/2 + 1/3 ...`, if the request that ended it came alone.
+    fn lone_pause_us(&self, chances: f64, rng: &mut impl Rng) -> Option<u32> {
+        if chances > MOST_CHANCES {
             return None;
         }
-        let gaps_us = self.by_pace.get(&self.pace())?.values();
-        let k = (1..=gaps_us.len()).find(|&k| {
+        let (gaps, mut left) = (self.by_pace.get(&self.pace())?.values(), chances - 1.0);
+        let k = (1..=gaps.len()).find(|&k| {
             left -= 1.0 / k as f64;
             left < 0.0
         })?;
-        let gap_us = *gaps_us.to_vec().select_nth_unstable(gaps_us.len() - k).1;
-        Some(self.last_trip_us? + u64::from(gap_us))
+        let gap = *gaps.to_vec().select_nth_unstable(gaps.len() - k).1;
+        (gap.is_pause && (gap.then_paused || self.clump_is_chance(rng))).then_some(gap.length_us)
+    }
+
+    /// Draws whether a clump is mere chance: a request came while the one before was being sent.
+    /// That happens to a lone canary too, so no canary need lead such a clump. It is about as
+    /// common as a pause that is less than twice a short gap.
+    fn clump_is_chance(&self, rng: &mut impl Rng) -> bool {
+        let Some(gaps) = self.by_pace.get(&(self.pace().0, true)) else { return true };
+        let lengths_us = |is_pause: bool| {
+            let gaps = gaps.values().iter().filter(move |gap| gap.is_pause == is_pause);
+            gaps.map(|gap| f64::from(gap.length_us))
+        };
+        let (short, pauses) = (lengths_us(false).count() as f64, lengths_us(true).count() as f64);
+        let mean_short_us = lengths_us(false).sum::<f64>() / short;
+        let brief = lengths_us(true).filter(|length_us| *length_us < 2.0 * mean_short_us).count();
+        rng.random::<f64>() * short / (short + pauses) < brief as f64 / pauses
     }
 
     fn gap_us(&self, now_us: u64) -> Option<u32> {
@@ -79,6 +154,6 @@ impl Gaps {
     }
 
     fn pace(&self) -> Pace {
-        self.log_gaps.map(|mean| mean as u8)
+        (self.log_gaps.map(|mean| mean as u8), self.paused)
     }
 }

@@ -25,7 +25,11 @@ fn canaries(seed: u8, times_us: &[u64], sighting: Sighting) -> Vec<(u64, Plan)> 
         while let Some(due_us) = schedule.next_due_us().filter(|due_us| *due_us <= now_us) {
             sent.push((due_us, schedule.poll(due_us).unwrap()));
         }
-        schedule.handle_arrival(now_us.min(u64::MAX / 2), 8, sighting);
+        if now_us < u64::MAX {
+            sent.extend(
+                schedule.handle_arrival(now_us, false, 8, sighting).map(|plan| (now_us, plan)),
+            );
+        }
     }
     sent
 }

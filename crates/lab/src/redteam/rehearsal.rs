@@ -3,7 +3,9 @@
 //! Only the first stage is tapped, on links with no delay or jitter to hide behind. Routes are
 //! random, nobody cheats and nothing breaks.
 
-use hearthmesh_dispatch::canary::{Content, RecentInputs, Schedule};
+use std::ops::Range;
+
+use hearthmesh_dispatch::canary::{Canary, Content, RecentInputs, Schedule};
 use hearthmesh_model::{Model, STAGES, Tensor};
 use hearthmesh_protocol::Digest;
 use rand::Rng;
@@ -26,6 +28,8 @@ use crate::{
 
 /// Neither the injector nor a tap looks at more rows of a live input than this.
 const ROWS_MADE: usize = 4;
+/// What a gateway takes to send a trip on its way; it sends one at a time.
+const SENDING_US: Range<u64> = 40..160;
 /// From a hop's arrival to its signature.
 const HOP_US: u64 = 500;
 
@@ -78,18 +82,35 @@ impl<'a> Gateway<'a> {
         let mut recent = RecentInputs::default();
         let mut schedule = Schedule::new(self.rng.random());
         let mut content = Content::new(self.rng.random(), self.scenario.pool.width);
+        let mut free_us = 0;
         for arrival in live {
-            let now_us = time_us(arrival);
-            while let Some(due_us) = schedule.next_due_us().filter(|due_us| *due_us <= now_us) {
-                let input = content.make(schedule.poll(due_us).expect("it is due")).input;
-                self.send(due_us, input.rows(), &input, Origin::Canary);
+            while let Some(due_us) = schedule.next_due_us().map(|due_us| due_us.max(free_us))
+                && due_us <= time_us(arrival)
+            {
+                if let Some(plan) = schedule.poll(due_us) {
+                    free_us = self.inject(due_us, content.make(plan));
+                }
             }
-            let input = self.head(arrival.input);
+            let (input, mut now_us) = (self.head(arrival.input), time_us(arrival).max(free_us));
             let sighting = recent.note(&Digest::of(&input).hash);
-            schedule.handle_arrival(now_us, arrival.input.rows as u32, sighting);
             content.observe(&input, sighting);
+            if let Some(plan) = schedule.handle_arrival(
+                now_us,
+                now_us == free_us,
+                arrival.input.rows as u32,
+                sighting,
+            ) {
+                now_us = self.inject(now_us, content.make(plan));
+            }
             self.send(now_us, arrival.input.rows, &input, origin(arrival));
+            free_us = now_us + self.rng.random_range(SENDING_US);
         }
+    }
+
+    /// Gives the time at which the gateway is free again.
+    fn inject(&mut self, now_us: u64, Canary { input, .. }: Canary) -> u64 {
+        self.send(now_us, input.rows(), &input, Origin::Canary);
+        now_us + self.rng.random_range(SENDING_US)
     }
 
     fn serve(&mut self, arrival: &Arrival, is_canary: bool) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use hearthmesh_dispatch::{
     Cargo, Config, Dispatcher,
-    canary::{Content, RecentInputs, Schedule},
+    canary::{Content, Plan, RecentInputs, Schedule},
 };
 use hearthmesh_protocol::{Batch, PoolSecret, Roster, VolunteerId, digest_of};
 use rand::Rng;
@@ -100,19 +100,26 @@ impl World<'_> {
     pub fn send(&mut self, mut job: Job) {
         let Some(index) = self.any_gateway() else { return self.fail(&job) };
         if self.scenario.pool.verification {
-            self.inject_canary(index);
             let (gateway, input) = (&mut self.gateways[index], job.input);
             let mut hash = [0; 32];
             hash[..8].copy_from_slice(&input.seed.to_le_bytes());
             let sighting = gateway.recent.note(&hash);
             job.cargo.repeat = sighting.is_repeat();
-            gateway.schedule.handle_arrival(self.agenda.now_us(), input.rows as u32, sighting);
+            let ahead = gateway.schedule.handle_arrival(
+                self.agenda.now_us(),
+                false,
+                input.rows as u32,
+                sighting,
+            );
             match self.settings.scores {
                 Scores::Real => gateway.content.observe(&self.bench.tensor(&input), sighting),
                 Scores::Pooled if input.kind == InputKind::Crafted => {}
                 Scores::Pooled => gateway.latest_kind = input.kind,
             }
             self.plan_canary(index);
+            if let Some(plan) = ahead {
+                self.inject_canary(index, plan);
+            }
         }
         self.start_trip(index, job, Vec::new());
     }
@@ -128,8 +135,13 @@ impl World<'_> {
         }
         match chore {
             Chore::End(serial, ending) => self.end_trip(index, serial, ending),
-            Chore::Canary => self.inject_canary(index),
             Chore::Findings(ended) => self.end_audit(index, &ended.0, &ended.1, ended.2),
+            Chore::Canary => {
+                if let Some(plan) = self.gateways[index].schedule.poll(self.agenda.now_us()) {
+                    self.plan_canary(index);
+                    self.inject_canary(index, plan);
+                }
+            }
             Chore::Progress => self.report_progress(index),
             Chore::Seal => self.seal(index),
             Chore::Saved => self.save(index),
@@ -144,9 +156,8 @@ impl World<'_> {
         }
     }
 
-    fn inject_canary(&mut self, index: usize) {
+    fn inject_canary(&mut self, index: usize, plan: Plan) {
         let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
-        let Some(plan) = gateway.schedule.poll(now_us) else { return };
         let (kind, rows) = (gateway.latest_kind, plan.rows as usize);
         let mut job = Job {
             due_us: now_us,
@@ -161,7 +172,6 @@ impl World<'_> {
             job.made = Some(canary.input.unpack().into());
         }
         self.scorecard.requests.canaries += 1;
-        self.plan_canary(index);
         self.start_trip(index, job, Vec::new());
     }
 }

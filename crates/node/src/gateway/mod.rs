@@ -29,7 +29,7 @@ pub async fn run(node: Trusted, retention: Duration) -> Result<()> {
 
     let incarnation = rand::random();
     let book = AnswerBook::open(&node.data_dir, &node.secret, index, incarnation, retention);
-    let gateway = Gateway::new(node.clone(), (index, incarnation), endpoint.clone(), book.clone());
+    let gateway = Gateway::new(node.clone(), (index, incarnation), endpoint.clone(), book.clone())?;
     let api = Api::new(&node, gateway.clone(), book.clone());
     endpoint.serve(Arc::new(Door::new(gateway.clone(), api.clone())));
     tokio::spawn(book.keep());

@@ -4,6 +4,7 @@
 //! Whoever changes the dispatcher does so through [`Gateway::decide`], so that the audits, batches
 //! and marks that follow from the change are acted on.
 
+mod alarm;
 mod auditors;
 mod callee;
 mod canaries;
@@ -16,6 +17,7 @@ mod request;
 mod spool;
 
 use std::{
+    io,
     sync::{Arc, Weak},
     time::{Duration, SystemTime},
 };
@@ -83,7 +85,7 @@ impl Gateway {
         (index, incarnation): (u16, u64),
         endpoint: Endpoint,
         book: Arc<AnswerBook>,
-    ) -> Arc<Self> {
+    ) -> io::Result<Arc<Self>> {
         let config = Config {
             gateway: index,
             gateways: node.pool.gateways.len(),
@@ -100,7 +102,8 @@ impl Gateway {
             patience: Patience::default(),
             counters: Counters::default(),
         };
-        Arc::new_cyclic(|this| Self {
+        let canaries = Canaries::new(node.pool.width)?;
+        Ok(Arc::new_cyclic(|this| Self {
             this: this.clone(),
             index,
             book,
@@ -113,10 +116,10 @@ impl Gateway {
             verifiers: Callee::all(&endpoint, &node.pool.verifiers),
             gateways: Callee::all(&endpoint, &node.pool.gateways),
             ledger: Ledger::default(),
-            canaries: Canaries::new(node.pool.width),
+            canaries,
             endpoint,
             node,
-        })
+        }))
     }
 
     /// Its standing work, for ever.
