@@ -3,8 +3,9 @@
 //! Invariant: at every moment a canary is `SHARE` times as likely as a live request, as far as the
 //! past tells. Then the past tells a volunteer nothing about which of the two has just come.
 //!
-//! Requests reach a gateway in *clumps*, back to back, with pauses between. After each trip, look
-//! up the `n` gaps that followed earlier trips at the same pace. A canary can play three parts:
+//! A gateway handles requests in *clumps*, back to back, with *pauses* between in which it rests.
+//! A gap within a clump is *short*. After each trip, look up the `n` gaps that followed earlier
+//! trips at the same pace. A canary can play three parts:
 //! - **Alone**, between two pauses. The `k`-th longest gap is proposed with chance `SHARE / k`, and
 //!   lapses if a live request comes first. The coming gap outlasts it with chance `k / (n + 1)`, so
 //!   each of the `n` is equally likely to come before a canary, whatever their distribution.
@@ -28,11 +29,15 @@ const MOST_CHANCES: f64 = 6.5;
 /// Trips over which the two paces are averaged: one to notice a burst, one to tell it from luck.
 const SPANS: [f64; 2] = [3.0, 24.0];
 
-/// A shorter gap is no pause: it is about what a gateway takes to send one request on its way.
-static PAUSE: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("PAUSE").map_or(40, |v| v.parse().unwrap()));
-static LATE: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("LATE").map_or(300, |v| v.parse().unwrap()));
+/// No timer can keep a shorter pause than this.
+const SHORTEST_PAUSE_US: u32 = 40;
+
+/// A lone canary lapses if its timer is this late, and by a quarter of its pause as well. The
+/// gateway was then stalled, and the canary would come first in the clump that follows.
+const LATE_US: u64 = 300;
+
+/// Lapsed canaries are made up for slowly: the chances change by half when this many are owed.
+const MOST_OWED: f64 = 60.0;
 
 /// Longer gaps count as this long. It bounds the number of paces.
 const LONGEST_US: u64 = 1 << 30;
@@ -54,6 +59,7 @@ pub(super) struct Gaps {
     open: Option<(Pace, Gap)>,
     last_trip_us: Option<u64>,
     paused: bool,
+    owed: f64,
     /// Running means of the logarithm of the gap, so that one silence is soon forgotten.
     log_gaps: [f64; 2],
 }
@@ -76,23 +82,28 @@ impl Gaps {
             self.last_trip_us = Some(now_us);
             return false;
         };
-        let is_pause = !queued && length_us >= *PAUSE;
+        let is_pause = !queued && length_us >= SHORTEST_PAUSE_US;
         let gap = Gap { length_us, is_pause, then_paused: true };
         if let Some((pace, before)) = self.open.replace((self.pace(), gap)) {
             self.by_pace.entry(pace).or_default().push(Gap { then_paused: is_pause, ..before });
         }
         self.handle_trip(now_us, is_pause);
         is_pause
-            && rng.random_bool(SHARE)
+            && rng.random_bool(self.share())
             && self.short_gap_us(rng).is_some()
             && !self.clump_is_chance(rng)
+    }
+
+    /// Counts a trip toward the share of canaries.
+    pub(super) fn count(&mut self, is_canary: bool) {
+        self.owed = (self.owed + SHARE - f64::from(is_canary)).clamp(-MOST_OWED, MOST_OWED);
     }
 
     /// Canaries are part of the past that volunteers see, so they too set the pace.
     pub(super) fn handle_trip(&mut self, now_us: u64, after_pause: bool) {
         if let Some(gap_us) = self.gap_us(now_us) {
             self.paused = after_pause;
-            let log_gap = f64::from(gap_us.max(50)).log2();
+            let log_gap = f64::from(gap_us.max(SHORTEST_PAUSE_US)).log2();
             let is_first = self.log_gaps == [0.0; 2];
             for (mean, span) in self.log_gaps.iter_mut().zip(SPANS) {
                 *mean += (log_gap - *mean) / if is_first { 1.0 } else { span };
@@ -103,14 +114,14 @@ impl Gaps {
 
     /// Call it once after each trip.
     pub(super) fn propose(&self, rng: &mut impl Rng) -> Option<Proposal> {
-        let (last_us, chances) = (self.last_trip_us?, rng.random::<f64>() / SHARE);
+        let (last_us, chances) = (self.last_trip_us?, rng.random::<f64>() / self.share());
         if chances < 1.0 {
             let due_us = last_us + u64::from(self.short_gap_us(rng)?);
             return Some(Proposal { due_us, lapses_us: None });
         }
         let pause_us = u64::from(self.lone_pause_us(chances, rng)?);
         let due_us = last_us + pause_us;
-        Some(Proposal { due_us, lapses_us: Some(due_us + pause_us / 4 + u64::from(*LATE)) })
+        Some(Proposal { due_us, lapses_us: Some(due_us + pause_us / 4 + LATE_US) })
     }
 
     /// A gap at random, if it is short.
@@ -147,6 +158,10 @@ impl Gaps {
         let mean_short_us = lengths_us(false).sum::<f64>() / short;
         let brief = lengths_us(true).filter(|length_us| *length_us < 2.0 * mean_short_us).count();
         rng.random::<f64>() * short / (short + pauses) < brief as f64 / pauses
+    }
+
+    fn share(&self) -> f64 {
+        SHARE * (1.0 + self.owed / MOST_OWED / 2.0)
     }
 
     fn gap_us(&self, now_us: u64) -> Option<u32> {

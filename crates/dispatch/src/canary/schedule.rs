@@ -65,6 +65,7 @@ impl Schedule {
     ) -> Option<Plan> {
         let joins = self.next.is_some_and(|next| next.lapses_us.is_none());
         let leads = self.gaps.handle_live(now_us, queued, &mut self.rng);
+        self.gaps.count(false);
         let ahead = if joins || leads { self.plan() } else { None };
         self.next = self.gaps.propose(&mut self.rng);
         let band = u64::from(rows.max(1)).pow(2).ilog2();
@@ -96,6 +97,7 @@ impl Schedule {
         let &(band, sighting) = self.latest.pick(&mut self.rng)?;
         let rows = *self.rows_by_band.get(&band)?.pick(&mut self.rng)?;
         let sighting = if sighting.is_popular() { Sighting::default() } else { sighting };
+        self.gaps.count(true);
         Some(Plan { rows, sighting })
     }
 }
