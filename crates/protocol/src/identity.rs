@@ -110,6 +110,11 @@ pub struct Signature(pub [[u8; 32]; 2]);
 pub enum Address {
     /// A `host:port` that takes TLS connections: trusted roles, and volunteers with an open port.
     Tcp(String),
-    /// A volunteer that may be behind a NAT: tried directly here, and through the pool's relay.
-    Quic(Vec<SocketAddr>),
+    /// A volunteer that may be behind a NAT.
+    Quic {
+        /// Tried besides the pool's relay.
+        direct: Vec<SocketAddr>,
+        /// Random for each start. Nothing else tells a neighbour that its old link leads nowhere.
+        start: u16,
+    },
 }

@@ -50,7 +50,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let links: usize = args.get(2).ok_or(usage)?.parse()?;
     if let Some(address) = args.get(3) {
         let tcp = Address::Tcp(address.clone());
-        return dial(if quic { Address::Quic(vec![address.parse()?]) } else { tcp }, links).await;
+        return dial(
+            if quic { Address::Quic { direct: vec![address.parse()?], start: 0 } } else { tcp },
+            links,
+        )
+        .await;
     }
 
     let mut last = Usage::now();
@@ -61,7 +65,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     last.report("endpoint", 1.0);
     let address = match endpoint.address().ok_or("no address")? {
         Address::Tcp(address) => address,
-        Address::Quic(addresses) => addresses[0].to_string(),
+        Address::Quic { direct, .. } => direct[0].to_string(),
     };
     let mut child = Command::new(env::current_exe()?);
     let child = child.args(&args[1..]).arg(address).stdout(Stdio::piped()).kill_on_drop(true);

@@ -100,7 +100,8 @@ impl Endpoint {
             Listen::Quic(local) => {
                 let carrier = quic::Carrier::bind(&config.identity, *local, config.relay.as_ref());
                 let carrier = quic.insert(Arc::new(carrier.await?));
-                let address = Address::Quic(carrier.direct_addresses());
+                let address =
+                    Address::Quic { direct: carrier.direct_addresses(), start: rand::random() };
                 (Some(Listener::Quic(carrier.clone())), Some(address))
             }
         };
@@ -196,7 +197,7 @@ impl Endpoint {
                         self.link(peer, Some(stream.clone()), self.0.config.frame_limit_bytes);
                     self.keep_dialled(link, tcp::Reader::new(stream.clone()), stream)
                 }
-                Address::Quic(direct) => {
+                Address::Quic { direct, .. } => {
                     let (source, sink) =
                         Box::pin(self.quic(direct).await?.dial(peer, direct)).await?;
                     let link = self.link(peer, None, self.0.config.frame_limit_bytes);

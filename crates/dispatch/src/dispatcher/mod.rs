@@ -334,7 +334,7 @@ impl Dispatcher {
         let orders = self.volunteers.suspects.iter().filter_map(|suspect| {
             let member = self.roster().members.get(&suspect.id)?;
             let (case, stage) = (member.orders.probe?, Stage::previous(suspect.stage)?);
-            let quic = matches!(member.address, Address::Quic(_));
+            let quic = matches!(member.address, Address::Quic { .. });
             Some(EscortOrder { suspect: suspect.id, case, stage, class: member.class, quic })
         });
         orders.collect()

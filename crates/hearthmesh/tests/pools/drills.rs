@@ -89,6 +89,22 @@ fn promises_hold_through_every_kind_of_fault_and_quirk() {
     }
 }
 
+/// QUIC gives a neighbour no sign that a process has died, so its old link would swallow jobs.
+#[test]
+fn a_volunteer_behind_quic_is_of_use_again_as_soon_as_it_has_restarted() {
+    let (_, record) = drill(
+        r#"
+        duration_s = 10
+        pool = { pipelines = 1, quic_share = 1 }
+        traffic = { rate = 50, rows = { median = 1, p99 = 4, max = 8 } }
+        fault = [{ at_s = 2, for_s = 1, do = "kill", target = "s4-0" }]
+        "#,
+    );
+    let after = between(&record["exchanges"], "due_s", 5.0, 10.0);
+    let served = after.iter().filter(|exchange| exchange["outcome"]["Ok"]["route"][3] == "s4-0");
+    assert!(served.count() > after.len() / 4);
+}
+
 #[test]
 fn without_verification_answers_are_right_and_nothing_is_promised() {
     let (report, _) = drill("duration_s = 2\npool = { pipelines = 1, verification = false }");

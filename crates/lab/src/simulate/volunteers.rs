@@ -174,7 +174,8 @@ impl World<'_> {
     fn add_applicant(&mut self, terms: Terms, machine: Machine, asks_left: u32) {
         let number = self.volunteers.applicants.len();
         let key = PublicKey(digest_of("simulated key", &number));
-        let (class, address) = (machine.arithmetic.class, Address::Quic(Vec::new()));
+        let (class, address) =
+            (machine.arithmetic.class, Address::Quic { direct: Vec::new(), start: 0 });
         let enrolment = Enrolment { terms, key, class, address };
         self.volunteers.by_key.insert(key, number);
         self.volunteers.applicants.push(Applicant {

@@ -21,7 +21,7 @@ async fn the_relay_serves_each_invitation_once_and_must_prove_its_key() {
 
     let (a, b) = (behind(&relay, &authority, 1).await, behind(&relay, &authority, 2).await);
     timeout(LONG, b.endpoint.reachable()).await.unwrap();
-    assert_eq!(b.address(), Address::Quic(Vec::new()));
+    assert!(matches!(b.address(), Address::Quic { direct, .. } if direct.is_empty()));
     assert_eq!(a.dial(&b).await.call("ping".into(), LONG).await.unwrap(), "ping");
     assert!(server.carried_bytes() > 0);
 
