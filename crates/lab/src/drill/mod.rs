@@ -44,7 +44,8 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
         .watch(pause, async {
             let (unchecked, ()) = tokio::try_join!(cluster.load.run(supply, clock), injurer.run())?;
             injurer.confess(&mut record);
-            session.drain(checks::recovered_s(scenario, &record)).await;
+            record.reads = session.readers.reads();
+            record.audits_left = session.drain(checks::recovered_s(scenario, &record)).await;
             let usage = cluster.usage();
             session.let_verdicts_spread().await;
             anyhow::Ok((unchecked, usage))

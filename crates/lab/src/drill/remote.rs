@@ -40,15 +40,15 @@ pub async fn load(site: &Site) -> Result<(Report, Record)> {
     let (supply, clock) = (load.supply().await, Clock::start());
     say(format!("The traffic starts at {:.3} s since 1970", clock.zero_unix_s()));
 
+    let mut record = Record::default();
     let session = Session::new(client, clock);
     let traffic = async {
         let unchecked = load.run(supply, clock).await;
-        session.drain(Some(0.0)).await;
+        record.audits_left = session.drain(Some(0.0)).await;
         session.let_verdicts_spread().await;
         unchecked
     };
     let unchecked = session.watch(READ_PAUSE_UNDER_FAULTS, traffic).await?;
-    let mut record = Record::default();
     session.complete(&mut record, unchecked, scenario, &site.dir).await?;
     let mut report = checks::judge_blind(scenario, &record);
     session.counters.enter(&mut report);

@@ -62,12 +62,17 @@ impl Session {
         outcome
     }
 
-    /// Waits for the last audits, if the pool is due to have recovered at `recovered_s`.
-    pub async fn drain(&self, recovered_s: Option<f64>) {
+    /// Waits for the last audits, if the pool is due to have recovered at `recovered_s`. Gives how
+    /// many were left when it gave up.
+    pub async fn drain(&self, recovered_s: Option<f64>) -> u64 {
         let _progress = Progress::new("Waiting for the last audits", 1);
         self.clock.reach(recovered_s.unwrap_or_default()).await;
         let until_s = self.clock.now_s() + recovered_s.map_or(0.0, |_| DRAIN_S);
-        while self.counters.scrape(&self.client).await > 0.0 && self.clock.now_s() < until_s {
+        loop {
+            let left = self.counters.scrape(&self.client).await as u64;
+            if left == 0 || self.clock.now_s() > until_s {
+                return left;
+            }
             sleep(DRAIN_PAUSE).await;
         }
     }
@@ -91,7 +96,6 @@ impl Session {
     ) -> Result<()> {
         (record.reads, record.end_s) = (self.readers.reads(), self.clock.now_s());
         record.zero_unix_s = self.clock.zero_unix_s();
-        record.audits_left = self.counters.scrape(&self.client).await as u64;
         record.exchanges = tokio::task::spawn_blocking(|| unchecked.check()).await?;
         let live = |node| self.readers.has_read_since(node, record.end_s - SPREAD_S);
         let live: Vec<_> = self.client.ledger_nodes().filter(|node| live(*node)).collect();
