@@ -1,12 +1,16 @@
 """What users and operators learn after the fact. One pool, with a cheater; the faults come last."""
 
 import json
+import os
+import re
 import shutil
+import subprocess
+import sys
 import time
 
 import openapi_spec_validator
 import pytest
-from common import eventually, hearthmesh
+from common import BINARY, ROOT, eventually
 from up import CHEATER, SPEC, WITH_CHEATER, Up
 
 
@@ -98,10 +102,15 @@ def test_the_server_does_all_that_its_openapi_document_says(pool):
     assert gateway.call("GET", "/v1/verdicts?after=x").status_code == 400
 
 
-def test_what_a_gateway_publishes_is_enough_to_recheck_a_verdict(pool, tmp_path):
-    for name, path in {"evidence": "/v1/verdicts/1/evidence", "pool.toml": "/v1/pool.toml"}.items():
-        (tmp_path / name).write_bytes(pool.gateways[0].call("GET", path, None).content)
-    hearthmesh("evidence", "check", "evidence", "--model", pool.cluster["model"], "--pool", "pool.toml", cwd=tmp_path)
+def test_the_users_guide_works_as_written(pool, tmp_path):
+    given = {"GATEWAY": pool.gateways[0].url, "TOKEN": pool.ada, "MODEL": pool.cluster["model"], "no_proxy": "*"}
+    given |= {"RECEIPT": pool.bad[0]["receipt"], "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+    said = ""
+    for language, code in re.findall(r"```(\w+)\n(.*?)```", (ROOT / "docs" / "using.md").read_text(), re.S):
+        program = {"python": [sys.executable, "-c"], "sh": ["bash", "-ec"]}[language]
+        said += subprocess.check_output([*program, code], cwd=tmp_path, env=os.environ | given, text=True)
+    assert '"error"' not in said
+    assert all(words in said for words in ["audited s1-", '"status":"tainted"', "flagged", "The verdict holds"])
 
 
 def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):

@@ -42,7 +42,7 @@ export function table(heads, rows) {
 export function number(value) {
   const size = Math.abs(value);
   if (size > 3e38) return "∞";
-  if (size >= 1e10 || (size > 0 && size < 1e-4)) return value.toExponential(1);
+  if (size >= 1e9 || (size > 0 && size < 1e-4)) return value.toExponential(1);
   const digits = size >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 };
   return value.toLocaleString("en", digits);
 }

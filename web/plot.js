@@ -61,7 +61,7 @@ function draw({ series, rules = [], bands = [], ...axes }, width) {
     series.map((one) => marks(one, x, y)),
     rules.map((rule) => [
       across(rule.y, `rule ${rule.tone}`),
-      text(rule.label, left + 6, y.at(rule.y) - 6, "start", `label ${rule.tone}`),
+      text(rule.label, left + 6, y.at(rule.y) + (y.at(rule.y) < top + 16 ? 15 : -6), "start", `label ${rule.tone}`),
     ]),
   );
 }

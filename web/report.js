@@ -27,7 +27,7 @@ function promises(runs) {
   const keys = new Set([...Object.keys(PROMISES), ...runs.flatMap((run) => Object.keys(outcomes(run)))]);
   const row = (key) => {
     const [held, broken] = [true, false].map((value) => runs.filter((run) => outcomes(run)[key] === value).length);
-    const share = (n) => (runs.length > 1 ? ` in ${number(n)} of ${count(runs.length, "run")}` : "");
+    const share = (n) => (runs.length > 1 ? ` in ${number(n)} of ${number(held + broken)} tested` : "");
     const untested = badge("plain", "not put to the test");
     const result = broken ? badge("bad", `broken${share(broken)}`) : held ? badge("good", `held${share(held)}`) : untested;
     return [result, PROMISES[key] ?? words(key)];
@@ -101,12 +101,13 @@ function cheaters(runs) {
   const delays = all.flatMap((cheater) => cheater.flagged_after_requests ?? []).sort((a, b) => a - b);
   const percent = (n) => (100 * n) / all.length;
   const steps = delays.flatMap((delay, i) => [[delay, percent(i)], [delay, percent(i + 1)]]);
-  const last = Math.max(DEADLINE_REQUESTS, delays.at(-1) ?? 0);
+  // The line goes no further than some cheater was followed.
+  const followed = all.reduce((most, one) => Math.max(most, one.flagged_after_requests ?? one.carried), 0);
   const picture = plot({
-    x: { label: "requests through the cheater", whole: true },
+    x: { label: "requests through the cheater", whole: true, to: DEADLINE_REQUESTS },
     y: { label: "% of cheaters flagged", to: 100 },
-    series: [{ tone: "good", kind: "line", points: [[0, 0], ...steps, [last, percent(delays.length)]] }],
-    bands: [{ from: DEADLINE_REQUESTS, to: last, name: "promise 2's limit", tone: "bad" }],
+    series: [{ tone: "good", kind: "line", points: [[0, 0], ...steps, [followed, percent(delays.length)]] }],
+    bands: [{ from: DEADLINE_REQUESTS, to: Math.max(DEADLINE_REQUESTS, followed), name: "promise 2's limit", tone: "bad" }],
   });
   const row = (one) => [one.volunteer, one.attack, ...[one.carried, one.altered, one.flagged_after_requests, one.corrupt_answers].map(orDash)];
   const median = delays.length ? `, at the median after ${count(delays[delays.length >> 1], "request")}` : "";

@@ -36,10 +36,10 @@ function driftPlot(summary) {
   const exhibits = steps.map((step, i) => [history.length + i + 1, step.drift]);
   const log = steps.some((step) => step.drift > 8);
   return plot({
-    x: { label: "latest clean hops, then the evidence", whole: true },
+    x: { label: "latest checked hops, then the evidence", whole: true },
     y: { label: "drift, as a multiple of the noise bound", log },
     series: [
-      { name: "clean hops", tone: "calm", kind: "dots", points: history.map((drift, i) => [i + 1, drift]) },
+      { name: "inside the bound", tone: "calm", kind: "dots", points: history.map((drift, i) => [i + 1, drift]) },
       { name: "in evidence", tone: "bad", kind: "dots", points: exhibits },
     ],
     rules: [
@@ -104,14 +104,14 @@ function recheck(index, summary) {
 
 export async function verdict(_signal, index) {
   const summary = await call(`v1/verdicts/${index}`);
-  const record = `Verdict ${index}, ${when(summary.time_ms)}. Before it, ${count(summary.clean_hops, "checked hop")} had been clean.`;
+  const record = `Verdict ${index}, ${when(summary.time_ms)}. Before it, ${count(summary.clean_hops, "checked hop")} had been inside the noise bound.`;
   return [
     banner("bad", `${summary.volunteer} is flagged`, p(deed(summary)),
       p("It gets no more work, and every answer that went through it is tainted."), note(record)),
     card("How sure is this?", certainty(summary)),
     h("div", { class: "halves" },
       card("Its drift against its baseline and the bound", driftPlot(summary),
-        note("Drift is how far a result is from the exact one. A baseline starts from a default and is learned from clean hops.")),
+        note("Drift is how far a result is from the exact one. A baseline starts from its class's, and is learned from hops inside the bound.")),
       card("The evidence, growing to the verdict", evidencePlot(summary),
         isHit(summary) && note("However strong the odds, a verdict takes at least three, so that a stray glitch leads to nothing."))),
     hopsAround(summary),
