@@ -8,6 +8,7 @@ mod gathering;
 mod outbox;
 mod router;
 mod settlement;
+mod steering;
 mod trips;
 mod volunteers;
 

@@ -7,7 +7,6 @@
 //! - Only serving, reachable volunteers are given work.
 //! - A volunteer that loses a turn through no fault of its own, to an escort or a separation, is
 //!   given one in a nearby pipeline. Neither a case nor a neighbour's word can starve it.
-//! - A canary steered to a pipeline sends one real request elsewhere, so its rate is unchanged.
 
 use std::collections::VecDeque;
 
@@ -18,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     settlement::Settlement,
+    steering::{self, Draw},
     volunteers::{Volunteer, Volunteers},
 };
 
@@ -27,12 +27,10 @@ const STAND_INS: usize = 4;
 const STRICT_TRIES: usize = 4;
 /// How long two volunteers are kept apart after a hop between them failed.
 const FALLEN_OUT_MS: u64 = 2_000;
-/// Lost turns remembered for each stage, and steered canaries not yet made up for.
+/// Lost turns remembered for each stage.
 const OWED_MAX: usize = 64;
 /// With this many trips in flight a pipeline may be slow, so a second is considered.
 const BUSY_TRIPS: u32 = 4;
-/// One trip in so many through a suspect should be a probe.
-pub(crate) const TRIPS_PER_PROBE: u32 = 20;
 
 /// Why a trip cannot start now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,8 +65,6 @@ pub(crate) struct Router {
     fallen_out: FxHashMap<(VolunteerId, VolunteerId), u64>,
     /// For each stage: who lost a turn, and in which pipeline.
     lost_turns: [VecDeque<(VolunteerId, usize)>; STAGES],
-    /// Pipelines that were given a steered canary, and so are to skip a real request.
-    steered: VecDeque<usize>,
 }
 
 impl Router {
@@ -92,46 +88,19 @@ impl Router {
         if volunteers.roster.pipelines() == 0 {
             return Err(NoRoute::Unserved(Stage::FIRST));
         }
-        let mut steer = wish.fresh_canary.then(|| most_in_need_of_a_probe(volunteers)).flatten();
         let mut tries = 0;
-        let (pipeline, mut route) = loop {
-            let pipeline = match steer {
-                Some((_, pipeline)) => pipeline,
-                None => self.draw_pipeline(volunteers, wish, rng),
-            };
+        let (Draw { pipeline, steered_to }, mut route) = loop {
+            let draw = draw_pipeline(volunteers, wish, rng);
             let search = Search { router: self, volunteers, wish, strict: tries < STRICT_TRIES };
-            match search.fill(pipeline) {
-                Ok(route) => break (pipeline, route),
-                Err(_) if search.strict => (tries, steer) = (tries + 1, None),
+            match search.fill(draw.pipeline) {
+                Ok(route) => break (draw, route),
+                Err(_) if search.strict => tries += 1,
                 Err(stage) => return Err(search.why_not(stage)),
             }
         };
-        if steer.is_some() {
-            push_bounded(&mut self.steered, pipeline);
-        }
         self.add_escorts(volunteers, wish, &mut route);
         self.account_for_turns(volunteers, wish, pipeline, &route);
-        Ok(Choice { route, steered_to: steer.map(|(stage, _)| stage) })
-    }
-
-    fn draw_pipeline(&mut self, all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> usize {
-        let pipelines = all.roster.pipelines();
-        let mut drawn = rng.random_range(0..pipelines);
-        if let Some(debt) = self.steered.iter().position(|steered| *steered == drawn)
-            && pipelines > 1
-        {
-            self.steered.remove(debt);
-            drawn = (drawn + rng.random_range(1..pipelines)) % pipelines;
-        }
-        let load = |pipeline: usize| {
-            let Some(Some(first)) = all.roster.seats[0].get(pipeline) else { return 0 };
-            let in_flight = all.each.get(first).map_or(0, |volunteer| volunteer.in_flight);
-            if wish.avoid.contains(first) { u32::MAX } else { in_flight }
-        };
-        if load(drawn) < BUSY_TRIPS {
-            return drawn;
-        }
-        std::cmp::min_by_key(drawn, rng.random_range(0..pipelines), |pipeline| load(*pipeline))
+        Ok(Choice { route, steered_to })
     }
 
     /// From the last stage back, so that a suspect that is itself displaced gets no escort.
@@ -174,21 +143,18 @@ impl Router {
     }
 }
 
-/// The stage and pipeline of the suspect that has gone longest without a probe, if one is due.
-fn most_in_need_of_a_probe(volunteers: &Volunteers) -> Option<(Stage, usize)> {
-    let due = volunteers.suspects.iter().filter(|suspect| {
-        suspect.unprobed >= TRIPS_PER_PROBE
-            && (suspect.escort.is_some() || suspect.stage == Stage::FIRST)
-    });
-    let suspect = due.max_by_key(|suspect| suspect.unprobed)?;
-    Some((suspect.stage, suspect.pipeline?))
-}
-
-/// Counts a trip toward a suspect's next probe. A few probes may be saved up, since canaries come
-/// at random times.
-pub(crate) fn count_toward_probe(unprobed: &mut u32, is_probe: bool) {
-    let paid = if is_probe { TRIPS_PER_PROBE } else { 0 };
-    *unprobed = (*unprobed + 1).saturating_sub(paid).min(8 * TRIPS_PER_PROBE);
+/// Steered canaries shun a busy pipeline as all trips do, or they would stand out there.
+fn draw_pipeline(all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> Draw {
+    let load = |draw: &Draw| {
+        let Some(Some(first)) = all.roster.seats[0].get(draw.pipeline) else { return 0 };
+        let in_flight = all.each.get(first).map_or(0, |volunteer| volunteer.in_flight);
+        if wish.avoid.contains(first) { u32::MAX } else { in_flight }
+    };
+    let drawn = steering::draw(all, wish.fresh_canary, rng);
+    if load(&drawn) < BUSY_TRIPS {
+        return drawn;
+    }
+    std::cmp::min_by_key(drawn, steering::draw(all, wish.fresh_canary, rng), load)
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {

@@ -36,8 +36,6 @@ pub(crate) struct Suspect {
     pub(crate) stage: Stage,
     pub(crate) pipeline: Option<usize>,
     pub(crate) escort: Option<VolunteerId>,
-    /// Trips through it since its last probe.
-    pub(crate) unprobed: u32,
 }
 
 #[derive(Debug, Default)]
@@ -101,13 +99,7 @@ impl Volunteers {
             Some(_) if self.suspect(id).is_some() => {}
             Some(member) => {
                 let stage = member.name.stage;
-                self.suspects.push(Suspect {
-                    id,
-                    stage,
-                    pipeline: None,
-                    escort: None,
-                    unprobed: 0,
-                });
+                self.suspects.push(Suspect { id, stage, pipeline: None, escort: None });
             }
             None => self.suspects.retain(|suspect| suspect.id != id),
         }

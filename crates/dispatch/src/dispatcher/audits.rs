@@ -12,7 +12,6 @@ use hearthmesh_protocol::{Audit, Cause, Findings, Report, StageSet, VolunteerId,
 use rand::Rng;
 
 use super::Dispatcher;
-use crate::{canary, router::TRIPS_PER_PROBE};
 
 /// With this many audits waiting, audited trips wait too.
 const WAITING_MAX: usize = 1_024;
@@ -108,11 +107,11 @@ impl Dispatcher {
             _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
             _ => return plain,
         };
-        // Every other stage holds all the tensors between them. A suspect is asked about fewer of
-        // the canaries that are steered to it, so that it sees as many openings as ever.
+        // Every other stage holds all the tensors between them. A suspect is asked about a steered
+        // canary as often as about the real request that it replaces, so it sees no more openings.
         let parity = match steered_to {
             Some(suspect) => {
-                let asked = self.rng.random_bool(0.5 * canary::SHARE * f64::from(TRIPS_PER_PROBE));
+                let asked = self.rng.random_bool(0.5 * self.audits.coverage);
                 (suspect.position() + usize::from(!asked)) % 2
             }
             None => self.rng.random_range(0..2),

@@ -136,12 +136,10 @@ impl Dispatcher {
             }
         }
         let mut probes = StageSet::NONE;
-        for suspect in &mut self.volunteers.suspects {
+        for suspect in &self.volunteers.suspects {
             if route[suspect.stage.position()] == suspect.id {
                 let upstream = suspect.stage.previous().map(|stage| route[stage.position()]);
-                let is_probe = fresh_canary && upstream == suspect.escort;
-                router::count_toward_probe(&mut suspect.unprobed, is_probe);
-                if is_probe {
+                if fresh_canary && upstream == suspect.escort {
                     probes.insert(suspect.stage);
                 }
             }

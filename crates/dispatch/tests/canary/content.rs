@@ -75,7 +75,6 @@ fn poisoned_canaries_keep_honest_errors_inside_the_null_of_the_direction_test() 
                 odds.extend(agreement.map(|cosine| Trial::odds(cosine, WIDTH)));
             }
             let mean = odds.iter().sum::<f64>() / odds.len() as f64;
-            println!("{name}, {class}: {} probes count, mean odds {mean:.3}", odds.len());
             assert!(mean < 1.0, "{name}, {class}: the odds average {mean}");
         }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use hearthmesh_dispatch::NoRoute;
 use hearthmesh_protocol::{Change, Route, Standing, VolunteerId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, Pool, REAL, seat, stage};
 
@@ -76,4 +77,28 @@ fn a_suspect_is_escorted_and_probed_at_its_usual_rate() {
     assert!((0.048..0.065).contains(&(probes / carried)), "{probes} probes in {carried}");
     assert!((asked / carried - 0.085).abs() < 0.015, "asked {asked} times in {carried}");
     assert!(shares[&seat(3, 2)] > 0.14, "the escort starves the one that it displaces");
+}
+
+#[test]
+fn a_suspect_cannot_tell_steered_canaries_by_their_gaps_or_by_counting() {
+    let (mut pool, suspect) = (Pool::new(50, 1, 5), seat(1, 2));
+    pool.amend(suspect, |member| member.orders.probe = Some(1));
+    let (mut rng, mut gap, mut since_canary) = (StdRng::seed_from_u64(1), 0, 0);
+    let mut seen: [Vec<[u32; 2]>; 2] = Default::default();
+    for _ in 0..1_000_000 {
+        let is_canary = rng.random_bool(0.02);
+        gap += 1;
+        if pool.smooth_trip(if is_canary { CANARY } else { REAL }).0.route[0] == suspect {
+            seen[usize::from(is_canary)].push([gap, since_canary]);
+            (gap, since_canary) = (0, if is_canary { 0 } else { since_canary + 1 });
+        }
+    }
+    let [real, canaries] = &seen;
+    let aucs = [0, 1].map(|clue| {
+        let pairs = canaries.iter().flat_map(|c| real.iter().map(move |r| c[clue].cmp(&r[clue])));
+        let lead: i64 = pairs.map(|order| order as i64).sum();
+        0.5 + 0.5 * (lead as f64 / (canaries.len() * real.len()) as f64).abs()
+    });
+    assert!(canaries.len() * 25 > real.len(), "only {} canaries", canaries.len());
+    assert!(aucs.iter().all(|auc| *auc < 0.53), "{aucs:?}");
 }
