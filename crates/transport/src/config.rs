@@ -49,7 +49,7 @@ impl Config {
             wire: None,
             frame_limit_bytes: 64 << 20,
             queue_bytes: 32 << 20,
-            lobby_seats: 2048,
+            lobby_seats: 4096,
             dial_timeout: Duration::from_secs(3),
         }
     }

@@ -2,6 +2,7 @@
 
 mod drills;
 mod evidence;
+mod hostile;
 mod up;
 
 use std::{

@@ -15,7 +15,7 @@ use super::{hearthmesh, read_json, turn, write_scenario};
 const SCENARIO: &str = "pool = { pipelines = 1, spares = 0 }";
 
 /// Killed when dropped.
-struct Running(Child);
+pub struct Running(Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -31,11 +31,11 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn up(dir: &Path) -> (Running, Vec<Value>) {
+pub fn up(dir: &Path, scenario: &str) -> (Running, Vec<Value>) {
     let cluster_file = dir.join("pool/cluster.json");
     fs::remove_file(&cluster_file).ok();
     let mut up = hearthmesh();
-    up.arg("up").arg(write_scenario(dir, SCENARIO)).args(["--dir", "pool"]).current_dir(dir);
+    up.arg("up").arg(write_scenario(dir, scenario)).args(["--dir", "pool"]).current_dir(dir);
     let up = Running(up.stdout(Stdio::null()).spawn().unwrap());
     eventually("cluster.json is written", || cluster_file.exists());
     (up, read_json(&cluster_file)["processes"].as_array().unwrap().clone())
@@ -47,7 +47,7 @@ fn signal(pid: &Value, signal: i32) {
 }
 
 /// An orphan that has died may wait long for somebody to reap it.
-fn runs(process: &Value) -> bool {
+pub fn runs(process: &Value) -> bool {
     fs::read(format!("/proc/{}/cmdline", process["pid"])).is_ok_and(|line| !line.is_empty())
 }
 
@@ -59,7 +59,7 @@ fn serves_verdicts(process: &Value) -> bool {
 #[test]
 fn a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let (mut first, processes) = up(dir.path());
+    let (mut first, processes) = up(dir.path(), SCENARIO);
     assert_eq!(processes.len(), 5 + 2 + 2 + 8);
     let verifier = processes.iter().find(|process| process["name"] == "verifier:0").unwrap();
     signal(&verifier["pid"], libc::SIGKILL);
@@ -76,7 +76,7 @@ fn a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm(
     signal(&first.0.id().into(), libc::SIGTERM);
     assert!(first.0.wait().unwrap().success());
     assert!(!processes.iter().any(runs));
-    let (_second, resumed) = up(dir.path());
+    let (_second, resumed) = up(dir.path(), SCENARIO);
     assert!(processes.iter().zip(&resumed).all(|(old, new)| old["command"] == new["command"]));
     assert!(serves_verdicts(verifier));
 }
@@ -84,7 +84,7 @@ fn a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm(
 #[test]
 fn no_process_outlives_a_killed_command_not_even_a_paused_one() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let (up, processes) = up(dir.path());
+    let (up, processes) = up(dir.path(), SCENARIO);
     assert!(processes.iter().all(runs));
     signal(&processes[0]["pid"], libc::SIGSTOP);
     drop(up);

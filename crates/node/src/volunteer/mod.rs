@@ -33,7 +33,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Wire};
 pub use home::Home;
-pub use remote::Remote;
+pub use remote::{Remote, read_answer as read_backend_answer};
 pub use self_test::{Fit, SelfTest};
 use tokio::task::JoinSet;
 

@@ -114,7 +114,7 @@ impl Backend for Remote {
 }
 
 /// Finds `y` in a body whose first `json_bytes` are JSON and whose rest is raw tensors.
-fn read_answer(body: &[u8], json_bytes: usize, width: usize) -> Result<Tensor, BackendError> {
+pub fn read_answer(body: &[u8], json_bytes: usize, width: usize) -> Result<Tensor, BackendError> {
     let (json, mut raw) = body.split_at_checked(json_bytes).ok_or(BadAnswer("it is cut short"))?;
     let answer: Answer =
         serde_json::from_slice(json).map_err(|_| BadAnswer("it is not an inference response"))?;

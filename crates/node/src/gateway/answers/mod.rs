@@ -25,13 +25,12 @@ use std::{
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{Name, PoolSecret};
 use parking_lot::Mutex;
-pub use receipt_id::Stub;
+pub use receipt_id::{Seal, Stub};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, task::spawn_blocking, time::timeout};
 
 use self::{
     pages::{Pages, State},
-    receipt_id::Seal,
     shelf::{PageId, Shelf},
 };
 use crate::operator::UserId;

@@ -27,6 +27,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
 pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError};
+pub use self::inference::request as inference_request;
 use super::answers::AnswerBook;
 use crate::{
     Trusted,

@@ -2,7 +2,9 @@
 
 mod body;
 mod numbers;
-mod request;
+// Public only for the fuzzer.
+#[doc(hidden)]
+pub mod request;
 mod response;
 
 use std::{sync::Arc, time::Instant};

@@ -1,0 +1,165 @@
+//! Well-formed inputs, as small as they can be, so that mutations fall on structure.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hearthmesh_ledger::wire::{Request, Stamped};
+use hearthmesh_model::{Class, Element, Matrix, Tensor};
+use hearthmesh_node::operator::{Grant, Rights, TokenKey};
+use hearthmesh_protocol::{message::*, *};
+use hearthmesh_transport::frame::{Frame, Kind};
+
+pub const SECRET: PoolSecret = PoolSecret([7; 32]);
+pub const WIDTH: usize = 2;
+const REQUEST: RequestId = RequestId([1; 16]);
+
+/// One key plays every part.
+pub fn key() -> PublicKey {
+    SECRET.authority().public_key()
+}
+
+pub fn invitation() -> Invitation {
+    let terms = Terms { serial: 1, stage: Stage::LAST, index: Some(2), escorts: None };
+    Invitation::issue(&SECRET.authority(), terms)
+}
+
+fn tensor(element: Element) -> Tensor {
+    Tensor::round(&Matrix::zeros(2, WIDTH), element)
+}
+
+fn address() -> Address {
+    Address::Quic(vec![([127, 0, 0, 1], 9).into()])
+}
+
+/// A trip that has been through its first stage.
+fn trail() -> Trail {
+    let digest = Digest::of(&tensor(Element::F32));
+    let waypoint = Arc::new(Waypoint { key: key(), class: Class::Bf16, address: address() });
+    let ticket = Ticket {
+        request: REQUEST,
+        gateway: 0,
+        issued_ms: 1,
+        rows: 2,
+        width: WIDTH as u32,
+        input: Some(digest),
+        route: std::array::from_fn(|_| waypoint.clone()),
+    };
+    let hop = ticket.hop([0; 32], Stage::FIRST, &[], digest).expect("the ticket has an input");
+    Trail { ticket, receipts: vec![hop.sign(&SECRET.authority())] }
+}
+
+fn found() -> Findings {
+    let (Trail { ticket, receipts }, tensor) = (trail(), tensor(Element::F32));
+    let receipt = ticket.check([0; 32], Stage::FIRST, &receipts).expect("it was just signed");
+    let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 1..2), (&tensor, 1)));
+    let outcomes = [Outcome::Beyond { drift: 2.0, exhibit }, Outcome::Within(Reading::default())];
+    let hops = Stage::all().zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome });
+    Findings { hops: hops.collect(), ..Findings::default() }
+}
+
+fn encode_each<T: serde::Serialize>(messages: &[T]) -> Vec<Bytes> {
+    messages.iter().map(encode).collect()
+}
+
+pub fn frames() -> Vec<Bytes> {
+    let frames = [(Kind::Call, "a question"), (Kind::Decline, ""), (Kind::Message, "news")];
+    let frames = frames.map(|(kind, body)| Frame { kind, call: 3, body: body.into() });
+    vec![frames.map(|frame| [&frame.head()[..], &frame.body].concat()).concat().into()]
+}
+
+pub fn to_volunteer() -> Vec<Bytes> {
+    let Trail { ticket, receipts } = trail();
+    let job =
+        Job { ticket: ticket.sign(&SECRET.authority()), receipts, input: tensor(Element::F16) };
+    let open = Open { request: REQUEST, input: true, output: false };
+    encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
+}
+
+pub fn to_gateway() -> Vec<Bytes> {
+    let (invitation, address, receipts) = (invitation(), address(), trail().receipts);
+    encode_each(&[
+        ToGateway::Hello(Hello { invitation, class: Class::Fp32, address, model: [0; 32] }),
+        ToGateway::Return(Return { request: REQUEST, receipts, output: tensor(Element::Bf16) }),
+        ToGateway::Failure(REQUEST, Failure::Unable),
+    ])
+}
+
+pub fn to_auditor() -> Vec<Bytes> {
+    let all = StageSet::ALL;
+    let scope = Scope { hops: all, openers: all, probes: all, due: true };
+    let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
+    encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
+}
+
+pub fn to_verifier() -> Vec<Bytes> {
+    let (route, cause) = (Default::default(), Cause::Drawn);
+    let audit = Audit { request: REQUEST, route, cause, repeat: false, findings: found() };
+    let terms = invitation().terms;
+    let enrolment = Enrolment { terms, key: key(), class: Class::Tf32, address: address() };
+    let batch = Batch {
+        id: BatchId { gateway: 0, incarnation: 1, sequence: 2 },
+        time_ms: 3,
+        entropy: [4; 32],
+        reports: vec![Report::Audit(audit), Report::Enrol(enrolment)],
+    };
+    encode_each(&[ToVerifier::Submit(batch), ToVerifier::Read("/v1/verdicts".into())])
+}
+
+pub fn replicas() -> Vec<Bytes> {
+    let requests = [Request::Testify, Request::Verdicts(Vec::new())];
+    requests.map(|message| Stamped { known: Default::default(), message }.encode()).into()
+}
+
+pub fn openings() -> Vec<Bytes> {
+    encode_each(&[Opening {
+        input: Some(tensor(Element::F32)),
+        output: Some(tensor(Element::F16)),
+    }])
+}
+
+pub fn findings() -> Vec<Bytes> {
+    encode_each(&[Some(found())])
+}
+
+pub fn replies() -> Vec<Bytes> {
+    let flagged = Refusal::Flagged(Name { stage: Stage::FIRST, index: 0 });
+    let page = Page { status: 200, content_type: "text/plain".into(), body: "text".into() };
+    vec![encode(&Err::<Welcome, _>(flagged)), encode(&Ok::<_, Unavailable>(page))]
+}
+
+pub fn pool_files() -> Vec<Bytes> {
+    let peer = |byte| Peer { key: PublicKey([byte; 32]), address: "a:1".into(), url: "u".into() };
+    let pool = Pool {
+        authority: key(),
+        model: [0; 32],
+        width: WIDTH,
+        max_rows: 4,
+        verification: true,
+        relay: None,
+        gateways: vec![peer(1)],
+        auditors: vec![peer(2)],
+        verifiers: vec![peer(3)],
+    };
+    vec![pool.to_toml().into(), encode(&SignedPool::new(&pool, &SECRET.authority()))]
+}
+
+pub fn words() -> Vec<Bytes> {
+    let grant = Grant { user: "ada", serial: 1, requests_per_s: 2, rights: Rights::User };
+    let token = TokenKey::new(&SECRET).issue(grant).expect("the name is plain");
+    vec![token.into(), invitation().to_string().into(), "s3-14".into()]
+}
+
+pub fn requests() -> Vec<Bytes> {
+    bodies(r#""id":"a","outputs":[{"name":"y"}],"inputs":[{"name":"x""#)
+}
+
+pub fn answers() -> Vec<Bytes> {
+    bodies(r#""outputs":[{"name":"y""#)
+}
+
+/// One tensor as JSON, and one as raw bytes.
+fn bodies(opening: &str) -> Vec<Bytes> {
+    let json = |values| format!(r#"{{{opening},"datatype":"FP32","shape":[1,2],{values}}}]}}"#);
+    let binary = json(r#""parameters":{"binary_data_size":8}"#);
+    vec![json(r#""data":[[1.5,-2]]"#).into(), format!("{}\n{binary}12341234", binary.len()).into()]
+}

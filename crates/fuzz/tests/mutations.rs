@@ -1,0 +1,56 @@
+//! Mutations of each decoder's samples, with an eye on the allocator.
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    panic::catch_unwind,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use hearthmesh_fuzz::{DECODERS, mutate};
+use rand::{SeedableRng, rngs::StdRng};
+
+const MUTATIONS_OF_EACH_SAMPLE: usize = 20_000;
+/// serde reserves up to a mebibyte for a list, whatever length it claims. No input is above 4 KiB.
+const MOST_BYTES_AT_ONCE: usize = 2 << 20;
+
+static LARGEST_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+struct Watched;
+
+// SAFETY: every call goes to the system's allocator unchanged.
+unsafe impl GlobalAlloc for Watched {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        LARGEST_BYTES.fetch_max(layout.size(), Relaxed);
+        // SAFETY: as above.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, memory: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { System.dealloc(memory, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Watched = Watched;
+
+#[test]
+fn no_decoder_panics_or_believes_a_length() {
+    let mut rng = StdRng::seed_from_u64(0);
+    for decoder in DECODERS {
+        let (name, mut samples) = (decoder.name, (decoder.samples)());
+        assert!(samples.iter().all(|sample| (decoder.decode)(sample)), "{name} refuses a sample");
+        samples.push(vec![0; 200].into());
+        let mut taken = 0;
+        for sample in &samples {
+            for _ in 0..MUTATIONS_OF_EACH_SAMPLE {
+                let input = mutate(sample, &mut rng);
+                let decoded = catch_unwind(|| (decoder.decode)(&input));
+                let modest = LARGEST_BYTES.load(Relaxed) <= MOST_BYTES_AT_ONCE;
+                assert!(decoded.is_ok() && modest, "{name}: {input:02x?}");
+                taken += usize::from(decoded.unwrap());
+            }
+        }
+        println!("{name}: took {taken} of {}", samples.len() * MUTATIONS_OF_EACH_SAMPLE);
+    }
+}

@@ -1,0 +1,260 @@
+//! A real pool that serves while invited volunteers and strangers attack it on the wire.
+
+use std::{
+    io::Write,
+    net::TcpStream,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use hearthmesh_fuzz::{DECODERS, mutate};
+use hearthmesh_model::{Class, Matrix, Model, Tensor};
+use hearthmesh_node::{http, operator::PoolDir};
+use hearthmesh_protocol::{message::*, *};
+use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
+use rand::{Rng, seq::IndexedRandom};
+use serde_json::{Value, json};
+
+use super::{
+    read_json, turn,
+    up::{runs, up},
+};
+
+const SCENARIO: &str = "pool = { pipelines = 1, spares = 1, width = 64, classes = { fp32 = 1 } }";
+const REQUESTS: usize = 600;
+const TRICKS: usize = 7;
+const LONG: Duration = Duration::from_secs(30);
+
+/// An invited volunteer that computes rightly, and then plays each trick in turn with the result.
+struct Intruder {
+    identity: Identity,
+    stage: Stage,
+    model: Model,
+    endpoint: Endpoint,
+    gateways: Mutex<Vec<Option<Link>>>,
+    last_sent: Mutex<Bytes>,
+    /// Gateways soon shun one that fails trips, so each begins with another trick.
+    first_trick: usize,
+    jobs: AtomicUsize,
+}
+
+impl Handler for Intruder {
+    fn admit(&self, _: &PublicKey) -> Admission {
+        Admission::Member { frame_limit_bytes: 1 << 20 }
+    }
+
+    fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
+        match (decode(&body), reply) {
+            (Ok(ToVolunteer::Job(job)), _) => self.serve(*job),
+            (_, Some(reply)) => reply.send(garbage().into()),
+            _ => {}
+        }
+    }
+}
+
+impl Intruder {
+    async fn join(dir: &PoolDir, stage: Stage, first_trick: usize) -> Arc<Self> {
+        let ((pool, secret), identity) = (dir.open().unwrap(), Identity::generate());
+        let listen = Listen::Tcp(([127, 0, 0, 1], 0).into());
+        let this = Arc::new(Self {
+            endpoint: Endpoint::bind(Config::new(identity.clone(), listen)).await.unwrap(),
+            model: Model::open(dir.model_file()).unwrap(),
+            gateways: vec![None; pool.gateways.len()].into(),
+            last_sent: Mutex::default(),
+            jobs: AtomicUsize::new(0),
+            identity,
+            stage,
+            first_trick,
+        });
+        this.endpoint.serve(this.clone());
+        let terms = Terms { serial: rand::random(), stage, index: None, escorts: None };
+        let invitation = Invitation::issue(&secret.authority(), terms);
+        let address = this.endpoint.address().unwrap();
+        let hello = Hello { invitation, class: Class::Fp32, address, model: pool.model };
+        for (index, gateway) in pool.gateways.into_iter().enumerate() {
+            let hello = encode(&ToGateway::Hello(hello.clone()));
+            tokio::spawn(this.clone().keep_link(gateway, hello, Some(index)));
+        }
+        for auditor in pool.auditors {
+            tokio::spawn(this.clone().keep_link(
+                auditor,
+                encode(&ToAuditor::Hello(invitation)),
+                None,
+            ));
+        }
+        this
+    }
+
+    async fn keep_link(self: Arc<Self>, peer: Peer, hello: Bytes, gateway: Option<usize>) {
+        loop {
+            if let Ok(link) = self.endpoint.dial(peer.key, &peer.link_address()).await {
+                // The first byte of an `Ok` is zero.
+                if link.call(hello.clone(), LONG).await.is_ok_and(|answer| answer[0] == 0) {
+                    if let Some(index) = gateway {
+                        self.gateways.lock().unwrap()[index] = Some(link.clone());
+                    }
+                    link.closed().await;
+                }
+                link.close();
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn serve(&self, job: Job) {
+        let ticket = &job.ticket.ticket;
+        let right = self.model.block(self.stage.position()).reference(&job.input.unpack());
+        let (right, wrong) = (Tensor::pack(&right), job.input.clone());
+        let signed = |output: &Tensor, signer: &Identity| {
+            let hop = ticket.hop(self.model.id(), self.stage, &job.receipts, Digest::of(output));
+            [&job.receipts[..], &[hop.unwrap().sign(signer)]].concat()
+        };
+        let back = |output: &Tensor, receipts| {
+            let trip = Return { request: ticket.request, receipts, output: output.clone() };
+            encode(&ToGateway::Return(trip))
+        };
+        let onward = |output: &Tensor, receipts| match self.stage {
+            Stage::LAST => back(output, receipts),
+            _ => {
+                let job = Job { ticket: job.ticket.clone(), receipts, input: output.clone() };
+                encode(&ToVolunteer::Job(job.into()))
+            }
+        };
+        let gateway = self.gateways.lock().unwrap()[usize::from(ticket.gateway)].clone();
+        let sound = onward(&right, signed(&right, &self.identity));
+        let replayed = std::mem::replace(&mut *self.last_sent.lock().unwrap(), sound.clone());
+        let messages = match (self.first_trick + self.jobs.fetch_add(1, Relaxed)) % TRICKS {
+            0 => vec![sound, onward(&wrong, signed(&wrong, &self.identity))],
+            1 => vec![replayed, sound],
+            2 => vec![onward(&wrong, signed(&right, &self.identity))],
+            3 => vec![onward(&wrong, signed(&wrong, &Identity::generate()))],
+            4 => vec![onward(&wrong, job.receipts.clone())],
+            5 => vec![mutate(&sound, &mut rand::rng()).into()],
+            _ => {
+                let cut_short = back(&job.input, job.receipts.clone());
+                let _ = gateway.map(|gateway| gateway.send(cut_short));
+                return;
+            }
+        };
+        let next = self.stage.next().map(|next| &ticket.route[next.position()]);
+        let next = next.map(|next| self.endpoint.connect(next.key, &next.address));
+        tokio::spawn(async move {
+            let link = if let Some(dial) = next { dial.await.ok() } else { gateway };
+            link.map(|link| messages.into_iter().try_for_each(|message| link.send(message)))
+        });
+    }
+}
+
+/// Some well-formed input, mutated or not, and most likely meant for another role.
+fn garbage() -> Vec<u8> {
+    static SAMPLES: std::sync::LazyLock<Vec<Bytes>> =
+        std::sync::LazyLock::new(|| DECODERS.iter().flat_map(|it| (it.samples)()).collect());
+    let (rng, samples) = (&mut rand::rng(), &*SAMPLES);
+    let sample = samples.choose(rng).unwrap();
+    if rng.random() { sample.to_vec() } else { mutate(sample, rng) }
+}
+
+/// Knocks at every port of `peer` with no invitation, and leaves a connection hanging each time.
+async fn pester(peer: Peer, token: String, done: Arc<AtomicBool>) {
+    let mut hanging = Vec::new();
+    let http = peer.url.trim_start_matches("http://");
+    while !done.load(Relaxed) {
+        let stranger = Config::new(Identity::generate(), Listen::Nowhere);
+        let stranger = Endpoint::bind(stranger).await.unwrap();
+        if let Ok(link) = stranger.dial(peer.key, &peer.link_address()).await {
+            let read = encode(&ToVerifier::Read("/v1/cases".into()));
+            let as_a_gateway =
+                if rand::random() { read } else { encode(&ToAuditor::Ping(Vec::new())) };
+            assert!(link.call(as_a_gateway, LONG).await.is_err(), "a stranger got an answer");
+        }
+        for body in [garbage(), garbage(), vec![0; 2 << 20]] {
+            if let Ok(link) = stranger.dial(peer.key, &peer.link_address()).await {
+                let _ = link.call(body.into(), Duration::from_millis(100)).await;
+            }
+        }
+        stranger.shut_down();
+
+        let body = garbage();
+        let head = format!(
+            "POST /v2/models/hearthmesh/infer HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\n\
+             Content-Length: {}\r\n\r\n",
+            body.len()
+        );
+        let request = mutate(&[head.as_bytes(), &body].concat(), &mut rand::rng());
+        for (address, bytes) in [(http, &request[..]), (&peer.address, b"\x16\x03\x01\x10\x00")] {
+            let mut socket = TcpStream::connect(address).unwrap();
+            let _ = socket.write_all(bytes);
+            hanging.push(socket);
+        }
+        hanging.drain(..hanging.len().saturating_sub(50));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Sends one request, and checks the answer.
+fn ask(gateway: &Peer, token: &str, model: &Model) {
+    let values = (0..4 * model.width()).map(|_| rand::random_range(-2.0..2.0)).collect();
+    let x = Matrix::new(model.width(), values).unwrap();
+    let x_json =
+        json!({"name": "x", "datatype": "FP32", "shape": [4, x.width()], "data": x.values()});
+    let request = ureq::post(format!("{}/v2/models/hearthmesh/infer", gateway.url));
+    let request = request
+        .config()
+        .proxy(None)
+        .http_status_as_error(false)
+        .build()
+        .header("Authorization", format!("Bearer {token}"));
+    let mut answer = request.send(json!({"inputs": [x_json]}).to_string()).expect("no answer");
+    let answer: Value = serde_json::from_reader(answer.body_mut().as_reader()).unwrap();
+    assert!(answer["error"].is_null(), "{answer}");
+    let y: Vec<f32> = serde_json::from_value(answer["outputs"][0]["data"].clone()).unwrap();
+    let right = Stage::all().fold(x, |x, stage| model.block(stage.position()).reference(&x));
+    let close = y.iter().zip(right.values()).filter(|(y, right)| (*y - *right).abs() < 1e-3);
+    assert_eq!(close.count(), right.values().len(), "a wrong answer: {}", answer["parameters"]);
+}
+
+#[test]
+fn hostile_peers_get_no_wrong_answer_out_and_nobody_blamed_or_stopped() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let (_pool, processes) = up(dir.path(), SCENARIO);
+    let files = PoolDir(dir.path().join("pool"));
+    let (pool, model) = (files.open().unwrap().0, Model::open(files.model_file()).unwrap());
+    let token = read_json(&files.0.join("cluster.json"))["token"].as_str().unwrap().to_owned();
+
+    let (runtime, done) = (tokio::runtime::Runtime::new().unwrap(), Arc::default());
+    let peers = pool.gateways.iter().chain(&pool.auditors).chain(&pool.verifiers[..1]);
+    let pester =
+        |peer: &Peer| runtime.spawn(pester(peer.clone(), token.clone(), Arc::clone(&done)));
+    let strangers: Vec<_> = peers.map(pester).collect();
+    let join = |stage: u8, trick| Intruder::join(&files, stage.try_into().unwrap(), trick);
+    let intruders = (0..TRICKS).flat_map(|trick| [1, 4, 8].map(|stage| join(stage, trick)));
+    let intruders: Vec<_> = intruders.map(|joining| runtime.block_on(joining)).collect();
+
+    let played_all = || intruders.iter().all(|intruder| intruder.jobs.load(Relaxed) >= 2);
+    let sent = AtomicUsize::new(0);
+    std::thread::scope(|users| {
+        for gateway in pool.gateways.iter().cycle().take(8) {
+            users.spawn(|| {
+                while let number = sent.fetch_add(1, Relaxed)
+                    && (number < REQUESTS || !played_all())
+                {
+                    assert!(number < 100 * REQUESTS, "the intruders got too few jobs to try");
+                    ask(gateway, &token, &model);
+                }
+            });
+        }
+    });
+    done.store(true, Relaxed);
+    strangers.into_iter().for_each(|stranger| runtime.block_on(stranger).unwrap());
+
+    assert!(processes.iter().all(runs));
+    let verdicts = http::get(&format!("{}/v1/verdicts?after=0", pool.gateways[0].url), None);
+    let verdicts: Value = serde_json::from_reader(verdicts.unwrap().as_reader()).unwrap();
+    for verdict in verdicts["verdicts"].as_array().unwrap() {
+        assert!(processes.iter().all(|honest| honest["name"] != verdict["volunteer"]), "{verdict}");
+    }
+}
