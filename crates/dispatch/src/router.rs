@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{Route, Stage, VolunteerId};
-use rand::Rng;
+use rand::{Rng, seq::IteratorRandom};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -31,6 +31,8 @@ const FALLEN_OUT_MS: u64 = 2_000;
 const OWED_MAX: usize = 64;
 /// With this many trips in flight a pipeline may be slow, so a second is considered.
 const BUSY_TRIPS: u32 = 4;
+/// Routes that lately worked, kept for requests that have failed twice.
+const PROVEN_MAX: usize = 32;
 
 /// Why a trip cannot start now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,7 +49,7 @@ pub enum NoRoute {
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
     pub(crate) fresh_canary: bool,
-    /// Volunteers to do without, if there is any other way.
+    /// The routes that have failed this request, end to end: to do without, if there is any other way.
     pub(crate) avoid: &'a [VolunteerId],
     /// The most unsettled trips for each volunteer; none for a trip that will be unverified.
     pub(crate) quota: Option<usize>,
@@ -65,6 +67,7 @@ pub(crate) struct Router {
     fallen_out: FxHashMap<(VolunteerId, VolunteerId), u64>,
     /// For each stage: who lost a turn, and in which pipeline.
     lost_turns: [VecDeque<(VolunteerId, usize)>; STAGES],
+    proven: VecDeque<Route>,
 }
 
 impl Router {
@@ -79,6 +82,33 @@ impl Router {
         self.fallen_out.insert((first, second), now_ms + FALLEN_OUT_MS);
     }
 
+    pub(crate) fn handle_success(&mut self, route: Route) {
+        if self.proven.len() == PROVEN_MAX {
+            self.proven.pop_front();
+        }
+        self.proven.push_back(route);
+    }
+
+    pub(crate) fn handle_failure(&mut self, route: Route) {
+        self.proven.retain(|proven| *proven != route);
+    }
+
+    /// Avoiding whole routes avoids their honest volunteers too, and soon leaves only those that
+    /// fail. So after two failures a request follows one that got through.
+    fn proven_route(&self, all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> Option<Route> {
+        if wish.avoid.len() < 2 * STAGES {
+            return None;
+        }
+        let anyone = Wish { avoid: &[], ..*wish };
+        let search = Search { router: self, volunteers: all, wish: &anyone, strict: true };
+        let usable = self.proven.iter().filter(|route| {
+            !wish.avoid.chunks(STAGES).any(|failed| failed == *route)
+                && search.fits(route[0], None)
+                && route.windows(2).all(|pair| search.fits(pair[1], Some(pair[0])))
+        });
+        usable.choose(rng).copied()
+    }
+
     pub(crate) fn choose(
         &mut self,
         volunteers: &mut Volunteers,
@@ -87,6 +117,10 @@ impl Router {
     ) -> Result<Choice, NoRoute> {
         if volunteers.roster.pipelines() == 0 {
             return Err(NoRoute::Unserved(Stage::FIRST));
+        }
+        if let Some(mut route) = self.proven_route(volunteers, wish, rng) {
+            self.add_escorts(volunteers, wish, &mut route);
+            return Ok(Choice { route, steered_to: None });
         }
         let mut tries = 0;
         let (Draw { pipeline, steered_to }, mut route) = loop {

@@ -76,9 +76,16 @@ pub fn to_volunteer() -> Vec<Bytes> {
 }
 
 pub fn to_gateway() -> Vec<Bytes> {
+    let seal_key = SealKey::of(&SECRET.authority());
     let (invitation, address, receipts) = (invitation(), address(), trail().receipts);
     encode_each(&[
-        ToGateway::Hello(Hello { invitation, class: Class::Fp32, address, model: [0; 32] }),
+        ToGateway::Hello(Hello {
+            invitation,
+            class: Class::Fp32,
+            address,
+            model: [0; 32],
+            seal_key,
+        }),
         ToGateway::Return(Return { request: REQUEST, receipts, output: tensor(Element::Bf16) }),
         ToGateway::Failure(REQUEST, Failure::Unable),
     ])

@@ -91,6 +91,9 @@ impl Dispatcher {
         let (canary, steered_to, audited) = (trip.cargo.canary, trip.steered_to, trip.audited);
         // A verdict that came while the trip was out would only taint its answer.
         let usable = whole && ran == STAGES && !route.iter().any(|id| self.is_flagged(*id));
+        if usable {
+            self.router.handle_success(route);
+        }
         let plain = if usable { Release::Now } else { Release::Never };
         if !self.config.verification || !self.has_auditor || (!audited && self.audits.is_full()) {
             return plain;

@@ -165,7 +165,11 @@ impl Dispatcher {
 
     /// Gives up a trip. Nothing that comes of it may reach a user.
     pub fn abandon(&mut self, serial: u64) {
-        self.land(serial);
+        if self.land(serial)
+            && let Some(trip) = self.trips.get(serial)
+        {
+            self.router.handle_failure(trip.route);
+        }
     }
 
     /// False if the trip was not in flight.

@@ -102,3 +102,17 @@ fn a_suspect_cannot_tell_steered_canaries_by_their_gaps_or_by_counting() {
     assert!(canaries.len() * 25 > real.len(), "only {} canaries", canaries.len());
     assert!(aucs.iter().all(|auc| *auc < 0.53), "{aucs:?}");
 }
+
+#[test]
+fn a_request_that_failed_twice_follows_a_route_that_worked() {
+    let mut pool = Pool::new(50, 1, 9);
+    pool.sync_all();
+    let worked = pool.smooth_trip(REAL).0.route;
+    let (now_ms, gateway, mut failed) = (pool.now_ms, &mut pool.gateways[0], Vec::new());
+    for _ in 0..2 {
+        let trip = gateway.start(now_ms, REAL, &failed).unwrap();
+        gateway.abandon(trip.serial);
+        failed.extend(trip.route);
+    }
+    assert_eq!(gateway.start(now_ms, REAL, &failed).unwrap().route, worked);
+}

@@ -37,7 +37,7 @@ struct Intruder {
     endpoint: Endpoint,
     gateways: Mutex<Vec<Option<Link>>>,
     last_sent: Mutex<Bytes>,
-    /// Gateways soon shun one that fails trips, so each begins with another trick.
+    /// Few jobs reach one that is behind other intruders, so each begins with another trick.
     first_trick: usize,
     jobs: AtomicUsize,
 }
@@ -74,7 +74,8 @@ impl Intruder {
         let terms = Terms { serial: rand::random(), stage, index: None, escorts: None };
         let invitation = Invitation::issue(&secret.authority(), terms);
         let address = this.endpoint.address().unwrap();
-        let hello = Hello { invitation, class: Class::Fp32, address, model: pool.model };
+        let seal_key = SealKey::of(&this.identity);
+        let hello = Hello { invitation, class: Class::Fp32, address, model: pool.model, seal_key };
         for (index, gateway) in pool.gateways.into_iter().enumerate() {
             let hello = encode(&ToGateway::Hello(hello.clone()));
             tokio::spawn(this.clone().keep_link(gateway, hello, Some(index)));
@@ -111,7 +112,9 @@ impl Intruder {
         let (right, wrong) = (Tensor::pack(&right), job.input.clone());
         let signed = |output: &Tensor, signer: &Identity| {
             let hop = ticket.hop(self.model.id(), self.stage, &job.receipts, Digest::of(output));
-            [&job.receipts[..], &[hop.unwrap().sign(signer)]].concat()
+            let (hop, receipt) = (hop.unwrap(), hop.unwrap().sign(signer));
+            let seal = SealKey::of(&self.identity).seal(&hop, &receipt, &job.receipts);
+            [&job.receipts[..], &[Receipt { seal, ..receipt }]].concat()
         };
         let back = |output: &Tensor, receipts| {
             let trip = Return { request: ticket.request, receipts, output: output.clone() };

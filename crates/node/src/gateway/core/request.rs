@@ -28,6 +28,8 @@ use crate::gateway::api::InferError;
 const TRIPS_MAX: usize = 12;
 /// Hedging stops here, so that it cannot feed an overload.
 const TRIPS_OUT_MAX: usize = 3;
+/// A late trip then makes room for another, or a few volunteers that drop jobs could fail a request.
+const LOST_AFTER: Duration = Duration::from_secs(5);
 /// A request is given up after this, or after several hedges' time if that is longer.
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
@@ -129,7 +131,7 @@ enum Phase {
     Overdue,
     /// Out, but no longer waited for. It may still win.
     Late,
-    /// Out, but through a volunteer that is gone.
+    /// Out, but through a volunteer that is gone, or for too long to be hoped for.
     Stranded,
     /// Back, with its output held until a hop in escrow has passed.
     Held(Tensor),
@@ -140,7 +142,7 @@ impl Request<'_> {
     fn wants_another_trip(&self) -> bool {
         let count = |test: fn(&Phase) -> bool| self.trips.iter().filter(|t| test(&t.phase)).count();
         count(|phase| matches!(phase, Phase::Out | Phase::Overdue | Phase::Held(_))) == 0
-            && count(|phase| *phase == Phase::Late) < TRIPS_OUT_MAX
+            && !self.is_stuck()
             && self.trips.len() < TRIPS_MAX
     }
 
@@ -149,14 +151,32 @@ impl Request<'_> {
         let alarms = self.trips.iter().filter_map(|trip| match trip.phase {
             Phase::Out => Some(trip.started + self.waits.overdue),
             Phase::Overdue => Some(trip.started + self.waits.hedge * self.trips.len() as u32),
+            Phase::Late if self.trips.len() < TRIPS_MAX && self.is_stuck() => {
+                Some(trip.started + self.lost_after())
+            }
             Phase::Late | Phase::Held(_) => Some(deadline),
             Phase::Stranded | Phase::Over => None,
         });
         alarms.min().map(|alarm| alarm.min(deadline))
     }
 
-    /// The newest trip has taken too long.
+    /// Whether it may hedge no further.
+    fn is_stuck(&self) -> bool {
+        self.trips.iter().filter(|trip| trip.phase == Phase::Late).count() >= TRIPS_OUT_MAX
+    }
+
+    fn lost_after(&self) -> Duration {
+        LOST_AFTER.max(8 * self.waits.hedge)
+    }
+
+    /// The newest trip has taken too long, or else the oldest was most likely dropped.
     fn worry(&mut self) {
+        if self.is_stuck()
+            && let Some(oldest) = self.trips.iter_mut().find(|trip| trip.phase == Phase::Late)
+        {
+            oldest.phase = Phase::Stranded;
+            return;
+        }
         let Some(trip) = self.trips.last_mut() else { return };
         if trip.phase == Phase::Out {
             trip.phase = Phase::Overdue;
