@@ -169,7 +169,7 @@ fn opening(bytes: &[u8]) -> bool {
 /// A volunteer signs whatever it likes, so each exhibit is signed again before it is opened.
 fn findings(bytes: &[u8]) -> bool {
     let Some(reply) = message::<AuditReply>(bytes) else { return false };
-    for finding in reply.into_iter().flat_map(|findings| findings.hops) {
+    for finding in reply.into_iter().flat_map(|(findings, _)| findings.hops) {
         if let Outcome::Beyond { exhibit, .. } | Outcome::Probed { exhibit, .. } = finding.outcome {
             let signature = exhibit.hop.sign(&SECRET.authority()).signature;
             let _ = Exhibit { signature, ..*exhibit }.open();

@@ -28,7 +28,7 @@ fn tensor(element: Element) -> Tensor {
 }
 
 fn address() -> Address {
-    Address::Quic(vec![([127, 0, 0, 1], 9).into()])
+    Address::Quic { direct: vec![([127, 0, 0, 1], 9).into()], start: 1 }
 }
 
 /// A trip that has been through its first stage.
@@ -94,7 +94,14 @@ pub fn to_gateway() -> Vec<Bytes> {
 pub fn to_auditor() -> Vec<Bytes> {
     let all = StageSet::ALL;
     let scope = Scope { hops: all, openers: all, probes: all, due: true };
-    let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
+    let job = AuditJob {
+        trail: trail(),
+        scope,
+        input: Some(tensor(Element::F32)),
+        output: None,
+        seconds: [Some(key()); _],
+        spot_checks: all,
+    };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }
 
@@ -125,7 +132,7 @@ pub fn openings() -> Vec<Bytes> {
 }
 
 pub fn findings() -> Vec<Bytes> {
-    encode_each(&[Some(found())])
+    encode_each::<AuditReply>(&[Some((found(), Default::default()))])
 }
 
 pub fn replies() -> Vec<Bytes> {
@@ -143,6 +150,7 @@ pub fn pool_files() -> Vec<Bytes> {
         max_rows: 4,
         verification: true,
         relay: None,
+        bad_seconds: None,
         gateways: vec![peer(1)],
         auditors: vec![peer(2)],
         verifiers: vec![peer(3)],

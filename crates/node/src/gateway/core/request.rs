@@ -26,10 +26,8 @@ use super::{
 use crate::gateway::api::InferError;
 
 const TRIPS_MAX: usize = 12;
-/// Hedging stops here, so that it cannot feed an overload.
+/// One more takes the place of the oldest, which a volunteer has most likely dropped.
 const TRIPS_OUT_MAX: usize = 3;
-/// A late trip then makes room for another, or a few volunteers that drop jobs could fail a request.
-const LOST_AFTER: Duration = Duration::from_secs(5);
 /// A request is given up after this, or after several hedges' time if that is longer.
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
@@ -82,9 +80,9 @@ impl Gateway {
         let (listener, mut news) = mpsc::unbounded_channel();
         let waits = self.state.lock().patience.waits(input.rows() as u32);
         let deadline = Instant::now() + DEADLINE.max(8 * waits.hedge);
-        let (trips, avoid) = Default::default();
+        let (trips, avoid, hedges) = Default::default();
         let mut request =
-            Request { gateway: self, input, digest, cargo, listener, waits, trips, avoid };
+            Request { gateway: self, input, digest, cargo, listener, waits, trips, avoid, hedges };
         loop {
             if request.wants_another_trip() {
                 request.start_trip().await?;
@@ -113,6 +111,7 @@ struct Request<'a> {
     trips: Vec<Trip>,
     /// Those on routes that failed it.
     avoid: Vec<VolunteerId>,
+    hedges: u32,
 }
 
 struct Trip {
@@ -131,7 +130,7 @@ enum Phase {
     Overdue,
     /// Out, but no longer waited for. It may still win.
     Late,
-    /// Out, but through a volunteer that is gone, or for too long to be hoped for.
+    /// Out, but through a volunteer that is gone.
     Stranded,
     /// Back, with its output held until a hop in escrow has passed.
     Held(Tensor),
@@ -140,43 +139,25 @@ enum Phase {
 
 impl Request<'_> {
     fn wants_another_trip(&self) -> bool {
-        let count = |test: fn(&Phase) -> bool| self.trips.iter().filter(|t| test(&t.phase)).count();
-        count(|phase| matches!(phase, Phase::Out | Phase::Overdue | Phase::Held(_))) == 0
-            && !self.is_stuck()
-            && self.trips.len() < TRIPS_MAX
+        let awaited =
+            |trip: &Trip| matches!(trip.phase, Phase::Out | Phase::Overdue | Phase::Held(_));
+        !self.trips.iter().any(awaited) && self.trips.len() < TRIPS_MAX
     }
 
     /// None if no trip is left to wait for.
     fn next_alarm(&self, deadline: Instant) -> Option<Instant> {
         let alarms = self.trips.iter().filter_map(|trip| match trip.phase {
             Phase::Out => Some(trip.started + self.waits.overdue),
-            Phase::Overdue => Some(trip.started + self.waits.hedge * self.trips.len() as u32),
-            Phase::Late if self.trips.len() < TRIPS_MAX && self.is_stuck() => {
-                Some(trip.started + self.lost_after())
-            }
+            // Each hedge waits longer, so that hedging cannot feed an overload.
+            Phase::Overdue => Some(trip.started + self.waits.hedge * (self.hedges + 1)),
             Phase::Late | Phase::Held(_) => Some(deadline),
             Phase::Stranded | Phase::Over => None,
         });
         alarms.min().map(|alarm| alarm.min(deadline))
     }
 
-    /// Whether it may hedge no further.
-    fn is_stuck(&self) -> bool {
-        self.trips.iter().filter(|trip| trip.phase == Phase::Late).count() >= TRIPS_OUT_MAX
-    }
-
-    fn lost_after(&self) -> Duration {
-        LOST_AFTER.max(8 * self.waits.hedge)
-    }
-
-    /// The newest trip has taken too long, or else the oldest was most likely dropped.
+    /// The newest trip has taken too long.
     fn worry(&mut self) {
-        if self.is_stuck()
-            && let Some(oldest) = self.trips.iter_mut().find(|trip| trip.phase == Phase::Late)
-        {
-            oldest.phase = Phase::Stranded;
-            return;
-        }
         let Some(trip) = self.trips.last_mut() else { return };
         if trip.phase == Phase::Out {
             trip.phase = Phase::Overdue;
@@ -184,17 +165,36 @@ impl Request<'_> {
         } else if trip.phase == Phase::Overdue {
             trip.phase = Phase::Late;
             self.avoid.extend(trip.route);
+            self.hedges += 1;
+            self.give_up_all_but(TRIPS_OUT_MAX - 1);
+        }
+    }
+
+    /// Of the trips that are out but not waited for, keeps the `newest`. Each holds up the
+    /// settlement of all later trips through its volunteers.
+    fn give_up_all_but(&mut self, newest: usize) {
+        let lingers = |trip: &&mut Trip| matches!(trip.phase, Phase::Late | Phase::Stranded);
+        for trip in self.trips.iter_mut().rev().filter(lingers).skip(newest) {
+            trip.phase = Phase::Over;
+            self.gateway.decide(|state, _| state.dispatcher.abandon(trip.serial));
         }
     }
 
     async fn start_trip(&mut self) -> Result<(), InferError> {
         let (gateway, asked) = (self.gateway, Instant::now());
-        let turn = gateway.admission.turnstile.lock().await;
+        // A retry has had its turn, and those in line may be waiting for its lost trip to settle.
+        let turn = match self.trips.is_empty() {
+            true => Some(gateway.admission.turnstile.lock().await),
+            false => None,
+        };
         let (trip, first) = loop {
             let room = gateway.room.notified();
             let wait = match gateway.decide(|state, now_ms| self.depart(state, now_ms)) {
                 Ok(departed) => break departed,
-                Err(NoRoute::Congested) if asked.elapsed() < CONGESTION_WAIT => CONGESTION_WAIT,
+                Err(NoRoute::Congested) if asked.elapsed() < CONGESTION_WAIT => {
+                    self.give_up_all_but(0);
+                    CONGESTION_WAIT
+                }
                 Err(NoRoute::Unserved(_)) if asked.elapsed() < ROUTE_WAIT => ROUTE_WAIT,
                 // A trip that is still out may yet come back.
                 Err(_) if self.trips.iter().any(|trip| trip.phase == Phase::Late) => return Ok(()),
