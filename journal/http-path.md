@@ -13,7 +13,7 @@ real pool, as the excess over the same request in binary form: medians of five r
 | **reading, with the list cut out and given to `fast-float2`** | 35 | 110 µs |
 | writing, with `zmij`, in both runs | 30, 31 | 95 µs |
 
-I had guessed 30 and 12, and nearly kept the visitor for being shorter. Two things decided it. The saving is about a tenth of all that a
+I had guessed 30 and 12, and nearly kept the visitor for being shorter. Two things decided it. The saving is over a tenth of all that a
 request costs. And Python writes `NaN` and `-Infinity`, which are not JSON: the visitor could only say "expected value at line 1 column
 5512", where the user is now told "x[1, 7] is NaN". The price is 60 lines that face the network, so two property tests feed them ids that
 look like `"data":[`, and damaged bodies. `serde_json`'s raw values would have saved finding the list, but read it twice.
