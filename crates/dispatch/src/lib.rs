@@ -6,6 +6,7 @@ mod clock;
 mod dispatcher;
 mod gathering;
 mod outbox;
+mod quarrels;
 mod router;
 mod settlement;
 mod steering;

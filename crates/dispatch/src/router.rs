@@ -11,11 +11,11 @@
 use std::collections::VecDeque;
 
 use hearthmesh_model::STAGES;
-use hearthmesh_protocol::{Route, Stage, VolunteerId};
+use hearthmesh_protocol::{Member, Route, Stage, VolunteerId};
 use rand::{Rng, seq::IteratorRandom};
-use rustc_hash::FxHashMap;
 
 use crate::{
+    quarrels::Quarrels,
     settlement::Settlement,
     steering::{self, Draw},
     volunteers::{Volunteer, Volunteers},
@@ -25,8 +25,6 @@ use crate::{
 const STAND_INS: usize = 4;
 /// Pipelines tried before giving up on what is only preferred.
 const STRICT_TRIES: usize = 4;
-/// How long two volunteers are kept apart after a hop between them failed.
-const FALLEN_OUT_MS: u64 = 2_000;
 /// Lost turns remembered for each stage.
 const OWED_MAX: usize = 64;
 /// With this many trips in flight a pipeline may be slow, so a second is considered.
@@ -64,25 +62,15 @@ pub(crate) struct Choice {
 
 #[derive(Debug, Default)]
 pub(crate) struct Router {
-    fallen_out: FxHashMap<(VolunteerId, VolunteerId), u64>,
+    pub(crate) quarrels: Quarrels,
     /// For each stage: who lost a turn, and in which pipeline.
     lost_turns: [VecDeque<(VolunteerId, usize)>; STAGES],
     proven: VecDeque<Route>,
 }
 
 impl Router {
-    /// A hop from `first` to `second` failed, and there is no telling whose fault it was.
-    pub(crate) fn handle_falling_out(
-        &mut self,
-        now_ms: u64,
-        first: VolunteerId,
-        second: VolunteerId,
-    ) {
-        self.fallen_out.retain(|_, until_ms| *until_ms > now_ms);
-        self.fallen_out.insert((first, second), now_ms + FALLEN_OUT_MS);
-    }
-
     pub(crate) fn handle_success(&mut self, route: Route) {
+        self.quarrels.handle_success(&route);
         if self.proven.len() == PROVEN_MAX {
             self.proven.pop_front();
         }
@@ -170,6 +158,7 @@ impl Router {
             } else if let Some(holder) = holder
                 && all.each.get(&holder).is_some_and(|v| v.can_work() && has_room(holder, v, wish))
                 && !wish.avoid.contains(&holder)
+                && !self.quarrels.rests(wish.now_ms, holder)
             {
                 push_bounded(lost_turns, (holder, pipeline));
             }
@@ -238,12 +227,13 @@ impl Search<'_> {
                 && holder.is_none_or(|holder| self.volunteers.suspect(holder).is_none())
         });
         let mut first_choices = owed.map(|(id, _)| *id).chain(holder);
-        first_choices.find(|id| self.fits(*id, upstream)).or_else(|| {
+        let fits = |id: &VolunteerId| self.fits(*id, upstream);
+        first_choices.find(fits).or_else(|| {
             let nearest = (1..=seats.len()).map(|step| {
                 let offset = if step % 2 == 1 { step / 2 } else { seats.len() - step / 2 };
                 seats[(pipeline + offset) % seats.len()]
             });
-            let stand_ins = nearest.flatten().filter(|id| self.fits(*id, upstream)).take(STAND_INS);
+            let stand_ins = nearest.flatten().filter(fits).take(STAND_INS);
             stand_ins.min_by_key(|id| self.volunteers.each[id].last_trip)
         })
     }
@@ -253,16 +243,29 @@ impl Search<'_> {
         let kept_apart = |upstream| {
             let pair = (upstream, id);
             self.volunteers.roster.separated.contains(&pair)
-                || self.router.fallen_out.get(&pair).is_some_and(|until| *until > self.wish.now_ms)
+                || self.router.quarrels.keeps_apart(self.wish.now_ms, pair)
         };
         volunteer.can_work()
             && has_room(id, volunteer, self.wish)
+            && !self.rests(id)
             && !(self.strict && (self.wish.avoid.contains(&id) || upstream.is_some_and(kept_apart)))
     }
 
+    /// Waiting for another to have room is better than a trip that is bound to fail.
+    fn rests(&self, id: VolunteerId) -> bool {
+        let rests = |id| self.router.quarrels.rests(self.wish.now_ms, id);
+        let has_cover = |member: &Member| self.workers(member.name.stage).any(|id| !rests(id));
+        rests(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)
+    }
+
+    /// The seated volunteers of `stage` that can be given work.
+    fn workers(&self, stage: Stage) -> impl Iterator<Item = VolunteerId> {
+        let seated = self.volunteers.roster.seats[stage.position()].iter().flatten().copied();
+        seated.filter(|id| self.volunteers.each.get(id).is_some_and(Volunteer::can_work))
+    }
+
     fn why_not(&self, stage: Stage) -> NoRoute {
-        let mut seated = self.volunteers.roster.seats[stage.position()].iter().flatten();
-        if seated.any(|id| self.volunteers.each.get(id).is_some_and(Volunteer::can_work)) {
+        if self.workers(stage).next().is_some() {
             NoRoute::Congested
         } else {
             NoRoute::Unserved(stage)

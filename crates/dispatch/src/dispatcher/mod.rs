@@ -191,9 +191,11 @@ impl Dispatcher {
         self.volunteers.set_reachable(volunteer, reachable);
     }
 
-    /// A hop between two volunteers failed. Keeps them apart for a moment, and blames neither.
-    pub fn handle_falling_out(&mut self, now_ms: u64, first: VolunteerId, second: VolunteerId) {
-        self.router.handle_falling_out(now_ms, first, second);
+    /// What `stage` of `route` passed on was not taken. Keeps it apart from its neighbour for a
+    /// while, and blames neither.
+    pub fn handle_falling_out(&mut self, now_ms: u64, route: Route, stage: Stage) {
+        let first = stage.position().min(STAGES - 2);
+        self.router.quarrels.handle_failure(now_ms, route[first], route[first + 1]);
     }
 
     /// Whether any auditor is ready.

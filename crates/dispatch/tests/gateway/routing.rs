@@ -116,3 +116,36 @@ fn a_request_that_failed_twice_follows_a_route_that_worked() {
     }
     assert_eq!(gateway.start(now_ms, REAL, &failed).unwrap().route, worked);
 }
+
+#[test]
+fn volunteers_that_fail_every_trip_starve_nobody() {
+    // Each one's stage, and whose output is refused: its own, or that of the stage before.
+    let cases: [&[(u8, u8)]; 5] = [&[(1, 1)], &[(4, 4)], &[(4, 3)], &[(8, 8)], &[(3, 3), (5, 4)]];
+    for (pipelines, spoilers) in [2, 3, 40].into_iter().flat_map(|n| cases.map(|it| (n, it))) {
+        let mut pool = Pool::new(pipelines, 1, 10);
+        let (mut answered, mut failed, mut failures) = (Vec::new(), Vec::new(), 0);
+        while answered.len() < TRIPS {
+            pool.now_ms += 200 / u64::from(pipelines);
+            pool.sync_all();
+            let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
+            let trip = gateway.start(now_ms, REAL, &failed).unwrap();
+            let spoiler = spoilers.iter().find(|(own, _)| trip.route.contains(&seat(*own, 0)));
+            if let Some((_, refused)) = spoiler {
+                gateway.handle_falling_out(now_ms, trip.route, stage(*refused));
+                gateway.abandon(trip.serial);
+                failed.extend(trip.route);
+                failures += 1;
+            } else {
+                gateway.handle_return(now_ms, trip.serial, 8, true);
+                pool.clear_audits(0);
+                answered.push(trip.route);
+                failed.clear();
+            }
+        }
+        let shares = shares(&answered);
+        let least = shares.values().copied().fold(1.0, f64::min) * f64::from(pipelines);
+        assert_eq!(shares.len(), 8 * pipelines as usize - spoilers.len());
+        assert!(least > 0.6, "{least} of its due among {pipelines} pipelines, with {spoilers:?}");
+        assert!(failures < TRIPS / 100, "{failures} trips failed");
+    }
+}

@@ -158,9 +158,9 @@ impl World<'_> {
         let (dispatcher, route) = (&mut gateway.dispatcher, trip.route);
         let Ending::Returned { ran, whole } = ending else {
             if let Ending::FellOut(position) = ending
-                && let [first, second, ..] = route[position.into()..]
+                && let Some(stage) = hearthmesh_protocol::Stage::at(position.into())
             {
-                dispatcher.handle_falling_out(now_ms, first, second);
+                dispatcher.handle_falling_out(now_ms, route, stage);
             }
             dispatcher.abandon(serial);
             return self.retry(index, serial);

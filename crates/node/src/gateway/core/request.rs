@@ -242,7 +242,7 @@ impl Request<'_> {
         let at = self.trips.iter().position(|trip| trip.serial == serial)?;
         let phase = std::mem::replace(&mut self.trips[at].phase, Phase::Over);
         let route = self.trips[at].route;
-        let culprits = match (news, phase) {
+        let culprit = match (news, phase) {
             (News::Audited(conclusion), Phase::Held(output)) if !conclusion.tainted => {
                 return Some(output);
             }
@@ -260,7 +260,7 @@ impl Request<'_> {
                 self.gateway.ping(&route, self.waits.ping);
                 Some(stage)
             }
-            (News::Failed(_, Failure::Unable), _) => None,
+            (News::Failed(stage, Failure::Unable), _) => Some(stage),
             (News::Returned(from, returned), _) => match self.take_return(at, from, returned) {
                 Ok((Release::Now, output)) => return Some(output),
                 Ok((Release::AfterAudit, output)) => {
@@ -274,9 +274,8 @@ impl Request<'_> {
         self.avoid.extend(route);
         self.gateway.decide(|state, now_ms| {
             state.dispatcher.abandon(serial);
-            if let Some((first, second)) = culprits.and_then(|stage| Some((stage, stage.next()?))) {
-                let (first, second) = (route[first.position()], route[second.position()]);
-                state.dispatcher.handle_falling_out(now_ms, first, second);
+            if let Some(stage) = culprit {
+                state.dispatcher.handle_falling_out(now_ms, route, stage);
             }
         });
         None
