@@ -15,6 +15,12 @@ impl Clock {
         Self { zero: Instant::now(), zero_unix_s: unix_s() }
     }
 
+    /// A clock that will read 0 at `zero_unix_s`. None if that is past.
+    pub fn starting_at(zero_unix_s: f64) -> Option<Self> {
+        let wait = Duration::try_from_secs_f64(zero_unix_s - unix_s()).ok()?;
+        Some(Self { zero: Instant::now().checked_add(wait)?, zero_unix_s })
+    }
+
     /// What it reads.
     pub fn now_s(&self) -> f64 {
         self.zero.elapsed().as_secs_f64()

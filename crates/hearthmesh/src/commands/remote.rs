@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use hearthmesh_lab::{
-    cast, cluster::Site, drill::remote, progress::say, record, scenario::Scenario,
+    cast, client::load::Part, cluster::Site, drill::remote, progress::say, record,
+    scenario::Scenario,
 };
 
 use super::{Outcome, drill::conclude};
@@ -33,6 +34,12 @@ pub enum Step {
     Load {
         #[command(flatten)]
         site: SiteArgs,
+        /// Send only every Nth request, so that N machines can share the work
+        #[arg(long, value_name = "I/N", requires = "at")]
+        part: Option<Part>,
+        /// When to start, in seconds since 1970 [default: as soon as the pool is ready]
+        #[arg(long, value_name = "TIME")]
+        at: Option<f64>,
         /// Where to write the report, as JSON
         #[arg(long, value_name = "FILE")]
         report: Option<PathBuf>,
@@ -41,6 +48,9 @@ pub enum Step {
     Judge {
         #[command(flatten)]
         site: SiteArgs,
+        /// The records of the other parts, if DIR holds that of part 0
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        parts: Vec<PathBuf>,
         /// What was done meanwhile, as JSON:
         /// [{"do": "kill", "nodes": ["verifier:0"], "from_unix_s": 1.8e9, "until_unix_s": null}]
         #[arg(long, value_name = "FILE")]
@@ -64,13 +74,15 @@ pub struct SiteArgs {
 pub async fn run(step: Step) -> Result<Outcome> {
     match step {
         Step::Cast { site, hosts } => cast(&site.open()?, &hosts),
-        Step::Load { site, report: path } => {
-            let (report, record) = remote::load(&site.open()?).await?;
+        Step::Load { site, part, at, report: path } => {
+            let (report, record) =
+                remote::load(&site.open()?, part.unwrap_or(Part::WHOLE), at).await?;
             record.save(&site.dir)?;
             conclude(&report, path.as_deref())
         }
-        Step::Judge { site, faults, report: path } => {
-            let record = read_json(&site.dir.join(record::FILE_NAME))?;
+        Step::Judge { site, parts, faults, report: path } => {
+            let mut record = read_json(&site.dir.join(record::FILE_NAME))?;
+            parts.iter().try_for_each(|path| remote::add_part(&mut record, read_json(path)?))?;
             let faults = faults.as_deref().map(read_json).transpose()?.unwrap_or_default();
             conclude(&remote::judge(&site.open()?, record, faults)?, path.as_deref())
         }

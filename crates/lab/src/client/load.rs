@@ -2,6 +2,7 @@
 
 use std::{
     path::Path,
+    str::FromStr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -56,6 +57,33 @@ pub struct Load {
     stopped: AtomicBool,
 }
 
+/// One generator's part of the traffic: of every `of` requests, the one at `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    index: usize,
+    of: usize,
+}
+
+impl Part {
+    /// For a generator that works alone.
+    pub const WHOLE: Self = Self { index: 0, of: 1 };
+
+    /// Whether it has the first request.
+    pub fn is_first(self) -> bool {
+        self.index == 0
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (index, of) = text.split_once('/').unwrap_or_default();
+        let part = index.parse().ok().zip(of.parse().ok()).filter(|(index, of)| index < of);
+        part.map(|(index, of)| Self { index, of }).ok_or("of three parts, give 0/3, 1/3 or 2/3")
+    }
+}
+
 /// The requests to come, with their inputs made.
 pub struct Supply(crossbeam_channel::Receiver<Result<Prepared>>);
 
@@ -96,10 +124,11 @@ impl Load {
     }
 
     /// Starts making inputs, and waits until enough are made.
-    pub async fn supply(self: &Arc<Self>) -> Supply {
+    pub async fn supply(self: &Arc<Self>, part: Part) -> Supply {
         let (load, (made, supply)) = (self.clone(), crossbeam_channel::bounded(MADE_AHEAD));
         let maker = thread::spawn(move || {
-            let mut arrivals = Arrivals::new(&load.scenario).peekable();
+            let arrivals = Arrivals::new(&load.scenario).skip(part.index).step_by(part.of);
+            let mut arrivals = arrivals.peekable();
             while arrivals.peek().is_some() {
                 let batch: Vec<_> = arrivals.by_ref().take(BATCH).collect();
                 let batch: Vec<_> = batch.into_par_iter().map(|it| load.prepare(it)).collect();

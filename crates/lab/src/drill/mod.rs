@@ -14,6 +14,7 @@ pub use summary::summarise;
 use self::session::Session;
 use crate::{
     checks,
+    client::load::Part,
     cluster::{Cluster, injuries::Injurer},
     progress::{Progress, say},
     puppet::diary,
@@ -31,7 +32,7 @@ const READ_PAUSE_UNDER_FAULTS: Duration = Duration::from_millis(100);
 pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     let (site, scenario) = (&cluster.site, &cluster.site.scenario);
     let start_s = cluster.began.elapsed().as_secs_f64();
-    let supply = cluster.load.supply().await;
+    let supply = cluster.load.supply(Part::WHOLE).await;
     let (cpu_before_s, _) = cluster.usage();
     let clock = cluster.open()?;
     let session = Session::new(cluster.client.clone(), clock);

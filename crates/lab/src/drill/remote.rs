@@ -1,14 +1,19 @@
 //! A drill on a pool that is spread over several machines. Whoever runs those starts the nodes and
 //! causes the faults, and says afterwards what they did.
 
-use anyhow::{Context, Result};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use hearthmesh_model::Model;
 use serde::Deserialize;
 
 use super::{READ_PAUSE_UNDER_FAULTS, session::Session};
 use crate::{
     checks,
-    client::{Client, load::Load},
+    client::{
+        Client,
+        load::{Load, Part},
+    },
     clock::Clock,
     cluster::Site,
     progress::say,
@@ -17,6 +22,9 @@ use crate::{
     report::Report,
     scenario::{Fault, Harm},
 };
+
+/// All generators but the first read only to learn whose receipts to look up.
+const SELDOM: Duration = Duration::from_secs(1);
 
 /// A fault that somebody else caused. A power cut is a `kill`, and a partition a `cut-off` of the
 /// side without the clients' gateways.
@@ -30,29 +38,47 @@ pub struct OutsideFault {
     until_unix_s: Option<f64>,
 }
 
-/// Sends the scenario's traffic and reads verdicts throughout.
-pub async fn load(site: &Site) -> Result<(Report, Record)> {
+/// Sends a `part` of the scenario's traffic, at once or from `zero_unix_s`, and reads verdicts
+/// throughout.
+pub async fn load(site: &Site, part: Part, zero_unix_s: Option<f64>) -> Result<(Report, Record)> {
     let (scenario, client) = (&site.scenario, Client::new(site.pool.clone(), &site.secret));
     let model = Model::open(site.dir.model_file())?;
     let load = Load::new(scenario.clone(), client.clone(), model, &site.tap_dir())?;
     say("Waiting for requests to come back audited");
     load.warm_up().await?;
-    let (supply, clock) = (load.supply().await, Clock::start());
+    let supply = load.supply(part).await;
+    let clock = zero_unix_s.map_or(Some(Clock::start()), Clock::starting_at);
+    let clock = clock.context("the pool was not ready by the time given; give a later one")?;
     say(format!("The traffic starts at {:.3} s since 1970", clock.zero_unix_s()));
+    clock.reach(0.0).await;
 
-    let mut record = Record::default();
+    let (mut record, mut drained_s) = (Record::default(), 0.0);
     let session = Session::new(client, clock);
     let traffic = async {
         let unchecked = load.run(supply, clock).await;
         record.audits_left = session.drain(Some(0.0)).await;
+        drained_s = clock.now_s() - scenario.duration_s;
         session.let_verdicts_spread().await;
         unchecked
     };
-    let unchecked = session.watch(READ_PAUSE_UNDER_FAULTS, traffic).await?;
+    let pause = if part.is_first() { READ_PAUSE_UNDER_FAULTS } else { SELDOM };
+    let unchecked = session.watch(pause, traffic).await?;
     session.complete(&mut record, unchecked, scenario, &site.dir).await?;
     let mut report = checks::judge_blind(scenario, &record);
     session.counters.enter(&mut report);
+    report.figures.insert("drained_after_s".into(), drained_s);
     Ok((report, record))
+}
+
+/// Adds the requests of another `part` to the `first` one's record. Its reads are left out: two
+/// machines' clocks do not agree well enough to say which of two reads came first.
+pub fn add_part(first: &mut Record, part: Record) -> Result<()> {
+    ensure!(first.zero_unix_s == part.zero_unix_s, "the parts did not start together");
+    first.exchanges.extend(part.exchanges);
+    first.exchanges.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
+    first.refused_receipts.extend(part.refused_receipts);
+    first.audits_left = first.audits_left.max(part.audits_left);
+    Ok(())
 }
 
 /// Holds `record` to every promise, once the cheaters' diaries have been brought to the site.
