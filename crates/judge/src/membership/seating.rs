@@ -54,10 +54,29 @@ impl Membership {
         }
         self.seating.separations.push_back((self.now_ms, (upstream, downstream)));
         self.change(Change::Separate(upstream, downstream));
+        self.leave_half(downstream, |pair| pair.0 == upstream);
+        self.leave_half(upstream, |pair| pair.1 == downstream);
         if let Some(&(_, pipeline)) = self.seating.seats.get(&downstream) {
             self.part_pairs(pipeline);
         }
         true
+    }
+
+    /// Ends the oldest of one volunteer's separations, those that are `its_own`, while they keep it
+    /// from more than half of the stage of `other`. Users can bring separations about, and with half
+    /// left on every side there is a seating in which everybody has work.
+    fn leave_half(&mut self, other: VolunteerId, its_own: impl Fn(&Pair) -> bool) {
+        let Some(member) = self.member(other) else { return };
+        let seated = self.roster.seats[member.name.stage.position()].iter().flatten().count();
+        let Seating { separations, seats, .. } = &self.seating;
+        let own = separations.iter().rev().map(|(_, pair)| *pair).filter(its_own);
+        let in_force =
+            own.filter(|pair| seats.contains_key(&pair.0) && seats.contains_key(&pair.1));
+        let ended: Vec<_> = in_force.skip((seated / 2).max(1)).collect();
+        for pair in ended {
+            self.seating.separations.retain(|(_, kept)| *kept != pair);
+            self.change(Change::Reunite(pair.0, pair.1));
+        }
     }
 
     pub(super) fn seat(&mut self, volunteer: VolunteerId) {

@@ -124,6 +124,19 @@ fn dealing_is_gradual_mixes_the_pool_and_keeps_pairs_apart() {
     assert!(pool.roster.separated.is_empty());
 }
 
+/// Users and neighbours can bring separations about, and one with no neighbour left gets no work.
+#[test]
+fn nobody_is_kept_from_more_than_half_of_a_stage_and_the_latest_separations_stand() {
+    let mut pool = pool(5);
+    let victim = at(&pool, 3, 0);
+    let [before, after] = [2, 4].map(|stage| [0, 1, 2, 3, 4].map(|it| at(&pool, stage, it)));
+    for (upstream, downstream) in before.into_iter().zip(after) {
+        assert!(pool.separate(upstream, victim) && pool.separate(victim, downstream));
+    }
+    let latest = [3, 4].map(|it| [(before[it], victim), (victim, after[it])]);
+    assert_eq!(pool.roster.separated, latest.into_iter().flatten().collect());
+}
+
 #[test]
 fn a_shrunken_pool_closes_ranks() {
     let mut pool = pool(9);
