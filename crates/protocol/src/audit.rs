@@ -119,6 +119,12 @@ impl Findings {
         !self.hits().is_empty() || !self.withheld.is_empty()
     }
 
+    /// Notes that what `first` passed on cannot be judged, just as if both holders withheld it.
+    pub fn doubt_pair(&mut self, first: Stage) {
+        self.withheld.insert(first);
+        self.unopened = self.unopened.union([first].into_iter().chain(first.next()).collect());
+    }
+
     fn stages_where(&self, test: impl Fn(&Outcome) -> bool) -> StageSet {
         self.hops.iter().filter(|hop| test(&hop.outcome)).map(|hop| hop.stage).collect()
     }

@@ -181,7 +181,7 @@ pub enum ToAuditor {
     Audit(Box<AuditJob>),
 }
 
-/// None if the auditor could not reach any of the route, which says nothing about the volunteers.
+/// None if the auditor could not reach any volunteer, which says nothing about those of the route.
 pub type AuditReply = Option<(Findings, Opinions)>;
 
 /// Asks for a trusted volunteer to stand in front of a suspect.

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A tensor is taken only if it has the digest that was signed for it. Showing another one is the
 //!   same as showing none.
-//! - Silence counts against volunteers only if this auditor can reach somebody on their route.
+//! - Silence counts against volunteers only if this auditor can reach some volunteer. That may be
+//!   any, or a route could get its trips written off by keeping silent together.
 
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const SLOW_UPLINK_BYTES_PER_S: f64 = 1e6;
 /// After this part of that time, its neighbours are asked as well.
 const HEDGE_PART: u32 = 4;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Volunteers that are pinged to learn whether it is this auditor that is cut off.
+const WITNESSES: usize = 4 * STAGES;
 
 /// What could be had of a trip's tensors.
 pub(super) struct Gathered {
@@ -79,7 +82,7 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
             }
         }
     }
-    if met_silence && scope.due && !gathering.is_complete() && !reaches_any(openers, ticket).await {
+    if met_silence && scope.due && !gathering.is_complete() && !reaches_any(openers).await {
         return None;
     }
     Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld() })
@@ -113,8 +116,8 @@ async fn open(openers: &Openers, ticket: &Ticket, ask: Ask) -> Opening {
     }
 }
 
-async fn reaches_any(openers: &Openers, ticket: &Ticket) -> bool {
-    let links = ticket.route.iter().filter_map(|waypoint| openers.link(waypoint.key));
+async fn reaches_any(openers: &Openers) -> bool {
+    let links = openers.any(WITNESSES).into_iter();
     let pings = links.map(async |link| link.call(encode(&ToVolunteer::Ping), PING_TIMEOUT).await);
     pings.collect::<FuturesUnordered<_>>().any(async |pong| pong.is_ok()).await
 }

@@ -96,7 +96,11 @@ impl Auditor {
         let mut findings = Findings { hops: Vec::with_capacity(STAGES), unopened, withheld };
         for stage in hops.iter() {
             let previous = before.take().filter(|(earlier, _)| Some(*earlier) == stage.previous());
-            let seen = gathered.tensors_of(stage).filter(|(input, _)| input.is_finite());
+            let mut seen = gathered.tensors_of(stage);
+            // Such an input has no reference. An honest stage sends it back, and signs nothing.
+            if seen.take_if(|(input, _)| !input.is_finite()).is_some() {
+                stage.previous().into_iter().for_each(|sender| findings.doubt_pair(sender));
+            }
             let claim = trail.ticket.claim(self.node.pool.model, stage, &trail.receipts);
             let examined = seen.zip(claim).map(|(tensors, (hop, receipt))| {
                 self.hops_recomputed.fetch_add(1, Relaxed);
@@ -118,9 +122,7 @@ impl Auditor {
                 }
                 // Its seal held, so it sent a bad signature and the next stage let that pass.
                 Some(Err(BadSignature)) => {
-                    findings.withheld.insert(stage);
-                    findings.unopened =
-                        findings.unopened.union([stage].into_iter().chain(stage.next()).collect());
+                    findings.doubt_pair(stage);
                     Outcome::Unseen
                 }
                 None => Outcome::Unseen,

@@ -61,6 +61,11 @@ impl Openers {
         }
     }
 
+    /// At most `count` links. The map's hash is keyed, so volunteers cannot choose which.
+    pub(super) fn any(&self, count: usize) -> Vec<Link> {
+        self.links.lock().by_key.values().take(count).map(|(link, _)| link.clone()).collect()
+    }
+
     pub(super) fn count(&self) -> usize {
         self.links.lock().by_key.len()
     }

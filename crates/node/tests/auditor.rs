@@ -1,0 +1,169 @@
+//! A real auditor on loopback, with the test in the place of the gateway and the volunteers.
+
+use std::{net::TcpListener, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES, Tensor};
+use hearthmesh_node::{Trusted, auditor};
+use hearthmesh_protocol::{message::*, *};
+use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
+
+const LONG: Duration = Duration::from_secs(30);
+const WIDTH: usize = 32;
+const CLASS: Class = Class::Fp16;
+
+/// A volunteer that answers pings, and shows this whenever it is asked to open.
+struct Shows(Opening);
+
+impl Handler for Shows {
+    fn admit(&self, _: &PublicKey) -> Admission {
+        Admission::Member { frame_limit_bytes: 1 << 20 }
+    }
+
+    fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
+        let is_ping = matches!(decode(&body), Ok(ToVolunteer::Ping));
+        reply.unwrap().send(if is_ping { Bytes::new() } else { encode(&self.0) });
+    }
+}
+
+struct Rig {
+    node: Trusted,
+    gateway: Identity,
+    route: [Identity; STAGES],
+    endpoints: Vec<Endpoint>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (secret, model) = (PoolSecret::generate(), Model::generate(1, WIDTH));
+        let (gateway, identity) = (Identity::generate(), Identity::generate());
+        let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let peer = |identity: &Identity| Peer {
+            key: identity.public_key(),
+            address: listen.to_string(),
+            url: String::new(),
+        };
+        let pool = Arc::new(Pool {
+            authority: secret.authority().public_key(),
+            model: model.id(),
+            width: WIDTH,
+            max_rows: 8,
+            verification: true,
+            bad_seconds: None,
+            relay: None,
+            gateways: vec![peer(&gateway)],
+            auditors: vec![peer(&identity)],
+            verifiers: Vec::new(),
+        });
+        let (key_file, data_dir, certificate, wire) = Default::default();
+        let http = ([127, 0, 0, 1], 0).into();
+        let node = Trusted {
+            pool,
+            secret,
+            identity,
+            key_file,
+            model,
+            listen,
+            http,
+            certificate,
+            data_dir,
+            wire,
+        };
+        tokio::spawn(auditor::run(node.clone()));
+        let route = std::array::from_fn(|_| Identity::generate());
+        Self { node, gateway, route, endpoints: Vec::new() }
+    }
+
+    async fn dial(&mut self, identity: Identity, shows: Opening) -> Link {
+        let endpoint = Endpoint::bind(Config::new(identity, Listen::Nowhere)).await.unwrap();
+        endpoint.serve(Arc::new(Shows(shows)));
+        self.endpoints.push(endpoint.clone());
+        let auditor = &self.node.pool.auditors[0];
+        for _ in 0..300 {
+            match endpoint.dial(auditor.key, &auditor.link_address()).await {
+                Ok(link) => return link,
+                Err(_) => tokio::time::sleep(LONG / 300).await,
+            }
+        }
+        panic!("the auditor does not listen");
+    }
+
+    async fn join(&mut self, identity: Identity, shows: Opening) {
+        let terms =
+            Terms { serial: rand::random(), stage: Stage::FIRST, index: None, escorts: None };
+        let hello = ToAuditor::Hello(Invitation::issue(&self.node.secret.authority(), terms));
+        self.dial(identity, shows).await.call(encode(&hello), LONG).await.unwrap();
+    }
+
+    /// The nine tensors of a trip, on which `alter` may change what each stage passes on.
+    fn tensors(&self, scale: f32, alter: impl Fn(usize, Matrix) -> Matrix) -> Vec<Tensor> {
+        let values = (0..WIDTH).map(|_| scale * rand::random_range(1.0..2.0)).collect();
+        let mut all = vec![Matrix::new(WIDTH, values).unwrap()];
+        for at in 0..STAGES {
+            let y = self.node.model.block(at).run(&all[at], &Arithmetic::noisiest(CLASS));
+            all.push(alter(at, y));
+        }
+        all.iter().map(Tensor::pack).collect()
+    }
+
+    async fn audit(&mut self, tensors: &[Tensor]) -> Option<Findings> {
+        let waypoint = |identity: &Identity| {
+            let address = Address::Tcp(String::new());
+            Arc::new(Waypoint { key: identity.public_key(), class: CLASS, address })
+        };
+        let ticket = Ticket {
+            request: RequestId(rand::random()),
+            gateway: 0,
+            issued_ms: 0,
+            rows: 1,
+            width: WIDTH as u32,
+            input: Some(Digest::of(&tensors[0])),
+            route: self.route.each_ref().map(waypoint),
+        };
+        let mut receipts = Vec::new();
+        for ((stage, signer), output) in Stage::all().zip(&self.route).zip(&tensors[1..]) {
+            let hop = ticket.hop(self.node.pool.model, stage, &receipts, Digest::of(output));
+            receipts.push(hop.unwrap().sign(signer));
+        }
+        let (hops, none) = (StageSet::ALL, StageSet::NONE);
+        let job = AuditJob {
+            trail: Trail { ticket, receipts },
+            scope: Scope { hops, openers: hops, probes: none, due: true },
+            input: tensors.first().cloned(),
+            output: tensors.last().cloned(),
+            seconds: [None; STAGES],
+            spot_checks: none,
+        };
+        let link = self.dial(self.gateway.clone(), Opening::default()).await;
+        let reply = link.call(encode(&ToAuditor::Audit(job.into())), LONG).await.unwrap();
+        decode::<AuditReply>(&reply).unwrap().map(|(findings, _)| findings)
+    }
+}
+
+/// With no findings the gateway would write off all that is unsettled, at no cost to the silent.
+#[tokio::test]
+async fn a_silent_route_cannot_pass_for_an_auditor_that_is_cut_off() {
+    let mut rig = Rig::new();
+    let tensors = rig.tensors(1.0, |_, y| y);
+    assert_eq!(rig.audit(&tensors).await, None, "it reaches nobody");
+
+    rig.join(Identity::generate(), Opening::default()).await;
+    let findings = rig.audit(&tensors).await.expect("it reaches a bystander");
+    assert!(findings.taints() && findings.unopened == StageSet::ALL);
+}
+
+#[tokio::test]
+async fn an_output_made_up_for_an_input_that_is_not_finite_taints_the_answer() {
+    let mut rig = Rig::new();
+    let made_up = |at, y| if at == 1 { Matrix::new(WIDTH, vec![1.0; WIDTH]).unwrap() } else { y };
+    let tensors = rig.tensors(1e6, made_up);
+    assert!(!tensors[1].is_finite() && tensors[2].is_finite());
+    for (identity, ends) in rig.route.clone().into_iter().zip(tensors.windows(2)) {
+        let (input, output) = (ends.first().cloned(), ends.last().cloned());
+        rig.join(identity, Opening { input, output }).await;
+    }
+    let findings = rig.audit(&tensors).await.unwrap();
+    assert!(findings.hits().is_empty(), "the first stage overflowed honestly");
+    assert!(findings.taints());
+    assert_eq!(findings.withheld, StageSet::only(Stage::FIRST));
+}
