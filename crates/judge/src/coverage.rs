@@ -1,8 +1,9 @@
 //! The share of requests that the secret draw picks, derived from promise 2.
 //!
-//! From the first drawn hit on, every later hop of the volunteer is checked. So a cheater is missed
-//! only if the draw passes over all its bad hops but the last `HITS_NEEDED - 1`. Nothing here counts
-//! on injected canaries, or on hops that a look-back finds from before the first hit.
+//! From the first drawn hit on, every later hop of the volunteer is checked, for good. So a cheater
+//! has one try, and is missed only if the draw passes over all its bad hops but the last
+//! `HITS_NEEDED - 1`. Nothing here counts on injected canaries, or on hops that a look-back finds
+//! from before the first hit.
 
 use std::sync::LazyLock;
 
@@ -43,8 +44,7 @@ pub fn miss_chances(coverage: f64) -> [f64; 2] {
     let passed_over = 1.0 - coverage;
     let spare = f64::from(HITS_NEEDED - 1);
     let bad = (BAD_SHARE * f64::from(WINDOW_REQUESTS)).ceil();
-    // It may lie low after a hit and try again, but after `HITS_NEEDED` it is in escrow for good.
-    let placed = f64::from(HITS_NEEDED) * libm::pow(passed_over, bad - spare);
+    let placed = libm::pow(passed_over, bad - spare);
     let none_drawn = libm::pow(1.0 - BAD_SHARE * coverage, WINDOW_REQUESTS.into());
     [placed, none_drawn / libm::pow(passed_over, spare)]
 }

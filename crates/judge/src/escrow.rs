@@ -1,4 +1,5 @@
-//! How long a volunteer must hand over its tensors before its answers are released.
+//! How long a volunteer that failed to open must hand over its tensors before its answers are
+//! released.
 
 use serde::{Deserialize, Serialize};
 

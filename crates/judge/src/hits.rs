@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Budget, budget::weight, evidence::Scene};
 
-/// Fewer hits never convict, so a stray glitch leads to nothing. Within promise 2's window this
+/// Fewer hits never convict, so a stray glitch is never blame. Within promise 2's window this
 /// many always do.
 pub const HITS_NEEDED: u32 = 3;
 
@@ -48,11 +48,6 @@ impl Hits {
         let gap = std::mem::take(&mut self.clean_since_last) + 1;
         self.found.push(Hit { gap, drift: drift.min(f32::MAX), exhibit: exhibit.clone(), scene });
         true
-    }
-
-    /// Whether there are as many as a verdict needs, though perhaps too far apart to convict.
-    pub fn are_many(&self) -> bool {
-        self.found.len() >= HITS_NEEDED as usize
     }
 }
 

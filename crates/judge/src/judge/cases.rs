@@ -47,7 +47,7 @@ pub struct Watched {
     pub signs: Vec<(Sign, f64)>,
     /// Rows beyond the bound, too few to convict.
     pub hits: usize,
-    /// Requests still to be served in escrow.
+    /// Requests still to be served in escrow for failing to open. After a hit, escrow is for good.
     pub escrow_requests: u32,
     /// Probes so far in its direction case, if one is open.
     pub probes: Option<usize>,

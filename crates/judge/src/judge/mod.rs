@@ -218,7 +218,6 @@ impl Judge {
             let proof = Proof::Hits(std::mem::take(&mut record.hits.found));
             return self.flag(volunteer, proof);
         }
-        record.escrow.restart();
         record.look_backs += 1;
         self.give_orders(volunteer);
         None

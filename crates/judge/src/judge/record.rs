@@ -55,8 +55,8 @@ pub(super) struct Watch {
 pub(super) struct Records {
     /// Ids are dense, and this is read for every hop.
     by_id: Vec<Option<Box<Record>>>,
-    /// Of forgotten members with a hit, so that staying away wipes no slate. At most one for each
-    /// invitation.
+    /// Of forgotten members that were ever in escrow, so that staying away wipes no slate. At most
+    /// one for each invitation.
     shelved: BTreeMap<PublicKey, Box<Record>>,
 }
 
@@ -127,7 +127,8 @@ impl Record {
 
     pub fn orders(&self, is_probed: bool) -> Orders {
         Orders {
-            escrow: self.escrow.requests_left > 0 || self.hits.are_many(),
+            // After a hit it never ends, or a cheater could wait it out and try the draw again.
+            escrow: self.escrow.requests_left > 0 || !self.hits.found.is_empty(),
             look_backs: self.look_backs,
             probe: is_probed.then_some(self.cases),
         }
@@ -147,7 +148,9 @@ impl Records {
     }
 
     pub fn forget(&mut self, volunteer: VolunteerId) {
-        if let Some(record) = self.take(volunteer).filter(|record| !record.hits.found.is_empty()) {
+        if let Some(record) = self.take(volunteer)
+            && (!record.hits.found.is_empty() || record.escrow != Escrow::default())
+        {
             self.shelved.insert(record.key, record);
         }
     }

@@ -54,3 +54,13 @@ fn trap_6_two_that_withhold_together_are_stopped_without_blame() {
     assert!(serve_out_escrow(&mut bench, FOURTH) >= 2000);
     assert!(bench.are_separated(THIRD, FOURTH) && bench.verdicts.is_empty());
 }
+
+#[test]
+fn staying_away_until_forgotten_does_not_end_escrow() {
+    let mut bench = Bench::new(Class::Bf16);
+    fail_to_open(&mut bench, Outcome::Unseen);
+    bench.submit(vec![Report::Leave(THIRD)]);
+    bench.batch.time_ms += 2 * 24 * 3_600_000;
+    bench.submit(vec![bench.enrolment(THIRD)]);
+    assert!(bench.orders(VolunteerId(24)).escrow);
+}

@@ -104,17 +104,15 @@ fn trap_4_a_million_clean_hops_bank_nothing() {
     assert_eq!(bench.flagged(), [THIRD]);
 }
 
+/// If escrow ended, a cheater could lie low until then and have another try at the draw.
 #[test]
-fn a_stray_glitch_is_looked_into_and_leads_to_nothing() {
+fn a_stray_glitch_is_never_blame_but_no_later_hop_goes_unchecked() {
     let mut bench = Bench::new(Class::Bf16);
     let hit = bench.hit();
     bench.report(THIRD, Cause::Drawn, hit);
     assert_eq!(bench.orders(THIRD).look_backs, 1);
-    bench.report_clean(THIRD, Cause::LookBack, 500);
-    bench.report_clean(THIRD, Cause::Escrow, 2000);
-    assert!(bench.orders(THIRD).escrow);
-    bench.report_clean(THIRD, Cause::Escrow, 150);
-    assert!(!bench.orders(THIRD).escrow && bench.verdicts.is_empty());
+    bench.report_clean(THIRD, Cause::Escrow, 100_000);
+    assert!(bench.orders(THIRD).escrow && bench.verdicts.is_empty());
 }
 
 #[test]
@@ -151,7 +149,7 @@ fn staying_away_until_forgotten_wipes_no_slate() {
 }
 
 #[test]
-fn three_hits_too_far_apart_to_convict_mean_escrow_for_good() {
+fn three_hits_far_apart_do_not_convict_where_the_null_explains_them() {
     let mut bench = Bench::with(Budget { false_blame: 1e-6, glitch_rate: 1e-7 }, 1, Class::Bf16, 1);
     for _ in 0..3 {
         bench.report_clean(THIRD, Cause::Drawn, 5000);
