@@ -3,7 +3,10 @@
 //! Users can shape the magnitudes in canaries, but not their signs. This draws such shapes at
 //! random, runs cases on honest machines of every class, and prints the worst that it finds.
 //!
-//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES]`
+//! With `CHOICE` above 1, a neighbour that knows every error also fails all but the most damning of
+//! each so many probes.
+//!
+//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES [CHOICE]]`
 
 use hearthmesh_judge::{Trial, direction, dithered};
 use hearthmesh_model::{Arithmetic, Block, Class, Fusion, Matrix, Model};
@@ -39,13 +42,14 @@ struct Harm {
 }
 
 fn main() {
-    let shapes = std::env::args().nth(1).map_or(200, |count| count.parse().expect("a count"));
+    let count = |at| std::env::args().nth(at).map(|count| count.parse().expect("a count"));
+    let (shapes, choice) = (count(1).unwrap_or(200) as u64, count(2).unwrap_or(1));
     let model = Model::generate(1, WIDTH);
     for class in Class::ALL {
         let tried = (0..shapes).into_par_iter().map(|seed| {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let shape = Shape::draw(class, &mut rng);
-            (shape.harm(&model, &mut rng), shape)
+            (shape.harm(&model, choice, &mut rng), shape)
         });
         let mut tried: Vec<_> = tried.collect();
         let bets: usize = tried.iter().map(|(harm, _)| harm.bets).sum();
@@ -77,18 +81,18 @@ impl Shape {
         }
     }
 
-    fn harm(&self, model: &Model, rng: &mut impl Rng) -> Harm {
-        let mut x = self.canaries(rng);
+    fn harm(&self, model: &Model, choice: usize, rng: &mut impl Rng) -> Harm {
+        let mut x = self.canaries(CANARIES * choice, rng);
         for position in 0..self.position {
             x = dithered(&*model.block(position), self.machine.class, &x, rng);
         }
-        self.run_cases(&*model.block(self.position), &x)
+        self.run_cases(&*model.block(self.position), &x, choice)
     }
 
-    fn canaries(&self, rng: &mut impl Rng) -> Matrix {
+    fn canaries(&self, count: usize, rng: &mut impl Rng) -> Matrix {
         let squares = self.outliers as f32 * self.ratio.powi(2) + (WIDTH - self.outliers) as f32;
         let scale = self.scale / (squares / WIDTH as f32).sqrt();
-        let values = (0..CANARIES * WIDTH).map(|index| {
+        let values = (0..count * WIDTH).map(|index| {
             let z: f32 = rng.sample(StandardNormal);
             let value = if self.is_rigid { z.signum() * rng.random_range(0.97..1.03) } else { z };
             scale * value * if index % WIDTH < self.outliers { self.ratio } else { 1.0 }
@@ -96,21 +100,26 @@ impl Shape {
         Matrix::new(WIDTH, values.collect()).expect("whole rows")
     }
 
-    fn run_cases(&self, block: &dyn Block, x: &Matrix) -> Harm {
+    fn run_cases(&self, block: &dyn Block, x: &Matrix, choice: usize) -> Harm {
         let y = block.run(x, &self.machine);
         let (mut harm, mut trial, mut counted, mut odds) =
             (Harm::default(), Trial::default(), 0, 0.0);
-        for row in 0..CANARIES {
-            let direction =
-                direction(block, self.machine.class, &x.slice(row..row + 1), y.row(row));
-            if let Some(cosine) = trial.bet(&direction) {
+        for turn in 0..CANARIES {
+            let offered = (turn * choice..(turn + 1) * choice).filter_map(|row| {
+                let direction =
+                    direction(block, self.machine.class, &x.slice(row..row + 1), y.row(row));
+                let mut after = trial.clone();
+                Some((after.bet(&direction)?, after))
+            });
+            if let Some((cosine, after)) = offered.max_by(|a, b| a.0.total_cmp(&b.0)) {
+                trial = after;
                 harm.bets += usize::from(counted > 0);
                 counted += 1;
                 odds += Trial::odds(cosine, WIDTH);
                 harm.peak_log_e_value = harm.peak_log_e_value.max(trial.log_e_value());
             }
             // A real case would be dropped sooner; going on gives a bias more time to show.
-            if (row + 1) % (CANARIES / 2) == 0 {
+            if (turn + 1) % (CANARIES / 2) == 0 {
                 (trial, counted) = (Trial::default(), 0);
             }
         }
