@@ -66,6 +66,11 @@ impl Inputs {
                         .filter(|_| !rng.random_bool(SPARSE_SHARE))
                         .for_each(|x| *x = 0.0);
                 }
+                InputKind::Lopsided => {
+                    for (x, channel) in row.iter_mut().zip((0..=u16::MAX).map(f32::from)) {
+                        *x = *x * (0.5 * channel.cos()).exp() + 0.5 * (2.0 * channel).sin();
+                    }
+                }
                 InputKind::Crafted => self.vary_crafted(row, rng),
             }
         }

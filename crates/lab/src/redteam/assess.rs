@@ -30,6 +30,9 @@ const FEWEST_CANARIES: usize = 80;
 /// Real trips kept for each canary. More would cost time and narrow the interval by under 5%.
 const REAL_FOR_EACH_CANARY: usize = 10;
 
+/// How long a stalling volunteer waits. Much longer, and the gateway would take another route.
+const STALL_US: u64 = 20_000;
+
 /// Who pools what they see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -159,39 +162,54 @@ impl<'a> Outlook<'a> {
             (Clues::Traffic, false, true),
             (Clues::Repeats, true, true),
             (Clues::Content, true, none_crafted),
+            (Clues::Stalling, false, false),
             (Clues::Everything, true, false),
             (Clues::Repeats, false, false),
             (Clues::Everything, false, false),
             (Clues::Opening, false, false),
         ];
         let scores = tests.into_par_iter().filter_map(|(clues, fresh_only, decides)| {
-            let hops = match clues {
-                Clues::Opening => &opened,
-                _ if fresh_only => &fresh,
-                _ => &signed,
+            let (hops, sized_like) = match clues {
+                Clues::Opening => (&opened, &opened),
+                // Without popular inputs the sizes would differ, and pass for a leak of content.
+                Clues::Content => (&fresh, &signed),
+                _ if fresh_only => (&fresh, &fresh),
+                _ => (&signed, &signed),
             };
-            let [overall, within_volunteer] = held_out(&self.examples(hops, clues))?;
+            let [overall, within_volunteer] = held_out(&self.examples(hops, sized_like, clues))?;
             Some(Score { view: self.view, clues, fresh_only, decides, overall, within_volunteer })
         });
         scores.collect()
     }
 
-    fn examples(&self, hops: &[&Sight], clues: Clues) -> Vec<Example> {
+    /// Every canary of `hops`, and some real trips, picked to have the sizes of `sized_like`.
+    fn examples(&self, hops: &[&Sight], sized_like: &[&Sight], clues: Clues) -> Vec<Example> {
         let is_canary = |hop: &Sight| (self.labels)(hop) == Origin::Canary;
         let canaries = hops.iter().filter(|hop| is_canary(hop)).count();
-        let one_in = (hops.len() / (REAL_FOR_EACH_CANARY * canaries + 1)).max(1) as u64;
+        let share = (REAL_FOR_EACH_CANARY * canaries) as f64 / sized_like.len() as f64;
+        let (found, wanted) = (count_by_rows(hops), count_by_rows(sized_like));
         let kept = hops.iter().filter(|hop| match (self.labels)(hop) {
             Origin::Canary => true,
-            Origin::User => FxBuildHasher.hash_one(hop.request).is_multiple_of(one_in),
+            Origin::User => {
+                let lot = FxBuildHasher.hash_one(hop.request) as f64 / u64::MAX as f64;
+                lot < share * wanted[&hop.rows] / found[&hop.rows]
+            }
             Origin::Attacker => false,
         });
         kept.map(|hop| {
-            let past = self.histories[&self.coalitions[&hop.volunteer()]].past(hop);
+            let signed_us = hop.signed_us + if clues == Clues::Stalling { STALL_US } else { 0 };
+            let past = self.histories[&self.coalitions[&hop.volunteer()]].past(hop, signed_us);
             let features = Case { hop, past, is_canary: &is_canary }.features(clues);
             Example { features, is_canary: is_canary(hop), volunteer: hop.volunteer() }
         })
         .collect()
     }
+}
+
+fn count_by_rows(hops: &[&Sight]) -> FxHashMap<u32, f64> {
+    let mut counts = FxHashMap::default();
+    hops.iter().for_each(|hop| *counts.entry(hop.rows).or_default() += 1.0);
+    counts
 }
 
 /// In order of time.

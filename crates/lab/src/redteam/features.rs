@@ -3,6 +3,7 @@
 use serde::Serialize;
 
 use super::{
+    glimpse::Glimpse,
     history::{Around, Past},
     tap::Sight,
 };
@@ -16,11 +17,13 @@ const SEARCHED: usize = 1024;
 pub enum Clues {
     /// Size, gaps, local rate, source, route and ids.
     Traffic,
+    /// The same, for a volunteer that puts off signing, to see what comes next.
+    Stalling,
     /// Exact and near repeats.
     Repeats,
     /// Statistics of the values.
     Content,
-    /// Those three together.
+    /// Traffic, repeats and content together.
     Everything,
     /// When and how the hop was asked to be opened. Only opened hops are compared.
     Opening,
@@ -37,7 +40,7 @@ pub(super) struct Case<'a> {
 impl Case<'_> {
     pub(super) fn features(&self, clues: Clues) -> Vec<f64> {
         match clues {
-            Clues::Traffic => {
+            Clues::Traffic | Clues::Stalling => {
                 let rhythm = [&self.past.stream, &self.past.stage].map(|a| self.rhythm(a)).concat();
                 [self.size(), self.timing(), rhythm, self.source(), self.ids()].concat()
             }
@@ -101,6 +104,7 @@ impl Case<'_> {
             since(1) / since(128),
             since(8) / since(128),
             or_nan(around.after.first().map(|next| (next.at_us - self.hop.at_us) as f64)),
+            or_nan(around.after.get(1).map(|next| (next.at_us - self.hop.at_us) as f64)),
             around.after.len() as f64,
         ]);
         features
@@ -157,9 +161,10 @@ impl Case<'_> {
     }
 
     fn content(&self) -> Vec<f64> {
-        let statistics = self.hop.glimpse.statistics.map(f64::from);
+        let Glimpse { statistics, totals, .. } = self.hop.glimpse;
         let form = [self.hop.position, self.hop.value_bytes[0], self.hop.value_bytes[1]];
-        [&statistics[..], &form.map(f64::from)].concat()
+        let all = statistics.into_iter().chain(totals).chain(form.map(f32::from));
+        all.map(f64::from).chain([self.hop.rows.into()]).collect()
     }
 
     fn opening(&self) -> Vec<f64> {

@@ -55,18 +55,18 @@ impl<'a> History<'a> {
         history
     }
 
-    /// Panics unless `hop` is one of the coalition's.
-    pub(super) fn past(&self, hop: &Sight) -> Past<'_> {
+    /// If it signs at `signed_us`. Panics unless `hop` is one of the coalition's.
+    pub(super) fn past(&self, hop: &Sight, signed_us: u64) -> Past<'_> {
         let trips = &self.by_gateway[&hop.gateway];
         let middle = trips.partition_point(|trip| trip.issued_ms < hop.issued_ms);
         let near = trips[middle.saturating_sub(ISSUED_REACH)..].iter().take(2 * ISSUED_REACH);
-        let known = near.filter(|trip| trip.at_us <= hop.signed_us && trip.request != hop.request);
+        let known = near.filter(|trip| trip.at_us <= signed_us && trip.request != hop.request);
         let same = &self.by_input[&hop.input];
         let same = &same[..same.partition_point(|trip| trip.at_us <= hop.at_us)];
         let own = same.iter().rposition(|trip| trip.request == hop.request);
         Past {
-            stage: Around::new(&self.by_stage[&hop.position], hop),
-            stream: Around::new(&self.by_stream[&(hop.gateway, hop.position)], hop),
+            stage: Around::new(&self.by_stage[&hop.position], hop, signed_us),
+            stream: Around::new(&self.by_stream[&(hop.gateway, hop.position)], hop, signed_us),
             issued: known.copied().collect(),
             same_input: &same[..own.unwrap_or(same.len())],
         }
@@ -74,8 +74,8 @@ impl<'a> History<'a> {
 }
 
 impl<'a> Around<'a> {
-    fn new(hops: &'a [&'a Sight], hop: &Sight) -> Self {
-        let known = &hops[..hops.partition_point(|other| other.at_us <= hop.signed_us)];
+    fn new(hops: &'a [&'a Sight], hop: &Sight, signed_us: u64) -> Self {
+        let known = &hops[..hops.partition_point(|other| other.at_us <= signed_us)];
         let place = known.iter().rposition(|other| other.request == hop.request);
         let (before, from) = known.split_at(place.expect("the hop is the coalition's"));
         Self { before, after: &from[1..] }

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Leak, Secrecy, View,
-    glimpse::Glimpse,
+    glimpse::{self, Glimpse},
     short,
     tap::{Sight, Taps},
     truth::Origin,
@@ -26,8 +26,6 @@ use crate::{
     scenario::{InputKind, Scenario},
 };
 
-/// Neither the injector nor a tap looks at more rows of a live input than this.
-const ROWS_MADE: usize = 4;
 /// What a gateway takes to send a trip on its way; it sends one at a time.
 const SENDING_US: Range<u64> = 40..160;
 /// From a hop's arrival to its signature.
@@ -118,8 +116,9 @@ impl<'a> Gateway<'a> {
         self.send(time_us(arrival), arrival.input.rows, &self.head(arrival.input), origin);
     }
 
+    /// Neither the injector nor a tap looks at the rest.
     fn head(&self, plan: InputPlan) -> Tensor {
-        Tensor::pack(&self.inputs.make(plan.kind, plan.rows.min(ROWS_MADE), plan.seed))
+        Tensor::pack(&self.inputs.make(plan.kind, plan.rows.min(glimpse::ROWS), plan.seed))
     }
 
     fn send(&mut self, at_us: u64, rows: usize, input: &Tensor, origin: Origin) {

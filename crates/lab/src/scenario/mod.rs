@@ -149,6 +149,8 @@ pub enum InputKind {
     Scales,
     /// 2% of values are set.
     Sparse,
+    /// Each channel has a mean and a scale of its own, as a trained model's activations have.
+    Lopsided,
     /// Searched for, to make honest rounding error as large as possible.
     Crafted,
 }
