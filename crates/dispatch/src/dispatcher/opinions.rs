@@ -6,6 +6,8 @@
 //!
 //! Invariants:
 //! - Each second is drawn afresh and uniformly from the rest of the stage, after the hop was signed.
+//! - Injected canaries get seconds too, or being asked would show that a trip was real. A trusted
+//!   machine recomputes them all the same.
 //! - A hop that only a second has cleared is still open to look-back.
 
 use hearthmesh_model::STAGES;
@@ -37,7 +39,8 @@ impl Dispatcher {
     /// Draws the seconds for an order that was just polled.
     pub fn draw_seconds(&mut self, order: &AuditOrder) -> Seconds {
         let mut seconds = Seconds::default();
-        let wanted = self.config.bad_seconds.is_some() && order.cause == Cause::Drawn;
+        let injected = order.cause == Cause::Injected;
+        let wanted = self.config.bad_seconds.is_some() && (injected || order.cause == Cause::Drawn);
         let trip = self.trips.get(order.serial).filter(|_| wanted);
         let Some(route) = trip.map(|trip| trip.route) else { return seconds };
         for stage in order.scope.hops.iter() {
@@ -52,7 +55,7 @@ impl Dispatcher {
             };
             let draws = (0..DRAWS_MAX).filter_map(|_| seats[self.rng.random_range(0..seats.len())]);
             seconds.volunteers[stage.position()] = draws.into_iter().find(is_fit);
-            if self.rng.random_bool(SPOT_CHECKS) {
+            if injected || self.rng.random_bool(SPOT_CHECKS) {
                 seconds.spot_checks.insert(stage);
             }
         }

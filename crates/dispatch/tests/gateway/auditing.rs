@@ -131,6 +131,16 @@ fn with_second_opinions_the_draw_is_wider_and_a_caught_second_is_not_asked_again
 }
 
 #[test]
+fn an_injected_canary_gets_seconds_as_a_drawn_trip_does_and_is_recomputed_all_the_same() {
+    let mut pool = Pool::with_seconds(20, 1, 8, Some(0.2));
+    pool.trip(0, CANARY).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    let seconds = pool.gateways[0].draw_seconds(&order);
+    assert!(seconds.volunteers.iter().all(Option::is_some));
+    assert_eq!(seconds.spot_checks, StageSet::ALL);
+}
+
+#[test]
 fn a_hop_that_a_second_cleared_while_a_case_opened_is_looked_back_on() {
     let mut pool = Pool::with_seconds(1, 1, 7, Some(0.2));
     let order = loop {
