@@ -3,6 +3,7 @@
 mod drills;
 mod evidence;
 mod hostile;
+mod secrets;
 mod up;
 
 use std::{

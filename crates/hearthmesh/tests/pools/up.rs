@@ -17,6 +17,14 @@ const SCENARIO: &str = "pool = { pipelines = 1, spares = 0 }";
 /// Killed when dropped.
 pub struct Running(Child);
 
+impl Running {
+    /// In good order, so that its ports are free again.
+    pub fn stop(mut self) {
+        signal(&self.0.id().into(), libc::SIGTERM);
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
 impl Drop for Running {
     fn drop(&mut self) {
         self.0.kill().and_then(|()| self.0.wait()).ok();
@@ -32,11 +40,15 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 pub fn up(dir: &Path, scenario: &str) -> (Running, Vec<Value>) {
+    up_with(dir, scenario, "warn,hearthmesh=info")
+}
+
+pub fn up_with(dir: &Path, scenario: &str, log_filter: &str) -> (Running, Vec<Value>) {
     let cluster_file = dir.join("pool/cluster.json");
     fs::remove_file(&cluster_file).ok();
     let mut up = hearthmesh();
     up.arg("up").arg(write_scenario(dir, scenario)).args(["--dir", "pool"]).current_dir(dir);
-    let up = Running(up.stdout(Stdio::null()).spawn().unwrap());
+    let up = Running(up.env("HEARTHMESH_LOG", log_filter).stdout(Stdio::null()).spawn().unwrap());
     eventually("cluster.json is written", || cluster_file.exists());
     (up, read_json(&cluster_file)["processes"].as_array().unwrap().clone())
 }
@@ -59,7 +71,7 @@ fn serves_verdicts(process: &Value) -> bool {
 #[test]
 fn a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm() {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let (mut first, processes) = up(dir.path(), SCENARIO);
+    let (first, processes) = up(dir.path(), SCENARIO);
     assert_eq!(processes.len(), 5 + 2 + 2 + 8);
     let verifier = processes.iter().find(|process| process["name"] == "verifier:0").unwrap();
     signal(&verifier["pid"], libc::SIGKILL);
@@ -73,8 +85,7 @@ fn a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm(
     eventually("it has caught up", || serves_verdicts(verifier));
     drop(again);
 
-    signal(&first.0.id().into(), libc::SIGTERM);
-    assert!(first.0.wait().unwrap().success());
+    first.stop();
     assert!(!processes.iter().any(runs));
     let (_second, resumed) = up(dir.path(), SCENARIO);
     assert!(processes.iter().zip(&resumed).all(|(old, new)| old["command"] == new["command"]));
