@@ -29,7 +29,7 @@ fn main() {
         let ahead = schedule.handle_arrival(now_us, false, ROWS as u32, sighting);
         for plan in alone.into_iter().chain(ahead) {
             let began = Instant::now();
-            black_box(content.make(plan));
+            black_box(content.make(plan, false));
             (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
         }
         content.observe(&input, sighting);

@@ -16,7 +16,7 @@ const LAGGARDS_MAX: usize = 256;
 pub struct Cargo {
     /// An injected canary, not a user's request.
     pub canary: bool,
-    /// This gateway has sent the same input before.
+    /// This gateway has sent the same input before, or it is a canary that is unfit for a probe.
     pub repeat: bool,
 }
 

@@ -34,6 +34,8 @@ fn canaries_hold_up_in_hard_traffic() {
         "rate = 200\nbursts = { every_s = 25, for_s = 0.8, times = 25 }",
         "rate = 200\nusers = 3\nuser_skew = 2.0\nrepeat_share = 0.3\nhot_inputs = 100000",
         "rate = 200\ninputs = { normal = 1, outliers = 1, scales = 1, sparse = 1 }",
+        "rate = 200\ninputs = { sparse = 1 }",
+        "rate = 200\ninputs = { lopsided = 1 }",
     ] {
         let secrecy = rehearse(&scenario(250, traffic), None);
         assert_eq!(secrecy.holds, Some(true), "{traffic}\n{secrecy}");

@@ -1,6 +1,6 @@
 //! What is in a canary.
 //!
-//! Invariant: no user's input is kept or copied. A canary is either new rows with the pooled
+//! Invariant: no user's input is copied. A canary is either new rows with the pooled
 //! statistics of some kind of live input, or a repeat of an earlier canary.
 
 use std::collections::VecDeque;
@@ -14,7 +14,7 @@ use super::{
     Plan, Sighting,
     ring::Ring,
     sample::{Kind, Sample},
-    statistics::Statistics,
+    statistics::{Made, Statistics},
 };
 
 /// Every input is measured until this many have been, so that a restarted gateway learns fast.
@@ -34,7 +34,7 @@ const KEPT_CANARIES: usize = 1024;
 pub struct Canary {
     /// Send it as it is: its element already follows live traffic.
     pub input: Tensor,
-    /// It was never sent before. Only then may it serve as a probe.
+    /// It was never sent before, and no user can have steered it. Only then may it be a probe.
     pub fresh: bool,
 }
 
@@ -88,12 +88,12 @@ impl Content {
         self.statistics.entry(sample.kind).or_default().learn(sample, &mut self.rng);
     }
 
-    /// Makes the input for `plan`. If no earlier canary suits a repeat, it is fresh.
-    pub fn make(&mut self, plan: Plan) -> Canary {
+    /// Makes the input for `plan`. If probes are wanted, it is fresh unless it is a repeat.
+    pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
         if let Some(input) = self.repeat(plan.sighting) {
             return Canary { input, fresh: false };
         }
-        let input = self.fresh(plan.rows.max(1) as usize);
+        let Canary { input, fresh } = self.invent(plan.rows.max(1) as usize, probes_wanted);
         self.kept_bytes += input.bytes().len();
         self.kept.push_back(Kept {
             input: input.clone(),
@@ -105,7 +105,7 @@ impl Content {
         {
             self.kept_bytes -= oldest.input.bytes().len();
         }
-        Canary { input, fresh: true }
+        Canary { input, fresh }
     }
 
     /// The earlier canary whose past is most like that of a live repeat.
@@ -120,17 +120,19 @@ impl Content {
         Some(kept.input.clone())
     }
 
-    fn fresh(&mut self, rows: usize) -> Tensor {
+    fn invent(&mut self, rows: usize, for_probe: bool) -> Canary {
+        let (shape, rng) = ((rows, self.width), &mut self.rng);
         let mut nearest_first = self.latest.iter().cycle().skip(length(rows)).take(LENGTHS);
-        let Some(kind) = nearest_first.find_map(|latest| latest.pick(&mut self.rng)) else {
-            let matrix = Statistics::default().make(rows, self.width, &mut self.rng);
-            return Tensor::round(&matrix, Element::F32);
+        let Some(kind) = nearest_first.find_map(|latest| latest.pick(rng)) else {
+            let Made { matrix, fit_for_probe } = Statistics::default().make(shape, for_probe, rng);
+            return Canary { input: Tensor::round(&matrix, Element::F32), fresh: fit_for_probe };
         };
-        let mut matrix = self.statistics[kind].make(rows, self.width, &mut self.rng);
+        let statistics = self.statistics.get_mut(kind).expect("kept while the kind is in `latest`");
+        let Made { mut matrix, fit_for_probe } = statistics.make(shape, for_probe, rng);
         if kind.precision != kind.element {
             matrix = Tensor::round(&matrix, kind.precision).unpack();
         }
-        Tensor::round(&matrix, kind.element)
+        Canary { input: Tensor::round(&matrix, kind.element), fresh: fit_for_probe }
     }
 }
 

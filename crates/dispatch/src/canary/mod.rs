@@ -7,6 +7,7 @@
 //! Invariant: all chance comes from the seeds, which a gateway takes from the operating system and
 //! shows to nobody. That is why the types that hold them are not `Debug`.
 
+mod channels;
 mod content;
 mod gaps;
 mod recent;

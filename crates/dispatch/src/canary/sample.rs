@@ -33,10 +33,10 @@ pub(super) enum Spread {
     Uneven,
 }
 
-/// The first rows of an input, without their signs.
+/// The first rows of an input.
 pub(super) struct Sample {
     pub kind: Kind,
-    pub sizes: Matrix,
+    pub values: Matrix,
     /// For each row, the root mean square of the channels that are not loud.
     pub scales: Vec<f32>,
     pub loud_channels: Vec<usize>,
@@ -47,8 +47,8 @@ impl Sample {
         let (element, width) = (input.element(), input.width());
         let length = input.rows().min(ROWS) * width * element.size();
         let head = Tensor::new(element, width, input.bytes().slice(..length));
-        let mut sizes = head.expect("whole rows").unpack();
-        let precision = Tensor::pack(&sizes).element();
+        let values = head.expect("whole rows").unpack();
+        let (precision, mut sizes) = (Tensor::pack(&values).element(), values.clone());
         sizes.values_mut().iter_mut().for_each(|value| *value = value.abs());
 
         let zeros = sizes.values().iter().filter(|size| **size == 0.0).count();
@@ -67,7 +67,7 @@ impl Sample {
         };
         let kind =
             Kind { precision, element, spread, has_loud_channels: !loud_channels.is_empty() };
-        Self { kind, sizes, scales, loud_channels }
+        Self { kind, values, scales, loud_channels }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The pooled statistics of one kind of input, and new rows that have them.
 //!
 //! Users choose what is pooled, and the direction test relies on fresh canaries. So these hold for
-//! every row that is made, whatever was learned:
+//! every row that is fit for a probe, whatever was learned:
 //! - each value's sign is a fair coin of its own, so no direction is preferred;
 //! - at least `FEWEST_SET` values are set, in channels drawn evenly, and each has a random factor
 //!   of its own, within `JITTER`;
@@ -16,6 +16,7 @@ use rand::{Rng, seq::SliceRandom};
 use rand_distr::StandardNormal;
 
 use super::{
+    channels::Channels,
     ring::Ring,
     sample::{Sample, Spread},
 };
@@ -28,67 +29,95 @@ const SCALES: RangeInclusive<f32> = 1.0 / 4096.0..=1024.0;
 /// Sizes outside this range are learned as its ends, so that their squares fit an `f32`.
 const SIZES: RangeInclusive<f32> = 1e-12..=1e12;
 
-/// Sizes pooled. Their own sampling error must be small beside that of one row.
-const POOLED: usize = 8192;
-/// Sizes taken from one input once the pool is full, so that it blends many inputs.
-const TAKEN: usize = 128;
+/// Sizes pooled: as many as a large canary has.
+const POOLED: usize = 1 << 16;
 
-/// What recent inputs of one kind were like. It holds no sign, and no value's place.
+/// What recent inputs of one kind were like.
 #[derive(Default)]
 pub(super) struct Statistics {
     quiet_sizes: Ring<f32, POOLED>,
+    largest_quiet: f32,
     loud_sizes: Ring<f32, 1024>,
     loud_channels: Ring<Vec<usize>, 32>,
     values_set: Ring<usize, 512>,
-    /// What the pooled sizes were divided by.
+    /// What the pooled values were divided by.
     scales: Ring<f32, 1024>,
+    channels: Channels,
+}
+
+/// New rows.
+pub(super) struct Made {
+    pub matrix: Matrix,
+    pub fit_for_probe: bool,
 }
 
 impl Statistics {
     pub(super) fn learn(&mut self, sample: Sample, rng: &mut impl Rng) {
-        let Sample { kind, sizes, scales, loud_channels } = sample;
-        let is_full = self.quiet_sizes.values().len() == POOLED;
-        let taken = if is_full { TAKEN / sizes.rows() } else { usize::MAX };
-        for (row, scale) in sizes.values().chunks(sizes.width()).zip(scales) {
+        let Sample { kind, mut values, scales, loud_channels } = sample;
+        let width = values.width();
+        for (row, scale) in values.values_mut().chunks_mut(width).zip(scales) {
             // Dividing a row by its own measured scale would thin the tails of its values. An error
             // as large as the measurement's puts that right.
-            let error = rng.sample::<f32, _>(StandardNormal) / (2.0 * row.len() as f32).sqrt();
+            let error = rng.sample::<f32, _>(StandardNormal) / (2.0 * width as f32).sqrt();
             let scale = if kind.spread == Spread::Uneven { scale * error.exp() } else { 1.0 };
-            let scaled = |channel: usize| clamp(row[channel] / scale, SIZES);
             self.scales.push(clamp(scale, SIZES));
-            self.values_set.push(row.iter().filter(|size| **size > 0.0).count());
-            loud_channels.iter().for_each(|channel| self.loud_sizes.push(scaled(*channel)));
-
-            let first = rng.random_range(0..row.len());
-            let channels = (first..row.len()).chain(0..first);
-            let quiet = channels.filter(|at| row[*at] > 0.0 && !loud_channels.contains(at));
-            quiet.take(taken).for_each(|channel| self.quiet_sizes.push(scaled(channel)));
+            self.values_set.push(row.iter().filter(|value| **value != 0.0).count());
+            for (channel, value) in row.iter_mut().enumerate().filter(|(_, value)| **value != 0.0) {
+                let size = clamp(value.abs() / scale, SIZES);
+                *value = size.copysign(*value);
+                if loud_channels.contains(&channel) {
+                    self.loud_sizes.push(size);
+                } else {
+                    self.quiet_sizes.push(size);
+                    self.largest_quiet = self.largest_quiet.max(size);
+                }
+            }
         }
+        self.channels.learn(values.values(), width, &loud_channels);
         self.loud_channels.push(loud_channels);
     }
 
-    /// Standard normal values, if nothing was learned.
-    pub(super) fn make(&self, rows: usize, width: usize, rng: &mut impl Rng) -> Matrix {
+    /// Standard normal values, if nothing was learned. Unless the rows have to be fit `for_probe`,
+    /// they follow live inputs into what would make them unfit.
+    pub(super) fn make(
+        &mut self,
+        (rows, width): (usize, usize),
+        for_probe: bool,
+        rng: &mut impl Rng,
+    ) -> Made {
         let loud = self.place_loud_channels(width, rng);
         let mut quiet: Vec<usize> = (0..width).filter(|channel| !loud.contains(channel)).collect();
         let fewest = if loud.is_empty() { FEWEST_SET } else { FEWEST_SET.max(width / 4) };
-        let mut matrix = Matrix::zeros(rows, width);
+        let mut pools = self.channels.pools().filter(|_| !for_probe);
+        let (mut matrix, mut fit_for_probe) = (Matrix::zeros(rows, width), pools.is_none());
+        let largest = if self.largest_quiet > 0.0 { self.largest_quiet } else { f32::INFINITY };
         for row in matrix.values_mut().chunks_mut(width) {
-            let set = self.values_set.pick(rng).map_or(width, |set| set.saturating_sub(loud.len()));
-            let set = set.max(fewest);
-            let channels =
-                if set < quiet.len() { quiet.partial_shuffle(rng, set).0 } else { &mut quiet };
-            channels.iter().for_each(|channel| row[*channel] = value(&self.quiet_sizes, rng));
+            if let Some(pools) = &mut pools {
+                for (value, pool) in row.iter_mut().zip(pools.iter_mut()) {
+                    let bits = rng.next_u32();
+                    *value = pool.deal(bits).map_or(0.0, |it| jittered(*it, largest, bits));
+                }
+            } else {
+                let set = self.values_set.deal(rng.next_u32());
+                let set = set.map_or(width, |set| set.saturating_sub(loud.len()));
+                let set = if for_probe { set.max(fewest) } else { set };
+                fit_for_probe &= set >= fewest;
+                let channels =
+                    if set < quiet.len() { quiet.partial_shuffle(rng, set).0 } else { &mut quiet };
+                for channel in channels {
+                    row[*channel] = value(&mut self.quiet_sizes, largest, rng);
+                }
+            }
             let loudest = LOUDEST * rms(row);
             for channel in &loud {
                 let most = loudest * rng.random_range(*JITTER.start()..=1.0);
-                row[*channel] = value(&self.loud_sizes, rng).clamp(-most, most);
+                row[*channel] = value(&mut self.loud_sizes, f32::INFINITY, rng).clamp(-most, most);
             }
-            let (own, scale) = (rms(row), self.scales.pick(rng).copied().unwrap_or(1.0));
-            let factor = clamp(own * scale, SCALES) / own;
+            let (own, scale) = (rms(row), self.scales.deal(rng.next_u32()).map_or(1.0, |it| *it));
+            let factor = if own > 0.0 { clamp(own * scale, SCALES) / own } else { 1.0 };
             row.iter_mut().for_each(|value| *value *= factor);
         }
-        matrix
+        Made { matrix, fit_for_probe }
     }
 
     /// As many as some recent input had. A channel that is loud in many inputs stays where it is;
@@ -111,16 +140,20 @@ impl Statistics {
 }
 
 /// One random word gives the size, its jitter and the sign: this is most of a canary's cost here.
-fn value<const N: usize>(sizes: &Ring<f32, N>, rng: &mut impl Rng) -> f32 {
-    let sizes = sizes.values();
-    if sizes.is_empty() {
-        return rng.sample(StandardNormal);
-    }
+fn value<const N: usize>(sizes: &mut Ring<f32, N>, largest: f32, rng: &mut impl Rng) -> f32 {
     let bits = rng.next_u32();
-    let size = sizes[((bits >> 16) as usize * sizes.len()) >> 16];
-    let step = (JITTER.end() - JITTER.start()) / 32768.0;
-    let size = size * (JITTER.start() + step * (bits >> 1 & 0x7fff) as f32);
-    f32::from_bits(size.to_bits() | bits << 31)
+    match sizes.deal(bits) {
+        Some(size) => f32::from_bits(jittered(*size, largest, bits).to_bits() | bits << 31),
+        None => rng.sample(StandardNormal),
+    }
+}
+
+/// By bits 1 to 11. A size that would pass the `largest` seen is folded back, since inputs may have
+/// a hard limit.
+fn jittered(value: f32, largest: f32, bits: u32) -> f32 {
+    let step = (JITTER.end() - JITTER.start()) / 2047.0;
+    let size = value.abs() * (JITTER.start() + step * (bits >> 1 & 2047) as f32);
+    size.min(2.0 * largest - size).copysign(value)
 }
 
 fn rms(row: &[f32]) -> f32 {

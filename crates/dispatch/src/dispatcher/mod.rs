@@ -333,6 +333,11 @@ impl Dispatcher {
         volunteer.is_some_and(|v| v.in_flight > 0 || v.last_trip >= self.finished_below.max(1))
     }
 
+    /// Whether any volunteer has an open direction case.
+    pub fn wants_probes(&self) -> bool {
+        !self.volunteers.suspects.is_empty()
+    }
+
     /// The escorts that the roster calls for.
     pub fn escorts(&self) -> Vec<EscortOrder> {
         let orders = self.volunteers.suspects.iter().filter_map(|suspect| {

@@ -34,7 +34,7 @@ fn taught(inputs: usize, mut make: impl FnMut(&mut StdRng) -> Tensor) -> Content
 }
 
 fn fresh(content: &mut Content, rows: u32) -> Tensor {
-    let canary = content.make(Plan { rows, sighting: Sighting::default() });
+    let canary = content.make(Plan { rows, sighting: Sighting::default() }, true);
     assert!(canary.fresh);
     canary.input
 }
@@ -115,10 +115,37 @@ fn a_channel_that_is_loud_in_all_live_inputs_is_loud_in_canaries() {
 }
 
 #[test]
+fn canaries_follow_lopsided_inputs_but_are_then_no_probes() {
+    let plan = Plan { rows: 64, sighting: Sighting::default() };
+    let lean: Values = |channel, z| z + if channel % 2 == 0 { 1.0 } else { -1.0 };
+    for (values, mean) in [(lean, 1.0), (|_, z| z, 0.0)] {
+        let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
+        for probes_wanted in [false, true] {
+            let canary = content.make(plan, probes_wanted);
+            let found = canary.input.unpack().values().iter().step_by(2).sum::<f32>() / 8192.0;
+            assert_eq!(canary.fresh, probes_wanted || mean == 0.0);
+            assert!((found - if canary.fresh { 0.0 } else { mean }).abs() < 0.1, "{found}");
+        }
+    }
+}
+
+#[test]
+fn poisoned_canaries_are_finite_and_lean_only_if_they_say_so() {
+    for (name, values) in POISONS {
+        let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
+        let plan = Plan { rows: 2, sighting: Sighting::default() };
+        let canary = content.make(plan, false);
+        let rows = canary.input.unpack();
+        let agree = rows.row(0).iter().zip(rows.row(1)).filter(|(a, b)| *a * *b > 0.0).count();
+        assert!(canary.input.is_finite() && (agree < 170 || !canary.fresh), "{name}");
+    }
+}
+
+#[test]
 fn a_repeat_is_an_earlier_canary_and_is_not_fresh() {
     let mut content = Content::new([1; 32], WIDTH);
     let second = Plan { rows: 2, sighting: Sighting { times_before: 1, requests_ago: 9 } };
-    let (first, again, other) = (content.make(second), content.make(second), content.make(second));
+    let [first, again, other] = [(); 3].map(|()| content.make(second, false));
     assert!(first.fresh && !again.fresh && other.fresh);
     assert!(first.input == again.input && first.input != other.input);
 }

@@ -86,7 +86,7 @@ impl<'a> Gateway<'a> {
                 && due_us <= time_us(arrival)
             {
                 if let Some(plan) = schedule.poll(due_us) {
-                    free_us = self.inject(due_us, content.make(plan));
+                    free_us = self.inject(due_us, content.make(plan, false));
                 }
             }
             let (input, mut now_us) = (self.head(arrival.input), time_us(arrival).max(free_us));
@@ -98,7 +98,7 @@ impl<'a> Gateway<'a> {
                 arrival.input.rows as u32,
                 sighting,
             ) {
-                now_us = self.inject(now_us, content.make(plan));
+                now_us = self.inject(now_us, content.make(plan, false));
             }
             self.send(now_us, arrival.input.rows, &input, origin(arrival));
             free_us = now_us + self.rng.random_range(SENDING_US);

@@ -167,7 +167,7 @@ impl World<'_> {
             tries: 0,
         };
         if self.settings.scores == Scores::Real {
-            let canary = gateway.content.make(plan);
+            let canary = gateway.content.make(plan, gateway.dispatcher.wants_probes());
             (job.input.rows, job.cargo.repeat) = (canary.input.rows(), !canary.fresh);
             job.made = Some(canary.input.unpack().into());
         }

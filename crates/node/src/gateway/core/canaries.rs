@@ -83,7 +83,9 @@ impl Gateway {
 
     /// The output goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, plan: Plan) {
-        let Canary { input, fresh } = self.canaries.injector.lock().content.make(plan);
+        let probes_wanted = self.state.lock().dispatcher.wants_probes();
+        let Canary { input, fresh } =
+            self.canaries.injector.lock().content.make(plan, probes_wanted);
         let Ok(_admitted) = self.admit(&input) else { return };
         self.state.lock().counters.canaries += 1;
         _ = self
