@@ -69,8 +69,11 @@ pub fn frames() -> Vec<Bytes> {
 
 pub fn to_volunteer() -> Vec<Bytes> {
     let Trail { ticket, receipts } = trail();
-    let job =
-        Job { ticket: ticket.sign(&SECRET.authority()), receipts, input: tensor(Element::F16) };
+    let job = Job {
+        ticket: ticket.seal(&[SealKey::of(&SECRET.authority()); _]),
+        receipts,
+        input: tensor(Element::F16),
+    };
     let open = Open { request: REQUEST, input: true, output: false };
     encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
 }

@@ -19,7 +19,7 @@ pub use invitation::{BadInvitation, Invitation, Terms};
 pub use names::{Name, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{BAD_SECONDS_MAX, Peer, Pool, PoolError, PoolSecret, Relay, SignedPool};
 pub use receipt::{
-    CheckedReceipt, Digest, Hop, Receipt, SealKey, SignedTicket, Ticket, Trail, Waypoint,
+    CheckedReceipt, Digest, Hop, Receipt, SealKey, SealedTicket, Ticket, Trail, Waypoint,
 };
 pub use report::{Batch, BatchId, Enrolment, Report};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Batch, Findings, Invitation, Name, Progress, PublicKey, Receipt, RequestId, SealKey,
-    SignedTicket, Stage, StageSet, Standing, Trail, VolunteerId,
+    SealedTicket, Stage, StageSet, Standing, Trail, VolunteerId,
 };
 
 /// To a volunteer.
@@ -56,7 +56,7 @@ pub struct Opinions {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     /// The gateway's order.
-    pub ticket: SignedTicket,
+    pub ticket: SealedTicket,
     /// Of the stages so far; empty when verification is off.
     pub receipts: Vec<Receipt>,
     /// What the stage before passed on.

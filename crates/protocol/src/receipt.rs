@@ -70,9 +70,13 @@ impl Ticket {
         tensor.rows() == self.rows as usize && tensor.width() == self.width as usize
     }
 
-    /// Signs it as the gateway.
-    pub fn sign(self, gateway: &Identity) -> SignedTicket {
-        SignedTicket { signature: gateway.sign(&self.digest()), ticket: self }
+    /// Seals it as the gateway, which knows the `keys` of everyone on its route.
+    pub fn seal(self, keys: &[SealKey; STAGES]) -> SealedTicket {
+        let (digest, mut seals) = (self.digest(), [[0; _]; STAGES]);
+        for position in (0..STAGES).rev() {
+            seals[position] = keys[position].seal_ticket(&digest, &seals[position + 1..]);
+        }
+        SealedTicket { ticket: self, seals }
     }
 
     /// The digest of what `stage` is given, by `receipts`. None if they stop short of it.
@@ -143,18 +147,22 @@ impl Ticket {
     }
 }
 
-/// A ticket with its gateway's signature.
+/// A ticket with a seal for each stage. It is never evidence, so it needs no signature.
+///
+/// Each seal covers those of the later stages. So whoever spoils one is found out by the very next
+/// stage, and cannot make two honest volunteers fall out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedTicket {
-    /// Not to be believed before [`SignedTicket::verify`].
+pub struct SealedTicket {
+    /// Not to be believed before [`SealedTicket::verify`].
     pub ticket: Ticket,
-    signature: Signature,
+    seals: [[u8; 16]; STAGES],
 }
 
-impl SignedTicket {
-    /// Checks that `gateway` issued it.
-    pub fn verify(&self, gateway: PublicKey) -> Result<(), BadSignature> {
-        gateway.verify(&self.ticket.digest(), &self.signature)
+impl SealedTicket {
+    /// Checks that a gateway issued it, as the volunteer at `stage` with its own `key`.
+    pub fn verify(&self, stage: Stage, key: &SealKey) -> Result<(), BadSignature> {
+        let seal = key.seal_ticket(&self.ticket.digest(), &self.seals[stage.position() + 1..]);
+        verify_slices_are_equal(&seal, &self.seals[stage.position()]).map_err(|_| BadSignature)
     }
 }
 
@@ -209,7 +217,7 @@ pub struct Receipt {
     pub seal: [u8; 16],
 }
 
-/// The secret with which a volunteer seals its receipts. It tells only the gateways.
+/// The secret that seals a volunteer's receipts and its tickets. It tells only the gateways.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SealKey([u8; 32]);
 
@@ -223,9 +231,19 @@ impl SealKey {
     pub fn seal(&self, hop: &Hop, receipt: &Receipt, earlier: &[Receipt]) -> [u8; 16] {
         let before = earlier.last().map(|before| before.signature).unwrap_or_default();
         let ([r, s], [r_before, s_before]) = (receipt.signature.0, before.0);
-        let sealed = [hop.digest(), r, s, r_before, s_before];
-        let hash = blake3::keyed_hash(&self.0, sealed.as_flattened());
-        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+        self.tag([hop.digest(), r, s, r_before, s_before].as_flattened())
+    }
+
+    /// Cannot pass for a receipt's seal, since the two kinds of digest have different contexts.
+    fn seal_ticket(&self, digest: &[u8; 32], later: &[[u8; 16]]) -> [u8; 16] {
+        let mut sealed = [0; 32 + 16 * STAGES];
+        sealed[..32].copy_from_slice(digest);
+        sealed[32..][..size_of_val(later)].copy_from_slice(later.as_flattened());
+        self.tag(&sealed[..32 + size_of_val(later)])
+    }
+
+    fn tag(&self, bytes: &[u8]) -> [u8; 16] {
+        *blake3::keyed_hash(&self.0, bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 }
 
@@ -249,4 +267,32 @@ pub struct Trail {
     pub ticket: Ticket,
     /// One for each stage that ran, in order.
     pub receipts: Vec<Receipt>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spoiled_seal_fails_at_every_stage_up_to_its_own() {
+        let volunteers: [_; STAGES] = std::array::from_fn(|_| Identity::generate());
+        let keys = volunteers.each_ref().map(SealKey::of);
+        let route = volunteers.map(|it| {
+            let address = Address::Tcp(String::new());
+            Arc::new(Waypoint { key: it.public_key(), class: Class::Bf16, address })
+        });
+        let request = RequestId([1; _]);
+        let ticket =
+            Ticket { request, gateway: 0, issued_ms: 0, rows: 1, width: 1, input: None, route };
+        let holds_at = |sealed: &SealedTicket| {
+            let holds = |stage: &Stage| sealed.verify(*stage, &keys[stage.position()]).is_ok();
+            Stage::all().filter(holds).map(|stage| stage.position()).collect::<Vec<_>>()
+        };
+        let mut sealed = ticket.seal(&keys);
+        assert_eq!(holds_at(&sealed).len(), STAGES);
+        sealed.seals[5][0] ^= 1;
+        assert_eq!(holds_at(&sealed), [6, 7]);
+        sealed.ticket.rows += 1;
+        assert!(holds_at(&sealed).is_empty());
+    }
 }

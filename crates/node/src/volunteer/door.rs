@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use hearthmesh_model::Measurement;
 use hearthmesh_protocol::{
-    Peer, PublicKey, decode, encode,
+    Peer, PublicKey, SealKey, decode, encode,
     message::{Failure, Job, Open, Opening, Opinion, Review, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -29,6 +29,7 @@ const REVIEWS_MAX: usize = 3;
 pub struct Door {
     node: Arc<Node>,
     own_key: PublicKey,
+    seal_key: SealKey,
     queue: Queue,
     reviews: Arc<Semaphore>,
 }
@@ -72,6 +73,7 @@ impl Door {
     pub fn new(node: Arc<Node>, queue: Queue) -> Self {
         Self {
             own_key: node.config.identity.public_key(),
+            seal_key: SealKey::of(&node.config.identity),
             node,
             queue,
             reviews: Semaphore::new(REVIEWS_MAX).into(),
@@ -89,7 +91,7 @@ impl Door {
     fn take(&self, link: &Link, job: Job, at: Instant) -> Result<(), Unwanted> {
         let Node { config, membership, endpoint, .. } = &*self.node;
         let (pool, stage, from) = (&*config.pool, config.stage(), link.peer());
-        gate::check_ticket(pool, (self.own_key, stage), from, &job.ticket)?;
+        gate::check_ticket(pool, (self.own_key, &self.seal_key, stage), from, &job.ticket)?;
         membership.note_trip(&job.ticket.ticket)?;
         link.accept(pool.max_message_bytes(1));
 

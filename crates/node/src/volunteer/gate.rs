@@ -9,7 +9,7 @@
 use std::collections::{HashSet, VecDeque};
 
 use hearthmesh_protocol::{
-    Digest, Pool, PublicKey, RequestId, SignedTicket, Stage, Ticket, message::Job,
+    Digest, Pool, PublicKey, RequestId, SealKey, SealedTicket, Stage, Ticket, message::Job,
 };
 
 /// Far longer than any gateway waits for a trip.
@@ -20,7 +20,7 @@ const REMEMBERED_TRIPS: usize = 2048;
 /// Why a job is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unwanted {
-    #[error("no gateway of this pool signed the ticket")]
+    #[error("no gateway of this pool sealed the ticket")]
     ForgedTicket,
     #[error("the ticket is for another volunteer")]
     OtherVolunteer,
@@ -30,14 +30,14 @@ pub enum Unwanted {
     Replayed,
 }
 
-/// Checks that `ticket` orders the volunteer `own` to take `stage` from `source`.
+/// Checks that the ticket orders the volunteer `own` to take `stage` from `source`.
 pub fn check_ticket(
     pool: &Pool,
-    (own, stage): (PublicKey, Stage),
+    (own, seal_key, stage): (PublicKey, &SealKey, Stage),
     source: PublicKey,
-    signed: &SignedTicket,
+    sealed: &SealedTicket,
 ) -> Result<(), Unwanted> {
-    let Ticket { gateway, route, .. } = &signed.ticket;
+    let Ticket { gateway, route, .. } = &sealed.ticket;
     let gateway = pool.gateways.get(usize::from(*gateway)).ok_or(Unwanted::ForgedTicket)?.key;
     if route[stage.position()].key != own {
         return Err(Unwanted::OtherVolunteer);
@@ -45,11 +45,7 @@ pub fn check_ticket(
     if source != stage.previous().map_or(gateway, |previous| route[previous.position()].key) {
         return Err(Unwanted::WrongSource);
     }
-    // The link already proves what the gateway's own signature would.
-    if source == gateway {
-        return Ok(());
-    }
-    signed.verify(gateway).map_err(|_| Unwanted::ForgedTicket)
+    sealed.verify(stage, seal_key).map_err(|_| Unwanted::ForgedTicket)
 }
 
 /// Whether the input has the ticket's shape, and there is one receipt for each earlier stage.
@@ -62,7 +58,7 @@ pub fn is_well_formed(pool: &Pool, stage: Stage, job: &Job) -> bool {
 
 /// Whether the input is the one that the stage before, or the gateway, signed for.
 pub fn is_vouched_for(pool: &Pool, stage: Stage, job: &Job) -> bool {
-    let Job { ticket: SignedTicket { ticket, .. }, receipts, input } = job;
+    let Job { ticket: SealedTicket { ticket, .. }, receipts, input } = job;
     ticket.input_of(stage, receipts) == Some(Digest::of(input))
         && stage.previous().is_none_or(|before| ticket.check(pool.model, before, receipts).is_ok())
 }

@@ -5,14 +5,14 @@ mod disk;
 mod hostile;
 mod serving;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Model, Tensor};
 use hearthmesh_node::volunteer::{Builtin, Config, Volunteer};
 use hearthmesh_protocol::{
-    Address, Digest, Identity, Invitation, Name, Peer, Pool, PublicKey, RequestId, Stage, Standing,
-    Terms, Ticket, Waypoint, decode, encode,
+    Address, Digest, Identity, Invitation, Name, Peer, Pool, PublicKey, RequestId, SealKey,
+    SealedTicket, Stage, Standing, Terms, Ticket, Waypoint, decode, encode,
     message::{Failure, Job, Open, Opening, Refusal, Return, ToGateway, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::{Admission, Endpoint, Handler, Link, Listen, Reply};
@@ -83,6 +83,7 @@ struct Rig {
     authority: Identity,
     gateway: Puppet,
     auditor: Puppet,
+    seal_keys: HashMap<PublicKey, SealKey>,
 }
 
 /// A volunteer that has joined, and the links that it made.
@@ -132,7 +133,7 @@ impl Rig {
             auditors: vec![auditor.peer()],
             verifiers: Vec::new(),
         });
-        Self { model, pool, authority, gateway, auditor }
+        Self { model, pool, authority, gateway, auditor, seal_keys: HashMap::new() }
     }
 
     fn config(&self, stage: Stage) -> Config {
@@ -155,6 +156,7 @@ impl Rig {
     async fn answer_hello(&mut self, answer: Result<(), Refusal>) -> (Link, Waypoint) {
         let (link, body, reply) = self.gateway.hear().await;
         let Ok(ToGateway::Hello(hello)) = decode(&body) else { panic!("not a hello") };
+        self.seal_keys.insert(link.peer(), hello.seal_key);
         let name = Name { stage: hello.invitation.terms.stage, index: 0 };
         reply
             .unwrap()
@@ -177,8 +179,14 @@ impl Rig {
         }
     }
 
+    fn seal(&self, ticket: Ticket) -> SealedTicket {
+        let key = |at: &Arc<Waypoint>| self.seal_keys.get(&at.key).copied();
+        let keys = ticket.route.each_ref().map(key);
+        ticket.seal(&keys.map(|key| key.unwrap_or(SealKey::of(&self.gateway.identity))))
+    }
+
     fn job(&self, route: &[&Waypoint], input: Tensor) -> Job {
-        let ticket = self.ticket(route, &input).sign(&self.gateway.identity);
+        let ticket = self.seal(self.ticket(route, &input));
         Job { ticket, receipts: Vec::new(), input }
     }
 

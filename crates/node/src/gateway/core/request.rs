@@ -205,7 +205,7 @@ impl Request<'_> {
         };
         drop(turn);
 
-        let (serial, ticket) = (trip.serial, trip.ticket.clone().sign(&gateway.node.identity));
+        let (serial, ticket) = (trip.serial, trip.ticket.clone().seal(&trip.seal_keys));
         let job = Job { ticket, receipts: Vec::new(), input: self.input.clone() };
         self.trips.push(trip);
         if first.send(encode(&ToVolunteer::Job(job.into()))).is_err() {
