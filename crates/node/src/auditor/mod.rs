@@ -1,8 +1,9 @@
 //! The auditor: fetches the tensors of a trip, recomputes its hops, and runs escorts.
 //!
 //! It keeps nothing, so a crash costs only the audits under way, which their gateway gives to
-//! another auditor. Arithmetic runs off the runtime, so that a long hop delays no ping.
+//! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
 
+mod cores;
 mod escorts;
 mod gather;
 mod openers;
@@ -13,7 +14,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    thread::available_parallelism,
     time::{Duration, Instant},
 };
 
@@ -22,13 +22,12 @@ use bytes::Bytes;
 use hearthmesh_judge::Reader;
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, StageSet, decode, encode,
+    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, StageSet, Ticket, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
-use tokio::{sync::Semaphore, task::spawn_blocking};
 
-use self::{escorts::Escorts, gather::Gathered, openers::Openers};
+use self::{cores::Cores, escorts::Escorts, gather::Gathered, openers::Openers};
 use crate::{
     Trusted,
     http::{self, Metric, Monitored},
@@ -47,7 +46,7 @@ pub async fn run(node: Trusted) -> Result<()> {
         reader: Reader::new(&node.secret, node.pool.width),
         openers: Openers::default(),
         escorts: Escorts::new(node.clone()),
-        cores: Semaphore::new(available_parallelism().map_or(1, usize::from)),
+        cores: Cores::new(),
         started: Instant::now(),
         hops_recomputed: AtomicU64::new(0),
         endpoint,
@@ -67,7 +66,7 @@ struct Auditor {
     reader: Reader,
     openers: Openers,
     escorts: Escorts,
-    cores: Semaphore,
+    cores: Cores,
     started: Instant,
     hops_recomputed: AtomicU64,
 }
@@ -77,17 +76,15 @@ impl Auditor {
         let gathered = gather::gather(&self.openers, &job).await?;
         let said = seconds::ask(&self.openers, &job, &gathered).await;
         let hops = job.scope.hops.without(said.cleared(&job));
-        let examine = move |this: &Self| {
+        let Ticket { rows, width, .. } = job.trail.ticket;
+        let work = hops.iter().count() as u64 * u64::from(rows) * u64::from(width).pow(2);
+        let this = self.clone();
+        let examine = move || {
             let findings = this.examine(&job, hops, &gathered);
             let opinions = said.judge(&job, &findings);
             (findings, opinions)
         };
-        if hops.is_empty() {
-            return Some(examine(&self));
-        }
-        let _core = self.cores.acquire().await.ok()?;
-        let this = self.clone();
-        spawn_blocking(move || examine(&this)).await.ok()
+        self.cores.run(work, examine).await
     }
 
     fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {

@@ -1,0 +1,44 @@
+//! Where an audit's arithmetic runs.
+//!
+//! Handing it to another thread costs two wake-ups, and moves the tensors to another core's cache.
+//! So small audits stay on the thread that serves the links.
+//!
+//! Invariant: that thread spends at most half of its time on arithmetic, so that pings are answered
+//! and a busy auditor uses all its cores.
+
+use std::{thread::available_parallelism, time::Instant};
+
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, task::spawn_blocking};
+
+/// In hops × rows × width²: a few milliseconds.
+const SMALL_WORK: u64 = 1 << 24;
+
+pub(super) struct Cores {
+    free: Semaphore,
+    links_only_until: Mutex<Instant>,
+}
+
+impl Cores {
+    pub(super) fn new() -> Self {
+        let cores = available_parallelism().map_or(1, usize::from);
+        Self { free: Semaphore::new(cores), links_only_until: Mutex::new(Instant::now()) }
+    }
+
+    /// None if the runtime is ending.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        work: u64,
+        arithmetic: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let started = Instant::now();
+        if work == 0 || (work <= SMALL_WORK && started >= *self.links_only_until.lock()) {
+            let (result, ended) = (arithmetic(), Instant::now());
+            let mut until = self.links_only_until.lock();
+            *until = ended.max(*until) + (ended - started);
+            return Some(result);
+        }
+        let _core = self.free.acquire().await.ok()?;
+        spawn_blocking(arithmetic).await.ok()
+    }
+}
