@@ -114,7 +114,7 @@ fn use_trail(ticket: &Ticket, receipts: &[Receipt]) {
 fn frames(bytes: &[u8]) -> bool {
     let read = |piece_bytes: usize| {
         let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
-        for mut piece in bytes.chunks(piece_bytes) {
+        for mut piece in bytes.chunks(piece_bytes).map(bytes::Bytes::copy_from_slice) {
             while let Some(frame) = deframer.next(&mut piece, 1 << 30)? {
                 frames.push(frame);
             }

@@ -5,7 +5,7 @@
 //! Invariant: a length above the limit is refused before any of the body is kept, and memory for a
 //! long body is taken only as the body arrives.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 
 use crate::PeerMisbehaved;
 
@@ -66,12 +66,12 @@ impl Deframer {
     /// Consumes `input` up to the end of one frame and returns it, or consumes it all.
     pub fn next(
         &mut self,
-        input: &mut &[u8],
+        input: &mut Bytes,
         limit_bytes: usize,
     ) -> Result<Option<Frame>, PeerMisbehaved> {
-        let head = take(input, HEAD_BYTES - self.head_bytes);
-        self.head[self.head_bytes..][..head.len()].copy_from_slice(head);
-        self.head_bytes += head.len();
+        let taken = input.len().min(HEAD_BYTES - self.head_bytes);
+        input.copy_to_slice(&mut self.head[self.head_bytes..][..taken]);
+        self.head_bytes += taken;
         if self.head_bytes < HEAD_BYTES {
             return Ok(None);
         }
@@ -83,12 +83,17 @@ impl Deframer {
             return Err(PeerMisbehaved::FrameTooLarge);
         }
 
-        let piece = take(input, length - self.body.len());
+        let piece = input.split_to(input.len().min(length - self.body.len()));
+        if piece.len() == length {
+            // Most frames come in one read, and are not copied.
+            self.head_bytes = 0;
+            return Ok(Some(Frame { kind, call: self.word(1), body: piece }));
+        }
         let held = self.body.len() + piece.len();
         if held > self.body.capacity() {
             self.body.reserve_exact((held * 4).max(RESERVED_BYTES).min(length) - self.body.len());
         }
-        self.body.extend_from_slice(piece);
+        self.body.extend_from_slice(&piece);
         if held < length {
             return Ok(None);
         }
@@ -104,10 +109,4 @@ impl Deframer {
     fn word(&self, at: usize) -> u32 {
         u32::from_le_bytes(std::array::from_fn(|i| self.head[at + i]))
     }
-}
-
-fn take<'a>(input: &mut &'a [u8], at_most: usize) -> &'a [u8] {
-    let (taken, rest) = input.split_at(at_most.min(input.len()));
-    *input = rest;
-    taken
 }

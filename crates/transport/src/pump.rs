@@ -3,6 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
@@ -22,10 +23,7 @@ const HELD_FRAMES: usize = 1024;
 /// The receiving half of a carrier.
 pub(crate) trait Source: Send {
     /// Waits for bytes and appends them, decrypted, to `to`. Safe to cancel.
-    fn read(
-        &mut self,
-        to: &mut Vec<bytes::Bytes>,
-    ) -> impl Future<Output = Result<(), Closed>> + Send;
+    fn read(&mut self, to: &mut Vec<Bytes>) -> impl Future<Output = Result<(), Closed>> + Send;
 }
 
 /// The sending half of a carrier.
@@ -113,7 +111,7 @@ async fn read_in(link: &Link, source: &mut impl Source, handler: &dyn Handler) -
             () = path.carry(next_due.flatten(), Direction::Inbound), if next_due.is_some() => continue,
             () = stall(deadline) => Err(PeerMisbehaved::StalledFrame.into()),
         };
-        let cut = pieces.drain(..).try_for_each(|piece| inbox.cut(&piece, link, handler));
+        let cut = pieces.drain(..).try_for_each(|piece| inbox.cut(piece, link, handler));
         if let Err(why) = cut.map_err(Closed::from).and(read) {
             inbox.ended = true;
             inbox.held.push_back((Err(why), path.due()));
@@ -149,7 +147,7 @@ impl Inbox {
     /// Delivers each frame as it is cut, so that a limit raised by one applies to the next.
     fn cut(
         &mut self,
-        mut piece: &[u8],
+        mut piece: Bytes,
         link: &Link,
         handler: &dyn Handler,
     ) -> Result<(), PeerMisbehaved> {
