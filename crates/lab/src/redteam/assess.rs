@@ -2,7 +2,12 @@
 //!
 //! Invariant: each trip is one example, from a hop that is picked without regard to its label.
 
-use std::{fmt, hash::BuildHasher, io, path::Path};
+use std::{
+    fmt,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    io,
+    path::Path,
+};
 
 use hearthmesh_dispatch::canary::RecentInputs;
 use rayon::prelude::*;
@@ -191,8 +196,9 @@ impl<'a> Outlook<'a> {
         let kept = hops.iter().filter(|hop| match (self.labels)(hop) {
             Origin::Canary => true,
             Origin::User => {
-                let lot = FxBuildHasher.hash_one(hop.request) as f64 / u64::MAX as f64;
-                lot < share * wanted[&hop.rows] / found[&hop.rows]
+                // By another hash than picked the hop, or some stages would be favoured.
+                let lot = BuildHasherDefault::<DefaultHasher>::new().hash_one(hop.request);
+                (lot as f64 / u64::MAX as f64) < share * wanted[&hop.rows] / found[&hop.rows]
             }
             Origin::Attacker => false,
         });
