@@ -1,0 +1,29 @@
+"""Holds a record to each promise. No I/O; a check that the run did not put to the test yields nothing."""
+
+from checker import blame, canaries, detection, ledger, outages, right_answers
+
+CHECKS = [
+    blame.no_false_blame,
+    blame.no_quiet_expulsion,
+    detection.detection,
+    ledger.saved_verdicts,
+    outages.marked_in_time,
+    outages.never_guessed,
+    outages.inference_goes_on,
+    detection.delayed_not_dropped,
+    outages.audited_again,
+    ledger.every_reader_recovers,
+    canaries.canary_secrecy,
+    right_answers.right_answers,
+    right_answers.answer_or_clear_error,
+    right_answers.receipts_tell,
+    right_answers.tainted_are_listed,
+    detection.no_work_after_verdict,
+    ledger.evidence_stands_alone,
+    detection.colluders,
+    right_answers.no_crashes,
+]
+
+
+def judge(record):
+    return [finding for check in CHECKS for finding in check(record)]

@@ -1,0 +1,54 @@
+"""Promise 5: boosted stumps learn from the first half of what the spies saw, and are scored on the second."""
+
+import numpy as np
+
+from checker.finding import Finding
+
+ROUNDS = 150
+BINS = 32
+LEAST_CANARIES = 80
+# A classifier that knows nothing gets this many standard errors above 0.5 once in 30,000 runs.
+SURE = 4
+
+
+def auc(scores, is_canary):
+    real = np.sort(scores[~is_canary])
+    below = np.searchsorted(real, scores[is_canary], "left") + np.searchsorted(real, scores[is_canary], "right")
+    return below.mean() / 2 / len(real)
+
+
+def boost(binned, is_canary):
+    """A table of log odds, by feature and bin."""
+    table = np.zeros((binned.shape[1], BINS))
+    scores = np.full(len(binned), np.log(is_canary.mean()))
+    for _ in range(ROUNDS):
+        p = 1 / (1 + np.exp(-scores))
+        slopes, curves = (np.array([np.bincount(f, w, BINS).cumsum() for f in binned.T]) for w in (is_canary - p, p * (1 - p)))
+        sides = [(slopes, curves + 5), (slopes[:, -1:] - slopes, curves[:, -1:] - curves + 5)]
+        feature, cut = np.unravel_index(np.argmax(sum(g * g / h for g, h in sides)), table.shape)
+        step = 0.2 * np.where(np.arange(BINS) <= cut, *(g[feature, cut] / h[feature, cut] for g, h in sides))
+        table[feature] += step
+        scores += step[binned[:, feature]]
+    return table
+
+
+def canary_secrecy(record):
+    sights = record["sights"]
+    if not sights:
+        return
+    names, half = list(sights[0]["features"]), len(sights) // 2
+    features = np.array([list(sight["features"].values()) for sight in sights])
+    is_canary = np.array([sight["is_canary"] for sight in sights])
+    held_out = int(is_canary[half:].sum())
+    if held_out < LEAST_CANARIES:
+        yield Finding("5 canaries cannot be told apart", f"only {held_out} canaries to score", False)
+        return
+    # Canaries are rare, so the bins are finest at the ends.
+    levels = 1 / (1 + np.exp(-np.linspace(-5, 5, BINS - 1)))
+    binned = np.array([np.searchsorted(np.quantile(f[:half], levels), f) for f in features.T]).T
+    parts = boost(binned[:half], is_canary[:half])[np.arange(len(names)), binned[half:]]
+    area = auc(parts.sum(axis=1), is_canary[half:])
+    error = (1 / (12 * held_out) + 1 / (12 * (len(sights) - half - held_out))) ** 0.5
+    best = max(range(len(names)), key=lambda i: auc(parts[:, i], is_canary[half:]))
+    figure = f"AUC {area:.3f} ± {error:.3f} on {held_out} canaries ({is_canary.mean():.1%} of hops); most telling: {names[best]}"
+    yield Finding("5 canaries cannot be told apart", figure, bool(area < 0.5 + SURE * error))

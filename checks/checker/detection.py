@@ -1,0 +1,84 @@
+"""Promise 2, and the promise about colluders.
+
+The count here starts at a cheater's very first hop beyond the bound, which is never later than the promise's start.
+"""
+
+import math
+
+from checker.finding import Finding, answers, first_seen
+from checker.timeline import GRACE_S, Timeline, within
+
+LIMIT = 2000
+ENOUGH_BAD_HOPS = 93
+ORDER_S = 2
+
+
+def parted_at(record, name):
+    """When a pair last served side by side, if more than the limit of requests went through one of them afterwards."""
+    partner = record["cheaters"][name]["partner"]
+    through = [answer for answer in answers(record) if name in answer["route"]]
+    last = max((answer["done"] for answer in through if partner in answer["route"]), default=math.inf)
+    return last if sum(answer["sent"] > last for answer in through) > LIMIT else math.inf
+
+
+def detection(record):
+    timeline, seen = Timeline(record), first_seen(record)
+    sound = [timeline.sound(gateway) for gateway in timeline.gateways]
+    counts, missed, undecided = {}, [], []
+    for name, cheater in record["cheaters"].items():
+        stopped = seen.get(name) or parted_at(record, name)
+        hops = [(at_s, beyond) for at_s, beyond in cheater["hops"] if at_s < stopped]
+        bad = [at_s for at_s, beyond in hops if beyond]
+        if not bad:
+            continue
+        # A diary does not say whose request a hop was, so a hop is excused if any gateway was in an outage.
+        counted = [hop for hop in hops if all(within(stretches, hop[0], hop[0], GRACE_S) for stretches in sound)]
+        counts[name] = sum(at_s >= bad[0] for at_s, _ in counted)
+        if counts[name] > LIMIT or (stopped == math.inf and sum(beyond for _, beyond in counted) >= ENOUGH_BAD_HOPS):
+            missed.append(f"{name} after {counts[name]}" if stopped < math.inf else f"{name} never, in {counts[name]}")
+        elif stopped == math.inf:
+            undecided.append(f"{name} ({len(bad)} bad of {len(hops)})")
+    if counts:
+        figure = f"worst {max(counts.values())} over {len(counts) - len(undecided)} cheaters"
+        remarks = [f"{label}: {', '.join(names)}" for label, names in (("missed", missed), ("too few hops", undecided)) if names]
+        yield Finding("2 flagged within 2,000 requests", "; ".join([figure, *remarks]), not missed)
+
+
+def delayed_not_dropped(record):
+    timeline, seen = Timeline(record), first_seen(record)
+    dark = [timeline.dark(gateway) for gateway in timeline.gateways]
+
+    def bad_in_the_dark(hops):
+        return sum(beyond and all(within(stretches, at_s, at_s) for stretches in dark) for at_s, beyond in hops)
+
+    earned = [name for name, cheater in record["cheaters"].items() if bad_in_the_dark(cheater["hops"]) >= ENOUGH_BAD_HOPS]
+    dropped = [name for name in earned if name not in seen]
+    if earned:
+        yield Finding("4 verdicts earned in an outage come", f"{len(dropped)} of {len(earned)} dropped {' '.join(dropped)}", not dropped)
+
+
+def colluders(record):
+    seen = first_seen(record)
+    pairs = {tuple(sorted((name, cheater["partner"]))) for name, cheater in record["cheaters"].items() if cheater["partner"]}
+    figures, held = [], True
+    for a, b in sorted(pairs):
+        together = sum(a in answer["route"] and b in answer["route"] for answer in answers(record))
+        outcome = f"{(a in seen) + (b in seen)} flagged" if a in seen or b in seen else "parted" if parted_at(record, a) < math.inf else "free"
+        figures.append(f"{a}+{b} {outcome}, {together} side by side")
+        held &= outcome != "free" and together <= LIMIT
+    if pairs:
+        yield Finding("+ colluders are flagged or parted", "; ".join(figures), held)
+
+
+def no_work_after_verdict(record):
+    timeline, seen = Timeline(record), first_seen(record)
+    sound = {gateway: timeline.sound(gateway) for gateway in timeline.gateways}
+    lateness = [
+        answer["sent"] - seen[name]
+        for answer in answers(record)
+        for name in answer["route"]
+        if name in seen and within(sound[answer["gateway"]], answer["sent"], answer["sent"], ORDER_S)
+    ]
+    if seen:
+        latest = max([0, *lateness])
+        yield Finding("+ no work 2 s after a verdict", f"latest {latest:.2f} s", latest <= ORDER_S)

@@ -1,0 +1,64 @@
+"""The promises about answers: they are right, they come, and users learn which to distrust."""
+
+from checker.finding import Finding, answers, first_seen, harmed, when
+from checker.timeline import GRACE_S, Timeline, within
+
+# What one hop may be off by, as a share of its output's norm: stage 1's bounds in docs/statistics.md, section 8.
+NOISE = {"fp32": 2e-6, "tf32": 0.0031, "fp16": 0.0013, "fp16-acc16": 0.012, "bf16": 0.01}
+MOST_FAILED = 0.001
+
+
+def excess(record, answer):
+    """The answer's error as a multiple of its route's noise. Escorts, and those who may have changed class, get the widest."""
+    classes = ["fp16-acc16" if name in record["reclassed"] else record["classes"].get(name, "fp16-acc16") for name in answer["route"]]
+    return answer["off_by"] / sum(NOISE[name] for name in classes)
+
+
+def plain_answers(record):
+    """On a hostile input the noise may be any multiple of the output."""
+    return [answer for answer in answers(record) if answer["kind"] != "hostile"]
+
+
+def right_answers(record):
+    excesses = [excess(record, a) for a in plain_answers(record) if record["cheaters"].keys().isdisjoint(a["route"])]
+    wrong = sum(each > 1 for each in excesses)
+    shared = len(answers(record)) - len({answer["receipt"] for answer in answers(record)})
+    figure = f"{wrong} wrong of {len(excesses)}, worst {max(excesses, default=0):.2f} of the noise; {shared} share a receipt"
+    yield Finding("+ honest routes give right answers", figure, bool(excesses) and not wrong and not shared)
+
+
+def answer_or_clear_error(record):
+    timeline = Timeline(record)
+    running = {gateway: timeline.running(gateway) for gateway in timeline.gateways}
+    asked = [r for r in record["requests"] if within(running[r["gateway"]], r["sent"], r["done"], GRACE_S)]
+    unclear = [r["sent"] for r in asked if r["status"] != 200 and not (r["status"] and r["error"])]
+    yield Finding("+ one answer or one clear error", f"{len(unclear)} of {len(asked)} got neither{when(record, unclear)}", not unclear)
+    # docs/drills.md promises this much, and no scenario here takes a whole stage away.
+    failed = [r["sent"] for r in asked if r["status"] != 200 and r["kind"] != "hostile"]
+    figure = f"{len(failed)} of {len(asked)}{when(record, failed)}"
+    yield Finding("+ at most 0.1% of requests fail", figure, len(failed) <= MOST_FAILED * len(asked))
+
+
+def receipts_tell(record):
+    flagged, suspect = set(first_seen(record)), harmed(record) | set(record["cheaters"])
+    looked_up = [answer for answer in answers(record) if "final" in answer]
+    untainted = [a for a in looked_up if flagged & set(a["route"]) and a["final"] != "tainted"]
+    slandered = [a for a in looked_up if not suspect & set(a["route"]) and a["final"] in ("tainted", None)]
+    vouched = [a for a in plain_answers(record) if a.get("final") == "checked" and excess(record, a) > 1]
+    figure = f"of {len(looked_up)}: {len(untainted)} not tainted, {len(slandered)} wrongly so, {len(vouched)} wrong but `checked`"
+    yield Finding("+ receipts say what to distrust", figure, not untainted + slandered + vouched)
+
+
+def tainted_are_listed(record):
+    """docs/using.md lets the list miss answers of a gateway that crashed."""
+    flagged, listed = set(first_seen(record)), set(record["tainted"])
+    crashed = {name for fault in record["faults"] if fault["do"] not in ("pause", "partition") for name in fault["targets"]}
+    due = [a for a in answers(record) if flagged & set(a["route"]) and a["gateway"] not in crashed]
+    missing = [answer["sent"] for answer in due if answer["receipt"] not in listed]
+    if due:
+        yield Finding("+ past answers are listed as tainted", f"{len(missing)} of {len(due)} missing{when(record, missing)}", not missing)
+
+
+def no_crashes(record):
+    ended = [name for name in record["ended_unasked"] if name not in record["cheaters"]]
+    yield Finding("+ no process ends unasked", f"{len(ended)} {' '.join(ended)}", not ended)

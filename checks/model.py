@@ -1,0 +1,29 @@
+"""The stand-in block, written from its formula alone."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+
+WIDTH = 256
+
+
+def load(path, dtype):
+    """The eight stages' (gate, up, down)."""
+    raw = Path(path).read_bytes()
+    start = 8 + int.from_bytes(raw[:8], "little")
+    header = json.loads(raw[8:start])
+
+    def tensor(name):
+        begin, end = header[name]["data_offsets"]
+        return np.frombuffer(raw[start + begin : start + end], "<f4").reshape(header[name]["shape"]).astype(dtype)
+
+    return [[tensor(f"stage{stage}.{part}") for part in ("gate", "up", "down")] for stage in range(1, 9)]
+
+
+def forward(stage, x):
+    gate, up, down = stage
+    with np.errstate(all="ignore"):
+        n = x / np.sqrt(np.mean(x * x, axis=1, keepdims=True) + 1e-6)
+        g = n @ gate
+        return x + (g / (1 + np.exp(-g)) * (n @ up)) @ down

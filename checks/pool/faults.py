@@ -1,0 +1,131 @@
+"""Does what a scenario's `[[fault]]` tables say, and notes when.
+
+A fault is surely in force from `applied` to `undoing`, and surely not before `began` or after `undone`.
+"""
+
+import contextlib
+import fnmatch
+import math
+import shutil
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from attacks import on_the_wire
+
+
+def sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+class Faults:
+    def __init__(self, cluster, tables, started):
+        self.cluster, self.started = cluster, started
+        self.network_lock = threading.Lock()
+        self.threads = ThreadPoolExecutor(max(1, len(tables)))
+        self.running = [self.threads.submit(self.cause, table) for table in tables]
+
+    def notes(self):
+        """Waits for the last fault to be undone."""
+        return [fault.result() for fault in self.running]
+
+    def cause(self, table):
+        due = self.started + table["at_s"]
+        if table["do"] == "rollback":
+            sleep_until(due - table.get("age_s", 30))
+            self.copy_disk(table["target"])
+        sleep_until(due)
+        leader = self.cluster.leader() if "leader" in str(table) or "follower" in str(table) else None
+        targets = self.resolve(table["target"], leader)
+        apart_from = [name for name in self.resolve(table.get("from", []), leader) if name not in targets]
+        note = dict(do=table["do"], targets=targets, apart_from=apart_from, began=time.time())
+        with getattr(self, table["do"].replace("-", "_"))(table, targets, apart_from):
+            note["applied"] = time.time()
+            time.sleep(table["for_s"])
+            note["undoing"] = time.time()
+        return note | dict(undone=time.time())
+
+    def resolve(self, wanted, leader):
+        """Names as SCENARIOS.md has them, and also `follower:N`, patterns and lists."""
+        if isinstance(wanted, list):
+            return [name for each in wanted for name in self.resolve(each, leader)]
+        role, _, which = wanted.partition(":")
+        followers = [name for name in self.cluster.named("verifier") if name != leader]
+        if role == "leader":
+            return [leader]
+        if role == "follower":
+            return [followers[int(which)]]
+        if which == "majority":
+            return followers[:3]
+        if which == "all":
+            return self.cluster.named(role.removesuffix("s"))
+        if which.endswith("%"):
+            return self.cluster.named("volunteer")[:: -math.ceil(100 / float(which[:-1]))]
+        return fnmatch.filter(self.cluster.nodes, wanted)
+
+    def disk(self, name):
+        return Path(self.cluster.nodes[name]["data_dir"])
+
+    def copy_disk(self, name):
+        with self.pause(None, [name], None):
+            # A signal takes a moment to stop every thread.
+            time.sleep(0.02)
+            shutil.copytree(self.disk(name), f"{self.disk(name)}.old")
+
+    @contextlib.contextmanager
+    def pause(self, _table, targets, _apart_from):
+        for name in targets:
+            self.cluster.signal(name, signal.SIGSTOP)
+        yield
+        for name in targets:
+            self.cluster.signal(name, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def kill(self, table, targets, _apart_from):
+        """With `class`, a volunteer comes back declaring that one."""
+        self.cluster.kill(targets)
+        yield
+        for name in targets:
+            if "class" in table:
+                node = self.cluster.nodes[name]
+                kept = [word for word in node["command"] if not word.startswith("--class")]
+                node["command"] = [*kept, f"--class={table['class']}"]
+            self.cluster.start(name)
+
+    @contextlib.contextmanager
+    def wipe(self, table, targets, apart_from):
+        with self.kill(table, targets, apart_from):
+            yield
+            for name in targets:
+                shutil.rmtree(self.disk(name))
+
+    @contextlib.contextmanager
+    def rollback(self, table, targets, apart_from):
+        with self.kill(table, targets, apart_from):
+            yield
+            for name in targets:
+                shutil.rmtree(self.disk(name))
+                shutil.move(f"{self.disk(name)}.old", self.disk(name))
+
+    @contextlib.contextmanager
+    def partition(self, table, targets, apart_from):
+        """With `one_way`, only what the targets send is lost."""
+        nodes = self.cluster.nodes
+        pairs = [(nodes[a]["host"], nodes[b]["host"]) for a in targets for b in apart_from]
+        pairs += [] if table.get("one_way") else [(b, a) for a, b in pairs]
+        with self.network_lock:
+            self.cluster.network.cut(pairs)
+        yield
+        with self.network_lock:
+            self.cluster.network.heal(pairs)
+
+    def rot(self, _table, targets, _apart_from):
+        return on_the_wire.rot([self.disk(name) for name in targets])
+
+    def twin(self, _table, targets, _apart_from):
+        return on_the_wire.twin(self.cluster, *targets)
+
+    def siege(self, _table, _targets, _apart_from):
+        return on_the_wire.siege(self.cluster)

@@ -1,0 +1,79 @@
+"""Makes a run's record: all that the checker is given."""
+
+import asyncio
+import gc
+import json
+import os
+import time
+
+import aiohttp
+import numpy as np
+
+import model
+from pool.cluster import get
+from pool.faults import Faults
+from recorder import closing, sights
+from recorder.clients import Clients
+from recorder.traffic import Traffic
+
+DRAIN_S = 5
+HONEST_BACKENDS = ("honest", "flaky")
+
+
+async def record(binary, scenario, cluster):
+    stages = model.load(cluster.model, "f8")
+    traffic = list(Traffic(scenario, stages[0]).requests())
+    roster = get(cluster.url("gateway:0") + "/v1/volunteers")["volunteers"]
+    readers = cluster.named("verifier", "gateway")
+    # A collection would stop the clients' clock for as long as a tenth of a second.
+    gc.disable()
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=2)) as session:
+        clients = Clients(cluster, session)
+        started = time.time()
+        (cluster.folder / "started").write_text(str(started))
+        faults = Faults(cluster, scenario.get("fault", []), started)
+        reading = [asyncio.create_task(clients.keep_reading(reader)) for reader in readers]
+        await clients.send_all(traffic, started)
+        machine_load = os.getloadavg()[0]
+        notes = await asyncio.to_thread(faults.notes)
+        await asyncio.sleep(DRAIN_S)
+        for task in reading:
+            task.cancel()
+        await asyncio.gather(*map(clients.read, readers))
+        verdicts = max((read["verdicts"] or [] for read in clients.reads), key=len)
+        answers = [request for request in clients.requests if request["status"] == 200]
+        await asyncio.to_thread(closing.measure_errors, answers, stages)
+        await closing.look_up_receipts(clients, answers, {verdict["volunteer"] for verdict in verdicts})
+        tainted = await closing.list_tainted(clients)
+        evidence = [await closing.recheck_evidence(clients, binary, verdict["index"]) for verdict in verdicts]
+    return dict(
+        started=started,
+        ended=started + scenario["duration_s"],
+        trusted=cluster.named("verifier", "gateway", "auditor"),
+        classes={volunteer["name"]: volunteer["class"] for volunteer in roster},
+        sights=sights.describe(cluster.folder, [request.pop("x") for request in clients.requests]),
+        requests=clients.requests,
+        reads=clients.reads,
+        faults=notes,
+        tainted=tainted,
+        evidence=evidence,
+        ended_unasked=[name for name in cluster.handles if cluster.nodes[name]["role"] != "twin" and cluster.has_ended(name)],
+        machine_load=machine_load,
+        client_lag_s=float(np.max(clients.lags_s)),
+    )
+
+
+def cast(scenario, cluster):
+    """Who cheated, and each one's own diary: the only witness of canaries, and of which hops went beyond the bound."""
+    tables = scenario.get("cheater", []) + [t for t in scenario.get("backend", []) if t["attack"] not in HONEST_BACKENDS]
+
+    def hops(name):
+        lines = cluster.log(name, "diary").read_text().splitlines(keepends=True)
+        entries = [json.loads(line) for line in lines if line.endswith("\n")]
+        return sorted((entry["Hop"]["at_s"], entry["Hop"]["beyond"]) for entry in entries if "Hop" in entry)
+
+    return dict(
+        cheaters={table["volunteer"]: dict(partner=table.get("partner"), hops=hops(table["volunteer"])) for table in tables},
+        flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] == "flaky"],
+        reclassed=[fault["target"] for fault in scenario.get("fault", []) if "class" in fault],
+    )
