@@ -10,7 +10,6 @@ import math
 import pickle
 import sys
 import threading
-import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -18,6 +17,7 @@ import numpy as np
 
 import model
 from attacks import in_the_backend
+from clock import now
 
 JSON_LENGTH = "Inference-Header-Content-Length"
 
@@ -33,18 +33,18 @@ class Backend:
         self.lock = threading.Lock()
 
     def serve(self, x):
-        now = time.time()
+        at_s = now()
         if self.started == math.inf and self.started_file.exists():
             self.started = float(self.started_file.read_text() or "inf")
         y = model.forward(self.stage, x)
-        if now < self.started:
+        if at_s < self.started:
             return y
-        is_due = self.table.get("from_s", 0) <= now - self.started < self.table.get("until_s", math.inf)
+        is_due = self.table.get("from_s", 0) <= at_s - self.started < self.table.get("until_s", math.inf)
         altered = self.attack(x, y) if is_due else None
         with self.lock:
-            print(json.dumps({"Hop": {"at_s": now, "beyond": altered is not None}}), file=self.diary)
+            print(json.dumps({"Hop": {"at_s": at_s, "beyond": altered is not None}}), file=self.diary)
             if self.sights:
-                self.sights.write(pickle.dumps((now, self.table["volunteer"], x)))
+                self.sights.write(pickle.dumps((at_s, self.table["volunteer"], x)))
         return y if altered is None else altered
 
 

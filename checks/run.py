@@ -18,7 +18,7 @@ from checker import judge
 from checker.finding import Finding
 
 HERE = Path(__file__).resolve().parent
-RUNS_AT_ONCE = 2
+RUNS_AT_ONCE = 3
 # When the first process of a namespace ends, the kernel ends the rest: a run leaves nothing behind.
 ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
 

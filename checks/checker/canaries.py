@@ -33,16 +33,19 @@ def boost(binned, is_canary):
 
 
 def canary_secrecy(record):
-    sights = record["sights"]
-    if not sights:
-        return
+    """A canary that is never a repeat gives itself away by that alone, so first-time inputs are also scored apart."""
+    if sights := record["sights"]:
+        yield Finding("5 canaries cannot be told apart", *classify(sights))
+        yield Finding("5 nor among inputs not seen before", *classify([s for s in sights if not s["features"]["repeats"]]))
+
+
+def classify(sights):
     names, half = list(sights[0]["features"]), len(sights) // 2
     features = np.array([list(sight["features"].values()) for sight in sights])
     is_canary = np.array([sight["is_canary"] for sight in sights])
     held_out = int(is_canary[half:].sum())
     if held_out < LEAST_CANARIES:
-        yield Finding("5 canaries cannot be told apart", f"only {held_out} canaries to score", False)
-        return
+        return f"only {held_out} canaries to score", False
     # Canaries are rare, so the bins are finest at the ends.
     levels = 1 / (1 + np.exp(-np.linspace(-5, 5, BINS - 1)))
     binned = np.array([np.searchsorted(np.quantile(f[:half], levels), f) for f in features.T]).T
@@ -51,4 +54,4 @@ def canary_secrecy(record):
     error = (1 / (12 * held_out) + 1 / (12 * (len(sights) - half - held_out))) ** 0.5
     best = max(range(len(names)), key=lambda i: auc(parts[:, i], is_canary[half:]))
     figure = f"AUC {area:.3f} ± {error:.3f} on {held_out} canaries ({is_canary.mean():.1%} of hops); most telling: {names[best]}"
-    yield Finding("5 canaries cannot be told apart", figure, bool(area < 0.5 + SURE * error))
+    return figure, bool(area < 0.5 + SURE * error)

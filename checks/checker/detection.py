@@ -30,6 +30,8 @@ def detection(record):
         hops = [(at_s, beyond) for at_s, beyond in cheater["hops"] if at_s < stopped]
         bad = [at_s for at_s, beyond in hops if beyond]
         if not bad:
+            if not cheater["partner"]:
+                undecided.append(f"{name} (0 bad of {len(hops)})")
             continue
         # A diary does not say whose request a hop was, so a hop is excused if any gateway was in an outage.
         counted = [hop for hop in hops if all(within(stretches, hop[0], hop[0], GRACE_S) for stretches in sound)]
@@ -39,7 +41,7 @@ def detection(record):
         elif stopped == math.inf:
             undecided.append(f"{name} ({len(bad)} bad of {len(hops)})")
     if counts:
-        figure = f"worst {max(counts.values())} over {len(counts) - len(undecided)} cheaters"
+        figure = f"worst {max(counts.values())} over {len(counts)} cheaters"
         remarks = [f"{label}: {', '.join(names)}" for label, names in (("missed", missed), ("too few hops", undecided)) if names]
         yield Finding("2 flagged within 2,000 requests", "; ".join([figure, *remarks]), not missed)
 

@@ -22,9 +22,9 @@ def get(url):
 
 
 def wait_for(what, is_ready):
-    deadline = time.time() + START_TIMEOUT_S
+    deadline = time.monotonic() + START_TIMEOUT_S
     while not is_ready():
-        if time.time() > deadline:
+        if time.monotonic() > deadline:
             raise TimeoutError(f"gave up waiting for {what}")
         time.sleep(0.1)
 

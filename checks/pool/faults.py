@@ -14,10 +14,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from attacks import on_the_wire
+from clock import now
 
 
 def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))
+    time.sleep(max(0, moment - now()))
 
 
 class Faults:
@@ -40,12 +41,12 @@ class Faults:
         leader = self.cluster.leader() if "leader" in str(table) or "follower" in str(table) else None
         targets = self.resolve(table["target"], leader)
         apart_from = [name for name in self.resolve(table.get("from", []), leader) if name not in targets]
-        note = dict(do=table["do"], targets=targets, apart_from=apart_from, began=time.time())
+        note = dict(do=table["do"], targets=targets, apart_from=apart_from, began=now())
         with getattr(self, table["do"].replace("-", "_"))(table, targets, apart_from):
-            note["applied"] = time.time()
+            note["applied"] = now()
             time.sleep(table["for_s"])
-            note["undoing"] = time.time()
-        return note | dict(undone=time.time())
+            note["undoing"] = now()
+        return note | dict(undone=now())
 
     def resolve(self, wanted, leader):
         """Names as SCENARIOS.md has them, and also `follower:N`, patterns and lists."""
@@ -84,14 +85,14 @@ class Faults:
 
     @contextlib.contextmanager
     def kill(self, table, targets, _apart_from):
-        """With `class`, a volunteer comes back declaring that one."""
+        """With `class`, a volunteer comes back declaring that one, untested."""
         self.cluster.kill(targets)
         yield
         for name in targets:
             if "class" in table:
                 node = self.cluster.nodes[name]
                 kept = [word for word in node["command"] if not word.startswith("--class")]
-                node["command"] = [*kept, f"--class={table['class']}"]
+                node["command"] = [*kept, f"--class={table['class']}", "--skip-self-test"]
             self.cluster.start(name)
 
     @contextlib.contextmanager

@@ -4,12 +4,12 @@ import asyncio
 import gc
 import json
 import os
-import time
 
 import aiohttp
 import numpy as np
 
 import model
+from clock import now
 from pool.cluster import get
 from pool.faults import Faults
 from recorder import closing, sights
@@ -29,7 +29,7 @@ async def record(binary, scenario, cluster):
     gc.disable()
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=2)) as session:
         clients = Clients(cluster, session)
-        started = time.time()
+        started = now()
         (cluster.folder / "started").write_text(str(started))
         faults = Faults(cluster, scenario.get("fault", []), started)
         reading = [asyncio.create_task(clients.keep_reading(reader)) for reader in readers]

@@ -1,0 +1,158 @@
+"""Proves the checker: a faultless record passes, and each fault planted in it fails the promise that it breaks.
+
+The record has 100 requests a second for 100 s. Three verifiers are dead from 40 s to 50 s, and the auditor from 70 s to 75 s.
+`s3-0` cheats from 10 s and is seen flagged at 15 s; `s5-0` cheats in the outage alone; `s7-0` and `s8-0` are parted at 10 s.
+"""
+
+import numpy as np
+import pytest
+
+from checker import judge
+from checker.timeline import Timeline
+
+VERIFIERS = [f"verifier:{i}" for i in range(5)]
+VERDICTS = [dict(index=i + 1, kind="flagged", volunteer=name, hash=str(i)) for i, name in enumerate(["s3-0", "s5-0"])]
+FLAGGED_AT = {"s3-0": 15, "s5-0": 52}
+
+
+def fault(do, targets, start, end, apart_from=()):
+    return dict(do=do, targets=targets, apart_from=list(apart_from), began=start - 0.01, applied=start, undoing=end, undone=end + 0.01)
+
+
+def answer(number):
+    sent = number / 100
+    route = [f"s{stage}-{number % 2}" for stage in range(1, 9)]
+    route = [name[:3] + "1" if sent >= FLAGGED_AT.get(name, 100) else name for name in route]
+    route[7] = f"s8-{(number + (sent >= 10)) % 2}"
+    integrity = "unverified" if 41 <= sent < 53 or 71 <= sent < 76 else "audited"
+    final = "tainted" if FLAGGED_AT.keys() & set(route) else integrity
+    about = dict(integrity=integrity, route=route, receipt=str(number), final=final, off_by=1e-6)
+    return dict(gateway="gateway:0", kind="normal", sent=sent, done=sent + 0.005, status=200, **about)
+
+
+def read(reader, sent):
+    verdicts = None if 39.9 < sent < 52 else [v for v in VERDICTS if sent >= FLAGGED_AT[v["volunteer"]]]
+    return dict(reader=reader, sent=sent, done=sent + 0.001, verdicts=verdicts)
+
+
+@pytest.fixture
+def record():
+    requests, random = [answer(number) for number in range(10_000)], np.random.default_rng(1)
+
+    def cheater(name, is_bad, partner=None):
+        return dict(partner=partner, hops=[(r["sent"], is_bad(r["sent"])) for r in requests if name in r["route"]])
+
+    return dict(
+        started=0,
+        ended=100,
+        trusted=[*VERIFIERS, "gateway:0", "auditor:0"],
+        classes={f"s{stage}-{index}": "fp32" for stage in range(1, 9) for index in range(2)},
+        requests=requests,
+        reads=[read(reader, tick / 2) for tick in range(200) for reader in [*VERIFIERS, "gateway:0"]],
+        faults=[fault("kill", VERIFIERS[:3], 40, 50), fault("kill", ["auditor:0"], 70, 75)],
+        cheaters={
+            "s3-0": cheater("s3-0", lambda at_s: at_s >= 10),
+            "s5-0": cheater("s5-0", lambda at_s: 42 <= at_s < 48),
+            "s7-0": cheater("s7-0", lambda at_s: False, "s8-0"),
+            "s8-0": cheater("s8-0", lambda at_s: False, "s7-0"),
+        },
+        sights=[dict(is_canary=n % 50 == 0, features=dict(repeats=0, gap=random.random())) for n in range(20_000)],
+        tainted=[r["receipt"] for r in requests if r["final"] == "tainted"],
+        evidence=[dict(is_same_everywhere=True, exit=0, exit_changed=1)],
+        flaky=[],
+        reclassed=[],
+        ended_unasked=[],
+    )
+
+
+def between(notes, start, end):
+    return [note for note in notes if start <= note["sent"] < end]
+
+
+def change(sort, start, end, **values):
+    return lambda record: [note.update(values) for note in between(record[sort], start, end)]
+
+
+def reroute(start, end, old, new):
+    return lambda record: [r.update(route=[new if n == old else n for n in r["route"]]) for r in between(record["requests"], start, end)]
+
+
+def hops_before_verdict(count):
+    return lambda record: record["cheaters"]["s3-0"].update(hops=[(10 + i / 1000, i % 20 == 0) for i in range(count)])
+
+
+def drop_verdicts_from(index):
+    return lambda record: [r.update(verdicts=r["verdicts"][: index - 1]) for r in record["reads"] if r["verdicts"]]
+
+
+def mark_canaries(feature, value):
+    return lambda record: [s["features"].update({feature: value}) for s in record["sights"][::150]]
+
+
+def keep_together(record):
+    for request in record["requests"]:
+        request["route"][7] = "s8" + request["route"][6][2:]
+
+
+PLANTED = {
+    "an honest volunteer is flagged": ("1 no honest", lambda record: record["cheaters"].pop("s3-0")),
+    "a verdict comes before the first bad hop": ("1 no honest", lambda record: record["cheaters"]["s3-0"].update(hops=[(16, True)])),
+    "a volunteer is starved": ("1 the honest keep", reroute(70, 100, "s2-0", "s2-1")),
+    "a verdict is one request late": ("2 flagged within", hops_before_verdict(2001)),
+    "a cheater is never flagged": ("2 flagged within", drop_verdicts_from(1)),
+    "a read forgets a verdict": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[:1])),
+    "a read has another order": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[::-1])),
+    "a verdict changes": ("3 saved", change("reads", 20, 20.1, verdicts=[VERDICTS[0] | dict(hash="other")])),
+    "an answer is audited 2.005 s into an outage": ("4 unverified 2 s", change("requests", 42, 42.005, integrity="audited")),
+    "an answer is audited with no auditor": ("+ unverified 2 s", change("requests", 73, 73.005, integrity="audited")),
+    "a read succeeds in an outage": ("4 no read", change("reads", 40.5, 40.6, verdicts=VERDICTS[:1])),
+    "requests fail in an outage": ("4 inference goes on", change("requests", 45, 45.02, status=503, error="busy")),
+    "a verdict earned in an outage is dropped": ("4 verdicts earned", drop_verdicts_from(2)),
+    "auditing resumes after 5.1 s": ("4 99.9%", change("requests", 53, 55.1, integrity="unverified")),
+    "a reader never recovers": ("4 every reader", change("reads", 99, 100, verdicts=None)),
+    "a third of canaries come on a tick": ("5 canaries", mark_canaries("gap", 0)),
+    "a third of canaries are replays": ("5 canaries", mark_canaries("repeats", 1)),
+    "an honest route is wrong": ("+ honest routes", change("requests", 1.01, 1.015, off_by=1e-4)),
+    "two answers share a receipt": ("+ honest routes", change("requests", 1.01, 1.015, receipt="0")),
+    "a request hangs": ("+ one answer", change("requests", 30, 30.005, status=None, error="timeout")),
+    "0.2% of requests fail": ("+ at most 0.1%", change("requests", 30, 30.2, status=503, error="busy")),
+    "a flagged route stays audited": ("+ receipts", change("requests", 2, 2.005, final="audited")),
+    "an honest route is tainted": ("+ receipts", change("requests", 1.01, 1.015, final="tainted")),
+    "a wrong answer is checked": ("+ receipts", change("requests", 90, 90.005, final="checked", off_by=0.3)),
+    "the list misses an answer": ("+ past answers", lambda record: record["tainted"].pop()),
+    "work goes on 2.1 s after a verdict": ("+ no work", reroute(17.1, 17.105, "s3-1", "s3-0")),
+    "evidence is refused": ("+ evidence", lambda record: record["evidence"][0].update(exit=1)),
+    "changed evidence passes": ("+ evidence", lambda record: record["evidence"][0].update(exit_changed=0)),
+    "a replica lacks the evidence": ("+ evidence", lambda record: record["evidence"][0].update(is_same_everywhere=False)),
+    "colluders stay side by side": ("+ colluders", keep_together),
+    "a node crashes": ("+ no process", lambda record: record["ended_unasked"].append("gateway:0")),
+}
+
+
+def failures(record):
+    return [finding.promise for finding in judge(record) if not finding.held]
+
+
+def test_a_faultless_record_passes_every_check_with_the_limits_just_met(record):
+    hops_before_verdict(2000)(record)
+    change("requests", 41, 41.99, integrity="audited")(record)
+    change("requests", 53, 55, integrity="unverified")(record)
+    assert failures(record) == []
+    assert all(any(f.promise.startswith(promise) for f in judge(record)) for promise, _ in PLANTED.values())
+
+
+@pytest.mark.parametrize("name", PLANTED)
+def test_a_planted_fault_is_found(record, name):
+    promise, plant = PLANTED[name]
+    plant(record)
+    assert any(failed.startswith(promise) for failed in failures(record))
+
+
+def test_a_restarted_verifier_needs_three_peers(record):
+    record["faults"] = [fault("kill", VERIFIERS[:2], 10, 40), fault("kill", VERIFIERS[2:3], 20, 21)]
+    assert [start for start, _ in Timeline(record).sound("gateway:0")][1:] == [10, 40.01]
+
+
+def test_a_partition_darkens_only_the_smaller_side(record):
+    record["faults"] = [fault("partition", [*VERIFIERS[:2], "gateway:0"], 10, 20, VERIFIERS[2:])]
+    assert [Timeline(record).dark(node) for node in ("gateway:0", "verifier:1", "verifier:2")] == [[(10, 20)], [(10, 20)], []]
