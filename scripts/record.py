@@ -22,16 +22,56 @@ CLASSES = {
 }
 
 
-def block(x, gate, up, down):
+def block(x, gate, up, down, times=torch.matmul):
     wide = x.float()
     n = (wide * torch.rsqrt(wide.pow(2).mean(-1, keepdim=True) + 1e-6)).to(x.dtype)
-    return x + (F.silu(n @ gate) * (n @ up)) @ down
+    return x + times(F.silu(times(n, gate)) * times(n, up), down)
 
 
 def literal_block(x, gate, up, down):
     """The formula as it is written, with even the normalisation in the class's type."""
     n = x / torch.sqrt((x * x).mean(-1, keepdim=True) + 1e-6)
     return x + (F.silu(n @ gate) * (n @ up)) @ down
+
+
+def served_block(x, gate, up, down):
+    """As serving stacks have it: transposed weights, one first product, the residual in the last."""
+    n = F.rms_norm(x, x.shape[-1:], eps=1e-6)
+    g, u = F.linear(n, torch.cat([gate, up], 1).T.contiguous()).chunk(2, 1)
+    return torch.addmm(x, F.silu(g) * u, down.T.contiguous().T)
+
+
+def in_parts(left, right):
+    """Split-K with its four parts stored in the class's type, which PyTorch allows by default."""
+    parts = [a @ b for a, b in zip(left.chunk(4, 1), right.chunk(4))]
+    return torch.stack(parts).sum(0)
+
+
+def triton_product(name):
+    """A plain Triton kernel. Unlike cuBLAS it cuts tf32 operands, and does not round them."""
+    global tl
+    import triton
+    import triton.language as tl
+
+    @triton.jit
+    def kernel(a, b, out, rows, K: tl.constexpr, N: tl.constexpr, SUM: tl.constexpr, MODE: tl.constexpr):
+        row = tl.program_id(0) * 64 + tl.arange(0, 64)[:, None]
+        column = tl.program_id(1) * 64 + tl.arange(0, 64)[None, :]
+        total = tl.zeros((64, 64), SUM)
+        for start in range(0, K, 32):
+            term = start + tl.arange(0, 32)
+            left = tl.load(a + row * K + term[None, :], row < rows, 0.0)
+            right = tl.load(b + term[:, None] * N + column)
+            total = tl.dot(left, right, total, input_precision=MODE, out_dtype=SUM)
+        tl.store(out + row * N + column, total, row < rows)
+
+    def times(a, b):
+        out = a.new_empty(len(a), b.shape[1])
+        total, mode = tl.float16 if name == "fp16-acc16" else tl.float32, "ieee" if name == "fp32" else "tf32"
+        kernel[triton.cdiv(len(a), 64), b.shape[1] // 64](a, b, out, len(a), *b.shape, total, mode)
+        return out
+
+    return times
 
 
 def exact_in_every_class(values):
@@ -112,19 +152,18 @@ def record(x, weights, name, extra_ways):
     torch.backends.cuda.matmul.allow_fp16_accumulation = name == "fp16-acc16"
     x, *weights = (tensor.to(CLASSES[name]) for tensor in (x, *weights))
 
-    def in_batches(rows):
-        return torch.cat([block(batch, *weights) for batch in x.split(rows)])
-
-    def compiled(**options):
-        torch.compiler.reset()
-        return torch.compile(block, options=options or None)(x, *weights)
+    def in_batches(rows, way=block):
+        return torch.cat([way(batch, *weights) for batch in x.split(rows)])
 
     ways = {"rows1": in_batches(1), "rows16": in_batches(16), "whole": block(x, *weights)}
-    ways["compiled"] = compiled()
+    torch.compiler.reset()
+    ways["compiled"] = torch.compile(block)(x, *weights)
     if extra_ways:
         ways["literal"] = literal_block(x, *weights)
+        ways["served1"], ways["served8"] = in_batches(1, served_block), in_batches(8, served_block)
+        ways["parts"] = block(x, *weights, times=in_parts)
         if x.is_cuda:
-            ways["triton"] = compiled(max_autotune=True, max_autotune_gemm_backends="TRITON")
+            ways["triton"] = block(x, *weights, times=triton_product(name))
     return {f"output.{name}.{way}": y.cpu() for way, y in ways.items()}
 
 
@@ -137,7 +176,7 @@ def main():
     parser.add_argument("--rows", type=int, default=256)
     parser.add_argument("--width", type=int, default=256)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--extra-ways", action="store_true", help="add `literal` and `triton`")
+    parser.add_argument("--extra-ways", action="store_true", help="add five less usual kernels")
     args = parser.parse_args()
 
     torch.manual_seed(args.seed)

@@ -7,7 +7,7 @@ use std::ops::{Add, Mul};
 
 use itertools::izip;
 
-use super::kernel::{DEPTH, DIGIT_BIAS, Packed};
+use super::kernel::{DEPTH, DIGIT_BIAS, PANEL, Packed, Sums};
 use crate::{lanes, stand_in::WEIGHT_STEPS};
 
 pub(super) const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
@@ -22,9 +22,9 @@ pub(super) struct Digits {
     /// One line for each digit of each row, lowest digit first, each biased by [`DIGIT_BIAS`].
     lines: Vec<u8>,
     line_count: usize,
-    /// One line of sums for each line of digits.
-    sums: Vec<i32>,
-    columns: usize,
+    /// The row being added, in whole steps.
+    wholes: Vec<f32>,
+    sums: Vec<Sums>,
 }
 
 struct Row {
@@ -46,17 +46,25 @@ impl Digits {
     #[inline(always)]
     pub(super) fn push(&mut self, values: &[f32], tolerance: f32) -> f32 {
         // The top digit must have room for a carry. Rows too small to scale up are just lost.
-        let range = (lanes::largest_size(values) * 1.01).clamp(1e-25, 1e37);
+        let range = (lanes::largest_size(values) * 1.01).clamp(1e-25, f32::INFINITY);
+        let usable = range < 1e37;
         let top_step = f32::from_bits(range.to_bits() & f32::INFINITY.to_bits()) / 64.0;
         let (mut digits, mut step) = (2, top_step / 256.0);
+        self.wholes.resize(values.len(), 0.0);
         let lost = loop {
+            if !usable {
+                self.wholes.fill(0.0);
+                break f32::NAN;
+            }
             let per_step = 1.0 / step;
-            let squares = lanes::sum(values, values, |value, _| {
-                let lost = value * per_step - in_steps(value, per_step);
-                lost * lost
-            });
-            if digits == 4 || squares.sqrt() * step <= tolerance {
-                break squares.sqrt() * step;
+            for (whole, value) in izip!(&mut self.wholes, values) {
+                *whole = (value * per_step).round_ties_even();
+            }
+            let lost = |value: f32, whole: f32| value.mul_add(per_step, -whole);
+            let lost =
+                lanes::sum(values, &self.wholes, |a, b| lost(a, b) * lost(a, b)).sqrt() * step;
+            if digits == 4 || lost <= tolerance {
+                break lost;
             }
             (digits, step) = (digits + 1, step / 256.0);
         };
@@ -65,12 +73,12 @@ impl Digits {
         self.rows.push(Row { first_line, digits, step });
         self.line_count += digits;
         self.lines.resize(self.lines.len().max(self.line_count * length), 0);
-        let (per_step, biases) = (1.0 / step, u32::from_le_bytes([DIGIT_BIAS; 4]));
+        let biases = u32::from_le_bytes([DIGIT_BIAS; 4]);
         for digit in 0..digits {
             let line = &mut self.lines[(first_line + digit) * length..][..length];
-            for (byte, value) in line.iter_mut().zip(values) {
-                // SAFETY: `in_steps` gives only numbers that an i32 holds.
-                let whole: i32 = unsafe { in_steps(*value, per_step).to_int_unchecked() };
+            for (byte, whole) in izip!(line, &self.wholes) {
+                // SAFETY: it is zero, or finite and less than `range` in steps, which is below 2^31.
+                let whole: i32 = unsafe { whole.to_int_unchecked() };
                 *byte = ((whole as u32).wrapping_add(biases) >> (8 * digit)) as u8;
             }
         }
@@ -80,35 +88,38 @@ impl Digits {
     }
 
     pub(super) fn multiply(&mut self, matrix: &Packed) {
-        self.columns = matrix.padded_columns();
-        self.sums.resize(self.sums.len().max(self.line_count * self.columns), 0);
         matrix.multiply(&self.lines, self.line_count, &mut self.sums);
     }
 
-    /// Fills `out` with `factor` times row `row` of the product, from column `from` on. In `f32`
-    /// each value is rounded at most [`ROUNDINGS`] times.
+    /// Fills `out` with `factor` times row `row` of the product with the `matrix`th of those that
+    /// were packed side by side. In `f32` each value is rounded at most [`ROUNDINGS`] times.
     #[inline(always)]
-    pub(super) fn read<T: Float>(&self, row: usize, from: usize, factor: f64, out: &mut [T]) {
+    pub(super) fn read<T: Float>(&self, row: usize, matrix: usize, factor: f64, out: &mut [T]) {
         let Row { first_line, digits, step } = self.rows[row];
         let factor = T::from_f64(factor * f64::from(step) / f64::from(WEIGHT_STEPS));
-        let sums = &self.sums[first_line * self.columns + from..];
-        match digits {
-            2 => self.join::<T, 2>(sums, factor, out),
-            3 => self.join::<T, 3>(sums, factor, out),
-            _ => self.join::<T, 4>(sums, factor, out),
+        let first_panel = matrix * out.len().div_ceil(PANEL);
+        let sums =
+            |panel: usize| &self.sums[(first_panel + panel) * self.line_count + first_line..];
+        for (panel, out) in out.chunks_mut(PANEL).enumerate() {
+            // Constant lengths let each of these be unrolled.
+            match (digits, out.len()) {
+                (2, PANEL) => join(&sums(panel)[..2], factor, &mut out[..PANEL]),
+                (3, PANEL) => join(&sums(panel)[..3], factor, &mut out[..PANEL]),
+                (4, PANEL) => join(&sums(panel)[..4], factor, &mut out[..PANEL]),
+                _ => join(&sums(panel)[..digits], factor, out),
+            }
         }
     }
+}
 
-    #[inline(always)]
-    fn join<T: Float, const DIGITS: usize>(&self, sums: &[i32], factor: T, out: &mut [T]) {
-        let line = |digit: usize| &sums[digit.min(DIGITS - 1) * self.columns..];
-        for (out, a, b, c, d) in izip!(out, line(0), line(1), line(2), line(3)) {
-            let mut total = T::from_i32(*a);
-            for (digit, sum) in (1..DIGITS).zip([b, c, d]) {
-                total = total + T::from_i32(*sum) * T::from_i32(1 << (8 * digit));
-            }
-            *out = total * factor;
+#[inline(always)]
+fn join<T: Float>(digits: &[Sums], factor: T, out: &mut [T]) {
+    for (column, out) in out.iter_mut().enumerate() {
+        let mut total = T::from_i32(digits[0].0[column]);
+        for (digit, sums) in digits.iter().enumerate().skip(1) {
+            total = total + T::from_i32(sums.0[column]) * T::from_i32(1 << (8 * digit));
         }
+        *out = total * factor;
     }
 }
 
@@ -140,13 +151,4 @@ impl Float for f64 {
     fn from_f64(value: f64) -> Self {
         value
     }
-}
-
-/// `value * per_step` as a whole number within an `i32`'s range; the lowest for NaN.
-#[inline(always)]
-fn in_steps(value: f32, per_step: f32) -> f32 {
-    const LARGEST: f32 = 2_147_483_520.0;
-    let whole = (value * per_step).round_ties_even();
-    let whole = if whole > -LARGEST { whole } else { -LARGEST };
-    if whole < LARGEST { whole } else { LARGEST }
 }

@@ -205,8 +205,10 @@ impl Row {
         let mut roundings = 1.0;
         if let Some(fine) = fine {
             fine.resize(2 * count, 0.0);
-            inputs.read(index, 0, *normaliser, fine);
-            let (fine_g, fine_u) = fine.split_at(count);
+            let (fine_g, fine_u) = fine.split_at_mut(count);
+            inputs.read(index, 0, *normaliser, fine_g);
+            inputs.read(index, 1, *normaliser, fine_u);
+            let (fine_g, fine_u) = (&*fine_g, &*fine_u);
             for (value, h, g, u) in izip!(&mut *sigmoids, &mut *h, fine_g, fine_u) {
                 let sigmoid = exact::sigmoid(*g);
                 (*value, *h) = (sigmoid as f32, (g * sigmoid * u) as f32);
@@ -215,7 +217,7 @@ impl Row {
             izip!(&mut *u, fine_u).for_each(|(u, fine)| *u = *fine as f32);
         } else {
             inputs.read(index, 0, *normaliser, g);
-            inputs.read(index, count, *normaliser, u);
+            inputs.read(index, 1, *normaliser, u);
             for (value, h, g, u) in izip!(&mut *sigmoids, &mut *h, &*g, &*u) {
                 *value = sigmoid(*g);
                 *h = g * *value * u;
@@ -226,7 +228,7 @@ impl Row {
 
         let steepness = izip!(&*g, &*u, &*sigmoids).map(|(g, u, sigmoid)| {
             let (by_g, by_u) = slopes(*g, *u, *sigmoid);
-            by_g * by_g + by_u * by_u
+            by_g.mul_add(by_g, by_u * by_u)
         });
         let steepest = f32::from_bits(steepness.map(f32::to_bits).fold(0, u32::max)).sqrt();
         // Between the true g and u and ours, a slope changes by at most this times the distance.

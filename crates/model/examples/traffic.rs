@@ -1,0 +1,86 @@
+//! What the arithmetic of audits costs on the traffic of `scenarios/benchmark.toml`.
+//!
+//!     cargo run --release -p hearthmesh-model --example traffic
+//!
+//! Each request passes eight machines of drawn classes. Before its audit the core's own caches are
+//! filled with something else, as they are in an auditor. A hop's time is the best of five.
+
+use std::{hint::black_box, time::Instant};
+
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, StandIn};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand_distr::{LogNormal, StandardNormal};
+
+const REQUESTS: usize = 400;
+const WIDTH: usize = 256;
+/// Drawn requests and injected canaries.
+const AUDITED_SHARE: f64 = 0.15235 + 0.02;
+const CLASS_SHARES: [u32; 5] = [1, 1, 3, 2, 3];
+
+struct Hop {
+    x: Matrix,
+    y: Matrix,
+    class: Class,
+    best_us: f64,
+}
+
+fn main() {
+    let (model, rng) = (Model::generate(1, WIDTH), &mut StdRng::seed_from_u64(1));
+    let blocks: [_; STAGES] = std::array::from_fn(|at| StandIn::new(model.weights(at).clone()));
+    let mut requests: Vec<_> = (0..REQUESTS).map(|index| serve(&blocks, index, rng)).collect();
+    let mut other_work = vec![0u8; 8 << 20];
+    for _ in 0..5 {
+        for request in &mut requests {
+            black_box(&mut other_work).iter_mut().for_each(|byte| *byte ^= 1);
+            for (block, hop) in blocks.iter().zip(request) {
+                let start = Instant::now();
+                assert_eq!(block.measure(&hop.x, &hop.y, hop.class).beyond, None);
+                hop.best_us = hop.best_us.min(start.elapsed().as_secs_f64() * 1e6);
+            }
+        }
+    }
+
+    println!("class        hops    rows  doubtful  us a hop  us a row");
+    let hops = || requests.iter().flat_map(|request| blocks.iter().zip(request));
+    for class in Class::ALL {
+        let (mut count, mut rows, mut doubtful, mut us) = (0, 0, 0, 0.0);
+        for (block, hop) in hops().filter(|(_, hop)| hop.class == class) {
+            (count, rows, us) = (count + 1, rows + hop.x.rows(), us + hop.best_us);
+            doubtful += block.doubtful_rows(&hop.x, &hop.y, class).len();
+        }
+        let (hop_us, row_us) = (us / f64::from(count), us / rows as f64);
+        println!("{class:<11} {count:>5} {rows:>7} {doubtful:>9} {hop_us:>9.1} {row_us:>9.2}");
+    }
+    let audit_us = hops().map(|(_, hop)| hop.best_us).sum::<f64>() / REQUESTS as f64;
+    println!("{audit_us:.0} us an audit, {:.1} us a request", audit_us * AUDITED_SHARE);
+}
+
+fn serve(blocks: &[StandIn], index: usize, rng: &mut StdRng) -> Vec<Hop> {
+    let mut x = input(index, rng);
+    let hops = blocks.iter().map(|block| {
+        let share = |class: &Class| CLASS_SHARES[*class as usize];
+        let class = *Class::ALL.choose_weighted(rng, share).expect("positive shares");
+        let y = block.run(&x, &Arithmetic::draw(class, rng));
+        Hop { x: std::mem::replace(&mut x, y.clone()), y, class, best_us: f64::INFINITY }
+    });
+    hops.collect()
+}
+
+/// Of each twenty inputs, one has outliers, one has far scales and one is sparse.
+fn input(index: usize, rng: &mut StdRng) -> Matrix {
+    let sizes = LogNormal::new(8f64.ln(), 8f64.ln() / 2.326).expect("a positive deviation");
+    let mut x = Matrix::zeros(rng.sample(sizes).round().clamp(1.0, 256.0) as usize, WIDTH);
+    for row in x.values_mut().chunks_exact_mut(WIDTH) {
+        let scale = 10f32.powf(rng.random_range(-3.0..2.0));
+        for (channel, value) in row.iter_mut().enumerate() {
+            let factor = match index % 20 {
+                0 if channel < 3 => 60.0,
+                1 => scale,
+                2 => f32::from(rng.random_bool(0.02)),
+                _ => 1.0,
+            };
+            *value = factor * rng.sample::<f32, _>(StandardNormal);
+        }
+    }
+    x
+}
