@@ -29,6 +29,22 @@ pub(crate) fn dot(a: &[f32], b: &[f32]) -> f32 {
     sum(a, b, |a, b| a * b)
 }
 
+/// The sum of squares, in `f64`.
+#[inline(always)]
+pub(crate) fn squares(values: &[f32]) -> f64 {
+    let ((chunks, rest), mut lanes) = (values.as_chunks::<16>(), [0.0; 16]);
+    for chunk in chunks {
+        for (lane, value) in lanes.iter_mut().zip(chunk) {
+            *lane = f64::from(*value).mul_add(f64::from(*value), *lane);
+        }
+    }
+    let lanes = black_box(lanes);
+    let quarters: [f64; 4] =
+        std::array::from_fn(|i| (lanes[i] + lanes[i + 8]) + (lanes[i + 4] + lanes[i + 12]));
+    let total = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
+    rest.iter().fold(total, |total, value| total + f64::from(*value) * f64::from(*value))
+}
+
 /// NaN if any value is.
 #[inline(always)]
 pub(crate) fn largest_size(values: &[f32]) -> f32 {

@@ -58,14 +58,6 @@ pub(super) struct Trace {
     pub branch: Vec<f32>,
 }
 
-/// Space for [`Estimator::estimate`], to be used again.
-#[derive(Default)]
-pub(super) struct Estimate {
-    /// What each error is multiplied by, so that a norm of 1 is the limit.
-    pub scales: Vec<f32>,
-    unit_variances: Vec<f32>,
-}
-
 /// A class's roundings, as variances relative to that of rounding an operand.
 pub(super) struct Estimator<'a> {
     norms: &'a Norms,
@@ -153,45 +145,26 @@ impl<'a> Estimator<'a> {
         }
     }
 
-    /// About how large the bound is beside the branch, on an ordinary input.
-    pub(super) fn typical_share(&self) -> f32 {
-        let [first, second] = [&self.first, &self.second].map(|n| 1.0 + n.of_sum + n.of_terms);
-        self.limit_per_deviation() * (2.6 * first + second).sqrt()
+    /// What each error of a row is multiplied by, so that a norm of 1 is the limit.
+    pub(super) fn estimate(&self, trace: &Trace) -> Vec<f32> {
+        let variance = self.branch_variance(&trace.x, trace.normaliser, trace, &mut Vec::new());
+        let mut scales = Vec::new();
+        self.scales(&trace.x, &trace.branch, variance, &mut scales);
+        scales
     }
 
-    fn limit_per_deviation(&self) -> f32 {
-        deviations(self.class) * DEVIATION * self.class.operand().roundoff() as f32
-    }
-
+    /// The variance that the hidden units of `trace` hand to the branch, summed over its values.
     #[inline(always)]
-    pub(super) fn estimate(&self, trace: &Trace, estimate: &mut Estimate) {
-        let shared = self.branch_variance(trace, &mut estimate.unit_variances);
-        let width = trace.x.len();
-        estimate.scales.resize(width, 0.0);
-        let Self { norms, stored, second, .. } = *self;
-        let root = (width as f32).sqrt();
-        let (per_deviation, stored_root) = (self.limit_per_deviation() * root, self.stored.sqrt());
-
-        let values = izip!(&mut estimate.scales, &trace.x, &trace.branch, &norms.output_shares);
-        for (scale, x, d, share) in values {
-            let y = (x + d).abs();
-            // Where squaring y would overflow, its rounding is all that matters.
-            let squarable = if y < 1e18 { y } else { 0.0 };
-            let variance = share * shared
-                + second.of_sum * d * d
-                + (stored * squarable * squarable + second.least);
-            let (deviation, least) = (variance.sqrt(), stored_root * y);
-            let deviation = if deviation > least { deviation } else { least };
-            *scale = 1.0 / (per_deviation * deviation + SMALLEST_LIMIT * root);
-        }
-    }
-
-    /// The variance that the hidden units hand to the branch, summed over its values.
-    #[inline(always)]
-    fn branch_variance(&self, trace: &Trace, variances: &mut Vec<f32>) -> f32 {
+    pub(super) fn branch_variance(
+        &self,
+        x: &[f32],
+        normaliser: f64,
+        trace: &Trace,
+        variances: &mut Vec<f32>,
+    ) -> f32 {
         let Self { norms, stored, denormal, first, second, .. } = *self;
-        let normaliser = trace.normaliser as f32;
-        let n_square = lanes::sum(&trace.x, &norms.input_shares, |x, share| {
+        let normaliser = normaliser as f32;
+        let n_square = lanes::sum(x, &norms.input_shares, |x, share| {
             (x * normaliser) * (x * normaliser) * share
         });
         let per_weight = (1.0 + first.of_terms) * n_square + denormal;
@@ -208,10 +181,10 @@ impl<'a> Estimator<'a> {
         for (variance, (&g, &u, &sigmoid), gate_norm, up_norm, down_norm) in units {
             let (by_g, by_u) = slopes(g, u, sigmoid);
             let h = by_u * u;
-            let of_g = per_weight * gate_norm + first.of_sum * g * g + first.least;
-            let of_u = per_weight * up_norm + first.of_sum * u * u + first.least;
-            let own = (stored + 1.0) * h * h + denormal * (u * u + 1.0);
-            *variance = (by_g * by_g * of_g + by_u * by_u * of_u + own) * down_norm;
+            let of_g = (first.of_sum * g).mul_add(g, per_weight.mul_add(*gate_norm, first.least));
+            let of_u = (first.of_sum * u).mul_add(u, per_weight.mul_add(*up_norm, first.least));
+            let own = ((stored + 1.0) * h).mul_add(h, (denormal * u).mul_add(u, denormal));
+            *variance = (by_g * by_g).mul_add(of_g, (by_u * by_u).mul_add(of_u, own)) * down_norm;
         }
 
         let total = lanes::sum(variances, variances, |variance, _| variance);
@@ -219,11 +192,31 @@ impl<'a> Estimator<'a> {
         let terms = lanes::sum(&trace.h, &norms.down_rows, |h, norm| h * h * norm);
         total + CONCENTRATION * largest_few + second.of_terms * terms
     }
+
+    /// The second half of [`estimate`](Self::estimate).
+    #[inline(always)]
+    pub(super) fn scales(&self, x: &[f32], branch: &[f32], of_branch: f32, scales: &mut Vec<f32>) {
+        scales.resize(x.len(), 0.0);
+        let Self { norms, class, stored, second, .. } = *self;
+        let (root, stored_root) = ((x.len() as f32).sqrt(), stored.sqrt());
+        let per_deviation = deviations(class) * DEVIATION * class.roundoff() * root;
+
+        for (scale, x, d, share) in izip!(scales, x, branch, &norms.output_shares) {
+            let y = (x + d).abs();
+            // Where squaring y would overflow, its rounding is all that matters.
+            let squarable = if y < 1e18 { y } else { 0.0 };
+            let of_output = (stored * squarable).mul_add(squarable, second.least);
+            let variance = share.mul_add(of_branch, (second.of_sum * d).mul_add(*d, of_output));
+            let (deviation, least) = (variance.sqrt(), stored_root * y);
+            let deviation = if deviation > least { deviation } else { least };
+            *scale = 1.0 / per_deviation.mul_add(deviation, SMALLEST_LIMIT * root);
+        }
+    }
 }
 
 /// The derivatives of `silu(g) * u` by `g` and by `u`.
 #[inline(always)]
 pub(super) fn slopes(g: f32, u: f32, sigmoid: f32) -> (f32, f32) {
     let silu = g * sigmoid;
-    (u * (sigmoid + silu * (1.0 - sigmoid)), silu)
+    (u * silu.mul_add(1.0 - sigmoid, sigmoid), silu)
 }

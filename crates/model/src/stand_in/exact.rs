@@ -1,14 +1,14 @@
 //! The reference, in `f64`.
 //!
 //! Invariant: the same bits on every processor. Each sum runs first term to last, and only
-//! operations that IEEE 754 defines exactly are used: no library `exp`, no fused multiply-add.
+//! operations that IEEE 754 defines exactly are used: no library `exp`.
 
 use multiversion::multiversion;
 
 use super::{EPSILON, Weights, estimate::Trace};
 
 /// The exact output for one row, and the values on the way to it.
-#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
 pub(super) fn output(weights: &Weights, x: &[f32]) -> (Vec<f64>, Trace) {
     let [gate, up, down] = weights.matrices();
     let mean_square = x.iter().map(|x| f64::from(*x) * f64::from(*x)).sum::<f64>() / x.len() as f64;
@@ -50,14 +50,23 @@ pub(super) fn product(row: &[f64], matrix: &[f32]) -> Vec<f64> {
     sums
 }
 
-/// `1 / (1 + exp(-g))`, to a few units in the last place.
+/// `1 / (1 + exp(-g))`, to 13 digits.
 #[inline(always)]
 pub(super) fn sigmoid(g: f64) -> f64 {
     /// Adding this rounds to a whole number, and leaves it in the mantissa's low bits.
     const SHIFTER: f64 = 1.5 * (1u64 << 52) as f64;
+    /// Of `exp`: one over each factorial.
+    const SERIES: [f64; 12] = {
+        let (mut terms, mut k) = ([1.0; 12], 1);
+        while k < terms.len() {
+            terms[k] = terms[k - 1] / k as f64;
+            k += 1;
+        }
+        terms
+    };
     let exponent = (-g).clamp(-700.0, 700.0) * std::f64::consts::LOG2_E;
     let shifted = exponent + SHIFTER;
     let rest = (exponent - (shifted - SHIFTER)) * std::f64::consts::LN_2;
-    let series = (1..14).rev().fold(1.0, |sum, k| 1.0 + sum * rest * (1.0 / f64::from(k)));
+    let series = SERIES.iter().rev().fold(0.0, |sum: f64, term| sum.mul_add(rest, *term));
     1.0 / (1.0 + series * f64::from_bits(shifted.to_bits().wrapping_add(1023) << 52))
 }

@@ -16,7 +16,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use estimate::{Estimate, Estimator, Norms, Trace};
+use estimate::{Estimator, Norms, Trace};
 use first_pass::FirstPass;
 use reach::Steerable;
 pub use slope::Slope;
@@ -80,18 +80,11 @@ impl StandIn {
 
     fn envelope(&self, x: &[f32], class: Class) -> Envelope {
         let (reference, trace) = exact::output(&self.weights, x);
-        let mut estimate = Estimate::default();
-        Estimator::new(self.norms(), class).estimate(&trace, &mut estimate);
+        let scales = Estimator::new(self.norms(), class).estimate(&trace);
         let may_overflow = self.may_overflow(&trace, class);
         let steerable = Steerable::new(&self.weights, &trace, class);
         let shared = steerable.normaliser_effect(&trace, class);
-        Envelope {
-            reference,
-            scales: estimate.scales,
-            shared,
-            reach: Arc::new(steerable),
-            may_overflow,
-        }
+        Envelope { reference, scales, shared, reach: Arc::new(steerable), may_overflow }
     }
 
     fn may_overflow(&self, trace: &Trace, class: Class) -> bool {
