@@ -26,12 +26,14 @@ pub(crate) struct Baseline {
 }
 
 impl Baseline {
-    /// Starts from the level of the class's noisiest machine on ordinary inputs.
+    /// Starts from the level of the class's noisiest machine on ordinary inputs, as the model
+    /// crate's example `levels` prints it.
     pub fn of(class: Class) -> Self {
         let level = match class {
-            Class::Fp32 => 0.22,
-            Class::Tf32 => 0.26,
-            Class::Fp16 | Class::Fp16Acc16 | Class::Bf16 => 0.33,
+            Class::Fp32 => 0.17,
+            Class::Tf32 => 0.25,
+            Class::Fp16Acc16 => 0.26,
+            Class::Fp16 | Class::Bf16 => 0.34,
         };
         Self { level, class_level: level, recent: Vec::new(), next: 0 }
     }
