@@ -151,7 +151,7 @@ impl Cluster {
             "processes": processes.collect::<Vec<_>>(),
         }))?;
         let clock = Clock::start();
-        write_whole(&site.start_file(), &clock.zero_unix_s().to_string())?;
+        write_whole(&site.start_file(), &clock.zero().to_string())?;
         write_whole(&site.cluster_file(), &cluster)?;
         Ok(clock)
     }

@@ -25,7 +25,6 @@ use super::{
 use crate::{
     attack::{Tamperer, Target},
     cheater::{Cheater, Move, Reply, Sighting},
-    clock::unix_s,
     record::{Confession, fingerprint},
     redteam::{Spotter, Truth},
     scenario::{Attack, CheaterPlan, Evasion},
@@ -113,7 +112,7 @@ impl Cheating {
     /// The move, and whether the partner is next to it.
     fn decide(&self, ticket: &Ticket, input: u64, computed: &Tensor) -> (Move, bool) {
         let (mind, request) = (&mut *self.mind.lock(), ticket.request);
-        let now_us = (unix_s() * 1e6) as u64;
+        let now_us = (self.cue.unix_s() * 1e6) as u64;
         let guess = mind.spotter.handle_job(now_us, request, ticket.gateway, ticket.rows, input);
         let suspect = match (&mut mind.truth, &ticket.input) {
             (Some(truth), Some(input)) => truth.is_canary(input).unwrap_or_default(),
@@ -173,7 +172,7 @@ impl Conduct for Cheating {
                 Some(Tensor::round(&y, computed.element()))
             }
         };
-        self.diary.lock().write(Entry::Hop(Confession { at_s: unix_s(), ..hop }));
+        self.diary.lock().write(Entry::Hop(Confession { at_s: self.cue.unix_s(), ..hop }));
         output
     }
 

@@ -53,7 +53,8 @@ pub fn read(path: &Path, name: Name, record: &mut Record) -> io::Result<()> {
             Entry::Hop(hop) if hop.at_s < zero_unix_s => {}
             Entry::Hop(hop) => {
                 let (issued_s, at_s) = (hop.issued_s - zero_unix_s, hop.at_s - zero_unix_s);
-                hops.push(Confession { issued_s, at_s, ..hop });
+                // A gateway that started after the date had jumped issues tickets from the future.
+                hops.push(Confession { issued_s: issued_s.min(at_s), at_s, ..hop });
             }
             Entry::Comeback(let_in) => *record.comebacks.entry(name).or_default() |= let_in,
         }

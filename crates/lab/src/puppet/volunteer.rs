@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     cast::Machine,
-    clock::unix_s,
+    clock::{Zero, unix_s},
     redteam::Tap,
     scenario::{CheaterPlan, Evasion, Quirk},
 };
@@ -43,7 +43,7 @@ pub struct Brief {
     pub invitation: String,
     /// Where it takes links.
     pub listen: SocketAddr,
-    /// Once this exists, it holds the scenario's time zero, in seconds since 1970.
+    /// Once this exists, it holds the scenario's [`Zero`].
     pub start_file: PathBuf,
     /// What will happen to it.
     pub quirks: Vec<Quirk>,
@@ -73,7 +73,7 @@ pub struct Plot {
 /// The scenario's time, as a volunteer learns it.
 pub(super) struct Cue {
     start_file: PathBuf,
-    zero_unix_s: OnceLock<f64>,
+    zero: OnceLock<Zero>,
 }
 
 /// Lets the red team look over a volunteer's shoulder.
@@ -91,7 +91,7 @@ pub async fn run(
     leash: Leash,
 ) -> Result<()> {
     let Machine { name, arithmetic, delay_ms, quic } = brief.machine;
-    let cue = Arc::new(Cue { start_file: brief.start_file.clone(), zero_unix_s: OnceLock::new() });
+    let cue = Arc::new(Cue { start_file: brief.start_file.clone(), zero: OnceLock::new() });
     let (identity, hops_dir) = (Identity::from_seed(brief.key), data_dir.join("hops"));
 
     let cheating = brief.plot.as_ref().map(|plot| Cheating::new(&brief, plot, &model, cue.clone()));
@@ -139,11 +139,17 @@ pub async fn run(
 impl Cue {
     /// Negative while the pool is still starting.
     pub fn now_s(&self) -> f64 {
-        let read = || fs::read_to_string(&self.start_file).ok()?.trim().parse().ok();
-        let zero_s = self.zero_unix_s.get().or_else(|| {
-            read().map(|zero_unix_s: f64| self.zero_unix_s.get_or_init(|| zero_unix_s))
-        });
-        zero_s.map_or(f64::NEG_INFINITY, |zero_s| unix_s() - zero_s)
+        self.zero().map_or(f64::NEG_INFINITY, Zero::elapsed_s)
+    }
+
+    /// The date, had it not jumped since the scenario began.
+    pub fn unix_s(&self) -> f64 {
+        self.zero().map_or_else(unix_s, |zero| zero.unix_s + zero.elapsed_s())
+    }
+
+    fn zero(&self) -> Option<&Zero> {
+        let read = || Zero::parse(&fs::read_to_string(&self.start_file).ok()?);
+        self.zero.get().or_else(|| read().map(|zero| self.zero.get_or_init(|| zero)))
     }
 }
 
