@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use openraft::{LogIdOptionExt, ReadPolicy};
+use openraft::{LogIdOptionExt, ReadPolicy, async_runtime::WatchReceiver};
 use tokio::{
     sync::Mutex,
     time::{sleep, timeout},
@@ -83,12 +83,21 @@ impl<M: Machine> Replica<M> {
     }
 
     async fn ask_leader(&self) -> Option<(u64, Head)> {
-        match self.leader()? {
-            seat if seat == self.peers.me => self.read_point().await,
-            seat => match self.peers.call(seat, Request::ReadPoint).await? {
+        let seat = self.leader()?;
+        if seat == self.peers.me {
+            return self.read_point().await;
+        }
+        // A leader that is frozen or cut off never answers, and its successor may be ready sooner.
+        let mut server = self.raft.get()?.server_metrics();
+        let replaced =
+            async { while self.leader() == Some(seat) && server.changed().await.is_ok() {} };
+        tokio::select! {
+            biased;
+            reply = self.peers.call(seat, Request::ReadPoint) => match reply? {
                 (Reply::ReadPoint(entries, head), _) => Some((entries, head)),
                 _ => None,
             },
+            () = replaced => None,
         }
     }
 }
