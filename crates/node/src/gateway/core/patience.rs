@@ -7,7 +7,10 @@ use std::time::Duration;
 const UNKNOWN: Duration = Duration::from_secs(1);
 /// Below this, a busy scheduler would look like a failure.
 const SHORTEST: Duration = Duration::from_millis(60);
-const SHORTEST_FOR_PING: Duration = Duration::from_millis(200);
+/// Taking a volunteer for gone is cheap: it costs a trip or two, and its pong undoes it.
+const SHORTEST_FOR_PING: Duration = Duration::from_millis(50);
+/// A hedge doubles the work of a pool that may only be busy.
+const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 struct Estimate {
@@ -45,6 +48,6 @@ impl Patience {
         let overdue = learned.unwrap_or(UNKNOWN).max(SHORTEST);
         // A trip crosses nine links and a ping two, of which one volunteer's may be the slowest.
         let ping = (overdue / 2).max(SHORTEST_FOR_PING);
-        Waits { overdue, ping, hedge: 2 * (overdue + ping) }
+        Waits { overdue, ping, hedge: SHORTEST_FOR_HEDGE.max(2 * (overdue + ping)) }
     }
 }
