@@ -39,8 +39,13 @@ impl<'a> Career<'a> {
             let unverified = answer.is_some_and(|answer| {
                 !answer.audited || answer.later == Some(ReceiptStatus::Unverified)
             });
+            // A taint hides whether an answer had turned unverified; these two do not.
+            let vouched_for = answer.and_then(|answer| answer.later).is_some_and(|status| {
+                matches!(status, ReceiptStatus::Audited | ReceiptStatus::Checked)
+                    && !history.health.is_recovering(hop.gateway, hop.at_s)
+            });
             let counts = history.scenario.pool.verification
-                && history.health.is_served(hop.gateway, hop.at_s, hop.at_s)
+                && (vouched_for || history.health.is_served(hop.gateway, hop.at_s, hop.at_s))
                 && flagged_s.is_none_or(|flagged_s| hop.at_s <= flagged_s);
             begun |= hop.altered;
             if counts && !unverified {

@@ -94,7 +94,8 @@ impl Health {
         // To catch up, a replica needs a majority besides itself, or else every other replica.
         let down: Vec<_> = verifiers().map(harmed).collect();
         let too_few = Spans::at_least((too_many - 1).max(1), &down);
-        // Once two have lost their state together, stopping for good is the right thing to do.
+        // Once two have lost their state together, stopping for good is the right thing to do. But
+        // a pool that is seen to get over that is held to the promise again.
         let lossy = |node| of(node).filter(|injury| injury.fault.harm.loses_state());
         let amnesiac = |node| {
             Spans::new(
@@ -103,8 +104,14 @@ impl Health {
             )
         };
         let beyond_promise = Spans::at_least(2, &verifiers().map(amnesiac).collect::<Vec<_>>());
-        let for_good = beyond_promise.iter().map(|span| (span.0, f64::INFINITY));
-        let short_handed = Spans::new(too_few.iter().chain(for_good));
+        let unseen = |node| {
+            Spans::new(lossy(node).map(|it| (it.start_s(), seen_s(record, node, it.end_s()))))
+        };
+        let unseen = Spans::at_least(2, &verifiers().map(unseen).collect::<Vec<_>>());
+        let excused = beyond_promise
+            .iter()
+            .filter_map(|(from_s, _)| Some((from_s, unseen.first_ending_after(from_s)?.1)));
+        let short_handed = Spans::new(too_few.iter().chain(excused));
         let unproved = |node| {
             Spans::new(of(node).map(|injury| match injury.fault.harm {
                 Harm::Pause | Harm::CutOff => span(injury),
@@ -144,7 +151,13 @@ impl Health {
         !troubles.iter().any(|spans| spans.touch(from_s - RECOVERY_S, until_s))
     }
 
-    /// That, and the leader was not lost either.
+    /// Whether an outage of `gateway`, of the majority or of all auditors has only just ended.
+    pub fn is_recovering(&self, gateway: usize, at_s: f64) -> bool {
+        let troubles = self.outages.iter().chain(self.harmed(Node::Gateway(gateway)).iter());
+        troubles.map(|span| span.1).any(|end_s| (end_s..=end_s + RECOVERY_S).contains(&at_s))
+    }
+
+    /// Whether it [is served](Self::is_served), and the leader was not lost either.
     pub fn is_calm(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
         self.is_served(gateway, from_s, until_s)
             && !self.elections.touch(from_s - RECOVERY_S, until_s)
@@ -153,10 +166,14 @@ impl Health {
 
 /// When a replica that came back at `back_s` was seen to have caught up, or else had what it takes.
 fn caught_up_s(record: &Record, node: Node, back_s: f64, short_handed: &Spans) -> f64 {
-    let reads = record.good_reads().filter(|(read, _)| read.from == node && read.start_s >= back_s);
-    let seen_s = reads.map(|(read, _)| read.end_s).fold(f64::INFINITY, f64::min);
     let chances = std::iter::once(back_s).chain(short_handed.iter().map(|span| span.1));
     let mut chances = chances.filter(|at_s| *at_s >= back_s);
     let able_s = chances.find(|at_s| !short_handed.touch(at_s.next_up(), at_s + REJOIN_S));
-    seen_s.min(able_s.unwrap_or(f64::INFINITY))
+    seen_s(record, node, back_s).min(able_s.unwrap_or(f64::INFINITY))
+}
+
+/// When it first answered a read, if ever.
+fn seen_s(record: &Record, node: Node, back_s: f64) -> f64 {
+    let reads = record.good_reads().filter(|(read, _)| read.from == node && read.start_s >= back_s);
+    reads.map(|(read, _)| read.end_s).fold(f64::INFINITY, f64::min)
 }

@@ -229,6 +229,31 @@ fn stopping_for_good_is_right_only_once_two_replicas_have_lost_their_state() {
 }
 
 #[test]
+fn a_pool_that_got_over_a_double_loss_must_get_over_the_next_outage() {
+    let broken = broken_by(|it| {
+        let mut wipe =
+            Injury { nodes: vec![Node::Verifier(3), Node::Verifier(4)], ..it.injuries[0] };
+        (wipe.fault.harm, wipe.fault.at_s, wipe.hit_leader) = (Harm::Wipe, 10.0, false);
+        (it.reads[200].from, it.reads[201].from) = (wipe.nodes[0], wipe.nodes[1]);
+        it.injuries[1].fault.harm = Harm::Kill;
+        it.injuries.insert(0, wipe);
+        change_answers(it, 50.0..80.0, |it| it.audited = false);
+        show(it, 50.0..81.0, None);
+    });
+    assert_eq!(broken, ["no_majority", "stays_audited"]);
+}
+
+#[test]
+fn answers_that_stay_audited_count_for_detection_whatever_ails_their_gateway() {
+    let mut record = history(f64::INFINITY);
+    let mut ailment = Injury { nodes: vec![Node::Gateway(0)], ..record.injuries[0] };
+    (ailment.fault.harm, ailment.fault.at_s, ailment.fault.for_s) = (Harm::FullDisk, 0.0, None);
+    record.injuries.insert(0, Injury { hit_leader: false, ..ailment });
+    change_answers(&mut record, 0.0..40.0, |it| it.later = Some(ReceiptStatus::Audited));
+    assert_eq!(report(&record).promises.detection, Some(false));
+}
+
+#[test]
 fn a_verdict_dropped_in_an_outage_is_caught() {
     let mut record = history(f64::INFINITY);
     for hop in record.confessions.values_mut().flatten() {

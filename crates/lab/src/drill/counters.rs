@@ -17,8 +17,9 @@ struct Counter {
 }
 
 impl Counters {
-    /// Asks every gateway and auditor. Gives the audits that those who answered have yet to finish.
-    pub async fn scrape(&self, client: &Client) -> f64 {
+    /// Asks every gateway and auditor. Gives the audits that each gateway has yet to finish, if it
+    /// answered.
+    pub async fn scrape(&self, client: &Client) -> BTreeMap<Node, f64> {
         let nodes = client.gateways().chain(client.auditors());
         let pending = nodes.map(async |node| {
             let metrics = client.metrics(node).await.unwrap_or_default();
@@ -29,9 +30,9 @@ impl Counters {
                 counter.grown += if *now < counter.last { *now } else { now - counter.last };
                 counter.last = *now;
             }
-            metrics.get("hearthmesh_audits_pending").copied().unwrap_or_default()
+            Some((node, *metrics.get("hearthmesh_audits_pending")?))
         });
-        join_all(pending).await.into_iter().sum()
+        join_all(pending).await.into_iter().flatten().collect()
     }
 
     pub fn enter(&self, report: &mut Report) {

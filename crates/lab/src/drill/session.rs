@@ -69,7 +69,12 @@ impl Session {
         self.clock.reach(recovered_s.unwrap_or_default()).await;
         let until_s = self.clock.now_s() + recovered_s.map_or(0.0, |_| DRAIN_S);
         loop {
-            let left = self.counters.scrape(&self.client).await as u64;
+            let pending = self.counters.scrape(&self.client).await;
+            // One that is alive and does not say may have any number left.
+            let live =
+                |node: &Node| self.readers.has_read_since(*node, self.clock.now_s() - SPREAD_S);
+            let mute = self.client.gateways().filter(live).filter(|it| !pending.contains_key(it));
+            let left = pending.values().sum::<f64>() as u64 + mute.count() as u64;
             if left == 0 || self.clock.now_s() > until_s {
                 return left;
             }
