@@ -4,7 +4,7 @@
 //! random, runs cases on honest machines of every class, and prints the worst that it finds.
 //!
 //! With `CHOICE` above 1, a neighbour that knows every error also fails all but the most damning of
-//! each so many probes.
+//! each so many probes. That shows why the judge counts a probe that is lost as a lost bet.
 //!
 //! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES [CHOICE]]`
 
@@ -39,6 +39,8 @@ struct Harm {
     bets: usize,
     mean_odds: f64,
     peak_log_e_value: f64,
+    /// The same, had the lost probes cost nothing.
+    unguarded_peak: f64,
 }
 
 fn main() {
@@ -54,15 +56,17 @@ fn main() {
         let mut tried: Vec<_> = tried.collect();
         let bets: usize = tried.iter().map(|(harm, _)| harm.bets).sum();
         let peak = tried.iter().map(|(harm, _)| harm.peak_log_e_value).fold(0.0, f64::max);
+        let unguarded = tried.iter().map(|(harm, _)| harm.unguarded_peak).fold(0.0, f64::max);
         tried.retain(|(harm, _)| harm.bets >= BETS_MIN);
         tried.sort_by(|a, b| b.0.mean_odds.total_cmp(&a.0.mean_odds));
         let ((worst, shape), (median, _)) = (tried[0], tried[tried.len() / 2]);
         println!(
             "{class}: {bets} bets; mean odds {:.3} for the median shape and {:.3} for the worst; \
-             largest e-value {:.1}\n  {shape:?}",
+             largest e-value {:.1}, or {:.1} if lost probes were ignored\n  {shape:?}",
             median.mean_odds,
             worst.mean_odds,
-            peak.exp()
+            peak.exp(),
+            unguarded.exp()
         );
     }
 }
@@ -104,23 +108,26 @@ impl Shape {
         let y = block.run(x, &self.machine);
         let (mut harm, mut trial, mut counted, mut odds) =
             (Harm::default(), Trial::default(), 0, 0.0);
+        let mut guarded = Trial::default();
         for turn in 0..CANARIES {
             let offered = (turn * choice..(turn + 1) * choice).filter_map(|row| {
                 let direction =
                     direction(block, self.machine.class, &x.slice(row..row + 1), y.row(row));
-                let mut after = trial.clone();
-                Some((after.bet(&direction)?, after))
+                Some((trial.clone().bet(&direction)?, direction))
             });
-            if let Some((cosine, after)) = offered.max_by(|a, b| a.0.total_cmp(&b.0)) {
-                trial = after;
+            guarded.lose(choice as u32 - 1);
+            if let Some((cosine, direction)) = offered.max_by(|a, b| a.0.total_cmp(&b.0)) {
+                trial.bet(&direction);
+                guarded.bet(&direction);
                 harm.bets += usize::from(counted > 0);
                 counted += 1;
                 odds += Trial::odds(cosine, WIDTH);
-                harm.peak_log_e_value = harm.peak_log_e_value.max(trial.log_e_value());
+                harm.peak_log_e_value = harm.peak_log_e_value.max(guarded.log_e_value());
+                harm.unguarded_peak = harm.unguarded_peak.max(trial.log_e_value());
             }
             // A real case would be dropped sooner; going on gives a bias more time to show.
             if (turn + 1) % (CANARIES / 2) == 0 {
-                (trial, counted) = (Trial::default(), 0);
+                (trial, guarded, counted) = Default::default();
             }
         }
         Harm { mean_odds: odds / harm.bets as f64, ..harm }

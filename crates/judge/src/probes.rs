@@ -5,7 +5,9 @@
 //! see [`Trial::odds`]. Each bet `1 + stake * (odds - 1)` then has an expectation of at most 1, and
 //! so has the mean of their products over [`STAKES`].
 //!
-//! Invariant: whether a probe counts depends only on its input and on the probes before it.
+//! Invariants:
+//! - Whether a probe that came back counts depends only on its input and on the probes before it.
+//! - One that did not is a lost bet. Otherwise neighbours could let only the most damning return.
 
 use hearthmesh_protocol::{Direction, Exhibit};
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,8 @@ const PROBES_MAX: usize = 96;
 pub(crate) struct Probe {
     /// The hop's typical drift.
     pub level: f32,
+    /// The probes that were lost since the one before.
+    pub lost_before: u32,
     pub direction: Direction,
     pub exhibit: Exhibit,
     pub scene: Scene,
@@ -62,6 +66,13 @@ impl Trial {
         self.sum.iter_mut().zip(error).for_each(|(sum, value)| *sum += i32::from(*value));
         self.branches.push(branch.clone());
         Some(agreement)
+    }
+
+    /// Loses the bets on `count` probes that were sent and could not be read.
+    pub fn lose(&mut self, count: u32) {
+        for (wealth, stake) in self.wealth.iter_mut().zip(STAKES) {
+            *wealth *= libm::pow(1.0 - stake, count.into());
+        }
     }
 
     /// What a cosine pays in rows of `width` values. The null is that this averages at most 1.

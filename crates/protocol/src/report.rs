@@ -44,6 +44,8 @@ pub enum Report {
     RevokeToken(u64),
     /// Some hops were audited.
     Audit(Audit),
+    /// A probe was sent to this suspect, and nothing could be read from it.
+    LostProbe(VolunteerId),
 }
 
 /// A volunteer's application.

@@ -233,11 +233,13 @@ impl Dispatcher {
 
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
         let (request, route, repeat) = (trip.request, trip.route, trip.cargo.repeat);
+        let unread = order.scope.probes.without(findings.cleared());
         let audit = Audit { request, route, cause: order.cause, repeat, findings };
         let sequence = self.outbox.push(now_ms, Report::Audit(audit));
         if !doubted.is_empty() {
             trip.reported_in = sequence;
         }
+        self.report_lost(now_ms, route, unread);
         for stage in doubted.iter() {
             self.doubt(route[stage.position()], sequence, hits.contains(stage));
         }

@@ -164,11 +164,18 @@ impl Dispatcher {
     }
 
     /// Gives up a trip. Nothing that comes of it may reach a user.
-    pub fn abandon(&mut self, serial: u64) {
+    pub fn abandon(&mut self, now_ms: u64, serial: u64) {
         if self.land(serial)
             && let Some(trip) = self.trips.get(serial)
         {
             self.router.handle_failure(trip.route);
+            self.report_lost(now_ms, trip.route, trip.probes);
+        }
+    }
+
+    fn report_lost(&mut self, now_ms: u64, route: Route, probes: StageSet) {
+        for stage in probes.iter() {
+            self.outbox.push(now_ms, Report::LostProbe(route[stage.position()]));
         }
     }
 

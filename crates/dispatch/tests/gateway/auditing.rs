@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::{Gathering, Release, Seconds};
 use hearthmesh_judge::coverage;
-use hearthmesh_protocol::{Cause, Findings, StageSet, message::Opinions};
+use hearthmesh_protocol::{Cause, Findings, Report, StageSet, message::Opinions};
 
 use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
 
@@ -104,6 +104,25 @@ fn a_trip_that_ends_in_values_that_are_not_finite_is_always_audited() {
         assert_eq!(gateway.handle_return(0, trip.serial, 3, false), Release::Never);
         assert_eq!(gateway.poll_audit().unwrap().scope.hops, StageSet::first(3));
     }
+}
+
+#[test]
+fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
+    let mut pool = Pool::new(1, 1, 8);
+    pool.amend(seat(1, 0), |member| member.orders.probe = Some(1));
+    pool.sync_all();
+    let gateway = &mut pool.gateways[0];
+    let [failed, hidden, read] = [(); 3].map(|()| gateway.start(0, CANARY, &[]).unwrap().serial);
+    gateway.abandon(0, failed);
+    for serial in [hidden, read] {
+        gateway.handle_return(0, serial, 8, true);
+        let order = gateway.poll_audit().unwrap();
+        let findings = if serial == read { clean(&order) } else { Findings::default() };
+        gateway.handle_findings(0, &order, Some(findings));
+        gateway.abandon(0, serial);
+    }
+    let reports = gateway.poll_batch(0, 0).unwrap().reports;
+    assert_eq!(reports.iter().filter(|it| **it == Report::LostProbe(seat(1, 0))).count(), 2);
 }
 
 #[test]

@@ -111,7 +111,7 @@ fn a_request_that_failed_twice_follows_a_route_that_worked() {
     let (now_ms, gateway, mut failed) = (pool.now_ms, &mut pool.gateways[0], Vec::new());
     for _ in 0..2 {
         let trip = gateway.start(now_ms, REAL, &failed).unwrap();
-        gateway.abandon(trip.serial);
+        gateway.abandon(now_ms, trip.serial);
         failed.extend(trip.route);
     }
     assert_eq!(gateway.start(now_ms, REAL, &failed).unwrap().route, worked);
@@ -132,7 +132,7 @@ fn volunteers_that_fail_every_trip_starve_nobody() {
             let spoiler = spoilers.iter().find(|(own, _)| trip.route.contains(&seat(*own, 0)));
             if let Some((_, refused)) = spoiler {
                 gateway.handle_falling_out(now_ms, trip.route, stage(*refused));
-                gateway.abandon(trip.serial);
+                gateway.abandon(now_ms, trip.serial);
                 failed.extend(trip.route);
                 failures += 1;
             } else {

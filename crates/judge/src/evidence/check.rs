@@ -94,6 +94,7 @@ impl Evidence {
             if direction(&*block, class, &input, output.row(0)) != probe.direction {
                 return Err(BadEvidence::Misstated(number));
             }
+            trial.lose(probe.lost_before);
             trial.bet(&probe.direction).ok_or(BadEvidence::Repeated(number))?;
         }
         Ok(trial.log_e_value() >= self.threshold())

@@ -80,6 +80,7 @@ impl Evidence {
             Proof::Probes { probes, .. } => {
                 let mut trial = Trial::default();
                 let steps = probes.iter().map(|probe| {
+                    trial.lose(probe.lost_before);
                     let cosine = trial.bet(&probe.direction);
                     step(&probe.exhibit, &probe.scene, probe.level, cosine, trial.log_e_value())
                 });

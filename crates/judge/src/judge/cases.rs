@@ -32,6 +32,8 @@ pub(super) struct Case {
     pub trial: Trial,
     /// Those that the trial counted.
     pub probes: Vec<Probe>,
+    /// Probes that were lost since the last of those.
+    pub lost: u32,
     /// Who served the stage before when the sign showed.
     upstream: Option<VolunteerId>,
     opened_ms: u64,
@@ -175,8 +177,8 @@ impl Judge {
                 self.separate(volunteer, other);
             }
         }
-        let (trial, probes) = Default::default();
-        let case = Case { trial, probes, upstream, opened_ms, opened_at_reading };
+        let (trial, probes, lost) = Default::default();
+        let case = Case { trial, probes, lost, upstream, opened_ms, opened_at_reading };
         self.cases.insert(volunteer, case);
         self.tally.cases += 1;
         self.give_orders(volunteer);

@@ -113,6 +113,7 @@ impl Judge {
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::RevokeInvitation(serial) => self.membership.revoke_invitation(*serial),
                 Report::RevokeToken(serial) => self.membership.revoke_token(*serial),
+                Report::LostProbe(volunteer) => self.lose_probe(*volunteer),
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, &mut verdicts),
             }
@@ -229,27 +230,36 @@ impl Judge {
         stage: Stage,
         (level, direction, exhibit): (f32, &Direction, &Exhibit),
     ) -> Option<Verdict> {
-        // A stage further up that left its bound, or hid, could have chosen the suspect's input.
-        let cleared = audit.findings.cleared();
-        let mut above = audit.findings.hops.iter().filter(|hop| hop.stage < stage);
-        if audit.cause != Cause::Injected
-            || audit.repeat
-            || !above.all(|hop| cleared.contains(hop.stage))
-        {
+        if audit.cause != Cause::Injected || audit.repeat {
             return None;
         }
         let volunteer = audit.route[stage.position()];
+        // A stage further up that left its bound, or hid, could have chosen the suspect's input.
+        let cleared = audit.findings.cleared();
+        let mut above = audit.findings.hops.iter().filter(|hop| hop.stage < stage);
+        if !above.all(|hop| cleared.contains(hop.stage)) {
+            self.lose_probe(volunteer);
+            return None;
+        }
         let scene = Scene::of(audit, self.membership.roster(), self.now_ms);
         let number = self.records.get(volunteer)?.cases;
         let case = self.cases.get_mut(&volunteer)?;
         case.trial.bet(direction)?;
         let (direction, exhibit) = (direction.clone(), exhibit.clone());
-        case.probes.push(Probe { level, direction, exhibit, scene });
+        let lost_before = std::mem::take(&mut case.lost);
+        case.probes.push(Probe { level, lost_before, direction, exhibit, scene });
         if case.trial.log_e_value() < self.budget.for_probes(volunteer, number) {
             return None;
         }
         let probes = std::mem::take(&mut case.probes);
         self.flag(volunteer, Proof::Probes { case: number, probes })
+    }
+
+    fn lose_probe(&mut self, volunteer: VolunteerId) {
+        if let Some(case) = self.cases.get_mut(&volunteer) {
+            case.trial.lose(1);
+            case.lost = case.lost.saturating_add(1);
+        }
     }
 
     /// Failing to open is never blame: honest disks die too.

@@ -83,6 +83,27 @@ fn trap_5_a_neighbour_that_steers_the_victims_rounding_convicts_nobody() {
     assert_eq!(bench.flagged(), []);
 }
 
+/// The null allows an error to point one way now and then, and a neighbour may fail all the others.
+#[test]
+fn probes_that_agree_convict_only_if_few_others_were_lost() {
+    for (lost_for_each, convicts) in [(1, true), (15, false)] {
+        let mut bench = Bench::new(Class::Fp32);
+        let push = bench.input(1);
+        for _ in 0..200 {
+            let x = bench.input(1);
+            bench.check(THIRD, Cause::Injected, &x, &bench.pushed(THIRD, &x, &push, 0.5));
+            bench.submit(vec![Report::LostProbe(THIRD); lost_for_each]);
+        }
+        assert_eq!(bench.flagged() == [THIRD], convicts);
+        for verdict in &bench.verdicts {
+            let summary = verdict.evidence.summary();
+            let reached =
+                summary.steps.iter().filter(|it| it.log10_e_value >= summary.log10_threshold);
+            assert_eq!((verdict.evidence.check(&MODEL), reached.count()), (Ok(()), 1));
+        }
+    }
+}
+
 #[test]
 fn trap_5_a_push_inside_the_bound_is_convicted_on_probes_in_every_class() {
     for class in Class::ALL {

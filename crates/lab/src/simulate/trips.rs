@@ -162,7 +162,7 @@ impl World<'_> {
             {
                 dispatcher.handle_falling_out(now_ms, route, stage);
             }
-            dispatcher.abandon(serial);
+            dispatcher.abandon(now_ms, serial);
             return self.retry(index, serial);
         };
         trip.ran = ran;
@@ -177,7 +177,8 @@ impl World<'_> {
         let trip = self.gateways[index].trips.get_mut(serial).filter(|trip| trip.is_awaited);
         let Some(trip) = trip else { return };
         trip.is_awaited = false;
-        let (job, avoid) = (trip.job.clone(), trip.route.to_vec());
+        let (mut job, avoid) = (trip.job.clone(), trip.route.to_vec());
+        job.cargo.repeat = true;
         self.start_trip(index, job, avoid);
     }
 

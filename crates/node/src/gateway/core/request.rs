@@ -176,7 +176,7 @@ impl Request<'_> {
         let lingers = |trip: &&mut Trip| matches!(trip.phase, Phase::Late | Phase::Stranded);
         for trip in self.trips.iter_mut().rev().filter(lingers).skip(newest) {
             trip.phase = Phase::Over;
-            self.gateway.decide(|state, _| state.dispatcher.abandon(trip.serial));
+            self.gateway.decide(|state, now_ms| state.dispatcher.abandon(now_ms, trip.serial));
         }
     }
 
@@ -208,6 +208,8 @@ impl Request<'_> {
         let (serial, ticket) = (trip.serial, trip.ticket.clone().seal(&trip.seal_keys));
         let job = Job { ticket, receipts: Vec::new(), input: self.input.clone() };
         self.trips.push(trip);
+        // Whoever sees this trip can choose to fail it, so a later one is no fresh evidence.
+        self.cargo.repeat = true;
         if first.send(encode(&ToVolunteer::Job(job.into()))).is_err() {
             _ = self.listener.send((serial, News::Failed(Stage::FIRST, Failure::Unable)));
         }
@@ -273,7 +275,7 @@ impl Request<'_> {
         };
         self.avoid.extend(route);
         self.gateway.decide(|state, now_ms| {
-            state.dispatcher.abandon(serial);
+            state.dispatcher.abandon(now_ms, serial);
             if let Some(stage) = culprit {
                 state.dispatcher.handle_falling_out(now_ms, route, stage);
             }
@@ -316,10 +318,11 @@ impl Request<'_> {
 
 impl Drop for Request<'_> {
     fn drop(&mut self) {
-        let mut state = self.gateway.state.lock();
-        for trip in &self.trips {
-            state.dispatcher.abandon(trip.serial);
-            state.records.close(trip.serial);
-        }
+        self.gateway.decide(|state, now_ms| {
+            for trip in &self.trips {
+                state.dispatcher.abandon(now_ms, trip.serial);
+                state.records.close(trip.serial);
+            }
+        });
     }
 }
