@@ -44,6 +44,18 @@ fn canaries_hold_up_in_hard_traffic() {
 }
 
 #[test]
+fn what_is_set_aside_neither_fakes_a_leak_nor_hides_one() {
+    let traffic = "rate = 200\nrepeat_share = 0.5\nhot_inputs = 3\n";
+    for inputs in ["normal = 1", "normal = 1, outliers = 1, scales = 1, sparse = 1, crafted = 2"] {
+        let scenario = scenario(150, &format!("{traffic}inputs = {{ {inputs} }}"));
+        for (leak, holds) in [(None, true), (Some(Leak::Replays), false)] {
+            let secrecy = rehearse(&scenario, leak);
+            assert_eq!(secrecy.holds, Some(holds), "{inputs}\n{secrecy}");
+        }
+    }
+}
+
+#[test]
 fn popular_inputs_give_away_half_their_share_and_the_report_says_so() {
     let secrecy = rehearse(&scenario(500, ""), None);
     let mut all = secrecy.scores.iter().filter(|s| s.view == View::FirstStage && !s.fresh_only);

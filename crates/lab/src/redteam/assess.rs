@@ -2,14 +2,8 @@
 //!
 //! Invariant: each trip is one example, from a hop that is picked without regard to its label.
 
-use std::{
-    fmt,
-    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    io,
-    path::Path,
-};
+use std::{fmt, hash::BuildHasher, io, path::Path};
 
-use hearthmesh_dispatch::canary::RecentInputs;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -17,6 +11,7 @@ use serde::Serialize;
 use super::{
     classifier::{Auc, Example, held_out},
     features::{Case, Clues},
+    fresh::{fresh, lot, popular_repeats},
     history::History,
     tap::{Sight, Taps},
     truth::{Origin, Truth},
@@ -156,8 +151,7 @@ impl<'a> Outlook<'a> {
     fn scores(&self) -> Vec<Score> {
         let signed = one_hop_of_each_trip(self.hops.iter().copied());
         let opened = one_hop_of_each_trip(self.hops.iter().copied().filter(|h| h.opened.is_some()));
-        let fresh = signed.iter().copied().filter(|hop| !self.popular.contains(&hop.request));
-        let fresh: Vec<_> = fresh.collect();
+        let fresh = fresh(&signed, self.popular, self.labels);
         // No canary may copy a user's input, so a popular one is known to be real whatever the
         // gateway does. Nor may a canary follow inputs that were crafted against the model, or it
         // would be no probe. Both show in the scores, and the promise is judged on the rest. An
@@ -174,32 +168,24 @@ impl<'a> Outlook<'a> {
             (Clues::Opening, false, false),
         ];
         let scores = tests.into_par_iter().filter_map(|(clues, fresh_only, decides)| {
-            let (hops, sized_like) = match clues {
-                Clues::Opening => (&opened, &opened),
-                // Without popular inputs the sizes would differ, and pass for a leak of content.
-                Clues::Content => (&fresh, &signed),
-                _ if fresh_only => (&fresh, &fresh),
-                _ => (&signed, &signed),
+            let hops = match clues {
+                Clues::Opening => &opened,
+                _ if fresh_only => &fresh,
+                _ => &signed,
             };
-            let [overall, within_volunteer] = held_out(&self.examples(hops, sized_like, clues))?;
+            let [overall, within_volunteer] = held_out(&self.examples(hops, clues))?;
             Some(Score { view: self.view, clues, fresh_only, decides, overall, within_volunteer })
         });
         scores.collect()
     }
 
-    /// Every canary of `hops`, and some real trips, picked to have the sizes of `sized_like`.
-    fn examples(&self, hops: &[&Sight], sized_like: &[&Sight], clues: Clues) -> Vec<Example> {
+    fn examples(&self, hops: &[&Sight], clues: Clues) -> Vec<Example> {
         let is_canary = |hop: &Sight| (self.labels)(hop) == Origin::Canary;
         let canaries = hops.iter().filter(|hop| is_canary(hop)).count();
-        let share = (REAL_FOR_EACH_CANARY * canaries) as f64 / sized_like.len() as f64;
-        let (found, wanted) = (count_by_rows(hops), count_by_rows(sized_like));
+        let share = (REAL_FOR_EACH_CANARY * canaries) as f64 / hops.len() as f64;
         let kept = hops.iter().filter(|hop| match (self.labels)(hop) {
             Origin::Canary => true,
-            Origin::User => {
-                // By another hash than picked the hop, or some stages would be favoured.
-                let lot = BuildHasherDefault::<DefaultHasher>::new().hash_one(hop.request);
-                (lot as f64 / u64::MAX as f64) < share * wanted[&hop.rows] / found[&hop.rows]
-            }
+            Origin::User => lot(hop) < share,
             Origin::Attacker => false,
         });
         kept.map(|hop| {
@@ -210,12 +196,6 @@ impl<'a> Outlook<'a> {
         })
         .collect()
     }
-}
-
-fn count_by_rows(hops: &[&Sight]) -> FxHashMap<u32, f64> {
-    let mut counts = FxHashMap::default();
-    hops.iter().for_each(|hop| *counts.entry(hop.rows).or_default() += 1.0);
-    counts
 }
 
 /// In order of time.
@@ -232,19 +212,6 @@ fn one_hop_of_each_trip<'a>(hops: impl Iterator<Item = &'a Sight>) -> Vec<&'a Si
     let mut picked: Vec<_> = picked.into_values().collect();
     picked.sort_unstable_by_key(|hop| hop.at_us);
     picked
-}
-
-/// The real trips whose input was by then popular at their gateway.
-fn popular_repeats(trips: &[&Sight], labels: Labels) -> FxHashSet<u64> {
-    let mut recent = FxHashMap::<u16, RecentInputs>::default();
-    let real = trips.iter().filter(|trip| labels(trip) != Origin::Canary);
-    real.filter(|trip| {
-        let mut hash = [0; 32];
-        hash[..8].copy_from_slice(&trip.input.to_le_bytes());
-        recent.entry(trip.gateway).or_default().note(&hash).is_popular()
-    })
-    .map(|trip| trip.request)
-    .collect()
 }
 
 impl fmt::Display for Secrecy {

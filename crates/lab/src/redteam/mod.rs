@@ -8,6 +8,7 @@
 mod assess;
 mod classifier;
 mod features;
+mod fresh;
 mod glimpse;
 mod history;
 mod leaky;
