@@ -203,15 +203,29 @@ struct Search<'a> {
 
 impl Search<'_> {
     fn fill(&self, pipeline: usize) -> Result<Route, Stage> {
-        let (mut route, mut upstream) = (Route::default(), None);
-        let lenient = Search { strict: false, ..*self };
+        let mut route = Route::default();
+        let strict = Search { strict: true, ..*self };
         for stage in Stage::all() {
-            let preferred = Search { strict: true, ..*self }.pick(stage, pipeline, upstream);
-            let last_resort = || (!self.strict).then(|| lenient.pick(stage, pipeline, upstream))?;
-            let chosen = preferred.or_else(last_resort).ok_or(stage)?;
-            (route[stage.position()], upstream) = (chosen, Some(chosen));
+            let upstream = stage.previous().map(|before| route[before.position()]);
+            let preferred = strict.pick(stage, pipeline, upstream);
+            let preferred = preferred.or_else(|| strict.sidestep(stage, pipeline, &mut route));
+            let last_resort = || (!self.strict).then(|| self.pick(stage, pipeline, upstream))?;
+            route[stage.position()] = preferred.or_else(last_resort).ok_or(stage)?;
         }
         Ok(route)
+    }
+
+    /// Nobody of `stage` may follow the volunteer before it. Replaces that one, since giving up the
+    /// pipeline would starve all its other members.
+    fn sidestep(&self, stage: Stage, pipeline: usize, route: &mut Route) -> Option<VolunteerId> {
+        let before = stage.previous()?;
+        let avoid = &[self.wish.avoid, &[route[before.position()]]].concat();
+        let without = Search { wish: &Wish { avoid, ..*self.wish }, ..*self };
+        let upstream = before.previous().map(|earlier| route[earlier.position()]);
+        let other = without.pick(before, pipeline, upstream)?;
+        let chosen = self.pick(stage, pipeline, Some(other))?;
+        route[before.position()] = other;
+        Some(chosen)
     }
 
     fn pick(

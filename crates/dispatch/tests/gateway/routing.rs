@@ -118,19 +118,21 @@ fn a_request_that_failed_twice_follows_a_route_that_worked() {
 }
 
 #[test]
-fn volunteers_that_fail_every_trip_starve_nobody() {
+fn volunteers_that_fail_trips_starve_nobody() {
     // Each one's stage, and whose output is refused: its own, or that of the stage before.
     let cases: [&[(u8, u8)]; 5] = [&[(1, 1)], &[(4, 4)], &[(4, 3)], &[(8, 8)], &[(3, 3), (5, 4)]];
-    for (pipelines, spoilers) in [2, 3, 40].into_iter().flat_map(|n| cases.map(|it| (n, it))) {
+    let pools = [(2, 1), (3, 1), (40, 1), (2, 3), (3, 3)];
+    for ((pipelines, one_in), spoilers) in pools.into_iter().flat_map(|n| cases.map(|it| (n, it))) {
+        let mut rng = StdRng::seed_from_u64(1);
         let mut pool = Pool::new(pipelines, 1, 10);
         let (mut answered, mut failed, mut failures) = (Vec::new(), Vec::new(), 0);
         while answered.len() < TRIPS {
-            pool.now_ms += 200 / u64::from(pipelines);
+            pool.now_ms += 40 / u64::from(pipelines);
             pool.sync_all();
             let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
             let trip = gateway.start(now_ms, REAL, &failed).unwrap();
             let spoiler = spoilers.iter().find(|(own, _)| trip.route.contains(&seat(*own, 0)));
-            if let Some((_, refused)) = spoiler {
+            if let Some((_, refused)) = spoiler.filter(|_| rng.random_ratio(1, one_in)) {
                 gateway.handle_falling_out(now_ms, trip.route, stage(*refused));
                 gateway.abandon(now_ms, trip.serial);
                 failed.extend(trip.route);
@@ -142,10 +144,11 @@ fn volunteers_that_fail_every_trip_starve_nobody() {
                 failed.clear();
             }
         }
-        let shares = shares(&answered);
+        let mut shares = shares(&answered);
+        shares.retain(|id, _| spoilers.iter().all(|(own, _)| *id != seat(*own, 0)));
         let least = shares.values().copied().fold(1.0, f64::min) * f64::from(pipelines);
         assert_eq!(shares.len(), 8 * pipelines as usize - spoilers.len());
-        assert!(least > 0.6, "{least} of its due among {pipelines} pipelines, with {spoilers:?}");
-        assert!(failures < TRIPS / 100, "{failures} trips failed");
+        assert!(least > 0.7, "{least} of its due among {pipelines} pipelines, with {spoilers:?}");
+        assert!(failures < TRIPS / 20, "{failures} trips failed");
     }
 }
