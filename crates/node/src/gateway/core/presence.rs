@@ -74,13 +74,19 @@ impl State {
         let Enrolment { key, class, .. } = enrolment;
         let waypoint = Arc::new(Waypoint { key, class, address: enrolment.address.clone() });
         let presence = Presence {
-            contact: Contact { link, waypoint, seal_key },
+            contact: Contact { link: link.clone(), waypoint, seal_key },
             enrolment,
             pinged: false,
             silent: false,
             leaving: false,
         };
-        self.presences.present.insert(key, presence);
+        // If the older link is another process with this key, it has to know to dial again: it
+        // would otherwise wait for ever once the newer one has gone.
+        let older = self.presences.present.insert(key, presence).map(|older| older.contact.link);
+        if let Some(older) = older.filter(|older| *older != link && !older.is_closed()) {
+            tracing::warn!(%key, "a second link with one volunteer's key replaces the first");
+            older.close();
+        }
         self.review(key);
     }
 
