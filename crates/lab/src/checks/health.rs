@@ -94,8 +94,9 @@ impl Health {
         // To catch up, a replica needs a majority besides itself, or else every other replica.
         let down: Vec<_> = verifiers().map(harmed).collect();
         let too_few = Spans::at_least((too_many - 1).max(1), &down);
-        // Once two have lost their state together, stopping for good is the right thing to do. But
-        // a pool that is seen to get over that is held to the promise again.
+        // Once two have lost their state together, or the only one has, stopping for good is the
+        // right thing to do. But a pool that is seen to get over that is held to the promise again.
+        let fatal = pool.verifiers.min(2);
         let lossy = |node| of(node).filter(|injury| injury.fault.harm.loses_state());
         let amnesiac = |node| {
             Spans::new(
@@ -103,11 +104,11 @@ impl Health {
                     .map(|it| (it.start_s(), caught_up_s(record, node, it.end_s(), &too_few))),
             )
         };
-        let beyond_promise = Spans::at_least(2, &verifiers().map(amnesiac).collect::<Vec<_>>());
+        let beyond_promise = Spans::at_least(fatal, &verifiers().map(amnesiac).collect::<Vec<_>>());
         let unseen = |node| {
             Spans::new(lossy(node).map(|it| (it.start_s(), seen_s(record, node, it.end_s()))))
         };
-        let unseen = Spans::at_least(2, &verifiers().map(unseen).collect::<Vec<_>>());
+        let unseen = Spans::at_least(fatal, &verifiers().map(unseen).collect::<Vec<_>>());
         let excused = beyond_promise
             .iter()
             .filter_map(|(from_s, _)| Some((from_s, unseen.first_ending_after(from_s)?.1)));
