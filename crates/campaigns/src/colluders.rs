@@ -17,8 +17,8 @@ use crate::{
 };
 
 const PROMISED_STRENGTHS: [f64; 3] = [0.3, 0.5, 0.7];
-const STRENGTHS: [f64; 8] = [0.03, 0.05, 0.07, 0.1, 0.15, 0.3, 0.5, 0.9];
-const SHARES: [f64; 6] = [1.0, 0.7, 0.5, 0.3, 0.2, 0.1];
+const STRENGTHS: [f64; 8] = [0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 0.9];
+const SHARES: [f64; 8] = [1.0, 0.7, 0.5, 0.3, 0.1, 0.05, 0.02, 0.01];
 /// A pair is followed for this many requests through each.
 const FOLLOWED: f64 = 20_000.0;
 
@@ -127,6 +127,7 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     for (label, plan) in [
         ("push of 0.3, only side by side", side_by_side(steering(0.3, 1.0))),
         ("push of 0.7, only side by side", side_by_side(steering(0.7, 1.0))),
+        ("push of 0.5 on 5%, only side by side", side_by_side(steering(0.5, 0.05))),
         ("push of 0.5, side by side, withheld by both", withholding(steering(0.5, 1.0))),
         ("5% at 1.05, side by side, withheld by both", withholding(steering(1.05, 0.05))),
     ] {
@@ -151,7 +152,7 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     if let Some(path) = &args.plot {
         Plot {
             title: "Adjacent colluders; a line ends where half of the pairs go unflagged",
-            x: ("strength of each push, as a share of the noise bound", 0.02..1.0),
+            x: ("strength of each push, as a share of the noise bound", 0.1..1.0),
             y: ("median requests until both are flagged", 100.0..FOLLOWED),
             lines: lines.into_iter().filter(|(_, points)| !points.is_empty()).collect(),
             legend: SeriesLabelPosition::LowerLeft,

@@ -10,12 +10,18 @@ use serde::{Deserialize, Serialize};
 const FALSE_DISCOVERY_RATE: f64 = 0.01;
 /// The share of its wealth that a monitor bets on each observation.
 const STAKE: f64 = 0.4;
+/// The same for a sign that shows only now and then. It gains once that is over 1.3% of the time.
+const TIMID_STAKE: f64 = 0.05;
 /// Far above any threshold, and near enough for a volunteer that mends its ways to come down.
 const WEALTH_MAX: f64 = 1e30;
 /// The most of an honest sketch's square that lies along those before it: 4 times chance.
 const SKETCH_SHARE: f64 = 1.0 / 16.0;
 /// The same for the errors of adjacent hops: 16 times chance.
 const ALIGNMENT_SHARE: f64 = 1.0 / 32.0;
+/// An alignment above this, a cosine of 0.3, is five deviations above chance.
+const CLOSE_ALIGNMENT: i8 = 38;
+/// The most of an honest pair's hops that align so closely.
+const CLOSE_SHARE: f64 = 0.001;
 /// A heading follows about the last `1 << HEADING_SHIFT` sketches.
 const HEADING_SHIFT: u32 = 4;
 
@@ -29,11 +35,17 @@ pub enum Sign {
     Direction,
     /// Its errors add up with those of the stage before, over the span of both.
     Span,
+    /// They do so closely on a few requests, too few for `Span` to show.
+    RareSpan,
 }
 
 impl Sign {
     /// Every sign; `sign as usize` indexes this.
-    pub const ALL: [Self; 3] = [Self::Level, Self::Direction, Self::Span];
+    pub const ALL: [Self; 4] = [Self::Level, Self::Direction, Self::Span, Self::RareSpan];
+
+    fn stake(self) -> f64 {
+        if self == Self::RareSpan { TIMID_STAKE } else { STAKE }
+    }
 }
 
 /// An e-process for a change that may come at any time.
@@ -47,11 +59,11 @@ pub(crate) struct Monitor {
 impl Monitor {
     /// Bets on `odds`, which under the null have an expectation of at most 1. Returns whether the
     /// bet was won and the wealth is such that the volunteer may be on the watch list.
-    pub fn bet(&mut self, odds: f64) -> bool {
+    pub fn bet(&mut self, sign: Sign, odds: f64) -> bool {
         self.observations += 1;
         let n = self.observations as f64;
         let staked = self.wealth + 1.0 / (n * (n + 1.0));
-        self.wealth = (staked * (1.0 + STAKE * (odds - 1.0))).min(WEALTH_MAX);
+        self.wealth = (staked * (1.0 + sign.stake() * (odds - 1.0))).min(WEALTH_MAX);
         odds > 1.0 && self.is_notable()
     }
 
@@ -86,6 +98,11 @@ impl Heading {
 pub(crate) fn span_odds(alignment: i8) -> f64 {
     let along = f64::from(alignment.max(0));
     along * along * (1.0 / (127.0 * 127.0 * ALIGNMENT_SHARE))
+}
+
+/// The odds of the same alignment for [`Sign::RareSpan`].
+pub(crate) fn rare_span_odds(alignment: i8) -> f64 {
+    if alignment > CLOSE_ALIGNMENT { 1.0 / CLOSE_SHARE } else { 0.0 }
 }
 
 /// The e-BH procedure: how many of the largest `e_values`, given in falling order, are listed, out

@@ -4,6 +4,7 @@ mod drills;
 mod evidence;
 mod hostile;
 mod secrets;
+mod simulator;
 mod up;
 
 use std::{

@@ -102,7 +102,7 @@ impl Judge {
             match sign {
                 Sign::Level => self.look_into_departure(volunteer),
                 Sign::Direction => self.open_case(volunteer, upstream),
-                Sign::Span => self.part(volunteer, Sign::Span, upstream),
+                Sign::Span | Sign::RareSpan => self.part(volunteer, sign, upstream),
             };
         }
     }

@@ -11,7 +11,7 @@ use crate::{
     baseline::Baseline,
     escrow::Escrow,
     hits::Hits,
-    watch::{Heading, Monitor, span_odds},
+    watch::{Heading, Monitor, rare_span_odds, span_odds},
 };
 
 /// Readings for which a sign is let be after the first case that it opened in vain.
@@ -92,7 +92,7 @@ impl Record {
         }
         let mut bet = |sign: Sign, odds| {
             let watch = &mut self.watches[sign as usize];
-            if watch.monitor.bet(odds) {
+            if watch.monitor.bet(sign, odds) {
                 note(sign, watch);
             }
         };
@@ -100,6 +100,7 @@ impl Record {
         bet(Sign::Direction, self.heading.follow(&reading.sketch));
         if let Some(alignment) = reading.alignment {
             bet(Sign::Span, span_odds(alignment));
+            bet(Sign::RareSpan, rare_span_odds(alignment));
         }
     }
 

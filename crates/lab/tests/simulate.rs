@@ -1,0 +1,127 @@
+//! The simulator: runs repeat, keys have their effect, and its checks can fail.
+
+use std::sync::LazyLock;
+
+use hearthmesh_judge::Budget;
+use hearthmesh_lab::{
+    scenario::Scenario,
+    simulate::{self, Run, Scores, Settings, Stock},
+};
+
+static STOCK: LazyLock<Stock> = LazyLock::new(|| Stock::new(1, 256));
+
+fn run_with(text: &str, settings: Settings) -> Run {
+    simulate::run(&Scenario::parse(text).unwrap(), &STOCK, settings)
+}
+
+fn run(text: &str) -> Run {
+    let run = run_with(text, Settings::new(1, Scores::Pooled));
+    assert!(run.report.passed(), "{:?}", run.report.violations);
+    run
+}
+
+fn fault(harm: &str, target: &str) -> String {
+    format!("fault = [{{ at_s = 20, for_s = 10, do = '{harm}', target = '{target}' }}]\n")
+}
+
+#[test]
+fn two_seeds_repeat_a_run_whatever_the_stock_has_served_before() {
+    let text = "duration_s = 25
+        pool = { churn_per_hour = 30, link_delay_ms = [1, 9] }
+        traffic = { rate = 40, rows = { median = 1, p99 = 3, max = 4 } }
+        chaos = { mean_gap_s = 2, max_for_s = 2 }
+        cheater = [{ volunteer = 's3-0', share = 0.2, evade = ['spot-canaries'] }]";
+    for scores in [Scores::Real, Scores::Pooled] {
+        let [first, other] = [7, 8].map(|seed| run_with(text, Settings::new(seed, scores)));
+        let scenario = Scenario::parse(text).unwrap();
+        assert_eq!(first, simulate::run(&scenario, &Stock::new(1, 256), Settings::new(7, scores)));
+        assert_eq!(first.report.requests.sent, other.report.requests.sent);
+        assert_ne!(first.report, other.report);
+    }
+}
+
+#[test]
+fn a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept() {
+    let promises = run("").report.promises.named().map(|(_, held)| held);
+    assert_eq!(promises, [Some(true), None, None, None, None]);
+    let unchecked = run("pool.verification = false\ncheater = [{ share = 1 }]").report;
+    assert_eq!(unchecked.promises.named().map(|(_, held)| held), [None; 5]);
+    assert_eq!((unchecked.hops.recomputed_by_trusted, unchecked.requests.canaries), (0, 0));
+    assert_eq!(unchecked.cheaters[0].corrupt_answers, unchecked.cheaters[0].carried);
+}
+
+#[test]
+fn a_judge_that_misses_or_blames_falsely_fails_the_run() {
+    let (text, settings) = ("duration_s = 150\ncheater = [{}]", Settings::new(1, Scores::Pooled));
+    let timid = Budget { glitch_rate: 0.9, ..Budget::default() };
+    let missed = run_with(text, Settings { budget: timid, ..settings });
+    assert_eq!((missed.report.promises.detection, missed.missed.len()), (Some(false), 1));
+    let blamed = run_with(text, Settings { glitch_rate: 0.002, ..settings }).report;
+    assert!(blamed.promises.no_false_blame == Some(false) && !blamed.honest_flagged.is_empty());
+}
+
+#[test]
+fn an_outage_marks_answers_and_delays_the_verdict_that_was_earned_in_it() {
+    let cheater = "cheater = [{ share = 1, from_s = 23, until_s = 28 }]";
+    for harm in ["kill", "pause", "cut-off", "full-disk"] {
+        let report = run(&(fault(harm, "verifiers:majority") + cheater)).report;
+        assert_eq!(report.promises.no_majority, Some(true), "{harm}");
+        assert!((800..1_400).contains(&report.requests.unverified), "{harm}");
+        assert!((30.0..35.0).contains(&report.cheaters[0].flagged_at_s.unwrap()), "{harm}");
+    }
+    assert!(run(&fault("kill", "auditors:all")).report.requests.unverified > 900);
+}
+
+#[test]
+fn no_single_fault_costs_an_answer_or_lets_a_cheater_through() {
+    for harm in ["kill", "pause", "cut-off", "wipe", "rollback", "full-disk"] {
+        for target in ["leader", "verifier:2", "gateway:0", "auditor:0", "volunteers:10%", "s3-0"] {
+            let cheater = "duration_s = 200\ncheater = [{ from_s = 19 }]";
+            let report = run(&(fault(harm, target) + cheater)).report;
+            assert_eq!(report.requests.answered, report.requests.sent, "{harm} {target}");
+            assert_eq!(report.promises.detection, Some(true), "{harm} {target}");
+            let restarts =
+                matches!((harm, target), ("kill" | "wipe" | "rollback", "leader" | "verifier:2"));
+            assert_eq!(report.also_promised["judge_replays_alike"], restarts.then_some(true));
+        }
+    }
+}
+
+#[test]
+fn links_churn_and_quirks_have_their_effects() {
+    let plain = run("").report;
+    let far = run("pool.link_delay_ms = [10, 10]").report.latency_ms.p50 - plain.latency_ms.p50;
+    assert!((157.0..163.0).contains(&far), "sixteen delays of 10 ms came to {far}");
+    assert!(run("pool.churn_per_hour = 60").report.figures["volunteers_enrolled"] > 60.0);
+    let quirk =
+        |change| run(&format!("quirk = [{{ volunteer = 's5-1', at_s = 5, change = '{change}' }}]"));
+    assert!(quirk("slow").report.latency_ms.p99 > 1.1 * plain.latency_ms.p99);
+    let noisier = run("duration_s = 600
+        pool.classes = { fp16-acc16 = 1 }
+        quirk = [{ volunteer = 's5-1', at_s = 300, change = 'summation-order' }]");
+    assert!(noisier.judge.departures > 0);
+}
+
+/// Pooled scores would hide the danger of a framer if they lost its direction.
+#[test]
+fn a_framer_opens_a_case_on_its_victim_that_comes_to_nothing_either_way() {
+    let text = "duration_s = 40
+        pool = { pipelines = 2, spares = 0, classes = { tf32 = 1 } }
+        traffic.rows = { median = 1, p99 = 1, max = 1 }
+        cheater = [{ attack = 'frame-next', share = 1, strength = 1 }]";
+    for scores in [Scores::Real, Scores::Pooled] {
+        let Run { report, judge, .. } = run_with(text, Settings::new(1, scores));
+        assert!(judge.cases > 0 && judge.acquittals > 0, "{scores}: {judge:?}");
+        assert!(report.passed() && report.honest_flagged.is_empty(), "{scores}");
+    }
+}
+
+#[test]
+fn neighbours_who_push_on_one_request_in_twenty_are_parted() {
+    let push = "attack = 'steer', share = 0.05, strength = 0.5";
+    let run = run(&format!(
+        "duration_s = 200
+        cheater = [{{ volunteer = 's3-0', partner = 's4-0', {push} }}, {{ volunteer = 's4-0', {push} }}]"
+    ));
+    assert_eq!((run.report.also_promised["colluders"], run.judge.separations), (Some(true), 1));
+}
