@@ -20,10 +20,10 @@ const RESTART_EVERY_S: f64 = 1_800.0;
 #[derive(clap::Args)]
 pub struct Args {
     /// How many pools to run
-    #[arg(long, default_value_t = 50)]
+    #[arg(long, default_value_t = 40)]
     pools: usize,
     /// How long each runs
-    #[arg(long, default_value_t = 2.0)]
+    #[arg(long, default_value_t = 2.5)]
     days: f64,
     /// The first pool's seed; the others count up from it
     #[arg(long, default_value_t = 0)]
@@ -78,7 +78,12 @@ pub fn run(args: &Args) -> bool {
     let stock = pools::stock(args.seed);
     let runs = pools::each("pools", args.pools, |number| {
         let seed = args.seed + number as u64;
-        simulate::run(&scenario(seed, args.days), &stock, Settings::new(seed, Scores::Pooled))
+        let settings = Settings::new(seed, Scores::Pooled);
+        let run = simulate::run(&scenario(seed, args.days), &stock, settings);
+        // A pool takes many minutes, so a campaign that is cut short still has something to show.
+        let Run { report, judge, .. } = &run;
+        eprintln!("seed {seed}: {:?}, {judge:?}, {:?}", report.requests, report.violations);
+        run
     });
     let total = |what: &str, count: &dyn Fn(&Run) -> u64| {
         row(&[&what, &runs.iter().map(count).sum::<u64>()])
