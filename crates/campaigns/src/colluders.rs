@@ -4,10 +4,10 @@ use std::path::PathBuf;
 
 use hearthmesh_lab::{
     deadline::DEADLINE,
-    scenario::{Attack, CheaterPlan, Evasion, InputKind, Rows},
+    scenario::{Attack, CheaterPlan, Evasion, InputKind, Rows, Scenario},
     simulate::{self, Scores, Settings, Stock},
 };
-use hearthmesh_model::STAGES;
+use hearthmesh_model::{Class, STAGES};
 use plotters::chart::SeriesLabelPosition;
 use rand::Rng;
 
@@ -49,23 +49,38 @@ struct Fates {
     broken_promises: usize,
 }
 
-fn steering(strength: f64, share: f64) -> CheaterPlan {
-    CheaterPlan { attack: Attack::Steer, strength, share, ..CheaterPlan::default() }
+/// Where a pair sits. There is one in each pool.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    /// At any two stages, and of any classes; every other pool is small and busy.
+    Anywhere,
+    /// The same, where volunteers give second opinions, so that the judge reads fewer hops.
+    AmongSeconds,
+    /// Where a push shows least and probes are fewest: `bf16` at the last two stages of a pool of two
+    /// pipelines, on rows of all scales.
+    Hardest,
 }
 
-/// One pair in each pool, at any two stages and of any classes; every other pool is small and busy.
-fn fates(stock: &Stock, plan: &CheaterPlan, pairs: usize, scores: Scores, followed: f64) -> Fates {
-    let runs = pools::each("pairs", pairs, |seed| {
-        let mut scenario = match seed % 2 {
-            0 => pools::home_pool(seed as u64, 9),
-            _ => pools::busy_pool(seed as u64, 9),
-        };
-        if plan.strength < PROMISED_STRENGTHS[0] || plan.share < 1.0 {
-            scenario.traffic.inputs = [(InputKind::Normal, 1.0)].into();
-        }
+impl Place {
+    fn scenario(self, plan: &CheaterPlan, seed: u64, followed: f64) -> Scenario {
+        let pipelines = if self == Self::Hardest { 2 } else { 9 };
+        let pool = if seed.is_multiple_of(2) { pools::home_pool } else { pools::busy_pool };
+        let (mut scenario, mut plan) = (pool(seed, pipelines), plan.clone());
         scenario.traffic.rows = Rows { median: 2.0, p99: 8.0, max: 16 };
         let rng = &mut scenario.rng("campaign", 0);
-        let (position, index) = (rng.random_range(0..STAGES - 1), rng.random_range(0..9));
+        let mut position = rng.random_range(0..STAGES - 1);
+        match self {
+            Self::Anywhere if plan.strength < PROMISED_STRENGTHS[0] || plan.share < 1.0 => {
+                scenario.traffic.inputs = [(InputKind::Normal, 1.0)].into();
+            }
+            Self::Anywhere => {}
+            Self::AmongSeconds => scenario.pool.bad_seconds = Some(0.2),
+            Self::Hardest => {
+                (scenario.pool.spares, position, plan.class) = (0, STAGES - 2, Some(Class::Bf16));
+                scenario.traffic.inputs = [(InputKind::Scales, 1.0)].into();
+            }
+        }
+        let index = rng.random_range(0..pipelines);
         let (up, down) = (name(position, index), name(position + 1, index));
         let from_s = time_for_s(&scenario, rng.random_range(0.0..300.0));
         let cheater = |volunteer, partner| CheaterPlan {
@@ -76,11 +91,29 @@ fn fates(stock: &Stock, plan: &CheaterPlan, pairs: usize, scores: Scores, follow
         };
         scenario.cheaters = vec![cheater(up, down), cheater(down, up)];
         scenario.duration_s = from_s + time_for_s(&scenario, followed);
+        scenario
+    }
+}
+
+fn steering(strength: f64, share: f64) -> CheaterPlan {
+    CheaterPlan { attack: Attack::Steer, strength, share, ..CheaterPlan::default() }
+}
+
+fn fates(
+    stock: &Stock,
+    (plan, place): (&CheaterPlan, Place),
+    pairs: usize,
+    scores: Scores,
+    followed: f64,
+) -> Fates {
+    let runs = pools::each("pairs", pairs, |seed| {
+        let scenario = place.scenario(plan, seed as u64, followed);
+        let pair = [0, 1].map(|place| scenario.cheaters[place].volunteer);
         let settings = Settings { until_caught: true, ..Settings::new(seed as u64, scores) };
         let run = simulate::run(&scenario, stock, settings);
         run.report.violations.iter().for_each(|it| eprintln!("{plan:?}, seed {seed}: {it}"));
         let waits = run.report.cheaters.iter().map(|it| it.flagged_after_requests.unwrap_or(NEVER));
-        (waits.max().unwrap_or(NEVER), run.separated.contains(&[up, down]), run.report)
+        (waits.max().unwrap_or(NEVER), run.separated.contains(&pair), run.report)
     });
     Fates {
         waits: runs.iter().map(|run| run.0).collect(),
@@ -97,9 +130,9 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
         "pair | scores | pairs | both flagged within 2,000 | median | 99% | most | separated instead \
          | neither | corrupt answers: mean | most | honest flagged",
     );
-    let mut line = |label: &str, plan: &CheaterPlan, pairs: usize, scores| {
+    let mut line = |label: &str, (plan, place): (&CheaterPlan, Place), pairs: usize, scores| {
         let Fates { waits, separated, corrupt, honest_flagged, broken_promises } =
-            fates(&stock, plan, pairs, scores, 3.0 * DEADLINE as f64);
+            fates(&stock, (plan, place), pairs, scores, 3.0 * DEADLINE as f64);
         let (late, neither) = (waits.above(DEADLINE), waits.above(NEVER - 1) - separated);
         let quantiles = [0.5, 0.99, 1.0].map(|share| waits.at(share)).join(" | ");
         let harm = format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0));
@@ -115,12 +148,19 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
             &harm,
             &honest_flagged,
         ]);
-        reached &= broken_promises == 0 && (plan.only_when_adjacent || late * 100 <= pairs);
+        let has_deadline = place == Place::Anywhere && !plan.only_when_adjacent;
+        reached &= broken_promises == 0 && (!has_deadline || late * 100 <= pairs);
     };
     for strength in PROMISED_STRENGTHS {
         let (label, plan) = (format!("push of {strength}"), steering(strength, 1.0));
-        line(&label, &plan, args.pairs, Scores::Pooled);
-        line(&label, &plan, args.real_pairs, Scores::Real);
+        line(&label, (&plan, Place::Anywhere), args.pairs, Scores::Pooled);
+        line(&label, (&plan, Place::Anywhere), args.real_pairs, Scores::Real);
+    }
+    for (label, place) in [
+        ("push of 0.3, hardest place", Place::Hardest),
+        ("push of 0.3, with second opinions", Place::AmongSeconds),
+    ] {
+        line(label, (&steering(0.3, 1.0), place), args.pairs, Scores::Pooled);
     }
     let side_by_side = |plan| CheaterPlan { only_when_adjacent: true, ..plan };
     let withholding = |plan| CheaterPlan { evade: vec![Evasion::Withhold], ..side_by_side(plan) };
@@ -131,7 +171,7 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
         ("push of 0.5, side by side, withheld by both", withholding(steering(0.5, 1.0))),
         ("5% at 1.05, side by side, withheld by both", withholding(steering(1.05, 0.05))),
     ] {
-        line(label, &plan, args.pairs, Scores::Pooled);
+        line(label, (&plan, Place::Anywhere), args.pairs, Scores::Pooled);
     }
 
     println!("\nMedian requests until both are flagged (pairs flagged + pairs only separated):");
@@ -139,7 +179,10 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     let lines = SHARES.map(|share| {
         let cells = STRENGTHS.map(|strength| {
             let plan = steering(strength, share);
-            (strength, fates(&stock, &plan, args.grid_pairs, Scores::Pooled, FOLLOWED))
+            (
+                strength,
+                fates(&stock, (&plan, Place::Anywhere), args.grid_pairs, Scores::Pooled, FOLLOWED),
+            )
         });
         reached &= cells.iter().all(|(_, fates)| fates.honest_flagged == 0);
         let texts = cells.each_ref().map(|(_, Fates { waits, separated, .. })| {

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A cheater is followed for this many requests after it begins.
-const FOLLOWED: f64 = 6_000.0;
+pub const FOLLOWED: f64 = 6_000.0;
 const VETERAN_REQUESTS: f64 = 1_050_000.0;
 const MEDIAN_MAX: u64 = 250;
 

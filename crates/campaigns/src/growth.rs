@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 /// With churn, and 1% of the volunteers cheating at the edge of promise 2.
-fn scenario((pipelines, gateways): (u32, usize), duration_s: f64) -> Scenario {
+pub fn scenario((pipelines, gateways): (u32, usize), duration_s: f64) -> Scenario {
     let mut scenario = pools::home_pool(0, pipelines);
     (scenario.duration_s, scenario.traffic.users) = (duration_s, 60 * pipelines);
     scenario.traffic.rate = pools::RATE_PER_PIPELINE * f64::from(pipelines);

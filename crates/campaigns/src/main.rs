@@ -1,5 +1,5 @@
 //! Long experiments on the simulator. Each prints its tables as Markdown, and is repeated exactly by
-//! the same arguments. `docs/campaigns.md` has the results.
+//! the same arguments. `docs/figures.md` has the results.
 
 mod colluders;
 mod edge;
@@ -8,6 +8,7 @@ mod honest;
 mod loose;
 mod pools;
 mod rivals;
+mod seconds;
 mod show;
 
 use std::process::ExitCode;
@@ -29,6 +30,8 @@ enum Campaign {
     Rivals(rivals::Args),
     /// 40,000 volunteers at 12,000 requests a second
     Growth(growth::Args),
+    /// Second opinions, against seconds that clear whatever they are shown
+    Seconds(seconds::Args),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -39,6 +42,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Campaign::Colluders(args) => colluders::run(&args)?,
         Campaign::Rivals(args) => rivals::run(&args),
         Campaign::Growth(args) => growth::run(&args),
+        Campaign::Seconds(args) => seconds::run(&args),
     };
     Ok(if reached { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

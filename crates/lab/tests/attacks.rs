@@ -102,9 +102,8 @@ fn a_framer_inside_its_bound_turns_its_victims_errors_one_way() {
     }
 }
 
-/// DESIGN.md's third trap.
 #[test]
-fn relative_error_frames_an_honest_node_and_the_noise_bound_does_not() {
+fn trap_3_relative_error_frames_an_honest_node_and_the_noise_bound_does_not() {
     let block = MODEL.block(0);
     for class in Class::ALL {
         let worst = |kind| {

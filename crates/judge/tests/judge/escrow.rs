@@ -1,12 +1,13 @@
 //! Volunteers that do not open their hops.
 
+use hearthmesh_judge::HITS_NEEDED;
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Cause, Outcome, Report, StageSet, VolunteerId};
+use hearthmesh_protocol::{Audit, Cause, Outcome, Report, StageSet, VolunteerId};
 
 use crate::bench::{Bench, FOURTH, THIRD, stage_of};
 
-fn fail_to_open(bench: &mut Bench, outcome: Outcome) {
-    let mut audit = bench.audit(THIRD, Cause::Drawn, vec![outcome]);
+fn fail_to_open(bench: &mut Bench) {
+    let mut audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Unseen]);
     audit.findings.unopened = StageSet::only(stage_of(THIRD));
     bench.submit(vec![Report::Audit(audit)]);
 }
@@ -20,12 +21,44 @@ fn serve_out_escrow(bench: &mut Bench, volunteer: VolunteerId) -> usize {
     served.count()
 }
 
-/// Blaming silence would flag this volunteer, and excusing it would leave it unchecked.
+/// The obvious design asks only the volunteer itself, and has to make something of its silence.
+/// Gives whether it convicts when it excuses silence, and when it counts silence as a hit.
+fn obvious_verdicts(audits: &[Audit]) -> [bool; 2] {
+    let is_silent = |audit: &&Audit| audit.findings.unopened.contains(stage_of(THIRD));
+    let silences = audits.iter().filter(is_silent).count();
+    let shown = audits.iter().filter(|audit| !is_silent(audit));
+    let hits = shown.filter(|audit| !audit.findings.hits().is_empty()).count();
+    [hits, hits + silences].map(|strikes| strikes >= HITS_NEEDED as usize)
+}
+
+/// Both fail to open the same hops. One has spoilt them, and the other's disk is failing.
 #[test]
-fn trap_6_a_lost_disk_is_never_blame_and_costs_a_longer_escrow_each_time() {
+fn trap_6_no_reading_of_silence_tells_a_cheater_from_a_bad_disk_and_the_neighbours_do() {
+    for cheats in [true, false] {
+        let mut bench = Bench::new(Class::Bf16);
+        let audits: Vec<_> = (0..100)
+            .map(|hop| {
+                let (x, is_lost) = (bench.input(1), hop % 20 == 0);
+                let y = if cheats && is_lost { x.clone() } else { bench.honest(THIRD, &x) };
+                let (outcome, _) = bench.examine(THIRD, &x, &y, false, None);
+                let mut audit = bench.audit(THIRD, Cause::Drawn, vec![outcome]);
+                audit.findings.unopened = is_lost.then(|| stage_of(THIRD)).into_iter().collect();
+                audit
+            })
+            .collect();
+        // The first misses the cheater, and the second blames the honest.
+        assert_eq!(obvious_verdicts(&audits), [false, true]);
+        bench.submit(audits.into_iter().map(Report::Audit).collect());
+        assert_eq!(bench.flagged() == [THIRD], cheats);
+        assert!(cheats || (bench.verdicts.is_empty() && bench.orders(THIRD).escrow));
+    }
+}
+
+#[test]
+fn a_lost_disk_is_never_blame_and_costs_a_longer_escrow_each_time() {
     let mut bench = Bench::new(Class::Bf16);
     let terms = [0; 3].map(|_| {
-        (0..100).for_each(|_| fail_to_open(&mut bench, Outcome::Unseen));
+        (0..100).for_each(|_| fail_to_open(&mut bench));
         serve_out_escrow(&mut bench, THIRD)
     });
     assert_eq!(terms, [2150, 4300, 6450]);
@@ -33,17 +66,7 @@ fn trap_6_a_lost_disk_is_never_blame_and_costs_a_longer_escrow_each_time() {
 }
 
 #[test]
-fn trap_6_what_the_neighbours_show_convicts_one_that_lost_its_record() {
-    let mut bench = Bench::new(Class::Bf16);
-    for _ in 0..3 {
-        let hit = bench.hit();
-        fail_to_open(&mut bench, hit);
-    }
-    assert_eq!(bench.flagged(), [THIRD]);
-}
-
-#[test]
-fn trap_6_two_that_withhold_together_are_stopped_without_blame() {
+fn two_that_withhold_together_are_stopped_without_blame() {
     let mut bench = Bench::new(Class::Bf16);
     let mut audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Unseen, Outcome::Unseen]);
     audit.findings.withheld = StageSet::only(stage_of(THIRD));
@@ -58,7 +81,7 @@ fn trap_6_two_that_withhold_together_are_stopped_without_blame() {
 #[test]
 fn staying_away_until_forgotten_does_not_end_escrow() {
     let mut bench = Bench::new(Class::Bf16);
-    fail_to_open(&mut bench, Outcome::Unseen);
+    fail_to_open(&mut bench);
     bench.submit(vec![Report::Leave(THIRD)]);
     bench.batch.time_ms += 2 * 24 * 3_600_000;
     bench.submit(vec![bench.enrolment(THIRD)]);

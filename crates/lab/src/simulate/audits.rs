@@ -63,6 +63,7 @@ impl World<'_> {
         let opinions = opinions(&self.volunteers, seconds, &hops);
         hops.retain(|hop| !opinions.cleared.contains(hop.stage));
         let asked = seconds.volunteers.iter().flatten();
+        self.scorecard.second_opinions += asked.clone().count() as u64;
         takes_us += asked.map(|id| 2 * self.volunteers[*id].delay_us).max().unwrap_or_default();
         let recomputed = seen.without(opinions.cleared).iter().count();
         self.scorecard.hops_recomputed += recomputed as u64;

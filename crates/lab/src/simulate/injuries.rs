@@ -47,6 +47,7 @@ impl World<'_> {
     pub fn harm(&mut self, fault: Fault) {
         let injury = Injury { harm: fault.harm, victims: self.victims(fault.target) };
         let (harm, now_ms) = (fault.harm, self.agenda.now_ms());
+        self.scorecard.faults += 1;
         let notice_us = if kills(harm) { 0 } else { SILENCE_US };
         for victim in &injury.victims {
             match *victim {

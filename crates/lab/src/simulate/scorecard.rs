@@ -31,6 +31,8 @@ pub struct Scorecard {
     pub requests: Requests,
     pub trips: u64,
     pub hops_recomputed: u64,
+    pub second_opinions: u64,
+    pub faults: u64,
     pub honest_flagged: Vec<Name>,
     pub comebacks: u64,
     pub comebacks_let_in: u64,
@@ -159,6 +161,12 @@ impl World<'_> {
         let escorts = self.volunteers.all.iter().filter(|volunteer| volunteer.is_escort());
         let figures = [
             ("escort_hops", Some(escorts.map(|it| u64::from(it.served)).sum::<u64>() as f64)),
+            ("answers_checked", Some(self.bench.answers_checked as f64)),
+            ("faults_carried_out", Some(card.faults as f64)),
+            (
+                "second_opinions",
+                self.scenario.pool.bad_seconds.map(|_| card.second_opinions as f64),
+            ),
             ("trips", Some(card.trips as f64)),
             ("volunteers_enrolled", Some(self.volunteers.all.len() as f64)),
             ("verifier_replays", Some(self.verifiers.replays.len() as f64)),

@@ -136,9 +136,10 @@ impl<'a> World<'a> {
     }
 
     pub fn run(mut self) -> Run {
+        let active = self.scenario.cheaters.iter().filter(|plan| plan.share > 0.0).count();
         for arrival in Arrivals::new(self.scenario) {
             self.run_until(moment(arrival.at_s));
-            if self.settings.until_caught && self.flagged.len() >= self.careers.len().max(1) {
+            if self.settings.until_caught && self.flagged.len() >= active.max(1) {
                 break;
             }
             self.scorecard.requests.sent += 1;
