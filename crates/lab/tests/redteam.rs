@@ -36,6 +36,7 @@ fn canaries_hold_up_in_hard_traffic() {
         "rate = 200\ninputs = { normal = 1, outliers = 1, scales = 1, sparse = 1 }",
         "rate = 200\ninputs = { sparse = 1 }",
         "rate = 200\ninputs = { lopsided = 1 }",
+        "rate = 200\ninputs = { tokens = 1 }",
     ] {
         let secrecy = rehearse(&scenario(250, traffic), None);
         assert_eq!(secrecy.holds, Some(true), "{traffic}\n{secrecy}");

@@ -5,7 +5,8 @@
 
 use super::ring::Ring;
 
-const FEWEST_INPUTS: u32 = 16;
+/// So that what is given out tells of no single input.
+pub(super) const FEWEST_INPUTS: u32 = 16;
 /// Values pooled for each channel: as many as a large canary has rows.
 const POOLED: usize = 256;
 /// What is left of an input's weight when the next one comes.

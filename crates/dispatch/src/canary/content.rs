@@ -1,7 +1,7 @@
 //! What is in a canary.
 //!
-//! Invariant: no user's input is copied. A canary is either new rows with the pooled
-//! statistics of some kind of live input, or a repeat of an earlier canary.
+//! Invariant: no user's input is copied. A canary is new rows with the pooled statistics of some
+//! kind of live input, or words that many inputs share, or a repeat of an earlier canary.
 
 use std::collections::VecDeque;
 
@@ -15,12 +15,15 @@ use super::{
     ring::Ring,
     sample::{Kind, Sample},
     statistics::{Made, Statistics},
+    words::{Vocabulary, Words},
 };
 
 /// Every input is measured until this many have been, so that a restarted gateway learns fast.
 const EAGER_SAMPLES: u64 = 512;
 /// After that, one in so many is. Which ones is secret.
 const SAMPLED_ONE_IN: u32 = 16;
+/// After an input with words, all rows of so many requests are noted, to learn the rarer words.
+const ATTENTIVE_REQUESTS: u64 = 256;
 /// Measured inputs whose mix of kinds a canary follows, for each of `LENGTHS`.
 const LATEST: usize = 128;
 /// Inputs of one row, of two, and of more: the fewer the rows, the less of its kind an input shows.
@@ -46,7 +49,9 @@ pub struct Content {
     samples: u64,
     latest: [Ring<Kind, LATEST>; LENGTHS],
     /// Only for kinds that are in `latest`.
-    statistics: FxHashMap<Kind, Statistics>,
+    learned: FxHashMap<Kind, (Statistics, Words)>,
+    vocabulary: Vocabulary,
+    attentive_until: u64,
     kept: VecDeque<Kept>,
     kept_bytes: usize,
 }
@@ -66,7 +71,9 @@ impl Content {
             requests: 0,
             samples: 0,
             latest: Default::default(),
-            statistics: FxHashMap::default(),
+            learned: FxHashMap::default(),
+            vocabulary: Vocabulary::new(),
+            attentive_until: 0,
             kept: VecDeque::new(),
             kept_bytes: 0,
         }
@@ -76,16 +83,26 @@ impl Content {
     pub fn observe(&mut self, input: &Tensor, sighting: Sighting) {
         self.requests += 1;
         let is_sampled = self.samples < EAGER_SAMPLES || self.rng.random_ratio(1, SAMPLED_ONE_IN);
-        if !is_sampled || sighting.is_repeat() || input.width() != self.width {
+        let is_noted = is_sampled || self.requests < self.attentive_until;
+        if !is_noted || sighting.is_repeat() || input.width() != self.width {
+            return;
+        }
+        let words = self.vocabulary.note(input);
+        if !words.is_empty() {
+            self.attentive_until = self.requests + ATTENTIVE_REQUESTS;
+        }
+        if !is_sampled {
             return;
         }
         self.samples += 1;
-        let sample = Sample::of(input);
+        let sample = Sample::of(input, !words.is_empty());
         self.latest[length(input.rows())].push(sample.kind);
-        if !self.statistics.contains_key(&sample.kind) {
-            self.statistics.retain(|kind, _| self.latest.iter().any(|l| l.values().contains(kind)));
+        if !self.learned.contains_key(&sample.kind) {
+            self.learned.retain(|kind, _| self.latest.iter().any(|l| l.values().contains(kind)));
         }
-        self.statistics.entry(sample.kind).or_default().learn(sample, &mut self.rng);
+        let (statistics, pooled_words) = self.learned.entry(sample.kind).or_default();
+        statistics.learn(sample, &mut self.rng);
+        pooled_words.learn(words);
     }
 
     /// Makes the input for `plan`. If probes are wanted, it is fresh unless it is a repeat.
@@ -127,7 +144,11 @@ impl Content {
             let Made { matrix, fit_for_probe } = Statistics::default().make(shape, for_probe, rng);
             return Canary { input: Tensor::round(&matrix, Element::F32), fresh: fit_for_probe };
         };
-        let statistics = self.statistics.get_mut(kind).expect("kept while the kind is in `latest`");
+        let (statistics, words) = self.learned.get_mut(kind).expect("kept while it is in `latest`");
+        if !for_probe && let Some(bytes) = words.make(rows, rng) {
+            let input = Tensor::new(kind.element, self.width, bytes.into()).expect("whole rows");
+            return Canary { input, fresh: false };
+        }
         let Made { mut matrix, fit_for_probe } = statistics.make(shape, for_probe, rng);
         if kind.precision != kind.element {
             matrix = Tensor::round(&matrix, kind.precision).unpack();

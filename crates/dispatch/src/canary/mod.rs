@@ -15,6 +15,7 @@ mod ring;
 mod sample;
 mod schedule;
 mod statistics;
+mod words;
 
 pub use content::{Canary, Content};
 pub use recent::{RecentInputs, Sighting};

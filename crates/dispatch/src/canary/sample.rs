@@ -20,6 +20,8 @@ pub(super) struct Kind {
     pub element: Element,
     pub spread: Spread,
     pub has_loud_channels: bool,
+    /// Its rows come from a vocabulary.
+    pub has_words: bool,
 }
 
 /// How the sizes of values are spread over an input.
@@ -43,7 +45,7 @@ pub(super) struct Sample {
 }
 
 impl Sample {
-    pub(super) fn of(input: &Tensor) -> Self {
+    pub(super) fn of(input: &Tensor, has_words: bool) -> Self {
         let (element, width) = (input.element(), input.width());
         let length = input.rows().min(ROWS) * width * element.size();
         let head = Tensor::new(element, width, input.bytes().slice(..length));
@@ -65,8 +67,8 @@ impl Sample {
         } else {
             Spread::Even(((most.log2() + least.log2()) / 2.0).round() as i8)
         };
-        let kind =
-            Kind { precision, element, spread, has_loud_channels: !loud_channels.is_empty() };
+        let has_loud_channels = !loud_channels.is_empty();
+        let kind = Kind { precision, element, spread, has_loud_channels, has_words };
         Self { kind, values, scales, loud_channels }
     }
 }

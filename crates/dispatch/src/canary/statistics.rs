@@ -40,6 +40,8 @@ pub(super) struct Statistics {
     loud_sizes: Ring<f32, 1024>,
     loud_channels: Ring<Vec<usize>, 32>,
     values_set: Ring<usize, 512>,
+    /// Masking a value leaves its sign on the zero.
+    zeros: Ring<f32, 8192>,
     /// What the pooled values were divided by.
     scales: Ring<f32, 1024>,
     channels: Channels,
@@ -62,7 +64,11 @@ impl Statistics {
             let scale = if kind.spread == Spread::Uneven { scale * error.exp() } else { 1.0 };
             self.scales.push(clamp(scale, SIZES));
             self.values_set.push(row.iter().filter(|value| **value != 0.0).count());
-            for (channel, value) in row.iter_mut().enumerate().filter(|(_, value)| **value != 0.0) {
+            for (channel, value) in row.iter_mut().enumerate() {
+                if *value == 0.0 {
+                    self.zeros.push(*value);
+                    continue;
+                }
                 let size = clamp(value.abs() / scale, SIZES);
                 *value = size.copysign(*value);
                 if loud_channels.contains(&channel) {
@@ -102,8 +108,13 @@ impl Statistics {
                 let set = set.map_or(width, |set| set.saturating_sub(loud.len()));
                 let set = if for_probe { set.max(fewest) } else { set };
                 fit_for_probe &= set >= fewest;
-                let channels =
-                    if set < quiet.len() { quiet.partial_shuffle(rng, set).0 } else { &mut quiet };
+                let (channels, unset) = match set < quiet.len() {
+                    true => quiet.partial_shuffle(rng, set),
+                    false => (&mut quiet[..], &mut [][..]),
+                };
+                for channel in unset {
+                    row[*channel] = self.zeros.deal(rng.next_u32()).map_or(0.0, |zero| *zero);
+                }
                 for channel in channels {
                     row[*channel] = value(&mut self.quiet_sizes, largest, rng);
                 }

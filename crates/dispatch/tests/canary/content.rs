@@ -142,6 +142,34 @@ fn poisoned_canaries_are_finite_and_lean_only_if_they_say_so() {
 }
 
 #[test]
+fn zeros_have_signs_only_if_those_of_live_inputs_do() {
+    let masked: Values = |channel, z| z * f32::from(channel % 16 == 0);
+    let filled: Values = |channel, z| if channel % 16 == 0 { z } else { 0.0 };
+    for (values, negative) in [(masked, 400..560), (filled, 0..1)] {
+        let canary = fresh(&mut taught(20, |rng| Tensor::pack(&input(values, rng))), 4).unpack();
+        let found = canary.values().iter().filter(|it| **it == 0.0 && it.is_sign_negative());
+        assert!(negative.contains(&found.count()));
+    }
+}
+
+#[test]
+fn canaries_reuse_rows_that_many_inputs_share_and_never_one_that_came_once() {
+    let shared = input(|_, z| z, &mut StdRng::seed_from_u64(4));
+    let mut content = taught(100, |rng| {
+        let mut rows = input(|_, z| z, rng);
+        rows.row_mut(1).copy_from_slice(shared.row(rng.random_range(0..4)));
+        Tensor::pack(&rows)
+    });
+    let is_shared = |row: &[f32]| shared.values().chunks(WIDTH).any(|word| word == row);
+    let canaries =
+        (0..50).map(|_| content.make(Plan { rows: 8, sighting: Sighting::default() }, false));
+    let worded: Vec<_> = canaries.filter(|canary| !canary.fresh).collect();
+    assert!(worded.len() > 40);
+    assert!(worded.iter().all(|it| it.input.unpack().values().chunks(WIDTH).all(is_shared)));
+    assert!(!fresh(&mut content, 8).unpack().values().chunks(WIDTH).any(is_shared));
+}
+
+#[test]
 fn a_repeat_is_an_earlier_canary_and_is_not_fresh() {
     let mut content = Content::new([1; 32], WIDTH);
     let second = Plan { rows: 2, sighting: Sighting { times_before: 1, requests_ago: 9 } };

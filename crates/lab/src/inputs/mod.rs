@@ -13,12 +13,14 @@ use rand::{
     seq::{IndexedRandom, index},
 };
 use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
 
 use crate::scenario::InputKind;
 
 const OUTLIER_CHANNELS: usize = 3;
 const OUTLIER_FACTOR: f32 = 60.0;
 const SPARSE_SHARE: f64 = 0.02;
+const VOCABULARY: f64 = 32_000.0;
 
 /// Searching takes up to a tenth of a second for a row, so requests vary rows found beforehand.
 const CANCELLING_ROWS: u64 = 8;
@@ -70,6 +72,11 @@ impl Inputs {
                     for (x, channel) in row.iter_mut().zip((0..=u16::MAX).map(f32::from)) {
                         *x = *x * (0.5 * channel.cos()).exp() + 0.5 * (2.0 * channel).sin();
                     }
+                }
+                InputKind::Tokens => {
+                    let token: f64 = rng.sample(Zipf::new(VOCABULARY, 1.1).expect("in range"));
+                    let embedding = &mut ChaCha8Rng::seed_from_u64(token as u64);
+                    row.copy_from_slice(&vector::normal(width, embedding));
                 }
                 InputKind::Crafted => self.vary_crafted(row, rng),
             }

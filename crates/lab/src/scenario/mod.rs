@@ -151,6 +151,8 @@ pub enum InputKind {
     Sparse,
     /// Each channel has a mean and a scale of its own, as a trained model's activations have.
     Lopsided,
+    /// Each row is one of 32,000, Zipf-distributed, as a language model's embeddings are.
+    Tokens,
     /// Searched for, to make honest rounding error as large as possible.
     Crafted,
 }
