@@ -27,7 +27,8 @@ it is asked to open. So it can cheat until then, lie low for 2,000 requests, and
 million, and the promise is for each cheater, not each try. Now hits are never forgotten, and three that are too far apart to
 convict mean escrow for good. That leaves at most three tries, 8.8 × 10⁻⁷ together, which fits under the coverage that the
 coin-tossing reading needs anyway. It cost no coverage, and gave a result that was not asked for: a cheater at any rate, however
-low, spoils about 20 hops in its life.
+low, spoils about 20 hops in its life. That was still wrong: the coin-tossing cheater had three tries as well. Escrow is now for good from
+the first hit; see [attacking-the-proofs.md](attacking-the-proofs.md).
 
 ## The e-value
 

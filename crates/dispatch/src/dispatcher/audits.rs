@@ -263,7 +263,7 @@ impl Dispatcher {
         volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
     }
 
-    /// A cheater that saw its escrow would lie low until it ends, so after a hit its tensors come
+    /// A cheater that saw its escrow would lie low and never be flagged, so after a hit its tensors come
     /// from its neighbours. One that only failed to open has to hand them over itself.
     fn is_kept_unaware(&self, id: VolunteerId) -> bool {
         self.volunteers.each.get(&id).is_some_and(|v| v.was_hit || v.orders.look_backs > 0)

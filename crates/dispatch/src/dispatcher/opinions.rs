@@ -2,7 +2,7 @@
 //!
 //! An opinion can only spare a hop its trusted recomputation. It never convicts, and the judge never
 //! sees it. An accomplice or a lazy second hides a bad hop, so the draw is widened by the share of
-//! those that the operator allows for; docs/second-opinions.md has the argument.
+//! those that the operator allows for; docs/statistics.md has the argument.
 //!
 //! Invariants:
 //! - Each second is drawn afresh and uniformly from the rest of the stage, after the hop was signed.
