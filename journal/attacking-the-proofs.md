@@ -1,0 +1,70 @@
+# Attacking the proofs
+
+A review by someone who had written neither, of [statistics.md](../docs/statistics.md) against the promises and the code. The tables and
+thresholds recomputed, and Ville's argument and Lemma 1 held. What failed was mostly the step from the code to an assumption. Below,
+*q* = 1 − *p*. The probabilities are derived; only the figures for censoring are measured.
+
+## Mended
+
+| attack | what it gave | mend | test |
+| --- | --- | --- | --- |
+| Toss 5% coins until drawn, wait out the escrow, start again | three tries: a miss of 2.6 × 10⁻⁶ | escrow is for good after one hit | `a_stray_glitch_is_never_blame…` |
+| Serve the escrow with unverified or overflowing requests, which promise 2 does not count | it ends inside a window: 3.3 × 10⁻⁵ | the same | the same |
+| Fail all probes but the most damning | an honest `tf32` machine reaches 3.5 × 10⁸; the lowest threshold is 1.5 × 10⁷ | a lost probe is a lost bet | `probes_that_agree_convict_only…`, `a_probe_that_is_failed…` |
+| See a canary at stage 1, simulate the victim, and fail the trip only if its retry would hurt | a way to choose probes | a retry counts as a repeat | none |
+| All eight of a route ignore the auditor | it took itself for cut off, so the gateway wrote off all that was unsettled; no escrow, any number of tries | it pings 32 volunteers of the whole pool | `a_silent_route_cannot_pass…` |
+| Raise signs until the victim is parted from a whole stage | no work for 30 days | at most half of a stage | `nobody_is_kept_from_more…` |
+| Withhold, then stay away for a day | the escrow was forgotten | such records are kept too | `staying_away_until_forgotten_does_not…` |
+| Invent an output when the stage before has overflowed | drawn, never judged, and the answer stood | treated as withholding | `an_output_made_up…` |
+
+## Three tries
+
+The first proof had seen that a cheater can lie low and try again, and paid for three tries in one reading of promise 2, but not in the other.
+
+| option | cost |
+| --- | --- |
+| coverage of 16.3% | 7% more audits, for every request; the escrow could still be served by requests that do not count |
+| a wider draw for life, after a hit | a new order and a longer proof; the same gap |
+| **escrow for good after one hit** | an honest machine that glitches once has every hop checked until it gets a new invitation |
+
+The last costs nothing while A1 holds, and removed code. It also cuts the bad hops that go out unchecked from about 20 in a life to 6.6.
+
+## Censoring
+
+The document had argued that a neighbour would have to fail all but 3 probes in 100,000. The figure should have been 9, and holds only for
+errors with no bias. `honest_bias 300 2` and `300 8` put hostile shapes and censoring together, with a neighbour that knows every error:
+
+| worst shape | fp32 | tf32 | fp16 | fp16-acc16 | bf16 |
+| --- | --- | --- | --- | --- | --- |
+| mean odds, 1 probe in 2 let through (the null allows 1) | 0.15 | 0.62 | 0.16 | 0.10 | 0.20 |
+| 1 in 8 | 0.27 | **1.48** | 0.70 | 0.26 | 0.87 |
+| largest e-value at 1 in 8, before | 1.2 | **3.5 × 10⁸** | 1.2 | 1.1 | 1.3 |
+| after | 1.0 | 1.0 | 1.0 | 1.0 | 1.0 |
+
+A real neighbour knows less than that, but the retry of a canary gave a hostile first stage just this knowledge. The price is power: a
+colluder that loses half of its probes is still convicted, and one that loses 15 of 16 is only parted from its neighbour.
+
+## Left, and stated as limits
+
+- **Answering out of order.** Two cures were thought through and not built: settling a trip only after all that were sent before it
+  *returned*, and holding each trip's mark back to the pool's. Either about doubles the time to settle, and so halves what a busy pool carries.
+- **Outages erase drawn hops more readily than undrawn ones.** A gateway that dies takes the draw with it. Saving each draw before the
+  opening would put a commit before every audit.
+- **Second opinions.** A coverage of *p* / (1 − *b*) is right, but *b* has to hold for each cheater's own stage, and nothing enforces it.
+- A1's ε does not cover an input on which the bound is wrong.
+
+## Attacked in vain
+
+A bad signature past one honest neighbour, or pinned on one; a draw before the last seal; hedged and abandoned trips; the bound of 150 across
+gateways and leaders; an exhibit that cannot be cut; a batch, hit or probe that counts twice; evidence that checks and should not. These were
+attacked by reading, with no new test.
+
+## The drill's checks
+
+The review also read three changes to the checks. Each old check was wrong, and each new one still excused too much:
+
+| change | the gap that was left, now closed |
+| --- | --- |
+| no recovery is demanded after two replicas lose their state | the excuse lasted for ever, even once both were seen to be back |
+| requests after a leader's loss count for promise 2 | those in any doubtful time did not, even if their receipts still said `audited` |
+| the last audits are awaited if the pool was seen to recover | a live gateway that gave no metrics counted as having none left |
