@@ -16,12 +16,15 @@ use openraft::{
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
     network::RPCOption,
     raft::{
-        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest,
-        VoteResponse,
+        AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, StreamAppendError,
+        VoteRequest, VoteResponse,
     },
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Fault, Seat,
@@ -59,13 +62,22 @@ pub struct Peers {
     pub store: Arc<Store>,
     /// Where the longest log ends that the survey was shown.
     pub floor: Mutex<Option<LogId>>,
+    /// Told when the tally makes this replica give up its leadership.
+    pub resigned: Notify,
     network: Arc<dyn Network>,
     tally: Mutex<Tally<Vote>>,
 }
 
 impl Peers {
     pub fn new(me: Seat, seats: usize, store: Arc<Store>, network: Arc<dyn Network>) -> Self {
-        Self { me, store, floor: Mutex::new(None), network, tally: Mutex::new(Tally::new(seats)) }
+        Self {
+            me,
+            store,
+            floor: Mutex::new(None),
+            resigned: Notify::new(),
+            network,
+            tally: Mutex::new(Tally::new(seats)),
+        }
     }
 
     /// Calls a peer. Returns its reply, and which of its lives gave it.
@@ -123,8 +135,13 @@ impl Link {
         match self.peers.tally.lock().rule(ballot, (self.seat, life), promise, known) {
             Ruling::Count => Ok(None),
             Ruling::Ignore => Err(no_answer()),
-            // Taking a higher vote is always safe, whether or not anybody asked for it.
-            Ruling::Resign => Ok(Some(Vote::new(ballot.leader_id.term + 1, self.seat as u64))),
+            Ruling::Resign => {
+                if ballot.committed {
+                    self.peers.resigned.notify_one();
+                }
+                // Taking a higher vote is always safe, whether or not anybody asked for it.
+                Ok(Some(Vote::new(ballot.leader_id.term + 1, self.seat as u64)))
+            }
         }
     }
 
@@ -200,6 +217,9 @@ impl RaftNetworkV2<Types> for Link {
             self.failed_at = Some(Instant::now());
             return Err(no_answer().into());
         };
+        if let Err(StreamAppendError::HigherVote(higher)) = result {
+            return Ok(Err(AppendError::HigherVote(higher)));
+        }
         let held = result.as_ref().map_or(0, LogIdOptionExt::next_index);
         Ok(match self.admit(ballot, life, Promise::Entries(held))? {
             None => result.map_err(Into::into),

@@ -15,7 +15,7 @@ use hearthmesh_lab::{
 
 use super::{Outcome, drill::conclude};
 
-const FIRST_VOLUNTEER_PORT: u16 = 20_000;
+const FIRST_VOLUNTEER_PORT: u16 = 12_000;
 
 #[derive(clap::Subcommand)]
 pub enum Step {

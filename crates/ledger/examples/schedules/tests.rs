@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use hearthmesh_ledger::{Phase, Seat};
 use indicatif::ProgressBar;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Bug, campaign,
@@ -222,6 +222,43 @@ fn verdicts_resume_within_three_seconds_of_losing_the_leader() {
             assert!(within(Duration::from_secs(3), saved).await.is_some(), "{loss}");
         });
     }
+}
+
+#[test]
+fn a_read_does_not_wait_for_a_leader_that_has_been_replaced() {
+    always(async |pool| {
+        let [leader, reader, ..] = pool.settle::<5>().await;
+        pool.cut_off(&[leader]);
+        let elected = async {
+            within(RECOVERY, async || pool.leader().is_some_and(|seat| seat != leader)).await;
+            Instant::now()
+        };
+        let read = async {
+            within(RECOVERY, async || pool.read(reader).await.is_some()).await.expect("a read");
+            Instant::now()
+        };
+        let (elected, read) = tokio::join!(elected, read);
+        assert!(read < elected + Duration::from_millis(150), "{:?}", read - elected);
+    });
+}
+
+#[test]
+fn a_leader_that_has_to_resign_is_back_before_any_election_timeout() {
+    always(async |pool| {
+        let [leader, wiped, ..] = pool.settle::<5>().await;
+        let term = || pool.running(leader).unwrap().0.status().term;
+        let first_term = term();
+        pool.cut_off(&[leader, wiped]);
+        let faults = async {
+            sleep(Duration::from_millis(50)).await;
+            pool.restart_on(wiped, File::default());
+            pool.cut_off(&[]);
+            within(RECOVERY, async || term() > first_term).await.expect("a resignation");
+            within(Duration::from_millis(400), async || pool.write(leader, command(3)).await).await
+        };
+        pool.weather.lock().retransmits = true;
+        assert!(tokio::join!(pool.write(leader, command(2)), faults).1.is_some());
+    });
 }
 
 #[test]

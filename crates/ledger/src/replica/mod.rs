@@ -114,27 +114,17 @@ impl<M: Machine> Replica<M> {
         let config = raft::config(settings.lagging_entries);
         let raft = Raft::new(id, config, link, log, applier).await;
         let raft = raft.map_err(|error| Fault::Raft(error.to_string()))?;
-        let mut server = self.raft.get_or_init(|| raft).server_metrics();
-        let stopped = async {
-            let mut logged = None;
-            while server.changed().await.is_ok() {
-                let (state, leader) = {
-                    let server = server.borrow_watched();
-                    (server.state, server.current_leader)
-                };
-                if logged.replace((state, leader)) != Some((state, leader)) {
-                    tracing::info!(?state, leader, "the replica's role changed");
-                }
-            }
-            let metrics = self.raft.get().map(|raft| raft.metrics().borrow_watched().clone());
-            let why = metrics.and_then(|metrics| metrics.running_state.err());
-            Err::<Infallible, _>(Fault::Raft(why.map(|why| why.to_string()).unwrap_or_default()))
-        };
+        let raft = self.raft.get_or_init(|| raft);
         let serve = async {
             self.catch_up().await?;
             self.keep_to_pin().await
         };
-        futures::try_join!(stopped, serve).map(|(never, _)| never)
+        tokio::select! {
+            biased;
+            fault = watch_role(raft) => Err(fault),
+            ended = serve => ended,
+            never = self.stand_again(raft) => match never {},
+        }
     }
 
     /// Raft, or else why this replica cannot be relied on yet.
@@ -226,6 +216,17 @@ impl<M: Machine> Replica<M> {
         self.peers.store.save_standing(|standing| standing.condition = Condition::Whole).await
     }
 
+    /// After resigning, campaigns at once: followers let their own leader do that within its lease.
+    async fn stand_again(&self, raft: &Raft<Types, Applier<M>>) -> Infallible {
+        loop {
+            self.peers.resigned.notified().await;
+            let wait = raft.wait(Some(raft::LEASE));
+            if wait.metrics(|now| !now.state.is_leader(), "to have resigned").await.is_ok() {
+                raft.trigger().elect(false).await.ok();
+            }
+        }
+    }
+
     /// Opens the replica to readers once its chain holds the pin, and moves the pin on from there.
     /// Within promise 3 that takes one commit; beyond it, the replica stays shut.
     async fn keep_to_pin(&self) -> Result<Infallible, Fault> {
@@ -245,4 +246,17 @@ impl<M: Machine> Replica<M> {
             progress.changed().await.map_err(|_| Fault::Closed)?;
         }
     }
+}
+
+/// Logs each change of role, until Raft stops.
+async fn watch_role<M: Machine>(raft: &Raft<Types, Applier<M>>) -> Fault {
+    let (mut server, mut logged) = (raft.server_metrics(), None);
+    while let Ok(now) =
+        server.wait_until(|now| logged != Some((now.state, now.current_leader))).await
+    {
+        logged = Some((now.state, now.current_leader));
+        tracing::info!(role = ?now.state, leader = now.current_leader, "the replica's role changed");
+    }
+    let why = raft.metrics().borrow_watched().running_state.clone().err();
+    Fault::Raft(why.map(|why| why.to_string()).unwrap_or_default())
 }

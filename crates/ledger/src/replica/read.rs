@@ -87,17 +87,16 @@ impl<M: Machine> Replica<M> {
         if seat == self.peers.me {
             return self.read_point().await;
         }
-        // A leader that is frozen or cut off never answers, and its successor may be ready sooner.
-        let mut server = self.raft.get()?.server_metrics();
-        let replaced =
-            async { while self.leader() == Some(seat) && server.changed().await.is_ok() {} };
+        // A leader that is cut off would keep the read waiting after the next has been elected.
+        let mut role = self.raft.get()?.server_metrics();
+        let replaced = role.wait_until(|now| now.current_leader != Some(seat as u64));
         tokio::select! {
             biased;
             reply = self.peers.call(seat, Request::ReadPoint) => match reply? {
                 (Reply::ReadPoint(entries, head), _) => Some((entries, head)),
                 _ => None,
             },
-            () = replaced => None,
+            _ = replaced => None,
         }
     }
 }
