@@ -34,6 +34,10 @@ impl Outbox {
         self.next.sequence
     }
 
+    pub(crate) fn next_sequence(&self) -> u64 {
+        self.next.sequence
+    }
+
     pub(crate) fn due_ms(&self) -> Option<u64> {
         self.due_ms
     }

@@ -2,8 +2,15 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use hearthmesh_judge::HITS_NEEDED;
 use hearthmesh_protocol::{Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId};
 use rustc_hash::FxHashMap;
+
+use crate::outbox::Outbox;
+
+/// So many hits that reach the judge together convict, with room to spare. During an outage a
+/// cheater makes thousands, and every other report would have to wait behind them.
+const PENDING_HITS_MAX: u32 = 2 * HITS_NEEDED;
 
 #[derive(Debug, Default)]
 pub(crate) struct Volunteer {
@@ -15,6 +22,8 @@ pub(crate) struct Volunteer {
     pub(crate) reported_in: u64,
     /// This gateway has seen a hit of it.
     pub(crate) was_hit: bool,
+    /// How many hits of it were reported and are not yet acted on, and the last one's batch.
+    pub(crate) pending_hits: (u32, u64),
     /// It gave a false opinion, and is asked for no more.
     pub(crate) has_misled: bool,
     /// Its audited trips that were unsettled when last looked at, oldest first.
@@ -26,6 +35,16 @@ pub(crate) struct Volunteer {
 impl Volunteer {
     pub(crate) fn can_work(&self) -> bool {
         self.serving && self.reachable
+    }
+
+    /// Whether the ledger has any use for a further hit, which then goes into the next batch.
+    pub(crate) fn admit_hit(&mut self, outbox: &Outbox) -> bool {
+        let (count, last_batch) = self.pending_hits;
+        let pending = if last_batch > outbox.acted_on() { count } else { 0 };
+        if pending < PENDING_HITS_MAX {
+            self.pending_hits = (pending + 1, outbox.next_sequence());
+        }
+        pending < PENDING_HITS_MAX
     }
 }
 

@@ -119,7 +119,7 @@ pub fn to_verifier() -> Vec<Bytes> {
         entropy: [4; 32],
         reports: vec![Report::Audit(audit), Report::Enrol(enrolment)],
     };
-    encode_each(&[ToVerifier::Submit(batch), ToVerifier::Read("/v1/verdicts".into())])
+    encode_each(&[ToVerifier::Submit(vec![batch]), ToVerifier::Read("/v1/verdicts".into())])
 }
 
 pub fn replicas() -> Vec<Bytes> {

@@ -234,8 +234,8 @@ pub struct AuditJob {
 pub enum ToVerifier {
     /// For the leader. Gives [`Settled`](crate::Settled).
     Progress(Progress),
-    /// For the leader. Once the batch is saved, gives the roster's version after it, a `u64`.
-    Submit(Batch),
+    /// For the leader. Once the batches are saved, gives the roster's version after them, a `u64`.
+    Submit(Vec<Batch>),
     /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a
     /// [`Page`].
     Read(String),

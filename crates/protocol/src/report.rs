@@ -1,4 +1,4 @@
-//! What gateways tell the ledger. A [`Batch`] is the only command that its state machine takes.
+//! What gateways tell the ledger. A [`Batch`] is the only thing that its state machine takes.
 
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ pub struct BatchId {
     pub gateway: u16,
     /// Random for each start of the gateway, so that an old or empty disk repeats no name.
     pub incarnation: u64,
-    /// From 1. A batch is sent only once all before it were saved or given up, so one that is not
-    /// above the last applied is to be ignored.
+    /// From 1. A batch is sent only behind all before it that are neither saved nor given up, so one
+    /// that is not above the last applied is to be ignored.
     pub sequence: u64,
 }
 

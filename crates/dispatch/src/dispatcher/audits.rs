@@ -8,7 +8,9 @@
 use std::collections::VecDeque;
 
 use hearthmesh_model::STAGES;
-use hearthmesh_protocol::{Audit, Cause, Findings, Report, StageSet, VolunteerId, message::Scope};
+use hearthmesh_protocol::{
+    Audit, Cause, Findings, Outcome, Report, StageSet, VolunteerId, message::Scope,
+};
 use rand::Rng;
 
 use super::Dispatcher;
@@ -219,7 +221,7 @@ impl Dispatcher {
         *if due { &mut self.audits.under_way } else { &mut self.audits.older_under_way } -= 1;
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
         trip.open_audits -= u8::from(due);
-        let Some(findings) = findings else {
+        let Some(mut findings) = findings else {
             if due && trip.audited {
                 self.write_off();
             }
@@ -234,6 +236,12 @@ impl Dispatcher {
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
         let (request, route, repeat) = (trip.request, trip.route, trip.cargo.repeat);
         let unread = order.scope.probes.without(findings.cleared());
+        for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
+            let volunteer = self.volunteers.each.get_mut(&route[finding.stage.position()]);
+            if volunteer.is_some_and(|volunteer| !volunteer.admit_hit(&self.outbox)) {
+                finding.outcome = Outcome::Unseen;
+            }
+        }
         let audit = Audit { request, route, cause: order.cause, repeat, findings };
         let sequence = self.outbox.push(now_ms, Report::Audit(audit));
         if !doubted.is_empty() {

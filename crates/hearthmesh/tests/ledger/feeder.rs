@@ -65,7 +65,7 @@ impl Feeder {
         id.sequence += 1;
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         let batch = Batch { id: *id, time_ms, entropy: rand::random(), reports };
-        self.call::<u64>(&ToVerifier::Submit(batch)).await;
+        self.call::<u64>(&ToVerifier::Submit(vec![batch])).await;
     }
 
     /// Enrols volunteers stage by stage, so that each eight of them are a pipeline.

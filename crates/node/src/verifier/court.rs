@@ -1,5 +1,5 @@
-//! The judge, as the ledger's state machine: a command is a batch, and a verdict's evidence is sealed
-//! with the authority's key. Ed25519 is deterministic, so every replica writes the same file.
+//! The judge, as the ledger's state machine: a command is some batches, and evidence is sealed with
+//! the authority's key. Ed25519 is deterministic, so every replica writes the same file.
 
 use std::error::Error;
 
@@ -24,13 +24,13 @@ impl Machine for Court {
     fn apply(&mut self, command: &[u8]) -> Vec<Draft> {
         // The leader read it before proposing it, so this replica runs another version. To skip it
         // would leave this judge quietly different from the others.
-        let batch: Batch = decode(command).expect("every verifier runs the same version");
+        let batches: Vec<Batch> = decode(command).expect("every verifier runs the same version");
         let draft = |Verdict { kind, name, time_ms, evidence, .. }| {
             let decision =
                 Decision { kind, volunteer: name, time_ms, ground: evidence.summary().ground };
             Draft { body: decision.body(), evidence: evidence.seal(&self.authority) }
         };
-        self.judge.apply(&batch).into_iter().map(draft).collect()
+        batches.iter().flat_map(|batch| self.judge.apply(batch)).map(draft).collect()
     }
 
     fn snapshot(&self) -> Vec<u8> {

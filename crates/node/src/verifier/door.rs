@@ -60,10 +60,12 @@ impl Door {
             ToVerifier::Progress(progress) if usize::from(progress.gateway) == gateway => {
                 reply.send(encode(&self.settle(progress).ok_or_else(|| unavailable(&self.ledger))));
             }
-            ToVerifier::Submit(batch) if usize::from(batch.id.gateway) == gateway => {
+            ToVerifier::Submit(batches)
+                if batches.iter().all(|b| usize::from(b.id.gateway) == gateway) =>
+            {
                 let ledger = self.ledger.clone();
                 answer_later(&self.submissions, reply, async move {
-                    encode(&submit(&ledger, &batch).await.ok_or_else(|| unavailable(&ledger)))
+                    encode(&submit(&ledger, &batches).await.ok_or_else(|| unavailable(&ledger)))
                 });
             }
             ToVerifier::Read(path) => {
@@ -127,9 +129,9 @@ fn unavailable(ledger: &Ledger<Court>) -> Unavailable {
     Unavailable { leader: ledger.leader().map(|seat| seat as u16) }
 }
 
-/// Saves a batch. Returns a version of the roster that shows all that came of it.
-async fn submit(ledger: &Ledger<Court>, batch: &Batch) -> Option<u64> {
-    ledger.propose(encode(batch), |court| court.judge.roster().version).await.ok()
+/// Saves batches, all or none. Returns a version of the roster that shows all that came of them.
+async fn submit(ledger: &Ledger<Court>, batches: &[Batch]) -> Option<u64> {
+    ledger.propose(encode(&batches), |court| court.judge.roster().version).await.ok()
 }
 
 /// `None` if this replica refuses, so that the gateway tries another.

@@ -120,7 +120,7 @@ impl Gateway {
                 self.ledger.batches_waiting.store(spool.len(), Relaxed);
                 dispatcher.next_batch_ms()
             };
-            let Some((id, message)) = spool.front() else {
+            let Some((message, count)) = spool.next_call() else {
                 let woken = self.ledger.batch_due.notified();
                 match due_ms {
                     Some(due_ms) => drop(timeout_at(self.instant(due_ms), woken).await),
@@ -143,9 +143,10 @@ impl Gateway {
             };
             failing_since = None;
             self.ledger.stuck.store(false, Relaxed);
-            spool.pop_front();
-            if self.state.lock().dispatcher.handle_saved(id, version) {
-                self.ledger.saved.send_replace((id.sequence, version));
+            for id in spool.take_saved(count) {
+                if self.state.lock().dispatcher.handle_saved(id, version) {
+                    self.ledger.saved.send_replace((id.sequence, version));
+                }
             }
             if version > *self.ledger.roster_version.borrow() {
                 self.ledger.roster_due.notify_one();

@@ -17,8 +17,11 @@ use hearthmesh_protocol::{Batch, BatchId, Report, decode, encode, message::ToVer
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
 
-/// Clean batches are kept only for a short outage, so that catching up takes well under a second.
+/// Clean batches are kept only for a short outage, so that catching up takes a few calls.
 const CLEAN_MAX: usize = 32;
+/// A call takes batches until it has this much. One to a call, a backlog would cost two wide-area
+/// round trips for each; much more, and a lossy link would not carry the call in time.
+const CALL_BYTES: usize = 64 << 10;
 /// Some 30,000 hits, where a verdict takes a handful. Past this the newest are given up.
 const BYTES_MAX: usize = 128 << 20;
 
@@ -30,9 +33,8 @@ pub(super) struct Spool {
 }
 
 struct Waiting {
-    id: BatchId,
-    /// A whole [`ToVerifier::Submit`].
-    message: Bytes,
+    batch: Batch,
+    bytes: usize,
     urgent: bool,
     file: Option<PathBuf>,
 }
@@ -47,7 +49,7 @@ impl Spool {
         numbered.sort();
         let next_file = numbered.last().map_or(0, |(last, _)| last + 1);
         let waiting = numbered.into_iter().filter_map(|(_, path)| {
-            let Some(ToVerifier::Submit(batch)) = read_checked(&path) else {
+            let Some(batch) = read_checked(&path) else {
                 tracing::warn!(path = %path.display(), "dropping a damaged batch");
                 _ = fs::remove_file(path);
                 return None;
@@ -63,7 +65,7 @@ impl Spool {
 
     pub(super) fn extend(&mut self, batch: Option<Batch>) {
         let Some(new) = batch.map(Waiting::new) else { return };
-        if self.waiting.iter().map(|old| old.message.len()).sum::<usize>() > BYTES_MAX {
+        if self.waiting.iter().map(|old| old.bytes).sum::<usize>() > BYTES_MAX {
             return tracing::error!(
                 "the spool is full; findings are lost until a majority is back"
             );
@@ -75,22 +77,33 @@ impl Spool {
         }
     }
 
-    pub(super) fn front(&self) -> Option<(BatchId, Bytes)> {
-        self.waiting.front().map(|waiting| (waiting.id, waiting.message.clone()))
+    /// The call that submits the oldest batches, and how many it holds.
+    pub(super) fn next_call(&self) -> Option<(Bytes, usize)> {
+        let mut bytes = 0;
+        let oldest = self.waiting.iter().take_while(|waiting| {
+            let had_room = bytes < CALL_BYTES;
+            bytes += waiting.bytes;
+            had_room
+        });
+        let batches: Vec<_> = oldest.map(|waiting| waiting.batch.clone()).collect();
+        let count = batches.len();
+        (count > 0).then(|| (encode(&ToVerifier::Submit(batches)), count))
     }
 
-    /// The ledger has saved the first batch. A file that outlives this is ignored as a repeat.
-    pub(super) fn pop_front(&mut self) {
-        if let Some(file) = self.waiting.pop_front().and_then(|waiting| waiting.file) {
-            _ = fs::remove_file(file);
-        }
+    /// The ledger has saved the oldest `count`. A file that outlives this is ignored as a repeat.
+    pub(super) fn take_saved(&mut self, count: usize) -> Vec<BatchId> {
+        let release = |Waiting { batch, file, .. }| {
+            _ = file.map(fs::remove_file);
+            batch.id
+        };
+        self.waiting.drain(..count).map(release).collect()
     }
 
     pub(super) async fn keep_on_disk(&mut self) {
         for waiting in self.waiting.iter_mut().filter(|w| w.urgent && w.file.is_none()) {
             let path = self.dir.join(self.next_file.to_string());
-            let (target, message) = (path.clone(), waiting.message.clone());
-            let written = spawn_blocking(move || write_checked(&target, &message)).await;
+            let (target, bytes) = (path.clone(), encode(&waiting.batch));
+            let written = spawn_blocking(move || write_checked(&target, &bytes)).await;
             if let Err(error) = written.unwrap_or_else(|error| Err(error.into())) {
                 if !std::mem::replace(&mut self.disk_failing, true) {
                     tracing::error!(%error, "cannot spool findings; a crash now would lose them");
@@ -105,8 +118,8 @@ impl Spool {
 
 impl Waiting {
     fn new(batch: Batch) -> Self {
-        let (id, urgent) = (batch.id, batch.reports.iter().any(Report::is_urgent));
-        Self { id, urgent, message: encode(&ToVerifier::Submit(batch)), file: None }
+        let (bytes, urgent) = (encode(&batch).len(), batch.reports.iter().any(Report::is_urgent));
+        Self { batch, bytes, urgent, file: None }
     }
 }
 
@@ -127,4 +140,31 @@ pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
     let file = fs::read(path).ok()?;
     let (hash, bytes) = file.split_first_chunk()?;
     (blake3::hash(bytes) == *hash).then(|| decode(bytes).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_backlog_outlives_a_restart_and_goes_in_order_in_a_few_calls() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut spool = Spool::open(dir.path().into());
+        for sequence in 1..=100 {
+            let id = BatchId { gateway: 0, incarnation: 7, sequence };
+            let reports = vec![Report::RevokeToken(u64::MAX); 100];
+            spool.extend(Some(Batch { id, time_ms: 0, entropy: [0; 32], reports }));
+        }
+        spool.keep_on_disk().await;
+
+        let (mut spool, mut calls) = (Spool::open(dir.path().into()), Vec::new());
+        while let Some((call, count)) = spool.next_call() {
+            let Ok(ToVerifier::Submit(batches)) = decode(&call) else { panic!("not a submission") };
+            assert!(batches.iter().map(|batch| batch.id).eq(spool.take_saved(count)));
+            calls.push(batches);
+        }
+        assert_eq!(calls.len(), 2);
+        assert!(calls.concat().iter().map(|batch| batch.id.sequence).eq(1..=100));
+        assert_eq!(Spool::open(dir.path().into()).len(), 0);
+    }
 }
