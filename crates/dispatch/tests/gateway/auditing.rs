@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::{Gathering, Release, Seconds};
-use hearthmesh_judge::coverage;
+use hearthmesh_judge::{HITS_NEEDED, coverage};
 use hearthmesh_protocol::{Cause, Findings, Report, StageSet, message::Opinions};
 
-use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
+use crate::pool::{CANARY, Pool, REAL, clean, hit, seat, stage};
 
 #[test]
 fn real_trips_are_drawn_at_the_coverage_and_opened_as_canaries_are() {
@@ -176,4 +176,27 @@ fn a_hop_that_a_second_cleared_while_a_case_opened_is_looked_back_on() {
     let again = pool.gateways[0].poll_audit().unwrap();
     assert_eq!((again.serial, again.scope.hops), (order.serial, StageSet::only(stage(3))));
     assert!(again.scope.due);
+}
+
+#[test]
+fn during_an_outage_only_a_few_hits_of_a_cheater_wait_for_the_ledger() {
+    let mut pool = Pool::new(1, 1, 8);
+    let reported_of_fifty = |pool: &mut Pool| {
+        (0..50).for_each(|_| assert!(pool.trip(0, CANARY).is_ok()));
+        let gateway = &mut pool.gateways[0];
+        while let Some(order) = gateway.poll_audit() {
+            let mut findings = clean(&order);
+            findings.hops[2].outcome = hit(stage(3));
+            assert!(gateway.handle_findings(0, &order, Some(findings)).tainted);
+        }
+        let batch = gateway.poll_batch(u64::MAX, 0).unwrap();
+        (batch.id, batch.reports.iter().filter(|report| report.is_urgent()).count() as u32)
+    };
+    let (batch, hits) = reported_of_fifty(&mut pool);
+    assert_eq!((hits, reported_of_fifty(&mut pool).1), (2 * HITS_NEEDED, 0));
+
+    // Had those not convicted, the ledger would be sent more.
+    pool.gateways[0].handle_saved(batch, pool.roster.version);
+    pool.sync_all();
+    assert_eq!(reported_of_fifty(&mut pool).1, 2 * HITS_NEEDED);
 }

@@ -1,10 +1,10 @@
 //! A pool in which nothing happens unless a test makes it.
 
 use hearthmesh_dispatch::{AuditOrder, Cargo, Clock, Config, Departure, Dispatcher, NoRoute};
-use hearthmesh_model::Class;
+use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{
-    Address, Change, Finding, Findings, Member, Name, Orders, Outcome, PublicKey, Reading, Roster,
-    RosterUpdate, Stage, Standing, VolunteerId,
+    Address, Change, Digest, Exhibit, Finding, Findings, Hop, Identity, Member, Name, Orders,
+    Outcome, PublicKey, Reading, RequestId, Roster, RosterUpdate, Stage, Standing, VolunteerId,
 };
 
 pub const REAL: Cargo = Cargo { canary: false, repeat: false };
@@ -30,6 +30,17 @@ pub fn clean(order: &AuditOrder) -> Findings {
     let outcome = Outcome::Within(Reading::default());
     let hops = order.scope.hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() });
     Findings { hops: hops.collect(), ..Findings::default() }
+}
+
+pub fn hit(stage: Stage) -> Outcome {
+    let (key, tensor) = (Identity::from_seed([1; 32]), Tensor::pack(&Matrix::zeros(1, 8)));
+    let (request, volunteer, digest) = (RequestId([0; 16]), key.public_key(), Digest::of(&tensor));
+    let (class, input, output) = (Class::Bf16, digest, digest);
+    let hop =
+        Hop { request, model: [0; 32], stage, volunteer, class, rows: 1, width: 8, input, output };
+    let receipt = hop.check(hop.sign(&key).signature).unwrap();
+    let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 0..1), (&tensor, 0)));
+    Outcome::Beyond { drift: 2.0, exhibit }
 }
 
 impl Pool {

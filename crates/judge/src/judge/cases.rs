@@ -166,7 +166,7 @@ impl Judge {
             return None;
         }
         (record.cases, record.excused) = (record.cases + 1, false);
-        let (opened_ms, opened_at_reading) = (self.now_ms, record.readings);
+        let (opened_ms, opened_at_reading) = (self.clock.now_ms, record.readings);
 
         // An escort takes the place of the stage before, which would leave a suspect there idle.
         for other in self.cases.keys().copied().collect::<Vec<_>>() {
@@ -191,7 +191,7 @@ impl Judge {
             case.trial.is_futile()
                 || !self.is_serving(**volunteer)
                 || readings - case.opened_at_reading > CASE_READINGS_MAX
-                || self.now_ms - case.opened_ms > CASE_MS_MAX
+                || self.clock.now_ms - case.opened_ms > CASE_MS_MAX
         };
         let over: Vec<_> = self.cases.iter().filter(is_over).map(|(id, _)| *id).collect();
         for volunteer in over {

@@ -7,6 +7,7 @@
 //! - A volunteer has a record from its enrolment until it is flagged or forgotten.
 
 mod cases;
+mod clock;
 mod record;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,7 +19,7 @@ use hearthmesh_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub use self::cases::Watched;
-use self::{cases::Case, record::Records};
+use self::{cases::Case, clock::Clock, record::Records};
 use crate::{
     Budget, Enrolled, Evidence, Membership, Sign,
     baseline::Baseline,
@@ -37,7 +38,7 @@ pub struct Judge {
     membership: Membership,
     /// For each gateway, the last batch of each incarnation, the most recently heard first.
     applied: BTreeMap<u16, VecDeque<BatchId>>,
-    now_ms: u64,
+    clock: Clock,
     records: Records,
     /// Signs whose e-values may be large enough for the watch list.
     notable: BTreeSet<(VolunteerId, Sign)>,
@@ -65,7 +66,7 @@ pub struct Verdict {
     pub volunteer: VolunteerId,
     /// That volunteer's public name.
     pub name: Name,
-    /// The latest time in any batch so far.
+    /// The date on the batch that decided it.
     pub time_ms: u64,
     /// Why. [`Evidence::seal`] makes the file.
     pub evidence: Evidence,
@@ -101,8 +102,8 @@ impl Judge {
         if !self.is_new(batch.id) {
             return Vec::new();
         }
-        self.now_ms = self.now_ms.max(batch.time_ms);
-        for forgotten in self.membership.advance(batch.time_ms, &batch.entropy) {
+        self.clock.advance(batch);
+        for forgotten in self.membership.advance(self.clock.now_ms, &batch.entropy) {
             self.records.forget(forgotten);
         }
         // Canaries go first, so that evidence publishes their rows rather than users'.
@@ -209,7 +210,7 @@ impl Judge {
         exhibit: &Exhibit,
     ) -> Option<Verdict> {
         let volunteer = audit.route[stage.position()];
-        let scene = Scene::of(audit, self.membership.roster(), self.now_ms);
+        let scene = Scene::of(audit, self.membership.roster(), self.clock.date_ms);
         let record = self.records.get_mut(volunteer)?;
         if !record.hits.add(drift, exhibit, scene) {
             return None;
@@ -241,7 +242,7 @@ impl Judge {
             self.lose_probe(volunteer);
             return None;
         }
-        let scene = Scene::of(audit, self.membership.roster(), self.now_ms);
+        let scene = Scene::of(audit, self.membership.roster(), self.clock.date_ms);
         let number = self.records.get(volunteer)?.cases;
         let case = self.cases.get_mut(&volunteer)?;
         case.trial.bet(direction)?;
@@ -286,7 +287,7 @@ impl Judge {
         self.membership.flag(volunteer);
         self.tally.flagged += 1;
         let member = self.membership.member(volunteer)?;
-        let time_ms = self.now_ms;
+        let time_ms = self.clock.date_ms;
         let evidence = Evidence {
             budget: self.budget,
             volunteer,

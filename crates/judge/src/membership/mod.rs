@@ -34,7 +34,7 @@ pub struct Membership {
     roster: Roster,
     /// The latest changes, the last of which made the roster's version.
     log: VecDeque<Change>,
-    /// The latest time in any batch.
+    /// The judge's time.
     now_ms: u64,
     enrolled: u32,
     indices: [Indices; STAGES],
