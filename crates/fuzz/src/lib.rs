@@ -180,7 +180,7 @@ fn findings(bytes: &[u8]) -> bool {
 
 fn replies(bytes: &[u8]) -> bool {
     plain::<Result<Welcome, Refusal>>(bytes)
-        | plain::<Result<Settled, Unavailable>>(bytes)
+        | plain::<Result<(Settled, u16), Unavailable>>(bytes)
         | plain::<Result<Page, Unavailable>>(bytes)
 }
 

@@ -229,10 +229,11 @@ pub struct AuditJob {
     pub spot_checks: StageSet,
 }
 
-/// Calls to a verifier, from a gateway. Each reply is a `Result<_, Unavailable>`.
+/// Calls to a verifier, from a gateway. Each reply is a `Result<_, Unavailable>`. A follower passes
+/// on those for the leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToVerifier {
-    /// For the leader. Gives [`Settled`](crate::Settled).
+    /// For the leader. Gives [`Settled`](crate::Settled), and the leader's index, a `u16`.
     Progress(Progress),
     /// For the leader. Once the batches are saved, gives the roster's version after them, a `u64`.
     Submit(Vec<Batch>),
@@ -252,10 +253,7 @@ pub struct Page {
     pub body: Bytes,
 }
 
-/// A verifier cannot be sure, or is not the one to ask.
+/// A verifier cannot be sure, or is out of touch with the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("no majority of verifiers can be reached")]
-pub struct Unavailable {
-    /// The index of the verifier that it takes for the leader.
-    pub leader: Option<u16>,
-}
+pub struct Unavailable;

@@ -24,7 +24,7 @@ const CLASS: Class = Class::Bf16;
 pub struct Feeder {
     endpoint: Endpoint,
     verifiers: Vec<Peer>,
-    leader: AtomicUsize,
+    contact: AtomicUsize,
     /// Locked while a batch is on its way, since they must be saved in order.
     last_batch: Mutex<BatchId>,
 }
@@ -37,16 +37,26 @@ impl Feeder {
         Self {
             endpoint: Endpoint::bind(config).await.unwrap(),
             verifiers: site.pool.verifiers.clone(),
-            leader: AtomicUsize::new(0),
+            contact: AtomicUsize::new(0),
             last_batch: Mutex::new(id),
         }
+    }
+
+    /// Sends the next calls to `seat`, for as long as it takes them.
+    pub fn turn_to(&self, seat: usize) {
+        self.contact.store(seat, Relaxed);
+    }
+
+    /// Whom it calls by now.
+    pub fn contact(&self) -> usize {
+        self.contact.load(Relaxed) % self.verifiers.len()
     }
 
     /// Calls one verifier after another until one takes the call.
     pub async fn call<T: DeserializeOwned>(&self, call: &ToVerifier) -> T {
         let call = encode(call);
         for _ in 0..2000 {
-            let seat = self.leader.load(Relaxed);
+            let seat = self.contact.load(Relaxed);
             let peer = &self.verifiers[seat % self.verifiers.len()];
             if let Ok(link) = self.endpoint.connect(peer.key, &peer.link_address()).await
                 && let Ok(reply) = link.call(call.clone(), Duration::from_secs(2)).await
@@ -54,7 +64,7 @@ impl Feeder {
             {
                 return answer;
             }
-            self.leader.fetch_max(seat + 1, Relaxed);
+            self.contact.fetch_max(seat + 1, Relaxed);
             tokio::time::sleep(Duration::from_millis(25)).await;
         }
         panic!("no verifier took the call");

@@ -58,6 +58,7 @@ fn measure([volunteers, rate, gateways, seconds]: [u32; 4]) {
     (0..5).for_each(|seat| drop(pool.verdicts(seat)));
 
     let (leader, first_term) = pool.leader();
+    feeders.iter().for_each(|feeder| feeder.turn_to(leader));
     let cpu_s = |pool: &Verifiers| pool.processes.iter().map(|p| p.usage().cpu_s).collect();
     let (before, began): (Vec<_>, _) = (cpu_s(&pool), Instant::now());
     let audits_per_s = f64::from(rate) * (hearthmesh_judge::coverage() + INJECTED_SHARE);
@@ -131,7 +132,7 @@ async fn report_progress(feeder: Arc<Feeder>, gateway: u16, seconds: u32) -> Vec
     while Instant::now() < end {
         let (roster_version, marks, began) = (roster.version, Marks::default(), Instant::now());
         let progress = Progress { gateway, roster_version, marks, pace_ms: 250 };
-        let settled: Settled = feeder.call(&ToVerifier::Progress(progress)).await;
+        let (settled, _): (Settled, u16) = feeder.call(&ToVerifier::Progress(progress)).await;
         waits.extend((roster_version > 0).then(|| began.elapsed()));
         match settled.roster {
             RosterUpdate::Changes(changes) => changes.into_iter().for_each(|c| roster.apply(c)),

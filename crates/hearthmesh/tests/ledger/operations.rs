@@ -7,7 +7,7 @@ use std::{
 };
 
 use hearthmesh_lab::cluster::Condition;
-use hearthmesh_protocol::{Identity, Pool, Report};
+use hearthmesh_protocol::{Identity, Marks, Pool, Progress, Report, Settled, message::ToVerifier};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -63,6 +63,24 @@ impl Ledger {
         }
         verdicts
     }
+}
+
+#[test]
+fn a_gateway_that_reaches_only_a_follower_gets_its_lease_and_saves_verdicts() {
+    let mut ledger = Ledger::start(3);
+    let progress =
+        Progress { gateway: 0, roster_version: 0, marks: Marks::default(), pace_ms: 250 };
+    // On a busy machine an election may get in between.
+    wait_for(|| {
+        let leader = ledger.pool.leader().0;
+        let follower = (leader + 1) % 3;
+        ledger.feeder.turn_to(follower);
+        ledger.add_verdict();
+        let call = ToVerifier::Progress(progress.clone());
+        let (_, named): (Settled, u16) = ledger.runtime.block_on(ledger.feeder.call(&call));
+        (ledger.feeder.contact() == follower && usize::from(named) == leader).then_some(())
+    });
+    ledger.expect(ledger.flagged as usize, &[]);
 }
 
 #[test]

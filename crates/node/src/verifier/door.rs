@@ -11,17 +11,21 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
 use bytes::Bytes;
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
-use hearthmesh_ledger::Ledger;
+use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
     Batch, Peer, Pool, Progress, PublicKey, Settled, decode, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use parking_lot::Mutex;
+use serde::Serialize;
 use tokio::{sync::Semaphore, time::Instant};
 use tower_service::Service;
 
-use super::Court;
+use super::{
+    Court,
+    seats::{Seats, ToPeer},
+};
 
 /// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
 const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -31,50 +35,70 @@ const MAX_CALLS: usize = 512;
 
 pub struct Door {
     pool: Arc<Pool>,
+    seat: Seat,
+    seats: Arc<Seats>,
     ledger: Ledger<Court>,
     router: Router,
     started: Instant,
     clock: Mutex<Option<Clock>>,
     ledger_calls: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
+    relays: Arc<Semaphore>,
     reads: Arc<Semaphore>,
 }
 
 impl Door {
-    pub fn new(pool: Arc<Pool>, ledger: Ledger<Court>, router: Router) -> Self {
+    pub fn new(
+        pool: Arc<Pool>,
+        (seat, seats): (Seat, Arc<Seats>),
+        ledger: Ledger<Court>,
+        router: Router,
+    ) -> Self {
         let room = || Arc::new(Semaphore::new(MAX_CALLS));
         Self {
             pool,
+            seat,
+            seats,
             ledger,
             router: router.with_state(()),
             started: Instant::now(),
             clock: Mutex::new(None),
             ledger_calls: room(),
             submissions: room(),
+            relays: room(),
             reads: room(),
         }
     }
 
-    fn on_gateway_call(&self, gateway: usize, call: ToVerifier, reply: Reply) {
-        match call {
-            ToVerifier::Progress(progress) if usize::from(progress.gateway) == gateway => {
-                reply.send(encode(&self.settle(progress).ok_or_else(|| unavailable(&self.ledger))));
+    /// A gateway that cannot reach the leader still reaches a majority, so followers pass its calls on.
+    fn on_gateway_call(&self, gateway: u16, body: Bytes, reply: Reply, may_relay: bool) {
+        let leader = self.ledger.leader().filter(|leader| may_relay && *leader != self.seat);
+        match (decode(&body), leader) {
+            (Ok(ToVerifier::Read(path)), _) => {
+                let router = self.router.clone();
+                answer_later(&self.reads, reply, async move { told(read(router, &path).await) });
             }
-            ToVerifier::Submit(batches)
-                if batches.iter().all(|b| usize::from(b.id.gateway) == gateway) =>
+            (Ok(_), Some(leader)) if self.ledger.is_in_touch() => {
+                let seats = self.seats.clone();
+                answer_later(&self.relays, reply, async move {
+                    seats.relay(leader, gateway, body).await.unwrap_or_else(|| told(None::<()>))
+                });
+            }
+            (Ok(ToVerifier::Progress(progress)), _) if progress.gateway == gateway => {
+                reply.send(told(self.settle(progress).map(|settled| (settled, self.seat as u16))));
+            }
+            (Ok(ToVerifier::Submit(batches)), _)
+                if batches.iter().all(|b| b.id.gateway == gateway) =>
             {
                 let ledger = self.ledger.clone();
                 answer_later(&self.submissions, reply, async move {
-                    encode(&submit(&ledger, &batches).await.ok_or_else(|| unavailable(&ledger)))
+                    told(submit(&ledger, &batches).await)
                 });
             }
-            ToVerifier::Read(path) => {
-                let (ledger, router) = (self.ledger.clone(), self.router.clone());
-                answer_later(&self.reads, reply, async move {
-                    encode(&read(router, &path).await.ok_or_else(|| unavailable(&ledger)))
-                });
+            (Ok(_), _) => {
+                tracing::warn!(gateway, "a gateway spoke for another: do the pool files differ?")
             }
-            _ => tracing::warn!(gateway, "a gateway spoke for another: do the pool files differ?"),
+            (Err(error), _) => tracing::warn!(gateway, %error, "a gateway runs another version"),
         }
     }
 
@@ -100,15 +124,16 @@ impl Handler for Door {
 
     fn on_message(&self, link: &Link, body: Bytes, reply: Option<Reply>) {
         let Some(reply) = reply else { return };
-        match Peer::index_in(&self.pool.gateways, link.peer()) {
-            Some(gateway) => match decode(&body) {
-                Ok(call) => self.on_gateway_call(gateway, call, reply),
-                Err(error) => tracing::warn!(gateway, %error, "a gateway runs another version"),
-            },
-            None => {
+        if let Some(gateway) = Peer::index_in(&self.pool.gateways, link.peer()) {
+            return self.on_gateway_call(gateway as u16, body, reply, true);
+        }
+        match decode(&body) {
+            Ok(ToPeer::Ledger(call)) => {
                 let ledger = self.ledger.clone();
-                answer_later(&self.ledger_calls, reply, async move { ledger.handle(&body).await });
+                answer_later(&self.ledger_calls, reply, async move { ledger.handle(&call).await });
             }
+            Ok(ToPeer::Relayed(gateway, call)) => self.on_gateway_call(gateway, call, reply, false),
+            Err(error) => tracing::warn!(%error, "a verifier runs another version"),
         }
     }
 }
@@ -125,8 +150,8 @@ fn answer_later(
     });
 }
 
-fn unavailable(ledger: &Ledger<Court>) -> Unavailable {
-    Unavailable { leader: ledger.leader().map(|seat| seat as u16) }
+fn told(answer: Option<impl Serialize>) -> Bytes {
+    encode(&answer.ok_or(Unavailable))
 }
 
 /// Saves batches, all or none. Returns a version of the roster that shows all that came of them.

@@ -37,10 +37,11 @@ pub async fn run(node: Trusted) -> Result<()> {
     })?;
 
     let authority = node.secret.authority();
+    let seats = Arc::new(Seats::new(endpoint.clone(), verifiers));
     let (ledger, replica) = Ledger::new(
         Settings::new(seat, verifiers.len(), rand::random()),
         Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
-        Arc::new(Seats::new(endpoint.clone(), verifiers)),
+        seats.clone(),
         move || Court::new(authority.clone()),
     );
     let router = http::router(&node, ledger.clone()).merge(monitor::router(
@@ -49,7 +50,7 @@ pub async fn run(node: Trusted) -> Result<()> {
         endpoint.clone(),
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
-    endpoint.serve(Arc::new(Door::new(node.pool.clone(), ledger, for_gateways)));
+    endpoint.serve(Arc::new(Door::new(node.pool.clone(), (seat, seats), ledger, for_gateways)));
     tokio::select! {
         never = replica => match never {},
         ended = crate::http::serve(&node, router) => ended,

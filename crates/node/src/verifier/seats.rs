@@ -5,15 +5,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_ledger::{Network, Seat, call_timeout};
-use hearthmesh_protocol::Peer;
+use hearthmesh_protocol::{Peer, encode};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// A link that has answered nothing for this much longer than its calls could take is replaced.
 /// TCP doubles its wait with every loss, so after a long partition the old one stays silent for
 /// about as long again.
 const STALL: Duration = Duration::from_secs(1);
+
+/// No gateway waits longer than this for a call that is passed on.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// What one verifier asks of another.
+#[derive(Serialize, Deserialize)]
+pub enum ToPeer {
+    /// One of the ledger's own calls.
+    Ledger(Bytes),
+    /// The call of the gateway at this index, for the leader.
+    Relayed(u16, Bytes),
+}
 
 pub struct Seats {
     endpoint: Endpoint,
@@ -25,6 +38,12 @@ impl Seats {
     pub fn new(endpoint: Endpoint, verifiers: &[Peer]) -> Self {
         let verifiers = verifiers.iter().map(|peer| (peer.clone(), Mutex::new(None))).collect();
         Self { endpoint, verifiers }
+    }
+
+    /// Passes a gateway's call on to `leader`, and gives its reply.
+    pub async fn relay(&self, leader: Seat, gateway: u16, call: Bytes) -> Option<Bytes> {
+        let link = self.endpoint.connected(&self.verifiers.get(leader)?.0.key)?;
+        link.call(encode(&ToPeer::Relayed(gateway, call)), RELAY_TIMEOUT).await.ok()
     }
 }
 
@@ -44,7 +63,7 @@ impl Network for Seats {
             };
             let (limit, shortest) = (call_timeout(request.len()), call_timeout(0));
             *stalls_at.lock().get_or_insert(Instant::now() + shortest + STALL) += limit - shortest;
-            let reply = link.call(request, limit).await.ok()?;
+            let reply = link.call(encode(&ToPeer::Ledger(request)), limit).await.ok()?;
             *stalls_at.lock() = None;
             Some(reply)
         })

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Report, Roster, Settled, decode, encode,
+    Progress, Report, Roster, Settled, decode, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use serde::de::DeserializeOwned;
@@ -29,6 +29,8 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
 const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// How long a leader that is reached only through a follower gets to answer, and then to rest.
+const APPROACH_GAP: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
@@ -43,7 +45,9 @@ pub(super) struct Ledger {
     pub(super) batch_due: Notify,
     /// Saving a batch changed the roster, so the next progress report should not wait.
     roster_due: Notify,
-    /// The verifier that is taken for the leader.
+    /// The verifier that is called: the leader, or one that passes calls on to it.
+    contact: watch::Sender<usize>,
+    /// Told of the leader whenever it has renewed the lease through a follower.
     leader: watch::Sender<usize>,
     /// This incarnation's last saved batch, and the roster's version after it.
     saved: watch::Sender<(u64, u64)>,
@@ -55,6 +59,11 @@ pub(super) struct Ledger {
 impl Ledger {
     pub(super) fn batches_waiting(&self) -> usize {
         self.batches_waiting.load(Relaxed)
+    }
+
+    fn turn_to(&self, next: impl FnOnce(usize) -> usize) {
+        self.contact
+            .send_if_modified(|contact| std::mem::replace(contact, next(*contact)) != *contact);
     }
 }
 
@@ -75,13 +84,7 @@ impl Gateway {
             });
             let behind = progress.roster_version == 0 && failures > self.verifiers.len();
             let limit = if behind { PROGRESS_TIMEOUT_MAX } else { PROGRESS_TIMEOUT };
-            let settled = match self.ledger.stuck.load(Relaxed) {
-                false => {
-                    self.call_leader::<Settled>(encode(&ToVerifier::Progress(progress)), limit)
-                        .await
-                }
-                true => None,
-            };
+            let settled = self.renew_lease(progress, limit).await;
             failures = if settled.is_some() { 0 } else { failures + 1 };
             let (next_ms, has_lease) = self.decide(|state, now_ms| {
                 if let Some(settled) = settled {
@@ -109,6 +112,31 @@ impl Gateway {
         }
     }
 
+    async fn renew_lease(&self, progress: Progress, limit: Duration) -> Option<Settled> {
+        if self.ledger.stuck.load(Relaxed) {
+            return None;
+        }
+        let call = encode(&ToVerifier::Progress(progress));
+        let (settled, leader): (Settled, u16) = self.call_leader(call, limit).await?;
+        if usize::from(leader) != *self.ledger.contact.borrow() {
+            self.ledger.leader.send_replace(leader.into());
+        }
+        Some(settled)
+    }
+
+    /// Whenever calls go through a follower, looks for the direct way, with no lease at stake.
+    pub(super) async fn approach_leader(&self) {
+        let mut leader = self.ledger.leader.subscribe();
+        while leader.changed().await.is_ok() {
+            let index = *leader.borrow_and_update() % self.verifiers.len();
+            let hello = encode(&ToVerifier::Read("/v1/replica".into()));
+            match self.verifiers[index].call(hello, APPROACH_GAP).await {
+                Some(_) => self.ledger.turn_to(|_| index),
+                None => sleep(APPROACH_GAP).await,
+            }
+        }
+    }
+
     /// Hands batches to the ledger in order, for ever. Those that it does not take wait on disk.
     pub(super) async fn save_batches(&self) {
         let mut spool = Spool::open(self.node.data_dir.join("spool"));
@@ -128,11 +156,11 @@ impl Gateway {
                 }
                 continue;
             };
-            let mut leader = self.ledger.leader.subscribe();
+            let mut contact = self.ledger.contact.subscribe();
             let version = tokio::select! {
                 biased;
                 version = self.call_leader::<u64>(message, SUBMIT_TIMEOUT) => version,
-                _ = leader.changed() => None,
+                _ = contact.changed() => None,
             };
             let Some(version) = version else {
                 let since = *failing_since.get_or_insert_with(Instant::now);
@@ -157,11 +185,10 @@ impl Gateway {
 
     /// Returns once `report` is saved and this gateway's roster shows what came of it.
     pub(super) async fn save_report(&self, report: Report) -> Result<(), Unavailable> {
-        let unavailable = Unavailable { leader: None };
         let sequence = self.decide(|State { dispatcher, .. }, now_ms| {
             dispatcher.has_lease(now_ms).then(|| dispatcher.report(now_ms, report))
         });
-        let sequence = sequence.ok_or(unavailable)?;
+        let sequence = sequence.ok_or(Unavailable)?;
         let shown = async {
             let mut saved = self.ledger.saved.subscribe();
             let (_, version) = *saved.wait_for(|(saved, _)| *saved >= sequence).await.ok()?;
@@ -173,7 +200,7 @@ impl Gateway {
                 .ok()
                 .map(drop)
         };
-        timeout(SAVE_REPORT_TIMEOUT, shown).await.ok().flatten().ok_or(unavailable)
+        timeout(SAVE_REPORT_TIMEOUT, shown).await.ok().flatten().ok_or(Unavailable)
     }
 
     /// Keeps a copy of the roster on disk, for ever. It can be fetched again, so failing is no harm.
@@ -191,10 +218,10 @@ impl Gateway {
         }
     }
 
-    /// Asks the leader first, and then the others, any of which may know a newer one.
+    /// Asks its contact first, and then the others, any of which may know a newer leader.
     pub(super) async fn read_ledger(&self, path: String) -> Result<Page, Unavailable> {
         let (verifiers, read) = (&self.verifiers, encode(&ToVerifier::Read(path)));
-        let (first, give_up) = (*self.ledger.leader.borrow(), Instant::now() + READ_TIMEOUT);
+        let (first, give_up) = (*self.ledger.contact.borrow(), Instant::now() + READ_TIMEOUT);
         for peer in verifiers.iter().cycle().skip(first).take(verifiers.len()) {
             let reply = peer.call(read.clone(), READ_TIMEOUT).await;
             if let Some(Ok(Ok(page))) = reply.map(|reply| decode::<Result<_, Unavailable>>(&reply))
@@ -205,24 +232,17 @@ impl Gateway {
                 break;
             }
         }
-        Err(Unavailable { leader: None })
+        Err(Unavailable)
     }
 
-    /// On failure, moves on to the verifier most likely to lead.
+    /// On failure, moves on to the next verifier: any that is in touch with the leader will do.
     async fn call_leader<T: DeserializeOwned>(&self, message: Bytes, limit: Duration) -> Option<T> {
-        let (verifiers, asked) = (&self.verifiers, *self.ledger.leader.borrow());
+        let (verifiers, asked) = (&self.verifiers, *self.ledger.contact.borrow());
         let reply = verifiers[asked].call(message, limit).await;
-        let hint = match reply.map(|reply| decode::<Result<T, Unavailable>>(&reply)) {
-            Some(Ok(Ok(answer))) => return Some(answer),
-            Some(Ok(Err(Unavailable { leader }))) => leader.map(usize::from),
-            _ => None,
-        };
-        let next = hint.unwrap_or(asked + 1) % verifiers.len();
-        self.ledger.leader.send_if_modified(|leader| {
-            let moves = *leader == asked && next != asked;
-            *leader = if moves { next } else { *leader };
-            moves
-        });
-        None
+        let answer = reply.and_then(|reply| decode::<Result<T, Unavailable>>(&reply).ok()?.ok());
+        if answer.is_none() {
+            self.ledger.turn_to(|now| if now == asked { (now + 1) % verifiers.len() } else { now });
+        }
+        answer
     }
 }

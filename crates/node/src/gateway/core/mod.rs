@@ -126,6 +126,7 @@ impl Gateway {
     pub(super) async fn work(&self) {
         tokio::join!(
             self.report_progress(),
+            self.approach_leader(),
             self.save_batches(),
             self.save_rosters(),
             self.watch_auditors(),
