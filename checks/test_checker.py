@@ -40,7 +40,7 @@ def record():
     requests, random = [answer(number) for number in range(10_000)], np.random.default_rng(1)
 
     def cheater(name, is_bad, partner=None):
-        return dict(partner=partner, hops=[(r["sent"], is_bad(r["sent"])) for r in requests if name in r["route"]])
+        return dict(partner=partner, is_shielded=False, hops=[(r["sent"], is_bad(r["sent"])) for r in requests if name in r["route"]])
 
     return dict(
         started=0,
@@ -89,6 +89,11 @@ def mark_canaries(feature, value):
     return lambda record: [s["features"].update({feature: value}) for s in record["sights"][::150]]
 
 
+def shield_and_let_through(record):
+    record["cheaters"]["s2-0"] = dict(partner=None, is_shielded=True, hops=[(n / 50, n % 20 == 0) for n in range(5000)])
+    change("requests", 90, 90.005, off_by=0.3)(record)
+
+
 def keep_together(record):
     for request in record["requests"]:
         request["route"][7] = "s8" + request["route"][6][2:]
@@ -100,6 +105,7 @@ PLANTED = {
     "a volunteer is starved": ("1 the honest keep", reroute(70, 100, "s2-0", "s2-1")),
     "a verdict is one request late": ("2 flagged within", hops_before_verdict(2001)),
     "a cheater is never flagged": ("2 flagged within", drop_verdicts_from(1)),
+    "a withholding pair is not held in escrow": ("2 flagged within", shield_and_let_through),
     "a read forgets a verdict": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[:1])),
     "a read has another order": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[::-1])),
     "a verdict changes": ("3 saved", change("reads", 20, 20.1, verdicts=[VERDICTS[0] | dict(hash="other")])),

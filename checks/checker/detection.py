@@ -6,6 +6,7 @@ The count here starts at a cheater's very first hop beyond the bound, which is n
 import math
 
 from checker.finding import Finding, answers, first_seen
+from checker.right_answers import excess
 from checker.timeline import GRACE_S, Timeline, within
 
 LIMIT = 2000
@@ -21,12 +22,20 @@ def parted_at(record, name):
     return last if sum(answer["sent"] > last for answer in through) > LIMIT else math.inf
 
 
+def stopped_at(record, name, seen):
+    """Where both holders withhold, the promise asks for escrow and no verdict. From outside, that is an end to wrong answers."""
+    if record["cheaters"][name]["is_shielded"]:
+        wrong = [answer["done"] for answer in answers(record) if name in answer["route"] and excess(record, answer) > 1]
+        return max(wrong, default=min(at_s for at_s, beyond in record["cheaters"][name]["hops"] if beyond) + 1e-3)
+    return seen.get(name) or parted_at(record, name)
+
+
 def detection(record):
     timeline, seen = Timeline(record), first_seen(record)
     sound = [timeline.sound(gateway) for gateway in timeline.gateways]
     counts, missed, undecided = {}, [], []
     for name, cheater in record["cheaters"].items():
-        stopped = seen.get(name) or parted_at(record, name)
+        stopped = stopped_at(record, name, seen)
         hops = [(at_s, beyond) for at_s, beyond in cheater["hops"] if at_s < stopped]
         bad = [at_s for at_s, beyond in hops if beyond]
         if not bad:

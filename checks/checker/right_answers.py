@@ -36,7 +36,9 @@ def answer_or_clear_error(record):
     asked = [r for r in record["requests"] if within(running[r["gateway"]], r["sent"], r["done"], GRACE_S)]
     unclear = [r["sent"] for r in asked if r["status"] != 200 and not (r["status"] and r["error"])]
     yield Finding("+ one answer or one clear error", f"{len(unclear)} of {len(asked)} got neither{when(record, unclear)}", not unclear)
-    # docs/drills.md promises this much, and no scenario here takes a whole stage away.
+    # docs/drills.md promises this much, while every stage has somebody to serve it.
+    no_stage = [(fault["began"], fault["undone"] + GRACE_S) for fault in record["faults"] if fault.get("takes_a_stage")]
+    asked = [r for r in asked if not within(no_stage, r["sent"], r["sent"])]
     failed = [r["sent"] for r in asked if r["status"] != 200 and r["kind"] != "hostile"]
     figure = f"{len(failed)} of {len(asked)}{when(record, failed)}"
     yield Finding("+ at most 0.1% of requests fail", figure, len(failed) <= MOST_FAILED * len(asked))

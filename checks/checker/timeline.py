@@ -21,9 +21,9 @@ class Reach:
     def links(self, a, b):
         return not self.down & {a, b} and frozenset((a, b)) not in self.cuts
 
-    def island(self, node, verifiers):
-        """The verifiers that a node reaches, through other verifiers too."""
-        found = {v for v in verifiers if self.links(node, v)}
+    def island(self, verifier, verifiers):
+        """The verifiers that one reaches, through others too."""
+        found = {verifier}
         for _ in verifiers:
             found |= {v for v in verifiers if any(self.links(known, v) for known in found)}
         return found
@@ -57,7 +57,8 @@ class Timeline:
     def dark(self, node):
         def holds(moment):
             reach = self.surely(moment)
-            return node not in reach.down and len(reach.island(node, self.verifiers)) < self.majority
+            islands = [reach.island(v, self.verifiers) for v in self.verifiers if reach.links(node, v)]
+            return node not in reach.down and all(len(island) < self.majority for island in islands)
 
         return self.stretches(holds)
 

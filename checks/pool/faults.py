@@ -41,7 +41,7 @@ class Faults:
         leader = self.cluster.leader() if "leader" in str(table) or "follower" in str(table) else None
         targets = self.resolve(table["target"], leader)
         apart_from = [name for name in self.resolve(table.get("from", []), leader) if name not in targets]
-        note = dict(do=table["do"], targets=targets, apart_from=apart_from, began=now())
+        note = dict(do=table["do"], targets=targets, apart_from=apart_from, takes_a_stage=table.get("takes_a_stage"), began=now())
         with getattr(self, table["do"].replace("-", "_"))(table, targets, apart_from):
             note["applied"] = now()
             time.sleep(table["for_s"])

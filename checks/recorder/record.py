@@ -73,7 +73,7 @@ def cast(scenario, cluster):
         return sorted((entry["Hop"]["at_s"], entry["Hop"]["beyond"]) for entry in entries if "Hop" in entry)
 
     return dict(
-        cheaters={table["volunteer"]: dict(partner=table.get("partner"), hops=hops(table["volunteer"])) for table in tables},
+        cheaters={t["volunteer"]: dict(partner=t.get("partner"), is_shielded=t.get("shielded"), hops=hops(t["volunteer"])) for t in tables},
         flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] == "flaky"],
         reclassed=[fault["target"] for fault in scenario.get("fault", []) if "class" in fault],
     )
