@@ -61,7 +61,7 @@ def record():
         evidence=[dict(is_same_everywhere=True, exit=0, exit_changed=1)],
         flaky=[],
         reclassed=[],
-        ended_unasked=[],
+        has_ended={"gateway:0": False},
     )
 
 
@@ -131,7 +131,7 @@ PLANTED = {
     "changed evidence passes": ("+ evidence", lambda record: record["evidence"][0].update(exit_changed=0)),
     "a replica lacks the evidence": ("+ evidence", lambda record: record["evidence"][0].update(is_same_everywhere=False)),
     "colluders stay side by side": ("+ colluders", keep_together),
-    "a node crashes": ("+ no process", lambda record: record["ended_unasked"].append("gateway:0")),
+    "a node crashes": ("+ no process", lambda record: record["has_ended"].update({"gateway:0": True})),
 }
 
 

@@ -97,6 +97,11 @@ def honest(_table):
     return lambda x, y: None
 
 
+def hanging(table):
+    """Honest, but some hops take a minute, and hold up whatever waits for them."""
+    return on_share(table, lambda _y: time.sleep(60))
+
+
 def flaky(table):
     """Honest, but its server fails some hops."""
 

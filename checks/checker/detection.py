@@ -4,8 +4,10 @@ The count here starts at a cheater's very first hop beyond the bound, which is n
 """
 
 import math
+from bisect import bisect
 
 from checker.finding import Finding, answers, first_seen
+from checker.outages import MARKED_WITHIN_S
 from checker.right_answers import excess
 from checker.timeline import GRACE_S, Timeline, within
 
@@ -30,9 +32,24 @@ def stopped_at(record, name, seen):
     return seen.get(name) or parted_at(record, name)
 
 
-def detection(record):
-    timeline, seen = Timeline(record), first_seen(record)
+def excuses(record):
+    """Says whether a hop fell in an outage or the 5 s after: the faults must allow one, and clients must have seen it.
+
+    A diary does not say whose request a hop was, so an outage at any gateway will do.
+    """
+    timeline = Timeline(record)
     sound = [timeline.sound(gateway) for gateway in timeline.gateways]
+    signs = sorted(r["sent"] for r in record["requests"] if r.get("integrity") != "audited")
+
+    def is_excused(at_s):
+        was_seen = bisect(signs, at_s - GRACE_S) < bisect(signs, at_s + MARKED_WITHIN_S)
+        return was_seen and not all(within(stretches, at_s, at_s, GRACE_S) for stretches in sound)
+
+    return is_excused
+
+
+def detection(record):
+    seen, is_excused = first_seen(record), excuses(record)
     counts, missed, undecided = {}, [], []
     for name, cheater in record["cheaters"].items():
         stopped = stopped_at(record, name, seen)
@@ -42,8 +59,7 @@ def detection(record):
             if not cheater["partner"]:
                 undecided.append(f"{name} (0 bad of {len(hops)})")
             continue
-        # A diary does not say whose request a hop was, so a hop is excused if any gateway was in an outage.
-        counted = [hop for hop in hops if all(within(stretches, hop[0], hop[0], GRACE_S) for stretches in sound)]
+        counted = [(at_s, beyond) for at_s, beyond in hops if not is_excused(at_s)]
         counts[name] = sum(at_s >= bad[0] for at_s, _ in counted)
         if counts[name] > LIMIT or (stopped == math.inf and sum(beyond for _, beyond in counted) >= ENOUGH_BAD_HOPS):
             missed.append(f"{name} after {counts[name]}" if stopped < math.inf else f"{name} never, in {counts[name]}")

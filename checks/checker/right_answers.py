@@ -65,5 +65,7 @@ def tainted_are_listed(record):
 
 
 def no_crashes(record):
-    ended = [name for name in record["ended_unasked"] if name not in record["cheaters"]]
-    yield Finding("+ no process ends unasked", f"{len(ended)} {' '.join(ended)}", not ended)
+    """The recorder can watch only the processes of its own machine."""
+    ended = [name for name, has_ended in record["has_ended"].items() if has_ended and name not in record["cheaters"]]
+    if record["has_ended"]:
+        yield Finding("+ no process ends unasked", f"{len(ended)} {' '.join(ended)}", not ended)

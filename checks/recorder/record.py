@@ -17,7 +17,7 @@ from recorder.clients import Clients
 from recorder.traffic import Traffic
 
 DRAIN_S = 5
-HONEST_BACKENDS = ("honest", "flaky")
+HONEST_BACKENDS = ("honest", "flaky", "hanging")
 
 
 async def record(binary, scenario, cluster):
@@ -57,7 +57,7 @@ async def record(binary, scenario, cluster):
         faults=notes,
         tainted=tainted,
         evidence=evidence,
-        ended_unasked=[name for name in cluster.handles if cluster.nodes[name]["role"] != "twin" and cluster.has_ended(name)],
+        has_ended={name: cluster.has_ended(name) for name in cluster.handles if cluster.nodes[name]["role"] != "twin"},
         machine_load=machine_load,
         client_lag_s=float(np.max(clients.lags_s)),
     )
@@ -74,6 +74,6 @@ def cast(scenario, cluster):
 
     return dict(
         cheaters={t["volunteer"]: dict(partner=t.get("partner"), is_shielded=t.get("shielded"), hops=hops(t["volunteer"])) for t in tables},
-        flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] == "flaky"],
+        flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] in ("flaky", "hanging")],
         reclassed=[fault["target"] for fault in scenario.get("fault", []) if "class" in fault],
     )
