@@ -16,16 +16,21 @@ fn main() {
     let mut rng = rand::rng();
     let mut matrix = Matrix::zeros(ROWS, WIDTH);
     matrix.values_mut().fill_with(|| rng.sample(StandardNormal));
-    let input = Tensor::pack(&matrix);
     let mut recent = RecentInputs::default();
     let (mut schedule, mut content) =
         (Schedule::new(rng.random()), Content::new(rng.random(), WIDTH));
-    let (started, mut making_s, mut canaries, mut now_us) = (Instant::now(), 0.0, 0, 0);
+    let (mut total_s, mut making_s, mut canaries, mut now_us) = (0.0, 0.0, 0, 0);
     for _ in 0..REQUESTS {
         now_us += (1000.0 * rng.sample::<f64, _>(Exp1)) as u64;
+        // Rows that came before would be taken for words, of which a canary is cheaper to make.
+        (0..ROWS).for_each(|row| {
+            matrix.row_mut(row)[rng.random_range(0..WIDTH)] = rng.sample(StandardNormal)
+        });
+        let (input, hash) = (Tensor::pack(&matrix), rng.random());
+        let started = Instant::now();
         let due = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
         let alone = due.and_then(|due_us| schedule.poll(due_us));
-        let sighting = recent.note(&rng.random());
+        let sighting = recent.note(&hash);
         let ahead = schedule.handle_arrival(now_us, false, ROWS as u32, sighting);
         for plan in alone.into_iter().chain(ahead) {
             let began = Instant::now();
@@ -33,11 +38,12 @@ fn main() {
             (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
         }
         content.observe(&input, sighting);
+        total_s += started.elapsed().as_secs_f64();
     }
     let each_us = |seconds: f64, count: u32| seconds * 1e6 / f64::from(count);
     println!(
         "{:.2} µs for each live request, with {:.1} µs to make each of {canaries} canaries",
-        each_us(started.elapsed().as_secs_f64(), REQUESTS),
+        each_us(total_s, REQUESTS),
         each_us(making_s, canaries)
     );
 }
