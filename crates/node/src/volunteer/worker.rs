@@ -25,6 +25,9 @@ use super::{Arrival, BackendError, Node, store::KeptHop};
 
 /// The backlog is counted in these; a ticket and its receipts take about two.
 const UNIT_BYTES: usize = 1 << 10;
+/// Arithmetic gives way to pings and openings, to the machine's owner, and to any trusted node on
+/// the same machine, which would otherwise lose its lease just when the pool is busiest.
+const NICENESS: i32 = 5;
 
 /// The most that may wait for the backend, and again for each link.
 pub fn backlog_bytes(pool: &Pool) -> usize {
@@ -49,7 +52,10 @@ pub fn spawn(node: Arc<Node>) -> io::Result<Queue> {
     let (tasks, waiting) = mpsc::channel();
     let worker =
         Worker { seal_key: SealKey::of(&node.config.identity), node, runtime: Handle::current() };
-    let serve = move || waiting.iter().for_each(|task| worker.serve(task));
+    let serve = move || {
+        rustix::process::nice(NICENESS).ok();
+        waiting.iter().for_each(|task| worker.serve(task));
+    };
     std::thread::Builder::new().name("compute".into()).spawn(serve)?;
     Ok(Queue { tasks, backlog })
 }
