@@ -15,6 +15,8 @@ use crate::{
 pub const RECOVERY_S: f64 = 5.0;
 /// A restarted replica that has had enough peers for this long is taken to have caught up at once.
 const REJOIN_S: f64 = 3.0;
+/// An auditor that is back is of no use until volunteers have dialled it, and gateways pinged it.
+const START_S: f64 = 2.0;
 
 /// Stretches of time, in order and apart.
 #[derive(Clone, Debug, Default)]
@@ -122,11 +124,17 @@ impl Health {
         let unproved: Vec<_> = verifiers().map(unproved).collect();
         let doubtful_majority = Spans::at_least(too_many, &unproved);
 
-        let auditors: Vec<_> = (0..pool.auditors).map(Node::Auditor).map(harmed).collect();
+        // If the last auditor goes while another is starting, the 5 s count from that one's return.
+        let unready = |node| Spans::new(of(node).map(|it| (it.start_s(), it.end_s() + START_S)));
+        let auditors: Vec<_> = (0..pool.auditors).map(Node::Auditor).map(unready).collect();
         let no_auditor = Spans::at_least(pool.auditors, &auditors);
+        let no_auditor = no_auditor.iter().map(|(from_s, ready_s)| {
+            let back_s = ready_s - START_S;
+            (from_s.min(back_s), back_s)
+        });
         let elections = record.injuries.iter().filter(|injury| injury.hit_leader);
         let elections = Spans::new(elections.map(|injury| (injury.start_s(), injury.start_s())));
-        let outages = Spans::new(doubtful_majority.iter().chain(no_auditor.iter()));
+        let outages = Spans::new(doubtful_majority.iter().chain(no_auditor));
         let harmed = injuries.keys().map(|node| (*node, harmed(*node))).collect();
         Self { no_majority, doubtful_majority, outages, elections, harmed }
     }

@@ -8,7 +8,7 @@ use super::judge;
 use crate::{
     record::{Answer, Confession, Exchange, Injury, Node, Read, ReceiptStatus, Record, Verdict},
     report::Report,
-    scenario::{Harm, Scenario},
+    scenario::{Fault, Harm, Scenario},
 };
 
 /// 200 requests a second through two pipelines. The leader is lost at 30 s, and a majority from
@@ -213,6 +213,26 @@ fn a_slow_recovery_is_caught() {
     let dawdle = |it: &mut Record| change_answers(it, 50.0..55.2, |it| it.audited = false);
     assert_eq!(broken_by(dawdle), ["no_majority", "stays_audited"]);
     assert_eq!(broken_by(|it| show(it, 30.0..33.1, None)), ["verdicts_resume"]);
+}
+
+#[test]
+fn losing_an_auditor_excuses_nothing_unless_the_other_is_just_starting() {
+    let broken = |lost_s: f64, until_s: f64| {
+        broken_by(|it| {
+            for (index, at_s, for_s) in [(0, 60.0, 1.0), (1, lost_s, 10.0)] {
+                let fault = Fault { at_s, for_s: Some(for_s), ..it.injuries[0].fault };
+                it.injuries.push(Injury {
+                    fault,
+                    nodes: vec![Node::Auditor(index)],
+                    hit_leader: false,
+                });
+            }
+            change_answers(it, lost_s..until_s, |it| it.audited = false);
+        })
+    };
+    assert_eq!(broken(61.5, 65.9), [""; 0]);
+    assert_eq!(broken(61.5, 66.2), ["no_majority", "stays_audited"]);
+    assert_eq!(broken(63.1, 63.3), ["no_majority", "stays_audited"]);
 }
 
 #[test]
