@@ -2,16 +2,22 @@
 //!
 //!     cargo run --release -p hearthmesh-model --example traffic
 //!
-//! Each request passes eight machines of drawn classes. Before its audit the core's own caches are
-//! filled with something else, as they are in an auditor. A hop's time is the best of five.
+//! Each request passes eight machines of drawn classes. Before its audit there is a pause, and the
+//! core's own caches are filled with something else, as in an auditor. A hop's time is the median of
+//! three.
 
-use std::{hint::black_box, time::Instant};
+use std::{
+    hint::black_box,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, StandIn};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rand_distr::{LogNormal, StandardNormal};
 
-const REQUESTS: usize = 400;
+const REQUESTS: usize = 200;
+const PAUSE: Duration = Duration::from_millis(15);
 const WIDTH: usize = 256;
 /// Drawn requests and injected canaries.
 const AUDITED_SHARE: f64 = 0.15235 + 0.02;
@@ -21,7 +27,14 @@ struct Hop {
     x: Matrix,
     y: Matrix,
     class: Class,
-    best_us: f64,
+    times_us: [f64; 3],
+}
+
+impl Hop {
+    fn median_us(&self) -> f64 {
+        let [a, b, c] = self.times_us;
+        c.clamp(a.min(b), a.max(b))
+    }
 }
 
 fn main() {
@@ -29,13 +42,14 @@ fn main() {
     let blocks: [_; STAGES] = std::array::from_fn(|at| StandIn::new(model.weights(at).clone()));
     let mut requests: Vec<_> = (0..REQUESTS).map(|index| serve(&blocks, index, rng)).collect();
     let mut other_work = vec![0u8; 8 << 20];
-    for _ in 0..5 {
+    for round in 0..3 {
         for request in &mut requests {
+            sleep(PAUSE);
             black_box(&mut other_work).iter_mut().for_each(|byte| *byte ^= 1);
             for (block, hop) in blocks.iter().zip(request) {
                 let start = Instant::now();
                 assert_eq!(block.measure(&hop.x, &hop.y, hop.class).beyond, None);
-                hop.best_us = hop.best_us.min(start.elapsed().as_secs_f64() * 1e6);
+                hop.times_us[round] = start.elapsed().as_secs_f64() * 1e6;
             }
         }
     }
@@ -45,13 +59,13 @@ fn main() {
     for class in Class::ALL {
         let (mut count, mut rows, mut doubtful, mut us) = (0, 0, 0, 0.0);
         for (block, hop) in hops().filter(|(_, hop)| hop.class == class) {
-            (count, rows, us) = (count + 1, rows + hop.x.rows(), us + hop.best_us);
+            (count, rows, us) = (count + 1, rows + hop.x.rows(), us + hop.median_us());
             doubtful += block.doubtful_rows(&hop.x, &hop.y, class).len();
         }
         let (hop_us, row_us) = (us / f64::from(count), us / rows as f64);
         println!("{class:<11} {count:>5} {rows:>7} {doubtful:>9} {hop_us:>9.1} {row_us:>9.2}");
     }
-    let audit_us = hops().map(|(_, hop)| hop.best_us).sum::<f64>() / REQUESTS as f64;
+    let audit_us = hops().map(|(_, hop)| hop.median_us()).sum::<f64>() / REQUESTS as f64;
     println!("{audit_us:.0} us an audit, {:.1} us a request", audit_us * AUDITED_SHARE);
 }
 
@@ -61,7 +75,7 @@ fn serve(blocks: &[StandIn], index: usize, rng: &mut StdRng) -> Vec<Hop> {
         let share = |class: &Class| CLASS_SHARES[*class as usize];
         let class = *Class::ALL.choose_weighted(rng, share).expect("positive shares");
         let y = block.run(&x, &Arithmetic::draw(class, rng));
-        Hop { x: std::mem::replace(&mut x, y.clone()), y, class, best_us: f64::INFINITY }
+        Hop { x: std::mem::replace(&mut x, y.clone()), y, class, times_us: [0.0; 3] }
     });
     hops.collect()
 }
