@@ -30,9 +30,9 @@ impl Baseline {
     /// crate's example `levels` prints it.
     pub fn of(class: Class) -> Self {
         let level = match class {
-            Class::Fp32 => 0.17,
+            Class::Fp32 => 0.21,
             Class::Tf32 => 0.25,
-            Class::Fp16Acc16 => 0.26,
+            Class::Fp16Acc16 => 0.31,
             Class::Fp16 | Class::Bf16 => 0.34,
         };
         Self { level, class_level: level, recent: Vec::new(), next: 0 }

@@ -146,5 +146,5 @@ fn drift_is_the_same_bits_in_every_batch_and_on_every_processor() {
             hasher.update(&drift.to_le_bytes());
         }
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "4f11d79eb655e374");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "0012c8706f4a1f69");
 }

@@ -24,12 +24,14 @@ const SMALLEST_LIMIT: f32 = 1e-15;
 
 /// The bound in standard deviations. DESIGN.md allows 4 times the median honest error where all
 /// machines of a class err alike, and 20 times where summation order or truncation sets them apart.
-fn deviations(class: Class) -> f32 {
-    match class {
+fn deviations(class: Class, width: usize) -> f32 {
+    let usual = match class {
         Class::Fp16 | Class::Bf16 => 2.95,
-        Class::Tf32 | Class::Fp16Acc16 => 13.0,
-        Class::Fp32 => 16.0,
-    }
+        Class::Fp16Acc16 => 11.0,
+        Class::Fp32 | Class::Tf32 => 13.0,
+    };
+    // In a row of fewer than 256 values, the norm of the errors strays further from its mean.
+    usual * (0.8 + 3.2 / (width as f32).sqrt()).max(1.0)
 }
 
 /// Squared norms of the weights' rows and columns.
@@ -199,7 +201,7 @@ impl<'a> Estimator<'a> {
         scales.resize(x.len(), 0.0);
         let Self { norms, class, stored, second, .. } = *self;
         let (root, stored_root) = ((x.len() as f32).sqrt(), stored.sqrt());
-        let per_deviation = deviations(class) * DEVIATION * class.roundoff() * root;
+        let per_deviation = deviations(class, x.len()) * DEVIATION * class.roundoff() * root;
 
         for (scale, x, d, share) in izip!(scales, x, branch, &norms.output_shares) {
             let y = (x + d).abs();

@@ -23,16 +23,18 @@ pub(super) fn multiply(matrix: &Packed, lines: &mut [[i16; DEPTH]], sums: &mut [
     let (lines, length, panels) = (split(lines), matrix.slabs_per_panel, matrix.totals.len());
     let tiles = || tiles(lines.len() / length, TILE_LINES);
     // Each tile fetches its share of the next panel, so memory is busy all the time.
-    let (count, stride) = (tiles().len(), size_of::<Slab>() / tiles().len());
+    let count = tiles().len();
+    let fetches = size_of::<Slab>().div_ceil(CACHE_LINE * count).next_power_of_two();
+    let stride = size_of::<Slab>() / (count * fetches);
     for (index, (panel, totals)) in matrix.panels().zip(&matrix.totals).enumerate() {
         let mut ahead = panel.as_ptr_range().end.cast::<i8>();
         for (first, tile_lines) in tiles() {
-            let multiply = match (tile_lines, count) {
+            let multiply = match (tile_lines, fetches) {
                 (1, _) => tile::<1, 4>,
-                (2, 1) => tile::<2, 4>,
-                (_, 1) => tile::<3, 4>,
-                (2, 2 | 3) => tile::<2, 2>,
-                (_, 2 | 3) => tile::<3, 2>,
+                (2, 4) => tile::<2, 4>,
+                (_, 4) => tile::<3, 4>,
+                (2, 2) => tile::<2, 2>,
+                (_, 2) => tile::<3, 2>,
                 (2, _) => tile::<2, 1>,
                 _ => tile::<3, 1>,
             };
@@ -56,8 +58,9 @@ fn split(lines: &mut [[i16; DEPTH]]) -> &[Split] {
     bytemuck::cast_slice(lines)
 }
 
-/// For each slab it also prefetches `FETCHES` cache lines at `ahead`, and moves that on by
-/// `stride` bytes. Those are never read, and may lie past the weights.
+/// For each slab it also prefetches `FETCHES` cache lines, spread over a panel's length from `ahead`
+/// because memory serves several pages at once, and moves that on by `stride` bytes. Those are never
+/// read, and may lie past the weights.
 #[target_feature(enable = "avx512bw,avx512vnni")]
 fn tile<const LINES: usize, const FETCHES: usize>(
     panel: &[Slab],
@@ -71,7 +74,7 @@ fn tile<const LINES: usize, const FETCHES: usize>(
     let mut parts = [[[_mm512_setzero_si512(); 4]; 2]; LINES];
     for (index, slab) in panel.iter().enumerate() {
         for fetch in 0..FETCHES {
-            _mm_prefetch::<_MM_HINT_T1>(ahead.wrapping_add(fetch * CACHE_LINE));
+            _mm_prefetch::<_MM_HINT_T1>(ahead.wrapping_add(fetch * size_of_val(panel) / FETCHES));
         }
         ahead = ahead.wrapping_add(stride);
         let weights: [__m512i; 4] = bytemuck::cast(*slab);
