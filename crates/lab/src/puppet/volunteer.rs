@@ -153,10 +153,9 @@ impl Cue {
     }
 }
 
-// A tap that cannot be written, as on a full disk, must not change what the volunteer does.
 impl Conduct for Tapped {
     fn output(&self, arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
-        self.tap.record_hop(&arrival.job, arrival.at, &computed).ok();
+        self.tap.record_hop(&arrival.job, arrival.at, &computed);
         self.conduct.output(arrival, computed)
     }
 
@@ -169,7 +168,7 @@ impl Conduct for Tapped {
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {
-        self.tap.record_open(asked).ok();
+        self.tap.record_open(asked);
         self.conduct.opening(asked, kept)
     }
 }

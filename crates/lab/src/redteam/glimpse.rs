@@ -5,7 +5,7 @@ use std::f32::consts::FRAC_2_PI;
 use hearthmesh_model::{Matrix, Tensor};
 use serde::{Deserialize, Serialize};
 
-/// The rows looked at. More would slow the tapped volunteer.
+/// The rows looked at. With more, the tap could fall behind its volunteer.
 pub(super) const ROWS: usize = 64;
 
 /// What the first rows of a tensor are like.

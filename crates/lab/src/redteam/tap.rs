@@ -1,22 +1,32 @@
 //! All that a volunteer sees, written down.
 //!
-//! Invariant: a record is one write, so a volunteer that is killed leaves whole records.
+//! Invariants:
+//! - A record is one write, so a volunteer that is killed leaves whole records.
+//! - Only the clock is read on a hop's path. An unverified pool has no taps, so their arithmetic
+//!   would otherwise pass for a delay that verification causes.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
+    sync::mpsc,
+    thread,
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
 use hearthmesh_model::{STAGES, Tensor};
-use hearthmesh_protocol::message::{Job, Open};
+use hearthmesh_protocol::{
+    encode,
+    message::{Job, Open},
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{glimpse::Glimpse, short};
 
 const EXTENSION: &str = "tap";
+/// Records that may wait for the tap's thread, before the volunteer has to.
+const QUEUE: usize = 64;
 
 /// One hop, as its volunteer saw it. Times are by the machine's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -60,24 +70,54 @@ enum Record {
     Open(u64, Asked),
 }
 
-/// One volunteer's tap.
-pub struct Tap(File);
+/// One volunteer's tap. One that cannot be written, as on a full disk, loses records in silence.
+pub struct Tap(mpsc::SyncSender<Event>);
+
+enum Event {
+    Hop { job: Box<Job>, computed: Tensor, at_us: u64, signed_us: u64 },
+    Open(u64, Asked),
+}
 
 impl Tap {
     /// Adds to the tap called `name` in `dir`.
     pub fn open(dir: &Path, name: &str) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let path = dir.join(name).with_extension(EXTENSION);
-        File::options().create(true).append(true).open(path).map(Self)
+        let mut file = File::options().create(true).append(true).open(path)?;
+        let (events, queue) = mpsc::sync_channel(QUEUE);
+        thread::Builder::new().name("tap".into()).spawn(move || {
+            for record in queue.into_iter().filter_map(Event::into_record) {
+                _ = file.write_all(&encode(&record));
+            }
+        })?;
+        Ok(Self(events))
     }
 
     /// Call it when the volunteer is about to sign for `job`, which came at `came`.
-    pub fn record_hop(&self, job: &Job, came: Instant, computed: &Tensor) -> io::Result<()> {
-        let ticket = &job.ticket.ticket;
-        let Some(input) = ticket.input else { return Ok(()) };
+    pub fn record_hop(&self, job: &Job, came: Instant, computed: &Tensor) {
         let (waited, signed_us) = (came.elapsed(), now_us());
-        self.write(&Record::Hop(Box::new(Sight {
-            at_us: signed_us - waited.as_micros() as u64,
+        let (job, computed) = (Box::new(job.clone()), computed.clone());
+        let at_us = signed_us - waited.as_micros() as u64;
+        _ = self.0.send(Event::Hop { job, computed, at_us, signed_us });
+    }
+
+    /// Call it when the volunteer is asked to open a hop.
+    pub fn record_open(&self, open: &Open) {
+        let asked = Asked { at_us: now_us(), input: open.input, output: open.output };
+        _ = self.0.send(Event::Open(short(&open.request.0), asked));
+    }
+}
+
+impl Event {
+    fn into_record(self) -> Option<Record> {
+        let (job, computed, at_us, signed_us) = match self {
+            Self::Hop { job, computed, at_us, signed_us } => (job, computed, at_us, signed_us),
+            Self::Open(request, asked) => return Some(Record::Open(request, asked)),
+        };
+        let ticket = &job.ticket.ticket;
+        let input = ticket.input?;
+        Some(Record::Hop(Box::new(Sight {
+            at_us,
             signed_us,
             issued_ms: ticket.issued_ms,
             request: short(&ticket.request.0),
@@ -87,19 +127,9 @@ impl Tap {
             position: job.receipts.len().min(STAGES - 1) as u8,
             rows: ticket.rows,
             value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),
-            glimpse: Glimpse::of(&job.input, computed),
+            glimpse: Glimpse::of(&job.input, &computed),
             opened: None,
         })))
-    }
-
-    /// Call it when the volunteer is asked to open a hop.
-    pub fn record_open(&self, open: &Open) -> io::Result<()> {
-        let asked = Asked { at_us: now_us(), input: open.input, output: open.output };
-        self.write(&Record::Open(short(&open.request.0), asked))
-    }
-
-    fn write(&self, record: &Record) -> io::Result<()> {
-        (&self.0).write_all(&postcard::to_stdvec(record).map_err(io::Error::other)?)
     }
 }
 
