@@ -223,6 +223,14 @@ impl Endpoint {
         }
     }
 
+    /// Shuts down and waits until peers have been told, as a process should before it ends.
+    pub async fn close(&self) {
+        if let Some(carrier) = self.0.quic.get() {
+            carrier.close().await;
+        }
+        self.shut_down();
+    }
+
     async fn quic(&self, towards: &[SocketAddr]) -> io::Result<&Arc<quic::Carrier>> {
         let Config { identity, listen, relay, .. } = &self.0.config;
         let bind = async || {

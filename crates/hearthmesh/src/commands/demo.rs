@@ -49,7 +49,9 @@ pub async fn run(args: Args) -> Result<Outcome> {
 
 fn introduce(cluster: &Cluster) {
     let (scenario, pool) = (&cluster.site.scenario, &cluster.site.scenario.pool);
-    say(format!("Dashboard: {}/\n", cluster.site.pool.gateways[0].url));
+    say(format!("Dashboard: {}/", cluster.site.pool.gateways[0].url));
+    say(format!("A user's token, for docs/using.md: {}", cluster.client.unlimited_token()));
+    say(format!("An operator's token: {}\n", cluster.client.operator_token()));
     say(format!(
         "{} volunteers in 8 stages serve {} requests a second, watched by {} gateways, {} auditors \
          and {} verifiers.",

@@ -87,7 +87,10 @@ pub fn run(mut args: Args) -> Result<Outcome> {
             hops_dir: Some(home.hops_dir()),
             ..config
         };
-        serve(Volunteer::start(config).await.context("cannot listen")?, &home, &pool).await
+        let volunteer = Volunteer::start(config).await.context("cannot listen")?;
+        let outcome = serve(&volunteer, &home, &pool).await;
+        volunteer.close().await;
+        outcome
     })
 }
 
@@ -116,7 +119,7 @@ async fn listen(args: &Args, pool: &Pool) -> Result<Listen> {
     })
 }
 
-async fn serve(volunteer: Volunteer, home: &Home, pool: &Pool) -> Result<Outcome> {
+async fn serve(volunteer: &Volunteer, home: &Home, pool: &Pool) -> Result<Outcome> {
     let until_refused = async {
         if let Ok(welcome) = volunteer.joined().await {
             println!("Joined as {}. Ctrl-C leaves the pool.", welcome.name);

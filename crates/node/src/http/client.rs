@@ -2,7 +2,7 @@
 
 use std::{env, fs, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use ureq::{
     Agent, Body,
     http::{Method, Request},
@@ -23,6 +23,8 @@ pub fn put(url: &str, bearer: Option<&str>) -> Result<Body> {
 }
 
 fn call(method: Method, url: &str, bearer: Option<&str>) -> Result<Body> {
+    let has_scheme = ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
+    ensure!(has_scheme, "a gateway's address starts with https:// or http://");
     let timeout = Some(ANSWER_TIMEOUT);
     let config = Agent::config_builder().timeout_connect(timeout).timeout_recv_response(timeout);
     let roots = if url.starts_with("https:") { roots()? } else { RootCerts::WebPki };

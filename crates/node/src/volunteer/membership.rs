@@ -22,7 +22,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -121,6 +121,11 @@ pub fn keep_links(node: &Arc<Node>) -> JoinSet<()> {
 
 async fn keep_gateway(node: Arc<Node>, index: usize) {
     let membership = &node.membership;
+    if timeout(HELLO_TIMEOUT / 2, node.endpoint.reachable()).await.is_err() && index == 0 {
+        tracing::warn!(
+            "the pool's relay is down, or another key is using this invitation; still trying"
+        );
+    }
     node.endpoint.reachable().await;
     let mut retry = Retry::new();
     loop {

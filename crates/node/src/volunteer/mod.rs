@@ -171,6 +171,11 @@ impl Volunteer {
         self.node.store.flush().await;
         drained
     }
+
+    /// Stops at once, and tells its peers so.
+    pub async fn close(self) {
+        self.node.endpoint.close().await;
+    }
 }
 
 impl Drop for Volunteer {
