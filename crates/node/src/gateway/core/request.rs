@@ -293,6 +293,10 @@ impl Request<'_> {
         let (gateway, trip) = (self.gateway, &self.trips[at]);
         let Return { receipts, output, .. } = returned;
         let finite = output.is_finite();
+        if !finite && self.digest.is_none() {
+            // No audit will find who made it.
+            return Err(from.previous().unwrap_or(from));
+        }
         let ran = if self.digest.is_some() { receipts.len() } else { STAGES };
         // Only a tensor that is not finite may come back early, and from the stage that refused it.
         let in_turn =
