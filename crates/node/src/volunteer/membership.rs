@@ -102,8 +102,19 @@ impl Membership {
         self.leaving.store(true, Relaxed);
         let links = self.gateways.iter().filter_map(|gateway| gateway.lock().link.clone());
         let links: Vec<_> = links.filter(|link| !link.is_closed()).collect();
-        let calls = links.iter().map(|link| link.call(encode(&ToGateway::Leave), LEAVE_TIMEOUT));
-        join_all(calls).await.iter().all(Result::is_ok)
+        let farewells = links.iter().map(|link| timeout(LEAVE_TIMEOUT, take_leave(link)));
+        join_all(farewells).await.iter().all(|let_go| *let_go == Ok(true))
+    }
+}
+
+/// Asks to leave until the gateway can do without it. False if the gateway confirms nothing.
+async fn take_leave(link: &Link) -> bool {
+    let mut retry = Retry::new();
+    loop {
+        match link.call(encode(&ToGateway::Leave), LEAVE_TIMEOUT).await {
+            Ok(reply) if matches!(decode(&reply), Ok(Refusal::NotYet)) => retry.pause().await,
+            reply => return reply.is_ok(),
+        }
     }
 }
 

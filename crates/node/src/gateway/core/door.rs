@@ -119,6 +119,9 @@ impl Door {
     }
 
     fn see_off(&self, link: &Link, reply: Reply) {
+        if self.gateway.decide(|state, now_ms| state.asks_to_stay(link, now_ms)) {
+            return reply.send(encode(&Refusal::NotYet));
+        }
         let leaver = self.gateway.decide(|state, now_ms| {
             let id = state.begin_leaving(link)?;
             state.dispatcher.report(now_ms, Report::Leave(id));

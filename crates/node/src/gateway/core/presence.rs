@@ -21,6 +21,8 @@ use super::{Gateway, State};
 /// A volunteer that leaves a ping unanswered for this long has to dial again.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 const DISMISS_AFTER: Duration = Duration::from_secs(2);
+/// Time for a newcomer to be enrolled, or for the loss of a majority to be noticed.
+const STAY_MS: u64 = 2_000;
 /// One that is unreachable at two looks this far apart gives up its seat, until it is back.
 const ABSENCE_LOOK_EVERY: Duration = Duration::from_secs(45);
 
@@ -37,6 +39,7 @@ pub(super) struct Presence {
     enrolment: Enrolment,
     pinged: bool,
     silent: bool,
+    asked_to_leave_ms: Option<u64>,
     leaving: bool,
 }
 
@@ -78,6 +81,7 @@ impl State {
             enrolment,
             pinged: false,
             silent: false,
+            asked_to_leave_ms: None,
             leaving: false,
         };
         // If the older link is another process with this key, it has to know to dial again: it
@@ -95,6 +99,18 @@ impl State {
             self.presences.present.remove(&link.peer());
             self.review(link.peer());
         }
+    }
+
+    /// The last of a stage is asked to stay for a moment, and for as long as there is no majority to
+    /// enrol a newcomer.
+    pub(super) fn asks_to_stay(&mut self, link: &Link, now_ms: u64) -> bool {
+        let (workers, has_lease) = (self.dispatcher.reachable(), self.dispatcher.has_lease(now_ms));
+        self.presence_on(link).is_some_and(|presence| {
+            let asked_ms = *presence.asked_to_leave_ms.get_or_insert(now_ms);
+            let is_last =
+                !presence.leaving && workers[presence.enrolment.terms.stage.position()] == 1;
+            is_last && (!has_lease || now_ms < asked_ms + STAY_MS)
+        })
     }
 
     pub(super) fn begin_leaving(&mut self, link: &Link) -> Option<VolunteerId> {
