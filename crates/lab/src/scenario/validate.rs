@@ -103,7 +103,8 @@ fn pool(pool: &PoolPlan) -> Checked {
     count(pool.verifiers, 63, "pool.verifiers")?;
     count(pool.gateways, 128, "pool.gateways")?;
     count(pool.auditors, 128, "pool.auditors")?;
-    count(pool.width, 16_384, "pool.width")?;
+    // In narrower rows a single rounding can decide a whole error, and the noise bound fails.
+    require((8..=16_384).contains(&pool.width), "pool.width", "must be from 8 to 16384")?;
     shares(&pool.classes, "pool.classes")?;
     let [least, most] = pool.link_delay_ms;
     not_negative(least, "pool.link_delay_ms")?;
