@@ -31,8 +31,9 @@ use crate::{
 /// The rows that may be really computed at each stage over all runs, at a width of 256: about a
 /// minute of one core.
 const REAL_ROWS_MAX: f64 = 60_000.0;
-/// An altered row costs as much as this many audited ones.
+/// An altered row costs as much as this many audited ones, and one that a framer searched for more.
 const ALTERED_ROW_COST: f64 = 3.0;
+const FRAMED_ROW_COST: f64 = 15.0;
 /// Under a ramp, pooled scores follow the strength in so many steps.
 const RAMP_STEPS: f32 = 8.0;
 
@@ -89,9 +90,12 @@ pub struct Bench<'a> {
 impl Scores {
     /// Real arithmetic, if so many `runs` of `scenario` can afford it.
     pub fn affordable(scenario: &Scenario, runs: usize) -> Self {
-        let altered: f64 = scenario.cheaters.iter().map(|cheater| cheater.share).sum();
-        let altered = altered / f64::from(scenario.pool.per_stage());
-        let share = hearthmesh_judge::coverage() + ALTERED_ROW_COST * altered;
+        let altering = scenario.cheaters.iter().map(|cheater| match cheater.attack {
+            Attack::FrameNext => FRAMED_ROW_COST * cheater.share,
+            _ => ALTERED_ROW_COST * cheater.share,
+        });
+        let altering = altering.sum::<f64>() / f64::from(scenario.pool.per_stage());
+        let share = hearthmesh_judge::coverage() + altering;
         let row_cost = share * runs as f64 * (scenario.pool.width as f64 / 256.0).powi(2).max(0.05);
         let mut cost = 0.0;
         let too_much = Arrivals::new(scenario).any(|arrival| {
