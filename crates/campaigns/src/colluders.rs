@@ -125,7 +125,7 @@ fn fates(
 }
 
 pub fn run(args: &Args) -> anyhow::Result<bool> {
-    let (stock, mut reached) = (pools::stock(0), true);
+    let (stock, mut reached) = (pools::stock(), true);
     table(
         "pair | scores | pairs | both flagged within 2,000 | median | 99% | most | separated instead \
          | neither | corrupt answers: mean | most | honest flagged",

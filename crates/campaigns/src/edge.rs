@@ -118,7 +118,7 @@ pub fn outcomes(settings: &[Setting], stock: &Stock) -> Vec<Outcome> {
 pub fn run(args: &Args) -> anyhow::Result<bool> {
     let mut settings = Setting::for_cheaters(args.cheaters);
     settings.extend(vec![Setting::Veteran; args.veteran_pools]);
-    let outcomes = outcomes(&settings, &pools::stock(0));
+    let outcomes = outcomes(&settings, &pools::stock());
     let all: Vec<_> = outcomes.iter().flat_map(|outcome| &outcome.fates).collect();
 
     table(
@@ -136,6 +136,10 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     lines(&all, |fate| format!("attack {:?}", fate.plan.attack));
     lines(&all, |fate| format!("class {}", fate.plan.class.expect("it is set")));
     lines(&all, |fate| format!("stage {}", fate.plan.volunteer.stage));
+    let waits = all.iter().map(|fate| fate.wait()).collect::<Spread>();
+    waits.histogram("requests to the verdict", &[10, 25, 50, 100, 150, 250, 500, 1_000, DEADLINE]);
+    let corrupt = all.iter().map(|fate| fate.report.corrupt_answers).collect::<Spread>();
+    corrupt.histogram("corrupt answers", &[0, 1, 2, 5, 10, 20, 40, 60, 80, 100]);
     let honest_flagged: usize = outcomes.iter().map(|outcome| outcome.honest_flagged).sum();
     println!("\nHonest volunteers flagged: {honest_flagged}.");
 
@@ -153,10 +157,9 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
         }
         .write(path)?;
     }
-    let median = all.iter().map(|fate| fate.wait()).collect::<Spread>().quantile(0.5);
     Ok(honest_flagged == 0
         && all.iter().all(|it| !it.missed)
-        && median.is_some_and(|it| it <= MEDIAN_MAX))
+        && waits.quantile(0.5).is_some_and(|it| it <= MEDIAN_MAX))
 }
 
 fn groups<'a>(

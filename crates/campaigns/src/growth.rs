@@ -37,7 +37,7 @@ pub fn scenario((pipelines, gateways): (u32, usize), duration_s: f64) -> Scenari
 }
 
 pub fn run(args: &Args) -> bool {
-    let stock = pools::stock(0);
+    let stock = pools::stock();
     let runs = pools::each("pools", SIZES.len(), |size| {
         let settings = Settings { measures_ledger: true, ..Settings::new(0, Scores::Pooled) };
         simulate::run(&scenario(SIZES[size], args.duration_s), &stock, settings)

@@ -17,6 +17,25 @@ const FRAMERS: u32 = 42;
 const QUIRKS: u32 = 400;
 const RESTART_EVERY_S: f64 = 1_800.0;
 
+/// What is counted in each pool.
+const COUNTS: [(&str, Count); 13] = [
+    ("requests", |run| run.report.requests.sent),
+    ("not answered", |run| run.report.requests.sent - run.report.requests.answered),
+    ("hops recomputed", |run| run.report.hops.recomputed_by_trusted),
+    ("volunteers enrolled", |run| run.report.figures["volunteers_enrolled"] as u64),
+    ("judges restored", |run| run.report.figures["verifier_replays"] as u64),
+    ("hits", |run| run.judge.hits),
+    ("departures from a baseline", |run| run.judge.departures),
+    ("direction cases", |run| run.judge.cases),
+    ("acquittals", |run| run.judge.acquittals),
+    ("separations", |run| run.judge.separations),
+    ("escorts' hops", |run| run.report.figures["escort_hops"] as u64),
+    ("framers flagged", |run| run.judge.flagged - run.report.honest_flagged.len() as u64),
+    ("honest flagged", |run| run.report.honest_flagged.len() as u64),
+];
+
+type Count = fn(&Run) -> u64;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// How many pools to run
@@ -25,7 +44,7 @@ pub struct Args {
     /// How long each runs
     #[arg(long, default_value_t = 2.5)]
     days: f64,
-    /// The first pool's seed; the others count up from it
+    /// The first pool's seed; the others count up from it, so a campaign can be run in parts
     #[arg(long, default_value_t = 0)]
     seed: u64,
 }
@@ -75,39 +94,24 @@ fn scenario(seed: u64, days: f64) -> Scenario {
 }
 
 pub fn run(args: &Args) -> bool {
-    let stock = pools::stock(args.seed);
+    let stock = pools::stock();
+    let titles = COUNTS.map(|(title, _)| title).join(" | ");
+    table(&format!("seed | days | {titles} | least share of its due work"));
+    let line = |label: &str, runs: &[Run]| {
+        let sums = COUNTS.map(|(_, count)| runs.iter().map(count).sum::<u64>().to_string());
+        let shares = runs.iter().filter_map(|run| run.report.figures.get("least_share_of_due"));
+        let least_share = format!("{:.2}", shares.fold(1.0, |a, b| b.min(a)));
+        row(&[&label, &(runs.len() as f64 * args.days), &sums.join(" | "), &least_share]);
+    };
     let runs = pools::each("pools", args.pools, |number| {
         let seed = args.seed + number as u64;
         let settings = Settings::new(seed, Scores::Pooled);
         let run = simulate::run(&scenario(seed, args.days), &stock, settings);
         // A pool takes many minutes, so a campaign that is cut short still has something to show.
-        let Run { report, judge, .. } = &run;
-        eprintln!("seed {seed}: {:?}, {judge:?}, {:?}", report.requests, report.violations);
+        line(&seed.to_string(), std::slice::from_ref(&run));
+        run.report.violations.iter().for_each(|it| eprintln!("seed {seed}: {it}"));
         run
     });
-    let total = |what: &str, count: &dyn Fn(&Run) -> u64| {
-        row(&[&what, &runs.iter().map(count).sum::<u64>()])
-    };
-    let figure = |name: &'static str| move |run: &Run| run.report.figures[name] as u64;
-    table("over all pools | count");
-    row(&[&"days", &(args.pools as f64 * args.days)]);
-    total("requests", &|run| run.report.requests.sent);
-    total("requests not answered", &|run| run.report.requests.sent - run.report.requests.answered);
-    total("hops recomputed", &|run| run.report.hops.recomputed_by_trusted);
-    total("volunteers enrolled", &figure("volunteers_enrolled"));
-    total("judges restored and replayed", &figure("verifier_replays"));
-    total("hits", &|run| run.judge.hits);
-    total("departures from a baseline", &|run| run.judge.departures);
-    total("direction cases", &|run| run.judge.cases);
-    total("acquittals", &|run| run.judge.acquittals);
-    total("separations", &|run| run.judge.separations);
-    total("escorts' hops", &figure("escort_hops"));
-    total("framers flagged", &|run| run.judge.flagged - run.report.honest_flagged.len() as u64);
-    total("honest volunteers flagged", &|run| run.report.honest_flagged.len() as u64);
-    let shares = runs.iter().filter_map(|run| run.report.figures.get("least_share_of_due"));
-    row(&[&"least share of its due work", &format!("{:.2}", shares.fold(1.0, |a, b| b.min(a)))]);
-    for run in &runs {
-        run.report.violations.iter().for_each(|it| println!("seed {}: {it}", run.secret_seed));
-    }
+    line("all", &runs);
     runs.iter().all(|run| run.report.passed())
 }

@@ -32,7 +32,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> bool {
-    let (stock, mut holds) = (pools::stock(0), true);
+    let (stock, mut holds) = (pools::stock(), true);
     let mut line =
         |false_blame: f64, null: String, is_blamed: &(dyn Fn(f64, u64) -> bool + Sync)| {
             let blamed = EXCESSES.map(|excess| {

@@ -31,8 +31,8 @@ const EVASIONS: [Evasion; 7] = {
 };
 
 /// The model that all campaigns run on.
-pub fn stock(seed: u64) -> Stock {
-    Stock::new(seed, Scenario::default().pool.width)
+pub fn stock() -> Stock {
+    Stock::new(0, Scenario::default().pool.width)
 }
 
 /// Volunteers on home links, each as busy as the cooperative's, and inputs of every kind.

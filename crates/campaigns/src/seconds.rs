@@ -63,7 +63,7 @@ fn scenario(seed: u64, allowed: Option<f64>, bad: f64) -> Scenario {
 }
 
 pub fn run(args: &Args) -> bool {
-    let (stock, mut reached) = (pools::stock(0), true);
+    let (stock, mut reached) = (pools::stock(), true);
     let costs = pools::each("full pools", SHARES.len(), |line| {
         let mut scenario = growth::scenario(FULL_SIZE, COSTED_S);
         scenario.pool.bad_seconds = SHARES[line].0;

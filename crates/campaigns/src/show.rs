@@ -36,6 +36,16 @@ impl Spread {
         self.0.len() - self.0.partition_point(|count| *count <= limit)
     }
 
+    /// A table of how many counts lie between each of `limits` and the one before it.
+    pub fn histogram(&self, what: &str, limits: &[u64]) {
+        let titles: String = limits.iter().map(|limit| format!(" | up to {limit}")).collect();
+        table(&format!("{what}{titles} | more"));
+        let above = limits.iter().map(|limit| self.above(*limit));
+        let above: Vec<_> = [self.count()].into_iter().chain(above).chain([0]).collect();
+        let between: Vec<_> = above.windows(2).map(|it| (it[0] - it[1]).to_string()).collect();
+        row(&[&"how many", &between.join(" | ")]);
+    }
+
     pub fn mean(&self) -> f64 {
         self.0.iter().map(|count| *count as f64).sum::<f64>() / self.0.len() as f64
     }

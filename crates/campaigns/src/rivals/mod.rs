@@ -73,7 +73,7 @@ struct Arena {
 
 impl Arena {
     fn new() -> Self {
-        let stock = pools::stock(0);
+        let stock = pools::stock();
         let threshold = |class| {
             let names = (0..3 * STAGES).map(|number| name(number, number as u32));
             let mut drifts: Vec<_> =
