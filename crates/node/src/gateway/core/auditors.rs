@@ -31,6 +31,7 @@ pub(super) struct Auditors(Vec<Auditor>);
 
 struct Auditor {
     callee: Callee,
+    /// Has one receiver for each audit that it has under way for this gateway.
     ready: watch::Sender<bool>,
     rests_until_ms: AtomicU64,
 }
@@ -45,10 +46,15 @@ impl Auditors {
         self.0.iter().filter(|auditor| *auditor.ready.borrow()).count()
     }
 
-    /// The first that is ready, going round from `start`.
-    fn pick(&self, start: usize) -> Option<usize> {
-        let mut round = (0..self.0.len()).map(|step| (start + step) % self.0.len());
-        round.find(|index| *self.0[*index].ready.borrow())
+    /// Those that are ready, going round from `start`.
+    fn round(&self, start: usize) -> impl Iterator<Item = usize> {
+        let round = (0..self.0.len()).map(move |step| (start + step) % self.0.len());
+        round.filter(|index| *self.0[*index].ready.borrow())
+    }
+
+    /// With equal shares, the slowest machine would set the pace of the whole pool.
+    fn least_busy(&self, start: usize) -> Option<usize> {
+        self.round(start).min_by_key(|index| self.0[*index].ready.receiver_count())
     }
 }
 
@@ -64,7 +70,9 @@ impl Gateway {
         loop {
             // Gateways that see the same auditors ask the same one for each escort.
             let mut escorts = self.state.lock().dispatcher.escorts();
-            escorts.retain(|order| self.auditors.pick(order.suspect.0 as usize) == Some(index));
+            escorts.retain(|order| {
+                self.auditors.round(order.suspect.0 as usize).next() == Some(index)
+            });
             let (auditor, ping) = (&self.auditors.0[index], encode(&ToAuditor::Ping(escorts)));
             let pong = auditor.callee.call(ping, PING_TIMEOUT).await;
             let rested = self.now_ms() >= auditor.rests_until_ms.load(Relaxed);
@@ -118,7 +126,7 @@ impl Gateway {
     async fn findings(&self, start: usize, job: AuditJob) -> AuditReply {
         let job = encode(&ToAuditor::Audit(job.into()));
         for _ in 0..2 * self.auditors.0.len() {
-            let index = self.auditors.pick(start)?;
+            let index = self.auditors.least_busy(start)?;
             let auditor = &self.auditors.0[index];
             let mut ready = auditor.ready.subscribe();
             let reply = tokio::select! {
