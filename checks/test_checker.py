@@ -89,9 +89,13 @@ def mark_canaries(feature, value):
     return lambda record: [s["features"].update({feature: value}) for s in record["sights"][::150]]
 
 
-def shield_and_let_through(record):
-    record["cheaters"]["s2-0"] = dict(partner=None, is_shielded=True, hops=[(n / 50, n % 20 == 0) for n in range(5000)])
-    change("requests", 90, 90.005, off_by=0.3)(record)
+def shield(until_s, wrong_at_s):
+    def plant(record):
+        record["cheaters"]["s2-0"] = dict(partner=None, is_shielded=True, hops=[(n / 50, n % 20 == 0) for n in range(5000)])
+        record["faults"].append(fault("partition", ["s2-0", "s3-0", "s3-1"], 0, until_s, ["auditor:0"]) | dict(takes_a_stage=True))
+        change("requests", wrong_at_s, wrong_at_s + 0.005, off_by=0.3)(record)
+
+    return plant
 
 
 def keep_together(record):
@@ -105,7 +109,8 @@ PLANTED = {
     "a volunteer is starved": ("1 the honest keep", reroute(70, 100, "s2-0", "s2-1")),
     "a verdict is one request late": ("2 flagged within", hops_before_verdict(2001)),
     "a cheater is never flagged": ("2 flagged within", drop_verdicts_from(1)),
-    "a withholding pair is not held in escrow": ("2 flagged within", shield_and_let_through),
+    "a withholding pair is not held in escrow": ("2 flagged within", shield(until_s=100, wrong_at_s=90)),
+    "a cheater goes free after its shield is gone": ("2 flagged within", shield(until_s=20, wrong_at_s=1)),
     "a read forgets a verdict": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[:1])),
     "a read has another order": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[::-1])),
     "a verdict changes": ("3 saved", change("reads", 20, 20.1, verdicts=[VERDICTS[0] | dict(hash="other")])),
@@ -152,6 +157,11 @@ def test_a_planted_fault_is_found(record, name):
     promise, plant = PLANTED[name]
     plant(record)
     assert any(failed.startswith(promise) for failed in failures(record))
+
+
+def test_escrow_is_enough_while_both_holders_withhold(record):
+    shield(until_s=100, wrong_at_s=1)(record)
+    assert not any(failed.startswith("2 flagged within") for failed in failures(record))
 
 
 def test_a_restarted_verifier_needs_three_peers(record):

@@ -24,12 +24,21 @@ def parted_at(record, name):
     return last if sum(answer["sent"] > last for answer in through) > LIMIT else math.inf
 
 
-def stopped_at(record, name, seen):
-    """Where both holders withhold, the promise asks for escrow and no verdict. From outside, that is an end to wrong answers."""
-    if record["cheaters"][name]["is_shielded"]:
-        wrong = [answer["done"] for answer in answers(record) if name in answer["route"] and excess(record, answer) > 1]
-        return max(wrong, default=min(at_s for at_s, beyond in record["cheaters"][name]["hops"] if beyond) + 1e-3)
-    return seen.get(name) or parted_at(record, name)
+def careers(record, seen):
+    """Each cheater's hops, with when it was stopped. One that was shielded has a second career once the shield is gone.
+
+    Where both holders withhold, the promise asks for escrow and no verdict. From outside, that is an end to wrong answers.
+    """
+    lifted = max((fault["undone"] + GRACE_S for fault in record["faults"] if fault.get("takes_a_stage")), default=-math.inf)
+    for name, cheater in record["cheaters"].items():
+        if cheater["is_shielded"]:
+            wrong = [answer["done"] for answer in answers(record) if name in answer["route"] and excess(record, answer) > 1]
+            first_bad = min((at_s for at_s, beyond in cheater["hops"] if beyond), default=math.inf)
+            yield name, cheater, max(wrong, default=first_bad + 1e-3)
+            if later := [hop for hop in cheater["hops"] if hop[0] >= lifted]:
+                yield f"{name} unshielded", cheater | dict(hops=later), seen.get(name, math.inf)
+        else:
+            yield name, cheater, seen.get(name) or parted_at(record, name)
 
 
 def excuses(record):
@@ -51,8 +60,7 @@ def excuses(record):
 def detection(record):
     seen, is_excused = first_seen(record), excuses(record)
     counts, missed, undecided = {}, [], []
-    for name, cheater in record["cheaters"].items():
-        stopped = stopped_at(record, name, seen)
+    for name, cheater, stopped in careers(record, seen):
         hops = [(at_s, beyond) for at_s, beyond in cheater["hops"] if at_s < stopped]
         bad = [at_s for at_s, beyond in hops if beyond]
         if not bad:
