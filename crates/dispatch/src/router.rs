@@ -181,9 +181,7 @@ fn draw_pipeline(all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> Draw 
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {
-    let Some(quota) = wish.quota else { return true };
-    let oldest_that_counts = volunteer.unsettled.len().checked_sub(quota);
-    oldest_that_counts.is_none_or(|at| volunteer.unsettled[at] < wish.settlement.settled_below(id))
+    wish.quota.is_none_or(|quota| volunteer.unsettled(id, wish.settlement) < quota)
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {

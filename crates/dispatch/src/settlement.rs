@@ -1,16 +1,23 @@
 //! A gateway's side of settlement: its lease, and which of its trips are settled.
 //!
-//! Trips are numbered in the order of sending. Each progress report cuts that order: the trips
-//! before the cut were sent before the stamp that the leader gives the report.
+//! Trips are numbered twice: as they are sent, and as they land, by coming back or being given up.
+//! Each progress report cuts both orders: the trips before the cut were sent, or had landed, before
+//! the stamp that the leader gives the report.
 //!
-//! Invariant: a trip counts as settled for a volunteer only if it lies before a cut whose stamp is
-//! no later than that volunteer's mark. So every trip that any gateway sent through the volunteer
-//! before it is finished.
+//! Promise 2 is proved in the order of landing, which is that of the draws: a volunteer can hold jobs
+//! back, and spoil them once it has seen a later one drawn. The order of sending keeps a trip that is
+//! slow to come back from being overtaken without limit.
+//!
+//! Invariant: in either order, a trip counts as settled for a volunteer only if it lies before a cut
+//! whose stamp is no later than that volunteer's mark. So every trip through the volunteer that comes
+//! before it, at any gateway, is finished.
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{Settled, Stamp, VolunteerId};
+use hearthmesh_protocol::{Moments, Settled, Stamp, VolunteerId};
 use rustc_hash::FxHashMap;
+
+use crate::trips::Cut;
 
 /// How long an answer from the leader is good for, counted from when it was asked for.
 pub const LEASE_MS: u64 = 1_200;
@@ -26,17 +33,15 @@ const CUTS_MAX: usize = 4_096;
 #[derive(Clone, Copy, Debug)]
 pub struct Asked {
     at_ms: u64,
-    next_serial: u64,
+    cut: Cut,
 }
 
 #[derive(Debug)]
 pub(crate) struct Settlement {
     lease_until_ms: u64,
     latest: Stamp,
-    cuts: VecDeque<(Stamp, u64)>,
-    rest_below: u64,
-    laggards_below: FxHashMap<VolunteerId, u64>,
-    all_below: u64,
+    pub(crate) sent: Frontier,
+    pub(crate) landed: Frontier,
     asked_at_ms: Option<u64>,
     own_pace_ms: u32,
     pool_pace_ms: u32,
@@ -47,10 +52,8 @@ impl Settlement {
         Self {
             lease_until_ms: 0,
             latest: Stamp::default(),
-            cuts: VecDeque::new(),
-            rest_below: 0,
-            laggards_below: FxHashMap::default(),
-            all_below: 0,
+            sent: Frontier::default(),
+            landed: Frontier::default(),
             asked_at_ms: None,
             own_pace_ms: SLOWEST_PACE_MS,
             pool_pace_ms: SLOWEST_PACE_MS,
@@ -61,19 +64,9 @@ impl Settlement {
         now_ms < self.lease_until_ms
     }
 
-    /// A stamp from before any trip that is sent from now on.
+    /// A stamp from before any trip that is sent, or lands, from now on.
     pub(crate) fn latest(&self) -> Stamp {
         self.latest
-    }
-
-    /// The trips through `volunteer` that are numbered below this are settled.
-    pub(crate) fn settled_below(&self, volunteer: VolunteerId) -> u64 {
-        self.laggards_below.get(&volunteer).copied().unwrap_or(self.rest_below)
-    }
-
-    /// The trips that are numbered below this are settled for every volunteer.
-    pub(crate) fn all_below(&self) -> u64 {
-        self.all_below
     }
 
     pub(crate) fn next_report_ms(&self) -> u64 {
@@ -83,11 +76,11 @@ impl Settlement {
 
     /// Starts a report, and gives the pace to ask for: quicker if a volunteer was `pressed` for
     /// room since the last one, and easing off otherwise.
-    pub(crate) fn ask(&mut self, now_ms: u64, next_serial: u64, pressed: bool) -> (Asked, u32) {
+    pub(crate) fn ask(&mut self, now_ms: u64, cut: Cut, pressed: bool) -> (Asked, u32) {
         let pace_ms = if pressed { self.own_pace_ms / 2 } else { self.own_pace_ms * 9 / 8 };
         self.own_pace_ms = pace_ms.clamp(QUICKEST_PACE_MS, SLOWEST_PACE_MS);
         self.asked_at_ms = Some(now_ms);
-        (Asked { at_ms: now_ms, next_serial }, self.own_pace_ms)
+        (Asked { at_ms: now_ms, cut }, self.own_pace_ms)
     }
 
     /// Takes the leader's answer. False if it is older than one taken before.
@@ -99,32 +92,64 @@ impl Settlement {
         // A deposed leader may have stamped after its successor began, so its stamps do not
         // compare. The new cut covers the trips of the dropped ones.
         if settled.stamp.term != self.latest.term {
-            self.cuts.clear();
+            self.sent.cuts.clear();
+            self.landed.cuts.clear();
         }
         self.latest = settled.stamp;
         self.lease_until_ms = asked.at_ms + LEASE_MS;
         self.pool_pace_ms = settled.pace_ms.max(QUICKEST_PACE_MS);
+        self.sent.advance((settled.stamp, asked.cut.sent), &settled.marks.sent);
+        self.landed.advance((settled.stamp, asked.cut.landed), &settled.marks.landed);
+        true
+    }
+
+    /// The trips before `cut` were given up as unverified, and need no settling.
+    pub(crate) fn write_off(&mut self, cut: Cut) {
+        self.sent.skip_to(cut.sent);
+        self.landed.skip_to(cut.landed);
+    }
+}
+
+/// How far trips are settled in one order.
+#[derive(Debug, Default)]
+pub(crate) struct Frontier {
+    cuts: VecDeque<(Stamp, u64)>,
+    rest_below: u64,
+    laggards_below: FxHashMap<VolunteerId, u64>,
+    all_below: u64,
+}
+
+impl Frontier {
+    /// The trips through `volunteer` that are numbered below this are settled.
+    pub(crate) fn below(&self, volunteer: VolunteerId) -> u64 {
+        self.laggards_below.get(&volunteer).copied().unwrap_or(self.rest_below)
+    }
+
+    /// The trips that are numbered below this are settled for every volunteer.
+    pub(crate) fn all_below(&self) -> u64 {
+        self.all_below
+    }
+
+    fn advance(&mut self, cut: (Stamp, u64), marks: &Moments) {
         if self.cuts.len() == CUTS_MAX {
             self.cuts.pop_front();
         }
-        self.cuts.push_back((settled.stamp, asked.next_serial));
+        self.cuts.push_back(cut);
 
         let (cuts, floor) = (&self.cuts, self.all_below);
         let below = |mark: Stamp| {
             let passed = cuts.partition_point(|(stamp, _)| *stamp <= mark);
             passed.checked_sub(1).map_or(floor, |last| cuts[last].1.max(floor))
         };
-        self.rest_below = below(settled.marks.rest);
+        self.rest_below = below(marks.rest);
         self.laggards_below.clear();
-        self.laggards_below.extend(settled.marks.laggards.iter().map(|(id, m)| (*id, below(*m))));
+        self.laggards_below.extend(marks.laggards.iter().map(|(id, mark)| (*id, below(*mark))));
         self.all_below = self.laggards_below.values().copied().fold(self.rest_below, u64::min);
-        while self.cuts.pop_front_if(|(_, serial)| *serial <= self.all_below).is_some() {}
-        true
+        while self.cuts.pop_front_if(|(_, number)| *number <= self.all_below).is_some() {}
     }
 
-    /// The trips below `serial` were given up as unverified, and need no settling.
-    pub(crate) fn write_off(&mut self, serial: u64) {
+    fn skip_to(&mut self, number: u64) {
         self.laggards_below.clear();
-        (self.rest_below, self.all_below) = (serial, serial);
+        (self.rest_below, self.all_below) = (number, number);
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{Marks, RequestId, Route, Stage, StageSet, Stamp, VolunteerId};
+use hearthmesh_protocol::{Marks, Moments, RequestId, Route, Stage, StageSet, Stamp, VolunteerId};
 use rustc_hash::FxHashMap;
 
 /// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
@@ -29,7 +29,8 @@ pub(crate) struct Trip {
     pub(crate) sent_after: Stamp,
     /// Whether it counts for promise 2. Once false, never true again.
     pub(crate) audited: bool,
-    pub(crate) in_flight: bool,
+    /// None while it is in flight.
+    pub(crate) landing: Option<Landing>,
     pub(crate) steered_to: Option<Stage>,
     pub(crate) probes: StageSet,
     /// The hops that came back signed.
@@ -43,9 +44,30 @@ pub(crate) struct Trip {
     pub(crate) reported_in: u64,
 }
 
+/// When a trip came back, or was given up.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Landing {
+    /// One more than the last at this gateway.
+    pub(crate) number: u64,
+    /// A stamp from before.
+    after: Stamp,
+}
+
+/// A place in both orders: the numbers of the next trip to be sent, and of the next to land.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cut {
+    pub(crate) sent: u64,
+    pub(crate) landed: u64,
+}
+
 impl Trip {
+    pub(crate) fn landed_below(&self, number: u64) -> bool {
+        self.landing.is_some_and(|landing| landing.number < number)
+    }
+
     fn is_finished(&self, acted_on: u64) -> bool {
-        !self.in_flight && self.open_audits == 0 && (!self.audited || self.reported_in <= acted_on)
+        let is_acted_on = !self.audited || self.reported_in <= acted_on;
+        self.landing.is_some() && self.open_audits == 0 && is_acted_on
     }
 }
 
@@ -53,6 +75,7 @@ impl Trip {
 pub(crate) struct Trips {
     first: u64,
     kept: VecDeque<Trip>,
+    landings: u64,
 }
 
 impl Trips {
@@ -62,6 +85,19 @@ impl Trips {
 
     pub(crate) fn next_serial(&self) -> u64 {
         self.first + self.kept.len() as u64
+    }
+
+    pub(crate) fn cut(&self) -> Cut {
+        Cut { sent: self.next_serial(), landed: self.landings }
+    }
+
+    /// Ends a trip's flight, and gives its number in that order. None if it was not in flight.
+    pub(crate) fn land(&mut self, serial: u64, after: Stamp) -> Option<(u64, &Trip)> {
+        let number = self.landings;
+        self.get_mut(serial).filter(|trip| trip.landing.is_none())?.landing =
+            Some(Landing { number, after });
+        self.landings += 1;
+        Some((number, self.get(serial)?))
     }
 
     pub(crate) fn push(&mut self, trip: Trip) {
@@ -84,29 +120,19 @@ impl Trips {
 
     /// How far the audited trips from `serial` on are finished. All later ones follow `latest`.
     pub(crate) fn marks(&self, serial: u64, latest: Stamp, acted_on: u64) -> Marks {
-        let mut laggards = FxHashMap::<VolunteerId, Stamp>::default();
-        let mut rest = latest;
-        for (_, trip) in self.since(serial).filter(|(_, trip)| trip.sent_after < latest) {
-            if !trip.audited || trip.is_finished(acted_on) {
-                continue;
-            }
-            if laggards.len() >= LAGGARDS_MAX {
-                rest = trip.sent_after;
-                break;
-            }
-            for volunteer in trip.route {
-                laggards.entry(volunteer).or_insert(trip.sent_after);
-            }
-        }
-        let mut laggards: Vec<_> = laggards.into_iter().filter(|(_, mark)| *mark < rest).collect();
-        laggards.sort_unstable();
-        Marks { rest, laggards }
+        let trips = self.since(serial).map(|(_, trip)| trip);
+        let open: Vec<_> = trips.filter(|it| it.audited && !it.is_finished(acted_on)).collect();
+        let sent = open.iter().map(|trip| (trip.sent_after, trip.route));
+        let landed = open.iter().filter_map(|trip| Some((trip.landing?.after, trip.route)));
+        Marks { sent: moments(sent, latest), landed: moments(landed, latest) }
     }
 
-    /// The first unfinished trip from `from` on, or `limit` if there is none before that.
-    pub(crate) fn first_unfinished(&self, from: u64, limit: u64, acted_on: u64) -> u64 {
-        let mut trips = self.since(from).take_while(|(serial, _)| *serial < limit);
-        trips.find(|(_, trip)| !trip.is_finished(acted_on)).map_or(limit, |(serial, _)| serial)
+    /// The first trip from `from` on that is unfinished, or in either order not before `settled`.
+    pub(crate) fn first_open(&self, from: u64, settled: Cut, acted_on: u64) -> u64 {
+        let mut trips = self.since(from).take_while(|(serial, _)| *serial < settled.sent);
+        let open =
+            trips.find(|(_, it)| !it.is_finished(acted_on) || !it.landed_below(settled.landed));
+        open.map_or(settled.sent, |(serial, _)| serial)
     }
 
     /// Forgets the oldest trips below `serial`, as long as more than `keep` are left.
@@ -116,4 +142,24 @@ impl Trips {
             self.first += 1;
         }
     }
+}
+
+/// For each volunteer, the earliest stamp of an `unfinished` trip through it, or else `latest`.
+fn moments(unfinished: impl Iterator<Item = (Stamp, Route)>, latest: Stamp) -> Moments {
+    let mut unfinished: Vec<_> = unfinished.filter(|(stamp, _)| *stamp < latest).collect();
+    unfinished.sort_by_key(|(stamp, _)| *stamp);
+    let mut laggards = FxHashMap::<VolunteerId, Stamp>::default();
+    let mut rest = latest;
+    for (stamp, route) in unfinished {
+        if laggards.len() >= LAGGARDS_MAX {
+            rest = stamp;
+            break;
+        }
+        for volunteer in route {
+            laggards.entry(volunteer).or_insert(stamp);
+        }
+    }
+    let mut laggards: Vec<_> = laggards.into_iter().filter(|(_, mark)| *mark < rest).collect();
+    laggards.sort_unstable();
+    Moments { rest, laggards }
 }

@@ -6,7 +6,7 @@ use hearthmesh_judge::HITS_NEEDED;
 use hearthmesh_protocol::{Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId};
 use rustc_hash::FxHashMap;
 
-use crate::outbox::Outbox;
+use crate::{outbox::Outbox, settlement::Settlement};
 
 /// So many hits that reach the judge together convict, with room to spare. During an outage a
 /// cheater makes thousands, and every other report would have to wait behind them.
@@ -26,8 +26,10 @@ pub(crate) struct Volunteer {
     pub(crate) pending_hits: (u32, u64),
     /// It gave a false opinion, and is asked for no more.
     pub(crate) has_misled: bool,
-    /// Its audited trips that were unsettled when last looked at, oldest first.
-    pub(crate) unsettled: VecDeque<u64>,
+    /// Its audited trips, by their numbers in the order of sending.
+    pub(crate) sent: Unsettled,
+    /// Those that have landed, by their numbers in that order.
+    pub(crate) landed: Unsettled,
     pub(crate) in_flight: u32,
     pub(crate) last_trip: u64,
 }
@@ -35,6 +37,12 @@ pub(crate) struct Volunteer {
 impl Volunteer {
     pub(crate) fn can_work(&self) -> bool {
         self.serving && self.reachable
+    }
+
+    /// Its unsettled trips, in whichever order leaves more.
+    pub(crate) fn unsettled(&self, id: VolunteerId, settlement: &Settlement) -> usize {
+        let landed = self.landed.count(settlement.landed.below(id));
+        self.sent.count(settlement.sent.below(id)).max(landed + self.in_flight as usize)
     }
 
     /// Whether the ledger has any use for a further hit, which then goes into the next batch.
@@ -45,6 +53,21 @@ impl Volunteer {
             self.pending_hits = (pending + 1, outbox.next_sequence());
         }
         pending < PENDING_HITS_MAX
+    }
+}
+
+/// The numbers of the trips that were unsettled when last looked at, lowest first.
+#[derive(Debug, Default)]
+pub(crate) struct Unsettled(VecDeque<u64>);
+
+impl Unsettled {
+    pub(crate) fn push(&mut self, number: u64, settled_below: u64) {
+        while self.0.pop_front_if(|old| *old < settled_below).is_some() {}
+        self.0.push_back(number);
+    }
+
+    pub(crate) fn count(&self, settled_below: u64) -> usize {
+        self.0.len() - self.0.partition_point(|number| *number < settled_below)
     }
 }
 
@@ -129,7 +152,8 @@ impl Volunteers {
         let volunteer = self.each.entry(id).or_default();
         volunteer.serving = serving.is_some();
         if !volunteer.serving {
-            volunteer.unsettled.shrink_to_fit();
+            volunteer.sent.0.shrink_to_fit();
+            volunteer.landed.0.shrink_to_fit();
         }
         let before = std::mem::replace(&mut volunteer.orders, member.orders);
         member.orders.look_backs > before.look_backs

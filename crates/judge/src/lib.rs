@@ -22,7 +22,7 @@ mod reader;
 mod watch;
 
 pub use budget::Budget;
-pub use coverage::{UNSETTLED_MAX, coverage, miss_chances};
+pub use coverage::{UNSETTLED_MAX, coverage};
 pub use direction::direction;
 pub use dither::dithered;
 pub use escrow::ESCROW_REQUESTS;

@@ -20,7 +20,7 @@ const REQUESTS: usize = 200;
 const PAUSE: Duration = Duration::from_millis(15);
 const WIDTH: usize = 256;
 /// Drawn requests and injected canaries.
-const AUDITED_SHARE: f64 = 0.15235 + 0.02;
+const AUDITED_SHARE: f64 = 0.15475 + 0.02;
 const CLASS_SHARES: [u32; 5] = [1, 1, 3, 2, 3];
 
 struct Hop {

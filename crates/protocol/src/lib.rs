@@ -23,7 +23,7 @@ pub use receipt::{
 };
 pub use report::{Batch, BatchId, Enrolment, Report};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
-pub use settlement::{Marks, Progress, Settled, Stamp};
+pub use settlement::{Marks, Moments, Progress, Settled, Stamp};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};

@@ -4,6 +4,7 @@
 //! - The draw is made once every hop has signed, and nothing a volunteer did changes its odds.
 //! - No hop is recomputed twice, so none counts twice.
 //! - An audit that promise 2 relies on is never dropped without writing off all unsettled trips.
+//!   It is then made when an auditor is back, from whatever the volunteers still hold.
 
 use std::collections::VecDeque;
 
@@ -14,6 +15,7 @@ use hearthmesh_protocol::{
 use rand::Rng;
 
 use super::Dispatcher;
+use crate::trips::Trip;
 
 /// With this many audits waiting, audited trips wait too.
 const WAITING_MAX: usize = 1_024;
@@ -148,14 +150,22 @@ impl Dispatcher {
     pub(super) fn look_back(&mut self, volunteer: VolunteerId) {
         let Some(member) = self.roster().members.get(&volunteer) else { return };
         let (stage, hops) = (member.name.stage, StageSet::only(member.name.stage));
-        let settled_below = self.settlement.settled_below(volunteer);
+        let (sent, landed) = (&self.settlement.sent, &self.settlement.landed);
+        let is_unsettled = |serial, trip: &Trip| {
+            serial >= sent.below(volunteer) || !trip.landed_below(landed.below(volunteer))
+        };
         let own = self.trips.since(0).rev().filter(|(_, t)| t.route[stage.position()] == volunteer);
         let orders: Vec<_> = own
             .enumerate()
-            .take_while(|(count, (serial, _))| *count < LOOK_BACK_HOPS || *serial >= settled_below)
+            .take_while(|(count, (serial, _))| {
+                *count < LOOK_BACK_HOPS || *serial >= self.finished_below
+            })
+            .filter(|(count, (serial, trip))| {
+                *count < LOOK_BACK_HOPS || is_unsettled(*serial, trip)
+            })
             .filter(|(_, (_, trip))| trip.ran.without(trip.claimed).contains(stage))
             .map(|(_, (serial, trip))| {
-                let due = trip.audited && serial >= settled_below;
+                let due = trip.audited && is_unsettled(serial, trip);
                 let scope = Scope { hops, openers: neighbours(hops), probes: StageSet::NONE, due };
                 AuditOrder { serial, scope, cause: Cause::LookBack, gate: StageSet::NONE }
             })
@@ -191,7 +201,7 @@ impl Dispatcher {
             self.audits.under_way += 1;
             return Some(order);
         }
-        while self.audits.older_under_way < OLDER_UNDER_WAY_MAX {
+        while self.has_auditor && self.audits.older_under_way < OLDER_UNDER_WAY_MAX {
             let order = self.audits.older.pop_front()?;
             let Some(trip) = self.trips.get(order.serial) else { continue };
             let decided =
@@ -224,6 +234,15 @@ impl Dispatcher {
         let Some(mut findings) = findings else {
             if due && trip.audited {
                 self.write_off();
+            }
+            if due {
+                let scope = Scope { due: false, probes: StageSet::NONE, ..order.scope };
+                self.order(AuditOrder {
+                    scope,
+                    cause: Cause::LookBack,
+                    gate: StageSet::NONE,
+                    ..*order
+                });
             }
             return Conclusion::default();
         };

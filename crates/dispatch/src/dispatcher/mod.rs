@@ -3,7 +3,7 @@
 //!
 //! Invariants:
 //! - Through each volunteer, at most this gateway's share of [`UNSETTLED_MAX`] audited trips are
-//!   unsettled.
+//!   unsettled, in the order of sending and in that of landing.
 //! - A trip stays audited only while the gateway has had a lease and an auditor ever since it was
 //!   sent, or until it is settled.
 
@@ -26,7 +26,7 @@ use crate::{
     outbox::Outbox,
     router::{self, NoRoute, Router, Wish},
     settlement::{Asked, Settlement},
-    trips::{Cargo, Trip, Trips},
+    trips::{Cargo, Cut, Trip, Trips},
     volunteers::Volunteers,
 };
 
@@ -104,10 +104,13 @@ impl Dispatcher {
 
     /// Starts a trip, without those in `avoid` if possible. Every trip has to end in
     /// [`handle_return`](Self::handle_return) or [`abandon`](Self::abandon).
+    ///
+    /// From then on the `cargo` is a repeat: whoever sees this trip can choose to fail it, so a later
+    /// one is no fresh evidence.
     pub fn start(
         &mut self,
         now_ms: u64,
-        cargo: Cargo,
+        cargo: &mut Cargo,
         avoid: &[VolunteerId],
     ) -> Result<Departure, NoRoute> {
         let audited = self.is_auditing(now_ms);
@@ -129,10 +132,8 @@ impl Dispatcher {
             volunteer.in_flight += 1;
             volunteer.last_trip = serial;
             if audited {
-                let settled_below = settlement.settled_below(*id);
-                while volunteer.unsettled.pop_front_if(|old| *old < settled_below).is_some() {}
-                volunteer.unsettled.push_back(serial);
-                self.pressed |= volunteer.unsettled.len() > quota / 2;
+                volunteer.sent.push(serial, settlement.sent.below(*id));
+                self.pressed |= volunteer.unsettled(*id, settlement) > quota / 2;
             }
         }
         let mut probes = StageSet::NONE;
@@ -148,10 +149,10 @@ impl Dispatcher {
         self.trips.push(Trip {
             request,
             route,
-            cargo,
+            cargo: *cargo,
             sent_after: settlement.latest(),
             audited,
-            in_flight: true,
+            landing: None,
             steered_to,
             probes,
             ran: StageSet::NONE,
@@ -160,6 +161,7 @@ impl Dispatcher {
             open_audits: 0,
             reported_in: 0,
         });
+        cargo.repeat = true;
         Ok(Departure { serial, request, route })
     }
 
@@ -181,13 +183,15 @@ impl Dispatcher {
 
     /// False if the trip was not in flight.
     fn land(&mut self, serial: u64) -> bool {
-        let Some(trip) = self.trips.get_mut(serial).filter(|trip| trip.in_flight) else {
+        let Some((number, trip)) = self.trips.land(serial, self.settlement.latest()) else {
             return false;
         };
-        trip.in_flight = false;
         for id in &trip.route {
             if let Some(volunteer) = self.volunteers.each.get_mut(id) {
                 volunteer.in_flight = volunteer.in_flight.saturating_sub(1);
+                if trip.audited {
+                    volunteer.landed.push(number, self.settlement.landed.below(*id));
+                }
             }
         }
         true
@@ -232,18 +236,20 @@ impl Dispatcher {
         self.trips.get(serial).is_some_and(|trip| trip.audited)
     }
 
-    /// Promise 2 can no longer be kept for the unsettled trips. All of them become unverified, drawn
-    /// or not: dropping only the drawn ones would let a cheater's other answers stand.
+    /// Promise 2 can no longer be kept for the trips that are unsettled in the order of landing. All
+    /// of them become unverified, drawn or not: dropping only the drawn ones would let a cheater's
+    /// other answers stand.
     fn write_off(&mut self) {
-        for serial in self.settlement.all_below()..self.trips.next_serial() {
+        for serial in self.finished_below..self.trips.next_serial() {
             let Some(trip) = self.trips.get_mut(serial) else { continue };
-            let settled = trip.route.iter().all(|id| serial < self.settlement.settled_below(*id));
+            let settled =
+                trip.route.iter().all(|id| trip.landed_below(self.settlement.landed.below(*id)));
             if trip.audited && !settled {
                 trip.audited = false;
                 self.written_off.push(serial);
             }
         }
-        self.settlement.write_off(self.trips.next_serial());
+        self.settlement.write_off(self.trips.cut());
     }
 
     /// The trips that were audited, and have since become unverified.
@@ -260,17 +266,19 @@ impl Dispatcher {
     /// [`handle_settled`](Self::handle_settled) before another is made, or not at all.
     pub fn progress(&mut self, now_ms: u64) -> (Asked, Progress) {
         if !self.is_auditing(now_ms) {
-            self.settlement.write_off(self.trips.next_serial());
+            self.settlement.write_off(self.trips.cut());
         }
-        let (settled, acted_on) = (self.settlement.all_below(), self.outbox.acted_on());
-        self.finished_below = self.trips.first_unfinished(self.finished_below, settled, acted_on);
+        let Settlement { sent, landed, .. } = &self.settlement;
+        let settled = Cut { sent: sent.all_below(), landed: landed.all_below() };
+        let acted_on = self.outbox.acted_on();
+        self.finished_below = self.trips.first_open(self.finished_below, settled, acted_on);
         let kept =
             self.roster().pipelines().max(8) * TRIPS_KEPT_PER_PIPELINE / self.config.gateways;
         self.trips.forget(self.finished_below, kept);
 
         let marks = self.trips.marks(self.finished_below, self.settlement.latest(), acted_on);
         let pressed = std::mem::take(&mut self.pressed);
-        let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.next_serial(), pressed);
+        let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.cut(), pressed);
         let (gateway, roster_version) = (self.config.gateway, self.roster().version);
         (asked, Progress { gateway, roster_version, marks, pace_ms })
     }

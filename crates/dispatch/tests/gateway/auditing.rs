@@ -27,7 +27,7 @@ fn an_answer_through_escrow_waits_and_is_dropped_if_the_hop_is_not_shown() {
     pool.amend(seat(5, 0), |member| member.orders.escrow = true);
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
-    let trip = gateway.start(0, REAL, &[]).unwrap();
+    let trip = gateway.start(0, &mut { REAL }, &[]).unwrap();
     assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
     let order = gateway.poll_audit().unwrap();
     assert_eq!(order.gate, StageSet::only(stage(5)));
@@ -96,11 +96,29 @@ fn an_audit_that_nobody_can_make_writes_off_the_undrawn_trips_too() {
 }
 
 #[test]
+fn an_audit_that_nobody_could_make_is_made_once_an_auditor_is_back_and_blames_no_silence() {
+    let mut pool = Pool::new(1, 1, 4);
+    let trip = pool.trip(0, CANARY).unwrap();
+    let gateway = &mut pool.gateways[0];
+    let order = gateway.poll_audit().unwrap();
+    gateway.handle_auditors(0, false);
+    gateway.handle_findings(0, &order, None);
+    assert!(gateway.poll_audit().is_none());
+
+    gateway.handle_auditors(0, true);
+    let again = gateway.poll_audit().unwrap();
+    assert_eq!((again.serial, again.scope.hops), (trip.serial, StageSet::ALL));
+    assert!(!again.scope.due, "its volunteers may have dropped the tensors since");
+    gateway.handle_findings(0, &again, None);
+    assert_eq!(gateway.audit_backlog(), 0);
+}
+
+#[test]
 fn a_trip_that_ends_in_values_that_are_not_finite_is_always_audited() {
     let mut pool = Pool::new(1, 1, 5);
     for _ in 0..20 {
         let gateway = &mut pool.gateways[0];
-        let trip = gateway.start(0, REAL, &[]).unwrap();
+        let trip = gateway.start(0, &mut { REAL }, &[]).unwrap();
         assert_eq!(gateway.handle_return(0, trip.serial, 3, false), Release::Never);
         assert_eq!(gateway.poll_audit().unwrap().scope.hops, StageSet::first(3));
     }
@@ -112,7 +130,8 @@ fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
     pool.amend(seat(1, 0), |member| member.orders.probe = Some(1));
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
-    let [failed, hidden, read] = [(); 3].map(|()| gateway.start(0, CANARY, &[]).unwrap().serial);
+    let [failed, hidden, read] =
+        [(); 3].map(|()| gateway.start(0, &mut { CANARY }, &[]).unwrap().serial);
     gateway.abandon(0, failed);
     for serial in [hidden, read] {
         gateway.handle_return(0, serial, 8, true);
@@ -123,6 +142,20 @@ fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
     }
     let reports = gateway.poll_batch(0, 0).unwrap().reports;
     assert_eq!(reports.iter().filter(|it| **it == Report::LostProbe(seat(1, 0))).count(), 2);
+}
+
+#[test]
+fn a_canary_that_is_sent_again_is_no_probe() {
+    let mut pool = Pool::new(1, 1, 8);
+    pool.amend(seat(1, 0), |member| member.orders.probe = Some(1));
+    pool.sync_all();
+    let (gateway, mut cargo) = (&mut pool.gateways[0], CANARY);
+    let probes = [(); 2].map(|()| {
+        let trip = gateway.start(0, &mut cargo, &[]).unwrap();
+        gateway.handle_return(0, trip.serial, 8, true);
+        gateway.poll_audit().unwrap().scope.probes
+    });
+    assert_eq!(probes, [StageSet::only(stage(1)), StageSet::NONE]);
 }
 
 #[test]

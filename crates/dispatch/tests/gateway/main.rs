@@ -2,6 +2,7 @@
 
 mod auditing;
 mod gathering;
+mod overtaking;
 mod pool;
 mod routing;
 mod settling;

@@ -114,7 +114,7 @@ impl Pool {
 
     /// Sends a trip and brings it back.
     pub fn trip(&mut self, gateway: usize, cargo: Cargo) -> Result<Departure, NoRoute> {
-        let trip = self.gateways[gateway].start(self.now_ms, cargo, &[])?;
+        let trip = self.gateways[gateway].start(self.now_ms, &mut { cargo }, &[])?;
         self.gateways[gateway].handle_return(self.now_ms, trip.serial, 8, true);
         Ok(trip)
     }

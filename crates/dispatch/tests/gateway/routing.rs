@@ -110,11 +110,11 @@ fn a_request_that_failed_twice_follows_a_route_that_worked() {
     let worked = pool.smooth_trip(REAL).0.route;
     let (now_ms, gateway, mut failed) = (pool.now_ms, &mut pool.gateways[0], Vec::new());
     for _ in 0..2 {
-        let trip = gateway.start(now_ms, REAL, &failed).unwrap();
+        let trip = gateway.start(now_ms, &mut { REAL }, &failed).unwrap();
         gateway.abandon(now_ms, trip.serial);
         failed.extend(trip.route);
     }
-    assert_eq!(gateway.start(now_ms, REAL, &failed).unwrap().route, worked);
+    assert_eq!(gateway.start(now_ms, &mut { REAL }, &failed).unwrap().route, worked);
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn volunteers_that_fail_trips_starve_nobody() {
             pool.now_ms += 40 / u64::from(pipelines);
             pool.sync_all();
             let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
-            let trip = gateway.start(now_ms, REAL, &failed).unwrap();
+            let trip = gateway.start(now_ms, &mut { REAL }, &failed).unwrap();
             let spoiler = spoilers.iter().find(|(own, _)| trip.route.contains(&seat(*own, 0)));
             if let Some((_, refused)) = spoiler.filter(|_| rng.random_ratio(1, one_in)) {
                 gateway.handle_falling_out(now_ms, trip.route, stage(*refused));

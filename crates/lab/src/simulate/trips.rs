@@ -123,7 +123,7 @@ impl World<'_> {
             self.fail(&job);
             return Ok(());
         }
-        let departure = match gateway.dispatcher.start(now_ms, job.cargo, &avoid) {
+        let departure = match gateway.dispatcher.start(now_ms, &mut job.cargo, &avoid) {
             Err(NoRoute::Congested) if waited_us > CONGESTION_US => {
                 self.fail(&job);
                 return Ok(());
@@ -177,8 +177,7 @@ impl World<'_> {
         let trip = self.gateways[index].trips.get_mut(serial).filter(|trip| trip.is_awaited);
         let Some(trip) = trip else { return };
         trip.is_awaited = false;
-        let (mut job, avoid) = (trip.job.clone(), trip.route.to_vec());
-        job.cargo.repeat = true;
+        let (job, avoid) = (trip.job.clone(), trip.route.to_vec());
         self.start_trip(index, job, avoid);
     }
 

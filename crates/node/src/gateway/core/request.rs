@@ -208,16 +208,14 @@ impl Request<'_> {
         let (serial, ticket) = (trip.serial, trip.ticket.clone().seal(&trip.seal_keys));
         let job = Job { ticket, receipts: Vec::new(), input: self.input.clone() };
         self.trips.push(trip);
-        // Whoever sees this trip can choose to fail it, so a later one is no fresh evidence.
-        self.cargo.repeat = true;
         if first.send(encode(&ToVolunteer::Job(job.into()))).is_err() {
             _ = self.listener.send((serial, News::Failed(Stage::FIRST, Failure::Unable)));
         }
         Ok(())
     }
 
-    fn depart(&self, state: &mut State, now_ms: u64) -> Result<(Trip, Link), NoRoute> {
-        let departure = state.dispatcher.start(now_ms, self.cargo, &self.avoid)?;
+    fn depart(&mut self, state: &mut State, now_ms: u64) -> Result<(Trip, Link), NoRoute> {
+        let departure = state.dispatcher.start(now_ms, &mut self.cargo, &self.avoid)?;
         let Departure { serial, route, .. } = departure;
         let contacts = state.presences.contacts(&route);
         let (first, seal_keys) =
