@@ -11,7 +11,7 @@ thresholds recomputed, and Ville's argument and Lemma 1 held. What failed was mo
 | Toss 5% coins until drawn, wait out the escrow, start again | three tries: a miss of 2.6 × 10⁻⁶ | escrow is for good after one hit | `a_stray_glitch_is_never_blame…` |
 | Serve the escrow with unverified or overflowing requests, which promise 2 does not count | it ends inside a window: 3.3 × 10⁻⁵ | the same | the same |
 | Fail all probes but the most damning | an honest `tf32` machine reaches 3.5 × 10⁸; the lowest threshold is 1.5 × 10⁷ | a lost probe is a lost bet | `probes_that_agree_convict_only…`, `a_probe_that_is_failed…` |
-| See a canary at stage 1, simulate the victim, and fail the trip only if its retry would hurt | a way to choose probes | a retry counts as a repeat | none |
+| See a canary at stage 1, simulate the victim, and fail the trip only if its retry would hurt | a way to choose probes | a retry counts as a repeat | `a_canary_that_is_sent_again_is_no_probe` |
 | All eight of a route ignore the auditor | it took itself for cut off, so the gateway wrote off all that was unsettled; no escrow, any number of tries | it pings 32 volunteers of the whole pool | `a_silent_route_cannot_pass…` |
 | Raise signs until the victim is parted from a whole stage | no work for 30 days | at most half of a stage | `nobody_is_kept_from_more…` |
 | Withhold, then stay away for a day | the escrow was forgotten | such records are kept too | `staying_away_until_forgotten_does_not…` |
@@ -44,12 +44,32 @@ errors with no bias. `honest_bias 300 2` and `300 8` put hostile shapes and cens
 A real neighbour knows less than that, but the retry of a canary gave a hostile first stage just this knowledge. The price is power: a
 colluder that loses half of its probes is still convicted, and one that loses 15 of 16 is only parted from its neighbour.
 
+## Three gaps in promise 2, and what they cost to close
+
+The review left these as limits. Together they meant that one in a million held only for a cheater that kept to the order of its jobs.
+
+**Answering out of order** (a miss of 3.3 × 10⁻⁵). A cheater holds jobs back, sees a later one drawn, and spoils those that it held. They were
+sent before the hit, so they could be settled before the look-back came, which then did not insist on an opening.
+
+| option | cost |
+| --- | --- |
+| a coverage that needs three draws, and no escrow | about 19%: a quarter more audits |
+| settle a trip only after all that were sent before it *returned*, or hold each trip's mark back to the pool's | about twice the time to settle, so half the load in a busy pool |
+| **settle in the order of landing as well as that of sending** | a second list of marks in each progress report |
+
+The wrong guess was that the two orders had to be merged into one. Each has its own job, and kept apart neither waits for the other. An outage
+now also writes off less: an answer no longer loses its status because an earlier trip was still out. `overtaking.rs` has the attack.
+
+**Mixing the two readings of 5%** (1.3 × 10⁻⁶ by adding the bounds). The best mixture tosses coins, and places the last two bad hops as soon as it has
+91. Its exact chance needs a coverage of 15.32% in place of 15.23%; adding the bounds would have asked for more.
+
+**Outages erase drawn hops more readily than undrawn ones.** Saving each draw before its opening would put a commit before every audit. Paying for one
+outage at the cheater's wish takes a coverage of about 18%, and then it would ask for two. So the draw is 1% wider, 15.48%, which pays for outages
+that strike at random, and an audit that no auditor could make is tried again when one is back. A timed outage stays a limit: 1.1 × 10⁻⁵.
+In all, 1.6% more audits.
+
 ## Left, and stated as limits
 
-- **Answering out of order.** Two cures were thought through and not built: settling a trip only after all that were sent before it
-  *returned*, and holding each trip's mark back to the pool's. Either about doubles the time to settle, and so halves what a busy pool carries.
-- **Outages erase drawn hops more readily than undrawn ones.** A gateway that dies takes the draw with it. Saving each draw before the
-  opening would put a commit before every audit.
 - **Second opinions.** A coverage of *p* / (1 − *b*) is right, but *b* has to hold for each cheater's own stage, and nothing enforces it.
 - A1's ε does not cover an input on which the bound is wrong.
 

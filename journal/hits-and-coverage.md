@@ -11,7 +11,8 @@ promise 2 can be *proved*.
 | count on the look-back over older hops | 14.9% | A cheater can space its bad hops wider than the hops that are kept. |
 | only the draw, and escrow after the first hit | 15.2% | Chosen. |
 
-With *k* hits needed, a miss takes all bad hops but the last *k* − 1 going undrawn (`miss_chances` in `coverage.rs`):
+With *k* hits needed, a miss takes all bad hops but the last *k* − 1 going undrawn (`miss_chance` in `coverage.rs`; it now asks for 15.48% at
+*k* = 3, for reasons given in [attacking-the-proofs.md](attacking-the-proofs.md)):
 
 | *k* | 1 | 2 | 3 | 4 | 5 |
 | --- | --- | --- | --- | --- | --- |
