@@ -53,7 +53,7 @@ sent before the hit, so they could be settled before the look-back came, which t
 
 | option | cost |
 | --- | --- |
-| a coverage that needs three draws, and no escrow | about 19%: a quarter more audits |
+| a coverage that needs three draws, and no escrow | about 21%: a third more audits |
 | settle a trip only after all that were sent before it *returned*, or hold each trip's mark back to the pool's | about twice the time to settle, so half the load in a busy pool |
 | **settle in the order of landing as well as that of sending** | a second list of marks in each progress report |
 
