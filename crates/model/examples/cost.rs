@@ -3,18 +3,18 @@
 //!     cargo run --release -p hearthmesh-model --example cost [WIDTH...]
 //!
 //! As in an auditor, each request is audited at all eight stages in turn, so no stage's weights are
-//! still in the nearer caches. Times are medians, in microseconds for each hop.
+//! still in the nearer caches. Times are in microseconds for each hop.
 
-use std::{hint::black_box, time::Instant};
+use std::time::Instant;
 
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES, Tensor};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
 
 fn main() {
     let asked: Vec<usize> = std::env::args().skip(1).map(|w| w.parse().expect("a width")).collect();
     let rng = &mut StdRng::seed_from_u64(1);
-    println!("width  rows  class         measure  a row  weights/ns   unpack       run");
+    println!("width  rows  class         measure  a row  weights/ns       run");
     for width in if asked.is_empty() { vec![256, 512, 1024, 2048] } else { asked } {
         let model = Model::generate(1, width);
         let others = [1, 4, 64, 256, 2048].map(|rows| (rows, Class::Bf16));
@@ -31,26 +31,25 @@ fn main() {
                 let seen = model.block(stage).measure(&tensors[stage], &tensors[stage + 1], class);
                 assert_eq!(seen.beyond, None);
             });
-            let packed: Vec<_> =
-                tensors.iter().map(|x| Tensor::round(x, class.element())).collect();
-            let unpack_us = per_hop_us(|stage| drop(black_box(packed[stage].unpack())));
             let row_us = measure_us / rows as f64;
             let rate = (6 * width * width) as f64 / row_us / 1e3;
             println!(
                 "{width:>5} {rows:>5}  {class:<11} {measure_us:>9.1} {row_us:>6.1} {rate:>11.0} \
-                 {unpack_us:>8.1} {run_us:>9.0}"
+                 {run_us:>9.0}"
             );
         }
     }
 }
 
+/// The least time of each stage over some rounds, averaged: other work on the machine only adds.
 fn per_hop_us(mut hop: impl FnMut(usize)) -> f64 {
-    let (began, mut times) = (Instant::now(), Vec::new());
-    while began.elapsed().as_secs_f64() < 0.2 {
-        let start = Instant::now();
-        (0..STAGES).for_each(&mut hop);
-        times.push(start.elapsed().as_secs_f64() * 1e6 / STAGES as f64);
+    let (began, mut least_s) = (Instant::now(), [f64::INFINITY; STAGES]);
+    while began.elapsed().as_secs_f64() < 1.0 {
+        for (stage, least_s) in least_s.iter_mut().enumerate() {
+            let start = Instant::now();
+            hop(stage);
+            *least_s = least_s.min(start.elapsed().as_secs_f64());
+        }
     }
-    times.sort_by(f64::total_cmp);
-    times[times.len() / 2]
+    least_s.iter().sum::<f64>() * 1e6 / STAGES as f64
 }

@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::LazyLock};
 
-use hearthmesh_model::{Arithmetic, Class, Fusion, Matrix, Model, Recording};
+use hearthmesh_model::{Arithmetic, Block, Class, Fusion, Matrix, Model, Recording};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -33,14 +33,43 @@ fn median(mut values: Vec<f32>) -> f32 {
     values[values.len() / 2]
 }
 
+fn shared_recording() -> Recording {
+    let shared = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/recordings");
+    Recording::open(shared.join("cpu.safetensors")).unwrap()
+}
+
+/// How many times the median honest error the design allows the bound to be.
+fn most_times(class: Class) -> f32 {
+    if matches!(class, Class::Fp16 | Class::Bf16) { 4.0 } else { 20.0 }
+}
+
 #[test]
 fn real_kernels_are_inside_the_bound_and_it_is_as_tight_as_the_design_asks() {
-    let shared = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/recordings");
-    for (name, drifts) in Recording::open(shared.join("cpu.safetensors")).unwrap().score() {
+    for (name, drifts) in shared_recording().score() {
         assert!(drifts.iter().all(|drift| *drift < 0.6), "{name}");
-        let most_times =
-            if name.starts_with("fp16.") || name.starts_with("bf16.") { 4.0 } else { 20.0 };
-        assert!(1.0 / median(drifts) < most_times, "{name}");
+        let class = name.split('.').next().unwrap().parse().unwrap();
+        assert!(1.0 / median(drifts) < most_times(class), "{name}");
+    }
+}
+
+/// The same, in directions that owe nothing to rounding, as a tamperer's would be.
+#[test]
+fn a_random_error_of_the_size_that_the_design_names_is_beyond_the_bound() {
+    let Recording { block, input, outputs } = shared_recording();
+    let noise = rows(input.rows(), 256, &mut ChaCha8Rng::seed_from_u64(6));
+    for (class, ways) in outputs {
+        let bound = block.bound(&input, class);
+        for (way, honest) in ways {
+            let drifts = bound.rows().iter().enumerate().map(|(row, bound)| {
+                let errors = bound.reference().iter().zip(honest.row(row));
+                let square: f64 = errors.map(|(exact, y)| (f64::from(*y) - exact).powi(2)).sum();
+                let size = f64::from(most_times(class)) * (square / 256.0).sqrt();
+                let values = bound.reference().iter().zip(noise.row(row));
+                let y = values.map(|(exact, noise)| (exact + size * f64::from(*noise)) as f32);
+                bound.drift(&y.collect::<Vec<_>>())
+            });
+            assert!(median(drifts.collect()) > 1.0, "{class}.{way}");
+        }
     }
 }
 
