@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hearthmesh_ledger::wire::{Request, Stamped};
-use hearthmesh_model::{Class, Element, Matrix, Tensor};
+use hearthmesh_model::{Class, Element, Matrix, Tensor, WIDTH_MIN};
 use hearthmesh_node::operator::{Grant, Rights, TokenKey};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::frame::{Frame, Kind};
@@ -149,7 +149,7 @@ pub fn pool_files() -> Vec<Bytes> {
     let pool = Pool {
         authority: key(),
         model: [0; 32],
-        width: WIDTH,
+        width: WIDTH_MIN,
         max_rows: 4,
         verification: true,
         relay: None,

@@ -25,3 +25,6 @@ pub use tensor::{Element, Matrix, ShapeError, Tensor};
 
 /// Stages in a pipeline.
 pub const STAGES: usize = 8;
+
+/// The fewest values in a row. In fewer, honest errors do not average out as the noise bound assumes.
+pub const WIDTH_MIN: usize = 16;

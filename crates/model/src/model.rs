@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
-use crate::{Block, STAGES, StandIn, Weights, stand_in::WEIGHT_STEPS};
+use crate::{Block, Class, STAGES, StandIn, WIDTH_MIN, Weights, stand_in::WEIGHT_STEPS};
 
 /// Why a model file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +31,12 @@ pub enum ModelError {
     /// A tensor is missing, or has the wrong type or shape.
     #[error("`{0}` must be an aligned F32 matrix, width by twice that (`down` the other way)")]
     Tensor(String),
+    /// The rows are narrower than [`WIDTH_MIN`].
+    #[error("its rows have {0} values, and the noise bound needs at least {WIDTH_MIN}")]
+    Narrow(usize),
+    /// A class would have to round a weight.
+    #[error("`{0}` has a weight that {1} cannot hold; round all weights to bf16 and then to fp16")]
+    Inexact(String, Class),
 }
 
 /// All stages. Cheap to clone.
@@ -86,7 +92,29 @@ impl Model {
             hasher.update_reader((&file).take((to - from) as u64))?;
             ranges.push(start + from..start + to);
         }
+        if width < WIDTH_MIN {
+            return Err(ModelError::Narrow(width));
+        }
         Ok(Self::assemble(hasher.finalize().into(), width, map, &ranges))
+    }
+
+    /// The noise bound allows for no rounding of weights. This reads all of them, so it is done
+    /// once, when a pool takes the model on.
+    pub fn check_weights(&self) -> Result<(), ModelError> {
+        for ((name, _), values) in layout(self.width()).zip(self.matrices()) {
+            for class in [Class::Bf16, Class::Fp16] {
+                let mut held = values.to_vec();
+                class.round(&mut held);
+                if held != values || held.iter().any(|weight| weight.is_infinite()) {
+                    return Err(ModelError::Inexact(name, class));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn matrices(&self) -> impl Iterator<Item = &[f32]> {
+        self.stages.iter().flat_map(|stage| stage.weights().matrices())
     }
 
     fn assemble(id: [u8; 32], width: usize, map: Mmap, ranges: &[Range<usize>]) -> Self {
@@ -99,8 +127,7 @@ impl Model {
 
     /// `stage<1..8>.gate`, `.up` and `.down` as F32 safetensors.
     pub fn to_file(&self) -> Result<Vec<u8>, ModelError> {
-        let matrices = self.stages.iter().flat_map(|stage| stage.weights().matrices());
-        let views = layout(self.width()).zip(matrices).map(|((name, shape), values)| {
+        let views = layout(self.width()).zip(self.matrices()).map(|((name, shape), values)| {
             Ok((name, TensorView::new(Dtype::F32, shape.into(), bytemuck::cast_slice(values))?))
         });
         let views = views.collect::<Result<Vec<_>, SafeTensorError>>()?;

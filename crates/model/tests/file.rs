@@ -1,6 +1,6 @@
 //! The model file.
 
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, ModelError};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, ModelError, WIDTH_MIN};
 
 #[test]
 fn a_saved_model_is_the_same_model_and_a_changed_one_is_not() {
@@ -24,4 +24,20 @@ fn a_saved_model_is_the_same_model_and_a_changed_one_is_not() {
     let name = bytes.windows(9).position(|window| window == b"stage8.up").unwrap();
     bytes[name + 5] = b'9';
     assert!(matches!(reopen(&bytes), Err(ModelError::Tensor(name)) if name == "stage8.up"));
+}
+
+#[test]
+fn a_model_that_the_noise_bound_does_not_cover_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = |width, last_weight: f32| {
+        let mut bytes = Model::generate(1, width).to_file().unwrap();
+        *bytes.last_chunk_mut().unwrap() = last_weight.to_le_bytes();
+        let path = dir.path().join(format!("{width}-{last_weight}"));
+        std::fs::write(&path, bytes).unwrap();
+        Model::open(path)?.check_weights()
+    };
+    open(WIDTH_MIN, 0.75).unwrap();
+    assert!(matches!(open(WIDTH_MIN - 1, 0.75), Err(ModelError::Narrow(15))));
+    assert!(matches!(open(WIDTH_MIN, 257.0), Err(ModelError::Inexact(_, Class::Bf16))));
+    assert!(matches!(open(WIDTH_MIN, 65536.0), Err(ModelError::Inexact(_, Class::Fp16))));
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use hearthmesh_model::WIDTH_MIN;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
@@ -82,9 +83,9 @@ pub enum PoolError {
     /// A role has no node.
     #[error("the pool has no {0}; add at least one [[{0}]] table")]
     Missing(&'static str),
-    /// A size is zero.
-    #[error("`width` and `max_rows` must both be at least 1")]
-    EmptyShape,
+    /// There are no rows, or they are too narrow for the noise bound.
+    #[error("`width` must be at least {WIDTH_MIN}, and `max_rows` at least 1")]
+    SmallShape,
     /// The share of bad seconds is not a share that can be allowed for.
     #[error(
         "`bad_seconds` must be from 0 to {BAD_SECONDS_MAX}; leave it out for no second opinions"
@@ -110,8 +111,8 @@ impl Pool {
         if let Some((role, _)) = roles.iter().find(|(_, peers)| peers.is_empty()) {
             return Err(PoolError::Missing(role));
         }
-        if pool.width == 0 || pool.max_rows == 0 {
-            return Err(PoolError::EmptyShape);
+        if pool.width < WIDTH_MIN || pool.max_rows == 0 {
+            return Err(PoolError::SmallShape);
         }
         if pool.bad_seconds.is_some_and(|share| !(0.0..=BAD_SECONDS_MAX).contains(&share)) {
             return Err(PoolError::BadSeconds);

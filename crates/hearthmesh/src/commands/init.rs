@@ -42,9 +42,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let model = match &args.model {
-        Some(path) => {
-            Model::open(path).with_context(|| format!("cannot use {}", path.display()))?
-        }
+        Some(path) => Model::open(path)
+            .and_then(|model| model.check_weights().map(|()| model))
+            .with_context(|| format!("cannot use {}", path.display()))?,
         None => Model::generate(rand::random(), STAND_IN_WIDTH),
     };
     let dir = PoolDir(args.dir);

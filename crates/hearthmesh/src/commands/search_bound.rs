@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use hearthmesh_lab::attack::search::{Effort, Findings, trial};
-use hearthmesh_model::{Model, Recording, StandIn};
+use hearthmesh_model::{Model, Recording, StandIn, WIDTH_MIN};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
     tries: u32,
     /// Of the stand-in block
-    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=4096))]
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(WIDTH_MIN as i64..=4096))]
     width: u32,
     /// Take the weights from this recording instead
     #[arg(long, value_name = "FILE", conflicts_with = "width")]
