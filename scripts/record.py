@@ -4,7 +4,8 @@
     pip install torch safetensors
     scripts/record.py out.safetensors --weights heavy --inputs strange
 
-Uses a GPU where there is one; a CPU has no tf32 or fp16-acc16 kernels.
+Uses a GPU where there is one. A CPU has no tf32 or fp16-acc16 kernels, so there `--extra-ways` only
+imitates them.
 """
 
 import argparse
@@ -45,6 +46,37 @@ def in_parts(left, right):
     """Split-K with its four parts stored in the class's type, which PyTorch allows by default."""
     parts = [a @ b for a, b in zip(left.chunk(4, 1), right.chunk(4))]
     return torch.stack(parts).sum(0)
+
+
+def in_turn(terms):
+    """A running sum in the class's type, which is added to `terms` terms at a time."""
+
+    def times(left, right):
+        total = left.new_zeros(len(left), right.shape[1])
+        for a, b in zip(left.split(terms, 1), right.split(terms)):
+            total = (total.float() + a.float() @ b.float()).to(total)
+        return total
+
+    return times
+
+
+def tensor_core_tf32(rounds):
+    """Operands of 10 bits, eight products at a time, and a running sum that is cut toward zero."""
+
+    def times(left, right):
+        left = (left.view(torch.int32) + (1 << 12 if rounds else 0) & -(1 << 13)).view(torch.float32)
+        total = torch.zeros(len(left), right.shape[1], dtype=torch.float64)
+        for a, b in zip(left.double().split(8, 1), right.double().split(8)):
+            total = ((total + a @ b).view(torch.int64) & -(1 << 29)).view(torch.float64)
+        return total.float()
+
+    return times
+
+
+IMITATIONS = {
+    "tf32": {"rounded": tensor_core_tf32(True), "cut": tensor_core_tf32(False)},
+    "fp16-acc16": {f"by{terms}": in_turn(terms) for terms in (16, 4, 1)},
+}
 
 
 def triton_product(name):
@@ -90,6 +122,12 @@ def draw_weights(kind, rows, columns):
         return tails * uneven / 32
     if kind == "biased":
         return normal / 16 + 1 / 64
+    if kind == "pruned":
+        return normal * (torch.rand(rows, columns) < 0.03) / 3
+    if kind == "low-rank":
+        return torch.randn(rows, 4) @ torch.randn(4, columns) / 32 + normal / 256
+    if kind == "spiked":  # A few weights dwarf the rest, as in large trained models.
+        return normal / 32 * torch.where(torch.rand(rows, columns) < 2e-4, 300, 1)
     return normal * {"small": 1 / 256, "large": 1.0}[kind]
 
 
@@ -155,6 +193,10 @@ def record(x, weights, name, extra_ways):
     def in_batches(rows, way=block):
         return torch.cat([way(batch, *weights) for batch in x.split(rows)])
 
+    if name in IMITATIONS and not x.is_cuda:
+        ways = IMITATIONS[name].items() if extra_ways else ()
+        return {f"output.{name}.imitated-{way}": block(x, *weights, times) for way, times in ways}
+
     ways = {"rows1": in_batches(1), "rows16": in_batches(16), "whole": block(x, *weights)}
     torch.compiler.reset()
     ways["compiled"] = torch.compile(block)(x, *weights)
@@ -162,6 +204,8 @@ def record(x, weights, name, extra_ways):
         ways["literal"] = literal_block(x, *weights)
         ways["served1"], ways["served8"] = in_batches(1, served_block), in_batches(8, served_block)
         ways["parts"] = block(x, *weights, times=in_parts)
+        # Split-K again, with each part added to the output where it is stored.
+        ways["turns"] = block(x, *weights, times=in_turn(x.shape[1] // 8))
         if x.is_cuda:
             ways["triton"] = block(x, *weights, times=triton_product(name))
     return {f"output.{name}.{way}": y.cpu() for way, y in ways.items()}
@@ -170,13 +214,13 @@ def record(x, weights, name, extra_ways):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file")
-    kinds = ["standard", "heavy", "biased", "small", "large"]
+    kinds = ["standard", "heavy", "biased", "pruned", "low-rank", "spiked", "small", "large"]
     parser.add_argument("--weights", choices=kinds, default="standard")
     parser.add_argument("--inputs", choices=["ordinary", "strange"], default="ordinary")
     parser.add_argument("--rows", type=int, default=256)
     parser.add_argument("--width", type=int, default=256)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--extra-ways", action="store_true", help="add five less usual kernels")
+    parser.add_argument("--extra-ways", action="store_true", help="add less usual kernels")
     args = parser.parse_args()
 
     torch.manual_seed(args.seed)
@@ -194,7 +238,7 @@ def main():
     tensors = {f"weights.{name}": w.cpu() for name, w in zip(("gate", "up", "down"), weights)}
     tensors["input"] = x
     with torch.no_grad():
-        for name in CLASSES if gpu else ("fp32", "fp16", "bf16"):
+        for name in CLASSES:
             tensors |= record(x.to(device), weights, name, args.extra_ways)
     about = {"torch": str(torch.__version__), "device": torch.cuda.get_device_name() if gpu else "CPU"}
     save_file(tensors, args.file, about)
