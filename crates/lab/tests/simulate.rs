@@ -79,9 +79,7 @@ fn no_single_fault_costs_an_answer_or_lets_a_cheater_through() {
             let cheater = "duration_s = 200\ncheater = [{ from_s = 19 }]";
             let report = run(&(fault(harm, target) + cheater)).report;
             assert_eq!(report.requests.answered, report.requests.sent, "{harm} {target}");
-            // It may be flagged during the fault, before promise 2 has counted any bad request.
-            let flagged_after = report.cheaters[0].flagged_after_requests;
-            assert!(flagged_after.is_some_and(|count| count <= 2000), "{harm} {target}");
+            assert_eq!(report.promises.detection, Some(true), "{harm} {target}");
             let restarts =
                 matches!((harm, target), ("kill" | "wipe" | "rollback", "leader" | "verifier:2"));
             assert_eq!(report.also_promised["judge_replays_alike"], restarts.then_some(true));

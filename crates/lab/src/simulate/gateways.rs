@@ -36,7 +36,9 @@ pub struct Gateway {
     pub harms: u32,
     /// What came up while it was frozen or cut off.
     pub deferred: Vec<Chore>,
-    /// Promises 2 and 4 hold for it from this time on.
+    /// Promise 2 counts its requests from this time on. An election does not interrupt that.
+    pub counted_from_us: u64,
+    /// Its answers are to be audited from this time on.
     pub calm_from_us: u64,
     recent: RecentInputs,
     schedule: Schedule,
@@ -67,6 +69,7 @@ impl Gateway {
             met_below: 0,
             harms: 0,
             deferred: Vec::new(),
+            counted_from_us: 0,
             calm_from_us: 0,
             recent: RecentInputs::default(),
             schedule: Schedule::new(seed("schedule")),

@@ -50,7 +50,7 @@ impl World<'_> {
 
         trip.hop_numbers[position] = volunteer.served;
         let now_us = self.agenda.now_us();
-        let counts = gateway.calm_from_us <= now_us
+        let counts = gateway.counted_from_us <= now_us
             && gateway.dispatcher.is_audited(self.agenda.now_ms(), id.serial);
         let career = &mut self.careers[index];
         let partner = career.plan().partner.map(|name| name.stage.position());

@@ -135,8 +135,13 @@ impl World<'_> {
         let is_whole = self.verifiers.has_majority() && self.has_auditor();
         let has_leader = self.verifiers.leader().is_some();
         for gateway in &mut self.gateways {
+            let is_served = is_whole && gateway.harms == 0;
+            gateway.counted_from_us = match is_served {
+                true => gateway.counted_from_us.min(now_us + RECOVERY_US),
+                false => u64::MAX,
+            };
             // The time for recovery runs from the majority's return, and covers the election.
-            gateway.calm_from_us = match (is_whole && gateway.harms == 0, has_leader) {
+            gateway.calm_from_us = match (is_served, has_leader) {
                 (false, _) => u64::MAX,
                 (true, false) => now_us + RECOVERY_US,
                 (true, true) => gateway.calm_from_us.min(now_us + RECOVERY_US),
