@@ -70,7 +70,8 @@ In all, 1.6% more audits.
 
 ## Left, and stated as limits
 
-- **Second opinions.** A coverage of *p* / (1 − *b*) is right, but *b* has to hold for each cheater's own stage, and nothing enforces it.
+- **Second opinions.** A coverage of *p* / (1 − *b*) is right, but *b* has to hold for each cheater's own stage, and nothing can enforce it.
+  At first a second that was away was replaced by another, so whoever could drive the honest away raised the share. Now an auditor takes its place.
 - A1's ε does not cover an input on which the bound is wrong.
 
 ## Attacked in vain

@@ -26,7 +26,7 @@ pub struct Pool {
     /// When false there are no receipts, canaries or audits; only for measuring their cost.
     pub verification: bool,
     /// If set, volunteers recompute each other's drawn hops. Promise 2 then holds only while at most
-    /// this share of a stage would give a false opinion.
+    /// this share of each stage would give a false opinion, which nothing enforces.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bad_seconds: Option<f64>,
     /// The pool's own relay, for volunteers that cannot reach each other directly.

@@ -6,6 +6,7 @@
 //!
 //! Invariants:
 //! - Each second is drawn afresh and uniformly from the rest of the stage, after the hop was signed.
+//!   One that is away is not replaced, or driving the honest away would raise the share of the bad.
 //! - Injected canaries get seconds too, or being asked would show that a trip was real. A trusted
 //!   machine recomputes them all the same.
 //! - A hop that only a second has cleared is still open to look-back.
@@ -49,12 +50,13 @@ impl Dispatcher {
             if seats.is_empty() || self.in_escrow(first) {
                 continue;
             }
-            let is_fit = |id: &VolunteerId| {
-                let volunteer = self.volunteers.each.get(id);
-                *id != first && volunteer.is_some_and(|v| v.can_work() && !v.has_misled)
-            };
+            let volunteer = |id: &VolunteerId| self.volunteers.each.get(id);
+            let is_fit =
+                |id: &VolunteerId| *id != first && volunteer(id).is_some_and(|v| !v.has_misled);
             let draws = (0..DRAWS_MAX).filter_map(|_| seats[self.rng.random_range(0..seats.len())]);
-            seconds.volunteers[stage.position()] = draws.into_iter().find(is_fit);
+            let second = draws.into_iter().find(is_fit);
+            seconds.volunteers[stage.position()] =
+                second.filter(|id| volunteer(id).is_some_and(|v| v.can_work()));
             if injected || self.rng.random_bool(SPOT_CHECKS) {
                 seconds.spot_checks.insert(stage);
             }

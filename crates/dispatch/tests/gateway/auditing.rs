@@ -183,6 +183,18 @@ fn with_second_opinions_the_draw_is_wider_and_a_caught_second_is_not_asked_again
 }
 
 #[test]
+fn a_second_is_asked_no_more_often_when_the_others_are_away() {
+    let mut pool = Pool::with_seconds(6, 1, 7, Some(0.2));
+    let gateway = &mut pool.gateways[0];
+    (2..6).for_each(|index| gateway.handle_reachable(seat(3, index), false));
+    pool.trip(0, CANARY).unwrap();
+    let gateway = &mut pool.gateways[0];
+    let order = gateway.poll_audit().unwrap();
+    let asked = (0..5_000).filter_map(|_| gateway.draw_seconds(&order).volunteers[2]).count();
+    assert!((900..1_100).contains(&asked), "{asked}");
+}
+
+#[test]
 fn an_injected_canary_gets_seconds_as_a_drawn_trip_does_and_is_recomputed_all_the_same() {
     let mut pool = Pool::with_seconds(20, 1, 8, Some(0.2));
     pool.trip(0, CANARY).unwrap();
