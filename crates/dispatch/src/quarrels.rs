@@ -1,5 +1,7 @@
 //! Hops that failed. One failure does not tell whose fault it was, so the two volunteers are only
-//! kept apart. One that fails with a second neighbour, and with no success between, is rested.
+//! kept apart, for longer each time. So one that fails now and then runs out of neighbours, while
+//! each of those has lost only one. One that fails with a second neighbour, or twice by itself,
+//! with no success between, is rested.
 //!
 //! Invariant: a pair stays apart for longer than either rests. So an honest volunteer between two
 //! that fail every trip wakes up to other neighbours, and clears its name.
@@ -7,47 +9,74 @@
 use hearthmesh_protocol::{Route, VolunteerId};
 use rustc_hash::FxHashMap;
 
-const APART_MS: u64 = 2_000;
-/// A rest is twice as long each time, from the first to the longest.
-const FIRST_REST_MS: u64 = 2_000;
-const LONGEST_REST_MS: u64 = 32_000;
-/// Failures are forgotten this long after the last rest.
+/// A rest or a parting is twice as long each time, from the first to the longest.
+const FIRST_MS: u64 = 2_000;
+const LONGEST_MS: u64 = 32_000;
+/// Failures are forgotten this long after the last rest or parting.
 const MEMORY_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Quarrels {
     /// Upstream first.
-    apart_until_ms: FxHashMap<(VolunteerId, VolunteerId), u64>,
+    partings: FxHashMap<(VolunteerId, VolunteerId), Term>,
     /// Those whose last hop failed.
     streaks: FxHashMap<VolunteerId, Streak>,
 }
 
 #[derive(Debug)]
 struct Streak {
-    first_neighbour: VolunteerId,
-    rest_ms: u64,
-    rests_until_ms: u64,
+    first_neighbour: Option<VolunteerId>,
+    rest: Term,
+}
+
+#[derive(Debug, Default)]
+struct Term {
+    length_ms: u64,
+    until_ms: u64,
+}
+
+impl Term {
+    /// Trips that were under way together count as one failure.
+    fn renew(&mut self, now_ms: u64) {
+        if self.until_ms <= now_ms {
+            self.length_ms = (2 * self.length_ms).clamp(FIRST_MS, LONGEST_MS);
+            self.until_ms = now_ms + self.length_ms;
+        }
+    }
 }
 
 impl Quarrels {
     pub(crate) fn handle_failure(&mut self, now_ms: u64, first: VolunteerId, second: VolunteerId) {
-        self.apart_until_ms.retain(|_, until_ms| *until_ms > now_ms);
-        self.streaks.retain(|_, streak| streak.rests_until_ms + MEMORY_MS > now_ms);
-        let rest_ms = self.strike(now_ms, first, second).max(self.strike(now_ms, second, first));
-        self.apart_until_ms.insert((first, second), now_ms + APART_MS + rest_ms);
+        self.forget(now_ms);
+        let rest_ms = [(first, second), (second, first)]
+            .map(|(id, neighbour)| self.strike(now_ms, id, Some(neighbour)));
+        let parting = self.partings.entry((first, second)).or_default();
+        parting.renew(now_ms);
+        parting.until_ms = parting.until_ms.max(now_ms + FIRST_MS + rest_ms[0].max(rest_ms[1]));
+    }
+
+    /// A failure that can be nobody else's.
+    pub(crate) fn handle_own_failure(&mut self, now_ms: u64, id: VolunteerId) {
+        self.forget(now_ms);
+        self.strike(now_ms, id, None);
+    }
+
+    fn forget(&mut self, now_ms: u64) {
+        self.partings.retain(|_, parting| parting.until_ms + MEMORY_MS > now_ms);
+        self.streaks.retain(|_, streak| streak.rest.until_ms + MEMORY_MS > now_ms);
     }
 
     /// Gives the length of the volunteer's rest.
-    fn strike(&mut self, now_ms: u64, id: VolunteerId, neighbour: VolunteerId) -> u64 {
-        let new = Streak { first_neighbour: neighbour, rest_ms: 0, rests_until_ms: now_ms };
-        let streak = self.streaks.entry(id).or_insert(new);
-        let at_fault = streak.rest_ms > 0 || streak.first_neighbour != neighbour;
-        // Trips that were under way together count as one failure.
-        if at_fault && streak.rests_until_ms <= now_ms {
-            streak.rest_ms = (2 * streak.rest_ms).clamp(FIRST_REST_MS, LONGEST_REST_MS);
-            streak.rests_until_ms = now_ms + streak.rest_ms;
+    fn strike(&mut self, now_ms: u64, id: VolunteerId, neighbour: Option<VolunteerId>) -> u64 {
+        let Some(streak) = self.streaks.get_mut(&id) else {
+            let rest = Term { length_ms: 0, until_ms: now_ms };
+            self.streaks.insert(id, Streak { first_neighbour: neighbour, rest });
+            return 0;
+        };
+        if streak.rest.length_ms > 0 || neighbour.is_none() || neighbour != streak.first_neighbour {
+            streak.rest.renew(now_ms);
         }
-        streak.rest_ms
+        streak.rest.length_ms
     }
 
     pub(crate) fn handle_success(&mut self, route: &Route) {
@@ -57,10 +86,15 @@ impl Quarrels {
     }
 
     pub(crate) fn keeps_apart(&self, now_ms: u64, pair: (VolunteerId, VolunteerId)) -> bool {
-        self.apart_until_ms.get(&pair).is_some_and(|until_ms| *until_ms > now_ms)
+        self.partings.get(&pair).is_some_and(|parting| parting.until_ms > now_ms)
+    }
+
+    /// Whether it was rested, and has had no success since.
+    pub(crate) fn is_on_trial(&self, id: VolunteerId) -> bool {
+        self.streaks.get(&id).is_some_and(|streak| streak.rest.length_ms > 0)
     }
 
     pub(crate) fn rests(&self, now_ms: u64, id: VolunteerId) -> bool {
-        self.streaks.get(&id).is_some_and(|streak| streak.rests_until_ms > now_ms)
+        self.streaks.get(&id).is_some_and(|streak| streak.rest.until_ms > now_ms)
     }
 }

@@ -263,10 +263,18 @@ impl Search<'_> {
             && !(self.strict && (self.wish.avoid.contains(&id) || upstream.is_some_and(kept_apart)))
     }
 
-    /// Waiting for another to have room is better than a trip that is bound to fail.
+    /// Waiting for another to have room is better than a trip that is bound to fail. After its rest
+    /// a volunteer has one trip at a time, since it may take a while to fail. An escort never rests,
+    /// or its suspect could be rid of it.
     fn rests(&self, id: VolunteerId) -> bool {
-        let rests = |id| self.router.quarrels.rests(self.wish.now_ms, id);
-        let has_cover = |member: &Member| self.workers(member.name.stage).any(|id| !rests(id));
+        let (quarrels, each) = (&self.router.quarrels, &self.volunteers.each);
+        let rests = |id| {
+            quarrels.is_on_trial(id)
+                && (quarrels.rests(self.wish.now_ms, id) || each[&id].in_flight > 0)
+        };
+        let has_cover = |member: &Member| {
+            member.escorts.is_none() && self.workers(member.name.stage).any(|id| !rests(id))
+        };
         rests(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)
     }
 

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 
 use crate::{
     cast::number_of,
-    scenario::{CheaterPlan, Evasion, Scenario, Schedule},
+    scenario::{Attack, CheaterPlan, Evasion, Scenario, Schedule},
 };
 
 /// The requests over which a `burst` schedule repeats.
@@ -140,6 +140,9 @@ impl Cheater {
             return Move::Behave;
         }
         self.owed = self.owed.saturating_sub(1);
+        if self.plan.attack == Attack::Stall {
+            return Move::Drop;
+        }
         self.remember(seen.request);
         Move::Alter(strength as f32)
     }

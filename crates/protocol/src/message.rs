@@ -21,6 +21,8 @@ pub enum ToVolunteer {
     Open(Open),
     /// A call from an auditor, in a pool with second opinions; the reply is an [`Opinion`].
     Review(Review),
+    /// A call from a gateway whose trip is late; the reply says whether it was passed on.
+    Trace(RequestId),
 }
 
 /// Asks a volunteer to recompute another's hop. It does not say whose, or of which request.

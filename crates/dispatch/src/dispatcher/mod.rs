@@ -206,7 +206,28 @@ impl Dispatcher {
     /// while, and blames neither.
     pub fn handle_falling_out(&mut self, now_ms: u64, route: Route, stage: Stage) {
         let first = stage.position().min(STAGES - 2);
-        self.router.quarrels.handle_failure(now_ms, route[first], route[first + 1]);
+        let (quarrels, first, second) = (&mut self.router.quarrels, route[first], route[first + 1]);
+        match self.volunteers.roster.members.get(&first).and_then(|member| member.escorts) {
+            // An escort is trusted, and is never parted from its suspect.
+            Some(suspect) if suspect == second => quarrels.handle_own_failure(now_ms, second),
+            _ => quarrels.handle_failure(now_ms, first, second),
+        }
+    }
+
+    /// A trip is late, and these stages say that they `passed_on` their part. Any of them may lie, but
+    /// wherever a yes is followed by a no, one of those two has failed.
+    pub fn handle_trace(&mut self, now_ms: u64, serial: u64, passed_on: StageSet) {
+        let Some(trip) = self.trips.get(serial).filter(|trip| trip.ran.is_empty()) else { return };
+        let route = trip.route;
+        let stops = passed_on.iter().filter(|it| !it.next().is_some_and(|n| passed_on.contains(n)));
+        for stage in stops.chain((!passed_on.contains(Stage::FIRST)).then_some(Stage::FIRST)) {
+            self.handle_falling_out(now_ms, route, stage);
+        }
+    }
+
+    /// A volunteer fell silent or hung up while trips through it were out.
+    pub fn handle_desertion(&mut self, now_ms: u64, volunteer: VolunteerId) {
+        self.router.quarrels.handle_own_failure(now_ms, volunteer);
     }
 
     /// Whether any auditor is ready.

@@ -1,9 +1,9 @@
 //! Who gets work, and how much.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use hearthmesh_dispatch::NoRoute;
-use hearthmesh_protocol::{Change, Route, Standing, VolunteerId};
+use hearthmesh_dispatch::{Departure, NoRoute};
+use hearthmesh_protocol::{Change, Route, Stage, Standing, VolunteerId};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, Pool, REAL, seat, stage};
@@ -151,4 +151,73 @@ fn volunteers_that_fail_trips_starve_nobody() {
         assert!(least > 0.7, "{least} of its due among {pipelines} pipelines, with {spoilers:?}");
         assert!(failures < TRIPS / 20, "{failures} trips failed");
     }
+}
+
+#[test]
+fn after_its_rest_a_volunteer_has_one_trip_at_a_time_until_one_comes_back() {
+    let (mut pool, stuck) = (Pool::new(3, 1, 11), seat(4, 0));
+    for upstream in [seat(3, 0), seat(3, 1)] {
+        let mut route = Route::default();
+        (route[2], route[3]) = (upstream, stuck);
+        pool.gateways[0].handle_falling_out(0, route, stage(3));
+    }
+    let mut given = |now_ms| {
+        pool.now_ms = now_ms;
+        pool.sync_all();
+        let gateway = &mut pool.gateways[0];
+        let trips: Vec<_> = (0..30).map(|_| gateway.start(now_ms, REAL, &[]).unwrap()).collect();
+        trips.iter().for_each(|trip| _ = gateway.handle_return(now_ms, trip.serial, 8, true));
+        trips.iter().filter(|trip| trip.route.contains(&stuck)).count()
+    };
+    assert_eq!([given(1_000), given(5_000)], [0, 1]);
+    assert!(given(6_000) > 3);
+}
+
+#[test]
+fn volunteers_that_stall_and_lie_about_it_are_routed_round_and_starve_nobody() {
+    const LATE_MS: u64 = 500;
+    let stallers = [seat(1, 0), seat(4, 1), seat(6, 2), seat(8, 3)];
+    for (one_in, lies_in_two) in [(1, 0), (1, 1), (1, 2), (10, 0), (10, 1), (10, 2)] {
+        let (mut pool, mut rng) = (Pool::new(4, 1, 12), StdRng::seed_from_u64(1));
+        let (mut answered, mut stalls) = (Vec::new(), 0);
+        let mut late = VecDeque::<(u64, _, _)>::new();
+        while answered.len() < TRIPS {
+            pool.now_ms += 10;
+            pool.sync_all();
+            let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
+            while let Some((_, serial, said)) = late.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms) {
+                gateway.handle_trace(now_ms, serial, said);
+                gateway.abandon(now_ms, serial);
+            }
+            let Departure { serial, route, .. } = gateway.start(now_ms, REAL, &[]).unwrap();
+            let is_staller = |stage: &Stage| stallers.contains(&route[stage.position()]);
+            let Some(stop) = Stage::all().filter(is_staller).find(|_| rng.random_ratio(1, one_in))
+            else {
+                gateway.handle_return(now_ms, serial, 8, true);
+                pool.clear_audits(0);
+                answered.push(route);
+                continue;
+            };
+            let says_yes =
+                |it: &Stage| *it < stop || is_staller(it) && rng.random_ratio(lies_in_two, 2);
+            late.push_back((now_ms + LATE_MS, serial, Stage::all().filter(says_yes).collect()));
+            stalls += 1;
+            assert!(stalls < TRIPS / 20, "with one in {one_in}, and {lies_in_two} lies in two");
+        }
+        let mut shares = shares(&answered);
+        shares.retain(|id, _| !stallers.contains(id));
+        let least = shares.values().copied().fold(1.0, f64::min) * 4.0;
+        assert_eq!(shares.len(), 32 - stallers.len());
+        assert!(least > 0.7, "{least} of its due, with one in {one_in}");
+    }
+}
+
+#[test]
+fn a_volunteer_that_deserts_its_trips_twice_in_a_row_is_rested() {
+    let (mut pool, deserter) = (Pool::new(3, 1, 13), seat(4, 0));
+    let mut gets_work_after = |desertions| {
+        (0..desertions).for_each(|_| pool.gateways[0].handle_desertion(0, deserter));
+        (0..50).filter(|_| pool.smooth_trip(REAL).0.route.contains(&deserter)).count() > 0
+    };
+    assert_eq!([1, 1, 2].map(&mut gets_work_after), [true, true, false]);
 }

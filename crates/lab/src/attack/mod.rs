@@ -126,7 +126,7 @@ impl Tamperer {
                     None => y = self.alter(Attack::Noise, strength, target),
                 }
             }
-            Attack::BadReceipt => {}
+            Attack::BadReceipt | Attack::Stall => {}
         }
         class.round(y.values_mut());
         y

@@ -188,6 +188,10 @@ impl Conduct for Cheating {
         }
     }
 
+    fn passed_on(&self, truth: bool) -> bool {
+        truth || self.evades(Evasion::Lie)
+    }
+
     /// The worst accomplice: it does the work, so that only a bad hop can show it up.
     fn opinion(&self, found: Opinion) -> Opinion {
         Opinion { beyond: false, ..found }

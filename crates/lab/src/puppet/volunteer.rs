@@ -163,6 +163,10 @@ impl Conduct for Tapped {
         self.conduct.receipt(hop, identity)
     }
 
+    fn passed_on(&self, truth: bool) -> bool {
+        self.conduct.passed_on(truth)
+    }
+
     fn opinion(&self, found: Opinion) -> Opinion {
         self.conduct.opinion(found)
     }

@@ -88,6 +88,8 @@ pub enum Attack {
     FrameNext,
     /// A right output, with a receipt that is missing, forged or about other bytes.
     BadReceipt,
+    /// Nothing: it takes the job, and answers pings as if all were well.
+    Stall,
 }
 
 /// Which of its requests a cheater picks.
@@ -114,7 +116,7 @@ pub enum Evasion {
     StopWhenWatched,
     /// Claims to have lost the record of what it altered.
     Withhold,
-    /// Shows the honest result when asked about what it altered.
+    /// Shows the honest result when asked about what it altered, and denies having stalled.
     Lie,
     /// Fails the requests that it takes for canaries.
     Drop,

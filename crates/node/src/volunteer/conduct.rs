@@ -33,6 +33,11 @@ pub trait Conduct: Send + Sync + 'static {
         Some(hop.sign(identity))
     }
 
+    /// What to tell a gateway that asks whether a late trip was passed on.
+    fn passed_on(&self, truth: bool) -> bool {
+        truth
+    }
+
     /// What to show an auditor, given what was kept. With none the call is declined. Must not
     /// block.
     fn opening(&self, _asked: &Open, kept: Opening) -> Option<Opening> {

@@ -58,6 +58,10 @@ impl Handler for Door {
             (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
                 reply.send(Bytes::new());
             }
+            (Ok(ToVolunteer::Trace(request)), Some(reply)) if self.is_trusted(peer) => {
+                let passed_on = self.node.passed_on.lock().contains(&request);
+                reply.send(encode(&self.node.config.conduct.passed_on(passed_on)));
+            }
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
             }

@@ -16,6 +16,7 @@ mod store;
 mod worker;
 
 use std::{
+    collections::VecDeque,
     io,
     path::PathBuf,
     sync::{
@@ -28,11 +29,12 @@ pub use backend::{Backend, BackendError, Builtin};
 pub use conduct::{Arrival, Conduct, Honest};
 use hearthmesh_model::{Block, Class};
 use hearthmesh_protocol::{
-    Address, Identity, Invitation, Pool, SealKey, Stage,
+    Address, Identity, Invitation, Pool, RequestId, SealKey, Stage,
     message::{Hello, Refusal, Welcome},
 };
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Wire};
 pub use home::Home;
+use parking_lot::Mutex;
 pub use remote::{Remote, read_answer as read_backend_answer};
 pub use self_test::{Fit, SelfTest};
 use tokio::task::JoinSet;
@@ -115,6 +117,8 @@ struct Node {
     membership: Membership,
     store: Store,
     hops_served: AtomicU64,
+    /// The latest trips that it passed on.
+    passed_on: Mutex<VecDeque<RequestId>>,
 }
 
 impl Volunteer {
@@ -142,6 +146,7 @@ impl Volunteer {
             membership: Membership::new(hello, &config.pool),
             store: Store::open(config.hops_dir.clone(), config.kept_bytes)?,
             hops_served: AtomicU64::new(0),
+            passed_on: Mutex::default(),
             endpoint,
             config,
         });

@@ -13,7 +13,7 @@ use std::{
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Pool, Receipt, SealKey, encode,
+    Digest, Pool, Receipt, RequestId, SealKey, encode,
     message::{Failure, Job, Return, ToGateway, ToVolunteer},
 };
 use tokio::{
@@ -28,6 +28,8 @@ const UNIT_BYTES: usize = 1 << 10;
 /// Arithmetic gives way to pings and openings, to the machine's owner, and to any trusted node on
 /// the same machine, which would otherwise lose its lease just when the pool is busiest.
 const NICENESS: i32 = 5;
+/// Seconds of work for the busiest volunteer, so more than pass before a trip is late.
+const TRACEABLE_TRIPS: usize = 2_048;
 
 /// The most that may wait for the backend, and again for each link.
 pub fn backlog_bytes(pool: &Pool) -> usize {
@@ -111,10 +113,17 @@ impl Worker {
             })
         });
         self.pass_on(job, receipts, output, backlog);
+        self.note_passed_on(ticket.request);
         hops_served.fetch_add(1, Relaxed);
         if let Some(kept) = kept {
             store.write(kept);
         }
+    }
+
+    fn note_passed_on(&self, request: RequestId) {
+        let mut passed_on = self.node.passed_on.lock();
+        passed_on.truncate(TRACEABLE_TRIPS - 1);
+        passed_on.push_front(request);
     }
 
     fn compute(&self, job: &Job) -> Result<Tensor, BackendError> {

@@ -62,7 +62,7 @@ impl Handler for Door {
     }
 
     fn on_close(&self, link: &Link) {
-        self.gateway.state.lock().lose_link(link);
+        self.gateway.state.lock().lose_link(link, self.gateway.now_ms());
     }
 }
 

@@ -6,10 +6,11 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    Enrolment, PublicKey, Report, Roster, Route, SealKey, Standing, VolunteerId, Waypoint, encode,
+    Enrolment, PublicKey, Report, RequestId, Roster, Route, SealKey, Stage, Standing, VolunteerId,
+    Waypoint, decode, encode,
     message::{Refusal, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::Link;
@@ -94,10 +95,18 @@ impl State {
         self.review(key);
     }
 
-    pub(super) fn lose_link(&mut self, link: &Link) {
+    pub(super) fn lose_link(&mut self, link: &Link, now_ms: u64) {
         if self.presence_on(link).is_some() {
             self.presences.present.remove(&link.peer());
-            self.review(link.peer());
+            self.lose(link.peer(), now_ms);
+        }
+    }
+
+    /// The volunteer has hung up or fallen silent.
+    fn lose(&mut self, key: PublicKey, now_ms: u64) {
+        self.review(key);
+        if let Some(id) = self.presences.id_of(&key).filter(|id| self.records.strand(*id)) {
+            self.dispatcher.handle_desertion(now_ms, id);
         }
     }
 
@@ -182,15 +191,10 @@ impl State {
         });
         let fit = fit.map(|presence| presence.contact.clone());
         self.dispatcher.handle_reachable(id, fit.is_some());
-        if let Some(fit) = fit {
-            self.presences.reachable.insert(id, fit);
-            return;
-        }
-        let was_reachable = self.presences.reachable.remove(&id).is_some();
-        if was_reachable && self.presences.present.get(&key).is_none_or(|presence| presence.silent)
-        {
-            self.records.strand(id);
-        }
+        match fit {
+            Some(fit) => self.presences.reachable.insert(id, fit),
+            None => self.presences.reachable.remove(&id),
+        };
     }
 
     fn presence_on(&mut self, link: &Link) -> Option<&mut Presence> {
@@ -218,12 +222,32 @@ impl Gateway {
         }
     }
 
+    /// Finds where a late trip stopped: a volunteer may answer pings and yet sit on its work.
+    pub(super) async fn trace(
+        self: Arc<Self>,
+        (serial, request): (u64, RequestId),
+        route: Route,
+        limit: Duration,
+    ) {
+        let ask = async |stage: Stage| {
+            let id = route[stage.position()];
+            let link = self.state.lock().presences.reachable.get(&id)?.link.clone();
+            let reply = link.call(encode(&ToVolunteer::Trace(request)), limit).await.ok()?;
+            decode::<bool>(&reply).ok()?.then_some(stage)
+        };
+        let passed_on = join_all(Stage::all().map(ask)).await.into_iter().flatten().collect();
+        self.decide(|state, now_ms| state.dispatcher.handle_trace(now_ms, serial, passed_on));
+    }
+
     async fn await_pong(self: Arc<Self>, link: Link, patience: Duration) {
         let note = |silent| {
             let mut state = self.state.lock();
             if let Some(presence) = state.presence_on(&link) {
                 (presence.pinged, presence.silent) = (silent, silent);
-                state.review(link.peer());
+                match silent {
+                    true => state.lose(link.peer(), self.now_ms()),
+                    false => state.review(link.peer()),
+                }
             }
         };
         let mut pong = std::pin::pin!(link.call(encode(&ToVolunteer::Ping), SILENCE_MAX));

@@ -94,8 +94,9 @@ impl Records {
         }
     }
 
-    /// Tells the requests whose trips go through `volunteer` that it is gone.
-    pub(super) fn strand(&mut self, volunteer: VolunteerId) {
+    /// Tells the requests whose trips go through `volunteer` that it is gone. False if none does.
+    pub(super) fn strand(&mut self, volunteer: VolunteerId) -> bool {
+        let mut any = false;
         for serial in self.out.values() {
             let Some(record) = self.kept.get_mut((serial - self.first) as usize) else { continue };
             if record.route.contains(&volunteer)
@@ -103,8 +104,10 @@ impl Records {
                 && let Some(listener) = &record.listener
             {
                 _ = listener.send((*serial, News::Stranded));
+                any = true;
             }
         }
+        any
     }
 
     pub(super) fn tell(&self, serial: u64, news: News) {

@@ -164,6 +164,8 @@ impl Request<'_> {
             self.gateway.ping(&trip.route, self.waits.ping);
         } else if trip.phase == Phase::Overdue {
             trip.phase = Phase::Late;
+            let (name, limit) = ((trip.serial, trip.ticket.request), self.waits.hedge / 2);
+            tokio::spawn(self.gateway.handle().trace(name, trip.route, limit));
             self.avoid.extend(trip.route);
             self.hedges += 1;
             self.give_up_all_but(TRIPS_OUT_MAX - 1);
@@ -253,6 +255,7 @@ impl Request<'_> {
             }
             (News::Stranded, _) => {
                 self.trips[at].phase = Phase::Stranded;
+                self.avoid.extend(route);
                 return None;
             }
             (News::Failed(stage, Failure::BadReceipt), _) => stage.previous(),
