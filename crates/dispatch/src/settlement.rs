@@ -69,6 +69,10 @@ impl Settlement {
         self.latest
     }
 
+    pub(crate) fn is_hurried(&self) -> bool {
+        self.own_pace_ms.min(self.pool_pace_ms) < SLOWEST_PACE_MS
+    }
+
     pub(crate) fn next_report_ms(&self) -> u64 {
         let pace_ms = self.own_pace_ms.min(self.pool_pace_ms);
         self.asked_at_ms.map_or(0, |at_ms| at_ms + u64::from(pace_ms))

@@ -278,6 +278,11 @@ impl Dispatcher {
         std::mem::take(&mut self.written_off)
     }
 
+    /// Whether, at any gateway, a volunteer has lately used over half of its quota.
+    pub fn is_short_of_room(&self) -> bool {
+        self.pressed || self.settlement.is_hurried()
+    }
+
     /// When the next progress report is due.
     pub fn next_progress_ms(&self) -> u64 {
         self.settlement.next_report_ms()

@@ -165,7 +165,8 @@ fn after_its_rest_a_volunteer_has_one_trip_at_a_time_until_one_comes_back() {
         pool.now_ms = now_ms;
         pool.sync_all();
         let gateway = &mut pool.gateways[0];
-        let trips: Vec<_> = (0..30).map(|_| gateway.start(now_ms, REAL, &[]).unwrap()).collect();
+        let trips: Vec<_> =
+            (0..30).map(|_| gateway.start(now_ms, &mut { REAL }, &[]).unwrap()).collect();
         trips.iter().for_each(|trip| _ = gateway.handle_return(now_ms, trip.serial, 8, true));
         trips.iter().filter(|trip| trip.route.contains(&stuck)).count()
     };
@@ -189,7 +190,8 @@ fn volunteers_that_stall_and_lie_about_it_are_routed_round_and_starve_nobody() {
                 gateway.handle_trace(now_ms, serial, said);
                 gateway.abandon(now_ms, serial);
             }
-            let Departure { serial, route, .. } = gateway.start(now_ms, REAL, &[]).unwrap();
+            let Departure { serial, route, .. } =
+                gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
             let is_staller = |stage: &Stage| stallers.contains(&route[stage.position()]);
             let Some(stop) = Stage::all().filter(is_staller).find(|_| rng.random_ratio(1, one_in))
             else {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-/// Until a trip of this size has come back.
+/// Until any trip has come back; and the most that is added for a size that is new.
 const UNKNOWN: Duration = Duration::from_secs(1);
 /// Below this, a busy scheduler would look like a failure.
 const SHORTEST: Duration = Duration::from_millis(60);
@@ -43,11 +43,17 @@ impl Patience {
     }
 
     pub(super) fn waits(&self, rows: u32) -> Waits {
-        let estimate = self.0[rows.ilog2() as usize];
-        let learned = estimate.map(|e| Duration::from_secs_f32(e.mean_s + 4.0 * e.deviation_s));
-        let overdue = learned.unwrap_or(UNKNOWN).max(SHORTEST);
+        let overdue = self.longest_usual(rows.ilog2() as usize).unwrap_or(UNKNOWN).max(SHORTEST);
         // A trip crosses nine links and a ping two, of which one volunteer's may be the slowest.
         let ping = (overdue / 2).max(SHORTEST_FOR_PING);
         Waits { overdue, ping, hedge: SHORTEST_FOR_HEDGE.max(2 * (overdue + ping)) }
+    }
+
+    /// A size that is new takes no longer than a larger one, nor more for each row than a smaller.
+    fn longest_usual(&self, size: usize) -> Option<Duration> {
+        let known = self.0.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
+        let (nearest, estimate) = known.min_by_key(|(at, _)| at.abs_diff(size))?;
+        let usual = Duration::from_secs_f32(estimate.mean_s + 4.0 * estimate.deviation_s);
+        Some((usual * (1 << size.saturating_sub(nearest))).min(usual + UNKNOWN))
     }
 }

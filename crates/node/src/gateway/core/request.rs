@@ -28,6 +28,8 @@ use crate::gateway::api::InferError;
 const TRIPS_MAX: usize = 12;
 /// One more takes the place of the oldest, which a volunteer has most likely dropped.
 const TRIPS_OUT_MAX: usize = 3;
+/// How often a request with a late trip looks whether that holds others up.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A request is given up after this, or after several hedges' time if that is longer.
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
@@ -95,7 +97,7 @@ impl Gateway {
                     }
                 }
                 _ if alarm == deadline => return Err(InferError::Failed),
-                _ => request.worry(),
+                _ => request.handle_alarm(),
             }
         }
     }
@@ -147,13 +149,30 @@ impl Request<'_> {
     /// None if no trip is left to wait for.
     fn next_alarm(&self, deadline: Instant) -> Option<Instant> {
         let alarms = self.trips.iter().filter_map(|trip| match trip.phase {
+            Phase::Late => Some(Instant::now() + LOOK_EVERY),
+            Phase::Held(_) => Some(deadline),
+            _ => self.worry_at(trip),
+        });
+        alarms.min().map(|alarm| alarm.min(deadline))
+    }
+
+    fn worry_at(&self, trip: &Trip) -> Option<Instant> {
+        match trip.phase {
             Phase::Out => Some(trip.started + self.waits.overdue),
             // Each hedge waits longer, so that hedging cannot feed an overload.
             Phase::Overdue => Some(trip.started + self.waits.hedge * (self.hedges + 1)),
-            Phase::Late | Phase::Held(_) => Some(deadline),
-            Phase::Stranded | Phase::Over => None,
-        });
-        alarms.min().map(|alarm| alarm.min(deadline))
+            _ => None,
+        }
+    }
+
+    fn handle_alarm(&mut self) {
+        let worry_at = self.trips.last().and_then(|trip| self.worry_at(trip));
+        if worry_at.is_some_and(|at| at <= Instant::now()) {
+            self.worry();
+        }
+        if self.gateway.state.lock().dispatcher.is_short_of_room() {
+            self.give_up_all_but(0);
+        }
     }
 
     /// The newest trip has taken too long.
@@ -233,6 +252,7 @@ impl Request<'_> {
         };
         state.records.open(&departure, ticket.clone(), self.input.clone(), self.listener.clone());
         state.counters.trips += 1;
+        self.waits = state.patience.waits(ticket.rows);
         Ok((
             Trip { serial, route, ticket, seal_keys, started: Instant::now(), phase: Phase::Out },
             first,
