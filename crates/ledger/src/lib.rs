@@ -9,6 +9,7 @@
 
 mod chain;
 mod handle;
+mod pacing;
 mod peers;
 mod raft;
 pub mod rejoin;

@@ -23,12 +23,13 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
     Fault, Seat,
-    raft::{LogId, SnapshotMeta, Types, Vote},
+    pacing::RoundTrips,
+    raft::{LogId, QUIET, SnapshotMeta, Types, Vote},
     rejoin::{Incarnation, Incarnations, Promise, Ruling, Tally},
     storage::{Image, Store},
     wire::{PIECE_BYTES, Piece, Reply, Request, Stamped},
@@ -66,6 +67,7 @@ pub struct Peers {
     pub resigned: Notify,
     network: Arc<dyn Network>,
     tally: Mutex<Tally<Vote>>,
+    round_trips: Mutex<RoundTrips>,
 }
 
 impl Peers {
@@ -77,6 +79,7 @@ impl Peers {
             resigned: Notify::new(),
             network,
             tally: Mutex::new(Tally::new(seats)),
+            round_trips: Mutex::new(RoundTrips::new(seats)),
         }
     }
 
@@ -112,15 +115,39 @@ pub struct Link {
     peers: Arc<Peers>,
     seat: Seat,
     failed_at: Option<Instant>,
+    /// When the last call to append was made, and how far it said that the log was committed.
+    told: Option<(Instant, Option<LogId>)>,
 }
 
 impl Link {
     pub fn factory(peers: Arc<Peers>) -> Self {
-        Self { seat: peers.me, peers, failed_at: None }
+        Self { seat: peers.me, peers, failed_at: None, told: None }
     }
 
     async fn call(&self, request: Request) -> Result<(Reply, Incarnation), Unreachable<Types>> {
         self.peers.call(self.seat, request).await.ok_or_else(no_answer)
+    }
+
+    /// Sends entries or a heartbeat, at the pace that [`crate::pacing`] sets.
+    async fn append(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Option<(Reply, Incarnation)> {
+        if let Some((at, committed)) = self.told
+            && (request.entries.is_empty() && request.leader_commit == committed)
+            && self.peers.round_trips.lock().is_spare(self.seat)
+            && at.elapsed() < QUIET
+        {
+            sleep_until(at + QUIET).await;
+        }
+        let (began, is_heartbeat) = (Instant::now(), request.entries.is_empty());
+        self.told = Some((began, request.leader_commit));
+        let reply = self.peers.call(self.seat, Request::Append(request)).await;
+        if is_heartbeat {
+            let answered = matches!(reply, Some((Reply::Append(_), _)));
+            self.peers.round_trips.lock().note(self.seat, answered.then(|| began.elapsed()));
+        }
+        reply
     }
 
     /// `None` if the reply may be counted; otherwise a vote that makes Raft give up `ballot`.
@@ -193,7 +220,7 @@ impl RaftNetworkFactory<Types> for Link {
     type Network = Self;
 
     async fn new_client(&mut self, seat: u64, _: &EmptyNode) -> Self {
-        Self { peers: self.peers.clone(), seat: seat as Seat, failed_at: None }
+        Self { peers: self.peers.clone(), seat: seat as Seat, failed_at: None, told: None }
     }
 }
 
@@ -213,7 +240,7 @@ impl RaftNetworkV2<Types> for Link {
         if has_waited && request.entries.is_empty() {
             return Err(no_answer().into());
         }
-        let Ok((Reply::Append(result), life)) = self.call(Request::Append(request)).await else {
+        let Some((Reply::Append(result), life)) = self.append(request).await else {
             self.failed_at = Some(Instant::now());
             return Err(no_answer().into());
         };

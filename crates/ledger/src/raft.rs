@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 /// The leader's pace when there is nothing to replicate. Heartbeats are all of an idle pool's CPU.
 const HEARTBEAT_MS: u64 = 200;
 
+/// A follower that was called this lately needs no heartbeat.
+const QUIET_MS: u64 = HEARTBEAT_MS * 3 / 4;
+pub const QUIET: Duration = Duration::from_millis(QUIET_MS);
+
 /// The longest round trip between verifiers, scheduling delay included, that never costs a leader
 /// its place.
 const SLOWEST_ROUND_TRIP_MS: u64 = 400;
@@ -50,7 +54,7 @@ pub type Vote = alias::VoteOf<Types>;
 pub fn config(check_every_entries: u64) -> Arc<Config> {
     Arc::new(Config {
         heartbeat_interval: HEARTBEAT_MS,
-        heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
+        heartbeat_min_interval: Some(QUIET_MS),
         election_timeout_min: LEASE_MS / 2,
         election_timeout_max: LEASE_MS,
         // A replica that was paused or cut off must not depose a healthy leader on its return.

@@ -71,14 +71,19 @@ impl Feeder {
     }
 
     pub async fn save(&self, reports: Vec<Report>) {
+        self.save_dated(SystemTime::now(), reports).await;
+    }
+
+    async fn save_dated(&self, date: SystemTime, reports: Vec<Report>) {
         let mut id = self.last_batch.lock().await;
         id.sequence += 1;
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let time_ms = date.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
         let batch = Batch { id: *id, time_ms, entropy: rand::random(), reports };
         self.call::<u64>(&ToVerifier::Submit(vec![batch])).await;
     }
 
-    /// Enrols volunteers stage by stage, so that each eight of them are a pipeline.
+    /// Enrols volunteers stage by stage, so that each eight of them are a pipeline. They joined
+    /// long enough ago for the judge to be dealing them new seats.
     pub async fn enrol(&self, volunteers: u32) {
         let enrolment = |number: u32| {
             let (serial, stage) = (number.into(), stage_of(number));
@@ -90,7 +95,7 @@ impl Feeder {
             })
         };
         for reports in (0..volunteers).map(enrolment).collect::<Vec<_>>().chunks(1024) {
-            self.save(reports.to_vec()).await;
+            self.save_dated(SystemTime::now() - Duration::from_secs(300), reports.to_vec()).await;
         }
     }
 

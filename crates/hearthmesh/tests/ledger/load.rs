@@ -11,7 +11,8 @@ use std::{
 };
 
 use hearthmesh_protocol::{
-    Marks, Progress, Report, Roster, RosterUpdate, Settled, message::ToVerifier,
+    Marks, Progress, Report, Roster, RosterUpdate, Settled, Stamp, VolunteerId, encode,
+    message::ToVerifier,
 };
 use tokio::{runtime::Runtime, task::JoinSet, time::interval};
 
@@ -32,6 +33,7 @@ const ROWS: [[u32; 4]; 6] = [
 /// As the gateways have it.
 const INJECTED_SHARE: f64 = 0.02;
 const FULL_BATCH_REPORTS: u32 = 1024;
+const LAGGARDS: usize = 256;
 const PROGRESS_PACE: Duration = Duration::from_millis(250);
 
 /// When 1% of the pool cheats at 5% of its traffic, all are flagged within about this many requests
@@ -62,12 +64,12 @@ fn measure([volunteers, rate, gateways, seconds]: [u32; 4]) {
     let cpu_s = |pool: &Verifiers| pool.processes.iter().map(|p| p.usage().cpu_s).collect();
     let (before, began): (Vec<_>, _) = (cpu_s(&pool), Instant::now());
     let audits_per_s = f64::from(rate) * (hearthmesh_judge::coverage() + INJECTED_SHARE);
-    let [mut commits, mut leases] = runtime.block_on(async {
+    let (mut commits, followers) = runtime.block_on(async {
         let (mut batches, mut reports) = (JoinSet::new(), JoinSet::new());
         for (gateway, feeder) in (0..).zip(&feeders) {
             let share = audits_per_s as u32 / gateways;
             batches.spawn(send_audits(feeder.clone(), volunteers, share, seconds));
-            reports.spawn(report_progress(feeder.clone(), gateway, seconds));
+            reports.spawn(report_progress(feeder.clone(), gateway, volunteers, seconds));
         }
         let verdicts = (seconds * rate * 8 / 100 / REQUESTS_TO_A_VERDICT).min(volunteers / 100);
         let mut pace = interval(Duration::from_secs(seconds.into()) / verdicts.max(1));
@@ -75,7 +77,7 @@ fn measure([volunteers, rate, gateways, seconds]: [u32; 4]) {
             pace.tick().await;
             feeders[cheater as usize % feeders.len()].convict(cheater * 99).await;
         }
-        [batches.join_all().await.concat(), reports.join_all().await.concat()]
+        (batches.join_all().await.concat(), reports.join_all().await)
     });
     let elapsed_s = began.elapsed().as_secs_f64();
     let cores: Vec<_> =
@@ -89,7 +91,22 @@ fn measure([volunteers, rate, gateways, seconds]: [u32; 4]) {
         cores[leader]
     );
     println!("  batch saved after {}", spread(&mut commits));
+    let mut leases: Vec<_> = followers.iter().flat_map(|it| it.waits.iter().copied()).collect();
     println!("  lease renewed after {}; {elections} elections", spread(&mut leases));
+    let Follower { whole: (whole_bytes, whole_took), change_bytes, mark_bytes, .. } = followers[0];
+    let [changes, marks] = [change_bytes, mark_bytes].map(|bytes| bytes as f64 / elapsed_s / 1e3);
+    println!(
+        "  to each gateway: the roster, {} kB in {whole_took:.0?}; then {changes:.1} kB/s of its changes \
+         and {marks:.1} kB/s of marks",
+        whole_bytes / 1000
+    );
+    let log = fs::read_to_string(&pool.processes[leader].recipe.log).unwrap();
+    let snapshots: Vec<_> = log.lines().filter_map(|it| it.split_once("took a snapshot")).collect();
+    println!(
+        "  {} snapshots; the last:{}",
+        snapshots.len(),
+        snapshots.last().map_or("", |it| it.1)
+    );
     let memory_mib = pool.processes.iter().map(|p| p.usage().peak_rss_mib).fold(0.0, f64::max);
     let disk_mib = fs::metadata(pool.database(leader)).unwrap().len() >> 20;
     let verdicts = pool.verdicts(leader).len();
@@ -125,22 +142,46 @@ async fn send_audits(
     waits
 }
 
-/// Returns how long each report took, but for the first, which fetches the whole roster.
-async fn report_progress(feeder: Arc<Feeder>, gateway: u16, seconds: u32) -> Vec<Duration> {
-    let (mut roster, mut waits) = (Roster::default(), Vec::new());
+/// What it took for one gateway to keep its lease and follow the roster.
+#[derive(Default)]
+struct Follower {
+    /// The first answer's size and time. It holds the whole roster.
+    whole: (usize, Duration),
+    waits: Vec<Duration>,
+    change_bytes: usize,
+    mark_bytes: usize,
+}
+
+async fn report_progress(
+    feeder: Arc<Feeder>,
+    gateway: u16,
+    volunteers: u32,
+    seconds: u32,
+) -> Follower {
+    let (mut roster, mut follower, mut latest) = <(Roster, Follower, Stamp)>::default();
     let end = Instant::now() + Duration::from_secs(seconds.into());
     while Instant::now() < end {
-        let (roster_version, marks, began) = (roster.version, Marks::default(), Instant::now());
+        let laggard = |_| (VolunteerId(rand::random_range(0..volunteers)), Stamp::default());
+        let marks = Marks { rest: latest, laggards: (0..LAGGARDS).map(laggard).collect() };
+        let (roster_version, began) = (roster.version, Instant::now());
         let progress = Progress { gateway, roster_version, marks, pace_ms: 250 };
         let (settled, _): (Settled, u16) = feeder.call(&ToVerifier::Progress(progress)).await;
-        waits.extend((roster_version > 0).then(|| began.elapsed()));
+        let (took, bytes) = (began.elapsed(), encode(&settled.roster).len());
+        if roster_version == 0 {
+            follower.whole = (bytes, took);
+        } else {
+            follower.waits.push(took);
+            follower.change_bytes += bytes;
+        }
+        follower.mark_bytes += encode(&settled.marks).len();
+        latest = settled.stamp;
         match settled.roster {
             RosterUpdate::Changes(changes) => changes.into_iter().for_each(|c| roster.apply(c)),
             RosterUpdate::Whole(whole) => roster = *whole,
         }
         tokio::time::sleep(PROGRESS_PACE).await;
     }
-    waits
+    follower
 }
 
 fn spread(waits: &mut [Duration]) -> String {

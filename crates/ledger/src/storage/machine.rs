@@ -7,7 +7,7 @@
 //! - A snapshot names its verdicts by their head and is saved after them, so it stays small and
 //!   yet never outlives the evidence that the purged log held.
 
-use std::{error::Error, io, sync::Arc};
+use std::{error::Error, io, sync::Arc, time::Instant};
 
 use futures::{Stream, TryStreamExt};
 use openraft::{
@@ -158,7 +158,11 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
             return None;
         }
         self.bytes_since_snapshot = 0;
+        let began = Instant::now();
         let (meta, image) = self.capture();
+        // Nothing else runs meanwhile, so this has to stay far below a lease.
+        let (bytes, stalled_ms) = (image.state.len(), began.elapsed().as_millis() as u64);
+        tracing::info!(bytes, stalled_ms, "took a snapshot");
         Some(Unsaved { store: self.store.clone(), meta, image })
     }
 
