@@ -84,6 +84,7 @@ impl Door {
                     seats.relay(leader, gateway, body).await.unwrap_or_else(|| told(None::<()>))
                 });
             }
+            (Ok(ToVerifier::Ping), _) => reply.send(told(self.leading().map(drop))),
             (Ok(ToVerifier::Progress(progress)), _) if progress.gateway == gateway => {
                 reply.send(told(self.settle(progress).map(|settled| (settled, self.seat as u16))));
             }
@@ -102,8 +103,13 @@ impl Door {
         }
     }
 
+    /// The term, if this replica may renew leases.
+    fn leading(&self) -> Option<u64> {
+        self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))
+    }
+
     fn settle(&self, progress: Progress) -> Option<Settled> {
-        let term = self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS))?;
+        let term = self.leading()?;
         let now_ms = self.started.elapsed().as_millis() as u64;
         let version = progress.roster_version;
         let roster = self.ledger.peek(|court, _| court.judge.roster_since(version)).ok()?;

@@ -1,17 +1,16 @@
 //! A gateway's dealings with the verifiers: its lease and roster, its batches, and reads.
 
 use std::{
+    future::pending,
     path::Path,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
-use bytes::Bytes;
 use hearthmesh_protocol::{
-    Progress, Report, Roster, Settled, decode, encode,
+    Progress, Report, Roster, Settled, encode,
     message::{Page, ToVerifier, Unavailable},
 };
-use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Notify, watch},
     task::spawn_blocking,
@@ -20,17 +19,18 @@ use tokio::{
 
 use super::{
     Gateway, State, date_ms,
+    liaison::{Liaison, ask},
     spool::{self, Spool},
 };
 
 /// Two tries fit in a lease.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
+/// A report that has taken this long may well fail, so the way for the next is looked for meanwhile.
+const PROGRESS_DOUBT: Duration = Duration::from_millis(275);
 /// Without a lease there is time to fetch a whole roster over a slow link.
 const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_millis(1_500);
-/// How long a leader that is reached only through a follower gets to answer, and then to rest.
-const APPROACH_GAP: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
@@ -45,10 +45,7 @@ pub(super) struct Ledger {
     pub(super) batch_due: Notify,
     /// Saving a batch changed the roster, so the next progress report should not wait.
     roster_due: Notify,
-    /// The verifier that is called: the leader, or one that passes calls on to it.
-    contact: watch::Sender<usize>,
-    /// Told of the leader whenever it has renewed the lease through a follower.
-    leader: watch::Sender<usize>,
+    pub(super) liaison: Liaison,
     /// This incarnation's last saved batch, and the roster's version after it.
     saved: watch::Sender<(u64, u64)>,
     roster_version: watch::Sender<u64>,
@@ -59,11 +56,6 @@ pub(super) struct Ledger {
 impl Ledger {
     pub(super) fn batches_waiting(&self) -> usize {
         self.batches_waiting.load(Relaxed)
-    }
-
-    fn turn_to(&self, next: impl FnOnce(usize) -> usize) {
-        self.contact
-            .send_if_modified(|contact| std::mem::replace(contact, next(*contact)) != *contact);
     }
 }
 
@@ -84,7 +76,7 @@ impl Gateway {
             });
             let behind = progress.roster_version == 0 && failures > self.verifiers.len();
             let limit = if behind { PROGRESS_TIMEOUT_MAX } else { PROGRESS_TIMEOUT };
-            let settled = self.renew_lease(progress, limit).await;
+            let settled = self.renew_lease(progress, limit, leased).await;
             failures = if settled.is_some() { 0 } else { failures + 1 };
             let (next_ms, has_lease) = self.decide(|state, now_ms| {
                 if let Some(settled) = settled {
@@ -112,29 +104,31 @@ impl Gateway {
         }
     }
 
-    async fn renew_lease(&self, progress: Progress, limit: Duration) -> Option<Settled> {
+    async fn renew_lease(
+        &self,
+        progress: Progress,
+        limit: Duration,
+        leased: bool,
+    ) -> Option<Settled> {
         if self.ledger.stuck.load(Relaxed) {
             return None;
         }
-        let call = encode(&ToVerifier::Progress(progress));
-        let (settled, leader): (Settled, u16) = self.call_leader(call, limit).await?;
-        if usize::from(leader) != *self.ledger.contact.borrow() {
-            self.ledger.leader.send_replace(leader.into());
-        }
-        Some(settled)
-    }
-
-    /// Whenever calls go through a follower, looks for the direct way, with no lease at stake.
-    pub(super) async fn approach_leader(&self) {
-        let mut leader = self.ledger.leader.subscribe();
-        while leader.changed().await.is_ok() {
-            let index = *leader.borrow_and_update() % self.verifiers.len();
-            let hello = encode(&ToVerifier::Read("/v1/replica".into()));
-            match self.verifiers[index].call(hello, APPROACH_GAP).await {
-                Some(_) => self.ledger.turn_to(|_| index),
-                None => sleep(APPROACH_GAP).await,
+        let (liaison, call) = (&self.ledger.liaison, encode(&ToVerifier::Progress(progress)));
+        let given_up = async {
+            if !leased {
+                return liaison.replaced().await;
             }
-        }
+            sleep(PROGRESS_DOUBT).await;
+            liaison.doubt();
+            pending().await
+        };
+        let (settled, leader): (Settled, u16) = tokio::select! {
+            biased;
+            answer = liaison.call(&self.verifiers, call, limit) => answer?,
+            () = given_up => return None,
+        };
+        liaison.note_leader(leader.into());
+        Some(settled)
     }
 
     /// Hands batches to the ledger in order, for ever. Those that it does not take wait on disk.
@@ -156,11 +150,11 @@ impl Gateway {
                 }
                 continue;
             };
-            let mut contact = self.ledger.contact.subscribe();
+            let liaison = &self.ledger.liaison;
             let version = tokio::select! {
                 biased;
-                version = self.call_leader::<u64>(message, SUBMIT_TIMEOUT) => version,
-                _ = contact.changed() => None,
+                version = liaison.call::<u64>(&self.verifiers, message, SUBMIT_TIMEOUT) => version,
+                () = liaison.replaced() => None,
             };
             let Some(version) = version else {
                 let since = *failing_since.get_or_insert_with(Instant::now);
@@ -218,14 +212,12 @@ impl Gateway {
         }
     }
 
-    /// Asks its contact first, and then the others, any of which may know a newer leader.
+    /// Asks its liaison first, and then the others, any of which may know a newer leader.
     pub(super) async fn read_ledger(&self, path: String) -> Result<Page, Unavailable> {
         let (verifiers, read) = (&self.verifiers, encode(&ToVerifier::Read(path)));
-        let (first, give_up) = (*self.ledger.contact.borrow(), Instant::now() + READ_TIMEOUT);
+        let (first, give_up) = (self.ledger.liaison.index(), Instant::now() + READ_TIMEOUT);
         for peer in verifiers.iter().cycle().skip(first).take(verifiers.len()) {
-            let reply = peer.call(read.clone(), READ_TIMEOUT).await;
-            if let Some(Ok(Ok(page))) = reply.map(|reply| decode::<Result<_, Unavailable>>(&reply))
-            {
+            if let Some(page) = ask(peer, read.clone(), READ_TIMEOUT).await {
                 return Ok(page);
             }
             if Instant::now() > give_up {
@@ -233,16 +225,5 @@ impl Gateway {
             }
         }
         Err(Unavailable)
-    }
-
-    /// On failure, moves on to the next verifier: any that is in touch with the leader will do.
-    async fn call_leader<T: DeserializeOwned>(&self, message: Bytes, limit: Duration) -> Option<T> {
-        let (verifiers, asked) = (&self.verifiers, *self.ledger.contact.borrow());
-        let reply = verifiers[asked].call(message, limit).await;
-        let answer = reply.and_then(|reply| decode::<Result<T, Unavailable>>(&reply).ok()?.ok());
-        if answer.is_none() {
-            self.ledger.turn_to(|now| if now == asked { (now + 1) % verifiers.len() } else { now });
-        }
-        answer
     }
 }

@@ -10,6 +10,7 @@ mod callee;
 mod canaries;
 mod door;
 mod ledger;
+mod liaison;
 mod patience;
 mod presence;
 mod records;
@@ -126,7 +127,7 @@ impl Gateway {
     pub(super) async fn work(&self) {
         tokio::join!(
             self.report_progress(),
-            self.approach_leader(),
+            self.ledger.liaison.keep(&self.verifiers),
             self.save_batches(),
             self.save_rosters(),
             self.watch_auditors(),
