@@ -3,6 +3,7 @@
 
 mod colluders;
 mod edge;
+mod faults;
 mod growth;
 mod honest;
 mod loose;
@@ -28,6 +29,8 @@ enum Campaign {
     Colluders(colluders::Args),
     /// This judge beside four other ways of checking
     Rivals(rivals::Args),
+    /// Cheaters under random faults of every kind
+    Faults(faults::Args),
     /// 40,000 volunteers at 12,000 requests a second
     Growth(growth::Args),
     /// Second opinions, against seconds that clear whatever they are shown
@@ -41,6 +44,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Campaign::Edge(args) => edge::run(&args)?,
         Campaign::Colluders(args) => colluders::run(&args)?,
         Campaign::Rivals(args) => rivals::run(&args),
+        Campaign::Faults(args) => faults::run(&args)?,
         Campaign::Growth(args) => growth::run(&args),
         Campaign::Seconds(args) => seconds::run(&args),
     };
