@@ -51,7 +51,13 @@ impl World<'_> {
         let notice_us = if kills(harm) { 0 } else { SILENCE_US };
         for victim in &injury.victims {
             match *victim {
-                Victim::Verifier(index) => self.verifiers.harm(now_ms, index, harm),
+                // As in a drill, drawn faults keep within promise 3.
+                Victim::Verifier(index) => {
+                    let is_spared = self.scenario.chaos.is_some()
+                        && harm.loses_state()
+                        && self.verifiers.is_another_amnesiac(index);
+                    self.verifiers.harm(now_ms, index, if is_spared { Harm::Kill } else { harm });
+                }
                 Victim::Volunteer(id) => {
                     *self.harms_of(id, harm) += 1;
                     self.volunteers[id].due_since = None;

@@ -86,6 +86,11 @@ impl Verifiers {
         self.voters().count() >= self.majority
     }
 
+    /// Whether a replica besides `index` has lost state and not caught up.
+    pub fn is_another_amnesiac(&self, index: usize) -> bool {
+        self.replicas.iter().enumerate().any(|(other, it)| other != index && it.lost_state)
+    }
+
     pub fn handle_progress(&mut self, now_ms: u64, progress: Progress) -> Option<Settled> {
         if now_ms >= self.answers_until_ms {
             return None;
