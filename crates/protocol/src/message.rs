@@ -240,7 +240,7 @@ pub enum ToVerifier {
     Progress(Progress),
     /// For the leader. Once the batches are saved, gives the roster's version after them, a `u64`.
     Submit(Vec<Batch>),
-    /// For the leader. Gives `()` if it has a majority.
+    /// For the leader. Gives its index, a `u16`, if it has a majority.
     Ping,
     /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a
     /// [`Page`].

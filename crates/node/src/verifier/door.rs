@@ -84,7 +84,7 @@ impl Door {
                     seats.relay(leader, gateway, body).await.unwrap_or_else(|| told(None::<()>))
                 });
             }
-            (Ok(ToVerifier::Ping), _) => reply.send(told(self.leading().map(drop))),
+            (Ok(ToVerifier::Ping), _) => reply.send(told(self.leading().map(|_| self.seat as u16))),
             (Ok(ToVerifier::Progress(progress)), _) if progress.gateway == gateway => {
                 reply.send(told(self.settle(progress).map(|settled| (settled, self.seat as u16))));
             }

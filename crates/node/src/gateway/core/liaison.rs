@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use hearthmesh_protocol::{
     decode, encode,
     message::{ToVerifier, Unavailable},
@@ -13,13 +13,15 @@ use hearthmesh_protocol::{
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::{Notify, watch},
-    time::sleep,
+    time::{Instant, sleep, timeout_at},
 };
 
 use super::callee::Callee;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_RETRY: Duration = Duration::from_millis(50);
+/// A follower may win a search by a whim of the scheduler, so the leader gets this much longer.
+const DIRECT_GRACE: Duration = Duration::from_millis(100);
 /// While calls go through a follower, the direct way is tried this often.
 const DETOUR_GAP: Duration = Duration::from_secs(1);
 
@@ -66,19 +68,10 @@ impl Liaison {
         answer
     }
 
-    /// Searches whenever there is cause, for ever. The quickest way to a leader wins.
+    /// Searches whenever there is cause, for ever.
     pub(super) async fn keep(&self, verifiers: &[Callee]) {
-        let ping = encode(&ToVerifier::Ping);
         loop {
-            let searches = verifiers.iter().map(|verifier| {
-                Box::pin(async {
-                    while ask::<()>(verifier, ping.clone(), PING_TIMEOUT).await.is_none() {
-                        sleep(PING_RETRY).await;
-                    }
-                })
-            });
-            let found = select_all(searches).await.1;
-            self.index.send_if_modified(|index| std::mem::replace(index, found) != found);
+            self.search(verifiers).await;
             let still_on_detour = async {
                 sleep(DETOUR_GAP).await;
                 self.on_detour.notified().await;
@@ -87,6 +80,33 @@ impl Liaison {
                 () = self.doubted.notified() => {}
                 () = still_on_detour => {}
             }
+        }
+    }
+
+    /// Takes the quickest way to a leader at once, and then the direct one if that is about as quick.
+    async fn search(&self, verifiers: &[Callee]) {
+        let mut ways: FuturesUnordered<_> = verifiers.iter().enumerate().map(find_way).collect();
+        let Some((quickest, mut leader)) = ways.next().await else { return };
+        self.turn_to(quickest);
+        let (mut index, grace_ends) = (quickest, Instant::now() + DIRECT_GRACE);
+        while index != leader {
+            let Ok(Some(way)) = timeout_at(grace_ends, ways.next()).await else { return };
+            (index, leader) = way;
+        }
+        self.turn_to(leader);
+    }
+
+    fn turn_to(&self, found: usize) {
+        self.index.send_if_modified(|index| std::mem::replace(index, found) != found);
+    }
+}
+
+/// Waits until this verifier is in touch with a leader. Gives its own index, and the leader's.
+async fn find_way((index, verifier): (usize, &Callee)) -> (usize, usize) {
+    loop {
+        match ask::<u16>(verifier, encode(&ToVerifier::Ping), PING_TIMEOUT).await {
+            Some(leader) => return (index, leader.into()),
+            None => sleep(PING_RETRY).await,
         }
     }
 }
