@@ -30,7 +30,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<bool> {
-    let (scenario, stock) = (Scenario::load(&args.scenario)?, pools::stock(0));
+    let (scenario, stock) = (Scenario::load(&args.scenario)?, pools::stock());
     let scores = if args.real { Scores::Real } else { Scores::Pooled };
     let runs = pools::each("schedules", args.count, |number| {
         let seed = args.first + number as u64;
