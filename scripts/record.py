@@ -185,6 +185,16 @@ def strange_inputs(rows, weights):
     )
 
 
+def few_valued_inputs(rows, weights):
+    """Rows of one or two sizes, so that many roundings go the same way."""
+    gate, up = (matrix.float().cpu() for matrix in weights[:2])
+    units = torch.randint(gate.shape[1], (rows // 4,))
+    signs = (gate + up)[:, units].T.sign()
+    normal = torch.randn(signs.shape)
+    shapes = [torch.ones(signs.shape), normal.sign(), signs, signs * (normal > 0) + signs * 0.4]
+    return torch.cat([shape * torch.logspace(-2.5, 0.5, len(shape))[:, None] for shape in shapes])
+
+
 def record(x, weights, name, extra_ways):
     torch.backends.cuda.matmul.allow_tf32 = name == "tf32"
     torch.backends.cuda.matmul.allow_fp16_accumulation = name == "fp16-acc16"
@@ -216,7 +226,7 @@ def main():
     parser.add_argument("file")
     kinds = ["standard", "heavy", "biased", "pruned", "low-rank", "spiked", "small", "large"]
     parser.add_argument("--weights", choices=kinds, default="standard")
-    parser.add_argument("--inputs", choices=["ordinary", "strange"], default="ordinary")
+    parser.add_argument("--inputs", choices=["ordinary", "strange", "few-valued"], default="ordinary")
     parser.add_argument("--rows", type=int, default=256)
     parser.add_argument("--width", type=int, default=256)
     parser.add_argument("--seed", type=int, default=1)
@@ -231,6 +241,8 @@ def main():
     weights = [exact_in_every_class(matrix).to(device) for matrix in weights]
     if args.inputs == "strange":
         x = strange_inputs(args.rows, weights)
+    elif args.inputs == "few-valued":
+        x = few_valued_inputs(args.rows, weights)
     else:
         x = ordinary_inputs(args.rows, args.width)
     x = exact_in_every_class(x)

@@ -161,7 +161,7 @@ fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
 fn steered_roundings_break_an_estimate_alone_but_not_the_bound() {
     let block = StandIn::new(MODEL.weights(0).clone());
     let trials =
-        (0..360).into_par_iter().map(|seed| trial(&block, seed, Effort { rounds: 3, tries: 64 }));
+        (0..420).into_par_iter().map(|seed| trial(&block, seed, Effort { rounds: 3, tries: 64 }));
     let findings = trials.reduce(Findings::default, Findings::merge);
     assert!(findings.drift() < 0.9, "{findings:?}");
     for attack in [(Class::Fp32, Start::SteeredSums), (Class::Bf16, Start::SteeredInput)] {

@@ -2,7 +2,9 @@
 
 use std::{path::Path, sync::LazyLock};
 
-use hearthmesh_model::{Arithmetic, Block, Class, Fusion, Matrix, Model, Recording};
+use hearthmesh_model::{
+    Arithmetic, Block, Class, Fusion, Matrix, Model, Recording, StandIn, Weights,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -96,6 +98,23 @@ fn honest_machines_are_inside_it_on_strange_inputs_and_widths() {
     }
 }
 
+/// PyTorch lets `fp16` kernels do this unless it is told otherwise.
+#[test]
+fn sums_that_are_stored_in_parts_are_inside_it_even_among_denormals() {
+    let small = |at: usize, columns| {
+        let values = MODEL.weights(0).matrices()[at].iter().map(|weight| weight / 16.0);
+        Matrix::new(columns, values.collect()).unwrap()
+    };
+    let block = StandIn::new(Weights::new(&small(0, 512), &small(1, 512), &small(2, 256)).unwrap());
+    let mut x = rows(64, 256, &mut ChaCha8Rng::seed_from_u64(7));
+    for row in 0..x.rows() {
+        x.row_mut(row).iter_mut().for_each(|value| *value *= 0.75f32.powi(row as i32));
+    }
+    let in_parts = Arithmetic { block_size: 32, ..Arithmetic::noisiest(Class::Fp16Acc16) };
+    let drifts = block.drift(&x, &block.run(&x, &in_parts), Class::Fp16);
+    assert!(drifts.iter().all(|drift| *drift < 0.9), "{drifts:?}");
+}
+
 #[test]
 fn an_audit_finds_a_hit_exactly_when_the_bound_does() {
     let (block, rng) = (MODEL.block(0), &mut ChaCha8Rng::seed_from_u64(2));
@@ -175,5 +194,5 @@ fn drift_is_the_same_bits_in_every_batch_and_on_every_processor() {
             hasher.update(&drift.to_le_bytes());
         }
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "0012c8706f4a1f69");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "46964f72215bbb94");
 }

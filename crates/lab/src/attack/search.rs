@@ -25,6 +25,9 @@ pub enum Start {
     Cancelling,
     /// A few hidden units carry the branch.
     Aligned,
+    /// Values of one size, just short of a round one once normalised: running sums drop the
+    /// shortfall at every step.
+    Level,
     /// The roundings of the normalised row are lined up.
     SteeredInput,
     /// The roundings of the first product's running sums are lined up.
@@ -63,11 +66,12 @@ pub struct Findings(pub BTreeMap<(Class, Start), Worst>);
 
 impl Start {
     /// Every one.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Plain,
         Self::Extreme,
         Self::Cancelling,
         Self::Aligned,
+        Self::Level,
         Self::SteeredInput,
         Self::SteeredSums,
     ];
@@ -116,6 +120,7 @@ pub fn trial(block: &StandIn, seed: u64, effort: Effort) -> Findings {
         }
         Start::Cancelling => craft::cancelling(weights, rng),
         Start::Aligned => aligned(weights, rng),
+        Start::Level => craft::worst_row(block, &victim, &level(weights, class, rng)).0,
         Start::SteeredInput => craft::steered(weights, &victim, rng),
         Start::SteeredSums => {
             let x = if rng.random() {
@@ -171,4 +176,12 @@ fn aligned(weights: &Weights, rng: &mut impl Rng) -> Vec<f32> {
         vector::scale(&mut x[weights.width() / 2..], -1.0);
     }
     x
+}
+
+/// One pattern of signs, at sizes where epsilon takes from 1 to 1,000 roundoffs off each value.
+fn level(weights: &Weights, class: Class, rng: &mut impl Rng) -> Matrix {
+    let signs = if rng.random() { aligned(weights, rng) } else { plain(weights, rng) };
+    let sizes = (0..60).map(|step| (0.5e-6 / class.roundoff() / 1.125f32.powi(step)).sqrt());
+    let values = sizes.flat_map(|size| signs.iter().map(move |x| size.copysign(*x)));
+    Matrix::new(weights.width(), values.collect()).expect("whole rows")
 }

@@ -15,6 +15,10 @@ pub(super) const DEVIATION: f32 = 0.425;
 /// A typical kernel adds this many terms to a running sum at a time.
 const TYPICAL_BLOCK: f32 = 16.0;
 
+/// A GPU may split a sum into this many parts, and store each. That matters only among denormals,
+/// where a part's rounding is as large as the whole's.
+const STORED_PARTS: f32 = 8.0;
+
 /// Where one hidden unit carries all the variance, the variance counts this many times more, since
 /// a few roundings can all be at their worst (as in Bernstein's inequality).
 const CONCENTRATION: f32 = 4.0;
@@ -133,7 +137,7 @@ impl<'a> Estimator<'a> {
             SumNoise {
                 of_sum: stored + additions / 3.0,
                 of_terms: additions / 6.0 + inside_blocks,
-                least: denormal * (1.0 + additions),
+                least: denormal * (1.0 + additions).max(STORED_PARTS),
             }
         };
 
