@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
+use hearthmesh_model::WIDTH_MIN;
 use hearthmesh_protocol::{BAD_SECONDS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
@@ -104,7 +105,8 @@ fn pool(pool: &PoolPlan) -> Checked {
     count(pool.gateways, 128, "pool.gateways")?;
     count(pool.auditors, 128, "pool.auditors")?;
     // In narrower rows a single rounding can decide a whole error, and the noise bound fails.
-    require((8..=16_384).contains(&pool.width), "pool.width", "must be from 8 to 16384")?;
+    let rule = format!("must be from {WIDTH_MIN} to 16384");
+    require((WIDTH_MIN..=16_384).contains(&pool.width), "pool.width", &rule)?;
     shares(&pool.classes, "pool.classes")?;
     let [least, most] = pool.link_delay_ms;
     not_negative(least, "pool.link_delay_ms")?;
