@@ -111,7 +111,11 @@ pub fn outcomes(settings: &[Setting], stock: &Stock) -> Vec<Outcome> {
         let fates = scenario.cheaters.into_iter().zip(run.report.cheaters).map(|(plan, report)| {
             Fate { setting, missed: run.missed.contains(&plan.volunteer), plan, report }
         });
-        Outcome { fates: fates.collect(), honest_flagged: run.report.honest_flagged.len() }
+        let fates: Vec<_> = fates.collect();
+        for Fate { plan, report, .. } in fates.iter().filter(|fate| fate.wait() > DEADLINE) {
+            eprintln!("{setting:?} pool {seed}: late: {plan:?}, {report:?}");
+        }
+        Outcome { fates, honest_flagged: run.report.honest_flagged.len() }
     })
 }
 
