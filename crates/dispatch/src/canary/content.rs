@@ -39,6 +39,16 @@ pub struct Canary {
     pub input: Tensor,
     /// It was never sent before, and no user can have steered it. Only then may it be a probe.
     pub fresh: bool,
+    /// A fresh input of the same size, for a canary that is new but not fresh itself. It is less
+    /// like live inputs, so send it instead only if the trip is a probe.
+    pub for_probe: Option<Tensor>,
+}
+
+impl Canary {
+    /// Whether its first trip may be a probe.
+    pub fn may_probe(&self) -> bool {
+        self.fresh || self.for_probe.is_some()
+    }
 }
 
 /// Makes canaries' inputs.
@@ -105,12 +115,14 @@ impl Content {
         pooled_words.learn(words);
     }
 
-    /// Makes the input for `plan`. If probes are wanted, it is fresh unless it is a repeat.
+    /// Makes the input for `plan`. If probes are wanted, it may be one unless it is a repeat.
     pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
         if let Some(input) = self.repeat(plan.sighting) {
-            return Canary { input, fresh: false };
+            return Canary { input, fresh: false, for_probe: None };
         }
-        let Canary { input, fresh } = self.invent(plan.rows.max(1) as usize, probes_wanted);
+        let rows = plan.rows.max(1) as usize;
+        let (input, fresh) = self.invent(rows, false);
+        let for_probe = (probes_wanted && !fresh).then(|| self.invent(rows, true).0);
         self.kept_bytes += input.bytes().len();
         self.kept.push_back(Kept {
             input: input.clone(),
@@ -122,7 +134,7 @@ impl Content {
         {
             self.kept_bytes -= oldest.input.bytes().len();
         }
-        Canary { input, fresh }
+        Canary { input, fresh, for_probe }
     }
 
     /// The earlier canary whose past is most like that of a live repeat.
@@ -137,23 +149,24 @@ impl Content {
         Some(kept.input.clone())
     }
 
-    fn invent(&mut self, rows: usize, for_probe: bool) -> Canary {
+    /// New rows, and whether they are fit for a probe. Those made `for_probe` always are.
+    fn invent(&mut self, rows: usize, for_probe: bool) -> (Tensor, bool) {
         let (shape, rng) = ((rows, self.width), &mut self.rng);
         let mut nearest_first = self.latest.iter().cycle().skip(length(rows)).take(LENGTHS);
         let Some(kind) = nearest_first.find_map(|latest| latest.pick(rng)) else {
             let Made { matrix, fit_for_probe } = Statistics::default().make(shape, for_probe, rng);
-            return Canary { input: Tensor::round(&matrix, Element::F32), fresh: fit_for_probe };
+            return (Tensor::round(&matrix, Element::F32), fit_for_probe);
         };
         let (statistics, words) = self.learned.get_mut(kind).expect("kept while it is in `latest`");
         if !for_probe && let Some(bytes) = words.make(rows, rng) {
             let input = Tensor::new(kind.element, self.width, bytes.into()).expect("whole rows");
-            return Canary { input, fresh: false };
+            return (input, false);
         }
         let Made { mut matrix, fit_for_probe } = statistics.make(shape, for_probe, rng);
         if kind.precision != kind.element {
             matrix = Tensor::round(&matrix, kind.precision).unpack();
         }
-        Canary { input: Tensor::round(&matrix, kind.element), fresh: fit_for_probe }
+        (Tensor::round(&matrix, kind.element), fit_for_probe)
     }
 }
 

@@ -59,6 +59,8 @@ pub struct Departure {
     pub request: RequestId,
     /// Who serves it.
     pub route: Route,
+    /// Whether it may convict a suspect by direction, so that its input has to be fresh.
+    pub is_probe: bool,
 }
 
 /// One gateway's decisions.
@@ -162,7 +164,7 @@ impl Dispatcher {
             reported_in: 0,
         });
         cargo.repeat = true;
-        Ok(Departure { serial, request, route })
+        Ok(Departure { serial, request, route, is_probe: !probes.is_empty() })
     }
 
     /// Gives up a trip. Nothing that comes of it may reach a user.

@@ -35,8 +35,8 @@ fn taught(inputs: usize, mut make: impl FnMut(&mut StdRng) -> Tensor) -> Content
 
 fn fresh(content: &mut Content, rows: u32) -> Tensor {
     let canary = content.make(Plan { rows, sighting: Sighting::default() }, true);
-    assert!(canary.fresh);
-    canary.input
+    assert!(canary.may_probe());
+    canary.for_probe.unwrap_or(canary.input)
 }
 
 fn cosine(a: &[f32], b: &[f32]) -> f32 {
@@ -122,9 +122,11 @@ fn canaries_follow_lopsided_inputs_but_are_then_no_probes() {
         let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
         for probes_wanted in [false, true] {
             let canary = content.make(plan, probes_wanted);
-            let found = canary.input.unpack().values().iter().step_by(2).sum::<f32>() / 8192.0;
-            assert_eq!(canary.fresh, probes_wanted || mean == 0.0);
-            assert!((found - if canary.fresh { 0.0 } else { mean }).abs() < 0.1, "{found}");
+            let found = |x: &Tensor| x.unpack().values().iter().step_by(2).sum::<f32>() / 8192.0;
+            assert_eq!(canary.fresh, mean == 0.0);
+            assert_eq!(canary.may_probe(), probes_wanted || mean == 0.0);
+            assert!((found(&canary.input) - mean).abs() < 0.1);
+            assert!(canary.for_probe.is_none_or(|input| found(&input).abs() < 0.1));
         }
     }
 }

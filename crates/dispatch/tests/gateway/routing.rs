@@ -65,6 +65,7 @@ fn a_suspect_is_escorted_and_probed_at_its_usual_rate() {
     for n in 0..TRIPS {
         let (trip, orders) = pool.smooth_trip(if n % 50 == 0 { CANARY } else { REAL });
         assert_eq!(trip.route[3] == suspect, trip.route[2] == escort);
+        assert_eq!(trip.is_probe, orders.iter().any(|order| !order.scope.probes.is_empty()));
         for order in orders.iter().filter(|_| trip.route[3] == suspect) {
             probes += f64::from(order.scope.probes.contains(stage(4)));
             asked += f64::from(order.scope.openers.contains(stage(4)));

@@ -171,8 +171,9 @@ impl World<'_> {
         };
         if self.settings.scores == Scores::Real {
             let canary = gateway.content.make(plan, gateway.dispatcher.wants_probes());
-            (job.input.rows, job.cargo.repeat) = (canary.input.rows(), !canary.fresh);
-            job.made = Some(canary.input.unpack().into());
+            (job.input.rows, job.cargo.repeat) = (canary.input.rows(), !canary.may_probe());
+            // Nobody here looks at a canary's values, so one that is no probe may be as plain.
+            job.made = Some(canary.for_probe.unwrap_or(canary.input).unpack().into());
         }
         self.scorecard.requests.canaries += 1;
         self.start_trip(index, job, Vec::new());

@@ -84,13 +84,13 @@ impl Gateway {
     /// The output goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, plan: Plan) {
         let probes_wanted = self.state.lock().dispatcher.wants_probes();
-        let Canary { input, fresh } =
-            self.canaries.injector.lock().content.make(plan, probes_wanted);
+        let canary = self.canaries.injector.lock().content.make(plan, probes_wanted);
+        let cargo = Cargo { canary: true, repeat: !canary.may_probe() };
+        let Canary { input, for_probe, .. } = canary;
         let Ok(_admitted) = self.admit(&input) else { return };
         self.state.lock().counters.canaries += 1;
-        _ = self
-            .carry(&input, Some(Digest::of(&input)), Cargo { canary: true, repeat: !fresh })
-            .await;
+        let for_probe = for_probe.as_ref().map(|input| (input, Digest::of(input)));
+        _ = self.carry(&input, Some(Digest::of(&input)), cargo, for_probe).await;
     }
 
     fn now_us(&self) -> u64 {

@@ -72,19 +72,31 @@ impl Gateway {
         if fits && bytes < REQUEST_BYTES_MAX { Ok(admitted) } else { Err(InferError::Overloaded) }
     }
 
-    /// Gives the trip that made it, and its output.
+    /// Gives the trip that made it, and its output. If its first trip is a probe, an input
+    /// `for_probe` takes the place of the other.
     pub(super) async fn carry(
         &self,
         input: &Tensor,
         digest: Option<Digest>,
         cargo: Cargo,
+        for_probe: Option<(&Tensor, Digest)>,
     ) -> Result<(u64, Tensor), InferError> {
         let (listener, mut news) = mpsc::unbounded_channel();
         let waits = self.state.lock().patience.waits(input.rows() as u32);
         let deadline = Instant::now() + DEADLINE.max(8 * waits.hedge);
         let (trips, avoid, hedges) = Default::default();
-        let mut request =
-            Request { gateway: self, input, digest, cargo, listener, waits, trips, avoid, hedges };
+        let mut request = Request {
+            gateway: self,
+            input,
+            digest,
+            for_probe,
+            cargo,
+            listener,
+            waits,
+            trips,
+            avoid,
+            hedges,
+        };
         loop {
             if request.wants_another_trip() {
                 request.start_trip().await?;
@@ -107,6 +119,7 @@ struct Request<'a> {
     gateway: &'a Gateway,
     input: &'a Tensor,
     digest: Option<Digest>,
+    for_probe: Option<(&'a Tensor, Digest)>,
     cargo: Cargo,
     listener: Listener,
     waits: Waits,
@@ -237,7 +250,10 @@ impl Request<'_> {
 
     fn depart(&mut self, state: &mut State, now_ms: u64) -> Result<(Trip, Link), NoRoute> {
         let departure = state.dispatcher.start(now_ms, &mut self.cargo, &self.avoid)?;
-        let Departure { serial, route, .. } = departure;
+        let Departure { serial, route, is_probe, .. } = departure;
+        if let Some((input, digest)) = self.for_probe.filter(|_| is_probe) {
+            (self.input, self.digest) = (input, Some(digest));
+        }
         let contacts = state.presences.contacts(&route);
         let (first, seal_keys) =
             (contacts[0].link.clone(), contacts.map(|contact| contact.seal_key));
