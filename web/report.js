@@ -23,6 +23,12 @@ function longTable(heads, rows) {
   return [table(heads, rows.slice(0, ROWS_SHOWN)), cut && note(`The first ${ROWS_SHOWN} of ${number(rows.length)}.`)];
 }
 
+function setAside({ canary_auc_judged: judged, canary_auc_with_popular_repeats: whole, popular_repeats_share: share }) {
+  if (judged == null || whole == null) return null;
+  return note(`Promise 5 rests on an AUC of ${judged.toFixed(3)}, where 0.5 is guessing. That sets aside the ${number(100 * share)}% of ` +
+    `requests that repeat a popular input, which no canary may copy. With those left in, it is ${whole.toFixed(3)}.`);
+}
+
 function promises(runs) {
   const keys = new Set([...Object.keys(PROMISES), ...runs.flatMap((run) => Object.keys(outcomes(run)))]);
   const row = (key) => {
@@ -35,7 +41,7 @@ function promises(runs) {
   const rows = [...keys].map(row);
   const five = rows.splice(0, Object.keys(PROMISES).length);
   return h("div", { class: "halves" },
-    card("The five promises", table(["Result", "Promise"], five)),
+    card("The five promises", table(["Result", "Promise"], five), setAside(runs[0].figures)),
     rows.length > 0 && card("Also checked", h("div", { class: "tall" }, table(["Result", "Check"], rows))),
   );
 }

@@ -62,6 +62,9 @@ fn popular_inputs_give_away_half_their_share_and_the_report_says_so() {
     let mut all = secrecy.scores.iter().filter(|s| s.view == View::FirstStage && !s.fresh_only);
     let repeats = all.find(|score| score.clues == Clues::Repeats).unwrap();
     assert!((0.57..0.63).contains(&repeats.overall.auc), "{secrecy}");
+    assert!((0.18..0.21).contains(&secrecy.popular_share), "{secrecy}");
+    let whole = secrecy.best_of_all().unwrap();
+    assert!(whole.auc > 0.57 && secrecy.to_string().contains(&format!("best AUC is {whole}")));
 }
 
 #[test]

@@ -79,6 +79,13 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
         if secrecy.holds.is_some() {
             say(secrecy.to_string());
         }
+        let figures = [
+            ("canary_auc_judged", secrecy.best_deciding().map(|it| it.auc)),
+            ("canary_auc_with_popular_repeats", secrecy.best_of_all().map(|it| it.auc)),
+            ("popular_repeats_share", Some(secrecy.popular_share)),
+        ];
+        let known = figures.into_iter().filter_map(|(name, it)| Some((name.into(), it?)));
+        report.figures.extend(known);
         report.red_team = Some(serde_json::to_value(secrecy)?);
     }
     Ok((report, record))

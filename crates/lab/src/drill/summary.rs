@@ -16,6 +16,7 @@ pub fn summarise(report: &Report) -> String {
         let names: Vec<_> = promises.iter().filter(|it| it.1 == held).map(|it| it.0).collect();
         lines.extend((!names.is_empty()).then(|| format!("{heading}: {}", names.join(", "))));
     }
+    lines.extend(set_aside(report));
     lines.extend(report.violations.iter().map(|violation| format!("  {violation}")));
 
     let requests = report.requests;
@@ -41,6 +42,20 @@ pub fn summarise(report: &Report) -> String {
     let (p50, p99) = (time(report.latency_ms.p50), time(report.latency_ms.p99));
     lines.push(format!("{}p50 {p50}, p99 {p99}", cost.unwrap_or_default()));
     lines.join("\n")
+}
+
+/// What `canary_secrecy` leaves out of account.
+fn set_aside(report: &Report) -> Option<String> {
+    let [judged, whole, share] =
+        ["canary_auc_judged", "canary_auc_with_popular_repeats", "popular_repeats_share"]
+            .map(|name| report.figures.get(name));
+    Some(format!(
+        "canary_secrecy rests on an AUC of {:.3}; with repeats of popular inputs ({:.1}% of \
+         requests) not set aside, it is {:.3}",
+        judged?,
+        100.0 * share?,
+        whole?
+    ))
 }
 
 fn cheater(cheater: &CheaterReport) -> String {

@@ -72,6 +72,9 @@ pub struct Secrecy {
     pub trips: usize,
     /// The injected canaries among them.
     pub canaries: usize,
+    /// The share of real trips that repeated a popular input. The scores marked `fresh_only` set
+    /// those aside; knowing them to be real is worth an AUC of 0.5 plus half of this.
+    pub popular_share: f64,
     /// Every classifier's result.
     pub scores: Vec<Score>,
 }
@@ -116,7 +119,23 @@ impl Secrecy {
         let deciding: Vec<Auc> = deciding.filter(|auc| auc.canaries >= FEWEST_CANARIES).collect();
         let passes = |auc: &Auc| auc.auc - SURE * auc.standard_error <= CHANCE;
         let holds = (!deciding.is_empty()).then(|| deciding.iter().all(passes));
-        Self { holds, trips: trips.len(), canaries, scores }
+        let popular_share = popular.len() as f64 / (trips.len() - canaries).max(1) as f64;
+        Self { holds, trips: trips.len(), canaries, popular_share, scores }
+    }
+
+    /// The highest of the scores by which the promise is judged.
+    pub fn best_deciding(&self) -> Option<Auc> {
+        self.best(|score| score.decides)
+    }
+
+    /// The highest score from every clue, with popular repeats left in.
+    pub fn best_of_all(&self) -> Option<Auc> {
+        self.best(|score| score.clues == Clues::Everything && !score.fresh_only)
+    }
+
+    fn best(&self, counts: impl Fn(&Score) -> bool) -> Option<Auc> {
+        let aucs = self.scores.iter().filter(|score| counts(score)).map(|s| s.within_volunteer);
+        aucs.filter(|auc| auc.canaries >= FEWEST_CANARIES).max_by(|a, b| a.auc.total_cmp(&b.auc))
     }
 }
 
@@ -161,8 +180,8 @@ impl<'a> Outlook<'a> {
             (Clues::Traffic, false, true),
             (Clues::Repeats, true, true),
             (Clues::Content, true, none_crafted),
+            (Clues::Everything, true, none_crafted),
             (Clues::Stalling, false, false),
-            (Clues::Everything, true, false),
             (Clues::Repeats, false, false),
             (Clues::Everything, false, false),
             (Clues::Opening, false, false),
@@ -231,7 +250,14 @@ impl fmt::Display for Secrecy {
                 "{view:<12}{clues:<12}{trips:<7}{count:>8}  {overall}  {within_volunteer}{mark}"
             )?;
         }
-        Ok(())
+        let Some(best) = self.best_of_all() else { return Ok(()) };
+        writeln!(
+            f,
+            "\"fresh\" sets aside the {:.1}% of real trips that repeat a popular input, which no \
+             canary may copy.\nWith those left in, the best AUC is {best}and they alone give {:.3}.",
+            100.0 * self.popular_share,
+            0.5 + self.popular_share / 2.0
+        )
     }
 }
 

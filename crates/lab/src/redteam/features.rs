@@ -151,8 +151,12 @@ impl Case<'_> {
             or_nan(bits.map(u64::count_ones).min().map(f64::from))
         };
         let scales = others.clone().map(|other| (other.statistics[0] - own.statistics[0]).abs());
+        // Every trip of a canary is audited, so the openings of its earlier ones may give it away.
+        let was_opened =
+            |trip: &&Sight| trip.opened.is_some_and(|it| it.at_us < self.hop.signed_us);
         vec![
             same.len() as f64,
+            mean(same.iter().rev().take(SEARCHED).map(was_opened)),
             or_nan(same.last().map(|last| (self.hop.at_us - last.at_us) as f64)),
             nearest(&mut others.clone().map(|other| other.signs ^ own.signs)),
             nearest(&mut others.map(|other| other.sizes ^ own.sizes)),
