@@ -207,10 +207,22 @@ impl Search<'_> {
             let upstream = stage.previous().map(|before| route[before.position()]);
             let preferred = strict.pick(stage, pipeline, upstream);
             let preferred = preferred.or_else(|| strict.sidestep(stage, pipeline, &mut route));
-            let last_resort = || (!self.strict).then(|| self.pick(stage, pipeline, upstream))?;
+            let last_resort = || (!self.strict).then(|| self.make_do(stage, pipeline, upstream))?;
             route[stage.position()] = preferred.or_else(last_resort).ok_or(stage)?;
         }
         Ok(route)
+    }
+
+    /// Takes one from a failed route before one that is kept apart, or failing a trip would be a way
+    /// to meet again.
+    fn make_do(
+        &self,
+        stage: Stage,
+        pipeline: usize,
+        upstream: Option<VolunteerId>,
+    ) -> Option<VolunteerId> {
+        let apart = Search { wish: &Wish { avoid: &[], ..*self.wish }, strict: true, ..*self };
+        apart.pick(stage, pipeline, upstream).or_else(|| self.pick(stage, pipeline, upstream))
     }
 
     /// Nobody of `stage` may follow the volunteer before it. Replaces that one, since giving up the

@@ -57,6 +57,21 @@ fn a_separated_pair_never_meet_and_neither_is_starved() {
 }
 
 #[test]
+fn failing_a_trip_does_not_bring_a_separated_pair_together() {
+    let (mut pool, pair) = (Pool::new(2, 1, 4), [seat(3, 0), seat(4, 1)]);
+    pool.roster.apply(Change::Separate(pair[0], pair[1]));
+    let failed = [0, 1, 1, 0, 0, 0, 0, 0];
+    let failed: Vec<_> = (1..).zip(failed).map(|(number, at)| seat(number, at)).collect();
+    for _ in 0..100 {
+        pool.sync_all();
+        let gateway = &mut pool.gateways[0];
+        let retry = gateway.start(0, &mut { REAL }, &failed).unwrap();
+        gateway.abandon(0, retry.serial);
+        assert_ne!(retry.route[2..4], pair);
+    }
+}
+
+#[test]
 fn a_suspect_is_escorted_and_probed_at_its_usual_rate() {
     let (mut pool, suspect, escort) = (Pool::new(5, 1, 5), seat(4, 2), VolunteerId(100));
     pool.amend(suspect, |member| member.orders.probe = Some(1));
@@ -223,4 +238,41 @@ fn a_volunteer_that_deserts_its_trips_twice_in_a_row_is_rested() {
         (0..50).filter(|_| pool.smooth_trip(REAL).0.route.contains(&deserter)).count() > 0
     };
     assert_eq!([1, 1, 2].map(&mut gets_work_after), [true, true, false]);
+}
+
+/// They serve everyone else well, so they are never rested themselves, and they take turns.
+#[test]
+fn neighbours_that_stall_only_one_volunteers_trips_do_not_starve_it() {
+    let victim = seat(4, 0);
+    // Pipelines; how many of the stage before the victim are hostile, and how many of that after.
+    let cases = [(2, 1, 1), (3, 1, 1), (5, 2, 0), (5, 0, 2), (5, 2, 2), (40, 2, 2)];
+    let cases = cases.into_iter().flat_map(|case| [0, 500, 3_000].map(|late_ms| (case, late_ms)));
+    for ((pipelines, before, after), late_ms) in cases {
+        let (mut pool, mut answered) = (Pool::new(pipelines, 1, 14), Vec::new());
+        let (mut late, mut last_refused) = (VecDeque::<(u64, _, _, _)>::new(), 0);
+        while answered.len() < TRIPS {
+            pool.now_ms += 400 / u64::from(pipelines);
+            pool.sync_all();
+            let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
+            while let Some((_, serial, route, refused)) = late.pop_front_if(|it| it.0 <= now_ms) {
+                gateway.handle_falling_out(now_ms, route, stage(refused));
+                gateway.abandon(now_ms, serial);
+            }
+            let Departure { serial, route, .. } =
+                gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
+            let chances = [(3, route[2] < seat(3, before)), (4, route[4] < seat(5, after))];
+            let chances =
+                chances.into_iter().filter(|(_, is_hostile)| *is_hostile && route[3] == victim);
+            if let Some((refused, _)) = chances.min_by_key(|(it, _)| *it == last_refused) {
+                late.push_back((now_ms + late_ms, serial, route, refused));
+                last_refused = refused;
+            } else {
+                gateway.handle_return(now_ms, serial, 8, true);
+                pool.clear_audits(0);
+                answered.push(route);
+            }
+        }
+        let share = shares(&answered).get(&victim).unwrap_or(&0.0) * f64::from(pipelines);
+        assert!(share > 0.6, "{share} of its due among {pipelines}, with stalls of {late_ms} ms");
+    }
 }
