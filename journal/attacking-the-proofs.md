@@ -46,7 +46,7 @@ colluder that loses half of its probes is still convicted, and one that loses 15
 
 ## Three gaps in promise 2, and what they cost to close
 
-The review left these as limits. Together they meant that one in a million held only for a cheater that kept to the order of its jobs.
+The review left these as limits. Together they meant that one in a million held only for a cheater that kept to the order of its jobs. `56fd797` has the mends.
 
 **Answering out of order** (a miss of 3.3 × 10⁻⁵). A cheater holds jobs back, sees a later one drawn, and spoils those that it held. They were
 sent before the hit, so they could be settled before the look-back came, which then did not insist on an opening.
@@ -71,7 +71,7 @@ In all, 1.6% more audits.
 ## Left, and stated as limits
 
 - **Second opinions.** A coverage of *p* / (1 − *b*) is right, but *b* has to hold for each cheater's own stage, and nothing can enforce it.
-  At first a second that was away was replaced by another, so whoever could drive the honest away raised the share. Now an auditor takes its place.
+  At first a second that was away was replaced by another, so whoever could drive the honest away raised the share. Now an auditor takes its place (`95204d0`).
 - A1's ε does not cover an input on which the bound is wrong.
 
 ## Attacked in vain
@@ -87,9 +87,9 @@ were run again.
 
 | attack | what it gave | outcome |
 | --- | --- | --- |
-| Fail a trip, so that its retry avoids everyone else | with two pipelines, the last resort put a separated pair side by side | mended: a retry takes a volunteer of the failed route first (`failing_a_trip_does_not_bring…`) |
+| Fail a trip, so that its retry avoids everyone else | with two pipelines, the last resort put a separated pair side by side | mended in `91cd002`: a retry takes a volunteer of the failed route first (`failing_a_trip_does_not_bring…`) |
 | Shrink the branch, in place of adding noise | 3.6% for each hop and 7.3% for eight, where the document said that the worst was 1.2% | stated; `most_damage` measures it |
-| Lose the leader in a simulation | the 5 s after an election did not count for promise 2, though a drill counts them | mended |
+| Lose the leader in a simulation | the 5 s after an election did not count for promise 2, though a drill counts them | mended in `1f2d14c` |
 | Stall only one victim's trips, from both sides in turn | at least 0.65 of its due with two hostile on each side; under 0.01 with four of five | stated, with a test |
 | Choose an escort's input, to get a trusted machine flagged | 0.55 of the bound, after 3,600 steps of a climb for each class and width | in vain |
 | Fill the canaries' vocabulary with rows that steer a first stage | such canaries are no probes | in vain, by reading |
@@ -100,10 +100,11 @@ had counted, as it was on 28 of 60 seeds. We first loosened that test. But the r
 
 ## The drill's checks
 
-The review also read three changes to the checks. Each old check was wrong, and each new one still excused too much:
+The review also read four changes to the checks. Each old check was wrong, and each new one still excused too much:
 
 | change | the gap that was left, now closed |
 | --- | --- |
 | no recovery is demanded after two replicas lose their state | the excuse lasted for ever, even once both were seen to be back |
 | requests after a leader's loss count for promise 2 | those in any doubtful time did not, even if their receipts still said `audited` |
+| a cheater whose neighbours withhold for it need only be stopped | the excuse outlived the withholding (`81b2917`) |
 | the last audits are awaited if the pool was seen to recover | a live gateway that gave no metrics counted as having none left |
