@@ -10,15 +10,19 @@ use hearthmesh_judge::Evidence;
 use hearthmesh_ledger::wire::{self, Stamped};
 use hearthmesh_model::Tensor;
 use hearthmesh_node::{
-    gateway::{answers::Seal, api::inference_request},
+    gateway::{
+        answers::{Seal, Status, Stub},
+        api::{self, inference_request},
+    },
     operator::TokenKey,
+    verifier::{Listing, Reader, ToPeer},
     volunteer::read_backend_answer,
 };
 use hearthmesh_protocol::{
     Digest, Exhibit, Invitation, Name, Outcome, Pool, Receipt, Settled, SignedPool, Stage, Ticket,
     decode, encode,
     message::{
-        AuditReply, Opening, Page, Refusal, ToAuditor, ToGateway, ToVerifier, ToVolunteer,
+        AuditReply, Opening, Opinion, Page, Refusal, ToAuditor, ToGateway, ToVerifier, ToVolunteer,
         Unavailable, Welcome,
     },
 };
@@ -46,6 +50,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder { name: "to an auditor", decode: to_auditor, samples: samples::to_auditor },
     Decoder { name: "to a verifier", decode: plain::<ToVerifier>, samples: samples::to_verifier },
     Decoder { name: "between replicas", decode: replicas, samples: samples::replicas },
+    Decoder { name: "between gateways", decode: gateways, samples: samples::gateways },
+    Decoder { name: "verdicts", decode: verdicts, samples: samples::verdicts },
     Decoder { name: "an opening", decode: opening, samples: samples::openings },
     Decoder { name: "findings", decode: findings, samples: samples::findings },
     Decoder { name: "other replies", decode: replies, samples: samples::replies },
@@ -128,10 +134,16 @@ fn frames(bytes: &[u8]) -> bool {
 
 fn to_volunteer(bytes: &[u8]) -> bool {
     let message = message(bytes);
-    if let Some(ToVolunteer::Job(job)) = &message {
-        job.ticket.ticket.fits(&job.input);
-        use_trail(&job.ticket.ticket, &job.receipts);
-        use_tensor(&job.input);
+    match &message {
+        Some(ToVolunteer::Job(job)) => {
+            job.ticket.ticket.fits(&job.input);
+            use_trail(&job.ticket.ticket, &job.receipts);
+            use_tensor(&job.input);
+        }
+        Some(ToVolunteer::Review(review)) => {
+            [&review.input, &review.output].into_iter().for_each(use_tensor)
+        }
+        _ => {}
     }
     message.is_some()
 }
@@ -158,6 +170,23 @@ fn to_auditor(bytes: &[u8]) -> bool {
 fn replicas(bytes: &[u8]) -> bool {
     Stamped::<wire::Request>::decode(bytes).is_some()
         | Stamped::<wire::Reply>::decode(bytes).is_some()
+        | plain::<ToPeer>(bytes)
+}
+
+fn gateways(bytes: &[u8]) -> bool {
+    plain::<api::Question>(bytes)
+        | plain::<api::Opinion<Status>>(bytes)
+        | plain::<api::Opinion<Vec<Stub>>>(bytes)
+        | plain::<Result<(), api::CheckRefusal>>(bytes)
+}
+
+/// A checkpoint and a listing, as a reader gets them over HTTP.
+fn verdicts(bytes: &[u8]) -> bool {
+    let Ok((checkpoint, Listing { verdicts })) = serde_json::from_slice(bytes) else {
+        return false;
+    };
+    let _ = Reader::default().advance(&samples::pool(), checkpoint, &verdicts);
+    true
 }
 
 fn opening(bytes: &[u8]) -> bool {
@@ -182,6 +211,7 @@ fn replies(bytes: &[u8]) -> bool {
     plain::<Result<Welcome, Refusal>>(bytes)
         | plain::<Result<(Settled, u16), Unavailable>>(bytes)
         | plain::<Result<Page, Unavailable>>(bytes)
+        | plain::<Opinion>(bytes)
 }
 
 /// A file's body is read only once its seal holds; the tests of the judge change real files.

@@ -3,11 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthmesh_ledger::wire::{Request, Stamped};
+use hearthmesh_ledger::{
+    Head,
+    wire::{Request, Stamped},
+};
 use hearthmesh_model::{Class, Element, Matrix, Tensor, WIDTH_MIN};
-use hearthmesh_node::operator::{Grant, Rights, TokenKey};
+use hearthmesh_node::{
+    gateway::api::Question,
+    operator::{Grant, Rights, TokenKey, UserId},
+    verifier::Checkpoint,
+};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::frame::{Frame, Kind};
+use serde::Deserialize;
+use serde_json::json;
 
 pub const SECRET: PoolSecret = PoolSecret([7; 32]);
 pub const WIDTH: usize = 2;
@@ -75,7 +84,13 @@ pub fn to_volunteer() -> Vec<Bytes> {
         input: tensor(Element::F16),
     };
     let open = Open { request: REQUEST, input: true, output: false };
-    encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
+    let review =
+        Review { class: Class::Fp16, input: tensor(Element::F32), output: tensor(Element::F16) };
+    encode_each(&[
+        ToVolunteer::Job(job.into()),
+        ToVolunteer::Open(open),
+        ToVolunteer::Review(review),
+    ])
 }
 
 pub fn to_gateway() -> Vec<Bytes> {
@@ -127,6 +142,24 @@ pub fn replicas() -> Vec<Bytes> {
     requests.map(|message| Stamped { known: Default::default(), message }.encode()).into()
 }
 
+pub fn gateways() -> Vec<Bytes> {
+    encode_each(&[Question::Tainted(UserId(1), 2)])
+}
+
+/// The checkpoint is truly signed, so that a reader goes on to the listing, which nobody signs.
+pub fn verdicts() -> Vec<Bytes> {
+    let head = Head { count: 1, hash: [3; 32] };
+    let signature = SECRET.authority().sign(&digest_of("hearthmesh checkpoint", &(key(), head)));
+    let (hash, signature) = (hex::encode(head.hash), hex::encode(signature.0.concat()));
+    let checkpoint = json!({"count": 1, "hash": hash, "verifier": key(), "signature": signature});
+    assert!(Checkpoint::deserialize(&checkpoint).is_ok_and(|it| it.is_from(&pool())));
+    let verdict = json!({
+        "index": 1, "kind": "flagged", "volunteer": "s3-0", "time_ms": 2, "ground": "beyond-bound",
+        "evidence_hash": hash, "hash": hash,
+    });
+    vec![json!([checkpoint, {"verdicts": [verdict]}]).to_string().into()]
+}
+
 pub fn openings() -> Vec<Bytes> {
     encode_each(&[Opening {
         input: Some(tensor(Element::F32)),
@@ -141,12 +174,13 @@ pub fn findings() -> Vec<Bytes> {
 pub fn replies() -> Vec<Bytes> {
     let flagged = Refusal::Flagged(Name { stage: Stage::FIRST, index: 0 });
     let page = Page { status: 200, content_type: "text/plain".into(), body: "text".into() };
-    vec![encode(&Err::<Welcome, _>(flagged)), encode(&Ok::<_, Unavailable>(page))]
+    let opinion = Opinion { beyond: false, level: 0.3 };
+    vec![encode(&Err::<Welcome, _>(flagged)), encode(&Ok::<_, Unavailable>(page)), encode(&opinion)]
 }
 
-pub fn pool_files() -> Vec<Bytes> {
+pub fn pool() -> Pool {
     let peer = |byte| Peer { key: PublicKey([byte; 32]), address: "a:1".into(), url: "u".into() };
-    let pool = Pool {
+    Pool {
         authority: key(),
         model: [0; 32],
         width: WIDTH_MIN,
@@ -156,9 +190,12 @@ pub fn pool_files() -> Vec<Bytes> {
         bad_seconds: None,
         gateways: vec![peer(1)],
         auditors: vec![peer(2)],
-        verifiers: vec![peer(3)],
-    };
-    vec![pool.to_toml().into(), encode(&SignedPool::new(&pool, &SECRET.authority()))]
+        verifiers: vec![Peer { key: key(), ..peer(3) }],
+    }
+}
+
+pub fn pool_files() -> Vec<Bytes> {
+    vec![pool().to_toml().into(), encode(&SignedPool::new(&pool(), &SECRET.authority()))]
 }
 
 pub fn words() -> Vec<Bytes> {

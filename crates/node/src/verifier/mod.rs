@@ -19,6 +19,7 @@ use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
 pub use published::{Checkpoint, Decision, Listing, Verdict};
 pub use reader::{Alarm, Reader};
+pub use seats::ToPeer;
 
 use self::{court::Court, door::Door, seats::Seats};
 use crate::Trusted;

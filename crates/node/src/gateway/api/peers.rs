@@ -16,6 +16,7 @@ use crate::{
 
 pub const ANSWERS_PER_LIST: usize = 500;
 
+/// What one gateway asks another.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Question {
     /// The reply is an [`Opinion`] with a [`Status`].
@@ -38,16 +39,21 @@ impl Question {
     }
 }
 
+/// One gateway's word.
 #[derive(Serialize, Deserialize)]
 pub struct Opinion<T> {
+    /// What it knows.
     pub value: T,
     /// Whether it takes in every verdict that was saved when the question was asked.
     pub current: bool,
 }
 
+/// Why a gateway will not check its answer in full.
 #[derive(Serialize, Deserialize)]
 pub enum CheckRefusal {
+    /// The user has asked too often.
     OverQuota,
+    /// It cannot.
     Core(CheckError),
 }
 
