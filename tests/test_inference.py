@@ -3,7 +3,10 @@
 import contextlib
 import gzip
 import json
+import os
 import resource
+import select
+import signal
 import socket
 import time
 from urllib.parse import urlparse
@@ -154,11 +157,16 @@ def test_a_revoked_token_works_at_no_gateway(pool):
         assert gateway.status(answer, new) in ("audited", "checked")
 
 
-def test_idle_connections_cannot_keep_a_client_out(pool):
-    url, hard_limit = urlparse(pool.gateways[1].url), resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+@contextlib.contextmanager
+def connections(gateway, count):
+    url, hard_limit = urlparse(gateway.url), resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    with contextlib.ExitStack() as idle:
-        first, *_ = [idle.enter_context(socket.create_connection((url.hostname, url.port), 5)) for _ in range(9000)]
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(socket.create_connection((url.hostname, url.port), 5)) for _ in range(count)]
+
+
+def test_idle_connections_cannot_keep_a_client_out(pool):
+    with connections(pool.gateways[1], 9000) as (first, *_):
         Gateway(pool.gateways[1].url, pool.cluster["token"]).answer()
         assert first.recv(1) == b"", "the idlest made room"
 
@@ -173,3 +181,26 @@ def test_stalled_clients_are_dropped_and_hold_nobody_up(pool):
     pool.gateways[0].answer()
     replies = [connection.makefile("rb").read() for connection in stalled]
     assert all(reply.startswith(b"HTTP/1.1 408") for reply in replies[2::3])
+
+
+def test_overload_gives_503_and_what_was_let_in_is_served(tmp_path):
+    with Up(tmp_path, HONEST) as pool, connections(pool.gateways[0], 3000) as crowd:
+        body = json.dumps(request_for(normal(1)))
+        head = f"POST {INFER} HTTP/1.0\r\nAuthorization: Bearer {pool.cluster['token']}\r\nContent-Length: {len(body)}"
+        # With the first stage frozen, requests pile up however quick the machine is.
+        first_stage = [node["pid"] for name, node in pool.nodes.items() if name.startswith("s1-")]
+        for pid in first_stage:
+            os.kill(pid, signal.SIGSTOP)
+        any_reply = select.poll()
+        for connection in crowd:
+            connection.settimeout(60)
+            connection.sendall(f"{head}\r\n\r\n{body}".encode())
+            any_reply.register(connection, select.POLLIN)
+        assert any_reply.poll(60_000)
+        for pid in first_stage:
+            os.kill(pid, signal.SIGCONT)
+
+        replies = [connection.makefile("rb").read() for connection in crowd]
+        assert {reply.split()[1] for reply in replies} == {b"200", b"503"}
+        assert any(b"overloaded" in reply for reply in replies)
+        eventually(lambda: pool.gateways[0].answer()["integrity"] == "audited", "answers are audited again")
