@@ -9,7 +9,10 @@ use hearthmesh_node::{
 use hearthmesh_protocol::{Peer, Pool};
 use serde_json::{Value, json};
 
-use super::{hearthmesh, read_json, turn, up::up_with};
+use super::{
+    hearthmesh, read_json, turn,
+    up::{eventually, up_with},
+};
 
 const SCENARIO: &str = "pool = { pipelines = 2, spares = 0, width = 64, gateways = 1 }";
 const REQUESTS: usize = 1200;
@@ -73,6 +76,8 @@ fn no_secret_shows_in_logs_metrics_receipts_or_the_public_api_and_each_start_has
         issue.args(["token", "watch", "--operator", "--pool"]).arg(files.pool_file()).output();
     let operator = String::from_utf8(issued.unwrap().stdout).unwrap();
     let gateway = &pool.gateways[0];
+    let has_both = |status: String| status.contains(r#""auditors":2"#);
+    eventually("both auditors are linked", || get(gateway, "/v1/status", None).is_ok_and(has_both));
 
     let (view_before, lines_before) = (public_view(&pool), all_files(&logs).lines().count());
     let answers = infer(gateway, &token, REQUESTS);
