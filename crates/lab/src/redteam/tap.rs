@@ -2,16 +2,16 @@
 //!
 //! Invariants:
 //! - A record is one write, so a volunteer that is killed leaves whole records.
-//! - Only the clock is read on a hop's path. An unverified pool has no taps, so their arithmetic
-//!   would otherwise pass for a delay that verification causes.
+//! - Only the clock is read on a hop's path, and no thread is woken. An unverified pool has no taps,
+//!   so their work would otherwise pass for a delay that verification causes.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
-    sync::mpsc,
+    sync::mpsc::{self, TryRecvError},
     thread,
-    time::{Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use hearthmesh_model::{STAGES, Tensor};
@@ -26,7 +26,9 @@ use super::{glimpse::Glimpse, short};
 
 const EXTENSION: &str = "tap";
 /// Records that may wait for the tap's thread, before the volunteer has to.
-const QUEUE: usize = 64;
+const QUEUE: usize = 1_024;
+/// How often that thread looks for them.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// One hop, as its volunteer saw it. Times are by the machine's clock.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,8 +88,13 @@ impl Tap {
         let mut file = File::options().create(true).append(true).open(path)?;
         let (events, queue) = mpsc::sync_channel(QUEUE);
         thread::Builder::new().name("tap".into()).spawn(move || {
-            for record in queue.into_iter().filter_map(Event::into_record) {
-                _ = file.write_all(&encode(&record));
+            loop {
+                match queue.try_recv().map(Event::into_record) {
+                    Ok(Some(record)) => _ = file.write_all(&encode(&record)),
+                    Ok(None) => {}
+                    Err(TryRecvError::Empty) => thread::sleep(LOOK_EVERY),
+                    Err(TryRecvError::Disconnected) => return,
+                }
             }
         })?;
         Ok(Self(events))
