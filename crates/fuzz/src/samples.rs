@@ -119,7 +119,6 @@ pub fn to_auditor() -> Vec<Bytes> {
         output: None,
         seconds: [Some(key()); _],
         spot_checks: all,
-        can_wait: true,
     };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }

@@ -133,7 +133,6 @@ impl Rig {
             output: tensors.last().cloned(),
             seconds: [None; STAGES],
             spot_checks: none,
-            can_wait: true,
         };
         let link = self.dial(self.gateway.clone(), Opening::default()).await;
         let reply = link.call(encode(&ToAuditor::Audit(job.into())), LONG).await.unwrap();

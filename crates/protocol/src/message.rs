@@ -230,8 +230,6 @@ pub struct AuditJob {
     pub seconds: [Option<PublicKey>; STAGES],
     /// The hops to recompute whatever their second says.
     pub spot_checks: StageSet,
-    /// Nothing waits for it but settlement, which is in no hurry.
-    pub can_wait: bool,
 }
 
 /// Calls to a verifier, from a gateway. Each reply is a `Result<_, Unavailable>`. A follower passes

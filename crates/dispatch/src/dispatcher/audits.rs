@@ -214,13 +214,6 @@ impl Dispatcher {
         None
     }
 
-    /// Whether the findings of `order` may be a moment late: no answer and no open case waits for
-    /// them, and every volunteer has room.
-    pub fn can_wait(&self, order: &AuditOrder) -> bool {
-        let routine = matches!(order.cause, Cause::Drawn | Cause::Injected);
-        routine && order.gate.union(order.scope.probes).is_empty() && !self.is_short_of_room()
-    }
-
     /// Audits that wait or are under way.
     pub fn audit_backlog(&self) -> usize {
         let audits = &self.audits;

@@ -78,13 +78,13 @@ impl Auditor {
         let hops = job.scope.hops.without(said.cleared(&job));
         let Ticket { rows, width, .. } = job.trail.ticket;
         let work = hops.iter().count() as u64 * u64::from(rows) * u64::from(width).pow(2);
-        let (this, can_wait) = (self.clone(), job.can_wait);
+        let this = self.clone();
         let examine = move || {
             let findings = this.examine(&job, hops, &gathered);
             let opinions = said.judge(&job, &findings);
             (findings, opinions)
         };
-        self.cores.run(work, can_wait, examine).await
+        self.cores.run(work, examine).await
     }
 
     fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {

@@ -147,7 +147,7 @@ impl Gateway {
         }
         while let Some(order) = dispatcher.poll_audit() {
             let seconds = dispatcher.draw_seconds(&order);
-            let job = records.job(&order, &seconds, dispatcher);
+            let job = records.job(&order, &seconds, dispatcher.roster());
             tokio::spawn(self.handle().audit(order, seconds, job));
         }
         if dispatcher.next_batch_ms() != batch_was_due {

@@ -135,9 +135,8 @@ impl Records {
         &self,
         order: &AuditOrder,
         seconds: &Seconds,
-        dispatcher: &Dispatcher,
+        roster: &Roster,
     ) -> Option<AuditJob> {
-        let roster = dispatcher.roster();
         let Record { trail, input, output, .. } = self.get(order.serial)?;
         let last = Stage::at(trail.receipts.len().checked_sub(1)?)?;
         let if_needed = |tensor: &Option<Tensor>, stage| {
@@ -150,7 +149,6 @@ impl Records {
             output: if_needed(output, last),
             seconds: seconds.volunteers.map(|id| Some(roster.members.get(&id?)?.key)),
             spot_checks: seconds.spot_checks,
-            can_wait: dispatcher.can_wait(order),
         })
     }
 
