@@ -23,7 +23,7 @@ run, and trusted machines recomputed about 17% of hops. The first pair without d
 **Direct stays.** The relay costs half as much trusted CPU again and four times the trusted bytes, and at real size the bytes are what counts: see
 [../docs/capacity.md](../docs/capacity.md). It does spare the volunteers about a sixth of their work.
 
-The surprise was latency. I expected the relay to double it once links had delays, and it changed nothing. A volunteer's delay is that of its own
+One would guess that the relay doubles latency once links have delays, and it changed nothing. A volunteer's delay is that of its own
 line, which a tensor crosses once on the way in and once on the way out in either design. A gateway on another continent would show the difference.
 
 To repeat it: build both commits, and run `scripts/compare scenarios/benchmark.toml RELAY_BINARY DIRECT_BINARY`.

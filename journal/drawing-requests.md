@@ -11,7 +11,7 @@ follows one volunteer. The arithmetic is the same either way, so the choice is a
 | spans of hops that can be compared | rare | all, in every audit |
 
 The deciding reason was secrecy. An injected canary is checked at all eight hops. With a draw for each hop, a coalition that holds two stages and is asked
-to open at both learns that it was probably a canary (2% against 2.4% of requests), and with three stages it is nearly sure. It learns that after signing, but
+to open at both learns that it is as likely a canary as not (2% against 2.4% of requests), and with three stages the odds are five to one. It learns that after signing, but
 can then train on it. With one draw, a drawn request and an injected canary are opened in just the same way.
 
 The price is that a coalition sees one draw where it would have seen several, which changes nothing, since the draw comes after all eight have signed. And the

@@ -13,7 +13,7 @@ file turns the second on. [../docs/statistics.md](../docs/statistics.md) has the
 | lazy | It counts as bad. Spot checks of 3%, and injected canaries, expose one that clears everything. One that declines is replaced by an auditor. |
 | of a noisier class | It does not run its own kernels. It computes the exact reference and the first's bound, as an auditor would, so its class hides nothing. |
 
-The plan had been for the second to sign its own output, and for the auditor to compare the two. But then the two noises add, and a bf16 second hides all
+The obvious design has the second sign its own output, and the auditor compare the two. But then the two noises add, and a bf16 second hides all
 that an fp32 node could do at a thousand times its bound. The price of the exact reference is that a second needs the stage's weights in this program, so a
 volunteer with its own `--backend` and no model file declines.
 
@@ -41,6 +41,6 @@ On 80 real volunteers, with `scripts/compare scenarios/benchmark.toml same 'bad_
 costs that no figure shows. Promise 2 then rests on the operator's word about *b*, which nothing can check; at a true share of 0.4, with 0.2 stated, the chance of a miss
 is 3 × 10⁻⁵. And a fifth of all requests are seen by up to eight more volunteers.
 
-**For the real model, turn it on.** There a hop has some 22,000 times the arithmetic, and a sixth of the trusted GPUs is worth 70% more trusted bytes.
+**For the real model, turn it on.** There a hop has some 22,000 times the arithmetic, and needing only a sixth of the trusted GPUs is worth 70% more trusted bytes.
 
 Tensors go to the second by way of the auditor. Sending them straight would save those bytes, but would tell the first who its second is.
