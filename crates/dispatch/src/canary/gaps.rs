@@ -29,8 +29,8 @@ const MOST_CHANCES: f64 = 6.5;
 /// Trips over which the two paces are averaged: one to notice a burst, one to tell it from luck.
 const SPANS: [f64; 2] = [3.0, 24.0];
 
-/// No timer can keep a shorter pause than this.
-const SHORTEST_PAUSE_US: u32 = 40;
+/// No timer can keep a shorter pause than this, on a busy machine.
+const SHORTEST_PAUSE_US: u32 = 120;
 
 /// A lone canary lapses if its timer is this late, and by a quarter of its pause as well. The
 /// gateway was then stalled, and the canary would come first in the clump that follows.
@@ -154,9 +154,13 @@ impl Gaps {
             let gaps = gaps.values().iter().filter(move |gap| gap.is_pause == is_pause);
             gaps.map(|gap| f64::from(gap.length_us))
         };
-        let (short, pauses) = (lengths_us(false).count() as f64, lengths_us(true).count() as f64);
-        let mean_short_us = lengths_us(false).sum::<f64>() / short;
-        let brief = lengths_us(true).filter(|length_us| *length_us < 2.0 * mean_short_us).count();
+        let mut short_us: Vec<f64> = lengths_us(false).collect();
+        short_us.sort_unstable_by(f64::total_cmp);
+        // Not the mean: a gateway that loses its core within a clump makes a very long short gap.
+        let Some(median_us) = short_us.get(short_us.len() / 2) else { return false };
+        let (short, pauses) = (short_us.len() as f64, lengths_us(true).count() as f64);
+        let brief_us = 2.0 * median_us.max(SHORTEST_PAUSE_US.into());
+        let brief = lengths_us(true).filter(|length_us| *length_us < brief_us).count();
         rng.random::<f64>() * short / (short + pauses) < brief as f64 / pauses
     }
 

@@ -14,6 +14,7 @@ mod recent;
 mod ring;
 mod sample;
 mod schedule;
+mod sizes;
 mod statistics;
 mod words;
 

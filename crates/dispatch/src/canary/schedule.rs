@@ -4,19 +4,15 @@
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
-use rustc_hash::FxHashMap;
 
 use super::{
     Sighting,
     gaps::{Gaps, Proposal},
-    ring::Ring,
+    sizes::Sizes,
 };
 
-/// Live requests whose mix of sizes and repeats a canary follows.
-const LATEST: usize = 256;
-
-/// Sizes remembered in each band.
-const SIZES_IN_BAND: usize = 512;
+/// Until this many live requests have come, a plan is drawn no sooner than it is needed.
+const FEWEST_TO_PLAN_AHEAD: usize = 64;
 
 /// A canary that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,12 +28,9 @@ pub struct Schedule {
     rng: ChaCha12Rng,
     gaps: Gaps,
     next: Option<Proposal>,
-    latest: Ring<(Band, Sighting), LATEST>,
-    rows_by_band: FxHashMap<Band, Ring<u32, SIZES_IN_BAND>>,
+    upcoming: Option<Plan>,
+    sizes: Sizes,
 }
-
-/// Sizes within half an octave.
-type Band = u32;
 
 impl Schedule {
     /// Knows nothing yet, so it sends nothing until live requests have come.
@@ -46,8 +39,8 @@ impl Schedule {
             rng: ChaCha12Rng::from_seed(seed),
             gaps: Gaps::default(),
             next: None,
-            latest: Ring::default(),
-            rows_by_band: FxHashMap::default(),
+            upcoming: None,
+            sizes: Sizes::new(),
         }
     }
 
@@ -63,21 +56,33 @@ impl Schedule {
         rows: u32,
         sighting: Sighting,
     ) -> Option<Plan> {
-        let joins = self.next.is_some_and(|next| next.lapses_us.is_none());
+        let joins = self.next_joins_clump();
         let leads = self.gaps.handle_live(now_us, queued, &mut self.rng);
         self.gaps.count(false);
         let ahead = if joins || leads { self.plan() } else { None };
         self.next = self.gaps.propose(&mut self.rng);
-        let band = u64::from(rows.max(1)).pow(2).ilog2();
-        self.latest.push((band, sighting));
-        self.rows_by_band.entry(band).or_default().push(rows);
+        self.sizes.learn(rows, sighting);
+        let knows_enough = self.sizes.remembered() >= FEWEST_TO_PLAN_AHEAD;
+        if knows_enough && ahead.is_none() && self.upcoming.is_none() {
+            self.upcoming = self.draw();
+        }
         ahead
+    }
+
+    /// The plan that will be given next, if it is known yet, so that its input can be made ahead.
+    pub fn upcoming(&self) -> Option<Plan> {
+        self.upcoming
     }
 
     /// When to call [`poll`](Self::poll), to within a tenth of a millisecond if possible. None after
     /// about nine arrivals in ten.
     pub fn next_due_us(&self) -> Option<u64> {
         Some(self.next?.due_us)
+    }
+
+    /// Whether the next canary follows the last trip with no rest between, as a queued request does.
+    pub fn next_joins_clump(&self) -> bool {
+        self.next.is_some_and(|next| next.lapses_us.is_none())
     }
 
     /// The canary to send now, if one is due.
@@ -91,13 +96,15 @@ impl Schedule {
         self.plan()
     }
 
-    /// The band follows the moment's traffic. The exact size comes from a long memory, so that a
-    /// rare size is no twin of a request that has just gone by.
     fn plan(&mut self) -> Option<Plan> {
-        let &(band, sighting) = self.latest.pick(&mut self.rng)?;
-        let rows = *self.rows_by_band.get(&band)?.pick(&mut self.rng)?;
-        let sighting = if sighting.is_popular() { Sighting::default() } else { sighting };
+        let plan = self.upcoming.take().or_else(|| self.draw())?;
         self.gaps.count(true);
+        Some(plan)
+    }
+
+    fn draw(&mut self) -> Option<Plan> {
+        let (rows, sighting) = self.sizes.draw(&mut self.rng)?;
+        let sighting = if sighting.is_popular() { Sighting::default() } else { sighting };
         Some(Plan { rows, sighting })
     }
 }

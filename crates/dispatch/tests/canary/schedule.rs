@@ -102,6 +102,39 @@ fn canaries_follow_ordinary_repeats_and_not_popular_inputs() {
     }
 }
 
+/// The number of each request that a canary went ahead of or followed, and the canary's size.
+fn sizes(live: &[u32]) -> Vec<(usize, u32)> {
+    let (mut schedule, mut sent) = (Schedule::new([1; 32]), Vec::new());
+    for (number, (rows, now_us)) in live.iter().zip(arrivals(2000, |_| 200.0)).enumerate() {
+        let due_us = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
+        let alone = due_us.and_then(|due_us| schedule.poll(due_us));
+        let ahead = schedule.handle_arrival(now_us, false, *rows, Sighting::default());
+        sent.extend(alone.into_iter().chain(ahead).map(|plan| (number, plan.rows)));
+    }
+    sent
+}
+
+#[test]
+fn a_canarys_size_is_no_more_common_among_the_latest_requests_than_a_live_one() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let live: Vec<u32> = (0..300_000).map(|_| 1 << rng.random_range(0..8)).collect();
+    let sent: Vec<_> = sizes(&live).into_iter().filter(|(number, _)| *number > 512).collect();
+    let alike =
+        |(at, rows): &(usize, u32)| live[at - 512..*at].iter().filter(|it| *it == rows).count();
+    // By chance 64, within 0.1. Picking among those very requests would add 7/8.
+    let mean = sent.iter().map(alike).sum::<usize>() as f64 / sent.len() as f64;
+    assert!(mean < 64.45, "{mean}");
+}
+
+#[test]
+fn canaries_soon_follow_a_change_of_sizes() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let least = |number: usize| 1 + 20 * (number / 20_000) as u32;
+    let live: Vec<u32> = (0..200_000).map(|at| least(at) + rng.random_range(0..20)).collect();
+    let behind = sizes(&live).into_iter().filter(|(number, rows)| *rows < least(*number)).count();
+    assert!(behind < 9 * 8, "{behind} canaries of an earlier size, in 9 changes");
+}
+
 #[test]
 fn an_input_that_keeps_coming_is_remembered_and_one_that_does_not_is_forgotten() {
     let hash = |number: u32| std::array::from_fn(|byte| number.to_le_bytes()[byte % 4]);

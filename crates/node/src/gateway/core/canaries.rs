@@ -12,7 +12,11 @@ use hearthmesh_protocol::Digest;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use super::{Gateway, alarm::Alarm};
+use super::{Gateway, alarm::Alarm, start_now};
+
+/// The gateway stays awake this long for a canary that joins a clump. If it rested, then on a busy
+/// machine it would lose its core, and the canary would come well after the clump.
+const AWAKE_MAX: Duration = Duration::from_micros(250);
 
 pub(super) struct Canaries {
     injector: Mutex<Injector>,
@@ -23,6 +27,8 @@ struct Injector {
     recent: RecentInputs,
     schedule: Schedule,
     content: Content,
+    /// The upcoming canary. Making one takes longer than reading a request, which would show.
+    ready: Option<Canary>,
     /// What `rests` gave at the last arrival.
     rests: u64,
 }
@@ -31,8 +37,15 @@ impl Canaries {
     pub(super) fn new(width: usize) -> io::Result<Self> {
         let (schedule, content) =
             (Schedule::new(rand::random()), Content::new(rand::random(), width));
-        let injector = Injector { recent: RecentInputs::default(), schedule, content, rests: 0 };
+        let recent = RecentInputs::default();
+        let injector = Injector { recent, schedule, content, ready: None, rests: 0 };
         Ok(Self { injector: Mutex::new(injector), alarm: Alarm::new()? })
+    }
+}
+
+impl Injector {
+    fn unmade(&self) -> Option<Plan> {
+        self.schedule.upcoming().filter(|_| self.ready.is_none())
     }
 }
 
@@ -45,6 +58,9 @@ impl Gateway {
         let ahead = injector.schedule.handle_arrival(now_us, queued, input.rows() as u32, sighting);
         injector.content.observe(input, sighting);
         self.set_alarm(&injector.schedule, now_us);
+        if injector.unmade().is_some() {
+            self.canaries.alarm.ring();
+        }
         drop(injector);
         if let Some(plan) = ahead {
             self.launch(plan);
@@ -56,7 +72,12 @@ impl Gateway {
     pub(super) async fn send_canaries(&self) {
         loop {
             self.canaries.alarm.rung().await;
-            let (mut injector, now_us) = (self.canaries.injector.lock(), self.now_us());
+            let probes_wanted = self.state.lock().dispatcher.wants_probes();
+            let mut injector = self.canaries.injector.lock();
+            if let Some(plan) = injector.unmade() {
+                injector.ready = Some(injector.content.make(plan, probes_wanted));
+            }
+            let now_us = self.now_us();
             let due = injector.schedule.poll(now_us);
             self.set_alarm(&injector.schedule, now_us);
             drop(injector);
@@ -68,23 +89,27 @@ impl Gateway {
 
     fn set_alarm(&self, schedule: &Schedule, now_us: u64) {
         if let Some(due_us) = schedule.next_due_us() {
-            self.canaries.alarm.set(Duration::from_micros(due_us.saturating_sub(now_us)));
+            let wait = Duration::from_micros(due_us.saturating_sub(now_us));
+            if schedule.next_joins_clump() && wait < AWAKE_MAX {
+                self.canaries.alarm.ring();
+            } else {
+                self.canaries.alarm.set(wait);
+            }
         }
     }
 
     /// Takes the canary's place in line here and now. A new task would wait behind all the requests
     /// that have come, so that canaries would be the last of each batch.
     fn launch(&self, plan: Plan) {
-        let mut canary = self.handle().inject(plan).boxed();
-        if (&mut canary).now_or_never().is_none() {
-            tokio::spawn(canary);
-        }
+        start_now(self.handle().inject(plan).boxed());
     }
 
     /// The output goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, plan: Plan) {
         let probes_wanted = self.state.lock().dispatcher.wants_probes();
-        let canary = self.canaries.injector.lock().content.make(plan, probes_wanted);
+        let ready = self.canaries.injector.lock().ready.take();
+        let canary = ready
+            .unwrap_or_else(|| self.canaries.injector.lock().content.make(plan, probes_wanted));
         let cargo = Cargo { canary: true, repeat: !canary.may_probe() };
         let Canary { input, for_probe, .. } = canary;
         let Ok(_admitted) = self.admit(&input) else { return };

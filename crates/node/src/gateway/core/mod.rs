@@ -25,6 +25,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::{Cargo, Config, Dispatcher};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -138,7 +139,14 @@ impl Gateway {
 
     /// Changes the state at the present time, and starts whatever work follows from that.
     fn decide<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> T {
-        let mut state = self.state.lock();
+        let (result, audits) = self.decide_and_order(change);
+        audits.into_iter().for_each(|audit| drop(tokio::spawn(audit)));
+        result
+    }
+
+    /// As [`decide`](Self::decide), but the caller has to start the audits.
+    fn decide_and_order<T>(&self, change: impl FnOnce(&mut State, u64) -> T) -> (T, Vec<Work>) {
+        let (mut state, mut audits) = (self.state.lock(), Vec::new());
         let batch_was_due = state.dispatcher.next_batch_ms();
         let result = change(&mut state, self.now_ms());
         let State { dispatcher, records, .. } = &mut *state;
@@ -148,12 +156,12 @@ impl Gateway {
         while let Some(order) = dispatcher.poll_audit() {
             let seconds = dispatcher.draw_seconds(&order);
             let job = records.job(&order, &seconds, dispatcher.roster());
-            tokio::spawn(self.handle().audit(order, seconds, job));
+            audits.push(self.handle().audit(order, seconds, job).boxed());
         }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.ledger.batch_due.notify_one();
         }
-        result
+        (result, audits)
     }
 
     fn handle(&self) -> Arc<Self> {
@@ -166,6 +174,15 @@ impl Gateway {
 
     fn instant(&self, at_ms: u64) -> Instant {
         self.started + Duration::from_millis(at_ms)
+    }
+}
+
+type Work = BoxFuture<'static, ()>;
+
+/// Does `work` up to its first wait here and now, and the rest in a task of its own.
+fn start_now(mut work: Work) {
+    if (&mut work).now_or_never().is_none() {
+        tokio::spawn(work);
     }
 }
 

@@ -22,6 +22,7 @@ use super::{
     Gateway, State,
     patience::Waits,
     records::{Listener, News},
+    start_now,
 };
 use crate::gateway::api::InferError;
 
@@ -347,12 +348,14 @@ impl Request<'_> {
                 return Err(from);
             }
         }
-        let release = gateway.decide(|state, now_ms| {
+        let (release, audits) = gateway.decide_and_order(|state, now_ms| {
             state.patience.learn(trip.ticket.rows, trip.started.elapsed());
             state.counters.hops_served += ran as u64;
             state.records.keep_return(trip.serial, receipts, output.clone());
             state.dispatcher.handle_return(now_ms, trip.serial, ran, finite && ran == STAGES)
         });
+        // Ahead of the answer. A canary has none to wait for, so it would be opened sooner.
+        audits.into_iter().for_each(start_now);
         Ok((release, output))
     }
 }
