@@ -59,7 +59,14 @@ impl Case<'_> {
         let rank = |count| mean(stream.latest(count).map(|other| other.rows < self.hop.rows));
         let is_twin = |other: &Sight| other.rows == self.hop.rows;
         let twin = stream.latest(SEARCHED).position(is_twin);
+        // Whether sizes like this one have lately been more common than they are in the long run.
+        let band = |hop: &Sight| u64::from(hop.rows.max(1)).pow(2).ilog2();
+        let share = |count| mean(stream.latest(count).map(|other| band(other) == band(self.hop)));
+        let usual = share(4 * SEARCHED);
+        let excess = |count| (share(count) - usual) / usual.sqrt();
         vec![
+            excess(32),
+            excess(256),
             rows,
             rows % 2.0,
             self.hop.value_bytes[0].into(),
