@@ -2,7 +2,8 @@
 //!
 //! Raft confirms its leadership for every read by a heartbeat to all followers, though the quickest
 //! majority decides. So a call that tells a slower follower nothing new waits until that follower
-//! is about due one anyway, and stands for all the reads since.
+//! is about due one anyway, and stands for all the reads since. It goes at once if that follower
+//! comes to be among the quickest, or a read could find all of them waiting.
 //!
 //! Invariant: calls are only delayed, and by less than a heartbeat, so nothing rests on this.
 

@@ -22,8 +22,8 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::Notify,
-    time::{Instant, sleep_until, timeout},
+    sync::{Notify, watch},
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::{
@@ -67,7 +67,7 @@ pub struct Peers {
     pub resigned: Notify,
     network: Arc<dyn Network>,
     tally: Mutex<Tally<Vote>>,
-    round_trips: Mutex<RoundTrips>,
+    round_trips: watch::Sender<RoundTrips>,
 }
 
 impl Peers {
@@ -79,7 +79,7 @@ impl Peers {
             resigned: Notify::new(),
             network,
             tally: Mutex::new(Tally::new(seats)),
-            round_trips: Mutex::new(RoundTrips::new(seats)),
+            round_trips: watch::Sender::new(RoundTrips::new(seats)),
         }
     }
 
@@ -135,17 +135,19 @@ impl Link {
     ) -> Option<(Reply, Incarnation)> {
         if let Some((at, committed)) = self.told
             && (request.entries.is_empty() && request.leader_commit == committed)
-            && self.peers.round_trips.lock().is_spare(self.seat)
             && at.elapsed() < QUIET
         {
-            sleep_until(at + QUIET).await;
+            let mut round_trips = self.peers.round_trips.subscribe();
+            let needed = round_trips.wait_for(|it| !it.is_spare(self.seat));
+            _ = timeout_at(at + QUIET, needed).await;
         }
         let (began, is_heartbeat) = (Instant::now(), request.entries.is_empty());
         self.told = Some((began, request.leader_commit));
         let reply = self.peers.call(self.seat, Request::Append(request)).await;
         if is_heartbeat {
             let answered = matches!(reply, Some((Reply::Append(_), _)));
-            self.peers.round_trips.lock().note(self.seat, answered.then(|| began.elapsed()));
+            let took = answered.then(|| began.elapsed());
+            self.peers.round_trips.send_modify(|it| it.note(self.seat, took));
         }
         reply
     }

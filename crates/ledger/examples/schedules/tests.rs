@@ -243,6 +243,20 @@ fn a_read_does_not_wait_for_a_leader_that_has_been_replaced() {
 }
 
 #[test]
+fn a_read_does_not_wait_for_a_follower_that_was_being_spared() {
+    always(async |pool| {
+        let [_, reader, ..] = pool.settle::<5>().await;
+        // Delays are drawn anew for each message, so which followers are quickest keeps changing.
+        pool.weather.lock().delay_ms = 4;
+        for _ in 0..200 {
+            let began = Instant::now();
+            assert!(pool.read(reader).await.is_some());
+            assert!(began.elapsed() < Duration::from_millis(50), "{:?}", began.elapsed());
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_has_to_resign_is_back_before_any_election_timeout() {
     always(async |pool| {
         let [leader, wiped, ..] = pool.settle::<5>().await;
