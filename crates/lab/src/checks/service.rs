@@ -5,7 +5,7 @@ use hearthmesh_protocol::Name;
 use super::{History, Ruling, health::Spans, over_one_in_a_thousand};
 use crate::{
     record::{Exchange, Injury, Node},
-    scenario::Target,
+    scenario::{Attack, Target},
 };
 
 /// How soon after the leader's loss verdicts are to be read again.
@@ -16,8 +16,10 @@ const RETURN_S: f64 = 5.0;
 const BEARABLE_PERCENT: f64 = 10.0;
 
 pub fn answers_through_faults(history: &History) -> Ruling {
-    let injuries = history.record.injuries.iter();
-    failures(history, &Spans::new(injuries.map(|injury| (injury.start_s(), injury.end_s()))))
+    let injuries = history.record.injuries.iter().map(|it| (it.start_s(), it.end_s()));
+    let stallers = history.scenario.cheaters.iter().filter(|it| it.attack == Attack::Stall);
+    let stalls = stallers.map(|it| (it.from_s, it.until_s.unwrap_or(history.record.end_s)));
+    failures(history, &Spans::new(injuries.chain(stalls)))
 }
 
 /// Of the requests that were under way `during` these times and that the pool had the means to
