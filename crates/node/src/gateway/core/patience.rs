@@ -6,9 +6,9 @@ use std::time::Duration;
 /// Until any trip has come back; and the most that is added for a size that is new.
 const UNKNOWN: Duration = Duration::from_secs(1);
 /// Below this, a busy scheduler would look like a failure.
-const SHORTEST: Duration = Duration::from_millis(60);
+const SHORTEST: Duration = Duration::from_millis(30);
 /// Taking a volunteer for gone is cheap: it costs a trip or two, and its pong undoes it.
-const SHORTEST_FOR_PING: Duration = Duration::from_millis(50);
+const SHORTEST_FOR_PING: Duration = Duration::from_millis(25);
 /// A hedge doubles the work of a pool that may only be busy.
 const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(500);
 
