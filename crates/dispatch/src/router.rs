@@ -181,7 +181,7 @@ fn draw_pipeline(all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> Draw 
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {
-    wish.quota.is_none_or(|quota| volunteer.unsettled(id, wish.settlement) < quota)
+    wish.quota.is_none_or(|quota| !volunteer.has_unsettled(quota, id, wish.settlement))
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {

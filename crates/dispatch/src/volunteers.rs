@@ -39,10 +39,11 @@ impl Volunteer {
         self.serving && self.reachable
     }
 
-    /// Its unsettled trips, in whichever order leaves more.
-    pub(crate) fn unsettled(&self, id: VolunteerId, settlement: &Settlement) -> usize {
-        let landed = self.landed.count(settlement.landed.below(id));
-        self.sent.count(settlement.sent.below(id)).max(landed + self.in_flight as usize)
+    /// Whether so many of its trips are unsettled, in either order.
+    pub(crate) fn has_unsettled(&self, trips: usize, id: VolunteerId, all: &Settlement) -> bool {
+        let landed = trips.saturating_sub(self.in_flight as usize);
+        self.sent.has(trips, || all.sent.below(id))
+            || self.landed.has(landed, || all.landed.below(id))
     }
 
     /// Whether the ledger has any use for a further hit, which then goes into the next batch.
@@ -58,16 +59,26 @@ impl Volunteer {
 
 /// The numbers of the trips that were unsettled when last looked at, lowest first.
 #[derive(Debug, Default)]
-pub(crate) struct Unsettled(VecDeque<u64>);
+pub(crate) struct Unsettled {
+    numbers: VecDeque<u64>,
+    /// In a large pool the numbers are seldom in the cache, and mostly all settled.
+    highest: u64,
+}
 
 impl Unsettled {
     pub(crate) fn push(&mut self, number: u64, settled_below: u64) {
-        while self.0.pop_front_if(|old| *old < settled_below).is_some() {}
-        self.0.push_back(number);
+        if self.highest < settled_below {
+            self.numbers.clear();
+        }
+        while self.numbers.pop_front_if(|old| *old < settled_below).is_some() {}
+        self.numbers.push_back(number);
+        self.highest = number;
     }
 
-    pub(crate) fn count(&self, settled_below: u64) -> usize {
-        self.0.len() - self.0.partition_point(|number| *number < settled_below)
+    /// Whether at least `count` are still unsettled.
+    fn has(&self, count: usize, settled_below: impl FnOnce() -> u64) -> bool {
+        let Some(place) = self.numbers.len().checked_sub(count) else { return false };
+        self.numbers.get(place).is_none_or(|number| *number >= settled_below())
     }
 }
 
@@ -152,8 +163,8 @@ impl Volunteers {
         let volunteer = self.each.entry(id).or_default();
         volunteer.serving = serving.is_some();
         if !volunteer.serving {
-            volunteer.sent.0.shrink_to_fit();
-            volunteer.landed.0.shrink_to_fit();
+            volunteer.sent.numbers.shrink_to_fit();
+            volunteer.landed.numbers.shrink_to_fit();
         }
         let before = std::mem::replace(&mut volunteer.orders, member.orders);
         member.orders.look_backs > before.look_backs

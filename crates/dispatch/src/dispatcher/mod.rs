@@ -135,7 +135,7 @@ impl Dispatcher {
             volunteer.last_trip = serial;
             if audited {
                 volunteer.sent.push(serial, settlement.sent.below(*id));
-                self.pressed |= volunteer.unsettled(*id, settlement) > quota / 2;
+                self.pressed |= volunteer.has_unsettled(quota / 2 + 1, *id, settlement);
             }
         }
         let mut probes = StageSet::NONE;
