@@ -56,14 +56,14 @@ enum Place {
     Anywhere,
     /// The same, where volunteers give second opinions, so that the judge reads fewer hops.
     AmongSeconds,
-    /// Where a push shows least and probes are fewest: `bf16` at the last two stages of a pool of two
-    /// pipelines, on rows of all scales.
-    Hardest,
+    /// Where a push shows least: `bf16` at the last two stages, on rows of all scales. The fewer
+    /// the pipelines, the fewer canaries there are to steer to it.
+    Hardest { pipelines: u32 },
 }
 
 impl Place {
     fn scenario(self, plan: &CheaterPlan, seed: u64, followed: f64) -> Scenario {
-        let pipelines = if self == Self::Hardest { 2 } else { 9 };
+        let pipelines = if let Self::Hardest { pipelines } = self { pipelines } else { 9 };
         let pool = if seed.is_multiple_of(2) { pools::home_pool } else { pools::busy_pool };
         let (mut scenario, mut plan) = (pool(seed, pipelines), plan.clone());
         scenario.traffic.rows = Rows { median: 2.0, p99: 8.0, max: 16 };
@@ -75,7 +75,7 @@ impl Place {
             }
             Self::Anywhere => {}
             Self::AmongSeconds => scenario.pool.bad_seconds = Some(0.2),
-            Self::Hardest => {
+            Self::Hardest { .. } => {
                 (scenario.pool.spares, position, plan.class) = (0, STAGES - 2, Some(Class::Bf16));
                 scenario.traffic.inputs = [(InputKind::Scales, 1.0)].into();
             }
@@ -156,12 +156,14 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
         line(&label, (&plan, Place::Anywhere), args.pairs, Scores::Pooled);
         line(&label, (&plan, Place::Anywhere), args.real_pairs, Scores::Real);
     }
-    for (label, place) in [
-        ("push of 0.3, hardest place", Place::Hardest),
-        ("push of 0.3, with second opinions", Place::AmongSeconds),
-    ] {
-        line(label, (&steering(0.3, 1.0), place), args.pairs, Scores::Pooled);
+    for (strength, pipelines) in [(0.3, 2), (0.3, 3), (0.3, 5), (0.4, 2)] {
+        let label = format!("push of {strength}, hardest place, {pipelines} pipelines");
+        let pair = (&steering(strength, 1.0), Place::Hardest { pipelines });
+        line(&label, pair, args.pairs, Scores::Pooled);
+        line(&label, pair, args.real_pairs, Scores::Real);
     }
+    let among_seconds = (&steering(0.3, 1.0), Place::AmongSeconds);
+    line("push of 0.3, with second opinions", among_seconds, args.pairs, Scores::Pooled);
     let side_by_side = |plan| CheaterPlan { only_when_adjacent: true, ..plan };
     let withholding = |plan| CheaterPlan { evade: vec![Evasion::Withhold], ..side_by_side(plan) };
     for (label, plan) in [
