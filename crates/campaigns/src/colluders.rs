@@ -50,7 +50,7 @@ struct Fates {
 }
 
 /// Where a pair sits. There is one in each pool.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Place {
     /// At any two stages, and of any classes; every other pool is small and busy.
     Anywhere,
@@ -111,7 +111,10 @@ fn fates(
         let pair = [0, 1].map(|place| scenario.cheaters[place].volunteer);
         let settings = Settings { until_caught: true, ..Settings::new(seed as u64, scores) };
         let run = simulate::run(&scenario, stock, settings);
-        run.report.violations.iter().for_each(|it| eprintln!("{plan:?}, seed {seed}: {it}"));
+        run.report
+            .violations
+            .iter()
+            .for_each(|it| eprintln!("{place:?}, {plan:?}, seed {seed}: {it}"));
         let waits = run.report.cheaters.iter().map(|it| it.flagged_after_requests.unwrap_or(NEVER));
         (waits.max().unwrap_or(NEVER), run.separated.contains(&pair), run.report)
     });

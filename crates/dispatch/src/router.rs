@@ -7,6 +7,7 @@
 //! - Only serving, reachable volunteers are given work.
 //! - A volunteer that loses a turn through no fault of its own, to an escort or a separation, is
 //!   given one in a nearby pipeline. Neither a case nor a neighbour's word can starve it.
+//! - Nor can that starve the holder there, who gives way only to one that has waited longer.
 
 use std::collections::VecDeque;
 
@@ -246,9 +247,9 @@ impl Search<'_> {
     ) -> Option<VolunteerId> {
         let seats = &self.volunteers.roster.seats[stage.position()];
         let holder = seats.get(pipeline).copied().flatten();
-        let owed = self.router.lost_turns[stage.position()].iter().filter(|(_, lost_in)| {
+        let owed = self.router.lost_turns[stage.position()].iter().filter(|(owed, lost_in)| {
             (1..=STAND_INS).contains(&lost_in.abs_diff(pipeline))
-                && holder.is_none_or(|holder| self.volunteers.suspect(holder).is_none())
+                && holder.is_none_or(|holder| self.gives_way(holder, *owed))
         });
         let mut first_choices = owed.map(|(id, _)| *id).chain(holder);
         let fits = |id: &VolunteerId| self.fits(*id, upstream);
@@ -260,6 +261,14 @@ impl Search<'_> {
             let stand_ins = nearest.flatten().filter(fits).take(STAND_INS);
             stand_ins.min_by_key(|id| self.volunteers.each[id].last_trip)
         })
+    }
+
+    /// A suspect is to keep its rate, so it gives way only to one that has waited a round longer.
+    fn gives_way(&self, holder: VolunteerId, owed: VolunteerId) -> bool {
+        let all = self.volunteers;
+        let last_trip = |id| all.each.get(&id).map_or(0, |volunteer| volunteer.last_trip);
+        let round = all.suspect(holder).map_or(0, |_| all.roster.pipelines() as u64);
+        last_trip(owed) + round <= last_trip(holder)
     }
 
     fn fits(&self, id: VolunteerId, upstream: Option<VolunteerId>) -> bool {

@@ -96,6 +96,23 @@ fn a_suspect_is_escorted_and_probed_at_its_usual_rate() {
 }
 
 #[test]
+fn the_work_that_an_escort_takes_is_not_all_taken_from_one_volunteer() {
+    for (pipelines, cases) in (2..6).flat_map(|pipelines| [(pipelines, 1), (pipelines, 2)]) {
+        let mut pool = Pool::new(pipelines, 1, 5);
+        for case in 0..cases {
+            let suspect = seat(4 - case, case.into());
+            pool.amend(suspect, |member| member.orders.probe = Some(1));
+            pool.enrol(VolunteerId(100 + u32::from(case)), stage(3 - case), Some(suspect));
+        }
+        let shares = shares(&routes(&mut pool));
+        for pipeline in 0..pipelines {
+            let of_due = shares[&seat(3, pipeline)] * f64::from(pipelines);
+            assert!(of_due > 0.35, "{of_due} of its due: {pipelines} pipelines, {cases} cases");
+        }
+    }
+}
+
+#[test]
 fn a_suspect_cannot_tell_steered_canaries_by_their_gaps_or_by_counting() {
     let (mut pool, suspect) = (Pool::new(50, 1, 5), seat(1, 2));
     pool.amend(suspect, |member| member.orders.probe = Some(1));
