@@ -3,7 +3,8 @@
 //!     cargo run --release -p hearthmesh-model --example cost [WIDTH...]
 //!
 //! As in an auditor, each request is audited at all eight stages in turn, so no stage's weights are
-//! still in the nearer caches. Times are in microseconds for each hop.
+//! still in the nearer caches. Times are in microseconds: `measure` audits a hop, `run` computes it
+//! as a volunteer does, and `exact` holds one row against the bound itself, with no first pass.
 
 use std::time::Instant;
 
@@ -14,7 +15,7 @@ use rand_distr::StandardNormal;
 fn main() {
     let asked: Vec<usize> = std::env::args().skip(1).map(|w| w.parse().expect("a width")).collect();
     let rng = &mut StdRng::seed_from_u64(1);
-    println!("width  rows  class         measure  a row  weights/ns       run");
+    println!("width  rows  class         measure  a row  weights/ns       run   exact");
     for width in if asked.is_empty() { vec![256, 512, 1024, 2048] } else { asked } {
         let model = Model::generate(1, width);
         let others = [1, 4, 64, 256, 2048].map(|rows| (rows, Class::Bf16));
@@ -31,11 +32,15 @@ fn main() {
                 let seen = model.block(stage).measure(&tensors[stage], &tensors[stage + 1], class);
                 assert_eq!(seen.beyond, None);
             });
+            let exact_us = per_hop_us(|stage| {
+                let [x, y] = [stage, stage + 1].map(|at| tensors[at].slice(0..1));
+                assert!(model.block(stage).drift(&x, &y, class)[0] <= 1.0);
+            });
             let row_us = measure_us / rows as f64;
             let rate = (6 * width * width) as f64 / row_us / 1e3;
             println!(
                 "{width:>5} {rows:>5}  {class:<11} {measure_us:>9.1} {row_us:>6.1} {rate:>11.0} \
-                 {run_us:>9.0}"
+                 {run_us:>9.0} {exact_us:>7.0}"
             );
         }
     }
