@@ -6,7 +6,7 @@ use hearthmesh_lab::{
     deadline::DEADLINE,
     report::CheaterReport,
     scenario::{CheaterPlan, Scenario},
-    simulate::{self, Scores, Settings, Stock},
+    simulate::{self, Run, Scores, Settings, Stock},
 };
 use hearthmesh_model::STAGES;
 use plotters::chart::SeriesLabelPosition;
@@ -108,15 +108,21 @@ pub fn outcomes(settings: &[Setting], stock: &Stock) -> Vec<Outcome> {
             Settings { until_caught: true, ..Settings::new(seed as u64, Scores::Pooled) };
         let run = simulate::run(&scenario, stock, settings);
         run.report.violations.iter().for_each(|it| eprintln!("{setting:?} pool {seed}: {it}"));
+        name_the_late(&format!("{setting:?} pool {seed}"), &scenario, &run);
         let fates = scenario.cheaters.into_iter().zip(run.report.cheaters).map(|(plan, report)| {
             Fate { setting, missed: run.missed.contains(&plan.volunteer), plan, report }
         });
-        let fates: Vec<_> = fates.collect();
-        for Fate { plan, report, .. } in fates.iter().filter(|fate| fate.wait() > DEADLINE) {
-            eprintln!("{setting:?} pool {seed}: late: {plan:?}, {report:?}");
-        }
-        Outcome { fates, honest_flagged: run.report.honest_flagged.len() }
+        Outcome { fates: fates.collect(), honest_flagged: run.report.honest_flagged.len() }
     })
+}
+
+/// A cheater that lies low can be late and break no promise, which is still worth a look.
+pub fn name_the_late(pool: &str, scenario: &Scenario, run: &Run) {
+    for (plan, report) in scenario.cheaters.iter().zip(&run.report.cheaters) {
+        if report.altered > 0 && report.flagged_after_requests.is_none_or(|it| it > DEADLINE) {
+            eprintln!("{pool}: late: {:?}, {:?}, {report:?}", plan.schedule, plan.evade);
+        }
+    }
 }
 
 pub fn run(args: &Args) -> anyhow::Result<bool> {

@@ -12,7 +12,7 @@ use hearthmesh_model::STAGES;
 use rand::Rng;
 
 use crate::{
-    edge::FOLLOWED,
+    edge::{self, FOLLOWED},
     growth,
     pools::{self, edge_cheater, name, time_for_s},
     show::{NEVER, Spread, percent, row, table},
@@ -78,7 +78,10 @@ pub fn run(args: &Args) -> bool {
         let runs = pools::each("pools", args.cheaters.div_ceil(STAGES), |seed| {
             let settings =
                 Settings { until_caught: true, ..Settings::new(seed as u64, Scores::Pooled) };
-            simulate::run(&scenario(seed as u64, allowed, bad), &stock, settings)
+            let scenario = scenario(seed as u64, allowed, bad);
+            let run = simulate::run(&scenario, &stock, settings);
+            edge::name_the_late(&format!("{allowed:?}, {bad}, pool {seed}"), &scenario, &run);
+            run
         });
         let cheaters = runs.iter().flat_map(|run| &run.report.cheaters[..STAGES]);
         let waits: Spread =

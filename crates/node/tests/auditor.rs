@@ -12,7 +12,7 @@ const LONG: Duration = Duration::from_secs(30);
 const WIDTH: usize = 32;
 const CLASS: Class = Class::Fp16;
 
-/// A volunteer that answers pings, and shows this whenever it is asked to open.
+/// A volunteer that answers pings, clears any hop, and shows this whenever it is asked to open.
 struct Shows(Opening);
 
 impl Handler for Shows {
@@ -21,8 +21,11 @@ impl Handler for Shows {
     }
 
     fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
-        let is_ping = matches!(decode(&body), Ok(ToVolunteer::Ping));
-        reply.unwrap().send(if is_ping { Bytes::new() } else { encode(&self.0) });
+        reply.unwrap().send(match decode(&body) {
+            Ok(ToVolunteer::Ping) => Bytes::new(),
+            Ok(ToVolunteer::Review(_)) => encode(&Opinion { beyond: false, level: 0.0 }),
+            _ => encode(&self.0),
+        });
     }
 }
 
@@ -30,6 +33,7 @@ struct Rig {
     node: Trusted,
     gateway: Identity,
     route: [Identity; STAGES],
+    second: Option<PublicKey>,
     endpoints: Vec<Endpoint>,
 }
 
@@ -71,7 +75,7 @@ impl Rig {
         };
         tokio::spawn(auditor::run(node.clone()));
         let route = std::array::from_fn(|_| Identity::generate());
-        Self { node, gateway, route, endpoints: Vec::new() }
+        Self { node, gateway, route, second: None, endpoints: Vec::new() }
     }
 
     async fn dial(&mut self, identity: Identity, shows: Opening) -> Link {
@@ -131,7 +135,7 @@ impl Rig {
             scope: Scope { hops, openers: hops, probes: none, due: true },
             input: tensors.first().cloned(),
             output: tensors.last().cloned(),
-            seconds: [None; STAGES],
+            seconds: [self.second; STAGES],
             spot_checks: none,
         };
         let link = self.dial(self.gateway.clone(), Opening::default()).await;
@@ -166,4 +170,20 @@ async fn an_output_made_up_for_an_input_that_is_not_finite_taints_the_answer() {
     assert!(findings.hits().is_empty(), "the first stage overflowed honestly");
     assert!(findings.taints());
     assert_eq!(findings.withheld, StageSet::only(Stage::FIRST));
+}
+
+#[tokio::test]
+async fn no_second_can_clear_a_hop_that_its_own_volunteer_withholds() {
+    let (mut rig, accomplice) = (Rig::new(), Identity::generate());
+    let made_up = |at, y| if at == 2 { Matrix::new(WIDTH, vec![1.0; WIDTH]).unwrap() } else { y };
+    let tensors = rig.tensors(1.0, made_up);
+    for (at, identity) in rig.route.clone().into_iter().enumerate() {
+        let shown = |place: usize| (at != 2).then(|| tensors[place].clone());
+        rig.join(identity, Opening { input: shown(at), output: shown(at + 1) }).await;
+    }
+    rig.second = Some(accomplice.public_key());
+    rig.join(accomplice, Opening::default()).await;
+    let findings = rig.audit(&tensors).await.unwrap();
+    assert_eq!(findings.hops.len(), 1, "the second spares the others");
+    assert_eq!(findings.hits(), StageSet::only(Stage::at(2).unwrap()));
 }

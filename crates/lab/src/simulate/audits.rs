@@ -60,7 +60,10 @@ impl World<'_> {
         let seen = order.scope.hops.iter().filter(|stage| gathering.can_recompute(*stage));
         let (seen, hands): (StageSet, _) = (seen.collect(), self.volunteers.hands(trip));
         let mut hops = self.bench.examine(trip, &hands, (order.scope, seen), &mut self.careers);
-        let opinions = opinions(&self.volunteers, seconds, &hops);
+        let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
+        let mut seconds = *seconds;
+        unopened.iter().for_each(|stage| seconds.volunteers[stage.position()] = None);
+        let opinions = opinions(&self.volunteers, &seconds, &hops);
         hops.retain(|hop| !opinions.cleared.contains(hop.stage));
         let asked = seconds.volunteers.iter().flatten();
         self.scorecard.second_opinions += asked.clone().count() as u64;
@@ -69,7 +72,6 @@ impl World<'_> {
         self.scorecard.hops_recomputed += recomputed as u64;
         let row_us = ROW_US * (self.scenario.pool.width as f64 / 256.0).powi(2);
         takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
-        let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
         (takes_us, Some((Findings { hops, unopened, withheld }, opinions)))
     }
 

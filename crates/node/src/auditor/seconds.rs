@@ -1,5 +1,5 @@
 //! Gathers second opinions. A second that is slow, absent or in doubt spares nothing: the auditor
-//! recomputes that hop itself.
+//! recomputes that hop itself. Nor is a second asked about a hop whose volunteer failed to open it.
 
 use futures::future::join_all;
 use hearthmesh_model::STAGES;
@@ -22,7 +22,8 @@ pub(super) struct Said([Option<Opinion>; STAGES]);
 pub(super) async fn ask(openers: &Openers, job: &AuditJob, gathered: &Gathered) -> Said {
     let limit = time_to_open(&job.trail.ticket) / 2;
     let ask_one = async |stage: Stage| {
-        let link = openers.link(job.seconds[stage.position()]?)?;
+        let second = job.seconds[stage.position()].filter(|_| !gathered.unopened.contains(stage));
+        let link = openers.link(second?)?;
         let (input, output) = gathered.tensors_of(stage).filter(|(input, _)| input.is_finite())?;
         let class = job.trail.ticket.route[stage.position()].class;
         let review = Review { class, input: input.clone(), output: output.clone() };
