@@ -1,6 +1,7 @@
 //! The command line. Each command is a file in `commands/`.
 
 mod commands;
+mod heap;
 mod logs;
 mod settings;
 
