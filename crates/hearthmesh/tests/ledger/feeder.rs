@@ -10,8 +10,7 @@ use hearthmesh_model::{Class, Matrix, STAGES, Tensor};
 use hearthmesh_node::operator::{Role, read_secret};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
-    Identity, Outcome, Peer, PublicKey, Reading, Report, RequestId, Stage, Terms, VolunteerId,
-    decode, encode,
+    Identity, Outcome, Peer, Reading, Report, RequestId, Stage, Terms, VolunteerId, decode, encode,
     message::{ToVerifier, Unavailable},
 };
 use hearthmesh_transport::{Config, Endpoint, Listen};
@@ -89,7 +88,7 @@ impl Feeder {
             let (serial, stage) = (number.into(), stage_of(number));
             Report::Enrol(Enrolment {
                 terms: Terms { serial, stage, index: None, escorts: None },
-                key: PublicKey(rand::random()),
+                key: key_of(number).public_key(),
                 class: CLASS,
                 address: Address::Tcp("volunteer.example:7000".into()),
             })
@@ -101,10 +100,19 @@ impl Feeder {
 
     /// Saves as many hits as it takes to flag a volunteer.
     pub async fn convict(&self, volunteer: u32) {
+        self.accuse(volunteer, volunteer).await;
+    }
+
+    /// Likewise, with hops that `signer` signed.
+    pub async fn accuse(&self, volunteer: u32, signer: u32) {
         for _ in 0..hearthmesh_judge::HITS_NEEDED {
-            self.save(vec![hit(volunteer)]).await;
+            self.save(vec![hit(volunteer, &key_of(signer))]).await;
         }
     }
+}
+
+fn key_of(volunteer: u32) -> Identity {
+    Identity::from_seed(hearthmesh_protocol::digest_of("a volunteer's key", &volunteer))
 }
 
 fn stage_of(volunteer: u32) -> Stage {
@@ -128,9 +136,9 @@ pub fn clean_audit(pipeline: u32) -> Audit {
     }
 }
 
-fn hit(volunteer: u32) -> Report {
+fn hit(volunteer: u32, key: &Identity) -> Report {
     let (mut audit, stage) = (clean_audit(volunteer / STAGES as u32), stage_of(volunteer));
-    let (key, tensor) = (Identity::generate(), Tensor::pack(&Matrix::zeros(8, 256)));
+    let tensor = Tensor::pack(&Matrix::zeros(8, 256));
     let hop = Hop {
         request: audit.request,
         model: [0; 32],
@@ -142,7 +150,7 @@ fn hit(volunteer: u32) -> Report {
         input: Digest::of(&tensor),
         output: Digest::of(&tensor),
     };
-    let receipt = hop.check(hop.sign(&key).signature).unwrap();
+    let receipt = hop.check(hop.sign(key).signature).unwrap();
     let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 0..1), (&tensor, 0)));
     audit.findings.hops[stage.position()].outcome = Outcome::Beyond { drift: 1.5, exhibit };
     Report::Audit(audit)

@@ -228,3 +228,13 @@ fn a_reader_follows_resumes_and_raises_the_alarm_on_a_shrunken_or_forked_chain()
     fs::write(ledger.pool.folder.path().join("other.toml"), stranger.to_toml()).unwrap();
     assert!(ledger.pool.expect(1, "verdicts --pool other.toml").contains("signed"));
 }
+
+/// After a restore, a gateway's waiting hits may name an id that has since gone to a newcomer.
+#[test]
+fn hops_that_another_key_signed_convict_nobody() {
+    let mut ledger = Ledger::start(3);
+    ledger.runtime.block_on(ledger.feeder.accuse(9, 17));
+    let first = ledger.expect(1, &[]);
+    ledger.add_verdict();
+    ledger.expect(2, &first);
+}

@@ -134,6 +134,21 @@ impl Judge {
         self.membership.since(version)
     }
 
+    /// Takes out each exhibit that another key signed than that of the member that it is held against.
+    /// A ledger that was restored gives ids out again, and a gateway's batch may be from before.
+    pub fn set_aside_strays(&self, batch: &mut Batch) {
+        for report in &mut batch.reports {
+            let Report::Audit(Audit { route, findings, .. }) = report else { continue };
+            findings.hops.retain(|Finding { stage, outcome }| match outcome {
+                Outcome::Beyond { exhibit, .. } | Outcome::Probed { exhibit, .. } => {
+                    let member = self.membership.member(route[stage.position()]);
+                    member.is_some_and(|member| member.key == exhibit.hop.volunteer)
+                }
+                Outcome::Within(_) | Outcome::Unseen => true,
+            });
+        }
+    }
+
     /// What it has seen and done so far.
     pub fn tally(&self) -> Tally {
         self.tally

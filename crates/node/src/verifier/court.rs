@@ -30,7 +30,11 @@ impl Machine for Court {
                 Decision { kind, volunteer: name, time_ms, ground: evidence.summary().ground };
             Draft { body: decision.body(), evidence: evidence.seal(&self.authority) }
         };
-        batches.iter().flat_map(|batch| self.judge.apply(batch)).map(draft).collect()
+        let verdicts = batches.into_iter().flat_map(|mut batch| {
+            self.judge.set_aside_strays(&mut batch);
+            self.judge.apply(&batch)
+        });
+        verdicts.map(draft).collect()
     }
 
     fn snapshot(&self) -> Vec<u8> {
