@@ -71,6 +71,15 @@ impl Presences {
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
         self.ids.get(key).copied()
     }
+
+    /// If it is still here, the ledger has lost it. Once it has dialled again it is enrolled anew.
+    fn forget(&mut self, id: VolunteerId) {
+        self.reachable.remove(&id);
+        if let Some(key) = self.keys.remove(&id).filter(|key| self.id_of(key) == Some(id)) {
+            self.ids.remove(&key);
+            self.present.get(&key).inspect(|presence| presence.contact.link.close());
+        }
+    }
 }
 
 impl State {
@@ -153,15 +162,14 @@ impl State {
 
     /// The roster has changed these members.
     pub(super) fn follow_roster(&mut self, now_ms: u64, touched: Vec<VolunteerId>) {
+        for id in &touched {
+            let key = self.dispatcher.roster().members.get(id).map(|member| member.key);
+            if self.presences.keys.get(id) != key.as_ref() {
+                self.presences.forget(*id);
+            }
+        }
         for id in touched {
-            let Some(member) = self.dispatcher.roster().members.get(&id) else {
-                self.presences.reachable.remove(&id);
-                let key = self.presences.keys.remove(&id);
-                if let Some(key) = key.filter(|key| self.presences.id_of(key) == Some(id)) {
-                    self.presences.ids.remove(&key);
-                }
-                continue;
-            };
+            let Some(member) = self.dispatcher.roster().members.get(&id) else { continue };
             let (key, standing) = (member.key, member.standing);
             self.presences.keys.insert(id, key);
             self.presences.ids.insert(key, id);
