@@ -61,6 +61,12 @@ impl Quarrels {
         self.strike(now_ms, id, None);
     }
 
+    /// Rests it at once.
+    pub(crate) fn rest(&mut self, now_ms: u64, id: VolunteerId) {
+        let new = Streak { first_neighbour: None, rest: Term::default() };
+        self.streaks.entry(id).or_insert(new).rest.renew(now_ms);
+    }
+
     fn forget(&mut self, now_ms: u64) {
         self.partings.retain(|_, parting| parting.until_ms + MEMORY_MS > now_ms);
         self.streaks.retain(|_, streak| streak.rest.until_ms + MEMORY_MS > now_ms);

@@ -256,9 +256,11 @@ impl Dispatcher {
         let (request, route, repeat) = (trip.request, trip.route, trip.cargo.repeat);
         let unread = order.scope.probes.without(findings.cleared());
         for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
-            let volunteer = self.volunteers.each.get_mut(&route[finding.stage.position()]);
-            if volunteer.is_some_and(|volunteer| !volunteer.admit_hit(&self.outbox)) {
+            let id = route[finding.stage.position()];
+            if self.volunteers.each.get_mut(&id).is_some_and(|it| !it.admit_hit(&self.outbox)) {
                 finding.outcome = Outcome::Unseen;
+                // Until the ledger is back, it would go on failing trips in escrow.
+                self.router.quarrels.rest(now_ms, id);
             }
         }
         let audit = Audit { request, route, cause: order.cause, repeat, findings };

@@ -245,3 +245,22 @@ fn during_an_outage_only_a_few_hits_of_a_cheater_wait_for_the_ledger() {
     pool.sync_all();
     assert_eq!(reported_of_fifty(&mut pool).1, 2 * HITS_NEEDED);
 }
+
+#[test]
+fn a_cheater_whose_verdict_only_waits_for_the_ledger_is_routed_round() {
+    let (mut pool, cheater) = (Pool::new(2, 1, 9), seat(3, 0));
+    let mut spoilt = 0;
+    for _ in 0..60 {
+        let trip = pool.trip(0, CANARY).unwrap();
+        let gateway = &mut pool.gateways[0];
+        while let Some(order) = gateway.poll_audit() {
+            let mut findings = clean(&order);
+            if order.serial == trip.serial && trip.route.contains(&cheater) {
+                findings.hops[2].outcome = hit(stage(3));
+                spoilt += 1;
+            }
+            gateway.handle_findings(0, &order, Some(findings));
+        }
+    }
+    assert_eq!(spoilt, 2 * HITS_NEEDED + 1);
+}
