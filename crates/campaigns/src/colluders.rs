@@ -200,7 +200,7 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     if let Some(path) = &args.plot {
         Plot {
             title: "Adjacent colluders; a line ends where half of the pairs go unflagged",
-            x: ("strength of each push, as a share of the noise bound", 0.1..1.0),
+            x: ("strength of each push, as a share of the noise bound", &STRENGTHS),
             y: ("median requests until both are flagged", 100.0..FOLLOWED),
             lines: lines.into_iter().filter(|(_, points)| !points.is_empty()).collect(),
             legend: SeriesLabelPosition::LowerLeft,

@@ -157,7 +157,10 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
         let label = |fate: &Fate| format!("schedule {:?}", fate.plan.schedule);
         Plot {
             title: "Cheaters at 5% and 1.05 times the bound",
-            x: ("requests since the first that it altered", 1.0..FOLLOWED),
+            x: (
+                "requests since the first that it altered",
+                &[1.0, 10.0, 100.0, 250.0, 1e3, 2e3, FOLLOWED],
+            ),
             y: ("share not yet flagged", 1e-5..1.0),
             lines: groups(&all, label)
                 .into_iter()

@@ -67,7 +67,8 @@ pub fn percent(some: usize, all: usize) -> String {
 /// Lines over two logarithmic axes.
 pub struct Plot<'a> {
     pub title: &'a str,
-    pub x: (&'a str, Range<f64>),
+    /// Its title, and its ticks from one end to the other.
+    pub x: (&'a str, &'a [f64]),
     pub y: (&'a str, Range<f64>),
     pub lines: Vec<(String, Vec<(f64, f64)>)>,
     pub legend: SeriesLabelPosition,
@@ -87,12 +88,14 @@ impl Plot<'_> {
     pub fn write(self, path: &Path) -> anyhow::Result<()> {
         let area = SVGBackend::new(path, (800, 480)).into_drawing_area();
         area.fill(&WHITE)?;
+        let ticks = self.x.1.to_vec();
+        let x = (ticks[0]..ticks[ticks.len() - 1]).log_scale().with_key_points(ticks);
         let mut chart = ChartBuilder::on(&area)
             .caption(self.title, ("sans-serif", 20))
             .margin(16)
             .x_label_area_size(44)
             .y_label_area_size(70)
-            .build_cartesian_2d(self.x.1.log_scale(), self.y.1.log_scale())?;
+            .build_cartesian_2d(x, self.y.1.log_scale())?;
         let plain = |value: &f64| (*value as f32).to_string();
         chart
             .configure_mesh()
