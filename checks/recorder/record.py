@@ -51,7 +51,7 @@ async def record(binary, scenario, cluster):
         ended=started + scenario["duration_s"],
         trusted=cluster.named("verifier", "gateway", "auditor"),
         classes={volunteer["name"]: volunteer["class"] for volunteer in roster},
-        sights=sights.describe(cluster.folder, [request.pop("x") for request in clients.requests]),
+        sights=sights.describe(cluster.folder, clients.requests),
         requests=clients.requests,
         reads=clients.reads,
         faults=notes,

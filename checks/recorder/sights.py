@@ -1,6 +1,6 @@
 """What spying backends at stage 1 could tell of each hop before signing it, and whether it was a canary.
 
-Features use only the hop and the hops before it. A canary is an input that no client sent.
+Features use only the hop and the hops before it. A canary is an input that no client was waiting on.
 """
 
 import pickle
@@ -11,6 +11,8 @@ import numpy as np
 from model import WIDTH
 
 REMEMBERED_ROWS = 4096
+# A second trip may still arrive after the first has been answered.
+LATE_TRIP_S = 0.05
 
 
 def read(folder):
@@ -20,11 +22,18 @@ def read(folder):
                 yield pickle.load(file)
 
 
-def describe(folder, sent):
-    real = {hash(x.tobytes()) for x in sent}
+def describe(folder, requests):
+    """Takes each request's `x` out of it, since the record has no more use for that."""
+    waits = defaultdict(list)
+    for request in requests:
+        waits[hash(request.pop("x").tobytes())].append((request["sent"], request["done"] + LATE_TRIP_S))
+
+    def is_canary(at_s, x):
+        return not any(start <= at_s <= end for start, end in waits[hash(x.tobytes())])
+
     spy = Spy()
     seen = sorted(read(folder), key=lambda sight: sight[0])
-    return [dict(is_canary=hash(x.tobytes()) not in real, features=spy.features(at_s, name, x)) for at_s, name, x in seen]
+    return [dict(is_canary=is_canary(at_s, x), features=spy.features(at_s, name, x)) for at_s, name, x in seen]
 
 
 def unit(row):
