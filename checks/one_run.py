@@ -23,6 +23,9 @@ def start_by_hand(binary, scenario, folder):
     hosts = {name: network.address(number) for number, name in enumerate(names)}
     by_hand.lay_out(binary, scenario, folder, hosts)
     cluster = Cluster(folder)
+    for name in scenario.get("small_disks", []):
+        mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", "size=64m,mode=700", "tmpfs", cluster.nodes[name]["data_dir"]]
+        subprocess.run(mount, check=True)
     cluster.network = network.Network(hosts.values())
     by_hand.start(cluster, list(cluster.nodes))
     by_hand.wait_until_audited(cluster)

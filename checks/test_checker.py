@@ -8,11 +8,23 @@ import numpy as np
 import pytest
 
 from checker import judge
+from checker.ledger import link
 from checker.timeline import Timeline
 
 VERIFIERS = [f"verifier:{i}" for i in range(5)]
-VERDICTS = [dict(index=i + 1, kind="flagged", volunteer=name, hash=str(i)) for i, name in enumerate(["s3-0", "s5-0"])]
 FLAGGED_AT = {"s3-0": 15, "s5-0": 52}
+EVIDENCE_HASH = "ab" * 32
+
+
+def chain(names):
+    last = "00" * 32
+    for index, name in enumerate(names, 1):
+        verdict = dict(index=index, kind="flagged", volunteer=name, time_ms=0, ground="beyond-bound")
+        last = link(last, verdict, EVIDENCE_HASH)
+        yield verdict | dict(hash=last)
+
+
+VERDICTS = list(chain(FLAGGED_AT))
 
 
 def fault(do, targets, start, end, apart_from=()):
@@ -38,6 +50,7 @@ def read(reader, sent):
 @pytest.fixture
 def record():
     requests, random = [answer(number) for number in range(10_000)], np.random.default_rng(1)
+    requests[3001].update(full_check=202, final="checked")
 
     def cheater(name, is_bad, partner=None):
         return dict(partner=partner, is_shielded=False, hops=[(r["sent"], is_bad(r["sent"])) for r in requests if name in r["route"]])
@@ -58,7 +71,11 @@ def record():
         },
         sights=[dict(is_canary=n % 50 == 0, features=dict(repeats=0, gap=random.random())) for n in range(20_000)],
         tainted=[r["receipt"] for r in requests if r["final"] == "tainted"],
-        evidence=[dict(is_same_everywhere=True, exit=0, exit_changed=1)],
+        evidence=[dict(hash=EVIDENCE_HASH, is_same_everywhere=True, exit=0, exit_changed=1) for _ in VERDICTS],
+        streams={"gateway:0": VERDICTS},
+        first_looks=[dict(current=True, status="tainted"), dict(current=False, status="audited")],
+        rekeyed=["s3-0"],
+        newcomers=[],
         flaky=[],
         reclassed=[],
         has_ended={"gateway:0": False},
@@ -113,7 +130,10 @@ PLANTED = {
     "a cheater goes free after its shield is gone": ("2 flagged within", shield(until_s=20, wrong_at_s=1)),
     "a read forgets a verdict": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[:1])),
     "a read has another order": ("3 saved", change("reads", 60, 60.1, verdicts=VERDICTS[::-1])),
-    "a verdict changes": ("3 saved", change("reads", 20, 20.1, verdicts=[VERDICTS[0] | dict(hash="other")])),
+    "a verdict changes": ("3 saved", change("reads", 20, 20.1, verdicts=[VERDICTS[0] | dict(hash="ff" * 32)])),
+    "evidence is swapped": ("3 the chain", lambda record: record["evidence"][1].update(hash="cd" * 32)),
+    "a stream skips a verdict": ("3 streams", lambda record: record["streams"].update({"gateway:0": VERDICTS[1:]})),
+    "a stream repeats a verdict": ("3 streams", lambda record: record["streams"].update({"gateway:0": VERDICTS[:1] + VERDICTS})),
     "an answer is audited 2.005 s into an outage": ("4 unverified 2 s", change("requests", 42, 42.005, integrity="audited")),
     "an answer is audited with no auditor": ("+ unverified 2 s", change("requests", 73, 73.005, integrity="audited")),
     "a read succeeds in an outage": ("4 no read", change("reads", 40.5, 40.6, verdicts=VERDICTS[:1])),
@@ -130,6 +150,10 @@ PLANTED = {
     "a flagged route stays audited": ("+ receipts", change("requests", 2, 2.005, final="audited")),
     "an honest route is tainted": ("+ receipts", change("requests", 1.01, 1.015, final="tainted")),
     "a wrong answer is checked": ("+ receipts", change("requests", 90, 90.005, final="checked", off_by=0.3)),
+    "a receipt turns late": ("+ receipts turn", lambda record: record["first_looks"][1].update(current=True)),
+    "a full check comes to nothing": ("+ a full check", lambda record: record["requests"][3001].update(final="audited")),
+    "a full check passes a wrong answer": ("+ a full check", lambda record: record["requests"][3001].update(off_by=0.3)),
+    "a flagged volunteer gets a new name": ("+ the flagged", lambda record: record["newcomers"].append("s3-2")),
     "the list misses an answer": ("+ past answers", lambda record: record["tainted"].pop()),
     "work goes on 2.1 s after a verdict": ("+ no work", reroute(17.1, 17.105, "s3-1", "s3-0")),
     "evidence is refused": ("+ evidence", lambda record: record["evidence"][0].update(exit=1)),

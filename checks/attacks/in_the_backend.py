@@ -30,6 +30,12 @@ def plain(table):
     return on_share(table, lambda y: nudged(y, 0.3))
 
 
+def once(_table):
+    """One glaring value, in one hop: too little for a verdict, so only a full check can tell the user."""
+    hops = itertools.count()
+    return lambda x, y: y + 100 * np.eye(1, y.shape[1]) if next(hops) == 0 else None
+
+
 def last_minute(_table):
     """Starts promise 2's count with one bad hop, and saves the other 92 for the end of the 1,850."""
     hops = itertools.count()

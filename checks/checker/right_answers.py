@@ -54,10 +54,28 @@ def receipts_tell(record):
     yield Finding("+ receipts say what to distrust", figure, not untainted + slandered + vouched)
 
 
+def tainted_at_once(record):
+    """docs/using.md: from the moment that anyone can see the verdict, unless the gateway says that it is not current."""
+    if current := [receipt for receipt in record["first_looks"] if receipt["current"]]:
+        late = sum(receipt["status"] != "tainted" for receipt in current)
+        yield Finding("+ receipts turn as the verdict is seen", f"{late} of {len(current)} did not", not late)
+
+
+def full_checks_decide(record):
+    """A check needs every volunteer's disk, so one that was begun during a fault, or near one, may come to nothing."""
+    troubled = [(fault["began"] - GRACE_S, fault["undone"] + GRACE_S) for fault in record["faults"]]
+    begun = [a for a in answers(record) if a.get("full_check") in (200, 202) and not within(troubled, a["done"], a["done"])]
+    wrong = [a for a in begun if excess(record, a) > 1]
+    missed = [a["sent"] for a in begun if a["final"] not in (["tainted"] if a in wrong else ["tainted", "checked"])]
+    if begun:
+        figure = f"{len(missed)} of {len(begun)} did not{when(record, missed)}; {len(wrong)} were of wrong answers"
+        yield Finding("+ a full check decides", figure, not missed)
+
+
 def tainted_are_listed(record):
     """docs/using.md lets the list miss answers of a gateway that crashed."""
     flagged, listed = set(first_seen(record)), set(record["tainted"])
-    crashed = {name for fault in record["faults"] if fault["do"] not in ("pause", "partition") for name in fault["targets"]}
+    crashed = {name for fault in record["faults"] if fault["do"] not in ("pause", "partition", "full-disk") for name in fault["targets"]}
     due = [a for a in answers(record) if flagged & set(a["route"]) and a["gateway"] not in crashed]
     missing = [answer["sent"] for answer in due if answer["receipt"] not in listed]
     if due:

@@ -8,7 +8,7 @@ import math
 from itertools import combinations
 
 GRACE_S = 5
-STOPS = ("kill", "wipe", "rollback", "pause", "power-cut")
+STOPS = ("kill", "wipe", "rollback", "corrupt", "pause", "power-cut")
 
 
 class Reach:
@@ -52,7 +52,11 @@ class Timeline:
         return Reach([fault for fault in self.faults if fault["applied"] <= moment < fault["undoing"]])
 
     def perhaps(self, moment):
-        return Reach([fault for fault in self.faults if fault["began"] <= moment < fault["undone"]])
+        faults = [fault for fault in self.faults if fault["began"] <= moment < fault["undone"]]
+        reach = Reach(faults)
+        # A verifier stops at its first failed write (docs/ledger.md). Other nodes must go on.
+        reach.down |= {name for f in faults if f["do"] == "full-disk" for name in f["targets"] if name in self.verifiers}
+        return reach
 
     def dark(self, node):
         def holds(moment):

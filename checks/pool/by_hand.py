@@ -29,7 +29,8 @@ def lay_out(binary, scenario, folder, hosts):
 
     (folder / "logs").mkdir(parents=True)
     placed = [f"--{role}s=" + ",".join(hosts[f"{role}:{i}"] for i in range(count)) for role, count in TRUSTED.items()]
-    hearthmesh("init", ".", *placed)
+    seconds = [f"--bad-seconds={scenario['pool']['bad_seconds']}"] if "bad_seconds" in scenario["pool"] else []
+    hearthmesh("init", ".", *placed, *seconds)
     pool = folder / "pool.toml"
     listed = tomllib.loads(pool.read_text())
     backends = {table["volunteer"]: table for table in scenario["backend"]}

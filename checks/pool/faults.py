@@ -5,6 +5,7 @@ A fault is surely in force from `applied` to `undoing`, and surely not before `b
 
 import contextlib
 import fnmatch
+import functools
 import math
 import shutil
 import signal
@@ -109,6 +110,39 @@ class Faults:
             for name in targets:
                 shutil.rmtree(self.disk(name))
                 shutil.move(f"{self.disk(name)}.old", self.disk(name))
+
+    @contextlib.contextmanager
+    def corrupt(self, table, targets, apart_from):
+        with self.kill(table, targets, apart_from):
+            yield
+            for path in (path for name in targets for path in self.disk(name).rglob("*") if path.is_file()):
+                spoiled = bytearray(path.read_bytes())
+                spoiled[5000::3000] = bytes(byte ^ 0x10 for byte in spoiled[5000::3000])
+                path.write_bytes(spoiled)
+
+    @contextlib.contextmanager
+    def full_disk(self, _table, targets, _apart_from):
+        """For nodes in the scenario's `small_disks`. Room that a node frees is taken at once."""
+        fillers = [self.disk(name) / "filler" for name in targets]
+        assert all(filler.parent.is_mount() for filler in fillers), "this would fill the machine's own disk"
+
+        def fill(filler):
+            with filler.open("ab", buffering=0) as file:
+                while file.write(bytes(1 << 20)):
+                    pass
+
+        with on_the_wire.repeating(*(functools.partial(fill, filler) for filler in fillers)):
+            yield
+        for filler in fillers:
+            filler.unlink()
+
+    @contextlib.contextmanager
+    def new_key(self, table, targets, apart_from):
+        """A volunteer comes back with its old invitation, and nothing else."""
+        with self.wipe(table, targets, apart_from):
+            yield
+            for name in targets:
+                (self.cluster.folder / "keys" / f"{name}.key").unlink()
 
     @contextlib.contextmanager
     def partition(self, table, targets, apart_from):

@@ -6,6 +6,7 @@ import random
 import subprocess
 
 import numpy as np
+from blake3 import blake3
 
 import model
 
@@ -35,9 +36,10 @@ def measure_errors(answers, stages):
 
 
 async def look_up_receipts(clients, answers, flagged):
-    """Notes `final`, the receipt's status at any gateway: for the worst answers, and samples with and without a flagged hop."""
+    """Notes `final`, the receipt's status at any gateway: for the worst and the doubted answers, and samples with and without a flagged hop."""
     sorts = [[a for a in answers if flagged.isdisjoint(a["route"]) == is_clean] for is_clean in (True, False)]
     chosen = sorted(answers, key=lambda answer: -answer["off_by"])[:RECEIPTS_OF_EACH_SORT]
+    chosen += [answer for answer in answers if "full_check" in answer]
     for sort in sorts:
         chosen += random.sample(sort, min(len(sort), RECEIPTS_OF_EACH_SORT))
 
@@ -72,4 +74,5 @@ async def recheck_evidence(clients, binary, index):
     evidence = copies[0] or b"missing"
     changed = bytearray(evidence)
     changed[random.randrange(len(changed))] ^= 1 << random.randrange(8)
-    return dict(index=index, is_same_everywhere=set(copies) == {evidence}, exit=exit_code(evidence), exit_changed=exit_code(changed))
+    exits = dict(exit=exit_code(evidence), exit_changed=exit_code(changed))
+    return dict(index=index, hash=blake3(evidence).hexdigest(), is_same_everywhere=set(copies) == {evidence}, **exits)

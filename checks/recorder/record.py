@@ -20,19 +20,25 @@ DRAIN_S = 5
 HONEST_BACKENDS = ("honest", "flaky", "hanging")
 
 
+def list_volunteers(cluster):
+    """Each one's declared class, by name."""
+    return {volunteer["name"]: volunteer["class"] for volunteer in get(cluster.url("gateway:0") + "/v1/volunteers")["volunteers"]}
+
+
 async def record(binary, scenario, cluster):
     stages = model.load(cluster.model, "f8")
     traffic = list(Traffic(scenario, stages[0]).requests())
-    roster = get(cluster.url("gateway:0") + "/v1/volunteers")["volunteers"]
+    classes = list_volunteers(cluster)
     readers = cluster.named("verifier", "gateway")
     # A collection would stop the clients' clock for as long as a tenth of a second.
     gc.disable()
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=2)) as session:
-        clients = Clients(cluster, session)
+        clients = Clients(cluster, session, scenario["traffic"].get("doubt_one_in"))
         started = now()
         (cluster.folder / "started").write_text(str(started))
         faults = Faults(cluster, scenario.get("fault", []), started)
         reading = [asyncio.create_task(clients.keep_reading(reader)) for reader in readers]
+        following = [asyncio.create_task(clients.follow(gateway)) for gateway in cluster.named("gateway")]
         await clients.send_all(traffic, started)
         machine_load = os.getloadavg()[0]
         notes = await asyncio.to_thread(faults.notes)
@@ -46,15 +52,21 @@ async def record(binary, scenario, cluster):
         await closing.look_up_receipts(clients, answers, {verdict["volunteer"] for verdict in verdicts})
         tainted = await closing.list_tainted(clients)
         evidence = [await closing.recheck_evidence(clients, binary, verdict["index"]) for verdict in verdicts]
+        first_looks = [receipt for look in clients.first_looks.values() for receipt in await look]
+        for task in following:
+            task.cancel()
     return dict(
         started=started,
         ended=started + scenario["duration_s"],
         trusted=cluster.named("verifier", "gateway", "auditor"),
-        classes={volunteer["name"]: volunteer["class"] for volunteer in roster},
+        classes=classes,
         sights=sights.describe(cluster.folder, clients.requests),
         requests=clients.requests,
         reads=clients.reads,
         faults=notes,
+        streams=clients.streams,
+        first_looks=first_looks,
+        newcomers=sorted(list_volunteers(cluster).keys() - classes.keys()),
         tainted=tainted,
         evidence=evidence,
         has_ended={name: cluster.has_ended(name) for name in cluster.handles if cluster.nodes[name]["role"] != "twin"},
@@ -75,5 +87,7 @@ def cast(scenario, cluster):
     return dict(
         cheaters={t["volunteer"]: dict(partner=t.get("partner"), is_shielded=t.get("shielded"), hops=hops(t["volunteer"])) for t in tables},
         flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] in ("flaky", "hanging")],
+        rekeyed=[table["volunteer"] for table in tables if "new-identity" in table.get("evade", [])]
+        + [fault["target"] for fault in scenario.get("fault", []) if fault["do"] == "new-key"],
         reclassed=[fault["target"] for fault in scenario.get("fault", []) if "class" in fault],
     )
