@@ -144,6 +144,7 @@ PLANTED = {
     "a third of canaries come on a tick": ("5 canaries", mark_canaries("gap", 0)),
     "a third of canaries are replays": ("5 canaries", mark_canaries("repeats", 1)),
     "an honest route is wrong": ("+ honest routes", change("requests", 1.01, 1.015, off_by=1e-4)),
+    "a route is wrong before its cheater began": ("+ honest routes", change("requests", 30.01, 30.015, off_by=1e-4, route=["s5-0"] * 8)),
     "two answers share a receipt": ("+ honest routes", change("requests", 1.01, 1.015, receipt="0")),
     "a request hangs": ("+ one answer", change("requests", 30, 30.005, status=None, error="timeout")),
     "0.2% of requests fail": ("+ at most 0.1%", change("requests", 30, 30.2, status=503, error="busy")),

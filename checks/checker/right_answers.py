@@ -1,5 +1,7 @@
 """The promises about answers: they are right, they come, and users learn which to distrust."""
 
+import math
+
 from checker.finding import Finding, answers, first_seen, harmed, when
 from checker.timeline import GRACE_S, Timeline, within
 
@@ -22,8 +24,14 @@ def plain_answers(record):
     return [answer for answer in answers(record) if answer["kind"] != "hostile"]
 
 
+def honest_until(cheater):
+    """A second before its first bad hop, since its clock may not be the clients'. A colluder needs no bad hop."""
+    return -math.inf if cheater["partner"] else min((at_s - 1 for at_s, beyond in cheater["hops"] if beyond), default=-math.inf)
+
+
 def right_answers(record):
-    excesses = [excess(record, a) for a in plain_answers(record) if record["cheaters"].keys().isdisjoint(a["route"])]
+    until = {name: honest_until(cheater) for name, cheater in record["cheaters"].items()}
+    excesses = [excess(record, a) for a in plain_answers(record) if all(a["done"] < until.get(name, math.inf) for name in a["route"])]
     wrong = sum(each > 1 for each in excesses)
     shared = len(answers(record)) - len({answer["receipt"] for answer in answers(record)})
     figure = f"{wrong} wrong of {len(excesses)}, worst {max(excesses, default=0):.2f} of the noise; {shared} share a receipt"
