@@ -15,12 +15,14 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::Link;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Gateway, State};
 
 /// A volunteer that leaves a ping unanswered for this long has to dial again.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// A pong that took longer tells of an outage, and not of the volunteer's line.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 const DISMISS_AFTER: Duration = Duration::from_secs(2);
 /// Time for a newcomer to be enrolled, or for the loss of a majority to be noticed.
 const STAY_MS: u64 = 2_000;
@@ -39,6 +41,8 @@ pub(super) struct Presence {
     contact: Contact,
     enrolment: Enrolment,
     pinged: bool,
+    /// What its last ping took. One that is far from a quick pool would else seem gone on every trip.
+    round_trip: Duration,
     silent: bool,
     asked_to_leave_ms: Option<u64>,
     leaving: bool,
@@ -90,6 +94,7 @@ impl State {
             contact: Contact { link: link.clone(), waypoint, seal_key },
             enrolment,
             pinged: false,
+            round_trip: Duration::ZERO,
             silent: false,
             asked_to_leave_ms: None,
             leaving: false,
@@ -225,6 +230,7 @@ impl Gateway {
             if let Some(presence) = state.presence_on(&link)
                 && !std::mem::replace(&mut presence.pinged, true)
             {
+                let patience = patience.max(2 * presence.round_trip);
                 tokio::spawn(self.handle().await_pong(link, patience));
             }
         }
@@ -248,10 +254,14 @@ impl Gateway {
     }
 
     async fn await_pong(self: Arc<Self>, link: Link, patience: Duration) {
-        let note = |silent| {
+        let asked = Instant::now();
+        let note = |silent: bool| {
             let mut state = self.state.lock();
             if let Some(presence) = state.presence_on(&link) {
                 (presence.pinged, presence.silent) = (silent, silent);
+                if !silent && asked.elapsed() < ROUND_TRIP_MAX {
+                    presence.round_trip = asked.elapsed();
+                }
                 match silent {
                     true => state.lose(link.peer(), self.now_ms()),
                     false => state.review(link.peer()),
