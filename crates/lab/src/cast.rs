@@ -47,7 +47,8 @@ pub fn machine(scenario: &Scenario, name: Name) -> Machine {
     let drawn = pick(&scenario.pool.classes, &mut rng);
     let class = scenario.cheater(name).and_then(|cheater| cheater.class).unwrap_or(drawn);
     let [least, most] = scenario.pool.link_delay_ms;
-    let delay_ms = rng.random_range(least..=most);
+    let drawn_ms = rng.random_range(least..=most);
+    let delay_ms = scenario.pool.far_ms.get(&name).copied().unwrap_or(drawn_ms);
     let arithmetic = Arithmetic::draw(class, &mut rng);
     Machine { name, arithmetic, delay_ms, quic: rng.random_bool(scenario.pool.quic_share) }
 }

@@ -61,6 +61,8 @@ pub struct PoolPlan {
     pub classes: BTreeMap<Class, f64>,
     /// The range of a volunteer's one-way delay.
     pub link_delay_ms: [f64; 2],
+    /// Volunteers whose delay is given, and not drawn.
+    pub far_ms: BTreeMap<Name, f64>,
     /// The share of volunteers that take links over QUIC; the others have an open TCP port.
     pub quic_share: f64,
     /// How often each volunteer leaves, on average.
@@ -274,6 +276,7 @@ impl Default for PoolPlan {
             auditors: 2,
             classes: Class::ALL.into_iter().zip([1.0, 1.0, 3.0, 2.0, 3.0]).collect(),
             link_delay_ms: [0.0, 0.0],
+            far_ms: BTreeMap::new(),
             quic_share: 0.0,
             churn_per_hour: 0.0,
             width: 256,

@@ -111,6 +111,10 @@ fn pool(pool: &PoolPlan) -> Checked {
     let [least, most] = pool.link_delay_ms;
     not_negative(least, "pool.link_delay_ms")?;
     within(most, least..MAX_S, "pool.link_delay_ms", "must be [least, most]")?;
+    for (name, delay_ms) in &pool.far_ms {
+        member(pool, *name, "pool.far_ms")?;
+        not_negative(*delay_ms, "pool.far_ms")?;
+    }
     let rule = format!("must be from 0 to {BAD_SECONDS_MAX}");
     within(pool.bad_seconds.unwrap_or_default(), 0.0..=BAD_SECONDS_MAX, "pool.bad_seconds", &rule)?;
     share(pool.quic_share, "pool.quic_share")?;
