@@ -9,8 +9,9 @@ const UNKNOWN: Duration = Duration::from_secs(1);
 const SHORTEST: Duration = Duration::from_millis(30);
 /// Taking a volunteer for gone is cheap: it costs a trip or two, and its pong undoes it.
 const SHORTEST_FOR_PING: Duration = Duration::from_millis(25);
-/// A hedge doubles the work of a pool that may only be busy.
-const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(500);
+/// A hedge doubles the work of a pool that may only be busy. By now TCP has sent one lost packet
+/// again, after 200 ms, and its next try is twice as far off.
+const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct Estimate {
@@ -31,6 +32,13 @@ pub(super) struct Waits {
     pub(super) ping: Duration,
     /// Then another trip starts, though all have answered.
     pub(super) hedge: Duration,
+}
+
+impl Waits {
+    /// How long a late trip's volunteers have to say whether they passed it on.
+    pub(super) fn trace(&self) -> Duration {
+        SHORTEST_FOR_HEDGE.max(self.hedge / 2)
+    }
 }
 
 impl Patience {

@@ -197,7 +197,7 @@ impl Request<'_> {
             self.gateway.ping(&trip.route, self.waits.ping);
         } else if trip.phase == Phase::Overdue {
             trip.phase = Phase::Late;
-            let (name, limit) = ((trip.serial, trip.ticket.request), self.waits.hedge / 2);
+            let (name, limit) = ((trip.serial, trip.ticket.request), self.waits.trace());
             tokio::spawn(self.gateway.handle().trace(name, trip.route, limit));
             self.avoid.extend(trip.route);
             self.hedges += 1;
