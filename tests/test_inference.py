@@ -171,6 +171,22 @@ def test_idle_connections_cannot_keep_a_client_out(pool):
         assert first.recv(1) == b"", "the idlest made room"
 
 
+def test_a_request_that_waits_for_the_pool_is_not_closed_to_make_room(tmp_path):
+    with Up(tmp_path, HONEST) as pool, connections(pool.gateways[0], 1) as (waiting,):
+        body = json.dumps(request_for(normal(1)))
+        head = f"POST {INFER} HTTP/1.0\r\nAuthorization: Bearer {pool.cluster['token']}\r\nContent-Length: {len(body)}"
+        first_stage = [node["pid"] for name, node in pool.nodes.items() if name.startswith("s1-")]
+        for pid in first_stage:
+            os.kill(pid, signal.SIGSTOP)
+        waiting.sendall(f"{head}\r\n\r\n{body}".encode())
+        with connections(pool.gateways[0], 9000) as (first, *_):
+            assert first.recv(1) == b"", "the idlest made room"
+        for pid in first_stage:
+            os.kill(pid, signal.SIGCONT)
+        waiting.settimeout(60)
+        assert waiting.makefile("rb").readline().startswith(b"HTTP/1.0 200")
+
+
 def test_stalled_clients_are_dropped_and_hold_nobody_up(pool):
     url = urlparse(pool.gateways[0].url)
     head = f"POST {INFER} HTTP/1.1\r\nAuthorization: Bearer {pool.cluster['token']}\r\n"

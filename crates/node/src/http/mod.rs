@@ -10,5 +10,5 @@ mod tls;
 pub use client::{get, put};
 pub use monitor::{Metric, Monitored, monitoring};
 pub use problem::{Problem, bearer, operator_only};
-pub use server::serve;
+pub use server::{KEPT_OPEN_MAX, keep_open, serve};
 pub use tls::Certificate;

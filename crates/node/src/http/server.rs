@@ -1,7 +1,8 @@
 //! An HTTP/1.1 server for clients that may be hostile.
 //!
 //! Invariant: at most [`MAX_CONNECTIONS`] are open. When that many are, those that have gone
-//! longest without a request are closed, so that idle sockets cannot keep a real client out.
+//! longest without a request are closed, so that idle sockets cannot keep a real client out. One
+//! that waits in [`keep_open`] is not idle: closing those would waste all work under an overload.
 
 use std::{
     collections::HashMap,
@@ -31,6 +32,8 @@ use super::{Certificate, Problem, stall::Impatient};
 use crate::Trusted;
 
 const MAX_CONNECTIONS: usize = 8192;
+/// How many may wait in [`keep_open`] at once, so that others are left to be closed.
+pub const KEPT_OPEN_MAX: usize = MAX_CONNECTIONS / 4 * 3;
 /// For a handshake, and for a request's head; so also how long an idle connection is kept.
 const MAX_HEAD_WAIT: Duration = Duration::from_secs(30);
 /// Bounds a request's head, and what is read at once.
@@ -85,7 +88,19 @@ async fn no_such_method(method: Method, uri: Uri) -> Problem {
     Problem::new(StatusCode::METHOD_NOT_ALLOWED, message)
 }
 
-/// When a connection last began a request.
+tokio::task_local! {
+    static CONNECTION: Activity;
+}
+
+/// Does a handler's `work`, during which its connection is the last to be closed for room.
+pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
+    _ = CONNECTION.try_with(|activity| activity.last_ms.store(u64::MAX, Relaxed));
+    let outcome = work.await;
+    _ = CONNECTION.try_with(Activity::note);
+    outcome
+}
+
+/// When a connection last began a request, or ended its wait in [`keep_open`].
 #[derive(Clone)]
 struct Activity {
     since: Instant,
@@ -116,7 +131,7 @@ impl Crowd {
         if self.open.len() >= MAX_CONNECTIONS {
             self.thin();
         }
-        let task = self.tasks.spawn(task);
+        let task = self.tasks.spawn(CONNECTION.scope(activity.clone(), task));
         self.open.insert(task.id(), (activity, task));
     }
 

@@ -24,7 +24,7 @@ use super::{
     records::{Listener, News},
     start_now,
 };
-use crate::gateway::api::InferError;
+use crate::{gateway::api::InferError, http::KEPT_OPEN_MAX};
 
 const TRIPS_MAX: usize = 12;
 /// One more takes the place of the oldest, which a volunteer has most likely dropped.
@@ -69,7 +69,8 @@ impl Gateway {
         let admitted = Admitted { admission: &self.admission, bytes: input.bytes().len() };
         let requests = self.admission.requests.fetch_add(1, Relaxed);
         let bytes = self.admission.bytes.fetch_add(admitted.bytes, Relaxed);
-        let fits = requests < REQUESTS_MAX + pipelines * REQUESTS_MAX_PER_PIPELINE;
+        let fits =
+            requests < KEPT_OPEN_MAX.min(REQUESTS_MAX + pipelines * REQUESTS_MAX_PER_PIPELINE);
         if fits && bytes < REQUEST_BYTES_MAX { Ok(admitted) } else { Err(InferError::Overloaded) }
     }
 

@@ -19,7 +19,7 @@ use axum::{
 use serde_json::{Value, json};
 
 use super::{Api, InferError, Shared};
-use crate::http::{Monitored, Problem};
+use crate::http::{Monitored, Problem, keep_open};
 
 const MODEL: &str = "hearthmesh";
 const VERSION: &str = "1";
@@ -60,7 +60,7 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     drop(head);
 
     let started = Instant::now();
-    let answer = api.core.infer(user, input).await.map_err(|error| match error {
+    let answer = keep_open(api.core.infer(user, input)).await.map_err(|error| match error {
         InferError::Overflow => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         _ => Problem::unavailable(error),
     })?;
