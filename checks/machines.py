@@ -28,7 +28,8 @@ def read(scenario):
 def lay_out(scenario, folder, binary, *hosts):
     trusted = by_hand.trusted_names()
     others = hosts[len(trusted) :]
-    volunteers = {name: others[int(name[3:]) % len(others)] for name in by_hand.volunteer_names(read(scenario))}
+    # Neighbours in a pipeline are on different hosts, so that every hop crosses the network.
+    volunteers = {name: others[(int(name[1]) + int(name[3:])) % len(others)] for name in by_hand.volunteer_names(read(scenario))}
     by_hand.lay_out(str(Path(binary).absolute()), read(scenario), Path(folder).absolute(), dict(zip(trusted, hosts)) | volunteers)
 
 
