@@ -115,6 +115,11 @@ def shield(until_s, wrong_at_s):
     return plant
 
 
+def drop_a_short_career(record):
+    record["cheaters"]["s5-0"].update(hops=[(at_s, True) for at_s in (43, 44, 45)])
+    drop_verdicts_from(2)(record)
+
+
 def keep_together(record):
     for request in record["requests"]:
         request["route"][7] = "s8" + request["route"][6][2:]
@@ -139,6 +144,7 @@ PLANTED = {
     "a read succeeds in an outage": ("4 no read", change("reads", 40.5, 40.6, verdicts=VERDICTS[:1])),
     "requests fail in an outage": ("4 inference goes on", change("requests", 45, 45.02, status=503, error="busy")),
     "a verdict earned in an outage is dropped": ("4 verdicts earned", drop_verdicts_from(2)),
+    "so is one of a cheater that was given no more work": ("4 verdicts earned", drop_a_short_career),
     "auditing resumes after 5.1 s": ("4 99.9%", change("requests", 53, 55.1, integrity="unverified")),
     "a reader never recovers": ("4 every reader", change("reads", 99, 100, verdicts=None)),
     "a third of canaries come on a tick": ("5 canaries", mark_canaries("gap", 0)),

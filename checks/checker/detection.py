@@ -13,6 +13,7 @@ from checker.timeline import GRACE_S, Timeline, within
 
 LIMIT = 2000
 ENOUGH_BAD_HOPS = 93
+HITS_TO_CONVICT = 3
 ORDER_S = 2
 
 
@@ -83,10 +84,12 @@ def delayed_not_dropped(record):
     timeline, seen = Timeline(record), first_seen(record)
     dark = [timeline.dark(gateway) for gateway in timeline.gateways]
 
-    def bad_in_the_dark(hops):
-        return sum(beyond and all(within(stretches, at_s, at_s) for stretches in dark) for at_s, beyond in hops)
+    def has_earned(hops):
+        """A gateway spares a suspect work during an outage, so it may never get to 93 bad hops."""
+        in_the_dark = [all(within(stretches, at_s, at_s) for stretches in dark) for at_s, beyond in hops if beyond]
+        return sum(in_the_dark) >= (HITS_TO_CONVICT if all(in_the_dark) else ENOUGH_BAD_HOPS)
 
-    earned = [name for name, cheater in record["cheaters"].items() if bad_in_the_dark(cheater["hops"]) >= ENOUGH_BAD_HOPS]
+    earned = [name for name, cheater in record["cheaters"].items() if has_earned(cheater["hops"])]
     dropped = [name for name in earned if name not in seen]
     if earned:
         yield Finding("4 verdicts earned in an outage come", f"{len(dropped)} of {len(earned)} dropped {' '.join(dropped)}", not dropped)
