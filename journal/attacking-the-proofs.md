@@ -90,7 +90,7 @@ were run again.
 | Fail a trip, so that its retry avoids everyone else | with two pipelines, the last resort put a separated pair side by side | mended in `91cd002`: a retry takes a volunteer of the failed route first (`failing_a_trip_does_not_bring…`) |
 | Shrink the branch, in place of adding noise | 3.6% for each hop and 7.3% for eight, where the document said that the worst was 1.2% | stated; `most_damage` measures it |
 | Lose the leader in a simulation | the 5 s after an election did not count for promise 2, though a drill counts them | mended in `1f2d14c` |
-| Stall only one victim's trips, from both sides in turn | at least 0.65 of its due with two hostile on each side; under 0.01 with four of five | stated, with a test |
+| Stall only one victim's trips, from both sides in turn | at least 0.60 of its due with up to two hostile on each side; 0.03 to 0.18 with four of five | stated, with a test |
 | Choose an escort's input, to get a trusted machine flagged | 0.55 of the bound, after 3,600 steps of a climb for each class and width | in vain |
 | Fill the canaries' vocabulary with rows that steer a first stage | such canaries are no probes | in vain, by reading |
 | Overwrite an honest neighbour's record with a second job | no trip is taken twice | in vain, by reading |
