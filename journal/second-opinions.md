@@ -1,6 +1,6 @@
 # Who pays for the coverage
 
-At real size, recomputing 17% of hops on trusted machines takes hundreds of GPUs, where the cooperative budgeted for 2%
+At real size, recomputing 17% of hops on trusted machines takes some 700 GPUs like a volunteer's, where the cooperative budgeted for 2%
 ([../docs/capacity.md](../docs/capacity.md)). So both sides were built: trusted recomputation of every drawn hop, and **second opinions** (`4f6d5d4`), in
 which another volunteer of the same stage repeats the hop first. Both are on main, because which is better depends on the model: `bad_seconds` in the pool
 file turns the second on. [../docs/statistics.md](../docs/statistics.md) has the proof, and [../docs/figures.md](../docs/figures.md) the simulated cheaters.
