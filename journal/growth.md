@@ -15,3 +15,66 @@ A rate is **sustained** if, in 60 s of open-loop traffic at that rate on a new p
 The pool grows with its trusted machines: 16 pipelines for each gateway, and one volunteer in 64 cheats on 5% of its requests. The traffic
 is the default of a scenario. Each gateway and each auditor has a machine to itself, and is pinned to one core of it. A ladder of short
 steps finds where to look; only a 60 s run counts.
+
+## The machines
+
+Up to 61 virtual machines (AMD EPYC): four cores for each gateway and two for each auditor, since their network is a tunnel that runs on
+those cores; five verifiers of one core; and five machines of eight cores for each gateway, for the volunteers and the users. The same
+request cost one gateway's machine 0.14 ms and another's 0.22, and it varied from minute to minute. Some machines lost packets. On each:
+
+```
+scripts/growth /tmp/run --name first --me THIS_HOST --gateways G1 G2 --auditors A1 A2 --verifiers V1 V2 V3 V4 V5 \
+    --crowd C1 C2 ... C10 --pipelines 32 --rates 8000
+```
+
+## Every run of the first campaign
+
+At e0f265d. Letters name the four machines that were tried alone and in pairs. *Lost* is failed or unverified; ∞ means that over 1% failed.
+Times are in ms. Cores are those of one process, from the least to the most busy. Timeouts are TCP's, over all machines; they were not
+counted at first.
+
+| gateways | rate | lost | p50 | p99 | worst second's p99 | gateway's cores | auditor's cores | timeouts | sustained |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 a | 7,500 | 16,589 | 294 | ∞ | ∞ | 0.97 | 0.63 |  | no |
+| 1 a | 7,000 | 5,469 | 224 | ∞ | ∞ | 0.97 | 0.65 |  | no |
+| 1 a | 6,500 | 0 | 46 | 342 | 551 | 0.94 | 0.63 |  | no |
+| 1 a | 6,000 | 5,039 | 25 | ∞ | ∞ | 0.86 | 0.54 |  | no |
+| 1 b | 6,000 | 21,777 | 430 | ∞ | ∞ | 0.97 | 0.57 |  | no |
+| 1 a | 5,500 | 3,324 | 13 | ∞ | ∞ | 0.77 | 0.55 |  | no |
+| 1 a | 5,000 | 6,202 | 15 | 860 | ∞ | 0.75 | 0.50 |  | no |
+| 1 b | 5,000 | 0 | 26 | 474 | 751 | 0.91 | 0.52 |  | no |
+| 1 a | 4,500 | 1,606 | 15 | 864 | ∞ | 0.67 | 0.49 | 773 | no |
+| 1 b | 4,500 | 0 | 16 | 491 | 749 | 0.88 | 0.55 | | no |
+| 1 a | 4,000 | 0 | 13 | 51 | 312 | 0.58 | 0.44 | 18 | **yes** |
+| 1 b | 4,000 | 0 | 21 | 365 | 963 | 0.74 | 0.59 | 91 | no |
+| 1 c | 4,000 | 0 | 16 | 313 | 629 | 0.78 | 0.50 | 0 | no |
+| 1 d | 4,000 | 354 | 15 | 613 | ∞ | 0.76 | 0.44 | 26 | no |
+| 1 b | 3,500 | 0 | 16 | 38 | 73 | 0.66 | 0.44 | 0 | **yes** |
+| 1 c | 3,500 | 0 | 14 | 366 | 495 | 0.78 | 0.44 | 9 | **yes** |
+| 1 d | 3,500 | 0 | 12 | 191 | 451 | 0.66 | 0.39 | 67 | **yes** |
+| 2 ab | 12,000 | 105,525 | 586 | ∞ | ∞ | 0.92–0.97 | 0.49–0.51 |  | no |
+| 2 ab | 10,000 | 1,511 | 22 | 839 | ∞ | 0.77–0.93 | 0.49–0.52 |  | no |
+| 2 cd | 8,000 | 0 | 17 | 206 | 460 | 0.79–0.82 | 0.50–0.53 | 18 | **yes** |
+| 2 cd | 7,000 | 0 | 14 | 32 | 357 | 0.70 | 0.49–0.52 | 23 | **yes** |
+| 2 ab | 7,000 | 0 | 15 | 41 | 503 | 0.55–0.68 | 0.42–0.45 | 40 | no |
+| 2 ab | 6,500 | 0 | 14 | 59 | 907 | 0.51–0.69 | 0.44–0.46 | 165 | no |
+| 4 | 16,000 | 0 | 18 | 89 | 295 | 0.71–0.88 | 0.49–0.58 | 81 | **yes** |
+| 4 | 14,000 | 0 | 15 | 58 | 436 | 0.54–0.77 | 0.47–0.50 | 153 | **yes** |
+| 4 | 12,000 | 0 | 13 | 31 | 411 | 0.47–0.66 | 0.41–0.43 | 58 | **yes** |
+| 8 | 32,000 | 0 | 38 | 949 | 1,147 | 0.76–0.96 | 0.40–0.59 | 2,489 | no |
+| 8 | 28,000 | 0 | 21 | 143 | 542 | 0.59–0.92 | 0.41–0.54 | 171 | no |
+| 8 | 26,000 | 0 | 16 | 160 | 525 | 0.58–0.78 | 0.32–0.50 | 160 | no |
+| 8 | 24,000 | 0 | 18 | 80 | 526 | 0.58–0.87 | 0.36–0.53 | 57 | no |
+| 8 | 12,000 | 0 | 13 | 29 | 519 | 0.33–0.44 | 0.18–0.30 | 111 | no |
+
+No answer was wrong. Every cheater was flagged, after 592 requests at most. Auditors recomputed 17.0 to 17.5% of hops, and were done within
+2.2 s of the end. One run broke a check: in "1 a" at 5,000 the gateway lost its only auditor for 0.4 s, 5 s in, so 4,306 answers were
+rightly marked unverified although the auditor was alive, and `stays_audited` failed. That gateway's machine was the one that lost most
+packets, but I did not show that this was the cause. `perf` watched "1 a" at 6,000 for 8 s.
+
+One pair sustains 4,000 on the best machine and 3,500 on the other three. Against 4,000, two pairs reached 100% of linear on machines c
+and d, and did not reach 81% on a and b. Four reached 100%. **Eight sustained nothing, not even 12,000,** although they lost no request
+up to 32,000. No higher rate was tried with four.
+
+A wrong guess: I expected some 2,500 from one pair, and then a ladder of 5 s steps passed 7,500. Neither a queue that grows slowly nor a
+stall that comes once a minute shows in 5 s.
