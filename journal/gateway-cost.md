@@ -50,3 +50,6 @@ tensors stay in one core's cache: 7% of the auditor.
   (medians of 1,000 calls in a scratch program). I had guessed 25.
 - *Checking signatures in batches, or waking less often,* holds answers back, and p99 has no room for that.
 - *Our own TLS records* could take about half of TLS and copying, some 3%. That is too little for writing one's own cryptography.
+- *Another allocator.* With mimalloc in the whole program (at e547cea), a volunteer's own memory went from 4.7 to 13.6 MiB at the median, and
+  from 7.2 to 17.3 at most, where 15 is allowed. That was one pair of drills side by side, on a machine so full that both broke down, so its
+  CPU figures say little: gateways 306 to 279 µs, auditors 192 to 217.
