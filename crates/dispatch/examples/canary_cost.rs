@@ -38,6 +38,9 @@ fn main() {
             (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
         }
         content.observe(&input, sighting);
+        let began = Instant::now();
+        schedule.upcoming().into_iter().for_each(|plan| content.prepare(plan, false));
+        making_s += began.elapsed().as_secs_f64();
         total_s += started.elapsed().as_secs_f64();
     }
     let each_us = |seconds: f64, count: u32| seconds * 1e6 / f64::from(count);

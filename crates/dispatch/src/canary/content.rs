@@ -28,6 +28,8 @@ const ATTENTIVE_REQUESTS: u64 = 256;
 const LATEST: usize = 128;
 /// Inputs of one row, of two, and of more: the fewer the rows, the less of its kind an input shows.
 const LENGTHS: usize = 3;
+/// Until this many are measured, an input is made no sooner than it is needed.
+const FEWEST_TO_PREPARE: u64 = 64;
 /// Earlier canaries that are kept to be repeated.
 const KEPT_BYTES: usize = 4 << 20;
 const KEPT_CANARIES: usize = 1024;
@@ -62,6 +64,7 @@ pub struct Content {
     learned: FxHashMap<Kind, (Statistics, Words)>,
     vocabulary: Vocabulary,
     attentive_until: u64,
+    ready: Option<Canary>,
     kept: VecDeque<Kept>,
     kept_bytes: usize,
 }
@@ -84,6 +87,7 @@ impl Content {
             learned: FxHashMap::default(),
             vocabulary: Vocabulary::new(),
             attentive_until: 0,
+            ready: None,
             kept: VecDeque::new(),
             kept_bytes: 0,
         }
@@ -115,14 +119,31 @@ impl Content {
         pooled_words.learn(words);
     }
 
+    /// Whether [`prepare`](Self::prepare) has anything to do.
+    pub fn is_unready_for(&self, plan: Plan) -> bool {
+        self.samples >= FEWEST_TO_PREPARE && !self.is_ready_for(plan)
+    }
+
+    /// Does ahead the work of [`make`](Self::make), which takes longer than reading a request.
+    pub fn prepare(&mut self, plan: Plan, probes_wanted: bool) {
+        if self.is_unready_for(plan) {
+            self.ready = Some(self.compose(plan, probes_wanted));
+        }
+    }
+
+    fn is_ready_for(&self, plan: Plan) -> bool {
+        self.ready.as_ref().is_some_and(|ready| ready.input.rows() == plan.rows.max(1) as usize)
+    }
+
     /// Makes the input for `plan`. If probes are wanted, it may be one unless it is a repeat.
     pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
         if let Some(input) = self.repeat(plan.sighting) {
             return Canary { input, fresh: false, for_probe: None };
         }
-        let rows = plan.rows.max(1) as usize;
-        let (input, fresh) = self.invent(rows, false);
-        let for_probe = (probes_wanted && !fresh).then(|| self.invent(rows, true).0);
+        let is_ready = self.is_ready_for(plan);
+        let ready = self.ready.take_if(|_| is_ready).filter(|it| it.may_probe() || !probes_wanted);
+        let canary = ready.unwrap_or_else(|| self.compose(plan, probes_wanted));
+        let input = &canary.input;
         self.kept_bytes += input.bytes().len();
         self.kept.push_back(Kept {
             input: input.clone(),
@@ -134,6 +155,13 @@ impl Content {
         {
             self.kept_bytes -= oldest.input.bytes().len();
         }
+        canary
+    }
+
+    fn compose(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
+        let rows = plan.rows.max(1) as usize;
+        let (input, fresh) = self.invent(rows, false);
+        let for_probe = (probes_wanted && !fresh).then(|| self.invent(rows, true).0);
         Canary { input, fresh, for_probe }
     }
 

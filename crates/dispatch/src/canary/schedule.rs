@@ -11,8 +11,8 @@ use super::{
     sizes::Sizes,
 };
 
-/// Until this many live requests have come, a plan is drawn no sooner than it is needed.
-const FEWEST_TO_PLAN_AHEAD: usize = 64;
+/// A plan is drawn ahead, and anew after this many live requests, so that it keeps up with them.
+const PLAN_LASTS: u32 = 24;
 
 /// A canary that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,7 @@ pub struct Schedule {
     gaps: Gaps,
     next: Option<Proposal>,
     upcoming: Option<Plan>,
+    requests_since_planned: u32,
     sizes: Sizes,
 }
 
@@ -40,6 +41,7 @@ impl Schedule {
             gaps: Gaps::default(),
             next: None,
             upcoming: None,
+            requests_since_planned: 0,
             sizes: Sizes::new(),
         }
     }
@@ -62,14 +64,15 @@ impl Schedule {
         let ahead = if joins || leads { self.plan() } else { None };
         self.next = self.gaps.propose(&mut self.rng);
         self.sizes.learn(rows, sighting);
-        let knows_enough = self.sizes.remembered() >= FEWEST_TO_PLAN_AHEAD;
-        if knows_enough && ahead.is_none() && self.upcoming.is_none() {
-            self.upcoming = self.draw();
+        self.requests_since_planned += 1;
+        let is_stale = self.upcoming.is_none() || self.requests_since_planned >= PLAN_LASTS;
+        if is_stale && ahead.is_none() {
+            (self.upcoming, self.requests_since_planned) = (self.draw(), 0);
         }
         ahead
     }
 
-    /// The plan that will be given next, if it is known yet, so that its input can be made ahead.
+    /// The plan for a canary that comes soon, so that its input can be made ahead.
     pub fn upcoming(&self) -> Option<Plan> {
         self.upcoming
     }

@@ -179,3 +179,16 @@ fn a_repeat_is_an_earlier_canary_and_is_not_fresh() {
     assert!(first.fresh && !again.fresh && other.fresh);
     assert!(first.input == again.input && first.input != other.input);
 }
+
+#[test]
+fn an_input_that_is_made_ahead_is_sent_once_and_is_not_repeated_unless_it_was_sent() {
+    let mut content = taught(100, |rng| Tensor::pack(&input(|_, z| z, rng)));
+    let plan = |rows| Plan { rows, sighting: Sighting::default() };
+    content.prepare(plan(3), false);
+    assert!(!content.is_unready_for(plan(3)) && content.is_unready_for(plan(5)));
+    content.prepare(plan(5), false);
+    let [first, second] = [(); 2].map(|()| content.make(plan(5), false).input);
+    assert!(first != second && content.is_unready_for(plan(5)));
+    let again = Plan { rows: 5, sighting: Sighting { times_before: 1, requests_ago: 1 } };
+    assert_eq!(content.make(again, false).input, first);
+}

@@ -27,8 +27,6 @@ struct Injector {
     recent: RecentInputs,
     schedule: Schedule,
     content: Content,
-    /// The upcoming canary. Making one takes longer than reading a request, which would show.
-    ready: Option<Canary>,
     /// What `rests` gave at the last arrival.
     rests: u64,
 }
@@ -38,14 +36,14 @@ impl Canaries {
         let (schedule, content) =
             (Schedule::new(rand::random()), Content::new(rand::random(), width));
         let recent = RecentInputs::default();
-        let injector = Injector { recent, schedule, content, ready: None, rests: 0 };
+        let injector = Injector { recent, schedule, content, rests: 0 };
         Ok(Self { injector: Mutex::new(injector), alarm: Alarm::new()? })
     }
 }
 
 impl Injector {
     fn unmade(&self) -> Option<Plan> {
-        self.schedule.upcoming().filter(|_| self.ready.is_none())
+        self.schedule.upcoming().filter(|plan| self.content.is_unready_for(*plan))
     }
 }
 
@@ -75,7 +73,7 @@ impl Gateway {
             let probes_wanted = self.state.lock().dispatcher.wants_probes();
             let mut injector = self.canaries.injector.lock();
             if let Some(plan) = injector.unmade() {
-                injector.ready = Some(injector.content.make(plan, probes_wanted));
+                injector.content.prepare(plan, probes_wanted);
             }
             let now_us = self.now_us();
             let due = injector.schedule.poll(now_us);
@@ -107,9 +105,7 @@ impl Gateway {
     /// The output goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, plan: Plan) {
         let probes_wanted = self.state.lock().dispatcher.wants_probes();
-        let ready = self.canaries.injector.lock().ready.take();
-        let canary = ready
-            .unwrap_or_else(|| self.canaries.injector.lock().content.make(plan, probes_wanted));
+        let canary = self.canaries.injector.lock().content.make(plan, probes_wanted);
         let cargo = Cargo { canary: true, repeat: !canary.may_probe() };
         let Canary { input, for_probe, .. } = canary;
         let Ok(_admitted) = self.admit(&input) else { return };
