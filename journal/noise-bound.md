@@ -13,7 +13,7 @@ The worst honest drift that the search found; above 1, an honest volunteer can b
 | error relative to the output: 230 to 390 times its usual size where branches cancel | | | | | |
 | the first estimate alone (a503346, 600 trials of 20 rounds) | **1.97** | 0.51 | 0.81 | **1.24** | 0.86 |
 | that, widened to twice the error of some shadows (f51e543; the same trials) | **1.08** | 0.51 | 0.65 | 0.67 | 0.75 |
-| today's estimate alone, on each trial's best row (a61e530, 5,600 trials of 100 rounds) | **2.86** | 0.67 | **19.01** | **2.44** | **1.52** |
+| today's estimate alone, on each trial's best row (a61e530, 7,000 trials of 100 rounds) | **2.86** | 0.70 | **19.01** | **2.44** | **1.52** |
 | **that, with the reach of steered roundings** (the same trials) | 0.48 | 0.42 | 0.70 | 0.56 | 0.73 |
 
 **The estimate alone** needs no product of its own, since a squared weight is replaced by what its row's and column's norms predict. That is why an audit can
