@@ -1,0 +1,62 @@
+# An independent check
+
+## The problem
+
+Drills are judged by code that was written beside the system, so a promise that was misread in one is misread in the other. `checks/` was written from
+the promises, the guides and `--help`, without reading `crates/`. Its results are in [docs/promises.md](../docs/promises.md).
+
+## How it works
+
+| part | what it does |
+| --- | --- |
+| `pool/` | Starts a pool: with `hearthmesh up`, or by hand as `docs/operating.md` says, each node in a network namespace of its own. Makes the faults, and notes when. |
+| `backend.py`, `attacks/` | Cheaters behind `volunteer --backend`, in numpy, each with a diary of its hops; and attacks with a disk, a key or a port. |
+| `recorder/` | Open-loop users, who send nothing twice. Reads every verifier and gateway ten times a second, and follows the streams. Judges nothing. |
+| `checker/` | A function for each promise, from a record to a finding. One that the run did not put to the test gives none. |
+| `test_checker.py` | Plants 40 faults in a faultless record, one at a time; each must fail its own promise. It is part of `scripts/test`. |
+
+## Choices
+
+| question | chosen | instead of | why |
+| --- | --- | --- | --- |
+| Was there a majority? | worked out from the faults | `/v1/status` | a pool could excuse itself by saying that there was none |
+| Which hops does an outage excuse? | the faults must allow one, *and* clients must have seen it | the faults alone, until 984522c | that excused 5 s after every fault, harmless or not |
+| Who counts a cheater's requests? | its own diary, from its first bad hop | the routes of answers | those leave out canaries and failed trips |
+| What is a right answer? | within the route's published noise of a reference in numpy | the system's own `score` | a wrong bound would pass itself |
+| What is a canary? | an input that no client is waiting on | one that no client ever sent, until 721ec98 | a canary of one common word equals some user's input |
+| How is a link cut? | nftables drops its packets | holding frames, as drills do | TCP's own backing off is then part of the test |
+
+The price of the fifth: a real trip that arrives over 50 ms after its answer is taken for a canary. So promise 5 is scored only in scenarios without faults.
+
+## What it found
+
+| finding | mended in |
+| --- | --- |
+| a second process under a volunteer's key | 54dc428 |
+| canaries had 0.0 where masked inputs have −0.0, and invented rows where real ones come from an embedding table | 57ecf92 |
+| three backends that hang on some hops made every request fail (`hanging.toml`) | e4003ef |
+| popular inputs, which repeat, are known to be real | not mended; see [canary-content.md](canary-content.md) |
+
+## Where the check itself was wrong
+
+Each change was reviewed by somebody who had not made it.
+
+- It demanded a verdict where both holders of a tensor withhold it, and the promise asks only for escrow (380e7d7). The excuse then outlived the partition
+  that earned it, which a review caught (81b2917).
+- `disks.toml` has a cheater on every route, so "right answers" had no answer to judge, and failed. A route now counts until its cheater's first bad hop (83a52b8).
+- "Delayed is not dropped" was put to the test in neither `crashes.toml` nor `partitions.toml`. It waited for 93 bad hops in one outage, and gateways give a
+  suspect so little work that it made 26 and 39. It now takes any cheater whose bad hops all fell in outages (52b3602).
+
+## Every run
+
+The records of the runs before a9b497a, which made the first three findings, were lost with their machine. Load is that of a shared machine with 32 cores.
+
+| binary | scenario | load | checks held | failed |
+| --- | --- | --- | --- | --- |
+| a9b497a | `stonewall` | 105 | 17 of 17 | |
+| | `disks` | 90 | 18 of 19 | the check's own fault, above; the same record passes since 83a52b8 |
+| | `seconds`, `backends` | 139, 122 | 34 of 34 | |
+| | `canaries-tokens` | 131 | 9 of 11 | AUC 0.690; 0.613 among inputs not seen before |
+| | `canaries-mixed` | 119 | 10 of 11 | AUC 0.605 |
+| d957da9 | `partitions`, `crashes` | 58, 75 | 45 of 45 | |
+| | `wire`, `colluders`, `hanging` | 48 to 54 | 52 of 52 | |
