@@ -13,7 +13,7 @@ the promises, the guides and `--help`, without reading `crates/`. Its results ar
 | `backend.py`, `attacks/` | Cheaters behind `volunteer --backend`, in numpy, each with a diary of its hops; and attacks with a disk, a key or a port. |
 | `recorder/` | Open-loop users, who send nothing twice. Reads every verifier and gateway ten times a second, and follows the streams. Judges nothing. |
 | `checker/` | A function for each promise, from a record to a finding. One that the run did not put to the test gives none. |
-| `test_checker.py` | Plants 40 faults in a faultless record, one at a time; each must fail its own promise. It is part of `scripts/test`. |
+| `test_checker.py` | Plants 42 faults in a faultless record, one at a time; each must fail its own promise. It is part of `scripts/test`. |
 
 ## Choices
 
