@@ -60,3 +60,4 @@ The records of the runs before a9b497a, which made the first three findings, wer
 | | `canaries-mixed` | 119 | 10 of 11 | AUC 0.605 |
 | d957da9 | `partitions`, `crashes` | 58, 75 | 45 of 45 | |
 | | `wire`, `colluders`, `hanging` | 48 to 54 | 52 of 52 | |
+| | drawn from seed 1 | 101 | 20 of 20 | |
