@@ -28,7 +28,7 @@ trip is given up once any gateway is short of room, and a new size borrows its n
 | `scenarios/awkward/stalls.toml`: p50, p99 | 51 ms, 3.6 s | 14 ms, 1.5 s |
 | `scenarios/awkward/stalls-at-times.toml`: p50, p99 | 4.2 s, 9.5 s | 10 ms, 0.5 s |
 
-The least that an honest volunteer got in `hanging.toml` was 0.95 of its due.
+A trip was then late after 500 ms at the least; it is 250 ms now. The least that an honest volunteer got in `hanging.toml` was 0.95 of its due.
 
 ## What it broke
 
@@ -38,5 +38,5 @@ serve about 700 or more (`1c74c69`).
 
 ## What is left
 
-A staller is never flagged, since being slow is not cheating. It can cost a few requests half a second each, whenever a rest or a
+A staller is never flagged, since being slow is not cheating. It can cost a few requests a hedge's wait each, whenever a rest or a
 parting ends. An honest volunteer that makes every trip late cannot be told from it.

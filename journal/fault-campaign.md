@@ -1,0 +1,61 @@
+# Random faults on real processes
+
+Faults that we chose test what we had thought of. So `scripts/fault-campaign` draws them: one every 3 s on average, each lasting up to
+5 s and free to overlap, on 48 volunteers, 5 verifiers, 2 gateways and 2 auditors at 120 requests a second. A new cheater starts every
+15 s. Every check of [docs/drills.md](../docs/drills.md) that the run puts to the test has to hold.
+
+## The campaign
+
+No run failed, and none was repeated. The machine's 32 cores were shared with other work, at a load of 45 to 280.
+
+| | seeds 1 to 8, `e4003ef` | seeds 9 to 16, `d957da9` |
+| --- | --- | --- |
+| faults | 1,011 | 1,026 |
+| cut-off, kill, pause | 317, 177, 134 | 303, 171, 146 |
+| wipe, rollback, full disk | 125, 117, 141 | 125, 120, 161 |
+| requests answered | all 384,736 | all 383,467 |
+| of those, marked unverified | 53,934 | 54,274 |
+| wrong answers through honest routes, honest volunteers flagged, verdicts lost or reordered | 0 | 0 |
+| cheaters flagged | all 192 | all 192 |
+| most requests before a verdict (2,000 allowed) | 654 | 327 |
+| times the leader was lost and a majority remained | 275 | 262 |
+| verdicts could be read again after: median, longest (3 s allowed) | 1.29 s, 2.72 s | 1.27 s, 2.37 s |
+
+Its client moves to the other gateway when one fails, but a refusal by a gateway that is well counts as a failure all the same. A kill
+on one machine drops no unsynced write, so power cuts are not among these faults.
+
+## Random scenarios found more than random faults
+
+The campaign varies the faults on one comfortable pool. `scripts/random-drills --first 1001 --count 60` varies the pool too. On
+`96c014c`, 59 passed. Seed 1009 has two pipelines and no spares, and wipes all five verifiers before the first verdict. It led to three
+bugs, and passed unchanged once they were mended.
+
+| what was seen | cause | mend |
+| --- | --- | --- |
+| Every request failed once the verifiers were back. | With no verdict pinned they began a new ledger. The gateway took its empty roster, and volunteers say hello only when they dial. | The gateway hangs up on those whom the ledger has lost (`d6ee251`). |
+| 57 requests failed while there was no majority. | Each pipeline had a cheater that spoilt every trip and could not yet be flagged. Retries went back and forth between the two. | A cheater with enough hits waiting for the ledger is rested (`a9b497a`). In `scenarios/awkward/no-clean-pipeline.toml`, 1,396 of 2,756 failed before, and none after. |
+| Nothing: found by reading, on the way. | A new or restored ledger gives ids out again. Hits that had waited on a gateway's disk would have convicted whoever held the id now. | An exhibit counts only against the key that signed it (`93b0e67`). |
+
+The last breaks promise 1, and no drill had come near it. On `d957da9` the scenarios `attacks`, `evasions`, `colluders`, `quirks` and
+`faults`, and all 30 in `scenarios/awkward`, passed.
+
+One thing is not explained. In both runs of `no-clean-pipeline.toml` before the mend, two honest neighbours of the last volunteer left in
+a stage got no work for the final 10 s. The likeliest cause is a separation made during the storm of retries: that nobody is kept from
+more than half of a stage is enforced when a pair is separated, and not again when the stage shrinks.
+
+## Memory and disk
+
+`scripts/levels`: 40 minutes at 200 requests a second, with churn, on `e4003ef`. The highest memory and disk of each role's largest process
+in the 150 s before, in MiB:
+
+| until | gateway | auditor | verifier | volunteer |
+| --- | --- | --- | --- | --- |
+| 150 s | 7.2, 0.7 | 3.0, 0 | 7.0, 2.5 | 3.8, 1.0 |
+| 600 s | 9.2, 2.8 | 3.1, 0 | 13.3, 6.5 | 3.9, 0.8 |
+| 1,200 s | 9.2, 3.6 | 3.2, 0 | 18.0, 7.6 | 3.9, 0.8 |
+| 1,800 s | 9.2, 3.6 | 3.3, 0 | 17.5, 8.5 | 3.9, 0.8 |
+| 2,400 s | 9.3, 3.6 | 3.3, 0 | 16.9, 8.5 | 4.0, 0.8 |
+
+Receipts were kept for 10 minutes there. In a first run with the default hour, a gateway's disk grew by 0.7 MiB every 150 s to the end, as it
+must until the hour is over. In that run a verifier's memory still crept, from 15.4 MiB to 16.2 in the second half. A verifier remembers a
+volunteer that has left for a day, and no run was that long.
