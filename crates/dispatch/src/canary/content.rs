@@ -109,7 +109,9 @@ impl Content {
             return;
         }
         self.samples += 1;
-        let sample = Sample::of(input, !words.is_empty());
+        // A row or two that were never seen may be rare words. Longer inputs tell if they are.
+        let has_words = !words.is_empty() || (input.rows() < LENGTHS && self.are_mostly_words());
+        let sample = Sample::of(input, has_words);
         self.latest[length(input.rows())].push(sample.kind);
         if !self.learned.contains_key(&sample.kind) {
             self.learned.retain(|kind, _| self.latest.iter().any(|l| l.values().contains(kind)));
@@ -117,6 +119,11 @@ impl Content {
         let (statistics, pooled_words) = self.learned.entry(sample.kind).or_default();
         statistics.learn(sample, &mut self.rng);
         pooled_words.learn(words);
+    }
+
+    fn are_mostly_words(&self) -> bool {
+        let longest = self.latest[LENGTHS - 1].values();
+        4 * longest.iter().filter(|kind| kind.has_words).count() > 3 * longest.len()
     }
 
     /// Whether [`prepare`](Self::prepare) has anything to do.

@@ -192,3 +192,14 @@ fn an_input_that_is_made_ahead_is_sent_once_and_is_not_repeated_unless_it_was_se
     let again = Plan { rows: 5, sighting: Sighting { times_before: 1, requests_ago: 1 } };
     assert_eq!(content.make(again, false).input, first);
 }
+
+#[test]
+fn among_words_a_lone_row_that_was_never_seen_is_taken_for_a_rare_word() {
+    let shared = input(|_, z| z, &mut StdRng::seed_from_u64(4));
+    let mut content = taught(400, |rng| {
+        let lone = Matrix::new(WIDTH, input(|_, z| z, rng).row(0).to_vec()).unwrap();
+        Tensor::pack(if rng.random() { &shared } else { &lone })
+    });
+    let plan = Plan { rows: 1, sighting: Sighting::default() };
+    assert!((0..50).all(|_| !content.make(plan, false).fresh));
+}
