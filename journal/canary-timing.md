@@ -34,6 +34,36 @@ leaked where virtual time had not. Four changes closed it (`d471c52`, `fa11924`)
 Virtual time now has a gateway that takes time to send. [docs/canaries.md](../docs/canaries.md) has the figures from real processes,
 overloaded ones among them.
 
+## The same guess again, with 10,000 canaries
+
+The first full drills (`badcc84`, on a machine with three times more work than cores) failed: the first stage scored 0.558 on the Azure trace and
+0.536 in bursts, and openings 0.555. Short runs had been too noisy to show it. We tabulated the share of canaries by the gap to each neighbour. Within
+100 µs of another trip from the same gateway there were 0.55 times as many as there should be. The causes (`1a37ba9`):
+
+- a canary that joins a clump waited for its timer, so the gateway rested and lost its core. It now stays awake;
+- making an input took longer than reading a request. It is now made ahead;
+- which clumps are mere chance was judged by the *mean* short gap, which one stall makes huge. It is now the median;
+- an audit was started after the user's answer was written, and a canary has none: it was opened 130 µs sooner. Audits now go first.
+
+That share is now 0.73 to 1.0, and openings score 0.51 or less. Next to a trip from the *other* gateway it is still 0.6, since one client feeds both.
+
+## Sizes: a leak that the red team missed
+
+Sizes were picked from the last 256 requests. So a canary's size is, on average, once more among those than a real one's. That one
+number scored 0.556 on taps where the red team had 0.536 from everything; it now has the feature (`09cb9c9`). A long memory hides it, but lags.
+On the sizes that two drills recorded, with a classifier that knows only sizes and is tested on other parts of the trace than it learned from:
+
+| memory | Azure | steady sizes |
+| --- | --- | --- |
+| the last 256 | 0.521 | 0.556 |
+| a learned mixture of 4 lengths, on exact sizes; planned 50 requests ahead (`1a37ba9`) | 0.539 | 0.508 |
+| of 6 lengths, on bands of sizes, learning 4 times faster | 0.516 | 0.512 |
+| the same with 10 lengths, and not planned ahead | 0.506 | 0.509 |
+
+We landed the second row on the strength of short runs, and the full Azure drill failed again at 0.553. Exact sizes are too many to tell a short memory's
+worth. We kept the third, with a plan that is at most 24 requests old (`ea34e09`). Where the classifier may learn the looped trace by heart, the
+Azure column is 0.01 to 0.02 higher.
+
 ## Steering by count
 
 Canaries were first steered to a suspect whenever 20 trips had passed without one, and a real request was then sent elsewhere. That
