@@ -3,6 +3,16 @@
 The goal: on separate machines, 2, 4 and 8 gateways and auditors sustain at least 80% of 2, 4 and 8 times what one of each does, up to
 12,000 requests a second.
 
+| gateways and auditors, each | 80% of linear, up to 12,000 | sustained | runs at or above that goal, up to 100% of linear |
+| --- | --- | --- | --- |
+| 1 | | 4,000 | one machine of four; 3,500 on the others |
+| 2 | 6,400 | 8,000 | two of four were sustained |
+| 4 | 12,000 | 16,000 | three of three |
+| 8 | 12,000 | 12,000 | three of four at 12,000; none of four from 24,000 to 32,000 |
+
+The goal is met, with little to spare on these machines. Beyond it, eight answered and audited every request at 32,000 a second, but
+too slowly for the rule. A gateway's one thread gives way first, and [past its limit the pool collapses](#past-the-limit).
+
 ## The rule, fixed before the first run
 
 A rate is **sustained** if, in 60 s of open-loop traffic at that rate on a new pool:
@@ -78,3 +88,54 @@ up to 32,000. No higher rate was tried with four.
 
 A wrong guess: I expected some 2,500 from one pair, and then a ladder of 5 s steps passed 7,500. Neither a queue that grows slowly nor a
 stall that comes once a minute shows in 5 s.
+
+## What gives way, in order
+
+1. **The slowest second, whenever a machine's network stalls.** Four of the five runs with eight failed on a worst second of 519 to 542 ms,
+   one of them with every gateway under half a core. That matches the 500 ms after which a gateway sent a late request on a second trip, plus
+   that trip. With 40 machines of volunteers, a stall of one delays a fifth of all trips, and there was such a second in each run.
+2. **The slowest gateway's thread,** at 4,000 to 7,000 requests a second. Clients pick gateways at random, so at 32,000 one had used 0.96
+   of its core while another used 0.76. `--threads` was not tried.
+3. **Auditors** would be next, at about 0.6 of a core when gateways are full. Each audit goes to the least busy one, so a slow machine
+   should not set their pace.
+4. **The busiest verifier** is the only role that does not grow in number: 0.02 to 0.04 of a core with one gateway, up to 0.14 with eight.
+
+The cost of a request does not grow with the pool. At 4,000 a second for each pair, a gateway and an auditor together used 1.02 to 1.33
+cores alone, and on average 1.32 with two, 1.32 with four and 1.40 with eight.
+
+## Hedging sooner
+
+917ca7a starts the second trip after 250 ms, by when TCP has sent one lost packet again. Pools that are slower wait longer, as before.
+On 37 new machines, with 16 for the volunteers and users, eight of each at 12,000, in this order:
+
+| | lost | p50 | p99 | worst second's p99 | timeouts | sustained |
+| --- | --- | --- | --- | --- | --- | --- |
+| 250 ms (956fda8) | 0 | 17 | 86 | 282 | 53 | **yes** |
+| 500 ms (b133b32) | 0 | 15 | 65 | 411 | 138 | **yes** |
+| 250 ms | 0 | 16 | 87 | 440 | 374 | **yes** |
+
+The old wait passed here too, and had the best p99. So these runs do not show that the change is what made eight pass: these machines
+may have stalled less. It stays because it halves what a stalled request waits: p99 is now 261 ms in `scenarios/awkward/stalls.toml`.
+Rates above 12,000 were not run again.
+
+## Past the limit
+
+One or two overloaded gateways refuse what is too much and serve the rest: two that were offered 12,000 answered 10,250 a second.
+Eight do not. In a ladder of 8 s steps they answered all of 32,000, and then, at 36,000 to 44,000, one request in nine. The gateways
+were fully busy and the auditors nearly idle. Two things feed that:
+
+- The drill's client takes a refusal to the next gateway, so all eight turned down 80% of requests (in the one record that I read).
+- That filled a gateway's 8,192 connections. To make room it closed those that had gone longest without a new request, which were
+  just the ones that it was working for. 956fda8 keeps those open, and admits 6,144 requests at most.
+
+To overload eight at less cost, three busy loops shared each gateway's core. Of 280,254 requests in 20 s, one run each:
+
+| | answered | of those, audited | flagged volunteers that got work over 2 s later |
+| --- | --- | --- | --- |
+| before (b133b32) | 74,778 | 19,663 | 16 of 16 |
+| after (956fda8) | 110,853 | 34,134 | 13 of 16 |
+
+**That is better, and not mended.** Both runs broke `stays_audited` and `no_work_after_verdict`. No answer was wrong, every cheater was
+flagged, and what was not audited said so. The likely cause is that calls to the ledger and the auditors wait on one thread behind thousands of
+connections, until the lease runs out. The ladder, with whole cores, broke neither. What is left to try: serve HTTP on another thread than
+the links, and refuse before reading a body. Until then, whatever stands in front of the gateways should not pass a 503 on to all of them.
