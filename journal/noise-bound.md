@@ -51,5 +51,5 @@ tries can give. Its gain on hidden units and its headroom (1.25 at first, 1.35 s
 
 ## What is missing
 
-A real GPU. The scripts are ready, but no machine was free on any try. The imitations of tensor cores in `scripts/record.py` share no code with the emulator, but they
+A real GPU. No machine was free on any try, so the parts of the scripts that need one have never run. The imitations of tensor cores in `scripts/record.py` share no code with the emulator, but they
 share its beliefs about what the hardware does.
