@@ -101,5 +101,8 @@ pub fn judge(site: &Site, mut record: Record, faults: Vec<OutsideFault>) -> Resu
         let hit_leader = nodes.iter().any(|node| matches!(node, Node::Verifier(_)));
         record.injuries.push(Injury { fault, nodes, hit_leader });
     }
-    Ok(checks::judge(&site.scenario, &record))
+    let mut report = checks::judge(&site.scenario, &record);
+    // Nothing here watched the other machines' processes.
+    report.also_promised.insert("no_crashes".into(), None);
+    Ok(report)
 }
