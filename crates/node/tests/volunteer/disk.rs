@@ -98,8 +98,9 @@ async fn it_serves_through_a_lost_and_an_unwritable_disk_and_keeps_hops_again_af
     let lost = serve(&mut rig, &member, 10).await;
     member.open(RequestId::default()).await;
 
-    fs::remove_dir_all(&dir).unwrap();
-    fs::write(&dir, "in the way").unwrap();
+    // The last hop is written only after it was passed on, which may make the folder once more.
+    let block = || fs::remove_dir_all(&dir).and_then(|()| fs::write(&dir, "in the way"));
+    block().or_else(|_| block()).unwrap();
     let unwritten = serve(&mut rig, &member, 10).await;
     assert!(!opened(&member, &unwritten).await.contains(&false));
 
