@@ -22,15 +22,17 @@ The steps are those of the first trace that a depth-first search found, not of t
 ## The model check
 
 `cargo test --release -p hearthmesh-ledger --test model -- --nocapture` runs the real survey and tally around a Raft that is cut down to its
-promises. A restart finds its disk intact, empty, as at the start, or without its entries. `--ignored larger` goes on from the third row.
+promises. A restart finds its disk intact, empty, as at the start, or without its entries. `--ignored larger` runs the last three rows.
 
 | seats | ballots | restarts | a reply held up | states |
 | --- | --- | --- | --- | --- |
 | 5 | 2 | 1 | no | 1,266,228 |
 | 3 | 2 | 2 | yes | 1,620,048 |
 | 5 | 2 | 1 | yes | 21,047,125 |
+| 3 | 2 | 3 | yes | 60,624,132 |
+| 3 | 3 | 2 | yes | 12,390,258 |
 
-We have no result for that test's other scopes, nor for five seats with two restarts, which takes hours. The random schedules cover those.
+We have no result for five seats with two restarts, which takes hours. Only the random schedules cover that.
 
 ## What it costs
 
