@@ -62,7 +62,10 @@ class Cluster:
             pass
 
     def has_ended(self, name, within_s=0):
-        return bool(select.select([self.handles[name]], [], [], within_s)[0])
+        # With a thousand requests waiting, a handle's number is too high for `select.select`.
+        watch = select.poll()
+        watch.register(self.handles[name], select.POLLIN)
+        return bool(watch.poll(within_s * 1000))
 
     def kill(self, names):
         for name in names:
