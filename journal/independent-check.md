@@ -35,6 +35,8 @@ The price of the fifth: a real trip that arrives over 50 ms after its answer is 
 | a second process under a volunteer's key | 54dc428 |
 | canaries had 0.0 where masked inputs have −0.0, and invented rows where real ones come from an embedding table | 57ecf92 |
 | three backends that hang on some hops made every request fail (`hanging.toml`) | e4003ef |
+| a lone row that was never seen hinted at a canary, where inputs are words | a8f73d0, in part |
+| a starved pool refuses requests, and can keep one for over 40 s first | not mended |
 | popular inputs, which repeat, are known to be real | not mended; see [canary-content.md](canary-content.md) |
 
 ## Where the check itself was wrong
@@ -46,6 +48,7 @@ Each change was reviewed by somebody who had not made it.
 - `disks.toml` has a cheater on every route, so "right answers" had no answer to judge, and failed. A route now counts until its cheater's first bad hop (83a52b8).
 - "Delayed is not dropped" was put to the test in neither `crashes.toml` nor `partitions.toml`. It waited for 93 bad hops in one outage, and gateways give a
   suspect so little work that it made 26 and 39. It now takes any cheater whose bad hops all fell in outages (52b3602).
+- The recorder watched processes with `select`, and died once a starved pool kept a thousand requests waiting. Five runs were lost to that (50b32d9).
 
 ## Every run
 
@@ -61,3 +64,26 @@ The records of the runs before a9b497a, which made the first three findings, wer
 | d957da9 | `partitions`, `crashes` | 58, 75 | 45 of 45 | |
 | | `wire`, `colluders`, `hanging` | 48 to 54 | 52 of 52 | |
 | | drawn from seed 1 | 101 | 20 of 20 | |
+| ea34e09 | `power`, on 14 virtual machines | | 20 of 20 | |
+| 6dad4d6 | `power`, on 14 virtual machines | | 20 of 20 | |
+| | `partitions` | 158 | 19 of 22 | 13,112 of 50,159 requests failed, 2,512 of them in outages; 150 had no reply in 40 s |
+| | `canaries-mixed` | 115 | 9 of 11 | AUC 0.614; 7,258 of 36,106 requests refused |
+| | `canaries-tokens` | 92 | 10 of 11 | AUC 0.651 |
+| | `wire`, `backends`, `colluders`, `seconds`, `stonewall`, `hanging` | 60 to 141 | 103 of 103 | |
+| | `crashes`, `disks`, drawn from seeds 1 to 3 | up to 168 | no record | the recorder died, above |
+| | those five again | 39 to 57 | 103 of 103 | |
+| | `partitions` again | 34 | 22 of 22 | |
+| | `canaries-mixed` again | 52 | 10 of 11 | AUC 0.612 |
+
+The last two were repeated once, unchanged, to learn whether the load was the cause. They do not replace the failed runs, and `docs/promises.md` counts both. The five runs
+that left no record had about a thousand connections open, so they would probably have failed as those two did. We did not starve an older binary alike, so we cannot say
+whether a late change made the pool worse under starvation.
+
+## On several machines
+
+`scenarios/machines/power.toml` lists its faults. There were five verifiers, two auditors, two gateways, four hosts of volunteers and one of clients, 29 cores in all.
+A power cut dropped the writes that had not been synced. In both runs no request failed at a gateway that was up, and answers were marked within 1.40 s and 1.59 s of
+losing the majority.
+
+In the second, the cheater that delays its bad hops was not flagged, though five of its wrong answers were `tainted`. That looked like five hits with no verdict. But all
+five had also gone through another cheater, flagged later. Only 11 of its 53 bad hops came back to a user, and the chance that none of 11 is drawn is 16%.
