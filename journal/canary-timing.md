@@ -45,7 +45,7 @@ The first full drills (`badcc84`, on a machine with three times more work than c
 - which clumps are mere chance was judged by the *mean* short gap, which one stall makes huge. It is now the median;
 - an audit was started after the user's answer was written, and a canary has none: it was opened 130 µs sooner. Audits now go first.
 
-That share is now 0.73 to 1.0, and openings score 0.51 or less. Next to a trip from the *other* gateway it is still 0.6, since one client feeds both.
+That share is now 0.73 to 1.0, and openings score 0.51 or less in the full drills. Next to a trip from the *other* gateway it is still 0.6, since one client feeds both.
 
 ## Sizes: a leak that the red team missed
 
@@ -62,7 +62,8 @@ On the sizes that two drills recorded, with a classifier that knows only sizes a
 
 We landed the second row on the strength of short runs, and the full Azure drill failed again at 0.553. Exact sizes are too many to tell a short memory's
 worth. We kept the third, with a plan that is at most 24 requests old (`ea34e09`). Where the classifier may learn the looped trace by heart, the
-Azure column is 0.01 to 0.02 higher.
+Azure column is 0.01 to 0.02 higher. The full Azure drill then gave 0.508 alone, 0.515 for a tenth and 0.539 for the first stage, which still
+fails it. Virtual time, which has no stalling client, gives 0.531 there, so we take most of what is left to be sizes.
 
 ## Steering by count
 
