@@ -137,5 +137,9 @@ To overload eight at less cost, three busy loops shared each gateway's core. Of 
 
 **That is better, and not mended.** Both runs broke `stays_audited` and `no_work_after_verdict`. No answer was wrong, every cheater was
 flagged, and what was not audited said so. The likely cause is that calls to the ledger and the auditors wait on one thread behind thousands of
-connections, until the lease runs out. The ladder, with whole cores, broke neither. What is left to try: serve HTTP on another thread than
+connections, until the lease runs out. The ladder, with whole cores, broke neither.
+
+A second design put users' connections in a tokio `LocalSet`, which gives way to the links after every 61 tasks. Two gateways shared one core with four
+busy loops, at 4,000 requests a second for 20 s, one run each. Without it 32,883 were answered, 41 of them unverified; with it 26,551, and none
+unverified, but `canary_secrecy` broke. That is no clear gain, so it was not kept. What is left to try: serve HTTP on another thread than
 the links, and refuse before reading a body. Until then, whatever stands in front of the gateways should not pass a 503 on to all of them.
