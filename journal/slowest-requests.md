@@ -20,6 +20,12 @@ so differences of a few tens of milliseconds are noise.
 The paused auditor and gateway in the middle column are from a second run, with `pause` in place of `kill`. That gateway's second is the
 client's own wait before it tries the other. The first column is the fourth run of its scenario; the other three are at the end.
 
+On a quiet machine, `failures-at-peak.toml` at `69c02ff` answered all 70,262 requests and kept every check:
+
+| | a tenth killed | a tenth paused | an auditor killed | a gateway killed |
+| --- | --- | --- | --- | --- |
+| p99 during, and before | 12.9, 12.8 | 22.4, 10.8 | 12.3, 11.8 | 13.1, 12.2 |
+
 ## Frozen volunteers
 
 A trip was overdue after 60 ms at the least, and a ping was then given 50 ms. Until then a frozen volunteer goes on getting work. With 200
@@ -61,3 +67,7 @@ failed. Requests took seconds before any fault. Nothing was mended in between: t
 
 In the first, an answer with only honest volunteers was also marked tainted, and the first stage told canaries by their timing with an AUC of 0.57.
 In none was an answer through honest volunteers wrong, or anybody honest flagged.
+
+Could the shorter hedge (`917ca7a`) be feeding such overloads? A pool of 4 pipelines was held to 2 cores, at 250 requests a second and 600 for six seconds, eight times with each
+binary. Every request was answered and audited. p99 was 1.9 to 6.6 s at `688826a`, 2.1 to 5.3 s at `69c02ff`, and 1.9 to 6.3 s with the old hedge put back. So not at that
+load, which is milder than the one above.
