@@ -81,7 +81,7 @@ whether a late change made the pool worse under starvation.
 
 ## On several machines
 
-`scenarios/machines/power.toml` lists its faults. There were five verifiers, two auditors, two gateways, four hosts of volunteers and one of clients, 29 cores in all.
+`checks/scenarios/machines/power.toml` lists its faults. There were five verifiers, two auditors, two gateways, four hosts of volunteers and one of clients, 29 cores in all.
 A power cut dropped the writes that had not been synced. In both runs no request failed at a gateway that was up, and answers were marked within 1.40 s and 1.59 s of
 losing the majority.
 
