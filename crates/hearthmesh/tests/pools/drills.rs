@@ -125,6 +125,25 @@ fn the_demo_shows_its_dashboard_and_the_cheater_caught() {
 }
 
 #[test]
+fn ctrl_c_ends_the_demo_and_is_no_crash() {
+    use std::{
+        io::{BufRead, BufReader},
+        os::unix::process::CommandExt,
+        process::Stdio,
+    };
+
+    let _turn = turn();
+    let mut demo =
+        hearthmesh().arg("demo").process_group(0).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("verdict 1")));
+    // SAFETY: the group is that of a child that has not been reaped. A terminal signals it so too.
+    unsafe { libc::killpg(demo.id() as i32, libc::SIGINT) };
+    let said = lines.collect::<Vec<_>>().join("\n");
+    assert!(demo.wait().unwrap().success(), "{said}");
+}
+
+#[test]
 fn a_bad_scenario_exits_with_2_and_names_the_line() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = write_scenario(dir.path(), "[traffic]\nrate = -1");

@@ -6,7 +6,10 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::{fd::OwnedFd, unix::net::UnixStream},
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream, process::CommandExt},
+    },
     path::PathBuf,
     process::{Child, Command, ExitStatus},
 };
@@ -168,6 +171,8 @@ impl Recipe {
             .stdin(OwnedFd::from(far_end))
             .stdout(log.try_clone()?)
             .stderr(log)
+            // Or Ctrl-C would end it too, and that would count as a crash.
+            .process_group(0)
             .spawn()?;
         let condition = Condition { cut, ..Condition::default() };
         Ok(Life { child, leash, condition, last_usage: None })
