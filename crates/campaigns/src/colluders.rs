@@ -51,7 +51,7 @@ struct Fates {
 
 /// Where a pair sits. There is one in each pool.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Place {
+pub enum Place {
     /// At any two stages, and of any classes; every other pool is small and busy.
     Anywhere,
     /// The same, where volunteers give second opinions, so that the judge reads fewer hops.
@@ -62,7 +62,7 @@ enum Place {
 }
 
 impl Place {
-    fn scenario(self, plan: &CheaterPlan, seed: u64, followed: f64) -> Scenario {
+    pub fn scenario(self, plan: &CheaterPlan, seed: u64, followed: f64) -> Scenario {
         let pipelines = if let Self::Hardest { pipelines } = self { pipelines } else { 9 };
         let pool = if seed.is_multiple_of(2) { pools::home_pool } else { pools::busy_pool };
         let (mut scenario, mut plan) = (pool(seed, pipelines), plan.clone());
@@ -95,7 +95,7 @@ impl Place {
     }
 }
 
-fn steering(strength: f64, share: f64) -> CheaterPlan {
+pub fn steering(strength: f64, share: f64) -> CheaterPlan {
     CheaterPlan { attack: Attack::Steer, strength, share, ..CheaterPlan::default() }
 }
 

@@ -11,6 +11,7 @@ mod pools;
 mod rivals;
 mod seconds;
 mod show;
+mod wary;
 
 use std::process::ExitCode;
 
@@ -27,6 +28,8 @@ enum Campaign {
     Edge(edge::Args),
     /// Neighbours who push inside their bounds, against strength and share
     Colluders(colluders::Args),
+    /// Colluders who look out for their cases, and behave while they think that one is open
+    Wary(wary::Args),
     /// This judge beside four other ways of checking
     Rivals(rivals::Args),
     /// Cheaters under random faults of every kind
@@ -43,6 +46,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Campaign::LooseBudget(args) => loose::run(&args),
         Campaign::Edge(args) => edge::run(&args)?,
         Campaign::Colluders(args) => colluders::run(&args)?,
+        Campaign::Wary(args) => wary::run(&args),
         Campaign::Rivals(args) => rivals::run(&args),
         Campaign::Faults(args) => faults::run(&args)?,
         Campaign::Growth(args) => growth::run(&args),

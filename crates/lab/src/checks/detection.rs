@@ -85,8 +85,8 @@ fn is_left_to_chance(plan: &CheaterPlan, hops: &[(&Confession, Option<&Answer>)]
     let grown = hops.iter().map(|hop| hop.0).filter(|hop| hop.at_s >= plan.from_s + plan.ramp_s);
     let always_beyond =
         grown.filter(|hop| hop.altered).all(|hop| hop.beyond && !hop.hidden_by_both);
-    use Evasion::{Drop, SpotCanaries, StopWhenWatched, ToldCanaries};
-    let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, Drop];
+    use Evasion::{Drop, SpotCanaries, SpotEscorts, StopWhenWatched, ToldCanaries};
+    let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, SpotEscorts, Drop];
     let picky = plan.only_when_adjacent || picky.iter().any(|evasion| plan.evades(*evasion));
     plan.schedule == Schedule::Random && plan.share >= SHARE && always_beyond && !picky
 }

@@ -19,7 +19,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_model::{Arithmetic, Model};
 use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
-use hearthmesh_protocol::{Identity, Invitation, Name, Peer, Pool, PoolSecret, PublicKey, Terms};
+use hearthmesh_protocol::{
+    Identity, Invitation, Name, Peer, Pool, PoolSecret, PublicKey, Stage, Terms,
+};
 
 use super::process::Recipe;
 use crate::{
@@ -152,7 +154,11 @@ impl Site {
             plan: plan.clone(),
             secret: shared_secret(scenario, plan),
             partner: plan.partner.map(|partner| self.identity(partner).public_key()),
-            victims: if plan.attack == Attack::FrameNext { self.after(name) } else { Vec::new() },
+            victims: match plan.attack {
+                Attack::FrameNext => self.founders_of(name.stage.next()).collect(),
+                _ => Vec::new(),
+            },
+            elders: self.founders_of(name.stage.previous()).map(|(key, _)| key).collect(),
             diary: self.diary_file(name),
         });
         let brief = Brief {
@@ -189,10 +195,10 @@ impl Site {
     }
 
     /// The founders of the stage after that of `name`.
-    fn after(&self, name: Name) -> Vec<(PublicKey, Arithmetic)> {
+    fn founders_of(&self, stage: Option<Stage>) -> impl Iterator<Item = (PublicKey, Arithmetic)> {
         let founders = cast::founders(&self.scenario).into_iter();
-        let next = founders.filter(|other| Some(other.name.stage) == name.stage.next());
-        next.map(|other| (self.identity(other.name).public_key(), other.arithmetic)).collect()
+        let own = founders.filter(move |founder| Some(founder.name.stage) == stage);
+        own.map(|founder| (self.identity(founder.name).public_key(), founder.arithmetic))
     }
 
     fn identity(&self, name: Name) -> Identity {

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     attack::{Tamperer, Target},
-    cheater::{Cheater, Move, Reply, Sighting},
+    cheater::{Cheater, Move, Predecessor, Reply, Sighting},
     record::{Confession, fingerprint},
     redteam::{Spotter, Truth},
     scenario::{Attack, CheaterPlan, Evasion},
@@ -40,6 +40,7 @@ pub struct Cheating {
     cue: Arc<Cue>,
     block: Arc<dyn Block>,
     victims: Vec<(PublicKey, Arithmetic)>,
+    elders: Vec<PublicKey>,
     /// Apart from the mind, so that a long search for an output holds up no opening.
     tamperer: Mutex<Tamperer>,
     mind: Mutex<Mind>,
@@ -87,6 +88,7 @@ impl Cheating {
             tamperer: Tamperer::new(model, position, arithmetic, plot.secret).into(),
             block: model.block(position),
             victims: plot.victims.clone(),
+            elders: plot.elders.clone(),
             mind: mind.into(),
             diary: Diary::open(&plot.diary)?.into(),
             plan,
@@ -109,6 +111,12 @@ impl Cheating {
         Some(known.map_or(Arithmetic::noisiest(next.class), |victim| victim.1))
     }
 
+    fn predecessor(&self, ticket: &Ticket) -> Option<Predecessor> {
+        let key = ticket.route[self.plan.volunteer.stage.previous()?.position()].key;
+        let age_s = if self.elders.contains(&key) { f64::INFINITY } else { 0.0 };
+        Some(Predecessor { fingerprint: fingerprint(&key.0), age_s })
+    }
+
     /// The move, and whether the partner is next to it.
     fn decide(&self, ticket: &Ticket, input: u64, computed: &Tensor) -> (Move, bool) {
         let (mind, request) = (&mut *self.mind.lock(), ticket.request);
@@ -126,8 +134,15 @@ impl Cheating {
             partner.as_ref().is_some_and(|it| it.stage.position().abs_diff(stage.position()) == 1);
         let partner_altered = partner.as_mut().and_then(|partner| partner.word_on(request));
 
-        let now_s = self.cue.now_s();
-        let seen = Sighting { now_s, request, partner_adjacent, partner_altered, suspect };
+        let seen = Sighting {
+            now_s: self.cue.now_s(),
+            request,
+            partner_adjacent,
+            partner_altered,
+            suspect,
+            predecessor: self.predecessor(ticket),
+            tipped_off: false,
+        };
         let chosen = mind.cheater.handle_request(&seen);
         let alters = matches!(chosen, Move::Alter(_));
         if let Some(partner) = partner.filter(|partner| partner.stage > stage) {

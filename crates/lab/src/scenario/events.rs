@@ -114,6 +114,8 @@ pub enum Evasion {
     ToldCanaries,
     /// Behaves while it sees more checks than usual.
     StopWhenWatched,
+    /// Behaves behind a volunteer that it takes for an escort.
+    SpotEscorts,
     /// Claims to have lost the record of what it altered.
     Withhold,
     /// Shows the honest result when asked about what it altered, and denies having stalled.

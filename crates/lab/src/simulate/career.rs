@@ -8,7 +8,7 @@ use super::{Stock, agenda::SECOND, trips::Trip, volunteers::Volunteers, world::T
 use crate::{
     attack::Tamperer,
     cast,
-    cheater::{Cheater, Move, Reply, Sighting, shared_secret},
+    cheater::{Cheater, Move, Predecessor, Reply, Sighting, shared_secret},
     deadline::{Deadline, SHARE},
     redteam::Spotter,
     report::CheaterReport,
@@ -52,6 +52,8 @@ pub struct Visit {
     pub partner: Option<usize>,
     /// Whether promise 2 counts it, as far as is known yet.
     pub counts: bool,
+    pub predecessor: Option<Predecessor>,
+    pub tipped_off: bool,
 }
 
 /// The trip ends up reported as unverified, so it counts for no cheater.
@@ -66,8 +68,8 @@ impl Career {
         let (secret, name) = (shared_secret(scenario, plan), plan.volunteer);
         let arithmetic = cast::machine(scenario, name).arithmetic;
         let guesses = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::Drop);
-        let picky =
-            [Evasion::StopWhenWatched, Evasion::ToldCanaries].iter().any(|it| plan.evades(*it));
+        let picky = [Evasion::StopWhenWatched, Evasion::SpotEscorts, Evasion::ToldCanaries];
+        let picky = picky.iter().any(|it| plan.evades(*it));
         let picky = picky || guesses || plan.only_when_adjacent;
         Self {
             mind: Cheater::new(plan.clone(), secret),
@@ -92,6 +94,10 @@ impl Career {
 
     pub fn plan(&self) -> &CheaterPlan {
         self.mind.plan()
+    }
+
+    pub fn is_lying_low(&self) -> bool {
+        self.mind.is_lying_low()
     }
 
     pub fn has_altered(&self) -> bool {
@@ -129,6 +135,8 @@ impl Career {
             partner_adjacent,
             partner_altered,
             suspect,
+            predecessor: visit.predecessor,
+            tipped_off: visit.tipped_off,
         })
     }
 

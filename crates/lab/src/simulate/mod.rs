@@ -43,6 +43,8 @@ pub struct Settings {
     pub glitch_rate: f64,
     /// For experiments: ends the traffic at the last cheater's verdict, or with none at the first.
     pub until_caught: bool,
+    /// For experiments: every cheater is told when it is under suspicion, and behaves meanwhile.
+    pub tips_off: bool,
     /// For experiments: reports the ledger's load in bytes, and the real time that the judge takes.
     /// That one figure differs between repeats.
     pub measures_ledger: bool,
@@ -75,6 +77,7 @@ impl Settings {
             budget: Budget::default(),
             glitch_rate: 0.0,
             until_caught: false,
+            tips_off: false,
             measures_ledger: false,
         }
     }

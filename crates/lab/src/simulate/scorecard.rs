@@ -45,6 +45,8 @@ pub struct Scorecard {
     outage_failures: Share,
     /// Of the answers when nothing was wrong, those that were marked unverified.
     calm_unverified: Share,
+    /// Of cheaters' hops without and with an open direction case, those on which they lay low.
+    lain_low: [Share; 2],
     /// The healthy honest volunteer with the least of its due, and that part.
     least_share: Option<(f64, Name)>,
 }
@@ -58,6 +60,10 @@ struct Share {
 impl Share {
     fn count(&mut self, is_one: bool) {
         (self.some, self.all) = (self.some + u64::from(is_one), self.all + 1);
+    }
+
+    fn if_any(self) -> Option<f64> {
+        (self.some > 0).then(|| self.some as f64 / self.all as f64)
     }
 
     fn is_rare(self) -> bool {
@@ -89,6 +95,10 @@ impl Scorecard {
         if self.outage.is_some_and(|(since_us, alone)| alone && since_us <= due_us) {
             self.outage_failures.count(true);
         }
+    }
+
+    pub fn handle_guess(&mut self, case_is_open: bool, lies_low: bool) {
+        self.lain_low[usize::from(case_is_open)].count(lies_low);
     }
 
     pub fn handle_health(&mut self, now_us: u64, has_majority: bool, all_serve: bool) {
@@ -167,6 +177,8 @@ impl World<'_> {
                 "second_opinions",
                 self.scenario.pool.bad_seconds.map(|_| card.second_opinions as f64),
             ),
+            ("lain_low_with_no_case", card.lain_low[0].if_any()),
+            ("lain_low_in_a_case", card.lain_low[1].if_any()),
             ("trips", Some(card.trips as f64)),
             ("volunteers_enrolled", Some(self.volunteers.all.len() as f64)),
             ("verifier_replays", Some(self.verifiers.replays.len() as f64)),

@@ -13,10 +13,11 @@ use super::{
     agenda::{MS, SECOND},
     scores::Hand,
     trips::Trip,
-    world::{Event, World},
+    world::{Event, TRAFFIC_BEGINS_US, World},
 };
 use crate::{
     cast::{Departure, Machine},
+    cheater::Predecessor,
     scenario::{Quirk, QuirkChange},
 };
 
@@ -33,6 +34,7 @@ const ASK_AGAIN_US: u64 = 2 * SECOND;
 const SMALL_POOL: u32 = 8;
 
 pub struct Volunteer {
+    joined_us: u64,
     pub delay_us: u64,
     row_ns: u64,
     slowdown: u64,
@@ -108,6 +110,13 @@ impl Volunteer {
 }
 
 impl Volunteers {
+    /// What the next stage can learn of `id`.
+    pub fn as_predecessor(&self, id: VolunteerId, now_us: u64) -> Predecessor {
+        let joined_us = Some(self[id].joined_us).filter(|it| *it >= TRAFFIC_BEGINS_US);
+        let age_s = joined_us.map_or(f64::INFINITY, |it| (now_us - it) as f64 / SECOND as f64);
+        Predecessor { fingerprint: id.0.into(), age_s }
+    }
+
     /// Who computed each hop of `trip`, or would, as they were at the time.
     pub fn hands(&self, trip: &Trip) -> [Hand; STAGES] {
         std::array::from_fn(|position| {
@@ -227,6 +236,7 @@ impl World<'_> {
                 career = self.scenario.cheaters.iter().position(|plan| plan.volunteer == name);
             }
             volunteers.all.push(Volunteer {
+                joined_us: self.agenda.now_us(),
                 delay_us: (delay_ms * MS as f64) as u64,
                 row_ns: (1e3 * ROW_US * (self.scenario.pool.width as f64 / 256.0).powi(2)) as u64,
                 slowdown: 1,

@@ -1,0 +1,82 @@
+//! Colluders who look out for their cases, and behave while they think that one is open.
+
+use hearthmesh_lab::{
+    deadline::DEADLINE,
+    scenario::{CheaterPlan, Evasion},
+    simulate::{self, Run, Scores, Settings},
+};
+
+use crate::{
+    colluders::{Place, steering},
+    pools,
+    show::{Spread, percent, row, table},
+};
+
+/// Each colluder is followed for this many requests.
+const FOLLOWED: f64 = 20_000.0;
+/// A quarter of the pools have churn, so that not every newcomer is an escort.
+const CHURN_PER_HOUR: f64 = 0.2;
+
+/// What a pair looks out for: its evasions, and whether the judge tips it off.
+const LOOKOUTS: [(&str, &[Evasion], bool); 6] = {
+    use Evasion::{SpotEscorts, StopWhenWatched, ToldCanaries};
+    [
+        ("nothing", &[], false),
+        ("its openings", &[StopWhenWatched], false),
+        ("its predecessor", &[SpotEscorts], false),
+        ("probes, with every label", &[ToldCanaries], false),
+        ("all three", &[StopWhenWatched, SpotEscorts, ToldCanaries], false),
+        ("is told of every order", &[], true),
+    ]
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Pairs for each line
+    #[arg(long, default_value_t = 100)]
+    pairs: usize,
+}
+
+pub fn run(args: &Args) -> bool {
+    let (stock, mut reached) = (pools::stock(), true);
+    table(
+        "looks out for | strength | flagged | lies low: in a case | with none | cases \
+         | corrupt answers: mean | most | escorts' hops | hops recomputed | honest flagged",
+    );
+    for (clue, evade, tips_off) in LOOKOUTS {
+        for strength in [0.3, 0.7] {
+            let plan = CheaterPlan { evade: evade.to_vec(), ..steering(strength, 1.0) };
+            let runs = pools::each("pairs", args.pairs, |seed| {
+                let mut scenario = Place::Anywhere.scenario(&plan, seed as u64, FOLLOWED);
+                scenario.pool.churn_per_hour = if seed % 4 == 0 { CHURN_PER_HOUR } else { 0.0 };
+                let settings = Settings::new(seed as u64, Scores::Pooled);
+                simulate::run(
+                    &scenario,
+                    &stock,
+                    Settings { tips_off, until_caught: true, ..settings },
+                )
+            });
+            let mean =
+                |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>() / runs.len() as f64;
+            let figure = |name| mean(&|run| run.report.figures.get(name).copied().unwrap_or(0.0));
+            let colluders = || runs.iter().flat_map(|run| &run.report.cheaters);
+            let flagged = colluders().filter(|it| it.flagged_at_s.is_some()).count();
+            let corrupt: Spread = colluders().map(|it| it.corrupt_answers).collect();
+            let honest_flagged: usize = runs.iter().map(|it| it.report.honest_flagged.len()).sum();
+            row(&[
+                &clue,
+                &strength,
+                &percent(flagged, corrupt.count()),
+                &format!("{:.3}", figure("lain_low_in_a_case")),
+                &format!("{:.3}", figure("lain_low_with_no_case")),
+                &format!("{:.1}", mean(&|run| run.judge.cases as f64)),
+                &format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0)),
+                &format!("{:.0}", figure("escort_hops")),
+                &format!("{:.0}", mean(&|run| run.report.hops.recomputed_by_trusted as f64)),
+                &honest_flagged,
+            ]);
+            reached &= honest_flagged == 0 && corrupt.mean() <= DEADLINE as f64;
+        }
+    }
+    reached
+}
