@@ -1,10 +1,16 @@
 //! The one task that each link has: reads frames for the handler, and writes those that had to
 //! queue. An idle link holds no buffer and no timer here.
+//!
+//! Invariant: the task lets others run after a hundred or so frames, however many have come. One
+//! read can hold thousands, and a node may serve all its links on one thread.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    task::coop::consume_budget,
+    time::{Instant, sleep, sleep_until},
+};
 
 use crate::{
     Closed, Direction, Handler, Link, PeerMisbehaved,
@@ -111,7 +117,7 @@ async fn read_in(link: &Link, source: &mut impl Source, handler: &dyn Handler) -
             () = path.carry(next_due.flatten(), Direction::Inbound), if next_due.is_some() => continue,
             () = stall(deadline) => Err(PeerMisbehaved::StalledFrame.into()),
         };
-        let cut = pieces.drain(..).try_for_each(|piece| inbox.cut(piece, link, handler));
+        let cut = inbox.cut(&mut pieces, link, handler).await;
         if let Err(why) = cut.map_err(Closed::from).and(read) {
             inbox.ended = true;
             inbox.held.push_back((Err(why), path.due()));
@@ -145,19 +151,22 @@ struct Inbox {
 
 impl Inbox {
     /// Delivers each frame as it is cut, so that a limit raised by one applies to the next.
-    fn cut(
+    async fn cut(
         &mut self,
-        mut piece: Bytes,
+        pieces: &mut Vec<Bytes>,
         link: &Link,
         handler: &dyn Handler,
     ) -> Result<(), PeerMisbehaved> {
-        while let Some(frame) = self.deframer.next(&mut piece, link.frame_limit_bytes())? {
-            self.frame_began = None;
-            let due = link.path().due();
-            if self.held.is_empty() && due.is_none() && link.path().passes(Direction::Inbound) {
-                deliver(link, frame, handler);
-            } else {
-                self.held.push_back((Ok(frame), due));
+        for mut piece in pieces.drain(..) {
+            while let Some(frame) = self.deframer.next(&mut piece, link.frame_limit_bytes())? {
+                self.frame_began = None;
+                let due = link.path().due();
+                if self.held.is_empty() && due.is_none() && link.path().passes(Direction::Inbound) {
+                    deliver(link, frame, handler);
+                } else {
+                    self.held.push_back((Ok(frame), due));
+                }
+                consume_budget().await;
             }
         }
         if self.deframer.unfinished_bytes() > 0 {

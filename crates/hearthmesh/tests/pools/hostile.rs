@@ -261,3 +261,29 @@ fn hostile_peers_get_no_wrong_answer_out_and_nobody_blamed_or_stopped() {
         assert!(processes.iter().all(|honest| honest["name"] != verdict["volunteer"]), "{verdict}");
     }
 }
+
+/// Each hello costs a signature check, and a stranger may hold thousands of links.
+#[test]
+fn a_link_that_shows_a_foreign_invitation_is_told_so_and_gets_no_second_try() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let _pool = up(dir.path(), SCENARIO);
+    let (pool, _) = PoolDir(dir.path().join("pool")).open().unwrap();
+    let stranger = Identity::generate();
+    let terms = Terms { serial: 1, stage: Stage::FIRST, index: None, escorts: None };
+    let invitation = Invitation::issue(&stranger, terms);
+    let (address, seal_key) = (Address::Tcp(String::new()), SealKey::of(&stranger));
+    let hello = Hello { invitation, class: Class::Fp32, address, model: pool.model, seal_key };
+    let hellos = [
+        (&pool.gateways[0], encode(&ToGateway::Hello(hello))),
+        (&pool.auditors[0], encode(&ToAuditor::Hello(invitation))),
+    ];
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let endpoint = Endpoint::bind(Config::new(stranger, Listen::Nowhere)).await.unwrap();
+        for (peer, hello) in hellos {
+            let link = endpoint.dial(peer.key, &peer.link_address()).await.unwrap();
+            let answer = link.call(hello.clone(), LONG).await.unwrap();
+            assert_eq!(answer, encode(&Err::<(), _>(Refusal::ForeignInvitation)));
+            assert!(link.call(hello, LONG).await.is_err());
+        }
+    });
+}

@@ -185,12 +185,14 @@ impl Handler for Door {
                 reply.send(encode(&auditor.trouble().is_none()));
             }
             (ToAuditor::Hello(invitation), false) => {
-                let terms = invitation.check(auditor.node.pool.authority);
-                if let Ok(terms) = terms {
-                    link.accept(auditor.node.pool.max_message_bytes(2));
-                    auditor.openers.add(link, terms.serial);
-                }
-                reply.send(encode(&terms.map(drop).map_err(|_| Refusal::ForeignInvitation)));
+                let Ok(terms) = invitation.check(auditor.node.pool.authority) else {
+                    reply.send(encode(&Err::<(), _>(Refusal::ForeignInvitation)));
+                    // Another try should cost a stranger a handshake, as it costs us a signature.
+                    return link.close();
+                };
+                link.accept(auditor.node.pool.max_message_bytes(2));
+                auditor.openers.add(link, terms.serial);
+                reply.send(encode(&Ok::<_, Refusal>(())));
             }
             _ => link.close(),
         }

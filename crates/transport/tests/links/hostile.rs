@@ -153,3 +153,24 @@ async fn a_peer_that_never_reads_fills_a_bounded_queue() {
     }
     assert!(taken_bytes < 100 << 20, "{taken_bytes} bytes were taken");
 }
+
+/// A trusted node serves all its links on one thread, and a message may cost it a signature check.
+#[tokio::test]
+async fn a_flood_of_small_messages_leaves_other_links_their_turn() {
+    let (peer, mut victim) = (Node::start(tcp(), MEMBER).await, Node::start(tcp(), MEMBER).await);
+    let links = [peer.dial(&victim).await, peer.dial(&victim).await];
+    for link in &links {
+        link.call("ping".into(), LONG).await.unwrap();
+    }
+    for link in &links {
+        (0..1_000).for_each(|_| link.send(Bytes::new()).unwrap());
+    }
+    // Blocks the victim too, so that it finds all of both floods waiting.
+    std::thread::sleep(Duration::from_millis(300));
+    let (first, _) = victim.hear().await;
+    let mut in_a_row = 1;
+    while victim.hear().await.0 == first {
+        in_a_row += 1;
+    }
+    assert!(in_a_row < 200, "one link was served {in_a_row} times before the other");
+}

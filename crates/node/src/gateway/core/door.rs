@@ -83,7 +83,9 @@ impl Door {
         let refuse = |reply: Reply, refusal| reply.send(encode(&Err::<Welcome, _>(refusal)));
         let pool = &self.gateway.node.pool;
         let Ok(terms) = hello.invitation.check(pool.authority) else {
-            return refuse(reply, Refusal::ForeignInvitation);
+            refuse(reply, Refusal::ForeignInvitation);
+            // Another try should cost a stranger a handshake, as it costs us a signature.
+            return link.close();
         };
         if hello.model != pool.model {
             return refuse(reply, Refusal::OtherModel);
