@@ -12,6 +12,7 @@ mod settlement;
 mod steering;
 mod trips;
 mod volunteers;
+mod waivers;
 
 pub use clock::{Clock, MAJORITY_LEASE_MS};
 pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release, Seconds};

@@ -100,6 +100,11 @@ impl Quarrels {
         self.streaks.get(&id).is_some_and(|streak| streak.rest.length_ms > 0)
     }
 
+    /// Whether it has failed after each rest, up to the longest.
+    pub(crate) fn keeps_failing(&self, id: VolunteerId) -> bool {
+        self.streaks.get(&id).is_some_and(|streak| streak.rest.length_ms == LONGEST_MS)
+    }
+
     pub(crate) fn rests(&self, now_ms: u64, id: VolunteerId) -> bool {
         self.streaks.get(&id).is_some_and(|streak| streak.rest.until_ms > now_ms)
     }

@@ -6,7 +6,8 @@
 //! Invariants:
 //! - Only serving, reachable volunteers are given work.
 //! - A volunteer that loses a turn through no fault of its own, to an escort or a separation, is
-//!   given one in a nearby pipeline. Neither a case nor a neighbour's word can starve it.
+//!   given one in a nearby pipeline, or failing that in any. Neither a case nor a neighbour's word
+//!   can starve it.
 //! - Nor can that starve the holder there, who gives way only to one that has waited longer.
 
 use std::collections::VecDeque;
@@ -20,6 +21,7 @@ use crate::{
     settlement::Settlement,
     steering::{self, Draw},
     volunteers::{Volunteer, Volunteers},
+    waivers::Waivers,
 };
 
 /// An empty seat's work is spread over this many others.
@@ -28,6 +30,8 @@ const STAND_INS: usize = 4;
 const STRICT_TRIES: usize = 4;
 /// Lost turns remembered for each stage.
 const OWED_MAX: usize = 64;
+/// A turn that no nearby pipeline has repaid in this many trips for each may be repaid by any.
+const OWED_NEARBY_ROUNDS: usize = 2;
 /// With this many trips in flight a pipeline may be slow, so a second is considered.
 const BUSY_TRIPS: u32 = 4;
 /// Routes that lately worked, kept for requests that have failed twice.
@@ -64,9 +68,18 @@ pub(crate) struct Choice {
 #[derive(Debug, Default)]
 pub(crate) struct Router {
     pub(crate) quarrels: Quarrels,
-    /// For each stage: who lost a turn, and in which pipeline.
-    lost_turns: [VecDeque<(VolunteerId, usize)>; STAGES],
+    waivers: Waivers,
+    /// Routes drawn so far.
+    turns: usize,
+    lost_turns: [VecDeque<LostTurn>; STAGES],
     proven: VecDeque<Route>,
+}
+
+#[derive(Debug)]
+struct LostTurn {
+    owed: VolunteerId,
+    pipeline: usize,
+    turn: usize,
 }
 
 impl Router {
@@ -107,6 +120,7 @@ impl Router {
         if volunteers.roster.pipelines() == 0 {
             return Err(NoRoute::Unserved(Stage::FIRST));
         }
+        self.waivers.review(wish.now_ms, volunteers, &self.quarrels);
         if let Some(mut route) = self.proven_route(volunteers, wish, rng) {
             self.add_escorts(volunteers, wish, &mut route);
             return Ok(Choice { route, steered_to: None });
@@ -147,13 +161,14 @@ impl Router {
         pipeline: usize,
         route: &Route,
     ) {
+        self.turns += 1;
         for (position, chosen) in route.iter().enumerate() {
             let holder = all.roster.seats[position].get(pipeline).copied().flatten();
             if holder == Some(*chosen) {
                 continue;
             }
             let lost_turns = &mut self.lost_turns[position];
-            if let Some(repaid) = lost_turns.iter().position(|(owed, _)| owed == chosen) {
+            if let Some(repaid) = lost_turns.iter().position(|lost| lost.owed == *chosen) {
                 // The holder gives way for once; owing it a turn as well would never end.
                 lost_turns.remove(repaid);
             } else if let Some(holder) = holder
@@ -161,7 +176,7 @@ impl Router {
                 && !wish.avoid.contains(&holder)
                 && !self.quarrels.rests(wish.now_ms, holder)
             {
-                push_bounded(lost_turns, (holder, pipeline));
+                push_bounded(lost_turns, LostTurn { owed: holder, pipeline, turn: self.turns });
             }
         }
     }
@@ -247,11 +262,11 @@ impl Search<'_> {
     ) -> Option<VolunteerId> {
         let seats = &self.volunteers.roster.seats[stage.position()];
         let holder = seats.get(pipeline).copied().flatten();
-        let owed = self.router.lost_turns[stage.position()].iter().filter(|(owed, lost_in)| {
-            (1..=STAND_INS).contains(&lost_in.abs_diff(pipeline))
-                && holder.is_none_or(|holder| self.gives_way(holder, *owed))
+        let owed = self.router.lost_turns[stage.position()].iter().filter(|lost| {
+            self.may_repay(lost, pipeline)
+                && holder.is_none_or(|holder| self.gives_way(holder, lost.owed))
         });
-        let mut first_choices = owed.map(|(id, _)| *id).chain(holder);
+        let mut first_choices = owed.map(|lost| lost.owed).chain(holder);
         let fits = |id: &VolunteerId| self.fits(*id, upstream);
         first_choices.find(fits).or_else(|| {
             let nearest = (1..=seats.len()).map(|step| {
@@ -261,6 +276,13 @@ impl Search<'_> {
             let stand_ins = nearest.flatten().filter(fits).take(STAND_INS);
             stand_ins.min_by_key(|id| self.volunteers.each[id].last_trip)
         })
+    }
+
+    /// All those nearby may be kept from the one that is owed.
+    fn may_repay(&self, lost: &LostTurn, pipeline: usize) -> bool {
+        (1..=STAND_INS).contains(&lost.pipeline.abs_diff(pipeline))
+            || self.router.turns - lost.turn
+                > OWED_NEARBY_ROUNDS * self.volunteers.roster.pipelines()
     }
 
     /// A suspect is to keep its rate, so it gives way only to one that has waited a round longer.
@@ -275,7 +297,7 @@ impl Search<'_> {
         let Some(volunteer) = self.volunteers.each.get(&id) else { return false };
         let kept_apart = |upstream| {
             let pair = (upstream, id);
-            self.volunteers.roster.separated.contains(&pair)
+            self.volunteers.roster.separated.contains(&pair) && !self.router.waivers.contains(&pair)
                 || self.router.quarrels.keeps_apart(self.wish.now_ms, pair)
         };
         volunteer.can_work()
@@ -294,19 +316,14 @@ impl Search<'_> {
                 && (quarrels.rests(self.wish.now_ms, id) || each[&id].in_flight > 0)
         };
         let has_cover = |member: &Member| {
-            member.escorts.is_none() && self.workers(member.name.stage).any(|id| !rests(id))
+            member.escorts.is_none()
+                && self.volunteers.workers(member.name.stage).any(|id| !rests(id))
         };
         rests(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)
     }
 
-    /// The seated volunteers of `stage` that can be given work.
-    fn workers(&self, stage: Stage) -> impl Iterator<Item = VolunteerId> {
-        let seated = self.volunteers.roster.seats[stage.position()].iter().flatten().copied();
-        seated.filter(|id| self.volunteers.each.get(id).is_some_and(Volunteer::can_work))
-    }
-
     fn why_not(&self, stage: Stage) -> NoRoute {
-        if self.workers(stage).next().is_some() {
+        if self.volunteers.workers(stage).next().is_some() {
             NoRoute::Congested
         } else {
             NoRoute::Unserved(stage)

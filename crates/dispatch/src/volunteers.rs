@@ -170,6 +170,12 @@ impl Volunteers {
         member.orders.look_backs > before.look_backs
     }
 
+    /// The seated volunteers of `stage` that can be given work.
+    pub(crate) fn workers(&self, stage: Stage) -> impl Iterator<Item = VolunteerId> {
+        let seated = self.roster.seats[stage.position()].iter().flatten().copied();
+        seated.filter(|id| self.each.get(id).is_some_and(Volunteer::can_work))
+    }
+
     pub(crate) fn suspect(&self, id: VolunteerId) -> Option<&Suspect> {
         self.suspects.iter().find(|suspect| suspect.id == id)
     }

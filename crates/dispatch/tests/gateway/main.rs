@@ -6,3 +6,4 @@ mod overtaking;
 mod pool;
 mod routing;
 mod settling;
+mod starving;
