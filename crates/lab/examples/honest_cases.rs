@@ -26,7 +26,6 @@ struct Pool {
 }
 
 fn main() {
-    use InputKind::{Crafted, Normal, Outliers, Scales, Sparse};
     let audits = std::env::args().nth(1).map_or(20_000, |count| count.parse().expect("a count"));
     let (model, rng) = (Model::generate(1, WIDTH), &mut ChaCha8Rng::seed_from_u64(1));
     let inputs = Inputs::new(&model);
@@ -41,7 +40,7 @@ fn main() {
     let reader = Reader::new(&PoolSecret([1; 32]), WIDTH);
     let pool = Pool { machines: machines.collect(), model, reader };
 
-    let all = [Normal, Outliers, Scales, Sparse, Crafted];
+    let all = InputKind::STANDARD;
     for kinds in all.chunks(1).chain([&all[..]]) {
         let audited = (0..audits).into_par_iter().map(|seed| {
             let rng = &mut ChaCha8Rng::seed_from_u64(seed);

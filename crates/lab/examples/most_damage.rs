@@ -11,13 +11,6 @@ use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const ROWS: usize = 64;
-const KINDS: [InputKind; 5] = [
-    InputKind::Normal,
-    InputKind::Outliers,
-    InputKind::Scales,
-    InputKind::Sparse,
-    InputKind::Crafted,
-];
 
 #[derive(Clone, Copy)]
 enum Conduct {
@@ -33,7 +26,8 @@ fn main() {
     println!(
         "input    class       honest   noise  branch  (worst)   honest   noise  branch  skipped"
     );
-    for (kind, class) in KINDS.into_iter().flat_map(|kind| Class::ALL.map(|class| (kind, class))) {
+    let cases = InputKind::STANDARD.map(|kind| Class::ALL.map(|class| (kind, class)));
+    for (kind, class) in cases.into_iter().flatten() {
         let x = inputs.make(kind, ROWS, 1);
         let errors = [Conduct::Honest, Conduct::Noisy, Conduct::Shrinking].map(|conduct| {
             let (mut exact, mut y) = (x.clone(), x.clone());

@@ -18,14 +18,6 @@ use rayon::prelude::*;
 static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, 256));
 static INPUTS: LazyLock<Inputs> = LazyLock::new(|| Inputs::new(&MODEL));
 
-const KINDS: [InputKind; 5] = [
-    InputKind::Normal,
-    InputKind::Outliers,
-    InputKind::Scales,
-    InputKind::Sparse,
-    InputKind::Crafted,
-];
-
 fn dot(a: &[f32], b: &[f32]) -> f32 {
     a.iter().zip(b).map(|(a, b)| a * b).sum()
 }
@@ -52,7 +44,8 @@ fn drifts(attack: Attack, strength: f32, class: Class, kind: InputKind) -> Vec<f
 #[test]
 fn sized_attacks_drift_by_their_strength_after_rounding() {
     use Attack::*;
-    for (class, kind) in Class::ALL.into_iter().flat_map(|class| KINDS.map(|kind| (class, kind))) {
+    let cases = Class::ALL.map(|class| InputKind::STANDARD.map(|kind| (class, kind)));
+    for (class, kind) in cases.into_iter().flatten() {
         for attack in [Noise, Steer, OneRow, OneValue, Scale, FrameNext] {
             // One value of a 16-bit type moves in coarse steps.
             let slack = if matches!(attack, OneValue | Scale | FrameNext) { 1.3 } else { 1.05 };
@@ -129,7 +122,7 @@ fn trap_3_relative_error_frames_an_honest_node_and_the_noise_bound_does_not() {
 #[test]
 fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
-    for kind in KINDS {
+    for kind in InputKind::STANDARD {
         let (mut most, mut least) = (0f32, f32::MAX);
         for seed in 0..40 {
             let classes: [Class; STAGES] = match Class::ALL.get(seed as usize) {
@@ -173,7 +166,7 @@ fn steered_roundings_break_an_estimate_alone_but_not_the_bound() {
 #[test]
 fn the_first_pass_clears_nearly_all_honest_rows_of_every_kind() {
     let (block, rng) = (StandIn::new(MODEL.weights(0).clone()), &mut ChaCha8Rng::seed_from_u64(1));
-    for kind in KINDS {
+    for kind in InputKind::STANDARD {
         let doubtful = Class::ALL.map(|class| {
             let hops = (0..100).map(|seed| {
                 let x = INPUTS.make(kind, 10, seed);

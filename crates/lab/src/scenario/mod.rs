@@ -159,6 +159,12 @@ pub enum InputKind {
     Crafted,
 }
 
+impl InputKind {
+    /// The five kinds that the published figures on the noise bound cover.
+    pub const STANDARD: [Self; 5] =
+        [Self::Normal, Self::Outliers, Self::Scales, Self::Sparse, Self::Crafted];
+}
+
 /// Why a scenario cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
