@@ -251,6 +251,11 @@ impl PoolPlan {
         self.pipelines + self.spares
     }
 
+    /// The arithmetic of one row, as a multiple of that at the default width of 256.
+    pub fn row_cost(&self) -> f64 {
+        (self.width as f64 / 256.0).powi(2)
+    }
+
     /// The fewest verifiers that can save a verdict.
     pub fn majority(&self) -> usize {
         self.verifiers / 2 + 1

@@ -9,6 +9,7 @@ use hearthmesh_protocol::{
 use super::{
     agenda::{MS, SECOND},
     career::Career,
+    scores::Exam,
     trips::Trip,
     volunteers::Volunteers,
     world::{Chore, World},
@@ -17,8 +18,9 @@ use crate::cheater::Reply;
 
 /// How long an auditor waits for a volunteer that says nothing.
 const OPENING_DEADLINE_US: u64 = 2 * SECOND;
-/// An audit's own time, beside its rows', at a width of 256.
+/// The time of an audit, beside its arithmetic.
 const AUDIT_US: u64 = MS;
+/// The time to recompute one row at a width of 256.
 const ROW_US: f64 = 10.0;
 
 impl World<'_> {
@@ -59,7 +61,8 @@ impl World<'_> {
 
         let seen = order.scope.hops.iter().filter(|stage| gathering.can_recompute(*stage));
         let (seen, hands): (StageSet, _) = (seen.collect(), self.volunteers.hands(trip));
-        let mut hops = self.bench.examine(trip, &hands, (order.scope, seen), &mut self.careers);
+        let exam = Exam { trip, hands: &hands, scope: order.scope, seen };
+        let mut hops = self.bench.examine(exam, &mut self.careers);
         let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
         let mut seconds = *seconds;
         unopened.iter().for_each(|stage| seconds.volunteers[stage.position()] = None);
@@ -70,7 +73,7 @@ impl World<'_> {
         takes_us += asked.map(|id| 2 * self.volunteers[*id].delay_us).max().unwrap_or_default();
         let recomputed = seen.without(opinions.cleared).iter().count();
         self.scorecard.hops_recomputed += recomputed as u64;
-        let row_us = ROW_US * (self.scenario.pool.width as f64 / 256.0).powi(2);
+        let row_us = ROW_US * self.scenario.pool.row_cost();
         takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
         (takes_us, Some((Findings { hops, unopened, withheld }, opinions)))
     }

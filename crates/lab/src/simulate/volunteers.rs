@@ -238,7 +238,7 @@ impl World<'_> {
             volunteers.all.push(Volunteer {
                 joined_us: self.agenda.now_us(),
                 delay_us: (delay_ms * MS as f64) as u64,
-                row_ns: (1e3 * ROW_US * (self.scenario.pool.width as f64 / 256.0).powi(2)) as u64,
+                row_ns: (1e3 * ROW_US * self.scenario.pool.row_cost()) as u64,
                 slowdown: 1,
                 busy_us: (0, 0),
                 served: 0,

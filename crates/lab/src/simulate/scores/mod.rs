@@ -67,6 +67,16 @@ pub struct Alteration {
     output: Option<Box<Matrix>>,
 }
 
+/// One audit, as far as its scores depend on it.
+#[derive(Clone, Copy)]
+pub struct Exam<'a> {
+    pub trip: &'a Trip,
+    pub hands: &'a [Hand; STAGES],
+    pub scope: Scope,
+    /// The hops of which both tensors were shown.
+    pub seen: StageSet,
+}
+
 /// What came of an alteration.
 pub struct Made {
     pub beyond: bool,
@@ -96,7 +106,7 @@ impl Scores {
         });
         let altering = altering.sum::<f64>() / f64::from(scenario.pool.per_stage());
         let share = hearthmesh_judge::coverage() + altering;
-        let row_cost = share * runs as f64 * (scenario.pool.width as f64 / 256.0).powi(2).max(0.05);
+        let row_cost = share * runs as f64 * scenario.pool.row_cost().max(0.05);
         let mut cost = 0.0;
         let too_much = Arrivals::new(scenario).any(|arrival| {
             cost += row_cost * arrival.input.rows as f64;
@@ -174,17 +184,12 @@ impl<'a> Bench<'a> {
         }
     }
 
-    /// A finding for each hop in `scope`, of which those in `seen` can be recomputed.
-    pub fn examine(
-        &mut self,
-        trip: &Trip,
-        hands: &[Hand; STAGES],
-        (scope, seen): (Scope, StageSet),
-        careers: &mut [Career],
-    ) -> Vec<Finding> {
+    /// A finding for each hop in the exam's scope.
+    pub fn examine(&mut self, exam: Exam, careers: &mut [Career]) -> Vec<Finding> {
+        let Exam { trip, seen, .. } = exam;
         let mut findings = match self.settings.scores {
-            Scores::Real => self.examine_really(trip, hands, (scope, seen), careers),
-            Scores::Pooled => self.examine_by_stock(trip, hands, (scope, seen), careers),
+            Scores::Real => self.examine_really(exam, careers),
+            Scores::Pooled => self.examine_by_stock(exam, careers),
         };
         let glitch_rate = self.settings.glitch_rate;
         for finding in findings.iter_mut().filter(|it| glitch_rate > 0.0 && seen.contains(it.stage))
@@ -196,13 +201,8 @@ impl<'a> Bench<'a> {
         findings
     }
 
-    fn examine_by_stock(
-        &mut self,
-        trip: &Trip,
-        hands: &[Hand; STAGES],
-        (scope, seen): (Scope, StageSet),
-        careers: &mut [Career],
-    ) -> Vec<Finding> {
+    fn examine_by_stock(&mut self, exam: Exam, careers: &mut [Career]) -> Vec<Finding> {
+        let Exam { trip, hands, scope, seen } = exam;
         let mut findings = Vec::<Finding>::with_capacity(STAGES);
         for stage in scope.hops.iter() {
             let follows_a_reading = findings.last().is_some_and(|before| {

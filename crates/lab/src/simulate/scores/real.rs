@@ -3,11 +3,11 @@
 
 use hearthmesh_judge::{Residual, direction, dithered};
 use hearthmesh_model::{Matrix, STAGES};
-use hearthmesh_protocol::{Finding, Outcome, Stage, StageSet, message::Scope};
+use hearthmesh_protocol::{Finding, Outcome, Stage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Bench, Hand, Scores, hit, hollow_exhibit};
+use super::{Bench, Exam, Hand, Scores, hit, hollow_exhibit};
 use crate::{
     attack::Target,
     inputs::answer_error,
@@ -18,13 +18,8 @@ use crate::{
 const ANSWERS_PER_CHECK: u8 = 8;
 
 impl Bench<'_> {
-    pub(super) fn examine_really(
-        &mut self,
-        trip: &Trip,
-        hands: &[Hand; STAGES],
-        (scope, seen): (Scope, StageSet),
-        careers: &mut [Career],
-    ) -> Vec<Finding> {
+    pub(super) fn examine_really(&mut self, exam: Exam, careers: &mut [Career]) -> Vec<Finding> {
+        let Exam { trip, hands, scope, seen } = exam;
         let mut findings = Vec::new();
         // The stage last examined, its output, and its error if that is inside the bound.
         let mut before: Option<(Stage, Matrix, Option<Residual>)> = None;
