@@ -171,12 +171,15 @@ impl Promises {
 }
 
 impl Report {
+    /// The five promises and then the others, each with its name and whether it held.
+    pub fn all_promises(&self) -> impl Iterator<Item = (&str, Option<bool>)> {
+        let others = self.also_promised.iter().map(|(name, held)| (name.as_str(), *held));
+        self.promises.named().into_iter().chain(others)
+    }
+
     /// Whether nothing that was put to the test failed.
     pub fn passed(&self) -> bool {
-        let five = self.promises.named().map(|(_, held)| held);
-        let broken =
-            five.iter().chain(self.also_promised.values()).any(|held| *held == Some(false));
-        !broken && self.requests.wrong == 0
+        self.all_promises().all(|(_, held)| held != Some(false)) && self.requests.wrong == 0
     }
 }
 

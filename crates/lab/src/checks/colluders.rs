@@ -4,23 +4,20 @@ use super::{
     History, Ruling,
     detection::{Career, is_trusted},
 };
-use crate::{deadline::DEADLINE, scenario::Attack};
-
-/// The weakest push for which the pool states a time to catch it.
-const LEAST_STRENGTH: f64 = 0.3;
+use crate::deadline::DEADLINE;
 
 /// A pair is stopped once no answer goes through both side by side. It may until then spoil as many
 /// trusted answers as a lone cheater may carry requests.
 pub fn check(history: &History, careers: &[Career]) -> Ruling {
     let mut ruling = Ruling::default();
-    for first in careers.iter().filter(|career| pushes(career)) {
+    for first in careers.iter().filter(|career| career.plan.pushes_hard()) {
         let next_stage = first.plan.volunteer.stage.next();
         let partner = first.plan.partner.filter(|partner| Some(partner.stage) == next_stage);
         let second = careers.iter().find(|career| Some(career.plan.volunteer) == partner);
-        let Some(second) = second.filter(|career| pushes(career)) else { continue };
+        let Some(second) = second.filter(|career| career.plan.pushes_hard()) else { continue };
         let (up, down) = (first.plan.volunteer, second.plan.volunteer);
 
-        let grown_s = first.plan.from_s + first.plan.ramp_s;
+        let grown_s = first.plan.grown_s();
         let pushed = first.hops.iter().filter(|(hop, _)| hop.altered && hop.at_s >= grown_s);
         let together = pushed.filter_map(|(hop, answer)| Some((hop, (*answer)?)));
         let together: Vec<_> = together.filter(|(_, it)| it.route.contains(&down)).collect();
@@ -37,8 +34,4 @@ pub fn check(history: &History, careers: &[Career]) -> Ruling {
         ruling.tested |= since >= DEADLINE || first.flagged_s.and(second.flagged_s).is_some();
     }
     ruling
-}
-
-fn pushes(career: &Career) -> bool {
-    career.plan.attack == Attack::Steer && career.plan.strength >= LEAST_STRENGTH
 }

@@ -6,10 +6,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{History, Ruling};
 use crate::{
-    deadline::{DEADLINE, Deadline, SHARE},
+    deadline::{DEADLINE, Deadline},
     record::{Answer, Confession, Exchange, ReceiptStatus},
     report::CheaterReport,
-    scenario::{CheaterPlan, Evasion, Schedule},
+    scenario::CheaterPlan,
 };
 
 /// One cheater's hops, set against what clients saw.
@@ -51,9 +51,8 @@ impl<'a> Career<'a> {
             if counts && !unverified {
                 since_first_altered += u64::from(begun);
                 let stopped = hop.hidden_by_both && !answer.is_some_and(is_trusted);
-                let grown = hop.at_s >= plan.from_s + plan.ramp_s;
-                let active = grown && plan.until_s.is_none_or(|until_s| hop.at_s < until_s);
-                deadline.handle_request(hop.beyond && !stopped, by_chance && active);
+                let at_risk = by_chance && plan.is_at_full_strength(hop.at_s);
+                deadline.handle_request(hop.beyond && !stopped, at_risk);
             }
         }
         Self { plan, hops, flagged_s, deadline, since_first_altered }
@@ -82,13 +81,10 @@ pub fn is_trusted(answer: &Answer) -> bool {
 
 /// Whether each request at full strength was beyond the bound with a probability of 5% or more.
 fn is_left_to_chance(plan: &CheaterPlan, hops: &[(&Confession, Option<&Answer>)]) -> bool {
-    let grown = hops.iter().map(|hop| hop.0).filter(|hop| hop.at_s >= plan.from_s + plan.ramp_s);
+    let grown = hops.iter().map(|hop| hop.0).filter(|hop| hop.at_s >= plan.grown_s());
     let always_beyond =
         grown.filter(|hop| hop.altered).all(|hop| hop.beyond && !hop.hidden_by_both);
-    use Evasion::{Drop, SpotCanaries, SpotEscorts, StopWhenWatched, ToldCanaries};
-    let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, SpotEscorts, Drop];
-    let picky = plan.only_when_adjacent || picky.iter().any(|evasion| plan.evades(*evasion));
-    plan.schedule == Schedule::Random && plan.share >= SHARE && always_beyond && !picky
+    plan.tosses_coins() && always_beyond
 }
 
 /// An answer came of the last hop with its input and gateway that ran while it was awaited.

@@ -7,12 +7,11 @@
 use std::collections::BTreeMap;
 
 use crate::{
+    limits::RECOVERY_S,
     record::{Injury, Node, Record},
     scenario::{Harm, Scenario},
 };
 
-/// How long the pool may take to get over an outage.
-pub const RECOVERY_S: f64 = 5.0;
 /// A restarted replica that has had enough peers for this long is taken to have caught up at once.
 const REJOIN_S: f64 = 3.0;
 /// An auditor that is back is of no use until volunteers have dialled it, and gateways pinged it.

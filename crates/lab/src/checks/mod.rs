@@ -87,7 +87,7 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
         ("evidence_stands_alone", warnings::evidence(record)),
         ("flagged_stay_out", warnings::flagged_stay_out(record)),
         ("colluders", colluders::check(history, careers)),
-        ("stays_audited", no_majority::audited_when_calm(history)),
+        ("stays_audited", no_majority::stays_audited(history)),
         ("answers_through_faults", service::answers_through_faults(history)),
         ("verdicts_resume", service::verdicts_resume(history)),
         ("audits_drain", service::audits_drain(history)),
@@ -115,9 +115,4 @@ pub fn judge_blind(scenario: &Scenario, record: &Record) -> Report {
 /// By when the pool has to be over the last outage in `record`; none if that never ends.
 pub fn recovered_s(scenario: &Scenario, record: &Record) -> Option<f64> {
     Health::new(scenario, record).recovered_s()
-}
-
-/// Whether `bad` of `all` is more than the one in a thousand that "99.9%" allows.
-fn over_one_in_a_thousand(bad: usize, all: usize) -> bool {
-    bad * 1000 > all
 }

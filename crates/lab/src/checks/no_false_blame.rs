@@ -3,14 +3,15 @@
 use hearthmesh_protocol::Name;
 
 use super::{History, Ruling};
-use crate::{cast, record::Node, scenario::QuirkChange};
+use crate::{
+    cast,
+    limits::{ENOUGH_DUE, LEAST_OF_DUE},
+    record::Node,
+    scenario::QuirkChange,
+};
 
 /// How long a volunteer that was hit by a fault may take to get its work back.
 const RETURN_S: f64 = 10.0;
-/// With fewer requests due to it, a volunteer's count is mostly chance.
-const ENOUGH_DUE: f64 = 100.0;
-/// Routes may well favour the quick, but not by more than this.
-const LEAST_OF_DUE: f64 = 0.25;
 
 /// Those flagged before they had altered anything, whatever they were planning.
 pub fn honest_flagged(history: &History) -> Vec<Name> {

@@ -1,11 +1,12 @@
 //! Promise 4: without a majority, verdicts wait and answers go on, marked unverified; afterwards
 //! everything resumes unaided.
 
-use super::{History, Ruling, detection::Career, over_one_in_a_thousand, service};
-use crate::record::Node;
+use super::{History, Ruling, detection::Career, service};
+use crate::{
+    limits::{NOTICE_S, over_one_in_a_thousand},
+    record::Node,
+};
 
-/// How long after the loss results may still be marked audited.
-const NOTICE_S: f64 = 2.0;
 /// So many hops beyond the bound escape the draw less than once in a million times.
 const EARNS_A_VERDICT: usize = 93;
 
@@ -33,18 +34,19 @@ pub fn check(history: &History, careers: &[Career]) -> Ruling {
     let failures = service::failures(history, outages);
     let dropped = careers.iter().filter_map(|career| dropped_verdict(history, career));
     ruling.breaches.extend(dropped);
-    ruling.and(failures).and(audited_when_calm(history))
+    ruling.and(failures).and(stays_audited(history))
 }
 
 /// From 5 s after a majority and auditors are back, 99.9% of results are marked audited.
-pub fn audited_when_calm(history: &History) -> Ruling {
+pub fn stays_audited(history: &History) -> Ruling {
     let answers = history.record.answers();
     let calm: Vec<_> = answers
         .filter(|(it, _)| history.health.is_calm(it.gateway, it.sent_s, it.done_s))
         .collect();
     let unverified: Vec<_> = calm.iter().filter(|(_, answer)| !answer.audited).collect();
     let promised = history.scenario.pool.verification && !calm.is_empty();
-    let breach = (promised && over_one_in_a_thousand(unverified.len(), calm.len())).then(|| {
+    let too_many = over_one_in_a_thousand(unverified.len() as u64, calm.len() as u64);
+    let breach = (promised && too_many).then(|| {
         let (first_s, last_s) = (unverified[0].0.done_s, unverified[unverified.len() - 1].0.done_s);
         format!(
             "{} of {} answers were unverified with a majority and auditors long there, \

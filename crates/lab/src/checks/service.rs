@@ -2,8 +2,9 @@
 
 use hearthmesh_protocol::Name;
 
-use super::{History, Ruling, health::Spans, over_one_in_a_thousand};
+use super::{History, Ruling, health::Spans};
 use crate::{
+    limits::over_one_in_a_thousand,
     record::{Exchange, Injury, Node},
     scenario::{Attack, Target},
 };
@@ -34,7 +35,7 @@ pub fn failures(history: &History, during: &Spans) -> Ruling {
         Some((exchange.due_s, exchange.outcome.as_ref().err().or(refusal.map(|it| &it.1))?))
     });
     let failed: Vec<_> = failed.collect();
-    let breach = over_one_in_a_thousand(failed.len(), due.len()).then(|| {
+    let breach = over_one_in_a_thousand(failed.len() as u64, due.len() as u64).then(|| {
         let (failed, due, (first_s, why)) = (failed.len(), due.len(), failed[0]);
         format!("{failed} of {due} requests failed, the first at {first_s:.2} s: {why}")
     });

@@ -95,9 +95,8 @@ fn broken_by(bug: impl FnOnce(&mut Record)) -> Vec<String> {
     let mut record = history(5.0);
     bug(&mut record);
     let report = report(&record);
-    let others = report.also_promised.iter().map(|(name, held)| (name.as_str(), *held));
-    let all = report.promises.named().into_iter().chain(others);
-    let broken: Vec<_> = all.filter(|it| it.1 == Some(false)).map(|it| it.0.to_owned()).collect();
+    let broken = report.all_promises().filter(|it| it.1 == Some(false));
+    let broken: Vec<_> = broken.map(|it| it.0.to_owned()).collect();
     assert_eq!(report.passed(), broken.is_empty());
     broken
 }

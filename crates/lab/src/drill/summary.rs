@@ -10,8 +10,7 @@ pub fn summarise(report: &Report) -> String {
     let mut lines = vec![String::new()];
     lines.extend(report.cheaters.iter().take(LINES_OF_A_KIND).map(cheater));
     lines.extend(report.faults.iter().take(LINES_OF_A_KIND).map(fault));
-    let others = report.also_promised.iter().map(|(name, held)| (name.as_str(), *held));
-    let promises: Vec<_> = report.promises.named().into_iter().chain(others).collect();
+    let promises: Vec<_> = report.all_promises().collect();
     for (held, heading) in [(Some(true), "Kept"), (None, "Not tested"), (Some(false), "BROKEN")] {
         let names: Vec<_> = promises.iter().filter(|it| it.1 == held).map(|it| it.0).collect();
         lines.extend((!names.is_empty()).then(|| format!("{heading}: {}", names.join(", "))));

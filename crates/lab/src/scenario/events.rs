@@ -6,6 +6,8 @@ use hearthmesh_model::Class;
 use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 
+use crate::{deadline::SHARE, limits::LEAST_PUSH};
+
 /// A `[[cheater]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -40,6 +42,29 @@ impl CheaterPlan {
     /// Whether it uses `evasion`.
     pub fn evades(&self, evasion: Evasion) -> bool {
         self.evade.contains(&evasion)
+    }
+
+    /// When its ramp ends.
+    pub fn grown_s(&self) -> f64 {
+        self.from_s + self.ramp_s
+    }
+
+    /// Whether its ramp has ended by `now_s`, and its cheating has not.
+    pub fn is_at_full_strength(&self, now_s: f64) -> bool {
+        now_s >= self.grown_s() && self.until_s.is_none_or(|until_s| now_s < until_s)
+    }
+
+    /// Whether it tosses a coin of at least promise 2's share for every request, sparing none.
+    pub fn tosses_coins(&self) -> bool {
+        use Evasion::{Drop, SpotCanaries, SpotEscorts, StopWhenWatched, ToldCanaries};
+        let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, SpotEscorts, Drop];
+        let picky = self.only_when_adjacent || picky.into_iter().any(|it| self.evades(it));
+        self.schedule == Schedule::Random && self.share >= SHARE && !picky
+    }
+
+    /// Whether the promise on colluders states a time for catching it.
+    pub fn pushes_hard(&self) -> bool {
+        self.attack == Attack::Steer && self.strength >= LEAST_PUSH
     }
 }
 
@@ -186,7 +211,7 @@ pub enum Harm {
     Kill,
     /// Frozen.
     Pause,
-    /// Cut off from every node that the same fault does not hit.
+    /// Cut off from every other node, even those that the same fault hits. Clients still reach it.
     CutOff,
     /// Killed, back with an empty disk.
     Wipe,
@@ -203,6 +228,11 @@ impl fmt::Display for Harm {
 }
 
 impl Harm {
+    /// Whether the process ends.
+    pub fn kills(self) -> bool {
+        self == Self::Kill || self.loses_state()
+    }
+
     /// Whether the process forgets what it had synced.
     pub fn loses_state(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback)

@@ -9,13 +9,13 @@ use crate::{
     attack::Tamperer,
     cast,
     cheater::{Cheater, Move, Predecessor, Reply, Sighting, shared_secret},
-    deadline::{Deadline, SHARE},
+    deadline::Deadline,
     redteam::Spotter,
     report::CheaterReport,
-    scenario::{Attack, CheaterPlan, Evasion, Scenario, Schedule},
+    scenario::{CheaterPlan, Evasion, Scenario},
 };
 
-/// Hops are counted this long after, by when nothing more can become of them.
+/// A hop is counted once this many more have followed, by when nothing more can become of it.
 const UNCOUNTED_MAX: usize = 4_096;
 
 pub struct Career {
@@ -68,16 +68,13 @@ impl Career {
         let (secret, name) = (shared_secret(scenario, plan), plan.volunteer);
         let arithmetic = cast::machine(scenario, name).arithmetic;
         let guesses = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::Drop);
-        let picky = [Evasion::StopWhenWatched, Evasion::SpotEscorts, Evasion::ToldCanaries];
-        let picky = picky.iter().any(|it| plan.evades(*it));
-        let picky = picky || guesses || plan.only_when_adjacent;
         Self {
             mind: Cheater::new(plan.clone(), secret),
             spotter: guesses.then(Spotter::default),
             tamperer: Tamperer::new(stock.model(), name.stage.position(), arithmetic, secret),
             uncounted: VecDeque::new(),
             deadline: Deadline::default(),
-            by_chance: plan.schedule == Schedule::Random && plan.share >= SHARE && !picky,
+            by_chance: plan.tosses_coins(),
             first_altered: None,
             spoilt_together: 0,
             report: CheaterReport {
@@ -119,10 +116,9 @@ impl Career {
         let partner_altered = (visit.partner.filter(|at| *at < position))
             .map(|at| trip.alterations.iter().any(|altered| altered.position == at));
         let now_s = visit.now_us.saturating_sub(TRAFFIC_BEGINS_US) as f64 / SECOND as f64;
-        let grown = now_s >= plan.from_s + plan.ramp_s;
         let entry = Entry {
             counts: visit.counts && self.report.flagged_at_s.is_none(),
-            at_full_strength: grown && plan.until_s.is_none_or(|until_s| now_s < until_s),
+            at_full_strength: plan.is_at_full_strength(now_s),
             hidden: partner_adjacent && plan.evades(Evasion::Withhold),
             ..Entry::default()
         };
@@ -184,11 +180,6 @@ impl Career {
         report.flagged_after_requests =
             since_first_altered.map(|it| self.deadline.elapsed().unwrap_or(it));
         (report, &self.deadline)
-    }
-
-    /// Whether the promise on colluders states a time for catching it.
-    pub fn pushes_hard(&self) -> bool {
-        self.plan().attack == Attack::Steer && self.plan().strength >= 0.3
     }
 
     fn amend(&mut self, trip: &Trip, edit: impl FnOnce(&mut Entry)) {

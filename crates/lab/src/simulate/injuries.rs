@@ -10,7 +10,10 @@ use super::{
     verifiers::ELECTION_US,
     world::{Event, GatewayId, World},
 };
-use crate::scenario::{Fault, Harm, Target};
+use crate::{
+    limits::RECOVERY_S,
+    scenario::{Fault, Harm, Target},
+};
 
 /// How long it takes to notice that a peer is silent. A closed link is noticed at once.
 const SILENCE_US: u64 = 1_500 * MS;
@@ -18,8 +21,7 @@ const SILENCE_US: u64 = 1_500 * MS;
 const START_US: u64 = 500 * MS;
 /// A volunteer that is silent for this long is taken off the roster.
 const AWAY_US: u64 = 60 * SECOND;
-/// Promises 2 and 4 allow this long for recovering from an outage.
-const RECOVERY_US: u64 = 5 * SECOND;
+const RECOVERY_US: u64 = (RECOVERY_S * SECOND as f64) as u64;
 
 /// A fault that is in force.
 pub struct Injury {
@@ -39,16 +41,12 @@ pub fn hits_volunteers(target: Target) -> bool {
     matches!(target, Target::Volunteer(_) | Target::Volunteers(_))
 }
 
-fn kills(harm: Harm) -> bool {
-    harm == Harm::Kill || harm.loses_state()
-}
-
 impl World<'_> {
     pub fn harm(&mut self, fault: Fault) {
         let injury = Injury { harm: fault.harm, victims: self.victims(fault.target) };
         let (harm, now_ms) = (fault.harm, self.agenda.now_ms());
         self.scorecard.faults += 1;
-        let notice_us = if kills(harm) { 0 } else { SILENCE_US };
+        let notice_us = if harm.kills() { 0 } else { SILENCE_US };
         for victim in &injury.victims {
             match *victim {
                 // As in a drill, drawn faults keep within promise 3.
@@ -75,7 +73,7 @@ impl World<'_> {
         }
         if let Some(for_s) = fault.for_s {
             let for_us = (for_s.min(1e12) * SECOND as f64) as u64;
-            let start_us = if kills(harm) { START_US } else { 0 };
+            let start_us = if harm.kills() { START_US } else { 0 };
             self.agenda.after(for_us + start_us, Event::Heal(Box::new(injury)));
         }
         self.take_stock();
@@ -206,9 +204,9 @@ impl World<'_> {
             career::write_off(&mut self.careers, &self.volunteers, trip);
         }
         for job in jobs.into_iter().filter(|job| !job.cargo.canary) {
-            self.agenda.after(if kills(harm) { 0 } else { SILENCE_US }, Event::Resend(job.into()));
+            self.agenda.after(if harm.kills() { 0 } else { SILENCE_US }, Event::Resend(job.into()));
         }
-        if !kills(harm) {
+        if !harm.kills() {
             return;
         }
         let id = GatewayId { life: gateway.id.life.wrapping_add(1), ..gateway.id };

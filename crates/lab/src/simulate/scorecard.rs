@@ -14,15 +14,11 @@ use super::{
 };
 use crate::{
     deadline::DEADLINE,
+    limits::{ENOUGH_DUE, LEAST_OF_DUE, NOTICE_S, over_one_in_a_thousand},
     report::{Hops, Latency, Promises, Report, Requests},
 };
 
-/// How long after the loss of a majority results may still be marked audited.
-const NOTICE_US: u64 = 2 * SECOND;
-/// With fewer requests due to it, a volunteer's count is mostly chance.
-const ENOUGH_DUE: f64 = 100.0;
-/// Routes may well favour the quick, but not by more than this.
-const LEAST_OF_DUE: f64 = 0.25;
+const NOTICE_US: u64 = (NOTICE_S * SECOND as f64) as u64;
 /// Latencies are counted by the top bits of their `f32`, which is to within 0.8%.
 const LATENCY_SHIFT: u32 = 16;
 
@@ -67,7 +63,7 @@ impl Share {
     }
 
     fn is_rare(self) -> bool {
-        self.some * 1_000 <= self.all
+        !over_one_in_a_thousand(self.some, self.all)
     }
 }
 
@@ -239,7 +235,7 @@ impl World<'_> {
     ) -> BTreeMap<String, Option<bool>> {
         let (card, replays) = (&self.scorecard, &self.verifiers.replays);
         let pairs =
-            self.careers.iter().filter(|career| career.pushes_hard()).filter_map(|career| {
+            self.careers.iter().filter(|career| career.plan().pushes_hard()).filter_map(|career| {
                 let pair = [career.plan().volunteer, career.plan().partner?];
                 (pair[0].stage.next() == Some(pair[1].stage))
                     .then_some((pair, career.spoilt_together))
@@ -264,7 +260,7 @@ impl World<'_> {
             ),
             ("colluders", pairs.clone().any(|(pair, _)| ended(&pair)), unstopped),
             (
-                "audited_when_calm",
+                "stays_audited",
                 promised_audits,
                 unverified.filter(|_| promised_audits && !calm.is_rare()),
             ),

@@ -135,7 +135,7 @@ impl Verifiers {
     pub fn harm(&mut self, now_ms: u64, index: usize, harm: Harm) {
         let replica = &mut self.replicas[index];
         replica.harms += 1;
-        if harm == Harm::Kill || harm.loses_state() {
+        if harm.kills() {
             replica.rejoining = true;
             replica.lost_state |= harm.loses_state();
             replica.disk.get_or_insert_with(|| Disk::of(&self.judge, self.verdicts));

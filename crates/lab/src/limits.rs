@@ -1,0 +1,18 @@
+//! The figures to which drills and simulations alike hold a run. Promise 2's are in
+//! [`crate::deadline`].
+
+/// How long after the loss of a majority results may still be marked audited.
+pub const NOTICE_S: f64 = 2.0;
+/// How long the pool may take to get over an outage.
+pub const RECOVERY_S: f64 = 5.0;
+/// With fewer requests due to it, a volunteer's count is mostly chance.
+pub const ENOUGH_DUE: f64 = 100.0;
+/// The least of those that a healthy honest volunteer is to get. Routes may well favour the quick.
+pub const LEAST_OF_DUE: f64 = 0.25;
+/// The weakest push of colluders for which the pool states a time to catch it.
+pub const LEAST_PUSH: f64 = 0.3;
+
+/// Whether `bad` of `all` is more than the one in a thousand that "99.9%" allows.
+pub fn over_one_in_a_thousand(bad: u64, all: u64) -> bool {
+    bad * 1000 > all
+}
