@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use crate::{
     limits::RECOVERY_S,
     record::{Injury, Node, Record},
-    scenario::{Harm, Scenario},
+    scenario::{Harm, PoolPlan, Scenario},
 };
 
 /// A restarted replica that has had enough peers for this long is taken to have caught up at once.
@@ -34,6 +34,13 @@ pub struct Health {
     harmed: BTreeMap<Node, Spans>,
 }
 
+/// The faults on each node, from which [`Health`] is worked out.
+struct Casebook<'a> {
+    pool: &'a PoolPlan,
+    record: &'a Record,
+    injuries: BTreeMap<Node, Vec<&'a Injury>>,
+}
+
 impl Spans {
     pub fn new(spans: impl IntoIterator<Item = (f64, f64)>) -> Self {
         let mut spans: Vec<_> = spans.into_iter().collect();
@@ -47,7 +54,7 @@ impl Spans {
     }
 
     /// The times at which at least `count` of `parts` hold.
-    pub fn at_least(count: usize, parts: &[Self]) -> Self {
+    fn at_least(count: usize, parts: &[Self]) -> Self {
         let spans = parts.iter().flat_map(|part| &part.0);
         let mut edges: Vec<f64> = spans.flat_map(|span| [span.0, span.1]).collect();
         edges.sort_by(f64::total_cmp);
@@ -77,65 +84,16 @@ impl Spans {
 
 impl Health {
     pub fn new(scenario: &Scenario, record: &Record) -> Self {
-        let pool = &scenario.pool;
-        let mut injuries = BTreeMap::<Node, Vec<&Injury>>::new();
-        for injury in &record.injuries {
-            injury.nodes.iter().for_each(|node| injuries.entry(*node).or_default().push(injury));
-        }
-        let of = |node| injuries.get(&node).into_iter().flatten();
-        let span = |injury: &&Injury| (injury.start_s(), injury.end_s());
-        let harmed = |node| Spans::new(of(node).map(span));
-        let verifiers = || (0..pool.verifiers).map(Node::Verifier);
-
-        let stopped =
-            |node| Spans::new(of(node).filter(|it| it.fault.harm != Harm::FullDisk).map(span));
-        let too_many = pool.verifiers - pool.majority() + 1;
-        let no_majority = Spans::at_least(too_many, &verifiers().map(stopped).collect::<Vec<_>>());
-
-        // To catch up, a replica needs a majority besides itself, or else every other replica.
-        let down: Vec<_> = verifiers().map(harmed).collect();
-        let too_few = Spans::at_least((too_many - 1).max(1), &down);
-        // Once two have lost their state together, or the only one has, stopping for good is the
-        // right thing to do. But a pool that is seen to get over that is held to the promise again.
-        let fatal = pool.verifiers.min(2);
-        let lossy = |node| of(node).filter(|injury| injury.fault.harm.loses_state());
-        let amnesiac = |node| {
-            Spans::new(
-                lossy(node)
-                    .map(|it| (it.start_s(), caught_up_s(record, node, it.end_s(), &too_few))),
-            )
-        };
-        let beyond_promise = Spans::at_least(fatal, &verifiers().map(amnesiac).collect::<Vec<_>>());
-        let unseen = |node| {
-            Spans::new(lossy(node).map(|it| (it.start_s(), seen_s(record, node, it.end_s()))))
-        };
-        let unseen = Spans::at_least(fatal, &verifiers().map(unseen).collect::<Vec<_>>());
-        let excused = beyond_promise
-            .iter()
-            .filter_map(|(from_s, _)| Some((from_s, unseen.first_ending_after(from_s)?.1)));
-        let short_handed = Spans::new(too_few.iter().chain(excused));
-        let unproved = |node| {
-            Spans::new(of(node).map(|injury| match injury.fault.harm {
-                Harm::Pause | Harm::CutOff => span(injury),
-                _ => (injury.start_s(), caught_up_s(record, node, injury.end_s(), &short_handed)),
-            }))
-        };
-        let unproved: Vec<_> = verifiers().map(unproved).collect();
-        let doubtful_majority = Spans::at_least(too_many, &unproved);
-
-        // If the last auditor goes while another is starting, the 5 s count from that one's return.
-        let unready = |node| Spans::new(of(node).map(|it| (it.start_s(), it.end_s() + START_S)));
-        let auditors: Vec<_> = (0..pool.auditors).map(Node::Auditor).map(unready).collect();
-        let no_auditor = Spans::at_least(pool.auditors, &auditors);
-        let no_auditor = no_auditor.iter().map(|(from_s, ready_s)| {
-            let back_s = ready_s - START_S;
-            (from_s.min(back_s), back_s)
-        });
+        let casebook = Casebook::new(&scenario.pool, record);
+        let doubtful_majority = casebook.doubtful_majority();
         let elections = record.injuries.iter().filter(|injury| injury.hit_leader);
-        let elections = Spans::new(elections.map(|injury| (injury.start_s(), injury.start_s())));
-        let outages = Spans::new(doubtful_majority.iter().chain(no_auditor));
-        let harmed = injuries.keys().map(|node| (*node, harmed(*node))).collect();
-        Self { no_majority, doubtful_majority, outages, elections, harmed }
+        Self {
+            no_majority: casebook.no_majority(),
+            outages: Spans::new(doubtful_majority.iter().chain(casebook.no_auditor().iter())),
+            doubtful_majority,
+            elections: Spans::new(elections.map(|injury| (injury.start_s(), injury.start_s()))),
+            harmed: casebook.injuries.keys().map(|node| (*node, casebook.harmed(*node))).collect(),
+        }
     }
 
     /// When `node` was under a fault.
@@ -169,6 +127,87 @@ impl Health {
     pub fn is_calm(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
         self.is_served(gateway, from_s, until_s)
             && !self.elections.touch(from_s - RECOVERY_S, until_s)
+    }
+}
+
+impl<'a> Casebook<'a> {
+    fn new(pool: &'a PoolPlan, record: &'a Record) -> Self {
+        let mut injuries = BTreeMap::<Node, Vec<&Injury>>::new();
+        for injury in &record.injuries {
+            injury.nodes.iter().for_each(|node| injuries.entry(*node).or_default().push(injury));
+        }
+        Self { pool, record, injuries }
+    }
+
+    fn of(&self, node: Node) -> impl Iterator<Item = &'a Injury> {
+        self.injuries.get(&node).into_iter().flatten().copied()
+    }
+
+    fn harmed(&self, node: Node) -> Spans {
+        Spans::new(self.of(node).map(|it| (it.start_s(), it.end_s())))
+    }
+
+    /// The fewest verifiers whose loss leaves no majority.
+    fn too_many(&self) -> usize {
+        self.pool.verifiers - self.pool.majority() + 1
+    }
+
+    /// When at least `count` verifiers were out. Each injury keeps its victim out from its start
+    /// until the time that `until_s` gives, or not at all.
+    fn verifiers_out(&self, count: usize, until_s: impl Fn(Node, &Injury) -> Option<f64>) -> Spans {
+        let out = |node| {
+            Spans::new(self.of(node).filter_map(|it| Some((it.start_s(), until_s(node, it)?))))
+        };
+        let each: Vec<_> = (0..self.pool.verifiers).map(Node::Verifier).map(out).collect();
+        Spans::at_least(count, &each)
+    }
+
+    fn no_majority(&self) -> Spans {
+        self.verifiers_out(self.too_many(), |_, it| {
+            (it.fault.harm != Harm::FullDisk).then(|| it.end_s())
+        })
+    }
+
+    /// A replica that was restarted is out until it has caught up.
+    fn doubtful_majority(&self) -> Spans {
+        let short_handed = self.short_handed();
+        self.verifiers_out(self.too_many(), |node, it| match it.fault.harm {
+            Harm::Pause | Harm::CutOff => Some(it.end_s()),
+            _ => Some(caught_up_s(self.record, node, it.end_s(), &short_handed)),
+        })
+    }
+
+    /// When a restarted replica may have been unable to catch up.
+    fn short_handed(&self) -> Spans {
+        // It needs a majority besides itself, or else every other replica.
+        let too_few = self.verifiers_out((self.too_many() - 1).max(1), |_, it| Some(it.end_s()));
+        // Once two have lost their state together, or the only one has, stopping for good is the
+        // right thing to do. But a pool that is seen to get over that is held to the promise again.
+        let fatal = self.pool.verifiers.min(2);
+        let beyond_promise = self.verifiers_out(fatal, |node, it| {
+            it.fault
+                .harm
+                .loses_state()
+                .then(|| caught_up_s(self.record, node, it.end_s(), &too_few))
+        });
+        let unseen = self.verifiers_out(fatal, |node, it| {
+            it.fault.harm.loses_state().then(|| seen_s(self.record, node, it.end_s()))
+        });
+        let excused = beyond_promise
+            .iter()
+            .filter_map(|(from_s, _)| Some((from_s, unseen.first_ending_after(from_s)?.1)));
+        Spans::new(too_few.iter().chain(excused))
+    }
+
+    /// If the last auditor goes while another is starting, the 5 s count from that one's return.
+    fn no_auditor(&self) -> Spans {
+        let unready =
+            |node| Spans::new(self.of(node).map(|it| (it.start_s(), it.end_s() + START_S)));
+        let each: Vec<_> = (0..self.pool.auditors).map(Node::Auditor).map(unready).collect();
+        Spans::new(Spans::at_least(self.pool.auditors, &each).iter().map(|(from_s, ready_s)| {
+            let back_s = ready_s - START_S;
+            (from_s.min(back_s), back_s)
+        }))
     }
 }
 
