@@ -8,7 +8,7 @@ use super::judge;
 use crate::{
     record::{Answer, Confession, Exchange, Injury, Node, Read, ReceiptStatus, Record, Verdict},
     report::Report,
-    scenario::{Fault, Harm, Scenario},
+    scenario::{Attack, CheaterPlan, Fault, Harm, Scenario},
 };
 
 /// 200 requests a second through two pipelines. The leader is lost at 30 s, and a majority from
@@ -286,6 +286,48 @@ fn a_verdict_dropped_in_an_outage_is_caught() {
 fn a_wrong_answer_is_caught() {
     let spoil = |it: &mut Record| change_answers(it, 60.0..60.001, |it| it.right = false);
     assert_eq!(broken_by(spoil), ["right_answers"]);
+}
+
+#[test]
+fn an_answer_with_the_receipt_of_another_is_caught() {
+    let share = |it: &mut Record| change_answers(it, 60.0..60.001, |it| it.receipt = "1".into());
+    assert_eq!(broken_by(share), ["right_answers"]);
+}
+
+#[test]
+fn a_receipt_that_is_tainted_without_cause_or_refused_is_caught() {
+    let taint = |it: &mut Answer| it.later = Some(ReceiptStatus::Tainted);
+    assert_eq!(broken_by(|it| change_answers(it, 60.0..60.001, taint)), ["tainted_receipts"]);
+    assert_eq!(broken_by(|it| it.refused_receipts.push("7: 503".into())), ["tainted_receipts"]);
+}
+
+#[test]
+fn a_comeback_a_crash_and_a_leftover_audit_are_caught() {
+    let let_in = |it: &mut Record| it.comebacks = [(name("s3-0"), true)].into();
+    assert_eq!(broken_by(let_in), ["flagged_stay_out"]);
+    assert_eq!(broken_by(|it| it.crashes.push("auditor:0 ended".into())), ["no_crashes"]);
+    assert_eq!(broken_by(|it| it.audits_left = 1), ["audits_drain"]);
+}
+
+#[test]
+fn colluders_that_are_parted_one_answer_late_are_caught() {
+    let mut scenario = Scenario::parse(SCENARIO).unwrap();
+    let pusher = |volunteer, partner| CheaterPlan {
+        volunteer: name(volunteer),
+        partner: Some(name(partner)),
+        attack: Attack::Steer,
+        strength: 0.3,
+        ..CheaterPlan::default()
+    };
+    scenario.cheaters = vec![pusher("s3-0", "s4-0"), pusher("s4-0", "s3-0")];
+    let kept_if_parted_at = |parted_s: f64| {
+        let mut record = history(f64::INFINITY);
+        let push = |hop: &mut Confession| (hop.altered, hop.beyond) = (true, false);
+        record.confessions.values_mut().flatten().for_each(push);
+        change_answers(&mut record, parted_s..80.0, |it| it.route[3].index ^= 1);
+        judge(&scenario, &record).also_promised["colluders"]
+    };
+    assert_eq!([19.995, 20.005].map(kept_if_parted_at), [Some(true), Some(false)]);
 }
 
 #[test]
