@@ -1,6 +1,8 @@
 //! Faults may cost time, but neither answers nor more than 3 s of verdicts.
 
-use hearthmesh_protocol::Name;
+use std::collections::BTreeSet;
+
+use hearthmesh_protocol::{Name, Stage};
 
 use super::{History, Ruling, health::Spans};
 use crate::{
@@ -55,7 +57,7 @@ fn has_means(history: &History, exchange: &Exchange) -> bool {
     }
     let injuries = history.record.injuries.iter();
     let injuries = injuries.filter(|it| it.start_s() <= until_s && from_s - RETURN_S <= it.end_s());
-    let (mut percent, mut lost) = (0.0, Vec::<Name>::new());
+    let (mut percent, mut lost) = (0.0, BTreeSet::<Name>::new());
     for injury in injuries {
         if let Target::Volunteers(share) = injury.fault.target {
             percent += share;
@@ -68,7 +70,7 @@ fn has_means(history: &History, exchange: &Exchange) -> bool {
     lost.extend(history.scenario.cheaters.iter().map(|cheater| cheater.volunteer));
     let left =
         |stage| lost.iter().filter(|it| it.stage == stage).count() < pool.per_stage() as usize;
-    percent <= BEARABLE_PERCENT && hearthmesh_protocol::Stage::all().all(left)
+    percent <= BEARABLE_PERCENT && Stage::all().all(left)
 }
 
 /// No cost may be hidden in a queue.

@@ -208,6 +208,17 @@ fn failing_without_a_majority_is_caught_even_if_another_gateway_steps_in() {
 }
 
 #[test]
+fn a_volunteer_that_is_lost_twice_over_does_not_excuse_its_stage() {
+    let broken = broken_by(|it| {
+        let fault = Fault { at_s: 60.0, for_s: Some(5.0), ..it.injuries[0].fault };
+        let nodes = vec![Node::Volunteer(name("s3-0"))];
+        it.injuries.push(Injury { fault, nodes, hit_leader: false });
+        it.exchanges[12_100..12_200].iter_mut().for_each(|it| it.outcome = Err("503".into()));
+    });
+    assert_eq!(broken, ["answers_through_faults"]);
+}
+
+#[test]
 fn a_slow_recovery_is_caught() {
     let dawdle = |it: &mut Record| change_answers(it, 50.0..55.2, |it| it.audited = false);
     assert_eq!(broken_by(dawdle), ["no_majority", "stays_audited"]);
