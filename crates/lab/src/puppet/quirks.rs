@@ -113,6 +113,10 @@ impl Conduct for LostDisk {
         self.conduct.receipt(hop, identity)
     }
 
+    fn passed_on(&self, truth: bool) -> bool {
+        self.conduct.passed_on(truth)
+    }
+
     fn opinion(&self, found: Opinion) -> Opinion {
         self.conduct.opinion(found)
     }

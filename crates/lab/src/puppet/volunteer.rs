@@ -178,3 +178,27 @@ impl Conduct for Tapped {
         self.conduct.opening(asked, kept)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::scenario::QuirkChange;
+
+    struct Liar;
+
+    impl Conduct for Liar {
+        fn passed_on(&self, _truth: bool) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn a_cheater_that_is_to_lose_its_disk_still_lies_about_a_stall() {
+        let cue = Arc::new(Cue { start_file: PathBuf::new(), zero: OnceLock::new() });
+        let (volunteer, change) = ("s3-0".parse().unwrap(), QuirkChange::LoseDisk);
+        let quirks = [Quirk { volunteer, at_s: 1.0, change }];
+        assert!(LostDisk::around(Arc::new(Liar), &quirks, &cue, Path::new("")).passed_on(false));
+    }
+}
