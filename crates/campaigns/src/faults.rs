@@ -16,6 +16,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The scenario file
     #[arg(default_value = "scenarios/fault-storm.toml")]
     scenario: PathBuf,
     /// How many schedules to run
@@ -30,7 +31,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<bool> {
-    let (scenario, stock) = (Scenario::load(&args.scenario)?, pools::stock());
+    let scenario = Scenario::load(&args.scenario)?;
+    let stock = pools::stock_at(scenario.pool.width);
     let scores = if args.real { Scores::Real } else { Scores::Pooled };
     let runs = pools::each("schedules", args.count, |number| {
         let seed = args.first + number as u64;
@@ -61,4 +63,15 @@ pub fn run(args: &Args) -> Result<bool> {
         }
     }
     Ok(runs.iter().all(|run| run.report.passed()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scenario_runs_at_its_own_width() {
+        let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/awkward/far.toml");
+        assert!(run(&Args { scenario: scenario.into(), count: 1, first: 0, real: true }).unwrap());
+    }
 }

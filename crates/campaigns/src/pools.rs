@@ -32,7 +32,12 @@ const EVASIONS: [Evasion; 7] = {
 
 /// The model that all campaigns run on.
 pub fn stock() -> Stock {
-    Stock::new(0, Scenario::default().pool.width)
+    stock_at(Scenario::default().pool.width)
+}
+
+/// The same, for a scenario of another width.
+pub fn stock_at(width: usize) -> Stock {
+    Stock::new(0, width)
 }
 
 /// Volunteers on home links, each as busy as the cooperative's, and inputs of every kind.
