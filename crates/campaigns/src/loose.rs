@@ -21,6 +21,7 @@ const BUDGETS: [f64; 2] = [0.1, 0.01];
 const EXCESSES: [f64; 3] = [1.0, 2.0, 4.0];
 const GLITCH_RATES: [f64; 3] = [0.01, 0.03, 0.1];
 const VOLUNTEERS: u32 = 16;
+/// The direction cases that each of them goes through.
 const CASES: u32 = 4;
 const WIDTH: usize = 256;
 
@@ -33,16 +34,18 @@ pub struct Args {
 
 pub fn run(args: &Args) -> bool {
     let (stock, mut holds) = (pools::stock(), true);
-    let mut line =
-        |false_blame: f64, null: String, is_blamed: &(dyn Fn(f64, u64) -> bool + Sync)| {
-            let blamed = EXCESSES.map(|excess| {
-                let pools = pools::each("pools", args.pools, |seed| is_blamed(excess, seed as u64));
-                pools.into_iter().filter(|blamed| *blamed).count()
-            });
-            holds &= blamed[0] as f64 <= false_blame * args.pools as f64;
-            let [edge, twice, fourfold] = blamed.map(|blamed| percent(blamed, args.pools));
-            row(&[&false_blame, &null, &edge, &twice, &fourfold]);
-        };
+    let mut line = |false_blame: f64,
+                    null: String,
+                    is_blamed: &(dyn Fn(f64, u64) -> bool + Sync)| {
+        let blamed = EXCESSES.map(|excess| {
+            let pools = pools::each("pools", args.pools, |seed| is_blamed(excess, seed as u64));
+            pools.into_iter().filter(|blamed| *blamed).count()
+        });
+        let [at_the_edge, _, far_beyond] = blamed.map(|blamed| blamed as f64 / args.pools as f64);
+        holds &= at_the_edge <= false_blame && far_beyond > false_blame;
+        let [edge, twice, fourfold] = blamed.map(|blamed| percent(blamed, args.pools));
+        row(&[&false_blame, &null, &edge, &twice, &fourfold]);
+    };
     table("budget | null | pools with a false blame | at twice the null | at four times");
     for false_blame in BUDGETS {
         for glitch_rate in GLITCH_RATES {
