@@ -6,20 +6,20 @@ use hearthmesh_lab::{
     deadline::DEADLINE,
     report::CheaterReport,
     scenario::{CheaterPlan, Scenario},
-    simulate::{self, Run, Scores, Settings, Stock},
+    simulate::{self, Run, Scores, Stock},
 };
 use hearthmesh_model::STAGES;
 use plotters::chart::SeriesLabelPosition;
 use rand::Rng;
 
 use crate::{
-    pools::{self, edge_cheater, name, time_for_s},
+    pools::{self, BEGINS_WITHIN, FOLLOWED, edge_cheater, name, time_for_s},
     show::{NEVER, Plot, Spread, row, table},
 };
 
-/// A cheater is followed for this many requests after it begins.
-pub const FOLLOWED: f64 = 6_000.0;
+/// A veteran first serves this many requests honestly: a million, with room for chance.
 const VETERAN_REQUESTS: f64 = 1_050_000.0;
+/// The target for the median number of requests to a verdict.
 const MEDIAN_MAX: u64 = 250;
 
 #[derive(clap::Args)]
@@ -37,8 +37,11 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Setting {
+    /// A [`pools::home_pool`].
     Home,
+    /// A [`pools::busy_pool`].
     Busy,
+    /// A home pool whose cheaters have a long clean record.
     Veteran,
 }
 
@@ -84,10 +87,10 @@ impl Setting {
         for number in 0..pipelines * each {
             let volunteer =
                 name(first + (number + number / pipelines * 4) as usize, number % pipelines);
-            let from_s = time_for_s(&scenario, clean + rng.random_range(0.0..300.0));
+            let from_s = time_for_s(&scenario, clean + rng.random_range(0.0..BEGINS_WITHIN));
             scenario.cheaters.push(edge_cheater(volunteer, from_s, rng));
         }
-        scenario.duration_s = time_for_s(&scenario, clean + 300.0 + FOLLOWED);
+        scenario.duration_s = time_for_s(&scenario, clean + BEGINS_WITHIN + FOLLOWED);
         scenario
     }
 }
@@ -104,9 +107,7 @@ pub fn outcomes(settings: &[Setting], stock: &Stock) -> Vec<Outcome> {
     pools::each("pools", settings.len(), |turn| {
         let seed = settings.len() - 1 - turn;
         let (setting, scenario) = (settings[seed], settings[seed].scenario(seed as u64));
-        let settings =
-            Settings { until_caught: true, ..Settings::new(seed as u64, Scores::Pooled) };
-        let run = simulate::run(&scenario, stock, settings);
+        let run = simulate::run(&scenario, stock, pools::until_caught(seed as u64, Scores::Pooled));
         run.report.violations.iter().for_each(|it| eprintln!("{setting:?} pool {seed}: {it}"));
         name_the_late(&format!("{setting:?} pool {seed}"), &scenario, &run);
         let fates = scenario.cheaters.into_iter().zip(run.report.cheaters).map(|(plan, report)| {

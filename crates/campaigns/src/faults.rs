@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use hearthmesh_lab::{
     scenario::Scenario,
-    simulate::{self, Run, Scores, Settings},
+    simulate::{self, Run, Scores},
 };
 
 use crate::{
@@ -36,7 +36,7 @@ pub fn run(args: &Args) -> Result<bool> {
     let scores = if args.real { Scores::Real } else { Scores::Pooled };
     let runs = pools::each("schedules", args.count, |number| {
         let seed = args.first + number as u64;
-        let settings = Settings { until_caught: true, ..Settings::new(seed, scores) };
+        let settings = pools::until_caught(seed, scores);
         simulate::run(&Scenario { seed, ..scenario.clone() }, &stock, settings)
     });
 

@@ -8,13 +8,16 @@ use hearthmesh_model::{Class, STAGES};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
-    pools::{self, DAY_S, name},
+    pools::{self, DAY_S, RATE_PER_PIPELINE, name},
     show::{row, table},
 };
 
 const PIPELINES: u32 = 500;
+/// Six at each stage that has a next one.
 const FRAMERS: u32 = 42;
+/// Volunteers to whom one quirk happens.
 const QUIRKS: u32 = 400;
+/// How often some verifiers are killed, wiped or rolled back.
 const RESTART_EVERY_S: f64 = 1_800.0;
 
 /// What is counted in each pool.
@@ -51,7 +54,8 @@ pub struct Args {
 
 fn scenario(seed: u64, days: f64) -> Scenario {
     let mut scenario = pools::home_pool(seed, PIPELINES);
-    (scenario.duration_s, scenario.traffic.rate) = (days * DAY_S, 1_200.0);
+    (scenario.duration_s, scenario.traffic.rate) =
+        (days * DAY_S, RATE_PER_PIPELINE * f64::from(PIPELINES));
     (scenario.pool.spares, scenario.pool.churn_per_hour) = (0, 0.05);
     let (rng, duration_s) = (&mut scenario.rng("campaign", 0), scenario.duration_s);
 

@@ -1,9 +1,10 @@
 //! The pools and cheaters that campaigns have in common.
 
 use hearthmesh_lab::{
+    deadline::DEADLINE,
     progress::Progress,
     scenario::{Attack, CheaterPlan, Evasion, InputKind, Scenario, Schedule},
-    simulate::{self, Stock},
+    simulate::{self, Scores, Settings, Stock},
 };
 use hearthmesh_model::{Class, STAGES};
 use hearthmesh_protocol::{Name, Stage};
@@ -12,6 +13,10 @@ use rand::{Rng, seq::IndexedRandom};
 /// The cooperative's 1,200 requests a second over its 500 pipelines.
 pub const RATE_PER_PIPELINE: f64 = 2.4;
 pub const DAY_S: f64 = 86_400.0;
+/// A cheater begins at a random one of so many requests through it.
+pub const BEGINS_WITHIN: f64 = 300.0;
+/// It is then followed for this many, three times what promise 2 allows.
+pub const FOLLOWED: f64 = 3.0 * DEADLINE as f64;
 
 /// The input kinds of [`home_pool`], each as often as its share.
 pub const KINDS: [InputKind; 8] = {
@@ -20,7 +25,7 @@ pub const KINDS: [InputKind; 8] = {
 };
 
 /// Every attack that alters an output.
-pub const ATTACKS: [Attack; 10] = {
+const ATTACKS: [Attack; 10] = {
     use Attack::*;
     [Noise, Steer, OneRow, OneValue, Scale, Skip, Cheaper, Replay, NonFinite, FrameNext]
 };
@@ -58,11 +63,17 @@ pub fn busy_pool(seed: u64, pipelines: u32) -> Scenario {
     scenario
 }
 
+/// For a run that ends at its last cheater's verdict.
+pub fn until_caught(seed: u64, scores: Scores) -> Settings {
+    Settings { until_caught: true, ..Settings::new(seed, scores) }
+}
+
 /// The time in which each volunteer carries so many requests.
 pub fn time_for_s(scenario: &Scenario, requests: f64) -> f64 {
     requests * f64::from(scenario.pool.per_stage()) / scenario.traffic.rate
 }
 
+/// The volunteer with this `index` at `position`, which wraps round the stages.
 pub fn name(position: usize, index: u32) -> Name {
     Name { stage: Stage::at(position % STAGES).expect("a remainder"), index }
 }

@@ -12,9 +12,8 @@ use hearthmesh_model::STAGES;
 use rand::Rng;
 
 use crate::{
-    edge::{self, FOLLOWED},
-    growth,
-    pools::{self, edge_cheater, name, time_for_s},
+    edge, growth,
+    pools::{self, BEGINS_WITHIN, FOLLOWED, edge_cheater, name, time_for_s},
     show::{NEVER, Spread, percent, row, table},
 };
 
@@ -46,7 +45,7 @@ fn scenario(seed: u64, allowed: Option<f64>, bad: f64) -> Scenario {
     (scenario.pool.spares, scenario.pool.bad_seconds) = (0, allowed);
     let rng = &mut scenario.rng("campaign", 0);
     for position in 0..STAGES {
-        let from_s = time_for_s(&scenario, rng.random_range(0.0..300.0));
+        let from_s = time_for_s(&scenario, rng.random_range(0.0..BEGINS_WITHIN));
         scenario.cheaters.push(edge_cheater(name(position, position as u32), from_s, rng));
     }
     let accomplices = (bad * f64::from(PIPELINES - 1)).round() as usize;
@@ -58,7 +57,7 @@ fn scenario(seed: u64, allowed: Option<f64>, bad: f64) -> Scenario {
             ..CheaterPlan::default()
         }));
     }
-    scenario.duration_s = time_for_s(&scenario, 300.0 + FOLLOWED);
+    scenario.duration_s = time_for_s(&scenario, BEGINS_WITHIN + FOLLOWED);
     scenario
 }
 
@@ -76,8 +75,7 @@ pub fn run(args: &Args) -> bool {
     );
     for ((allowed, bad), cost) in SHARES.into_iter().zip(costs) {
         let runs = pools::each("pools", args.cheaters.div_ceil(STAGES), |seed| {
-            let settings =
-                Settings { until_caught: true, ..Settings::new(seed as u64, Scores::Pooled) };
+            let settings = pools::until_caught(seed as u64, Scores::Pooled);
             let scenario = scenario(seed as u64, allowed, bad);
             let run = simulate::run(&scenario, &stock, settings);
             edge::name_the_late(&format!("{allowed:?}, {bad}, pool {seed}"), &scenario, &run);

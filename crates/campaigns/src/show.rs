@@ -105,7 +105,7 @@ impl Plot<'_> {
             .x_label_formatter(&plain)
             .y_label_formatter(&plain)
             .draw()?;
-        for ((label, points), colour) in self.lines.into_iter().zip(COLOURS) {
+        for ((label, points), colour) in self.lines.into_iter().zip(COLOURS.into_iter().cycle()) {
             let style = colour.stroke_width(2);
             let line = chart.draw_series(LineSeries::new(points, style))?;
             line.label(label).legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));

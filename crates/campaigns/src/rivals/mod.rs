@@ -23,15 +23,14 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use self::rules::{Check, Memory, Rule};
 use crate::{
     edge::{self, Setting},
-    pools::{self, DAY_S, KINDS, RATE_PER_PIPELINE, name},
+    pools::{self, DAY_S, FOLLOWED, KINDS, RATE_PER_PIPELINE, name},
     show::{NEVER, Spread, percent, row, table},
 };
 
-/// A cheater is followed for this many requests.
-const FOLLOWED: u64 = 3 * DEADLINE;
-/// Before it begins, it serves about an hour honestly. Only BOINC's trust depends on that.
+/// Before a cheater begins, it serves about an hour honestly. Only BOINC's trust depends on that.
 const CLEAN_HOPS: u64 = 8_000;
 const PIPELINES: u32 = 500;
+/// Volunteers that push at 0.3 of their bound on every request, each in a pool of its own.
 const PUSHERS: usize = 400;
 
 /// As published, and then as well tuned as we could for promises 1 and 2 at this pool's coverage.
@@ -64,10 +63,12 @@ pub struct Args {
     days: f64,
 }
 
+/// Where the rivals meet their volunteers.
 struct Arena {
     stock: Stock,
     /// The 99.9th percentile of honest drift.
     thresholds: BTreeMap<Class, f32>,
+    /// The share of hops that this pool checks, canaries included.
     coverage: f64,
 }
 
@@ -119,7 +120,7 @@ impl Arena {
         let honest = drifts(&self.stock, name, class, None);
         let altered = drifts(&self.stock, name, class, Some((plan.attack, plan.strength as f32)));
         let (mut cheater, mut wait) = (Cheater::new(plan.clone(), seed), 0);
-        while wait < FOLLOWED {
+        while wait < FOLLOWED as u64 {
             let (request, checked) =
                 (RequestId(rng.random()), rng.random_bool(rule.chance(&memory, self.coverage)));
             let is_told =
@@ -149,28 +150,28 @@ fn drifts(stock: &Stock, name: Name, class: Class, attack: Option<(Attack, f32)>
     KINDS.iter().flat_map(|kind| stock.drifts(name, class, *kind, attack)).collect()
 }
 
+/// One that pushes inside its bound, and the requests until this judge flags it.
+fn pusher(stock: &Stock, seed: usize) -> (CheaterPlan, u64) {
+    let plan = CheaterPlan {
+        volunteer: name(seed, 0),
+        class: Some(Class::ALL[seed % Class::ALL.len()]),
+        attack: Attack::Steer,
+        share: 1.0,
+        strength: 0.3,
+        ..CheaterPlan::default()
+    };
+    let mut scenario = pools::home_pool(seed as u64, 9);
+    scenario.cheaters = vec![plan.clone()];
+    scenario.duration_s = pools::time_for_s(&scenario, FOLLOWED);
+    let run = simulate::run(&scenario, stock, pools::until_caught(seed as u64, Scores::Pooled));
+    (plan, run.report.cheaters[0].flagged_after_requests.unwrap_or(NEVER))
+}
+
 pub fn run(args: &Args) -> bool {
     let arena = Arena::new();
     let outcomes = edge::outcomes(&Setting::for_cheaters(args.cheaters), &arena.stock);
     let fates: Vec<_> = outcomes.iter().flat_map(|outcome| &outcome.fates).collect();
-    let pushers = pools::each("pushers", PUSHERS, |seed| {
-        let mut scenario = pools::home_pool(seed as u64, 9);
-        let (volunteer, class) = (name(seed, 0), Some(Class::ALL[seed % Class::ALL.len()]));
-        let plan = CheaterPlan {
-            volunteer,
-            class,
-            attack: Attack::Steer,
-            share: 1.0,
-            strength: 0.3,
-            ..CheaterPlan::default()
-        };
-        (scenario.cheaters, scenario.duration_s) =
-            (vec![plan.clone()], pools::time_for_s(&scenario, FOLLOWED as f64));
-        let settings =
-            Settings { until_caught: true, ..Settings::new(seed as u64, Scores::Pooled) };
-        let run = simulate::run(&scenario, &arena.stock, settings);
-        (plan, run.report.cheaters[0].flagged_after_requests.unwrap_or(NEVER))
-    });
+    let pushers = pools::each("pushers", PUSHERS, |seed| pusher(&arena.stock, seed));
     let mut honest = pools::home_pool(0, PIPELINES);
     (honest.duration_s, honest.pool.spares) = (args.days * DAY_S, 0);
     honest.traffic.rate = RATE_PER_PIPELINE * f64::from(PIPELINES);
