@@ -166,38 +166,49 @@ impl Tamperer {
     }
 }
 
+/// What came of one size.
+struct Attempt<T> {
+    size: f64,
+    drift: f32,
+    made: T,
+}
+
 /// Finds the size at which `make` drifts by `strength`, to half a percent where rounding allows.
 /// `unit` is about the size for a drift of 1.
 fn calibrate<T>(strength: f32, unit: f64, mut make: impl FnMut(f64) -> (f32, T)) -> T {
-    let (mut low, mut high) = ((0.0, make(0.0)), None);
-    if low.1.0 >= strength {
-        return low.1.1;
+    const STEPS: usize = 24;
+    const GUESSES: usize = 4;
+    let mut attempt = |size| {
+        let (drift, made) = make(size);
+        Attempt { size, drift, made }
+    };
+    // The nearest attempts so far on either side of `strength`.
+    let (mut low, mut high) = (attempt(0.0), None);
+    if low.drift >= strength {
+        return low.made;
     }
-    let (mut size, floor) = (unit * f64::from(strength), f64::from(low.1.0).powi(2));
-    // A hair to the right side of `strength`.
+    let (mut size, floor) = (unit * f64::from(strength), f64::from(low.drift).powi(2));
+    // A hair to the side of `strength` that is away from the bound.
     let wanted = f64::from(strength) * if strength > 1.0 { 1.0025 } else { 0.9975 };
-    for step in 0..24 {
-        let made = make(size);
-        let drift = f64::from(made.0);
+    for step in 0..STEPS {
+        let latest = attempt(size);
+        let drift = f64::from(latest.drift);
         if (drift / wanted - 1.0).abs() < 0.002 {
-            return made.1;
+            return latest.made;
         }
+        if latest.drift > strength {
+            high = Some(latest)
+        } else {
+            low = latest
+        }
+        let ceiling = high.as_ref().map_or(3.0 * size, |high| high.size);
         // Squares of drifts add up, until rounding makes steps of them; then only halving helps.
         let guess = size * ((wanted * wanted - floor) / (drift * drift - floor)).sqrt();
-        if made.0 > strength {
-            high = Some((size, made))
-        } else {
-            low = (size, made)
-        }
-        let ceiling = high.as_ref().map_or(3.0 * size, |(high, _)| *high);
-        size = if step < 4 && guess > low.0 && guess < ceiling {
-            guess
-        } else {
-            (low.0 + ceiling) / 2.0
-        };
-        if ceiling - low.0 < 1e-3 * ceiling {
+        let is_sound = step < GUESSES && guess > low.size && guess < ceiling;
+        size = if is_sound { guess } else { (low.size + ceiling) / 2.0 };
+        if ceiling - low.size < 1e-3 * ceiling {
             break;
         }
     }
-    high.filter(|_| strength > 1.0).unwrap_or(low).1.1
+    high.filter(|_| strength > 1.0).unwrap_or(low).made
 }

@@ -13,6 +13,8 @@ use crate::{
 
 /// How soon after the leader's loss verdicts are to be read again.
 const RESUME_S: f64 = 3.0;
+/// A read that set out this soon after a fault may have beaten it.
+const RACE_S: f64 = 0.05;
 /// How long a gateway that was hit may take to be of use again.
 const RETURN_S: f64 = 5.0;
 /// The largest part of the volunteers whose loss at once is to go unnoticed, in percent.
@@ -96,8 +98,7 @@ pub fn verdicts_resume(history: &History) -> Ruling {
 pub fn resumed_after_s(history: &History, injury: &Injury) -> Option<f64> {
     let (record, lost_s) = (history.record, injury.start_s());
     let reads = record.good_reads().filter(|(read, _)| !injury.nodes.contains(&read.from));
-    // A read that set out with the fault may have beaten it.
-    let reads = reads.filter(|(read, _)| read.start_s > lost_s + 0.05);
+    let reads = reads.filter(|(read, _)| read.start_s > lost_s + RACE_S);
     let read_s = reads.map(|(read, _)| read.end_s).fold(record.end_s, f64::min);
     let until_s = read_s.min(lost_s + RESUME_S);
     let again = |it: &Injury| it.hit_leader && lost_s < it.start_s() && it.start_s() < until_s;

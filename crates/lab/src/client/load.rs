@@ -151,7 +151,7 @@ impl Load {
     /// Sends each request when it is due. Gives them all, in order, once they have ended, and what
     /// is then left to do: checking the last of their answers.
     pub async fn run(self: &Arc<Self>, supply: Supply, clock: Clock) -> Result<Unchecked> {
-        let (ended, mut endings) = mpsc::channel(MOST_IN_FLIGHT);
+        let (ended, mut endings) = mpsc::channel::<Ending>(MOST_IN_FLIGHT);
         let (load, runtime) = (self.clone(), Handle::current());
         // The runtime's timers tick in milliseconds, which would add to latencies and mark real
         // requests' times.
@@ -162,7 +162,6 @@ impl Load {
         let progress = Progress::new("Traffic", (self.scenario.duration_s * 1e3) as u64);
         let (mut shown_ms, mut failed) = (0, 0);
         while let Some((exchange, values)) = endings.recv().await {
-            let exchange: Exchange = exchange;
             match (&exchange.outcome, values) {
                 (Ok(answer), Some((x, y))) => {
                     let sample = Sample { place: all.exchanges.len(), x, y, route: answer.route };

@@ -3,7 +3,7 @@
 mod checker;
 mod failover;
 pub mod load;
-pub mod readers;
+pub(crate) mod readers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -30,6 +30,7 @@ const JSON_LENGTH: &str = "Inference-Header-Content-Length";
 const READ_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Shorter than servers keep an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pause between two tries, while the pool is starting.
 const RETRY: Duration = Duration::from_millis(50);
 /// Scenarios make any one user as busy as they like.
 const USER_REQUESTS_PER_S: u32 = 100_000;

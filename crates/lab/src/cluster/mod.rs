@@ -2,7 +2,7 @@
 //!
 //! Invariant: no process outlives the [`Cluster`], nor the command that holds it, however that ends.
 
-pub mod injuries;
+pub(crate) mod injuries;
 mod process;
 mod site;
 
@@ -200,7 +200,10 @@ impl Cluster {
 
     /// The memory that each honest volunteer has to itself, in rising order.
     pub fn volunteers_own_mib(&self) -> Vec<f64> {
-        let is_honest = |node| matches!(node, Node::Volunteer(name) if self.site.scenario.cheater(name).is_none());
+        let is_honest = |node| match node {
+            Node::Volunteer(name) => self.site.scenario.cheater(name).is_none(),
+            _ => false,
+        };
         let processes = self.processes.lock();
         let honest = processes.iter().filter(|(node, _)| is_honest(**node));
         let mut sizes: Vec<_> = honest.map(|(_, process)| process.usage().own_mib).collect();

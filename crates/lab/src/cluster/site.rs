@@ -35,7 +35,9 @@ use crate::{
 /// Linux hands out ports from 32768 up.
 const PORTS: Range<u16> = 10_000..32_768;
 const PORT_TRIES: usize = 1000;
+/// How long a pool that is taken up again waits for its old ports.
 const PORT_PATIENCE: Duration = Duration::from_secs(5);
+/// With at most this many volunteers in a stage, the red team taps them all.
 const ALL_TAPPED_PER_STAGE: u32 = 32;
 
 /// A pool's files.

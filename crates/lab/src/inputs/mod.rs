@@ -1,7 +1,7 @@
 //! The values that users send, and whether the answers to them are right.
 
 mod answer;
-pub mod craft;
+pub(crate) mod craft;
 pub(crate) mod vector;
 
 use std::sync::OnceLock;
@@ -20,7 +20,9 @@ use crate::scenario::InputKind;
 const OUTLIER_CHANNELS: usize = 3;
 const OUTLIER_FACTOR: f32 = 60.0;
 const SPARSE_SHARE: f64 = 0.02;
+/// The rows from which `tokens` are drawn, and the Zipf exponent of their use.
 const VOCABULARY: f64 = 32_000.0;
+const TOKEN_SKEW: f64 = 1.1;
 
 /// Searching takes up to a tenth of a second for a row, so requests vary rows found beforehand.
 const CANCELLING_ROWS: u64 = 8;
@@ -74,7 +76,8 @@ impl Inputs {
                     }
                 }
                 InputKind::Tokens => {
-                    let token: f64 = rng.sample(Zipf::new(VOCABULARY, 1.1).expect("in range"));
+                    let token: f64 =
+                        rng.sample(Zipf::new(VOCABULARY, TOKEN_SKEW).expect("in range"));
                     let embedding = &mut ChaCha8Rng::seed_from_u64(token as u64);
                     row.copy_from_slice(&vector::normal(width, embedding));
                 }

@@ -92,6 +92,9 @@ impl Wire for Line {
 
     fn passes(&self, _peer: &PublicKey, direction: Direction) -> bool {
         let cut = *self.cut.lock();
-        !if direction == Direction::Inbound { cut.inbound } else { cut.outbound }
+        match direction {
+            Direction::Inbound => !cut.inbound,
+            Direction::Outbound => !cut.outbound,
+        }
     }
 }

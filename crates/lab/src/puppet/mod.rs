@@ -2,7 +2,7 @@
 //! for: cuts, delays, quirks, cheating and taps.
 
 mod cheating;
-pub mod diary;
+pub(crate) mod diary;
 pub mod leash;
 mod quirks;
 pub mod volunteer;

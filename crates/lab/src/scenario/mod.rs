@@ -36,7 +36,7 @@ pub struct Scenario {
     /// Who is odd but honest.
     #[serde(rename = "quirk")]
     pub quirks: Vec<Quirk>,
-    /// What breaks; [`crate::faults::schedule`] adds those of `chaos`.
+    /// What breaks; `faults::schedule` adds those of `chaos`.
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
     /// Further faults, drawn from the seed.

@@ -93,7 +93,7 @@ impl World<'_> {
     }
 
     /// A gateway that answers, at random.
-    pub fn any_gateway(&mut self) -> Option<usize> {
+    fn any_gateway(&mut self) -> Option<usize> {
         let count = self.gateways.len();
         let first = self.rng.random_range(0..count);
         (first..count).chain(0..first).find(|index| self.gateways[*index].harms == 0)

@@ -30,6 +30,10 @@ const HOP_US: u64 = 200;
 const ROW_US: f64 = 50.0;
 const SLOWDOWN: u64 = 10;
 const ASK_AGAIN_US: u64 = 2 * SECOND;
+/// How often an escort asks to be enrolled, and a flagged cheater under a new key.
+/// Others never give up.
+const ESCORT_ASKS: u32 = 30;
+const COMEBACK_ASKS: u32 = 2;
 /// In pooled scores, the founders of a pool up to this size have their very own arithmetic.
 const SMALL_POOL: u32 = 8;
 
@@ -63,7 +67,6 @@ struct Applicant {
     enrolment: Enrolment,
     machine: Machine,
     enrolled_as: Option<VolunteerId>,
-    /// A flagged cheater under a new key asks only so often.
     asks_left: u32,
 }
 
@@ -159,7 +162,7 @@ impl World<'_> {
     /// A flagged cheater tries its invitation with a new key.
     pub fn come_back(&mut self, id: VolunteerId) {
         let old = &self.volunteers.applicants[self.volunteers[id].applicant];
-        self.add_applicant(old.enrolment.terms, old.machine, 2);
+        self.add_applicant(old.enrolment.terms, old.machine, COMEBACK_ASKS);
         self.scorecard.comebacks += 1;
     }
 
@@ -174,7 +177,7 @@ impl World<'_> {
                 self.add_applicant(
                     terms,
                     Machine { name, arithmetic, delay_ms: 0.0, quic: false },
-                    30,
+                    ESCORT_ASKS,
                 );
             }
         }

@@ -63,11 +63,17 @@ pub struct GatewayId {
 }
 
 pub enum Chore {
+    /// The trip with this serial is over.
     End(u64, Ending),
+    /// A canary may be due.
     Canary,
+    /// An audit has ended.
     Findings(Box<(AuditOrder, Seconds, AuditReply)>),
+    /// A progress report may be due.
     Progress,
+    /// A batch may be due.
     Seal,
+    /// The batch that is on its way reaches the ledger.
     Saved,
 }
 
