@@ -1,4 +1,9 @@
 //! Identities, receipts, evidence and the messages between nodes.
+//!
+//! A gateway sends a [`Ticket`] along a [`Route`], and each volunteer adds a [`Receipt`] for its
+//! [`Hop`]. An auditor turns the resulting [`Trail`] into [`Findings`], with an [`Exhibit`] for each
+//! hit. Those reach the ledger in a [`Batch`], and the [`Roster`] comes back. [`message`] lists what
+//! each role can be sent.
 
 mod audit;
 mod exhibit;

@@ -25,35 +25,6 @@ pub enum ToVolunteer {
     Trace(RequestId),
 }
 
-/// Asks a volunteer to recompute another's hop. It does not say whose, or of which request.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Review {
-    /// Whose noise bound applies. The second's own class plays no part: it runs the reference.
-    pub class: Class,
-    /// What the hop was given.
-    pub input: Tensor,
-    /// What it passed on.
-    pub output: Tensor,
-}
-
-/// A second's word on a hop.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Opinion {
-    /// Whether a row is beyond the noise bound.
-    pub beyond: bool,
-    /// The hop's typical drift, by which a spot check tells whether the work was done.
-    pub level: f32,
-}
-
-/// What came of the seconds of one audit.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Opinions {
-    /// The hops that only a second has checked. They have no finding.
-    pub cleared: StageSet,
-    /// The hops whose second said something that the auditor found to be false.
-    pub misled: StageSet,
-}
-
 /// One hop's work.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -83,6 +54,27 @@ pub struct Opening {
     pub input: Option<Tensor>,
     /// What it passed on.
     pub output: Option<Tensor>,
+}
+
+/// Asks a volunteer to act as a *second*: to recompute another's hop. It does not say whose, or of
+/// which request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Review {
+    /// Whose noise bound applies. The second's own class plays no part: it runs the reference.
+    pub class: Class,
+    /// What the hop was given.
+    pub input: Tensor,
+    /// What it passed on.
+    pub output: Tensor,
+}
+
+/// A second's word on a hop.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Opinion {
+    /// Whether a row is beyond the noise bound.
+    pub beyond: bool,
+    /// The hop's typical drift, by which a spot check tells whether the work was done.
+    pub level: f32,
 }
 
 /// To a gateway, from a volunteer unless it says otherwise.
@@ -186,6 +178,15 @@ pub enum ToAuditor {
 
 /// None if the auditor could not reach any volunteer, which says nothing about those of the route.
 pub type AuditReply = Option<(Findings, Opinions)>;
+
+/// What came of the seconds of one audit.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Opinions {
+    /// The hops that only a second has checked. They have no finding.
+    pub cleared: StageSet,
+    /// The hops whose second said something that the auditor found to be false.
+    pub misled: StageSet,
+}
 
 /// Asks for a trusted volunteer to stand in front of a suspect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

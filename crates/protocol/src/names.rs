@@ -5,6 +5,8 @@ use std::{fmt, str::FromStr};
 use hearthmesh_model::STAGES;
 use serde::{Deserialize, Serialize};
 
+const NO_SUCH_STAGE: &str = "stages count from 1 to 8";
+
 /// One of the model's stages. People count them from 1, arrays from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u8")]
@@ -46,7 +48,15 @@ impl TryFrom<u8> for Stage {
     type Error = &'static str;
 
     fn try_from(number: u8) -> Result<Self, Self::Error> {
-        Self::all().find(|stage| stage.0 == number).ok_or("stages count from 1 to 8")
+        Self::all().find(|stage| stage.0 == number).ok_or(NO_SUCH_STAGE)
+    }
+}
+
+impl FromStr for Stage {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse::<u8>().map_err(|_| NO_SUCH_STAGE)?.try_into()
     }
 }
 
@@ -59,6 +69,8 @@ impl fmt::Display for Stage {
 /// Some of the stages of one request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageSet(u8);
+
+const _: () = assert!(STAGES == u8::BITS as usize, "a set has one bit for each stage");
 
 impl StageSet {
     /// No stage.
@@ -149,8 +161,7 @@ impl FromStr for Name {
     fn from_str(text: &str) -> Result<Self, String> {
         let parse = || {
             let (stage, index) = text.strip_prefix('s')?.split_once('-')?;
-            let stage = stage.parse::<u8>().ok()?.try_into().ok()?;
-            Some(Self { stage, index: index.parse().ok()? })
+            Some(Self { stage: stage.parse().ok()?, index: index.parse().ok()? })
         };
         parse().ok_or_else(|| format!("`{text}` is not a name like `s3-0`, with a stage of 1 to 8"))
     }

@@ -131,11 +131,12 @@ impl Ticket {
         keys: &[SealKey; STAGES],
         receipts: &[Receipt],
     ) -> Result<(), Stage> {
-        for (stage, key) in Stage::all().zip(keys).take(receipts.len()) {
+        let ran = receipts.len().min(STAGES);
+        for (stage, key) in Stage::all().zip(keys).take(ran) {
             let (hop, receipt) = self.claim(model, stage, receipts).ok_or(stage)?;
             let seal = key.seal(&hop, &receipt, &receipts[..stage.position()]);
             verify_slices_are_equal(&seal, &receipt.seal).map_err(|_| stage)?;
-            if stage.position() + 1 == receipts.len() {
+            if stage.position() + 1 == ran {
                 hop.check(receipt.signature).map_err(|_| stage)?;
             }
         }
@@ -190,7 +191,7 @@ pub struct Hop {
 }
 
 impl Hop {
-    /// Signs it as the volunteer.
+    /// Signs it as the volunteer. The receipt's seal is left blank, for [`SealKey::seal`].
     pub fn sign(&self, volunteer: &Identity) -> Receipt {
         Receipt { output: self.output, signature: volunteer.sign(&self.digest()), seal: [0; _] }
     }
@@ -213,7 +214,7 @@ pub struct Receipt {
     pub output: Digest,
     /// Its signature on the whole hop.
     pub signature: Signature,
-    /// See [`SealKey`].
+    /// A keyed hash of the same, which is all that a gateway checks; see [`SealKey::seal`].
     pub seal: [u8; 16],
 }
 
