@@ -19,8 +19,9 @@ use rand_distr::{LogNormal, StandardNormal};
 const REQUESTS: usize = 200;
 const PAUSE: Duration = Duration::from_millis(15);
 const WIDTH: usize = 256;
-/// Drawn requests and injected canaries.
+/// Drawn requests (`hearthmesh_judge::coverage`) and injected canaries.
 const AUDITED_SHARE: f64 = 0.15475 + 0.02;
+/// In the order of `Class::ALL`.
 const CLASS_SHARES: [u32; 5] = [1, 1, 3, 2, 3];
 
 struct Hop {
@@ -82,6 +83,7 @@ fn serve(blocks: &[StandIn], index: usize, rng: &mut StdRng) -> Vec<Hop> {
 
 /// Of each twenty inputs, one has outliers, one has far scales and one is sparse.
 fn input(index: usize, rng: &mut StdRng) -> Matrix {
+    // A median of 8 rows, and 8 times that at the 99th percentile, which is 2.326 deviations up.
     let sizes = LogNormal::new(8f64.ln(), 8f64.ln() / 2.326).expect("a positive deviation");
     let mut x = Matrix::zeros(rng.sample(sizes).round().clamp(1.0, 256.0) as usize, WIDTH);
     for row in x.values_mut().chunks_exact_mut(WIDTH) {

@@ -58,7 +58,7 @@ pub struct Forecast {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Measurement {
     /// A row beyond the noise bound, if there is one.
-    pub beyond: Option<Exceedance>,
+    pub beyond: Option<Hit>,
     /// The root mean square of the norms of `error`'s rows: the hop's typical drift.
     pub level: f32,
     /// The row in `beyond`, or else the row of `error` with the largest norm.
@@ -69,7 +69,7 @@ pub struct Measurement {
 
 /// A row that no honest machine of the class produces.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Exceedance {
+pub struct Hit {
     /// Its index in the hop's output.
     pub row: usize,
     /// Exactly what [`Block::drift`] gives for it: above 1, and possibly infinite.
@@ -77,8 +77,8 @@ pub struct Exceedance {
 }
 
 impl Measurement {
-    /// Sums up finite scaled errors.
-    pub fn new(error: Matrix, beyond: Option<Exceedance>) -> Self {
+    /// Sums up `error`, which must be finite and scaled as [`Self::error`] is.
+    pub fn new(error: Matrix, beyond: Option<Hit>) -> Self {
         let (mut total, mut worst) = (0.0, (0, 0.0));
         for row in 0..error.rows() {
             let square = lanes::dot(error.row(row), error.row(row));
@@ -87,7 +87,7 @@ impl Measurement {
                 worst = (row, square);
             }
         }
-        let worst_row = beyond.map_or(worst.0, |exceedance| exceedance.row);
+        let worst_row = beyond.map_or(worst.0, |hit| hit.row);
         Self { beyond, level: (total / error.rows() as f32).sqrt(), worst_row, error }
     }
 }

@@ -27,7 +27,7 @@ impl Class {
     pub const ALL: [Self; 5] = [Self::Fp32, Self::Tf32, Self::Fp16, Self::Fp16Acc16, Self::Bf16];
 
     /// The name used in scenarios, recordings and on the command line.
-    pub fn name(self) -> &'static str {
+    fn name(self) -> &'static str {
         match self {
             Self::Fp32 => "fp32",
             Self::Tf32 => "tf32",

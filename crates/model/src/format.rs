@@ -17,6 +17,18 @@ const F16_MAX: f32 = 65504.0;
 const F16_MIN_NORMAL: f32 = 1.0 / 16384.0;
 const F16_SMALLEST: f32 = F16_MIN_NORMAL / 1024.0;
 const EXPONENT_BITS: u32 = 0x7f80_0000;
+/// By how much `f32`'s exponents are biased more than `f16`'s.
+const F16_REBIAS: u32 = 127 - 15;
+
+/// Adding this to an `f32` below 2²² rounds it to a whole number, and leaves that in the mantissa's
+/// low bits.
+pub(crate) const SHIFTER: f32 = 1.5 * (1 << 23) as f32;
+
+/// The size of `value`, rounded down to a power of two.
+#[inline(always)]
+pub(crate) fn binade(value: f32) -> f32 {
+    f32::from_bits(value.to_bits() & EXPONENT_BITS)
+}
 
 impl Format {
     /// The largest relative error of rounding to nearest, in the normal range.
@@ -51,8 +63,7 @@ impl Format {
             Self::F32 => value,
             Self::F16 => {
                 // Adding a number 2^13 times as large makes the processor round at f16's last bit.
-                let binade = f32::from_bits(value.to_bits() & EXPONENT_BITS);
-                let shifter = binade.clamp(F16_MIN_NORMAL, 65536.0) * 8192.0;
+                let shifter = binade(value).clamp(F16_MIN_NORMAL, 65536.0) * 8192.0;
                 let size = (value.abs() + shifter) - shifter;
                 (if size > F16_MAX { f32::INFINITY } else { size }).copysign(value)
             }
@@ -112,6 +123,7 @@ pub(crate) fn encode(values: &[f32], element: Element) -> Vec<u8> {
     bytes
 }
 
+/// Reads what [`encode`] wrote.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 pub(crate) fn decode(bytes: &[u8], element: Element) -> Vec<f32> {
     let mut values = vec![0.0; bytes.len() / element.size()];
@@ -137,8 +149,11 @@ fn convert<A: Copy, B>(from: &[A], to: &mut [B], each: impl Fn(A) -> B) {
 fn to_f16(value: f32) -> u16 {
     let size = Format::F16.round(value).abs();
     // A denormal's bits are those of its sum with the smallest normal, less that one's.
-    let (normal, less) =
-        if size < F16_MIN_NORMAL { (size + F16_MIN_NORMAL, 113) } else { (size, 112) };
+    let (normal, less) = if size < F16_MIN_NORMAL {
+        (size + F16_MIN_NORMAL, F16_REBIAS + 1)
+    } else {
+        (size, F16_REBIAS)
+    };
     let bits = ((normal.to_bits() >> 13) - (less << 10)).min(0x7c00);
     (if value.is_nan() { 0x7e00 } else { bits } | value.to_bits() >> 16 & 0x8000) as u16
 }
@@ -147,8 +162,9 @@ fn to_f16(value: f32) -> u16 {
 fn from_f16(bits: u16) -> f32 {
     let (sign, size) = (u32::from(bits & 0x8000) << 16, u32::from(bits & 0x7fff));
     let size = match size {
+        // Denormals; then normal values; then infinity and NaN.
         ..0x400 => (size as i32 as f32 * F16_SMALLEST).to_bits(),
-        0x400..0x7c00 => (size << 13) + (112 << 23),
+        0x400..0x7c00 => (size << 13) + (F16_REBIAS << 23),
         _ => size << 13 | EXPONENT_BITS,
     };
     f32::from_bits(sign | size)

@@ -15,7 +15,7 @@ mod stand_in;
 mod tensor;
 
 pub use arithmetic::{Arithmetic, Fusion, Order};
-pub use block::{Block, Exceedance, Forecast, Measurement};
+pub use block::{Block, Forecast, Hit, Measurement};
 pub use bound::{Bound, RowBound};
 pub use class::Class;
 pub use model::{Model, ModelError};

@@ -78,6 +78,7 @@ impl Model {
         let (header_bytes, header) = SafeTensors::read_metadata(&map)?;
         let start = size_of::<u64>() + header_bytes;
         let width = header.info("stage1.gate").and_then(|info| info.shape.first().copied());
+        // With no width that makes sense, any will do: the loop below then refuses this tensor.
         let width = width.filter(|width| (1..=1 << 20).contains(width)).unwrap_or(1);
 
         let (mut hasher, mut ranges) = (blake3::Hasher::new(), Vec::new());

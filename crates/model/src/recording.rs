@@ -71,7 +71,7 @@ impl Recording {
                 label.split_once('.').and_then(|(class, way)| Some((class.parse().ok()?, way)));
             let (class, way) = parts.ok_or_else(|| RecordingError::Name(name.into()))?;
             let output = matrix(name)?;
-            if (output.rows(), output.width()) != (input.rows(), input.width()) {
+            if output.shape() != input.shape() {
                 return Err(misfit(name));
             }
             outputs.entry(class).or_default().insert(way.to_owned(), output);

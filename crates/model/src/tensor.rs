@@ -5,7 +5,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-
 use serde::{Deserialize, Serialize};
 
 use crate::format::{decode, encode, narrowest};
@@ -45,6 +44,11 @@ impl Matrix {
     /// The number of values in a row.
     pub fn width(&self) -> usize {
         self.width
+    }
+
+    /// The rows and the width.
+    pub fn shape(&self) -> (usize, usize) {
+        (self.rows(), self.width)
     }
 
     /// All values, row after row.
@@ -147,7 +151,8 @@ impl Tensor {
 
     /// Whether no value is NaN or infinite.
     pub fn is_finite(&self) -> bool {
-        // No early exit, so that these loops vectorise.
+        // A value is not finite if all the bits of its exponent are set. No early exit, so that
+        // these loops vectorise.
         let halves = |exponent: u16| {
             let pairs = self.bytes.as_chunks::<2>().0.iter();
             pairs.fold(true, |ok, b| ok & (u16::from_le_bytes(*b) & exponent != exponent))

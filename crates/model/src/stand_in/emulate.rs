@@ -3,7 +3,10 @@
 use multiversion::multiversion;
 
 use super::{EPSILON, Weights, product::product};
-use crate::{Arithmetic, Fusion, Matrix, format::Format};
+use crate::{
+    Arithmetic, Fusion, Matrix,
+    format::{Format, SHIFTER},
+};
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+fma"))]
 pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
@@ -70,12 +73,12 @@ fn normalise(row: &mut [f32], format: Format, reciprocal: bool) {
 /// `1 / (1 + exp(-g))`, in a form that vectorises.
 #[inline(always)]
 pub(super) fn sigmoid(g: f32) -> f32 {
-    /// Adding this rounds to a whole number, and leaves it in the mantissa's low bits.
-    const SHIFTER: f32 = 1.5 * (1 << 23) as f32;
     /// What `f32` drops of ln 2.
     const LN_2_REST: f32 = (std::f64::consts::LN_2 - std::f32::consts::LN_2 as f64) as f32;
+    /// Of `exp`: one over each factorial, from 6! down. The fold below starts at 7!.
     const SERIES: [f32; 7] = [1.0 / 720.0, 1.0 / 120.0, 1.0 / 24.0, 1.0 / 6.0, 0.5, 1.0, 1.0];
 
+    // exp = 2^whole * exp(rest). Beyond 87, that power would not be a normal `f32`.
     let exponent = (-g).clamp(-87.0, 87.0);
     let shifted = exponent.mul_add(std::f32::consts::LOG2_E, SHIFTER);
     let whole = shifted - SHIFTER;

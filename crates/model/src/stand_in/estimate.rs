@@ -26,8 +26,9 @@ const CONCENTRATION: f32 = 4.0;
 /// No error this small counts, so it does not matter whether a machine flushes `f32` denormals.
 const SMALLEST_LIMIT: f32 = 1e-15;
 
-/// The bound in standard deviations. DESIGN.md allows 4 times the median honest error where all
-/// machines of a class err alike, and 20 times where summation order or truncation sets them apart.
+/// The bound in standard deviations. `docs/noise-bound.md` allows 4 times the median honest error
+/// where all machines of a class err alike, and 20 times where summation order or truncation sets
+/// them apart.
 fn deviations(class: Class, width: usize) -> f32 {
     let usual = match class {
         Class::Fp16 | Class::Bf16 => 2.95,
@@ -57,10 +58,14 @@ pub(super) struct Trace {
     pub x: Vec<f32>,
     /// One over the root of the mean square plus epsilon.
     pub normaliser: f64,
+    /// The normalised row times `gate`, and times `up`.
     pub g: Vec<f32>,
     pub u: Vec<f32>,
+    /// Of `g`.
     pub sigmoid: Vec<f32>,
+    /// The hidden units: `g * sigmoid * u`.
     pub h: Vec<f32>,
+    /// `h` times `down`, which the block adds to `x`.
     pub branch: Vec<f32>,
 }
 
@@ -68,9 +73,11 @@ pub(super) struct Trace {
 pub(super) struct Estimator<'a> {
     norms: &'a Norms,
     class: Class,
+    /// The variance of storing a value.
     stored: f32,
     /// The variance of rounding a denormal, which does not shrink with the value.
     denormal: f32,
+    /// Of the products with `gate` and `up`, and of that with `down`.
     first: SumNoise,
     second: SumNoise,
 }

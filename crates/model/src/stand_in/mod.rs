@@ -24,8 +24,8 @@ pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
 
 use crate::{
-    Arithmetic, Block, Bound, Class, Exceedance, Forecast, Matrix, Measurement, RowBound,
-    bound::Envelope, lanes,
+    Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound, bound::Envelope,
+    lanes,
 };
 
 /// Added to a row's mean square.
@@ -33,6 +33,9 @@ const EPSILON: f64 = 1e-6;
 
 /// A scaled error is reported as at most this, which keeps sums of them finite.
 const LARGEST_ERROR: f32 = 1e3;
+
+/// A value above this share of the largest finite one may overflow, since it has errors of its own.
+const NEAR_OVERFLOW: f64 = 0.98;
 
 /// A gated feed-forward block with a residual connection. Rows do not affect each other.
 pub struct StandIn {
@@ -93,8 +96,7 @@ impl StandIn {
         let inner = [&trace.g, &trace.u, &trace.h].map(|values| lanes::largest_size(values));
         let peak = inner.into_iter().fold(lanes::largest_size(&trace.x) + branch, f32::max);
         let finite = trace.x.iter().all(|x| x.is_finite());
-        // The slack is for the errors in those values themselves.
-        !finite || peak > 0.98 * class.stored().largest()
+        !finite || peak > NEAR_OVERFLOW as f32 * class.stored().largest()
     }
 
     /// The envelope of the input as the class stores it, then any other that honest machines hit.
@@ -118,7 +120,7 @@ impl StandIn {
 /// Where a square or their sum overflows, the normalised row is zero and so is the branch.
 fn branch_may_vanish(x: &[f32], class: Class) -> bool {
     let mut squares = x.iter().map(|x| f64::from(*x) * f64::from(*x));
-    squares.clone().sum::<f64>() > 0.98 * f64::from(f32::MAX)
+    squares.clone().sum::<f64>() > NEAR_OVERFLOW * f64::from(f32::MAX)
         || squares.any(|square| square > f64::from(class.stored().largest()))
 }
 
@@ -145,8 +147,8 @@ impl Block for StandIn {
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
         self.check_width(x);
-        if (y.rows(), y.width()) != (x.rows(), x.width()) {
-            let beyond = Some(Exceedance { row: 0, drift: f32::INFINITY });
+        if y.shape() != x.shape() {
+            let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
             return Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond);
         }
         let (mut error, mut doubtful) = self.screen(x, y, class);
@@ -158,7 +160,7 @@ impl Block for StandIn {
                 let bound = self.row_bound(x.row(row), class);
                 error.row_mut(row).copy_from_slice(&bound.scaled_errors(y.row(row)));
                 let drift = bound.drift(y.row(row));
-                beyond = (drift > 1.0).then_some(Exceedance { row, drift });
+                beyond = (drift > 1.0).then_some(Hit { row, drift });
             }
             for e in error.row_mut(row) {
                 *e = if e.is_nan() { 0.0 } else { e.clamp(-LARGEST_ERROR, LARGEST_ERROR) };

@@ -12,7 +12,11 @@ use super::{
     Slope, Weights,
     estimate::{DEVIATION, Trace},
 };
-use crate::{Class, bound::Reach, format::Format};
+use crate::{
+    Class,
+    bound::Reach,
+    format::{Format, binade},
+};
 
 /// On top of a worst case that leaves out second-order effects.
 const HEADROOM: f64 = 1.35;
@@ -123,8 +127,8 @@ impl Reach for Steerable {
 fn largest_error(n: f32, class: Class) -> f64 {
     // Another machine's normaliser may carry it over a power of two.
     let size = (n.abs() * (1.0 + 4.0 * class.roundoff())).max(class.operand().denormal_below());
-    let binade = f32::from_bits(size.to_bits() & f32::INFINITY.to_bits());
-    f64::from(binade) * class.operand().roundoff() * if class == Class::Tf32 { 2.0 } else { 1.0 }
+    let half_step = f64::from(binade(size)) * class.operand().roundoff();
+    if class == Class::Tf32 { 2.0 * half_step } else { half_step }
 }
 
 /// For each column of `row` times `matrix`, the sum of the squares of its partial sums: as expected

@@ -27,7 +27,7 @@ impl Weights {
     /// Checks that the three shapes fit each other.
     pub fn new(gate: &Matrix, up: &Matrix, down: &Matrix) -> Result<Self, ShapeError> {
         let shape = (down.width(), down.rows());
-        if (gate.rows(), gate.width()) != shape || (up.rows(), up.width()) != shape {
+        if gate.shape() != shape || up.shape() != shape {
             return Err(ShapeError);
         }
         let matrices = [gate, up, down].map(|matrix| matrix.values().to_vec());

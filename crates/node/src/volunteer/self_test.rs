@@ -64,7 +64,7 @@ impl SelfTest {
         let mut trials = Vec::new();
         for (x, ordinary) in inputs(block.width()) {
             let y = backend.run(&Tensor::round(&x, Element::F32))?.unpack();
-            if (y.rows(), y.width()) != (x.rows(), x.width()) {
+            if y.shape() != x.shape() {
                 return Err(BackendError::BadAnswer("`y` has another shape than `x`"));
             }
             trials.push(Trial { x, y, ordinary });

@@ -6,7 +6,11 @@
 use itertools::izip;
 
 use super::kernel::{Packed, Sums};
-use crate::{lanes, stand_in::WEIGHT_STEPS};
+use crate::{
+    format::{SHIFTER, binade},
+    lanes,
+    stand_in::WEIGHT_STEPS,
+};
 
 pub(super) const F32_ROUNDOFF: f32 = f32::EPSILON / 2.0;
 
@@ -58,7 +62,7 @@ impl Limbs {
         let room = matrix.largest_value - 0.25;
         let full = room / lanes::largest_size(values).clamp(1e-25, f32::INFINITY);
         let factor = match scale {
-            Scale::Binary => f32::from_bits(full.to_bits() & f32::INFINITY.to_bits()),
+            Scale::Binary => binade(full),
             Scale::Full => full,
         };
         let (first, length) = (self.steps.len(), matrix.line_length());
@@ -113,8 +117,6 @@ impl Limbs {
 /// Rounds `values` times `factor` to whole numbers, and notes what each lost.
 #[inline(always)]
 fn round(values: &[f32], factor: f32, wholes: &mut [i16], lost: &mut [f32]) {
-    /// Adding this rounds to a whole number, and leaves it in the mantissa's low bits.
-    const SHIFTER: f32 = 1.5 * (1 << 23) as f32;
     for (value, whole, lost) in izip!(values, wholes, lost) {
         let shifted = value.mul_add(factor, SHIFTER);
         *whole = shifted.to_bits() as i16;
