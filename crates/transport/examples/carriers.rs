@@ -21,7 +21,7 @@ use tokio::{
     time::{interval, sleep},
 };
 
-/// A probe, the median activation in 16 bits, and the largest in 32.
+/// A ping, the median activation in 16 bits, and the largest in 32.
 const SIZES: [usize; 3] = [100, 5_000, 262_144];
 const CALLS: usize = 3000;
 const LONG: Duration = Duration::from_secs(60);

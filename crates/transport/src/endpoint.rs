@@ -81,6 +81,7 @@ struct State {
     tasks: Vec<AbortHandle>,
     dialled: Vec<Link>,
     answered: HashMap<PublicKey, Vec<Link>>,
+    /// What `connect` shares: the latest dial to each key.
     cache: HashMap<PublicKey, (Address, Dial)>,
     shut_down: bool,
 }
@@ -231,6 +232,8 @@ impl Endpoint {
         self.shut_down();
     }
 
+    /// The QUIC carrier. If there is none yet, binds one on the interface that leads to the relay,
+    /// or else on that of the TCP listener, or else on that which leads `towards` the peer.
     async fn quic(&self, towards: &[SocketAddr]) -> io::Result<&Arc<quic::Carrier>> {
         let Config { identity, listen, relay, .. } = &self.0.config;
         let bind = async || {

@@ -91,6 +91,7 @@ impl Deframer {
         }
         let held = self.body.len() + piece.len();
         if held > self.body.capacity() {
+            // Growing fourfold keeps copies few, and memory in proportion to what has come.
             self.body.reserve_exact((held * 4).max(RESERVED_BYTES).min(length) - self.body.len());
         }
         self.body.extend_from_slice(&piece);
@@ -102,7 +103,7 @@ impl Deframer {
     }
 
     /// How much of an unfinished frame has arrived; zero between frames.
-    pub fn unfinished_bytes(&self) -> usize {
+    pub(crate) fn unfinished_bytes(&self) -> usize {
         self.head_bytes + self.body.len()
     }
 

@@ -59,6 +59,7 @@ struct Shared {
 struct Outbox {
     /// Present on links that a sender can write to without waking the link's task.
     socket: Option<Arc<tcp::Stream>>,
+    /// Each with the time until which a [`Wire`](crate::Wire) holds it back.
     frames: VecDeque<(Frame, Option<Instant>)>,
     bytes: usize,
     task_is_writing: bool,

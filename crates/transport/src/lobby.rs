@@ -25,18 +25,18 @@ pub(crate) struct Lobby {
 #[derive(Default)]
 struct Seated {
     /// By address, then by order of arrival. Dropping a sender evicts its connection.
-    by_source: HashMap<Source, BTreeMap<u64, oneshot::Sender<()>>>,
+    by_origin: HashMap<Origin, BTreeMap<u64, oneshot::Sender<()>>>,
     count: usize,
     arrivals: u64,
 }
 
 /// Where a connection came from; `None` through a relay.
-pub(crate) type Source = Option<IpAddr>;
+pub(crate) type Origin = Option<IpAddr>;
 
 /// A place in the lobby, given up on drop.
 pub(crate) struct Seat {
     lobby: Arc<Lobby>,
-    source: Source,
+    origin: Origin,
     arrival: u64,
     evicted: oneshot::Receiver<()>,
 }
@@ -46,23 +46,23 @@ impl Lobby {
         Arc::new(Self { seats, seated: Mutex::default() })
     }
 
-    pub fn enter(self: &Arc<Self>, source: Source) -> Seat {
-        let source = source.map(subscriber);
+    pub fn enter(self: &Arc<Self>, origin: Origin) -> Seat {
+        let origin = origin.map(subscriber);
         let mut seated = self.seated.lock();
         if seated.count >= self.seats {
-            let oldest_of_most = seated.by_source.iter().filter_map(|(source, seats)| {
-                Some((seats.len(), std::cmp::Reverse(*seats.keys().next()?), *source))
+            let oldest_of_most = seated.by_origin.iter().filter_map(|(origin, seats)| {
+                Some((seats.len(), std::cmp::Reverse(*seats.keys().next()?), *origin))
             });
-            if let Some((_, arrival, source)) = oldest_of_most.max() {
-                seated.remove(source, arrival.0);
+            if let Some((_, arrival, origin)) = oldest_of_most.max() {
+                seated.remove(origin, arrival.0);
             }
         }
         let (evict, evicted) = oneshot::channel();
         let arrival = seated.arrivals;
         seated.arrivals += 1;
         seated.count += 1;
-        seated.by_source.entry(source).or_default().insert(arrival, evict);
-        Seat { lobby: self.clone(), source, arrival, evicted }
+        seated.by_origin.entry(origin).or_default().insert(arrival, evict);
+        Seat { lobby: self.clone(), origin, arrival, evicted }
     }
 }
 
@@ -75,11 +75,11 @@ fn subscriber(address: IpAddr) -> IpAddr {
 }
 
 impl Seated {
-    fn remove(&mut self, source: Source, arrival: u64) {
-        let Some(seats) = self.by_source.get_mut(&source) else { return };
+    fn remove(&mut self, origin: Origin, arrival: u64) {
+        let Some(seats) = self.by_origin.get_mut(&origin) else { return };
         self.count -= usize::from(seats.remove(&arrival).is_some());
         if seats.is_empty() {
-            self.by_source.remove(&source);
+            self.by_origin.remove(&origin);
         }
     }
 }
@@ -96,6 +96,6 @@ impl Seat {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.lobby.seated.lock().remove(self.source, self.arrival);
+        self.lobby.seated.lock().remove(self.origin, self.arrival);
     }
 }

@@ -121,13 +121,13 @@ impl Carrier {
     }
 
     /// The next connection, and where it says that it comes from.
-    pub async fn incoming(&self) -> Option<(Incoming, lobby::Source)> {
+    pub async fn incoming(&self) -> Option<(Incoming, lobby::Origin)> {
         let incoming = self.endpoint.accept().await?;
-        let source = match incoming.remote_addr() {
+        let origin = match incoming.remote_addr() {
             IncomingAddr::Ip(address) => Some(address.ip()),
             _ => None,
         };
-        Some((incoming, source))
+        Some((incoming, origin))
     }
 
     /// Waits until the relay, if there is one, can deliver to this node.

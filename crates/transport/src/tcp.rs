@@ -32,17 +32,17 @@ use crate::{
 
 /// Room for a whole pool to dial at once.
 const BACKLOG: u32 = 4096;
-/// The dialler probes a silent connection this often, so it soon finds a peer that lost power.
-const DIALLER_PROBE: Duration = Duration::from_secs(4);
-/// The other side hears those probes, and sends its own only when they stop.
-const LISTENER_PROBE: Duration = Duration::from_secs(10);
+/// The dialler tests a connection that is silent this long, so it soon finds a peer that lost power.
+const DIALLER_KEEP_ALIVE: Duration = Duration::from_secs(4);
+/// The other side hears those tests, and sends its own only when they stop.
+const LISTENER_KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// A connection on which nothing is acknowledged for this long is dead.
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED: Duration = Duration::from_secs(15);
 
 thread_local! {
     /// One read buffer for each thread, not for each of its thousands of links.
-    static SEALED: RefCell<Vec<u8>> = RefCell::new(vec![0; 128 << 10]);
+    static ENCRYPTED: RefCell<Vec<u8>> = RefCell::new(vec![0; 128 << 10]);
 }
 
 /// A connection whose handshake is done.
@@ -62,22 +62,23 @@ pub(crate) async fn dial(keys: &Keys, address: &str) -> io::Result<(PublicKey, A
     let socket = TcpStream::connect(address).await?;
     let name = ServerName::from(socket.peer_addr()?.ip());
     let tls = ClientConnection::new(keys.client.clone(), name).map_err(io::Error::other)?;
-    handshake(socket, tls.into(), DIALLER_PROBE).await
+    handshake(socket, tls.into(), DIALLER_KEEP_ALIVE).await
 }
 
 pub(crate) async fn answer(keys: &Keys, socket: TcpStream) -> io::Result<(PublicKey, Arc<Stream>)> {
     let tls = ServerConnection::new(keys.server.clone()).map_err(io::Error::other)?;
-    handshake(socket, tls.into(), LISTENER_PROBE).await
+    handshake(socket, tls.into(), LISTENER_KEEP_ALIVE).await
 }
 
 async fn handshake(
     socket: TcpStream,
     mut tls: Connection,
-    probe_after: Duration,
+    keep_alive_after: Duration,
 ) -> io::Result<(PublicKey, Arc<Stream>)> {
     socket.set_nodelay(true)?;
-    let probes = TcpKeepalive::new().with_time(probe_after).with_interval(Duration::from_secs(1));
-    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+    let keep_alive =
+        TcpKeepalive::new().with_time(keep_alive_after).with_interval(Duration::from_secs(1));
+    SockRef::from(&socket).set_tcp_keepalive(&keep_alive)?;
     #[cfg(target_os = "linux")]
     limit_retransmission(&socket)?;
     // The link's own queue is the bound.
@@ -114,12 +115,12 @@ fn limit_retransmission(socket: &TcpStream) -> io::Result<()> {
 }
 
 impl Stream {
-    /// Seals `frame` and writes what the socket takes. False if the link's task must do the rest.
+    /// Encrypts `frame` and writes what the socket takes. False if the link's task must do the rest.
     pub fn write_now(&self, frame: &Frame) -> bool {
-        self.seal_and_flush(Some(frame)).is_ok()
+        self.encrypt_and_flush(Some(frame)).is_ok()
     }
 
-    fn seal_and_flush(&self, frame: Option<&Frame>) -> io::Result<()> {
+    fn encrypt_and_flush(&self, frame: Option<&Frame>) -> io::Result<()> {
         let mut tls = self.tls.lock();
         if let Some(frame) = frame {
             let head = frame.head();
@@ -133,33 +134,34 @@ impl Stream {
     }
 
     /// One read, if the socket is readable. `None` if it turned out not to be.
-    fn read_sealed(&self, buffer: &mut [u8]) -> Option<io::Result<usize>> {
+    fn read_encrypted(&self, buffer: &mut [u8]) -> Option<io::Result<usize>> {
         let mut outcome = None;
         let _ = self.socket.try_io(Interest::READABLE, || {
             match Raw(&self.socket).read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(error),
                 read => outcome = Some(read),
             }
+            // Telling tokio that it would block saves the read that would find the socket empty.
             let emptied = matches!(outcome, Some(Ok(read)) if read < buffer.len());
             if emptied { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
         outcome
     }
 
-    fn open(&self, mut sealed: &[u8], to: &mut Vec<Bytes>) -> Result<(), Closed> {
+    fn decrypt(&self, mut encrypted: &[u8], to: &mut Vec<Bytes>) -> Result<(), Closed> {
         let mut tls = self.tls.lock();
-        let mut plain = Vec::with_capacity(sealed.len());
-        let opened = loop {
+        let mut plain = Vec::with_capacity(encrypted.len());
+        let decrypted = loop {
             let mut reader = tls.reader();
             while let Ok(piece @ [_, ..]) = reader.fill_buf() {
                 plain.extend_from_slice(piece);
                 let taken = piece.len();
                 reader.consume(taken);
             }
-            if sealed.is_empty() {
+            if encrypted.is_empty() {
                 break Ok(());
             }
-            match tls.read_tls(&mut sealed) {
+            match tls.read_tls(&mut encrypted) {
                 Ok(0) => break Err(Closed::Remotely),
                 Ok(_) if tls.process_new_packets().is_ok() => {}
                 _ => break Err(PeerMisbehaved::BadRecord.into()),
@@ -170,7 +172,7 @@ impl Stream {
         if !plain.is_empty() {
             to.push(plain.into());
         }
-        opened
+        decrypted
     }
 }
 
@@ -191,13 +193,13 @@ impl Source for Reader {
     async fn read(&mut self, to: &mut Vec<Bytes>) -> Result<(), Closed> {
         let stream = &*self.stream;
         if std::mem::take(&mut self.first_read) {
-            return stream.open(&[], to);
+            return stream.decrypt(&[], to);
         }
         poll_fn(|cx| stream.socket.poll_read_ready(cx)).await.map_err(|_| Closed::Remotely)?;
-        SEALED.with_borrow_mut(|buffer| match stream.read_sealed(buffer) {
+        ENCRYPTED.with_borrow_mut(|buffer| match stream.read_encrypted(buffer) {
             None => Ok(()),
             Some(Ok(0) | Err(_)) => Err(Closed::Remotely),
-            Some(Ok(read)) => stream.open(&buffer[..read], to),
+            Some(Ok(read)) => stream.decrypt(&buffer[..read], to),
         })
     }
 }
@@ -205,7 +207,7 @@ impl Source for Reader {
 impl Sink for Arc<Stream> {
     async fn write(&mut self, mut frame: Option<Frame>) -> Result<(), Closed> {
         loop {
-            match self.seal_and_flush(frame.take().as_ref()) {
+            match self.encrypt_and_flush(frame.take().as_ref()) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 written => return written.map_err(|_| Closed::Remotely),
             }
@@ -217,6 +219,7 @@ impl Sink for Arc<Stream> {
     async fn finish(&mut self) {}
 }
 
+/// A reader that has no bytes.
 struct NothingYet;
 
 impl Read for NothingYet {
