@@ -214,7 +214,7 @@ fn replies(bytes: &[u8]) -> bool {
         | plain::<Opinion>(bytes)
 }
 
-/// A file's body is read only once its seal holds; the tests of the judge change real files.
+/// A file's body is read only once its signature holds; the tests of the judge change real files.
 fn evidence(bytes: &[u8]) -> bool {
     Evidence::open(bytes, samples::key()).is_ok() | plain::<Evidence>(bytes)
 }

@@ -7,7 +7,7 @@ use crate::{UNSETTLED_MAX, coverage::PROMISED_REQUESTS};
 
 /// The first term of escrow. Audits reach the ledger out of order, so it allows for as many as can
 /// be unsettled on top of what promise 2 asks.
-pub const ESCROW_REQUESTS: u32 = PROMISED_REQUESTS + UNSETTLED_MAX;
+const ESCROW_REQUESTS: u32 = PROMISED_REQUESTS + UNSETTLED_MAX;
 
 /// One volunteer's escrow, past and present.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

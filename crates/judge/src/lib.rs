@@ -25,7 +25,6 @@ pub use budget::Budget;
 pub use coverage::{UNSETTLED_MAX, coverage};
 pub use direction::direction;
 pub use dither::dithered;
-pub use escrow::ESCROW_REQUESTS;
 pub use evidence::{BadEvidence, Evidence, Ground, Neighbour, Step, Summary};
 pub use hits::HITS_NEEDED;
 pub use judge::{Judge, Tally, Verdict, VerdictKind, Watched};

@@ -105,7 +105,7 @@ impl Reader {
 
 impl Residual {
     /// The cosine between two errors, as [`Reading::alignment`] holds it.
-    pub fn alignment(&self, other: &Self) -> i8 {
+    fn alignment(&self, other: &Self) -> i8 {
         let narrowness = (self.0.len().min(USUAL_WIDTH) as f32 / USUAL_WIDTH as f32).sqrt();
         (127.0 * narrowness * dot(&self.0, &other.0)).round() as i8
     }

@@ -13,8 +13,8 @@ mod summary;
 use bytes::Bytes;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Audit, Cause, Exhibit, Identity, Name, Outcome, PublicKey, Roster, Signature, VolunteerId,
-    decode, digest_of, encode,
+    Audit, Cause, Identity, Name, Outcome, PublicKey, Roster, Signature, VolunteerId, decode,
+    digest_of, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -84,8 +84,8 @@ impl Scene {
 }
 
 impl Evidence {
-    /// The evidence file.
-    pub fn seal(&self, authority: &Identity) -> Bytes {
+    /// The evidence file, which `authority` signs.
+    pub fn sign(&self, authority: &Identity) -> Bytes {
         let signed = [MAGIC, &encode(self)].concat();
         let Signature([r, s]) = authority.sign(&digest(&signed));
         [&signed[..], &r, &s].concat().into()
@@ -99,14 +99,6 @@ impl Evidence {
         let signature = Signature([*r, *s]);
         authority.verify(&digest(signed), &signature).map_err(|_| BadEvidence::Unsigned)?;
         decode(body).map_err(|_| BadEvidence::NotEvidence)
-    }
-
-    /// The rows that it publishes.
-    pub fn exhibits(&self) -> Vec<&Exhibit> {
-        match &self.proof {
-            Proof::Hits(hits) => hits.iter().map(|hit| &hit.exhibit).collect(),
-            Proof::Probes { probes, .. } => probes.iter().map(|probe| &probe.exhibit).collect(),
-        }
     }
 
     /// The logarithm of the e-value that convicts.

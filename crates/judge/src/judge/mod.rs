@@ -68,7 +68,7 @@ pub struct Verdict {
     pub name: Name,
     /// The date on the batch that decided it.
     pub time_ms: u64,
-    /// Why. [`Evidence::seal`] makes the file.
+    /// Why. [`Evidence::sign`] makes the file.
     pub evidence: Evidence,
 }
 

@@ -44,7 +44,7 @@ pub struct Membership {
     /// When each member that may be forgotten stopped serving, and the same in order of time.
     gone_at_ms: BTreeMap<VolunteerId, u64>,
     gone: BTreeSet<(u64, VolunteerId)>,
-    /// Suspects with the escorts of their open probes.
+    /// Suspects with the escorts of their open cases.
     escorts: BTreeSet<(VolunteerId, VolunteerId)>,
     seating: Seating,
 }
@@ -65,7 +65,7 @@ pub enum Enrolled {
     Known(VolunteerId),
     /// As `Known`, but it now declares another class.
     Reclassed(VolunteerId),
-    /// The invitation is spent or withdrawn, its holder is flagged, or an escort's probe is over.
+    /// The invitation is spent or withdrawn, its holder is flagged, or an escort's case is over.
     Refused,
 }
 
@@ -104,6 +104,7 @@ impl Membership {
         let Enrolment { terms, key, class, address } = enrolment;
         let binding = self.bindings.get(&terms.serial).copied();
         let bound_elsewhere = binding.map_or(self.bound_keys.contains(key), |b| b.key != *key);
+        // An escort is taken in only while its suspect has a case, and back only for that same case.
         let has_a_use = terms.escorts.is_none_or(|suspect| match binding {
             Some(binding) => self.escorts.contains(&(suspect, binding.member)),
             None => self.member(suspect).is_some_and(|suspect| suspect.orders.probe.is_some()),
@@ -159,7 +160,7 @@ impl Membership {
         self.expel(volunteer, Standing::Flagged);
     }
 
-    /// Replaces a member's orders. When its probe ends, so does the service of its escorts.
+    /// Replaces a member's orders. When its case ends, so does the service of its escorts.
     pub fn set_orders(&mut self, volunteer: VolunteerId, orders: Orders) {
         self.amend(volunteer, |member| member.orders = orders);
     }

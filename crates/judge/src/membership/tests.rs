@@ -91,13 +91,13 @@ fn the_flagged_and_the_revoked_never_come_back() {
 }
 
 #[test]
-fn an_escort_has_no_seat_and_serves_for_one_probe() {
+fn an_escort_has_no_seat_and_serves_for_one_case() {
     let mut pool = pool(2);
     let (suspect, mut escort) = (at(&pool, 3, 0), application(2, 77));
     (escort.terms.index, escort.terms.escorts) = (None, Some(suspect));
     assert_eq!(pool.enrol(&escort), Enrolled::Refused);
     pool.set_orders(suspect, Orders { probe: Some(1), ..Orders::default() });
-    let Enrolled::Newcomer(id) = pool.enrol(&escort) else { panic!("the probe is open") };
+    let Enrolled::Newcomer(id) = pool.enrol(&escort) else { panic!("the case is open") };
     assert_eq!((pool.member(id).unwrap().name.index, pool.roster.pipelines()), (2, 2));
     pool.set_orders(suspect, Orders { probe: Some(2), ..Orders::default() });
     assert_eq!(pool.enrol(&escort), Enrolled::Refused);

@@ -112,8 +112,9 @@ fn trap_5_a_push_inside_the_bound_is_convicted_on_probes_in_every_class() {
             let requests = bench.steer_until_flagged(THIRD, strength);
             assert!(requests.is_some(), "{class} at {strength}");
             let evidence = &bench.verdicts[0].evidence;
-            println!("{class} at {strength}: {requests:?}, {} probes", evidence.exhibits().len());
-            assert_eq!(evidence.summary().ground, Ground::SteadyDirection);
+            let summary = evidence.summary();
+            println!("{class} at {strength}: {requests:?}, {} probes", summary.steps.len());
+            assert_eq!(summary.ground, Ground::SteadyDirection);
             assert_eq!(evidence.check(&MODEL), Ok(()));
         }
     }

@@ -13,7 +13,7 @@ fn recheck(file: &[u8]) -> Result<(), BadEvidence> {
 }
 
 fn file_of(bench: &Bench) -> Vec<u8> {
-    bench.verdicts[0].evidence.seal(&SECRET.authority()).to_vec()
+    bench.verdicts[0].evidence.sign(&SECRET.authority()).to_vec()
 }
 
 /// A real hit in the last of three rows.
@@ -54,7 +54,7 @@ fn true_evidence_holds_and_any_changed_byte_breaks_it() {
     assert!(recheck(&[&file[..], &[0]].concat()).is_err());
 
     let evidence = &bench.verdicts[0].evidence;
-    assert_eq!(recheck(&evidence.seal(&Identity::generate())), Err(BadEvidence::Unsigned));
+    assert_eq!(recheck(&evidence.sign(&Identity::generate())), Err(BadEvidence::Unsigned));
     assert_eq!(evidence.check(&Model::generate(2, WIDTH)), Err(BadEvidence::OtherHop(1)));
     let summary = evidence.summary();
     assert_eq!((summary.ground, summary.steps.len()), (Ground::BeyondBound, 3));

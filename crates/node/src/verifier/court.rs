@@ -1,4 +1,4 @@
-//! The judge, as the ledger's state machine: a command is some batches, and evidence is sealed with
+//! The judge, as the ledger's state machine: a command is some batches, and evidence is signed with
 //! the authority's key. Ed25519 is deterministic, so every replica writes the same file.
 
 use std::error::Error;
@@ -28,7 +28,7 @@ impl Machine for Court {
         let draft = |Verdict { kind, name, time_ms, evidence, .. }| {
             let decision =
                 Decision { kind, volunteer: name, time_ms, ground: evidence.summary().ground };
-            Draft { body: decision.body(), evidence: evidence.seal(&self.authority) }
+            Draft { body: decision.body(), evidence: evidence.sign(&self.authority) }
         };
         let verdicts = batches.into_iter().flat_map(|mut batch| {
             self.judge.set_aside_strays(&mut batch);
