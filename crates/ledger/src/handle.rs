@@ -6,7 +6,6 @@ use bytes::Bytes;
 use futures::Stream;
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -46,7 +45,7 @@ impl Settings {
 }
 
 /// Why a replica did not do as asked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// It has not yet proved that it holds all that it may have promised.
     #[error("this verifier is catching up with its peers")]
@@ -74,7 +73,7 @@ impl From<Fault> for Refusal {
 }
 
 /// What a replica is doing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
     /// Checking its disk, or waiting for enough peers to show what it may have promised.
     Surveying,
@@ -89,7 +88,7 @@ pub enum Phase {
 }
 
 /// A replica's own view of itself, for operators. It may be out of date.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Status {
     /// What it is doing.
     pub phase: Phase,

@@ -6,7 +6,7 @@
 //! one reply at a time may be held up for any length of time.
 //!
 //! The larger scopes take minutes:
-//! `cargo test --release -p hearthmesh-ledger --test model -- --ignored --nocapture`
+//! `cargo test --release -p hearthmesh-ledger --test model larger_scopes -- --ignored --nocapture`
 
 use hearthmesh_ledger::{
     Seat,

@@ -1,4 +1,4 @@
-//! What every role is started with.
+//! What every trusted role is started with.
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -15,7 +15,7 @@ pub struct Trusted {
     pub secret: PoolSecret,
     /// Its node key, which the pool file lists.
     pub identity: Identity,
-    /// Where that key is kept, which is not on its disk.
+    /// Where that key is kept, outside `data_dir`. A verifier keeps its pin beside it.
     pub key_file: PathBuf,
     /// The weights that the pool file names.
     pub model: Model,

@@ -59,7 +59,7 @@ impl<V: Copy + Ord, L: Copy + Ord + Default> Survey<V, L> {
     }
 
     /// How many peers it takes to meet every majority that held this replica: 3 of 4 in a pool of 5.
-    pub fn witnesses_needed(seats: usize) -> usize {
+    fn witnesses_needed(seats: usize) -> usize {
         let majority = seats / 2 + 1;
         (seats - majority + 1).min(seats - 1)
     }

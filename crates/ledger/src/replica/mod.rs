@@ -52,7 +52,9 @@ pub struct Replica<M: Machine> {
     pub applied: Arc<Mutex<Applied<M>>>,
     pub raft: OnceLock<Raft<Types, Applier<M>>>,
     pub seats: usize,
+    /// The log has reached the floor, and the chain its pin.
     caught_up: AtomicBool,
+    /// Told whenever the machine has applied more.
     progress: watch::Sender<()>,
     rounds: read::Rounds,
     /// The incarnations that are surely on disk.

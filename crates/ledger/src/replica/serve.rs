@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Far above the judge's state for ten times the planned pool.
-const MAX_SNAPSHOT_BYTES: usize = 1 << 30;
+const SNAPSHOT_BYTES_MAX: usize = 1 << 30;
 
 /// The part of a snapshot that has come so far.
 #[derive(Default)]
@@ -89,7 +89,7 @@ impl<M: Machine> Replica<M> {
             if offset == 0 {
                 (*snapshot, *state) = (this, Vec::new());
             }
-            if *snapshot != this || offset != state.len() || offset > MAX_SNAPSHOT_BYTES {
+            if *snapshot != this || offset != state.len() || offset > SNAPSHOT_BYTES_MAX {
                 return None;
             }
             state.extend_from_slice(&bytes);

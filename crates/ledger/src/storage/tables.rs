@@ -113,7 +113,7 @@ pub fn evidence(
     Ok(found)
 }
 
-pub fn load(database: &impl ReadableDatabase) -> Result<Contents, Fault> {
+fn load(database: &impl ReadableDatabase) -> Result<Contents, Fault> {
     let transaction = database.begin_read()?;
     let mut contents = Contents::default();
     if let Some(singles) = existing(transaction.open_table(SINGLES))? {

@@ -16,6 +16,7 @@ const SMALL_WORK: u64 = 1 << 24;
 
 pub(super) struct Cores {
     free: Semaphore,
+    /// After arithmetic, the links' thread does none for as long again.
     links_only_until: Mutex<Instant>,
 }
 

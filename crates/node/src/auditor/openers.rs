@@ -20,6 +20,7 @@ pub(super) struct Openers {
 
 #[derive(Default)]
 struct Links {
+    /// Each link, with the serial of its invitation.
     by_key: HashMap<PublicKey, (Link, u64)>,
     keys_by_invitation: HashMap<u64, usize>,
 }

@@ -6,7 +6,7 @@
 use hearthmesh_protocol::PoolSecret;
 use serde::{Deserialize, Serialize};
 
-const MAX_USER_BYTES: usize = 64;
+const USER_BYTES_MAX: usize = 64;
 
 /// What the holder of a token may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +67,7 @@ impl TokenKey {
     pub fn issue(&self, grant: Grant<'_>) -> Result<String, BadToken> {
         let Grant { user, serial, requests_per_s, rights } = grant;
         let plain = user.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
-        if !plain || !(1..=MAX_USER_BYTES).contains(&user.len()) {
+        if !plain || !(1..=USER_BYTES_MAX).contains(&user.len()) {
             return Err(BadToken::Name);
         }
         let rights = if rights == Rights::Operator { "operator" } else { "user" };

@@ -28,10 +28,10 @@ use super::{
 };
 
 /// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
-const MAX_FRAME_BYTES: usize = 32 << 20;
+const FRAME_BYTES_MAX: usize = 32 << 20;
 
 /// Calls of one kind that may be under way. Further ones are declined.
-const MAX_CALLS: usize = 512;
+const CALLS_MAX: usize = 512;
 
 pub struct Door {
     pool: Arc<Pool>,
@@ -40,6 +40,7 @@ pub struct Door {
     ledger: Ledger<Court>,
     router: Router,
     started: Instant,
+    /// What the gateways have reported in the latest term in which this replica led.
     clock: Mutex<Option<Clock>>,
     ledger_calls: Arc<Semaphore>,
     submissions: Arc<Semaphore>,
@@ -54,7 +55,7 @@ impl Door {
         ledger: Ledger<Court>,
         router: Router,
     ) -> Self {
-        let room = || Arc::new(Semaphore::new(MAX_CALLS));
+        let room = || Arc::new(Semaphore::new(CALLS_MAX));
         Self {
             pool,
             seat,
@@ -123,7 +124,7 @@ impl Door {
 impl Handler for Door {
     fn admit(&self, peer: &PublicKey) -> Admission {
         match self.pool.verifiers.iter().chain(&self.pool.gateways).any(|p| p.key == *peer) {
-            true => Admission::Member { frame_limit_bytes: MAX_FRAME_BYTES },
+            true => Admission::Member { frame_limit_bytes: FRAME_BYTES_MAX },
             false => Admission::Refuse,
         }
     }
@@ -144,6 +145,7 @@ impl Handler for Door {
     }
 }
 
+/// Declines the call if there is no `room`.
 fn answer_later(
     room: &Arc<Semaphore>,
     reply: Reply,
@@ -156,6 +158,7 @@ fn answer_later(
     });
 }
 
+/// A reply to a gateway; with no answer, that this replica cannot give one.
 fn told(answer: Option<impl Serialize>) -> Bytes {
     encode(&answer.ok_or(Unavailable))
 }
@@ -171,7 +174,7 @@ async fn read(mut router: Router, path: &str) -> Option<Page> {
     let (head, body) = response.into_parts();
     let content_type = head.headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let content_type = content_type.unwrap_or("text/plain").to_owned();
-    let body = axum::body::to_bytes(body, MAX_FRAME_BYTES).await.ok()?;
+    let body = axum::body::to_bytes(body, FRAME_BYTES_MAX).await.ok()?;
     let page = Page { status: head.status.as_u16(), content_type, body };
     (!head.status.is_server_error()).then_some(page)
 }

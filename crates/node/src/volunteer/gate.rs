@@ -56,7 +56,7 @@ pub fn is_well_formed(pool: &Pool, stage: Stage, job: &Job) -> bool {
         && job.receipts.len() == receipts
 }
 
-/// Whether the input is the one that the stage before, or the gateway, signed for.
+/// Whether the input is the one that the stage before signed for, or that the ticket names.
 pub fn is_vouched_for(pool: &Pool, stage: Stage, job: &Job) -> bool {
     let Job { ticket: SealedTicket { ticket, .. }, receipts, input } = job;
     ticket.input_of(stage, receipts) == Some(Digest::of(input))
@@ -73,7 +73,7 @@ pub struct SeenTrips {
 }
 
 impl SeenTrips {
-    /// Notes a ticket whose signature was checked, unless it is old or was noted before.
+    /// Notes a ticket whose seal was checked, unless it is old or was noted before.
     pub fn note(&mut self, request: RequestId, issued_ms: u64) -> Result<(), Unwanted> {
         if issued_ms < self.horizon_ms || !self.requests.insert(request) {
             return Err(Unwanted::Replayed);

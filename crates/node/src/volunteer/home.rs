@@ -6,14 +6,15 @@
 use std::{fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use hearthmesh_model::Model;
+use hearthmesh_model::{Model, STAGES};
 use hearthmesh_protocol::{Invitation, Name, Pool, SignedPool, Standing, decode};
 use serde::{Deserialize, Serialize};
 
 use crate::{http::get, operator::PoolDir};
 
-/// Twice the stand-in's weights, for each square of the width.
-const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = 2 * 8 * 6 * 4;
+/// A stand-in stage has three matrices, each of the width by twice that.
+const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES * 3 * 2 * size_of::<f32>()) as u64;
+const MODEL_HEADER_BYTES_MAX: u64 = 1 << 20;
 
 /// The folder. All of it may be lost; the key lives elsewhere.
 pub struct Home(pub PathBuf);
@@ -80,6 +81,7 @@ impl Home {
     }
 }
 
+/// The model is not checked here, but against the pool file by whoever loads the two.
 fn download(dir: &PoolDir, url: &str, invitation: &Invitation) -> Result<()> {
     let word = invitation.to_string();
     let signed = get(&format!("{url}/v1/join/pool"), Some(&word))?.read_to_vec()?;
@@ -87,7 +89,8 @@ fn download(dir: &PoolDir, url: &str, invitation: &Invitation) -> Result<()> {
     fs::create_dir_all(&dir.0)?;
     if !Model::open(dir.model_file()).is_ok_and(|model| model.id() == pool.model) {
         let partial = dir.model_file().with_extension("partial");
-        let limit_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2) + (1 << 20);
+        let weights_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2);
+        let limit_bytes = 2 * weights_bytes + MODEL_HEADER_BYTES_MAX;
         let body = get(&format!("{url}/v1/join/model"), Some(&word))?.into_with_config();
         io::copy(&mut body.limit(limit_bytes).reader(), &mut fs::File::create(&partial)?)?;
         fs::rename(partial, dir.model_file())?;

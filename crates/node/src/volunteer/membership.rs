@@ -150,6 +150,7 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
             Some(Ok(welcome)) => {
                 tracing::debug!(gateway = index, "joined as {}", welcome.name);
                 membership.answer.send_if_modified(|answer| {
+                    // The first welcome stands, and never hides another gateway's refusal.
                     let refused = matches!(answer, Some(Err(_)));
                     !refused && answer.replace(Ok(welcome)).is_none()
                 });

@@ -1,7 +1,7 @@
 //! The volunteer: serves one stage, signs for each hop, and keeps its tensors for the auditors.
 //!
 //! Links are served on the caller's runtime. The arithmetic and the disk each have one thread of
-//! their own, so that neither a long hop nor a slow disk delays a probe or an opening.
+//! their own, so that neither a long hop nor a slow disk delays a ping or an opening.
 
 mod backend;
 mod conduct;
@@ -84,7 +84,7 @@ impl Config {
     ) -> Self {
         Self {
             // Enough for every kept hop to be of the largest size.
-            kept_bytes: (store::MOST_HOPS * pool.max_message_bytes(2)) as u64,
+            kept_bytes: (segments::HOPS_MAX * pool.max_message_bytes(2)) as u64,
             identity,
             pool,
             invitation,

@@ -3,7 +3,7 @@
 //! A record is its request (16 bytes), the length of the rest (4, little-endian), then the hop.
 //!
 //! Invariants:
-//! - The files hold at most [`MOST_HOPS`], and no more than the byte limit or one hop.
+//! - The files hold at most [`HOPS_MAX`], and no more than the byte limit or one hop.
 //! - Nothing is synced, so any file may be torn or gone. A hop is given out only if it matches its
 //!   digests, and a file that was found at start is never appended to.
 
@@ -20,8 +20,8 @@ use hearthmesh_protocol::{Digest, RequestId, decode, encode};
 use super::store::KeptHop;
 
 const SEGMENT_HOPS: usize = 32;
-/// One segment more than a look-back counts on.
-pub const MOST_HOPS: usize = 512 + SEGMENT_HOPS;
+/// The 512 that a look-back counts on, and one segment more, since a segment is deleted whole.
+pub const HOPS_MAX: usize = 512 + SEGMENT_HOPS;
 const HEAD_BYTES: usize = 20;
 const EXTENSION: &str = "hops";
 
@@ -37,7 +37,8 @@ struct Segment {
     path: PathBuf,
     records: Vec<Record>,
     bytes: u64,
-    sealed: bool,
+    /// Nothing more is appended to it.
+    closed: bool,
 }
 
 struct Record {
@@ -88,7 +89,7 @@ impl Segments {
         while !self.segments.is_empty() {
             let hops: usize = self.segments.iter().map(|segment| segment.records.len()).sum();
             let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
-            if hops < MOST_HOPS && bytes + for_bytes <= self.limit_bytes {
+            if hops < HOPS_MAX && bytes + for_bytes <= self.limit_bytes {
                 return;
             }
             self.delete_oldest();
@@ -102,14 +103,14 @@ impl Segments {
     }
 
     fn append_to_last(&mut self, request: RequestId, body: &[u8]) -> io::Result<()> {
-        let mut segment = match self.segments.pop_back_if(|last| !last.sealed) {
+        let mut segment = match self.segments.pop_back_if(|last| !last.closed) {
             Some(last) => last,
             None => self.create()?,
         };
         let written = segment.append(request, body);
         // Small files, so that making room never costs more than a sliver of the record.
-        let share = segment.bytes * (MOST_HOPS / SEGMENT_HOPS) as u64;
-        segment.sealed =
+        let share = segment.bytes * (HOPS_MAX / SEGMENT_HOPS) as u64;
+        segment.closed =
             written.is_err() || segment.records.len() >= SEGMENT_HOPS || share >= self.limit_bytes;
         if segment.records.is_empty() {
             let _ = fs::remove_file(&segment.path);
@@ -125,7 +126,7 @@ impl Segments {
         let path = self.dir.join(format!("{:08}.{EXTENSION}", self.next_number));
         File::create(&path)?;
         self.next_number += 1;
-        Ok(Segment { path, records: Vec::new(), bytes: 0, sealed: false })
+        Ok(Segment { path, records: Vec::new(), bytes: 0, closed: false })
     }
 }
 
@@ -144,7 +145,7 @@ impl Segment {
                 records.push(Record { request: RequestId(request), offset, length });
             }
         }
-        Ok(Self { path: path.into(), records, bytes, sealed: true })
+        Ok(Self { path: path.into(), records, bytes, closed: true })
     }
 
     /// Opens the file anew each time: a handle would go on writing to one that was deleted.

@@ -48,36 +48,40 @@ impl Fit {
 pub struct SelfTest {
     /// For every class, the likeliest first.
     pub fits: Vec<Fit>,
+    /// The narrowest type that holds the backend's outputs.
     stored: Element,
 }
 
 /// One batch and the backend's answer to it.
-struct Trial {
+struct Sample {
     x: Matrix,
     y: Matrix,
+    /// Whether its rows are plain normal ones. Only those count toward level and steadiness.
     ordinary: bool,
 }
 
 impl SelfTest {
     /// Sends `backend` a few hundred rows, and compares its answers with `block`'s reference.
     pub fn run(backend: &dyn Backend, block: &dyn Block) -> Result<Self, BackendError> {
-        let mut trials = Vec::new();
+        let mut samples = Vec::new();
         for (x, ordinary) in inputs(block.width()) {
             let y = backend.run(&Tensor::round(&x, Element::F32))?.unpack();
             if y.shape() != x.shape() {
                 return Err(BackendError::BadAnswer("`y` has another shape than `x`"));
             }
-            trials.push(Trial { x, y, ordinary });
+            samples.push(Sample { x, y, ordinary });
         }
-        let mut fits = Class::ALL.map(|class| fit(block, class, &trials));
+        let mut fits = Class::ALL.map(|class| fit(block, class, &samples));
         // Finest first, but `tf32` and `fp16` are equally fine: the outputs' type tells them apart.
-        let stored = Tensor::pack(&trials[0].y).element();
+        let stored = Tensor::pack(&samples[0].y).element();
         fits.sort_by_key(|fit| fit.class.element() != stored);
         Ok(Self { fits: fits.into(), stored })
     }
 
     /// The class to declare; none if this machine would be flagged in each.
     pub fn class(&self) -> Option<Class> {
+        // The finest that suits with room to spare and stores values as this machine does; failing
+        // that the coarsest that stores them so, or else the coarsest that suits at all.
         let mut suitable = self.fits.iter().filter(|fit| fit.objection().is_none());
         let mut alike = suitable.clone().filter(|fit| fit.class.element() == self.stored);
         let with_margin = alike.clone().find(|fit| fit.level <= LEVEL_MARGIN);
@@ -106,11 +110,11 @@ fn inputs(width: usize) -> Vec<(Matrix, bool)> {
     inputs
 }
 
-fn fit(block: &dyn Block, class: Class, trials: &[Trial]) -> Fit {
+fn fit(block: &dyn Block, class: Class, samples: &[Sample]) -> Fit {
     let mut worst_drift = 0f32;
     let (mut squares, mut noisiest_squares) = (0.0, 0.0);
     let (mut directions, mut rows) = (vec![0f32; block.width()], 0.0);
-    for Trial { x, y, ordinary } in trials {
+    for Sample { x, y, ordinary } in samples {
         worst_drift = block.drift(x, y, class).into_iter().fold(worst_drift, f32::max);
         if !ordinary {
             continue;

@@ -19,8 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-pub use super::segments::MOST_HOPS;
-use super::segments::Segments;
+use super::segments::{HOPS_MAX, Segments};
 
 /// Most openings come within moments of the hop, and this much answers them from memory.
 const RECENT_BYTES: u64 = 1 << 20;
@@ -76,7 +75,7 @@ impl Store {
         let hop = Arc::new(hop);
         let recent = &mut *self.recent.lock();
         while (recent.bytes + hop.size_bytes() > recent.limit_bytes
-            || recent.hops.len() >= MOST_HOPS)
+            || recent.hops.len() >= HOPS_MAX)
             && let Some(oldest) = recent.hops.pop_front()
         {
             recent.bytes -= oldest.size_bytes();

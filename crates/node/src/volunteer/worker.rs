@@ -23,8 +23,12 @@ use tokio::{
 
 use super::{Arrival, BackendError, Node, store::KeptHop};
 
-/// The backlog is counted in these; a ticket and its receipts take about two.
+/// The backlog is counted in these.
 const UNIT_BYTES: usize = 1 << 10;
+/// What a job takes beside its input.
+const TICKET_AND_RECEIPTS_UNITS: usize = 2;
+/// The backlog holds this many jobs of the largest size.
+const BACKLOG_JOBS: usize = 64;
 /// Arithmetic gives way to pings and openings, to the machine's owner, and to any trusted node on
 /// the same machine, which would otherwise lose its lease just when the pool is busiest.
 const NICENESS: i32 = 5;
@@ -33,7 +37,7 @@ const TRACEABLE_TRIPS: usize = 2_048;
 
 /// The most that may wait for the backend, and again for each link.
 pub fn backlog_bytes(pool: &Pool) -> usize {
-    64 * pool.max_message_bytes(1)
+    BACKLOG_JOBS * pool.max_message_bytes(1)
 }
 
 /// The way to the compute thread, which ends when this is dropped.
@@ -44,7 +48,7 @@ pub struct Queue {
 
 struct Task {
     arrival: Arc<Arrival>,
-    /// Set by the door while the backend runs.
+    /// Whether the input is the one that was signed for. Set by the door while the backend runs.
     vouched: Arc<OnceLock<bool>>,
     backlog: OwnedSemaphorePermit,
 }
@@ -65,7 +69,7 @@ pub fn spawn(node: Arc<Node>) -> io::Result<Queue> {
 impl Queue {
     /// False if the backlog is full. Otherwise the caller must set `vouched` without delay.
     pub fn push(&self, arrival: Arc<Arrival>, vouched: Arc<OnceLock<bool>>) -> bool {
-        let units = 2 + arrival.job.input.bytes().len() / UNIT_BYTES;
+        let units = TICKET_AND_RECEIPTS_UNITS + arrival.job.input.bytes().len() / UNIT_BYTES;
         let backlog = self.backlog.clone().try_acquire_many_owned(units as u32);
         backlog.is_ok_and(|backlog| self.tasks.send(Task { arrival, vouched, backlog }).is_ok())
     }
@@ -97,27 +101,36 @@ impl Worker {
         let Some(output) = config.conduct.output(&arrival, computed) else { return };
 
         let mut receipts = job.receipts.clone();
-        let digest = config.pool.verification.then(|| Digest::of(&output));
-        let hop =
-            digest.and_then(|it| ticket.hop(config.pool.model, config.stage(), &receipts, it));
-        let kept = hop.map(|hop| {
-            if let Some(receipt) = config.conduct.receipt(&hop, &config.identity) {
-                let seal = self.seal_key.seal(&hop, &receipt, &receipts);
-                receipts.push(Receipt { seal, ..receipt });
-            }
-            store.remember(KeptHop {
-                request: hop.request,
-                digests: [hop.input, hop.output],
-                input: job.input.clone(),
-                output: output.clone(),
-            })
-        });
+        let kept = self.sign_and_remember(job, &output, &mut receipts);
         self.pass_on(job, receipts, output, backlog);
         self.note_passed_on(ticket.request);
         hops_served.fetch_add(1, Relaxed);
         if let Some(kept) = kept {
             store.write(kept);
         }
+    }
+
+    /// Adds this hop's receipt to `receipts`, and makes the hop findable. With verification off it
+    /// does neither.
+    fn sign_and_remember(
+        &self,
+        job: &Job,
+        output: &Tensor,
+        receipts: &mut Vec<Receipt>,
+    ) -> Option<Arc<KeptHop>> {
+        let Node { config, store, .. } = &*self.node;
+        let digest = config.pool.verification.then(|| Digest::of(output))?;
+        let hop = job.ticket.ticket.hop(config.pool.model, config.stage(), receipts, digest)?;
+        if let Some(receipt) = config.conduct.receipt(&hop, &config.identity) {
+            let seal = self.seal_key.seal(&hop, &receipt, receipts);
+            receipts.push(Receipt { seal, ..receipt });
+        }
+        Some(store.remember(KeptHop {
+            request: hop.request,
+            digests: [hop.input, hop.output],
+            input: job.input.clone(),
+            output: output.clone(),
+        }))
     }
 
     fn note_passed_on(&self, request: RequestId) {

@@ -84,7 +84,7 @@ impl Backend for Held {
 }
 
 #[tokio::test]
-async fn a_stuck_backend_blocks_neither_probes_nor_openings_and_its_queue_is_bounded() {
+async fn a_stuck_backend_blocks_neither_pings_nor_openings_and_its_queue_is_bounded() {
     let mut rig = Rig::new(true).await;
     let (release, held) = std::sync::mpsc::channel();
     let config = Config { backend: Arc::new(Held(held.into())), ..rig.config(stage(1)) };
