@@ -11,6 +11,7 @@ def folder(tmp_path_factory):
     folder = tmp_path_factory.mktemp("settings")
     hearthmesh("init", ".", *HOSTS, cwd=folder)
     hearthmesh("init", "other", *HOSTS, "--https", cwd=folder)
+    (folder / "narrow.toml").write_text((folder / "pool.toml").read_text().replace("width = 256", "width = 64"))
     return folder
 
 
@@ -26,6 +27,7 @@ def folder(tmp_path_factory):
         ("gateway --data-dir d --key keys/auditor-0.key", "run `hearthmesh auditor` with it"),
         ("auditor --data-dir d --key other/keys/auditor-0.key", "use one of its keys/auditor-*.key"),
         ("auditor --data-dir d --key keys/auditor-0.key --model other/model.safetensors", "other weights"),
+        ("auditor --data-dir d --key keys/auditor-0.key --pool narrow.toml", "`width` must be 256"),
         ("verifier --data-dir pool.toml/d --key keys/verifier-0.key", "a writable folder"),
         ("gateway --data-dir d --pool other/pool.toml --key other/keys/gateway-0.key", "give --tls-cert"),
         ("gateway --data-dir d --key keys/gateway-0.key --tls-cert a --tls-key b", "must start with `https:`"),

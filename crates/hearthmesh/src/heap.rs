@@ -20,6 +20,7 @@ pub fn use_huge_pages() {
         mallopt(M_MMAP_THRESHOLD, BLOCK_BYTES_MAX);
         mallopt(M_TRIM_THRESHOLD, 2 * HEAP_BYTES);
         mallopt(M_TOP_PAD, HEAP_BYTES);
+        // One allocation that the heap has no room for makes it grow by the whole pad.
         libc::free(std::hint::black_box(libc::malloc(BLOCK_BYTES_MAX as usize / 2)));
         mallopt(M_TOP_PAD, USUAL_PAD_BYTES);
         libc::madvise(before, libc::sbrk(0).addr().saturating_sub(before.addr()), MADV_HUGEPAGE);

@@ -3,6 +3,7 @@
 mod commands;
 mod heap;
 mod logs;
+mod reports;
 mod settings;
 
 use std::process::ExitCode;

@@ -13,6 +13,7 @@ use hearthmesh_node::{
     Trusted,
     http::Certificate,
     operator::{PoolDir, Role, read_secret},
+    volunteer::Home,
 };
 use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret};
 
@@ -40,6 +41,8 @@ impl PoolArgs {
         let model = Model::open(&path)
             .with_context(|| format!("cannot use {shown}; give --model the pool's model file"))?;
         ensure!(model.id() == pool.model, "{shown} holds other weights; copy the pool's again");
+        let width = model.width();
+        ensure!(width == pool.width, "the pool file's `width` must be {width}, as in {shown}");
         Ok(model)
     }
 
@@ -48,11 +51,25 @@ impl PoolArgs {
     }
 }
 
+/// A volunteer's folder.
+#[derive(clap::Args)]
+pub struct HomeArgs {
+    /// Where this volunteer keeps its recent hops and what it fetched; made if missing
+    #[arg(long, env = "HEARTHMESH_DATA_DIR", default_value = "volunteer-data", value_name = "DIR")]
+    data_dir: PathBuf,
+}
+
+impl HomeArgs {
+    pub fn home(&self) -> Home {
+        Home(self.data_dir.clone())
+    }
+}
+
 /// The pool file and its secret.
 #[derive(clap::Args)]
 pub struct OperatorArgs {
     #[command(flatten)]
-    pub public: PoolArgs,
+    public: PoolArgs,
     /// The pool's secret [default: pool.secret, beside the pool file]
     #[arg(long, env = "HEARTHMESH_SECRET_FILE", value_name = "FILE")]
     secret: Option<PathBuf>,

@@ -9,8 +9,10 @@ use hearthmesh_lab::{
     progress::say,
     scenario::Scenario,
 };
+use hearthmesh_model::STAGES;
 
-use super::{Outcome, drill::conclude, stop_signal};
+use super::{Outcome, stop_signal};
+use crate::reports::conclude;
 
 const SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 /// The record of what clients saw is kept in memory, so even a forgotten demo has to end.
@@ -26,7 +28,10 @@ pub struct Args {
 #[tokio::main(worker_threads = 2)]
 pub async fn run(args: Args) -> Result<Outcome> {
     let duration_s = args.duration_s.unwrap_or(LONGEST_S);
-    ensure!(duration_s > 0.0 && duration_s <= LONGEST_S, "--duration-s must be 1 to {LONGEST_S}");
+    ensure!(
+        duration_s > 0.0 && duration_s <= LONGEST_S,
+        "--duration-s must be above 0, and at most {LONGEST_S}"
+    );
     let scenario = Arc::new(Scenario { duration_s, ..Scenario::parse(SCENARIO)? });
     let mut stop = pin!(stop_signal());
     let dir = tempfile::Builder::new().prefix("hearthmesh-demo-").tempdir()?;
@@ -53,9 +58,9 @@ fn introduce(cluster: &Cluster) {
     say(format!("A user's token, for docs/using.md: {}", cluster.client.unlimited_token()));
     say(format!("An operator's token: {}\n", cluster.client.operator_token()));
     say(format!(
-        "{} volunteers in 8 stages serve {} requests a second, watched by {} gateways, {} auditors \
-         and {} verifiers.",
-        8 * pool.per_stage(),
+        "{} volunteers in {STAGES} stages serve {} requests a second, watched by {} gateways, {} \
+         auditors and {} verifiers.",
+        STAGES as u32 * pool.per_stage(),
         scenario.traffic.rate,
         pool.gateways,
         pool.auditors,

@@ -9,6 +9,8 @@ use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
 use super::Outcome;
 
 const STAND_IN_WIDTH: usize = 256;
+/// A node serves HTTP this far above the port of its links.
+const HTTP_PORT_OFFSET: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -89,7 +91,7 @@ fn place(hosts: &[String], first_link_port: usize, scheme: &str) -> Result<Vec<A
             "`{host}` is not a host; give a name or an address, with no scheme and no port"
         );
         let port = first_link_port + hosts[..index].iter().filter(|other| *other == host).count();
-        let url = format!("{scheme}://{host}:{}", port + 1000);
+        let url = format!("{scheme}://{host}:{}", port + HTTP_PORT_OFFSET);
         Ok(Addresses { address: format!("{host}:{port}"), url })
     });
     nodes.collect()

@@ -10,14 +10,10 @@ use crate::settings::OperatorArgs;
 #[derive(clap::Args)]
 pub struct Args {
     /// The stage to serve, from 1 to 8; the dashboard shows which are short
-    #[arg(long, value_parser = stage)]
+    #[arg(long)]
     stage: Stage,
     #[command(flatten)]
     operator: OperatorArgs,
-}
-
-pub fn stage(text: &str) -> Result<Stage, &'static str> {
-    Stage::try_from(text.parse().unwrap_or(0u8))
 }
 
 pub fn run(args: Args) -> Result<Outcome> {

@@ -32,12 +32,45 @@ use tokio::{
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    // For anyone.
+    /// Watch a small pool catch a cheater; needs no set-up
+    Demo(demo::Args),
+    /// List or follow the verdicts, with an alarm if they ever change
+    Verdicts(verdicts::Args),
+    /// Recheck a verdict offline
+    Evidence(evidence::Args),
+
+    // For volunteers.
+    /// Serve one stage of a pool from this machine
+    Volunteer(Box<volunteer::Args>),
+    /// Find this machine's hardware class, or learn that it would be flagged
+    SelfTest(self_test::Args),
+    /// Show the public standing of the volunteer on this machine
+    Standing(standing::Args),
+
+    // For operators.
+    /// Make a new pool's keys, secret, model file and pool file
+    Init(init::Args),
     /// Serve users
     Gateway(gateway::Args),
     /// Recompute the hops that gateways pick
     Auditor(auditor::Args),
-    /// Watch a small pool catch a cheater; needs no set-up
-    Demo(demo::Args),
+    /// Run one replica of the ledger
+    Verifier(verifier::Args),
+    /// Run the relay through which volunteers behind NATs find each other
+    Relay(relay::Args),
+    /// Invite a volunteer
+    Invite(invite::Args),
+    /// Make a token for a user or an operator
+    Token(token::Args),
+    /// Withdraw a token or an invitation
+    Revoke(revoke::Args),
+    /// Copy the ledger of a running pool to a file
+    Backup(backup::BackupArgs),
+    /// Put a backup on a verifier's empty disk, after a majority has lost theirs
+    Restore(backup::RestoreArgs),
+
+    // For putting a pool to the test.
     /// Start a scenario's pool on this machine, with no traffic and no faults
     Up(up::Args),
     /// Run a scenario on real processes, and check what clients saw against each promise
@@ -45,42 +78,16 @@ pub enum Command {
     /// Run a drill, step by step, on a pool that is spread over several machines
     #[command(subcommand)]
     RemoteDrill(remote::Step),
-    /// Serve one stage of a pool from this machine
-    Volunteer(Box<volunteer::Args>),
-    /// Find this machine's hardware class, or learn that it would be flagged
-    SelfTest(self_test::Args),
-    /// Show the public standing of the volunteer on this machine
-    Standing(standing::Args),
-    /// Run the relay through which volunteers behind NATs find each other
-    Relay(relay::Args),
-    /// Make a new pool's keys, secret, model file and pool file
-    Init(init::Args),
-    /// Invite a volunteer
-    Invite(invite::Args),
-    /// Make a token for a user or an operator
-    Token(token::Args),
-    /// Withdraw a token or an invitation
-    Revoke(revoke::Args),
-    /// Run one replica of the ledger
-    Verifier(verifier::Args),
-    /// Copy the ledger of a running pool to a file
-    Backup(backup::BackupArgs),
-    /// Put a backup on a verifier's empty disk, after a majority has lost theirs
-    Restore(backup::RestoreArgs),
-    /// List or follow the verdicts, with an alarm if they ever change
-    Verdicts(verdicts::Args),
-    /// Recheck a verdict offline
-    Evidence(evidence::Args),
     /// Run a scenario in virtual time, with the same routing and deciding code
     Simulate(simulate::Args),
-    /// Score recorded hops against the noise bound
-    Score(score::Args),
-    #[command(subcommand, hide = true)]
-    Lab(lab::Command),
     /// Train a classifier to tell injected canaries from real requests
     RedTeam(red_team::Args),
+    /// Score recorded hops against the noise bound
+    Score(score::Args),
     /// Search for an honest row that lies beyond the noise bound
     SearchBound(search_bound::Args),
+    #[command(subcommand, hide = true)]
+    Lab(lab::Command),
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -90,33 +97,39 @@ pub enum Outcome {
     Failed,
 }
 
+impl Outcome {
+    pub fn of(passed: bool) -> Self {
+        if passed { Self::Fine } else { Self::Failed }
+    }
+}
+
 impl Command {
     pub fn run(self) -> Result<Outcome> {
         match self {
-            Self::Gateway(args) => gateway::run(args),
-            Self::Auditor(args) => auditor::run(args),
             Self::Demo(args) => demo::run(args),
-            Self::Up(args) => up::run(args),
-            Self::Drill(args) => drill::run(args),
-            Self::RemoteDrill(step) => remote::run(step),
-            Self::Lab(command) => lab::run(command),
+            Self::Verdicts(args) => verdicts::run(args),
+            Self::Evidence(args) => evidence::run(args),
             Self::Volunteer(args) => volunteer::run(*args),
             Self::SelfTest(args) => self_test::run(args),
             Self::Standing(args) => standing::run(args),
-            Self::Relay(args) => relay::run(args),
             Self::Init(args) => init::run(args),
+            Self::Gateway(args) => gateway::run(args),
+            Self::Auditor(args) => auditor::run(args),
+            Self::Verifier(args) => verifier::run(args),
+            Self::Relay(args) => relay::run(args),
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
             Self::Revoke(args) => revoke::run(args),
-            Self::Verifier(args) => verifier::run(args),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),
-            Self::Verdicts(args) => verdicts::run(args),
-            Self::Evidence(args) => evidence::run(args),
+            Self::Up(args) => up::run(args),
+            Self::Drill(args) => drill::run(args),
+            Self::RemoteDrill(step) => remote::run(step),
             Self::Simulate(args) => simulate::run(args),
-            Self::Score(args) => score::run(args),
             Self::RedTeam(args) => red_team::run(args),
+            Self::Score(args) => score::run(args),
             Self::SearchBound(args) => search_bound::run(args),
+            Self::Lab(command) => lab::run(command),
         }
     }
 }

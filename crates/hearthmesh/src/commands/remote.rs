@@ -13,7 +13,8 @@ use hearthmesh_lab::{
     scenario::Scenario,
 };
 
-use super::{Outcome, drill::conclude};
+use super::Outcome;
+use crate::reports::conclude;
 
 const FIRST_VOLUNTEER_PORT: u16 = 12_000;
 

@@ -38,5 +38,5 @@ pub fn run(args: Args) -> Result<Outcome> {
         }
     }
     let inside = scores.values().all(|drifts| beyond(drifts) == 0);
-    Ok(if inside { Outcome::Fine } else { Outcome::Failed })
+    Ok(Outcome::of(inside))
 }

@@ -64,5 +64,5 @@ pub fn run(args: Args) -> Result<Outcome> {
         );
     }
     println!("The worst honest drift is {:.2} of the noise bound.", findings.drift());
-    Ok(if findings.drift() <= 1.0 { Outcome::Fine } else { Outcome::Failed })
+    Ok(Outcome::of(findings.drift() <= 1.0))
 }

@@ -21,7 +21,7 @@ pub struct Args {
     )]
     model: PathBuf,
     /// The stage to try, from 1 to 8
-    #[arg(long, default_value = "1", value_parser = super::invite::stage)]
+    #[arg(long, default_value = "1")]
     stage: Stage,
     #[command(flatten)]
     compute: ComputeArgs,
@@ -90,5 +90,5 @@ pub fn run(Args { model, stage, compute }: Args) -> Result<Outcome> {
         format!("cannot use {}; give --model the pool's model file", model.display())
     })?;
     let class = compute.test(&*compute.backend(&model, stage)?, &model, stage)?;
-    Ok(if class.is_some() { Outcome::Fine } else { Outcome::Failed })
+    Ok(Outcome::of(class.is_some()))
 }

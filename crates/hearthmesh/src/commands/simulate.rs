@@ -1,4 +1,4 @@
-//! `simulate`: a scenario in virtual time.
+//! `hearthmesh simulate`: a scenario in virtual time.
 
 use std::path::PathBuf;
 
@@ -9,10 +9,8 @@ use hearthmesh_lab::{
     simulate::{self, Run, Scores, Settings, Stock},
 };
 
-use super::{
-    Outcome,
-    drill::{make_folder_for, write_report},
-};
+use super::Outcome;
+use crate::reports::{make_folder_for, write_report};
 
 /// Runs whose lines are printed even if they passed.
 const RUNS_SHOWN: usize = 10;
@@ -80,7 +78,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         "{} of {count} runs kept every promise tested, with {scores} scores",
         count - failed.len()
     ));
-    Ok(if failed.is_empty() { Outcome::Fine } else { Outcome::Failed })
+    Ok(Outcome::of(failed.is_empty()))
 }
 
 fn describe(Run { report, secret_seed, .. }: &Run) -> String {

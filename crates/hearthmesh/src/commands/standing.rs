@@ -3,7 +3,8 @@
 use anyhow::Result;
 use hearthmesh_protocol::Standing;
 
-use super::{Outcome, volunteer::HomeArgs};
+use super::Outcome;
+use crate::settings::HomeArgs;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -21,7 +21,7 @@ use crate::settings::PoolArgs;
 const POLL: Duration = Duration::from_millis(500);
 
 /// Room for some hundred thousand verdicts in one answer.
-const MAX_ANSWER_BYTES: u64 = 128 << 20;
+const ANSWER_BYTES_MAX: u64 = 128 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,7 +97,7 @@ fn fetch(url: &str, after: u64) -> Result<(Checkpoint, Vec<Verdict>)> {
 
 fn get_json<T: DeserializeOwned>(url: &str) -> Result<T> {
     let body = get(url, None).with_context(|| url.to_owned())?;
-    Ok(serde_json::from_slice(&body.into_with_config().limit(MAX_ANSWER_BYTES).read_to_vec()?)?)
+    Ok(serde_json::from_slice(&body.into_with_config().limit(ANSWER_BYTES_MAX).read_to_vec()?)?)
 }
 
 fn print(verdict: &Verdict, json: bool) -> Result<()> {

@@ -17,7 +17,7 @@ use hearthmesh_transport::{Listen, local_ip_towards};
 use tokio::runtime::Builder;
 
 use super::{Outcome, self_test::ComputeArgs, stop_signal};
-use crate::settings::PoolArgs;
+use crate::settings::{HomeArgs, PoolArgs};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,19 +48,6 @@ pub struct Args {
     /// How others reach that port, if a router forwards it
     #[arg(long, env = "HEARTHMESH_ADVERTISE", requires = "listen", value_name = "HOST:PORT")]
     advertise: Option<String>,
-}
-
-#[derive(clap::Args)]
-pub struct HomeArgs {
-    /// Where this volunteer keeps its recent hops and what it fetched; made if missing
-    #[arg(long, env = "HEARTHMESH_DATA_DIR", default_value = "volunteer-data", value_name = "DIR")]
-    data_dir: PathBuf,
-}
-
-impl HomeArgs {
-    pub fn home(&self) -> Home {
-        Home(self.data_dir.clone())
-    }
 }
 
 pub fn run(mut args: Args) -> Result<Outcome> {
