@@ -55,7 +55,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder { name: "an opening", decode: opening, samples: samples::openings },
     Decoder { name: "findings", decode: findings, samples: samples::findings },
     Decoder { name: "other replies", decode: replies, samples: samples::replies },
-    Decoder { name: "evidence", decode: evidence, samples: Vec::new },
+    Decoder { name: "evidence", decode: evidence, samples: samples::evidence },
     Decoder { name: "a pool file", decode: pool_file, samples: samples::pool_files },
     Decoder { name: "words", decode: words, samples: samples::words },
     Decoder { name: "an inference request", decode: request, samples: samples::requests },
@@ -214,7 +214,7 @@ fn replies(bytes: &[u8]) -> bool {
         | plain::<Opinion>(bytes)
 }
 
-/// A file's body is read only once its signature holds; the tests of the judge change real files.
+/// A file's body is read only once its signature holds, so a bare body is tried as well.
 fn evidence(bytes: &[u8]) -> bool {
     Evidence::open(bytes, samples::key()).is_ok() | plain::<Evidence>(bytes)
 }

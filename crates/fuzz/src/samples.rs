@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hearthmesh_judge::{HITS_NEEDED, Judge};
 use hearthmesh_ledger::{
     Head,
     wire::{Request, Stamped},
@@ -123,18 +124,26 @@ pub fn to_auditor() -> Vec<Bytes> {
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }
 
-pub fn to_verifier() -> Vec<Bytes> {
+/// Enrols the one volunteer, and reports each of `findings` about it.
+fn batch(findings: impl IntoIterator<Item = Findings>) -> Batch {
     let (route, cause) = (Default::default(), Cause::Drawn);
-    let audit = Audit { request: REQUEST, route, cause, repeat: false, findings: found() };
+    let audit =
+        |findings| Report::Audit(Audit { request: REQUEST, route, cause, repeat: false, findings });
     let terms = invitation().terms;
     let enrolment = Enrolment { terms, key: key(), class: Class::Tf32, address: address() };
-    let batch = Batch {
+    Batch {
         id: BatchId { gateway: 0, incarnation: 1, sequence: 2 },
         time_ms: 3,
         entropy: [4; 32],
-        reports: vec![Report::Audit(audit), Report::Enrol(enrolment)],
-    };
-    encode_each(&[ToVerifier::Submit(vec![batch]), ToVerifier::Read("/v1/verdicts".into())])
+        reports: findings.into_iter().map(audit).chain([Report::Enrol(enrolment)]).collect(),
+    }
+}
+
+pub fn to_verifier() -> Vec<Bytes> {
+    encode_each(&[
+        ToVerifier::Submit(vec![batch([found()])]),
+        ToVerifier::Read("/v1/verdicts".into()),
+    ])
 }
 
 pub fn replicas() -> Vec<Bytes> {
@@ -176,6 +185,20 @@ pub fn replies() -> Vec<Bytes> {
     let page = Page { status: 200, content_type: "text/plain".into(), body: "text".into() };
     let opinion = Opinion { beyond: false, level: 0.3 };
     vec![encode(&Err::<Welcome, _>(flagged)), encode(&Ok::<_, Unavailable>(page)), encode(&opinion)]
+}
+
+/// A verdict's file, and its body alone.
+pub fn evidence() -> Vec<Bytes> {
+    // The judge opens no exhibit, but counts only one hit for each request.
+    let hits = (0..HITS_NEEDED as u8).map(|number| {
+        let mut findings = found();
+        if let Outcome::Beyond { exhibit, .. } = &mut findings.hops[0].outcome {
+            exhibit.hop.request = RequestId([number; _]);
+        }
+        findings
+    });
+    let evidence = &Judge::default().apply(&batch(hits))[0].evidence;
+    vec![evidence.sign(&SECRET.authority()), encode(evidence)]
 }
 
 pub fn pool() -> Pool {
