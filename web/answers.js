@@ -11,6 +11,7 @@ const ADVICE = {
   expired: ["plain", "Too old to say", "It is older than the retention window. Nobody on its route has been flagged."],
 };
 const CHECK_POLLS = 20;
+const CHECK_POLL_MS = 250;
 
 const trouble = (error) => h("p", { role: "alert", class: "note" }, `No luck: ${error.message}.`);
 
@@ -34,7 +35,7 @@ export function receiptCard(signal) {
     Object.assign(button, { disabled: true, textContent: "Checking…" });
     let now = await ask(answer.receipt, "/check", "POST");
     for (let poll = 0; poll < CHECK_POLLS && now.status === answer.status; poll++) {
-      now = await pause(250).then(() => ask(answer.receipt));
+      now = await pause(CHECK_POLL_MS).then(() => ask(answer.receipt));
     }
     if (button.isConnected) show(now);
     if (now.status === answer.status) throw new Error("the check has not finished; look again later");

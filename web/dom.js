@@ -37,11 +37,13 @@ export function table(heads, rows) {
   return h("div", { class: "scroll" }, h("table", {}, h("thead", {}, row("th", heads)), body));
 }
 
-// Whole numbers in full and others to three digits. JSON has no infinity, so the largest float
-// stands for it.
+// JSON has no infinity, so the largest 32-bit float stands for it.
+export const isInfinite = (value) => Math.abs(value) > 3e38;
+
+// Whole numbers in full and others to three digits.
 export function number(value) {
   const size = Math.abs(value);
-  if (size > 3e38) return "∞";
+  if (isInfinite(value)) return "∞";
   if (size >= 1e9 || (size > 0 && size < 1e-4)) return value.toExponential(1);
   const digits = size >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 };
   return value.toLocaleString("en", digits);

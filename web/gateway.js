@@ -1,10 +1,15 @@
 // Talks to the gateway that served the page, and keeps what every view shares up to date.
 
+export const STAGES = 8;
+
+// A name is like s3-0.
+export const stageOf = (name) => Number(name[1]);
+
 // A field is undefined until it is first heard of; `status` is null while the gateway is silent.
 export const pool = { status: undefined, volunteers: undefined, verdicts: [] };
 const changes = new EventTarget();
 
-// Runs `show` now, and whenever that field of `pool` changes, until `signal` ends.
+// Runs `show` now, and whenever one of those fields of `pool` changes, until `signal` ends.
 export function watch(fields, signal, show) {
   for (const field of fields) changes.addEventListener(field, show, { signal });
   show();

@@ -1,6 +1,6 @@
 // The pool by stage. Volunteers are in order of name: who works with whom is not public.
 import { h, legend, note, number } from "./dom.js";
-import { pool, watch } from "./gateway.js";
+import { STAGES, pool, stageOf, watch } from "./gateway.js";
 
 const STANDINGS = ["serving", "away", "revoked", "flagged"];
 // By the most volunteers in a stage: the side of a cell and the gap, in pixels.
@@ -15,7 +15,7 @@ function cell({ name, class: hardware, standing }, named) {
 }
 
 export function mapCard(signal) {
-  const stages = Array.from({ length: 8 }, () => ({ tally: h("span"), cells: h("div", { class: "cells" }) }));
+  const stages = Array.from({ length: STAGES }, () => ({ tally: h("span"), cells: h("div", { class: "cells" }) }));
   const column = ({ tally, cells }, i) =>
     h("div", { class: "stage" }, h("header", {}, h("b", {}, `Stage ${i + 1}`), tally), cells);
   const map = h("div", { class: "map" }, stages.map(column));
@@ -29,7 +29,7 @@ export function mapCard(signal) {
     }),
   );
   watch(["volunteers"], signal, () => {
-    const members = stages.map((_, i) => pool.volunteers?.filter(({ name }) => name[1] === `${i + 1}`) ?? []);
+    const members = stages.map((_, i) => pool.volunteers?.filter(({ name }) => stageOf(name) === i + 1) ?? []);
     const size = SIZES.find(([most]) => members.every((list) => list.length <= most));
     const named = size === SIZES[0];
     map.classList.toggle("named", named);

@@ -1,5 +1,5 @@
 // One kind of plot, drawn again at its real size whenever that changes, so that text stays legible.
-import { h, legend, number, svg } from "./dom.js";
+import { h, isInfinite, legend, number, svg } from "./dom.js";
 
 const HEIGHT = 240;
 const MARGIN = { left: 50, right: 22, top: 24, bottom: 38 };
@@ -7,7 +7,7 @@ const MARGIN = { left: 50, right: 22, top: 24, bottom: 38 };
 // An axis over `values`. One that it cannot hold, such as infinity, is drawn at the edge.
 function scale(axis, values, from, to, wanted) {
   const forward = axis.log ? Math.log10 : (value) => value;
-  const finite = values.filter((value) => value < 3e38).map(forward).filter(Number.isFinite);
+  const finite = values.filter((value) => !isInfinite(value)).map(forward).filter(Number.isFinite);
   let low = finite.reduce((a, b) => Math.min(a, b), axis.log ? (finite[0] ?? 0) : (axis.from ?? 0));
   let high = finite.reduce((a, b) => Math.max(a, b), axis.to ?? low);
   if (high === low) high += 1;

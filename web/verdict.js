@@ -1,9 +1,11 @@
 // One verdict: what the volunteer did, how sure the pool is, and how to check.
-import { badge, banner, card, count, h, note, number, p, powerOfTen, table, when } from "./dom.js";
-import { call } from "./gateway.js";
+import { badge, banner, card, count, h, isInfinite, note, number, p, powerOfTen, table, when } from "./dom.js";
+import { STAGES, call, stageOf } from "./gateway.js";
 import { plot } from "./plot.js";
 
 const REQUESTS_SHOWN = 8;
+// A drift above this gets a logarithmic axis.
+const LINEAR_DRIFT_MAX = 8;
 const isHit = (summary) => summary.ground === "beyond-bound";
 
 function deed(summary) {
@@ -13,7 +15,7 @@ function deed(summary) {
       "its errors kept pointing the same way. Rounding has no steady direction; a purposeful push has.";
   }
   const worst = Math.max(...steps.map((step) => step.drift));
-  const size = worst > 3e38
+  const size = isInfinite(worst)
     ? "At least one was not a finite number."
     : `The worst was off by ${number(worst)} times the most that honest ${summary.class} arithmetic can be.`;
   return `${volunteer} signed ${count(steps.length, "result")} that trusted machines recomputed, ` +
@@ -34,7 +36,7 @@ function certainty({ steps, log10_threshold, false_blame_budget, class: hardware
 function driftPlot(summary) {
   const { history, steps, baseline } = summary;
   const exhibits = steps.map((step, i) => [history.length + i + 1, step.drift]);
-  const log = steps.some((step) => step.drift > 8);
+  const log = steps.some((step) => step.drift > LINEAR_DRIFT_MAX);
   return plot({
     x: { label: "latest checked hops, then the evidence", whole: true },
     y: { label: "drift, as a multiple of the noise bound", log },
@@ -61,7 +63,6 @@ function evidencePlot(summary) {
 
 function hopsAround(summary) {
   const steps = summary.steps.slice(-REQUESTS_SHOWN);
-  const stageOf = (name) => Number(name[1]);
   const own = ({ volunteer }) => volunteer === summary.volunteer;
   const drift = (step, hop) => (own(hop) ? step.drift : hop.level);
   const points = (keep) =>
@@ -69,8 +70,8 @@ function hopsAround(summary) {
       step.route.filter((hop) => keep(hop) && drift(step, hop) != null).map((hop) => [stageOf(hop.volunteer), drift(step, hop)]),
     );
   const picture = plot({
-    x: { label: "stage", whole: true, from: 1, to: 8 },
-    y: { label: "drift, as a multiple of each one's noise bound", log: steps.some((step) => step.drift > 8) },
+    x: { label: "stage", whole: true, from: 1, to: STAGES },
+    y: { label: "drift, as a multiple of each one's noise bound", log: steps.some((step) => step.drift > LINEAR_DRIFT_MAX) },
     series: [
       { name: "other volunteers", tone: "calm", kind: "dots", points: points((hop) => !own(hop)) },
       { name: summary.volunteer, tone: "bad", kind: "dots", points: points(own) },

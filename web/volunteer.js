@@ -1,6 +1,6 @@
 // One volunteer's public standing.
 import { banner, card, h, p, table } from "./dom.js";
-import { call, verdictOn, watch } from "./gateway.js";
+import { call, stageOf, verdictOn, watch } from "./gateway.js";
 
 const STANDINGS = {
   serving: ["good", "is serving", "It is enrolled and gets its share of work. No verdict blames it."],
@@ -18,6 +18,6 @@ export async function volunteer(signal, name) {
     const link = verdict && p(h("a", { href: `#/verdicts/${verdict.index}` }, "See what it did, and the evidence"));
     headline.replaceChildren(banner(tone, `${known.name} ${state}`, p(words), link));
   });
-  const facts = [known.name[1], known.class, h("code", {}, known.key)];
+  const facts = [stageOf(known.name), known.class, h("code", {}, known.key)];
   return [headline, card("On record", table(["Stage", "Declared class", "Node key"], [facts]))];
 }
