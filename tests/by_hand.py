@@ -1,55 +1,15 @@
 """A pool set up as people would: one command for each node, and volunteers who bring no files."""
 
 import contextlib
-import ctypes
 import json
 import random
-import re
-import signal
-import subprocess
 import urllib.request
 from pathlib import Path
 
 import numpy as np
-from common import BINARY, eventually, hearthmesh
+from common import BINARY, JSON_LENGTH, Process, eventually, hearthmesh, normal
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-PR_SET_PDEATHSIG = 1
-JSON_LENGTH = "Inference-Header-Content-Length"
 RELAY_PORT = 7400
-WIDTH = 256
-
-
-class Process:
-    """Runs in `folder` and logs there. It dies with the thread that started it."""
-
-    def __init__(self, folder, *command):
-        folder.mkdir(exist_ok=True)
-        self.folder, self.command, self.log = folder, [str(part) for part in command], folder / "log"
-        self.start()
-
-    def start(self):
-        with open(self.log, "w") as log:
-            self.child = subprocess.Popen(
-                self.command, cwd=self.folder, stdout=log, stderr=log,
-                preexec_fn=lambda: LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
-            )
-
-    def says(self, pattern, within_s=60):
-        """Waits until it prints `pattern`, and gives the last group."""
-
-        def look():
-            ended = self.child.poll() is not None
-            found = re.search(pattern, self.log.read_text())
-            assert found or not ended, self.log.read_text()
-            return found
-
-        found = eventually(look, f"{self.log} says {pattern}", within_s)
-        return found[found.lastindex or 0]
-
-    def stop(self, how=signal.SIGKILL):
-        self.child.send_signal(how)
-        return self.child.wait(timeout=60)
 
 
 def own_loopback_address():
@@ -128,7 +88,3 @@ def reference(model_file, x):
         gated = n @ gate
         x = x + (gated / (1 + np.exp(-gated)) * (n @ up)) @ down
     return x
-
-
-def normal(rows):
-    return np.random.default_rng().standard_normal((rows, WIDTH), "f4")

@@ -8,7 +8,7 @@ import tempfile
 from pathlib import Path
 from statistics import median
 
-from by_hand import JSON_LENGTH, normal
+from common import JSON_LENGTH, normal
 from up import HONEST, INFER, Up, request_for
 
 ROWS, REQUESTS, ROUNDS = 64, 100, 5

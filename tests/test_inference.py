@@ -14,8 +14,8 @@ from urllib.parse import urlparse
 import numpy as np
 import pytest
 import tritonclient.http as triton
-from by_hand import JSON_LENGTH, WIDTH, normal, reference
-from common import eventually
+from by_hand import reference
+from common import JSON_LENGTH, WIDTH, eventually, normal
 from tritonclient.utils import InferenceServerException
 from up import HONEST, INFER, Gateway, Up, request_for
 

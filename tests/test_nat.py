@@ -15,7 +15,8 @@ import time
 
 import numpy as np
 import pytest
-from by_hand import LIBC, RELAY_PORT, Pool, normal
+from by_hand import RELAY_PORT, Pool
+from common import LIBC, normal
 
 CLONE_NEWNET = 0x40000000
 PUBLIC = "198.51.100.1"

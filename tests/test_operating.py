@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import pytest
 import requests
 import yaml
-from by_hand import Process, own_loopback_address
-from common import BINARY, ROOT, eventually, hearthmesh
+from by_hand import own_loopback_address
+from common import BINARY, ROOT, Process, eventually, hearthmesh
 from up import Gateway
 
 DEPLOY = ROOT / "deploy"

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from by_hand import Pool, normal
-from common import eventually, hearthmesh
+from by_hand import Pool
+from common import eventually, hearthmesh, normal
 
 
 @pytest.fixture(scope="module")

@@ -18,8 +18,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from by_hand import Pool, normal
-from common import ROOT
+from by_hand import Pool
+from common import ROOT, normal
 
 EXAMPLE = ROOT / "examples" / "torch_backend.py"
 DTYPES = ("fp32", "fp16", "bf16")

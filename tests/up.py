@@ -8,8 +8,7 @@ import signal
 
 import jsonschema
 import requests
-from by_hand import Process, normal
-from common import BINARY, ROOT, eventually, hearthmesh
+from common import BINARY, ROOT, Process, eventually, hearthmesh, normal
 
 SPEC = json.loads((ROOT / "docs" / "openapi.json").read_text())
 INFER = "/v2/models/hearthmesh/infer"
