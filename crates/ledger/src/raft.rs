@@ -18,6 +18,7 @@ pub const QUIET: Duration = Duration::from_millis(QUIET_MS);
 /// The longest round trip between verifiers, scheduling delay included, that never costs a leader
 /// its place.
 const SLOWEST_ROUND_TRIP_MS: u64 = 400;
+pub const SLOWEST_ROUND_TRIP: Duration = Duration::from_millis(SLOWEST_ROUND_TRIP_MS);
 
 /// How long an acknowledgement keeps a leader in office: a heartbeat that was skipped because
 /// entries had just gone out, the next one, and its round trip. Followers campaign after 1.5 to 2

@@ -2,8 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use hearthmesh_ledger::{Phase, Seat};
+use hearthmesh_ledger::{
+    Phase, Seat,
+    wire::{Reply, Request, Stamped, Testimony},
+};
 use indicatif::ProgressBar;
+use openraft::{Vote, raft::VoteRequest};
+use rand::Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -52,6 +57,21 @@ fn command(number: u32) -> Command {
 impl Pool {
     async fn save(&self, number: u32) {
         within(RECOVERY, async || self.write_anywhere(command(number)).await).await.expect("saved");
+    }
+
+    async fn saves_within(&self, limit_ms: u64, number: u32) -> bool {
+        let saved = async || match self.leader() {
+            Some(leader) => self.write(leader, command(number)).await,
+            None => false,
+        };
+        within(Duration::from_millis(limit_ms), saved).await.is_some()
+    }
+
+    /// Calls a replica as a peer would.
+    async fn ask(&self, seat: Seat, message: Request) -> Reply {
+        let request = Stamped { known: Default::default(), message }.encode();
+        let reply = self.running(seat).expect("it is running").0.handle(&request).await;
+        Stamped::decode(&reply).expect("a reply").message
     }
 
     /// Saves a first verdict on every replica. Returns the seats, the leader's first.
@@ -272,6 +292,48 @@ fn a_leader_that_has_to_resign_is_back_before_any_election_timeout() {
         };
         pool.weather.lock().retransmits = true;
         assert!(tokio::join!(pool.write(leader, command(2)), faults).1.is_some());
+    });
+}
+
+#[test]
+fn a_leader_that_has_fallen_silent_is_back_as_soon_as_its_majority_is() {
+    always(async |pool| {
+        let [leader, a, b, c, _] = pool.settle::<5>().await;
+        [a, b, c].into_iter().for_each(|seat| pool.kill(seat));
+        let outage_ms = pool.rng().random_range(1_000..5_000);
+        sleep(Duration::from_millis(outage_ms)).await;
+        [a, b, c].into_iter().for_each(|seat| pool.start(seat));
+        assert!(pool.saves_within(1_000, 2).await, "seat {leader} after {outage_ms} ms");
+    });
+}
+
+#[test]
+fn a_leader_that_a_hopeless_challenger_unseats_is_back_before_any_election_timeout() {
+    always(async |pool| {
+        let [leader, voter, challenger, ..] = pool.settle::<5>().await;
+        pool.cut_off(&[voter]);
+        sleep(Duration::from_secs(1)).await;
+        let Reply::Testimony(Testimony { vote, last, .. }) =
+            pool.ask(voter, Request::Testify).await
+        else {
+            panic!("it is running")
+        };
+        let challenge = Vote::new(vote.term + 1, challenger as u64);
+        pool.ask(voter, Request::Vote(VoteRequest::new(challenge, last))).await;
+        pool.cut_off(&[]);
+        let is_unseated = async || pool.running(leader).unwrap().0.status().term > vote.term;
+        within(RECOVERY, is_unseated).await.expect("it hears of the challenge");
+        assert!(pool.saves_within(500, 2).await);
+    });
+}
+
+#[test]
+fn after_a_full_restart_nobody_waits_out_the_lease_of_a_leader_from_before() {
+    always(async |pool| {
+        pool.settle::<5>().await;
+        (0..5).for_each(|seat| pool.kill(seat));
+        (0..5).for_each(|seat| pool.start(seat));
+        assert!(pool.saves_within(1_100, 2).await);
     });
 }
 

@@ -6,6 +6,7 @@
 //!   replica answers surveys, and nothing else.
 //! - No read is served until the log has reached the floor, and the chain its pin.
 
+mod comeback;
 mod read;
 mod serve;
 
@@ -107,9 +108,8 @@ impl<M: Machine> Replica<M> {
         *self.peers.floor.lock() = floor;
         // Raft wants a vote no older than its log, and the first entry is of term 0.
         let vote = vote.max(LeaderId { term: 1, node_id: 0 });
-        if vote > self.testimony().vote {
-            store.save_vote(Vote::new(vote.term, vote.node_id)).await?;
-        }
+        // As a vote that nobody has won yet, or Raft would grant a new lease to a leader from before.
+        store.save_vote(Vote::new(vote.term, vote.node_id)).await?;
         log.begin(self.seats).await?;
 
         let (id, link) = (self.peers.me as u64, Link::factory(self.peers.clone()));
@@ -126,6 +126,7 @@ impl<M: Machine> Replica<M> {
             fault = watch_role(raft) => Err(fault),
             ended = serve => ended,
             never = self.stand_again(raft) => match never {},
+            never = self.reclaim(raft) => match never {},
         }
     }
 
@@ -216,17 +217,6 @@ impl<M: Machine> Replica<M> {
         };
         tokio::select! { biased; () = reached => {}, () = lower_floor => {} }
         self.peers.store.save_standing(|standing| standing.condition = Condition::Whole).await
-    }
-
-    /// After resigning, campaigns at once: followers let their own leader do that within its lease.
-    async fn stand_again(&self, raft: &Raft<Types, Applier<M>>) -> Infallible {
-        loop {
-            self.peers.resigned.notified().await;
-            let wait = raft.wait(Some(raft::LEASE));
-            if wait.metrics(|now| !now.state.is_leader(), "to have resigned").await.is_ok() {
-                raft.trigger().elect(false).await.ok();
-            }
-        }
     }
 
     /// Opens the replica to readers once its chain holds the pin, and moves the pin on from there.
