@@ -112,7 +112,7 @@ pub fn to_gateway() -> Vec<Bytes> {
 
 pub fn to_auditor() -> Vec<Bytes> {
     let all = StageSet::ALL;
-    let scope = Scope { hops: all, openers: all, probes: all, due: true };
+    let scope = Scope { hops: all, openers: all, probes: all, due: true, patient: true };
     let job = AuditJob {
         trail: trail(),
         scope,

@@ -12,8 +12,8 @@ const LONG: Duration = Duration::from_secs(30);
 const WIDTH: usize = 32;
 const CLASS: Class = Class::Fp16;
 
-/// A volunteer that answers pings, clears any hop, and shows this whenever it is asked to open.
-struct Shows(Opening);
+/// A volunteer that answers pings, clears any hop, and shows this so long after it is asked to open.
+struct Shows(Opening, Duration);
 
 impl Handler for Shows {
     fn admit(&self, _: &PublicKey) -> Admission {
@@ -21,10 +21,16 @@ impl Handler for Shows {
     }
 
     fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
-        reply.unwrap().send(match decode(&body) {
-            Ok(ToVolunteer::Ping) => Bytes::new(),
-            Ok(ToVolunteer::Review(_)) => encode(&Opinion { beyond: false, level: 0.0 }),
-            _ => encode(&self.0),
+        let (answer, delay) = match decode(&body) {
+            Ok(ToVolunteer::Ping) => (Bytes::new(), Duration::ZERO),
+            Ok(ToVolunteer::Review(_)) => {
+                (encode(&Opinion { beyond: false, level: 0.0 }), Duration::ZERO)
+            }
+            _ => (encode(&self.0), self.1),
+        };
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            reply.unwrap().send(answer);
         });
     }
 }
@@ -34,6 +40,9 @@ struct Rig {
     gateway: Identity,
     route: [Identity; STAGES],
     second: Option<PublicKey>,
+    patient: bool,
+    /// How long those who join from now on take to open.
+    delay: Duration,
     endpoints: Vec<Endpoint>,
 }
 
@@ -75,12 +84,20 @@ impl Rig {
         };
         tokio::spawn(auditor::run(node.clone()));
         let route = std::array::from_fn(|_| Identity::generate());
-        Self { node, gateway, route, second: None, endpoints: Vec::new() }
+        Self {
+            node,
+            gateway,
+            route,
+            second: None,
+            patient: false,
+            delay: Duration::ZERO,
+            endpoints: Vec::new(),
+        }
     }
 
     async fn dial(&mut self, identity: Identity, shows: Opening) -> Link {
         let endpoint = Endpoint::bind(Config::new(identity, Listen::Nowhere)).await.unwrap();
-        endpoint.serve(Arc::new(Shows(shows)));
+        endpoint.serve(Arc::new(Shows(shows, self.delay)));
         self.endpoints.push(endpoint.clone());
         let auditor = &self.node.pool.auditors[0];
         for _ in 0..300 {
@@ -97,6 +114,13 @@ impl Rig {
             Terms { serial: rand::random(), stage: Stage::FIRST, index: None, escorts: None };
         let hello = ToAuditor::Hello(Invitation::issue(&self.node.secret.authority(), terms));
         self.dial(identity, shows).await.call(encode(&hello), LONG).await.unwrap();
+    }
+
+    async fn join_route(&mut self, tensors: &[Tensor]) {
+        for (identity, ends) in self.route.clone().into_iter().zip(tensors.windows(2)) {
+            let (input, output) = (ends.first().cloned(), ends.last().cloned());
+            self.join(identity, Opening { input, output }).await;
+        }
     }
 
     /// The nine tensors of a trip, on which `alter` may change what each stage passes on.
@@ -132,7 +156,7 @@ impl Rig {
         let (hops, none) = (StageSet::ALL, StageSet::NONE);
         let job = AuditJob {
             trail: Trail { ticket, receipts },
-            scope: Scope { hops, openers: hops, probes: none, due: true },
+            scope: Scope { patient: self.patient, ..Scope::new(hops, hops, !self.patient) },
             input: tensors.first().cloned(),
             output: tensors.last().cloned(),
             seconds: [self.second; STAGES],
@@ -162,10 +186,7 @@ async fn an_output_made_up_for_an_input_that_is_not_finite_taints_the_answer() {
     let made_up = |at, y| if at == 1 { Matrix::new(WIDTH, vec![1.0; WIDTH]).unwrap() } else { y };
     let tensors = rig.tensors(1e6, made_up);
     assert!(!tensors[1].is_finite() && tensors[2].is_finite());
-    for (identity, ends) in rig.route.clone().into_iter().zip(tensors.windows(2)) {
-        let (input, output) = (ends.first().cloned(), ends.last().cloned());
-        rig.join(identity, Opening { input, output }).await;
-    }
+    rig.join_route(&tensors).await;
     let findings = rig.audit(&tensors).await.unwrap();
     assert!(findings.hits().is_empty(), "the first stage overflowed honestly");
     assert!(findings.taints());
@@ -186,4 +207,28 @@ async fn no_second_can_clear_a_hop_that_its_own_volunteer_withholds() {
     let findings = rig.audit(&tensors).await.unwrap();
     assert_eq!(findings.hops.len(), 1, "the second spares the others");
     assert_eq!(findings.hits(), StageSet::only(Stage::at(2).unwrap()));
+}
+
+#[tokio::test]
+async fn a_recheck_waits_for_volunteers_that_were_too_slow_for_the_audit() {
+    let mut rig = Rig { delay: Duration::from_secs(3), ..Rig::new() };
+    let tensors = rig.tensors(1.0, |_, y| y);
+    rig.join_route(&tensors).await;
+    assert!(!rig.audit(&tensors).await.unwrap().withheld.is_empty());
+    rig.patient = true;
+    assert_eq!(rig.audit(&tensors).await.unwrap().cleared(), StageSet::ALL);
+}
+
+#[tokio::test]
+async fn an_auditor_that_was_paused_holds_that_time_against_nobody() {
+    let mut rig = Rig { delay: Duration::from_millis(600), ..Rig::new() };
+    let tensors = rig.tensors(1.0, |_, y| y);
+    rig.join_route(&tensors).await;
+    // The test has one thread, so this stops the auditor too.
+    let pause = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        std::thread::sleep(Duration::from_secs(2));
+    };
+    let findings = tokio::join!(rig.audit(&tensors), pause).0.unwrap();
+    assert_eq!((findings.cleared(), findings.unopened), (StageSet::ALL, StageSet::NONE));
 }

@@ -214,6 +214,15 @@ pub struct Scope {
     pub probes: StageSet,
     /// Whether the trip is so recent that its volunteers must still hold it.
     pub due: bool,
+    /// Whether to wait long for them, as for volunteers that may be paused.
+    pub patient: bool,
+}
+
+impl Scope {
+    /// With no probes, and the usual time to open.
+    pub fn new(hops: StageSet, openers: StageSet, due: bool) -> Self {
+        Self { hops, openers, probes: StageSet::NONE, due, patient: false }
+    }
 }
 
 /// A trip to audit.

@@ -5,6 +5,7 @@
 //! - No hop is recomputed twice, so none counts twice.
 //! - An audit that promise 2 relies on is never dropped without writing off all unsettled trips.
 //!   It is then made when an auditor is back, from whatever the volunteers still hold.
+//! - Nobody has to hold an unverified trip: no quota keeps later hops from pushing it off the disk.
 
 use std::collections::VecDeque;
 
@@ -56,6 +57,8 @@ pub enum Release {
 pub struct Conclusion {
     /// It is to be distrusted, or, if it is still held, dropped.
     pub tainted: bool,
+    /// Some of its hops could not be had yet. It is unverified, unless a recheck says more.
+    pub pending: bool,
     /// All of its hops have now passed.
     pub checked: bool,
 }
@@ -129,7 +132,7 @@ impl Dispatcher {
         let others = if hops == ran { alternate.collect() } else { neighbours(unaware) };
         let openers = escrowed.without(unaware).union(others);
         let gate = if usable { escrowed } else { StageSet::NONE };
-        let scope = Scope { hops, openers, probes: StageSet::NONE, due: true };
+        let scope = Scope::new(hops, openers, true);
         self.order(AuditOrder { serial, scope, cause, gate });
         if gate.is_empty() { plain } else { Release::AfterAudit }
     }
@@ -141,7 +144,7 @@ impl Dispatcher {
         let trip = self.trips.get(serial).filter(|_| serial < self.finished_below);
         let Some(trip) = trip else { return false };
         let hops = trip.ran.without(trip.claimed);
-        let scope = Scope { hops, openers: hops, probes: StageSet::NONE, due: false };
+        let scope = Scope::new(hops, hops, false);
         !hops.is_empty()
             && self.order(AuditOrder { serial, scope, cause: Cause::Asked, gate: StageSet::NONE })
     }
@@ -166,7 +169,7 @@ impl Dispatcher {
             .filter(|(_, (_, trip))| trip.ran.without(trip.claimed).contains(stage))
             .map(|(_, (serial, trip))| {
                 let due = trip.audited && is_unsettled(serial, trip);
-                let scope = Scope { hops, openers: neighbours(hops), probes: StageSet::NONE, due };
+                let scope = Scope::new(hops, neighbours(hops), due);
                 AuditOrder { serial, scope, cause: Cause::LookBack, gate: StageSet::NONE }
             })
             .collect();
@@ -195,6 +198,9 @@ impl Dispatcher {
 
     /// The next audit to start.
     pub fn poll_audit(&mut self) -> Option<AuditOrder> {
+        if let Some(order) = self.rechecks.waiting.pop() {
+            return Some(order);
+        }
         if self.audits.under_way < UNDER_WAY_MAX
             && let Some(order) = self.audits.waiting.pop_front()
         {
@@ -217,7 +223,8 @@ impl Dispatcher {
     /// Audits that wait or are under way.
     pub fn audit_backlog(&self) -> usize {
         let audits = &self.audits;
-        audits.waiting.len() + audits.older.len() + audits.under_way + audits.older_under_way
+        let waiting = audits.waiting.len() + audits.older.len();
+        waiting + audits.under_way + audits.older_under_way + self.rechecks.count()
     }
 
     /// Ends an audit, with no `findings` if no auditor could make it.
@@ -225,10 +232,19 @@ impl Dispatcher {
         &mut self,
         now_ms: u64,
         order: &AuditOrder,
-        findings: Option<Findings>,
+        mut findings: Option<Findings>,
     ) -> Conclusion {
-        let due = order.scope.due;
-        *if due { &mut self.audits.under_way } else { &mut self.audits.older_under_way } -= 1;
+        let Scope { due, patient, .. } = order.scope;
+        match (due, patient) {
+            (true, _) => self.audits.under_way -= 1,
+            (_, true) => self.rechecks.end(order.serial),
+            _ => self.audits.older_under_way -= 1,
+        }
+        let is_excused = due && !self.is_audited(now_ms, order.serial);
+        if let Some(findings) = findings.as_mut().filter(|_| is_excused) {
+            (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
+        }
+        let pending = findings.as_ref().is_some_and(|findings| self.recheck(order, findings));
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
         trip.open_audits -= u8::from(due);
         let Some(mut findings) = findings else {
@@ -247,8 +263,10 @@ impl Dispatcher {
             return Conclusion::default();
         };
         trip.cleared = trip.cleared.union(findings.cleared());
+        let needed = if patient { order.scope.hops } else { order.gate };
         let conclusion = Conclusion {
-            tainted: findings.taints() || !order.gate.without(trip.cleared).is_empty(),
+            tainted: findings.taints() && !pending || !needed.without(trip.cleared).is_empty(),
+            pending,
             checked: trip.cleared == StageSet::ALL,
         };
 

@@ -9,6 +9,7 @@
 
 mod audits;
 mod opinions;
+mod rechecks;
 
 use std::sync::Arc;
 
@@ -74,6 +75,7 @@ pub struct Dispatcher {
     settlement: Settlement,
     outbox: Outbox,
     audits: audits::Queue,
+    rechecks: rechecks::Rechecks,
     has_auditor: bool,
     auditing: bool,
     /// Whether a volunteer has used over half of its quota since the last progress report.
@@ -95,6 +97,7 @@ impl Dispatcher {
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
             audits: audits::Queue::new(opinions::coverage(config.bad_seconds)),
+            rechecks: Default::default(),
             has_auditor: false,
             auditing: false,
             pressed: false,
@@ -302,7 +305,8 @@ impl Dispatcher {
         self.finished_below = self.trips.first_open(self.finished_below, settled, acted_on);
         let kept =
             self.roster().pipelines().max(8) * TRIPS_KEPT_PER_PIPELINE / self.config.gateways;
-        self.trips.forget(self.finished_below, kept);
+        let rechecked = self.rechecks.oldest_trip().unwrap_or(u64::MAX);
+        self.trips.forget(self.finished_below.min(rechecked), kept);
 
         let marks = self.trips.marks(self.finished_below, self.settlement.latest(), acted_on);
         let pressed = std::mem::take(&mut self.pressed);

@@ -8,7 +8,7 @@ use crate::pool::stage;
 /// Audits a whole trip, on which the `silent` show nothing. Gives how many were asked.
 fn gather(silent: &[u8], due: bool) -> (Gathering, usize) {
     let openers = [1, 3, 5, 7].map(stage).into_iter().collect();
-    let scope = Scope { hops: StageSet::ALL, openers, probes: StageSet::NONE, due };
+    let scope = Scope::new(StageSet::ALL, openers, due);
     let mut gathering = Gathering::new(scope, 8, true, true);
     let (mut asks, mut asked) = (gathering.first_asks(), 0);
     while let Some(ask) = asks.pop() {

@@ -7,3 +7,4 @@ mod pool;
 mod routing;
 mod settling;
 mod starving;
+mod withholding;

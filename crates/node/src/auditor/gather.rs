@@ -5,8 +5,9 @@
 //!   same as showing none.
 //! - Silence counts against volunteers only if this auditor can reach some volunteer. That may be
 //!   any, or a route could get its trips written off by keeping silent together.
+//! - Nor does the time for which this auditor was itself paused: their answers may lie unread.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use hearthmesh_dispatch::{Ask, Gathering};
@@ -22,6 +23,10 @@ use super::openers::Openers;
 /// A volunteer has this long to open, and the time that the tensors take on a slow uplink.
 const OPEN_TIMEOUT: Duration = Duration::from_millis(1_500);
 const SLOW_UPLINK_BYTES_PER_S: f64 = 1e6;
+/// How much longer it has in a recheck.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Its time runs out in so many steps, of which a pause of this auditor takes only one.
+const STEPS: u32 = 8;
 /// After this part of that time, its neighbours are asked as well.
 const HEDGE_PART: u32 = 4;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -51,6 +56,7 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
 
     let limit = time_to_open(ticket);
     let mut hedge_at = Some(Instant::now() + limit / HEDGE_PART);
+    let limit = if scope.patient { limit + PATIENCE } else { limit };
     let (mut asks, mut asked) = (gathering.first_asks(), FuturesUnordered::new());
     let mut met_silence = false;
     while !gathering.is_complete() {
@@ -58,7 +64,7 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
             if openers.link(ticket.route[ask.stage.position()].key).is_none() {
                 asks.extend(gathering.ask_around(ask.stage));
             }
-            asked.push(async move { (ask, timeout(limit, open(openers, ticket, ask)).await.ok()) });
+            asked.push(async move { (ask, within(limit, open(openers, ticket, ask)).await) });
         }
         let answered = match hedge_at {
             Some(at) => timeout_at(at, asked.next()).await,
@@ -82,7 +88,8 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
             }
         }
     }
-    if met_silence && scope.due && !gathering.is_complete() && !reaches_any(openers).await {
+    let has_consequences = scope.due || scope.patient;
+    if met_silence && has_consequences && !gathering.is_complete() && !reaches_any(openers).await {
         return None;
     }
     Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld() })
@@ -91,6 +98,16 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
 pub(super) fn time_to_open(ticket: &Ticket) -> Duration {
     let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
     OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S)
+}
+
+async fn within(limit: Duration, opening: impl Future<Output = Opening>) -> Option<Opening> {
+    let mut opening = pin!(opening);
+    for _ in 0..STEPS {
+        if let Ok(opening) = timeout(limit / STEPS, &mut opening).await {
+            return Some(opening);
+        }
+    }
+    None
 }
 
 /// Keeps `shown` as tensor `at`, if it is the one that was signed for.

@@ -112,8 +112,12 @@ impl Gateway {
             counters.hops_recomputed +=
                 hops.filter(|h| h.outcome != Outcome::Unseen).count() as u64;
             let conclusion = dispatcher.handle_findings(now_ms, &order, findings);
-            if conclusion.tainted || conclusion.checked {
-                let mark = if conclusion.tainted { Mark::Tainted } else { Mark::Checked };
+            let marks = [
+                (conclusion.tainted, Mark::Tainted),
+                (conclusion.checked, Mark::Checked),
+                (conclusion.pending, Mark::Unverified),
+            ];
+            if let Some((_, mark)) = marks.into_iter().find(|(applies, _)| *applies) {
                 records.mark(order.serial, mark, &self.book);
             }
             if !order.gate.is_empty() {

@@ -1,0 +1,101 @@
+//! Both holders of a tensor fail to show it: when that taints an answer, and when it does not.
+
+use hearthmesh_dispatch::{AuditOrder, Conclusion, Release};
+use hearthmesh_protocol::{Findings, Outcome, Report, StageSet};
+
+use crate::pool::{Pool, REAL, clean, hit, stage};
+
+/// One pipeline, and the audit of an answer that is out.
+fn drawn() -> (Pool, AuditOrder) {
+    let mut pool = Pool::new(1, 1, 1);
+    loop {
+        pool.trip(0, REAL).unwrap();
+        if let Some(order) = pool.gateways[0].poll_audit() {
+            return (pool, order);
+        }
+    }
+}
+
+fn pair() -> StageSet {
+    [stage(3), stage(4)].into_iter().collect()
+}
+
+fn withheld(order: &AuditOrder) -> Findings {
+    let mut findings = clean(order);
+    let hidden = findings.hops.iter_mut().filter(|hop| pair().contains(hop.stage));
+    hidden.for_each(|hop| hop.outcome = Outcome::Unseen);
+    if order.scope.due {
+        findings.doubt_pair(stage(3));
+    }
+    findings
+}
+
+fn reported(pool: &mut Pool) -> Findings {
+    match pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports.pop() {
+        Some(Report::Audit(audit)) => audit.findings,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// What comes of a recheck that ends so, long after its trip would have been forgotten.
+fn recheck(finds: impl FnOnce(&AuditOrder) -> Option<Findings>) -> (Pool, Conclusion) {
+    let (mut pool, order) = drawn();
+    let first = pool.gateways[0].handle_findings(0, &order, Some(withheld(&order)));
+    assert_eq!(first, Conclusion { pending: true, ..Conclusion::default() });
+    let again = pool.gateways[0].poll_audit().unwrap();
+    assert_eq!((again.serial, again.scope.hops, again.scope.patient), (order.serial, pair(), true));
+
+    let batch = pool.gateways[0].poll_batch(0, 0).expect("the pair is reported at once");
+    pool.gateways[0].handle_saved(batch.id, pool.roster.version);
+    (0..5_000).for_each(|_| drop(pool.smooth_trip(REAL)));
+    assert!(pool.gateways[0].finished_below() > 4_000, "it holds nothing up");
+    let conclusion = pool.gateways[0].handle_findings(0, &again, finds(&again));
+    pool.sync_all();
+    let gateway = &pool.gateways[0];
+    assert!(gateway.audit_backlog() == 0 || conclusion.tainted);
+    assert!(gateway.forgotten_below() > order.serial);
+    (pool, conclusion)
+}
+
+#[test]
+fn an_answer_whose_tensors_turn_up_late_is_never_tainted() {
+    let checked = Conclusion { checked: true, ..Conclusion::default() };
+    assert_eq!(recheck(|order| Some(clean(order))).1, checked);
+    assert_eq!(recheck(|_| None).1, Conclusion::default(), "with no auditor it stays unverified");
+}
+
+#[test]
+fn an_answer_is_tainted_if_its_tensors_never_turn_up_or_show_a_hit() {
+    assert!(recheck(|order| Some(withheld(order))).1.tainted);
+    let (mut pool, conclusion) = recheck(|order| {
+        let mut findings = clean(order);
+        findings.hops[0].outcome = hit(stage(3));
+        Some(findings)
+    });
+    assert!(conclusion.tainted);
+    assert_eq!(reported(&mut pool).hits(), StageSet::only(stage(3)));
+}
+
+#[test]
+fn a_pair_is_in_escrow_while_its_recheck_is_open_and_a_held_answer_gets_none() {
+    let (mut pool, order) = drawn();
+    let gateway = &mut pool.gateways[0];
+    gateway.handle_findings(0, &order, Some(withheld(&order)));
+    gateway.poll_audit().unwrap();
+    let trip = gateway.start(0, &mut { REAL }, &[]).unwrap();
+    assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
+    let held = gateway.poll_audit().unwrap();
+    assert!(gateway.handle_findings(0, &held, Some(withheld(&held))).tainted);
+    assert!(gateway.poll_audit().is_none());
+}
+
+#[test]
+fn nobody_has_to_hold_a_trip_that_has_become_unverified() {
+    let (mut pool, order) = drawn();
+    let lease_over_ms = 10_000;
+    let conclusion =
+        pool.gateways[0].handle_findings(lease_over_ms, &order, Some(withheld(&order)));
+    assert_eq!(conclusion, Conclusion::default());
+    let findings = reported(&mut pool);
+    assert!(findings.withheld.union(findings.unopened).is_empty());
+}
