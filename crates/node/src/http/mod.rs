@@ -1,6 +1,7 @@
 //! What the HTTP side of every role shares: the server, errors, tokens, health and metrics.
 
 mod client;
+mod line;
 mod monitor;
 mod problem;
 mod server;

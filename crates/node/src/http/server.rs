@@ -6,6 +6,8 @@
 
 use std::{
     collections::HashMap,
+    convert::Infallible,
+    future::ready,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -16,19 +18,26 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{
     Router,
-    http::{Method, StatusCode, Uri},
+    body::Body,
+    http::{Method, Request, StatusCode, Uri},
+    response::{IntoResponse, Response},
 };
-use hyper::{server::conn::http1, service::service_fn};
+use futures::StreamExt;
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    net::{TcpSocket, TcpStream},
-    task::{AbortHandle, Id, JoinSet},
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::{AbortHandle, Id, JoinSet, yield_now},
     time::{Instant, sleep, timeout},
 };
 use tower_service::Service;
 
-use super::{Certificate, Problem, stall::Impatient};
+use super::{
+    Certificate, Problem,
+    line::{Line, Turn},
+    stall::Impatient,
+};
 use crate::Trusted;
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -39,6 +48,10 @@ const MAX_HEAD_WAIT: Duration = Duration::from_secs(30);
 /// Bounds a request's head, and what is read at once.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const MAX_LINGER: Duration = Duration::from_secs(2);
+/// New connections are taken this many at a time, between the runtime's other tasks.
+const ACCEPTED_PER_ROUND: usize = 32;
+/// Of the body of a request that is refused for an overload.
+const DISCARDED_READS_MAX: usize = 16;
 
 /// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
 pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
@@ -55,27 +68,40 @@ pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
 
     // Giving the state now builds each route once, not for each request.
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
-    let router = router.with_state(());
-    let mut crowd = Crowd::default();
-    let started = Instant::now();
+    let (router, certificate) = (router.with_state(()), node.certificate.clone());
+    let site = Arc::new(Site { router, certificate, line: Line::default() });
+    // As tasks they take turns with all others. A runtime's main future would go ahead of those.
+    let mut tasks = JoinSet::new();
+    tasks.spawn(accept(listener, site.clone()));
+    tasks.spawn(async move { site.line.keep_moving().await });
+    tasks.join_all().await;
+    Ok(())
+}
+
+/// What all connections share.
+struct Site {
+    router: Router,
+    certificate: Option<Certificate>,
+    line: Line,
+}
+
+async fn accept(listener: TcpListener, site: Arc<Site>) {
+    let (mut crowd, started) = (Crowd::default(), Instant::now());
     loop {
-        tokio::select! {
-            accepted = listener.accept() => match accepted {
+        for _ in 0..ACCEPTED_PER_ROUND {
+            match listener.accept().await {
                 Ok((stream, _)) => {
                     let activity = Activity::new(started);
-                    let tls = node.certificate.clone();
-                    crowd.admit(activity.clone(), greet(stream, tls, router.clone(), activity));
+                    crowd.admit(activity.clone(), greet(stream, site.clone(), activity));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     crowd.thin();
                     sleep(Duration::from_millis(50)).await;
                 }
-            },
-            Some(ended) = crowd.tasks.join_next_with_id() => {
-                crowd.open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
             }
         }
+        yield_now().await;
     }
 }
 
@@ -128,6 +154,7 @@ struct Crowd {
 
 impl Crowd {
     fn admit(&mut self, activity: Activity, task: impl Future<Output = ()> + Send + 'static) {
+        self.forget_ended();
         if self.open.len() >= MAX_CONNECTIONS {
             self.thin();
         }
@@ -135,8 +162,15 @@ impl Crowd {
         self.open.insert(task.id(), (activity, task));
     }
 
+    fn forget_ended(&mut self) {
+        while let Some(ended) = self.tasks.try_join_next_with_id() {
+            self.open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+        }
+    }
+
     /// Closes the idlest sixteenth, so that one sort pays for many arrivals.
     fn thin(&mut self) {
+        self.forget_ended();
         let ages =
             self.open.iter().map(|(id, (activity, _))| (activity.last_ms.load(Relaxed), *id));
         let mut ages: Vec<_> = ages.collect();
@@ -147,21 +181,21 @@ impl Crowd {
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<Certificate>, router: Router, activity: Activity) {
+async fn greet(stream: TcpStream, site: Arc<Site>, activity: Activity) {
     _ = stream.set_nodelay(true);
     let stream = Impatient::new(stream);
-    let Some(Certificate(acceptor)) = tls else {
-        return converse(stream, router, activity).await;
+    let Some(Certificate(acceptor)) = &site.certificate else {
+        return converse(stream, site, activity).await;
     };
     if let Ok(Ok(stream)) = timeout(MAX_HEAD_WAIT, acceptor.accept(stream)).await {
-        converse(stream, router, activity).await;
+        converse(stream, site, activity).await;
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, activity: Activity) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Arc<Site>, activity: Activity) {
     let service = service_fn(move |request| {
         activity.note();
-        router.clone().call(request)
+        respond(request, site.clone())
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -178,4 +212,16 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, a
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };
     _ = timeout(MAX_LINGER, linger).await;
+}
+
+/// Only what brings work is ever refused, so that an overloaded node can still be watched.
+async fn respond(request: Request<Incoming>, site: Arc<Site>) -> Result<Response, Infallible> {
+    if site.line.turn().await == Turn::Serve || request.method() != Method::POST {
+        return site.router.clone().call(request).await;
+    }
+    // A body that is left unread costs the connection, and a new one costs more than the reading.
+    let pieces = Body::new(request.into_body()).into_data_stream();
+    let pieces = pieces.take(DISCARDED_READS_MAX).take_while(|piece| ready(piece.is_ok()));
+    _ = timeout(MAX_LINGER, pieces.count()).await;
+    Ok(Problem::unavailable("the gateway is overloaded; try again shortly").into_response())
 }
