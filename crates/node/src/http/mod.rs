@@ -9,6 +9,7 @@ mod stall;
 mod tls;
 
 pub use client::{get, put};
+pub use line::Excess;
 pub use monitor::{Metric, Monitored, monitoring};
 pub use problem::{Problem, bearer, operator_only};
 pub use server::{KEPT_OPEN_MAX, keep_open, serve};

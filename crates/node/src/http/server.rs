@@ -7,7 +7,6 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    future::ready,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,11 +17,9 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{
     Router,
-    body::Body,
     http::{Method, Request, StatusCode, Uri},
-    response::{IntoResponse, Response},
+    response::Response,
 };
-use futures::StreamExt;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
@@ -33,11 +30,7 @@ use tokio::{
 };
 use tower_service::Service;
 
-use super::{
-    Certificate, Problem,
-    line::{Line, Turn},
-    stall::Impatient,
-};
+use super::{Certificate, Problem, line::Line, stall::Impatient};
 use crate::Trusted;
 
 const MAX_CONNECTIONS: usize = 8192;
@@ -50,8 +43,6 @@ const MAX_BUFFER_BYTES: usize = 128 << 10;
 const MAX_LINGER: Duration = Duration::from_secs(2);
 /// New connections are taken this many at a time, between the runtime's other tasks.
 const ACCEPTED_PER_ROUND: usize = 32;
-/// Of the body of a request that is refused for an overload.
-const DISCARDED_READS_MAX: usize = 16;
 
 /// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
 pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
@@ -192,7 +183,11 @@ async fn greet(stream: TcpStream, site: Arc<Site>, activity: Activity) {
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Arc<Site>, activity: Activity) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    site: Arc<Site>,
+    activity: Activity,
+) {
     let service = service_fn(move |request| {
         activity.note();
         respond(request, site.clone())
@@ -214,14 +209,9 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Arc<Site>, 
     _ = timeout(MAX_LINGER, linger).await;
 }
 
-/// Only what brings work is ever refused, so that an overloaded node can still be watched.
-async fn respond(request: Request<Incoming>, site: Arc<Site>) -> Result<Response, Infallible> {
-    if site.line.turn().await == Turn::Serve || request.method() != Method::POST {
-        return site.router.clone().call(request).await;
+async fn respond(mut request: Request<Incoming>, site: Arc<Site>) -> Result<Response, Infallible> {
+    if let Err(excess) = site.line.turn().await {
+        request.extensions_mut().insert(excess);
     }
-    // A body that is left unread costs the connection, and a new one costs more than the reading.
-    let pieces = Body::new(request.into_body()).into_data_stream();
-    let pieces = pieces.take(DISCARDED_READS_MAX).take_while(|piece| ready(piece.is_ok()));
-    _ = timeout(MAX_LINGER, pieces.count()).await;
-    Ok(Problem::unavailable("the gateway is overloaded; try again shortly").into_response())
+    site.router.clone().call(request).await
 }

@@ -73,9 +73,10 @@ impl Door {
 
     fn end_trip(&self, link: &Link, request: RequestId, news: impl FnOnce(Stage) -> News) {
         let mut state = self.gateway.state.lock();
-        match state.presences.id_of(&link.peer()) {
-            Some(volunteer) => state.records.end(request, volunteer, news),
-            None => link.close(),
+        let Some(volunteer) = state.presences.id_of(&link.peer()) else { return link.close() };
+        if let Some(issued_ms) = state.records.end(request, volunteer, news) {
+            let took_ms = self.gateway.started_ms + self.gateway.now_ms() - issued_ms;
+            state.patience.note_return(Duration::from_millis(took_ms));
         }
     }
 

@@ -1,5 +1,9 @@
 //! How long to wait for a trip, learned as TCP learns its retransmission timeout (RFC 6298), but
 //! for each size of request apart: time may go to arithmetic or to links, in any proportion.
+//!
+//! Invariant: a pool that is merely slow is waited for. Trips that were given up teach nothing about
+//! their size, since any one volunteer could have held them back. But they count toward the median
+//! of all trips, or a pool that slowed down at once would have every trip given up, for ever.
 
 use std::time::Duration;
 
@@ -12,16 +16,26 @@ const SHORTEST_FOR_PING: Duration = Duration::from_millis(25);
 /// A hedge doubles the work of a pool that may only be busy. By now TCP has sent one lost packet
 /// again, after 200 ms, and its next try is twice as far off.
 const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(250);
+/// Each trip moves the median by this factor: a hundredfold in 50 trips.
+const MEDIAN_STEP: f32 = 1.1;
+/// A request is given up after this, or after several tries if even its quickest trips take seconds.
+const DEADLINE: Duration = Duration::from_secs(30);
+const DEADLINE_IN_TRIPS: u32 = 24;
 
 #[derive(Clone, Copy)]
 struct Estimate {
     mean_s: f32,
     deviation_s: f32,
+    quickest: Duration,
 }
 
-/// One estimate for each power of two of rows.
 #[derive(Default)]
-pub(super) struct Patience([Option<Estimate>; u32::BITS as usize]);
+pub(super) struct Patience {
+    /// One for each power of two of rows.
+    estimates: [Option<Estimate>; u32::BITS as usize],
+    /// Of the latest trips that came back, waited for or not.
+    median: Duration,
+}
 
 /// What to wait for, counted from a trip's start.
 #[derive(Clone, Copy)]
@@ -32,6 +46,8 @@ pub(super) struct Waits {
     pub(super) ping: Duration,
     /// Then another trip starts, though all have answered.
     pub(super) hedge: Duration,
+    /// Then the request fails. An overload does not put this off.
+    pub(super) deadline: Duration,
 }
 
 impl Waits {
@@ -42,26 +58,81 @@ impl Waits {
 }
 
 impl Patience {
+    /// Any trip has come back.
+    pub(super) fn note_return(&mut self, took: Duration) {
+        let step = if took > self.median { MEDIAN_STEP } else { MEDIAN_STEP.recip() };
+        self.median = self.median.mul_f32(step).max(SHORTEST / 4);
+    }
+
+    /// A trip that was waited for has come back in good order.
     pub(super) fn learn(&mut self, rows: u32, took: Duration) {
         let took_s = took.as_secs_f32();
-        let first = Estimate { mean_s: took_s, deviation_s: took_s / 2.0 };
-        let estimate = self.0[rows.ilog2() as usize].get_or_insert(first);
+        let first = Estimate { mean_s: took_s, deviation_s: took_s / 2.0, quickest: took };
+        let estimate = self.estimates[rows.ilog2() as usize].get_or_insert(first);
         estimate.deviation_s += ((took_s - estimate.mean_s).abs() - estimate.deviation_s) / 8.0;
         estimate.mean_s += (took_s - estimate.mean_s) / 16.0;
+        estimate.quickest = estimate.quickest.min(took);
     }
 
     pub(super) fn waits(&self, rows: u32) -> Waits {
-        let overdue = self.longest_usual(rows.ilog2() as usize).unwrap_or(UNKNOWN).max(SHORTEST);
+        let longest_usual =
+            |it: Estimate| Duration::from_secs_f32(it.mean_s + 4.0 * it.deviation_s);
+        let overdue = self.time_for(rows, longest_usual).max(2 * self.median).max(SHORTEST);
         // A trip crosses nine links and a ping two, of which one volunteer's may be the slowest.
         let ping = (overdue / 2).max(SHORTEST_FOR_PING);
-        Waits { overdue, ping, hedge: SHORTEST_FOR_HEDGE.max(2 * (overdue + ping)) }
+        let hedge = SHORTEST_FOR_HEDGE.max(2 * (overdue + ping));
+        let deadline = DEADLINE.max(DEADLINE_IN_TRIPS * self.time_for(rows, |it| it.quickest));
+        Waits { overdue, ping, hedge, deadline }
     }
 
     /// A size that is new takes no longer than a larger one, nor more for each row than a smaller.
-    fn longest_usual(&self, size: usize) -> Option<Duration> {
-        let known = self.0.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
-        let (nearest, estimate) = known.min_by_key(|(at, _)| at.abs_diff(size))?;
-        let usual = Duration::from_secs_f32(estimate.mean_s + 4.0 * estimate.deviation_s);
-        Some((usual * (1 << size.saturating_sub(nearest))).min(usual + UNKNOWN))
+    fn time_for(&self, rows: u32, time: impl Fn(Estimate) -> Duration) -> Duration {
+        let size = rows.ilog2() as usize;
+        let known = self.estimates.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?)));
+        known.min_by_key(|(at, _)| at.abs_diff(size)).map_or(UNKNOWN, |(nearest, estimate)| {
+            (time(estimate) * (1 << size.saturating_sub(nearest))).min(time(estimate) + UNKNOWN)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUICK: Duration = Duration::from_millis(5);
+    const SLOW: Duration = Duration::from_secs(8);
+
+    fn used_to_quick_trips() -> Patience {
+        let mut patience = Patience::default();
+        for _ in 0..100 {
+            patience.note_return(QUICK);
+            patience.learn(1, QUICK);
+        }
+        patience
+    }
+
+    #[test]
+    fn a_pool_that_slows_down_at_once_is_soon_waited_for_but_the_deadline_stays() {
+        let mut patience = used_to_quick_trips();
+        (0..100).for_each(|_| patience.note_return(SLOW));
+        assert!(patience.waits(1).overdue > SLOW);
+        (0..100).for_each(|_| patience.learn(1, SLOW));
+        assert_eq!(patience.waits(1).deadline, DEADLINE);
+    }
+
+    #[test]
+    fn holding_back_a_third_of_all_trips_buys_no_patience() {
+        let mut patience = used_to_quick_trips();
+        for took in [SLOW, QUICK, QUICK].repeat(1_000) {
+            patience.note_return(took);
+            assert_eq!(patience.waits(1).hedge, SHORTEST_FOR_HEDGE);
+        }
+    }
+
+    #[test]
+    fn a_slow_model_has_time_for_several_trips() {
+        let mut patience = Patience::default();
+        (0..100).for_each(|_| patience.learn(1, SLOW));
+        assert!(patience.waits(1).deadline > 4 * patience.waits(1).hedge);
     }
 }

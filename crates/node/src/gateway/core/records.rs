@@ -49,7 +49,7 @@ struct Record {
 pub(super) struct Records {
     first: u64,
     kept: VecDeque<Record>,
-    /// The trips that no volunteer has ended yet.
+    /// The trips that no volunteer has ended yet, though their requests may be over.
     out: FxHashMap<RequestId, u64>,
     holding_from: u64,
     /// The trip and the serial in the book of each answer that is not yet settled, in the book's
@@ -79,19 +79,19 @@ impl Records {
         });
     }
 
-    /// Passes on a volunteer's word that a trip is over, if it is on that trip's route.
+    /// Passes on a volunteer's word that a trip is over, if it is on that trip's route. Gives the
+    /// date on its ticket, if it has come all the way.
     pub(super) fn end(
         &mut self,
         request: RequestId,
         by: VolunteerId,
         news: impl FnOnce(Stage) -> News,
-    ) {
-        let Some(&serial) = self.out.get(&request) else { return };
-        let position = self.get(serial).and_then(|r| r.route.iter().position(|id| *id == by));
-        if let Some(stage) = position.and_then(Stage::at) {
-            self.out.remove(&request);
-            self.tell(serial, news(stage));
-        }
+    ) -> Option<u64> {
+        let serial = *self.out.get(&request)?;
+        let stage = Stage::at(self.get(serial)?.route.iter().position(|id| *id == by)?)?;
+        self.out.remove(&request);
+        self.tell(serial, news(stage));
+        self.issued_ms(serial).filter(|_| stage == Stage::LAST)
     }
 
     /// Tells the requests whose trips go through `volunteer` that it is gone. False if none does.
@@ -126,8 +126,6 @@ impl Records {
     pub(super) fn close(&mut self, serial: u64) {
         if let Some(record) = self.get_mut(serial) {
             record.listener = None;
-            let request = record.trail.ticket.request;
-            self.out.remove(&request);
         }
     }
 
@@ -193,7 +191,9 @@ impl Records {
                 (record.input, record.output) = (None, None);
             }
         }
-        self.kept.drain(..(dispatcher.forgotten_below() - self.first) as usize);
+        for forgotten in self.kept.drain(..(dispatcher.forgotten_below() - self.first) as usize) {
+            self.out.remove(&forgotten.trail.ticket.request);
+        }
         self.first = dispatcher.forgotten_below();
         let answers = &mut self.unsettled_answers;
         let settled =

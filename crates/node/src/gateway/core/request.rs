@@ -31,8 +31,6 @@ const TRIPS_MAX: usize = 12;
 const TRIPS_OUT_MAX: usize = 3;
 /// How often a request with a late trip looks whether that holds others up.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A request is given up after this, or after several hedges' time if that is longer.
-const DEADLINE: Duration = Duration::from_secs(30);
 /// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
 /// congested after it is overloaded. Serving it unverified would only add to the load.
 const CONGESTION_WAIT: Duration = Duration::from_secs(6);
@@ -85,7 +83,7 @@ impl Gateway {
     ) -> Result<(u64, Tensor), InferError> {
         let (listener, mut news) = mpsc::unbounded_channel();
         let waits = self.state.lock().patience.waits(input.rows() as u32);
-        let deadline = Instant::now() + DEADLINE.max(8 * waits.hedge);
+        let deadline = Instant::now() + waits.deadline;
         let (trips, avoid, hedges) = Default::default();
         let mut request = Request {
             gateway: self,
@@ -101,7 +99,9 @@ impl Gateway {
         };
         loop {
             if request.wants_another_trip() {
-                request.start_trip().await?;
+                timeout_at(deadline, request.start_trip())
+                    .await
+                    .or(Err(InferError::Overloaded))??;
             }
             let Some(alarm) = request.next_alarm(deadline) else { return Err(InferError::Failed) };
             match timeout_at(alarm, news.recv()).await {

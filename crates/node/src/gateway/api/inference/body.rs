@@ -8,12 +8,14 @@ use axum::{
 };
 use bytes::Bytes;
 use flate2::bufread::{GzDecoder, ZlibDecoder};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tokio::time::timeout;
 
 use crate::{gateway::api::limits::Upload, http::Problem};
 
 const MAX_WAIT: Duration = Duration::from_secs(20);
+const DISCARDED_READS_MAX: usize = 16;
+const DISCARD_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub async fn read(
     headers: &HeaderMap,
@@ -35,6 +37,13 @@ pub async fn read(
             "Content-Encoding must be gzip or deflate, or left out",
         )),
     }
+}
+
+/// Reads a refused body, if that is soon done. One left unread costs the connection, and a new
+/// connection costs more than the reading.
+pub async fn discard(body: Body) {
+    let pieces = body.into_data_stream().take(DISCARDED_READS_MAX);
+    _ = timeout(DISCARD_WAIT_MAX, pieces.try_for_each(async |_| Ok(()))).await;
 }
 
 async fn collect(body: Body, max_bytes: usize, mut upload: Upload<'_>) -> Result<Bytes, Problem> {

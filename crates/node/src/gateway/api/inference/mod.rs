@@ -19,7 +19,7 @@ use axum::{
 use serde_json::{Value, json};
 
 use super::{Api, InferError, Shared};
-use crate::http::{Monitored, Problem, keep_open};
+use crate::http::{Excess, Monitored, Problem, keep_open};
 
 const MODEL: &str = "hearthmesh";
 const VERSION: &str = "1";
@@ -47,6 +47,10 @@ async fn infer(api: Shared, request: Request) -> Result<Response, Problem> {
 
 async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     let (head, body) = request.into_parts();
+    if head.extensions.get::<Excess>().is_some() {
+        body::discard(body).await;
+        return Err(Problem::unavailable(InferError::Overloaded));
+    }
     let grant = api.caller(&head.headers)?;
     let user = grant.user_id();
     api.limits.requests.pace(&grant, user)?;
