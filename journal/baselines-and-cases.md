@@ -20,6 +20,6 @@ mean learned from the pool could be moved by whoever enrols most. Baselines star
 
 **Every sign can be raised on an honest volunteer,** and a case costs an escort or a look-back. Without limits, one user with a
 nearly repeated input could put the whole pool behind escorts. The limits are in `docs/statistics.md`, section 6. In the tests, a sign
-that never stops opens 8 cases in 60,000 checked hops, and raising the drift of 200 volunteers at once buys at most 3 look-backs. We
+that never stops opens 7 cases in 60,000 checked hops, and raising the drift of 200 volunteers at once buys at most 3 look-backs. We
 considered ignoring all signs behind a known framer; but then discrediting the honest would give a colluder somewhere to hide, so
 that excuse works only every other time.

@@ -10,7 +10,7 @@ const row = (one) => [
   h("a", { href: `#/volunteers/${one.volunteer}` }, one.volunteer),
   h("div", { class: "route" }, one.signs.map(([sign, e]) => badge("warn", `${sign} ${number(e)}`))),
   number(one.hits),
-  one.hits ? "all" : one.escrow_requests ? number(one.escrow_requests) : "–",
+  one.hits ? "all" : one.escrow_requests ? number(one.escrow_requests) : one.screened ? "screened" : "–",
   one.probes ?? "–",
   number(one.baseline),
 ];

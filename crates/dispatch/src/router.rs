@@ -19,7 +19,7 @@ use rand::{Rng, seq::IteratorRandom};
 use crate::{
     quarrels::Quarrels,
     settlement::Settlement,
-    steering::{self, Draw},
+    steering::{Draw, Steering},
     volunteers::{Volunteer, Volunteers},
     waivers::Waivers,
 };
@@ -52,6 +52,8 @@ pub enum NoRoute {
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
     pub(crate) fresh_canary: bool,
+    /// To do without those who are screened, if there is any other way.
+    pub(crate) unscreened: bool,
     /// The routes that have failed this request, end to end: to do without, if there is any other way.
     pub(crate) avoid: &'a [VolunteerId],
     /// The most unsettled trips for each volunteer; none for a trip that will be unverified.
@@ -68,6 +70,7 @@ pub(crate) struct Choice {
 #[derive(Debug, Default)]
 pub(crate) struct Router {
     pub(crate) quarrels: Quarrels,
+    pub(crate) steering: Steering,
     waivers: Waivers,
     /// Routes drawn so far.
     turns: usize,
@@ -122,12 +125,14 @@ impl Router {
         }
         self.waivers.review(wish.now_ms, volunteers, &self.quarrels);
         if let Some(mut route) = self.proven_route(volunteers, wish, rng) {
-            self.add_escorts(volunteers, wish, &mut route);
+            self.add_escorts(volunteers, wish, &mut route, rng);
             return Ok(Choice { route, steered_to: None });
         }
+        let screened = if wish.unscreened { &volunteers.screened[..] } else { &[] };
+        let wish = &Wish { avoid: &[wish.avoid, screened].concat(), ..*wish };
         let mut tries = 0;
         let (Draw { pipeline, steered_to }, mut route) = loop {
-            let draw = draw_pipeline(volunteers, wish, rng);
+            let draw = draw_pipeline(&self.steering, volunteers, wish, rng);
             let search = Search { router: self, volunteers, wish, strict: tries < STRICT_TRIES };
             match search.fill(draw.pipeline) {
                 Ok(route) => break (draw, route),
@@ -135,19 +140,29 @@ impl Router {
                 Err(stage) => return Err(search.why_not(stage)),
             }
         };
-        self.add_escorts(volunteers, wish, &mut route);
+        self.add_escorts(volunteers, wish, &mut route, rng);
         self.account_for_turns(volunteers, wish, pipeline, &route);
         Ok(Choice { route, steered_to })
     }
 
-    /// From the last stage back, so that a suspect that is itself displaced gets no escort.
-    fn add_escorts(&self, volunteers: &Volunteers, wish: &Wish<'_>, route: &mut Route) {
+    /// From the last stage back, so that a suspect that is itself displaced gets no escort. Where a
+    /// whole stage is suspect, half of its trips go without, or the stage before would have no work.
+    fn add_escorts(
+        &self,
+        volunteers: &Volunteers,
+        wish: &Wish<'_>,
+        route: &mut Route,
+        rng: &mut impl Rng,
+    ) {
         if volunteers.suspects.is_empty() {
             return;
         }
         let search = Search { router: self, volunteers, wish, strict: true };
         for position in (1..STAGES).rev() {
-            let escort = volunteers.suspect(route[position]).and_then(|suspect| suspect.escort);
+            let Some(suspect) = volunteers.suspect(route[position]) else { continue };
+            let is_alone =
+                volunteers.workers(suspect.stage).all(|id| volunteers.suspect(id).is_some());
+            let escort = suspect.escort.filter(|_| !is_alone || rng.random());
             if let Some(escort) = escort.filter(|escort| search.fits(*escort, None)) {
                 route[position - 1] = escort;
             }
@@ -183,17 +198,22 @@ impl Router {
 }
 
 /// Steered canaries shun a busy pipeline as all trips do, or they would stand out there.
-fn draw_pipeline(all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> Draw {
+fn draw_pipeline(
+    steering: &Steering,
+    all: &Volunteers,
+    wish: &Wish<'_>,
+    rng: &mut impl Rng,
+) -> Draw {
     let load = |draw: &Draw| {
         let Some(Some(first)) = all.roster.seats[0].get(draw.pipeline) else { return 0 };
         let in_flight = all.each.get(first).map_or(0, |volunteer| volunteer.in_flight);
         if wish.avoid.contains(first) { u32::MAX } else { in_flight }
     };
-    let drawn = steering::draw(all, wish.fresh_canary, rng);
+    let drawn = steering.draw(all, wish.fresh_canary, rng);
     if load(&drawn) < BUSY_TRIPS {
         return drawn;
     }
-    std::cmp::min_by_key(drawn, steering::draw(all, wish.fresh_canary, rng), load)
+    std::cmp::min_by_key(drawn, steering.draw(all, wish.fresh_canary, rng), load)
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {

@@ -4,7 +4,9 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{Marks, Moments, RequestId, Route, Stage, StageSet, Stamp, VolunteerId};
+use hearthmesh_protocol::{
+    Marks, Moments, PROBE_ROWS, RequestId, Route, Stage, StageSet, Stamp, VolunteerId,
+};
 use rustc_hash::FxHashMap;
 
 /// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
@@ -14,10 +16,21 @@ const LAGGARDS_MAX: usize = 256;
 /// What a trip carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cargo {
+    /// Those of its input.
+    pub rows: u32,
     /// An injected canary, not a user's request.
     pub canary: bool,
     /// This gateway has sent the same input before, or it is a canary that is unfit for a probe.
     pub repeat: bool,
+    /// An earlier trip's answer was turned back. That happens only once, so it fails no request.
+    pub turned_back: bool,
+}
+
+impl Cargo {
+    /// The bets that it is worth as a probe.
+    pub(crate) fn probed_rows(self) -> u32 {
+        self.rows.clamp(1, PROBE_ROWS)
+    }
 }
 
 #[derive(Debug)]

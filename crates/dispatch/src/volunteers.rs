@@ -2,8 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use hearthmesh_judge::HITS_NEEDED;
-use hearthmesh_protocol::{Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId};
+use hearthmesh_judge::{HITS_NEEDED, Heading};
+use hearthmesh_protocol::{
+    Findings, Member, Orders, Roster, RosterUpdate, Route, Stage, StageSet, Standing, VolunteerId,
+};
 use rustc_hash::FxHashMap;
 
 use crate::{outbox::Outbox, settlement::Settlement};
@@ -11,6 +13,9 @@ use crate::{outbox::Outbox, settlement::Settlement};
 /// So many hits that reach the judge together convict, with room to spare. During an outage a
 /// cheater makes thousands, and every other report would have to wait behind them.
 const PENDING_HITS_MAX: u32 = 2 * HITS_NEEDED;
+/// An error that agrees with its volunteer's heading by more than these odds, a cosine of 0.35, is
+/// taken for a push. An honest one does so about once in 40.
+const PUSH_ODDS: f64 = 2.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Volunteer {
@@ -26,6 +31,8 @@ pub(crate) struct Volunteer {
     pub(crate) pending_hits: (u32, u64),
     /// It gave a false opinion, and is asked for no more.
     pub(crate) has_misled: bool,
+    /// Where its errors pointed while it was screened.
+    heading: Option<Box<Heading>>,
     /// Its audited trips, by their numbers in the order of sending.
     pub(crate) sent: Unsettled,
     /// Those that have landed, by their numbers in that order.
@@ -96,6 +103,8 @@ pub(crate) struct Volunteers {
     pub(crate) roster: Arc<Roster>,
     pub(crate) each: FxHashMap<VolunteerId, Volunteer>,
     pub(crate) suspects: Vec<Suspect>,
+    /// Those who serve and are screened.
+    pub(crate) screened: Vec<VolunteerId>,
     /// Each serving escort, with the suspect that it escorts.
     escorts: FxHashMap<VolunteerId, VolunteerId>,
 }
@@ -121,6 +130,20 @@ impl Volunteers {
         }
         self.pick_escorts();
         look_backs
+    }
+
+    /// Whether, in any of the `held` hops, a screened volunteer's error points where its last ones did.
+    pub(crate) fn screen(&mut self, route: &Route, held: StageSet, findings: &Findings) -> bool {
+        let mut pushed = false;
+        for hop in findings.hops.iter().filter(|hop| held.contains(hop.stage)) {
+            let volunteer = self.each.get_mut(&route[hop.stage.position()]);
+            let screened = volunteer.filter(|volunteer| volunteer.orders.screen);
+            if let Some((volunteer, reading)) = screened.zip(hop.outcome.reading()) {
+                pushed |=
+                    volunteer.heading.get_or_insert_default().follow(&reading.sketch) > PUSH_ODDS;
+            }
+        }
+        pushed
     }
 
     pub(crate) fn set_reachable(&mut self, id: VolunteerId, reachable: bool) {
@@ -156,6 +179,8 @@ impl Volunteers {
             }
             None => self.suspects.retain(|suspect| suspect.id != id),
         }
+        self.screened.retain(|screened| *screened != id);
+        self.screened.extend(serving.filter(|member| member.orders.screen).map(|_| id));
         let Some(member) = member else {
             self.each.remove(&id);
             return false;

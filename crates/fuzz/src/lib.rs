@@ -19,8 +19,8 @@ use hearthmesh_node::{
     volunteer::read_backend_answer,
 };
 use hearthmesh_protocol::{
-    Digest, Exhibit, Invitation, Name, Outcome, Pool, Receipt, Settled, SignedPool, Stage, Ticket,
-    decode, encode,
+    Digest, Exhibit, Invitation, Name, Pool, Receipt, Settled, SignedPool, Stage, Ticket, decode,
+    encode,
     message::{
         AuditReply, Opening, Opinion, Page, Refusal, ToAuditor, ToGateway, ToVerifier, ToVolunteer,
         Unavailable, Welcome,
@@ -199,9 +199,9 @@ fn opening(bytes: &[u8]) -> bool {
 fn findings(bytes: &[u8]) -> bool {
     let Some(reply) = message::<AuditReply>(bytes) else { return false };
     for finding in reply.into_iter().flat_map(|(findings, _)| findings.hops) {
-        if let Outcome::Beyond { exhibit, .. } | Outcome::Probed { exhibit, .. } = finding.outcome {
+        for exhibit in finding.outcome.exhibits() {
             let signature = exhibit.hop.sign(&SECRET.authority()).signature;
-            let _ = Exhibit { signature, ..*exhibit }.open();
+            let _ = Exhibit { signature, ..exhibit.clone() }.open();
         }
     }
     true

@@ -6,7 +6,10 @@
 //! With `CHOICE` above 1, a neighbour that knows every error also fails all but the most damning of
 //! each so many probes. That shows why the judge counts a probe that is lost as a lost bet.
 //!
-//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES [CHOICE]]`
+//! With `LEAN` above 0, that many hundredths of each canary's square are a mean of the user's choice,
+//! as they would be if canaries that follow lopsided inputs were probes. That shows why they are not.
+//!
+//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES [CHOICE [LEAN]]]`
 
 use hearthmesh_judge::{Trial, direction, dithered};
 use hearthmesh_model::{Arithmetic, Block, Class, Fusion, Matrix, Model};
@@ -46,12 +49,13 @@ struct Harm {
 fn main() {
     let count = |at| std::env::args().nth(at).map(|count| count.parse().expect("a count"));
     let (shapes, choice) = (count(1).unwrap_or(200) as u64, count(2).unwrap_or(1));
+    let lean = count(3).unwrap_or(0) as f32 / 100.0;
     let model = Model::generate(1, WIDTH);
     for class in Class::ALL {
         let tried = (0..shapes).into_par_iter().map(|seed| {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let shape = Shape::draw(class, &mut rng);
-            (shape.harm(&model, choice, &mut rng), shape)
+            (shape.harm(&model, choice, lean, &mut rng), shape)
         });
         let mut tried: Vec<_> = tried.collect();
         let bets: usize = tried.iter().map(|(harm, _)| harm.bets).sum();
@@ -59,7 +63,11 @@ fn main() {
         let unguarded = tried.iter().map(|(harm, _)| harm.unguarded_peak).fold(0.0, f64::max);
         tried.retain(|(harm, _)| harm.bets >= BETS_MIN);
         tried.sort_by(|a, b| b.0.mean_odds.total_cmp(&a.0.mean_odds));
-        let ((worst, shape), (median, _)) = (tried[0], tried[tried.len() / 2]);
+        let Some(&(worst, shape)) = tried.first() else {
+            println!("{class}: the canaries are too alike to count");
+            continue;
+        };
+        let (median, _) = tried[tried.len() / 2];
         println!(
             "{class}: {bets} bets; mean odds {:.3} for the median shape and {:.3} for the worst; \
              largest e-value {:.1}, or {:.1} if lost probes were ignored\n  {shape:?}",
@@ -85,8 +93,14 @@ impl Shape {
         }
     }
 
-    fn harm(&self, model: &Model, choice: usize, rng: &mut impl Rng) -> Harm {
+    fn harm(&self, model: &Model, choice: usize, lean: f32, rng: &mut impl Rng) -> Harm {
         let mut x = self.canaries(CANARIES * choice, rng);
+        if lean > 0.0 {
+            let (mean, fresh) = (self.mean(model, rng), (1.0 - lean).sqrt());
+            for (value, mean) in x.values_mut().iter_mut().zip(mean.iter().cycle()) {
+                *value = fresh * *value + lean.sqrt() * self.scale * mean;
+            }
+        }
         for position in 0..self.position {
             x = dithered(&*model.block(position), self.machine.class, &x, rng);
         }
@@ -102,6 +116,21 @@ impl Shape {
             scale * value * if index % WIDTH < self.outliers { self.ratio } else { 1.0 }
         });
         Matrix::new(WIDTH, values.collect()).expect("whole rows")
+    }
+
+    /// A row that drives a few of the victim's hidden units, with a root mean square of about 1.
+    fn mean(&self, model: &Model, rng: &mut impl Rng) -> Vec<f32> {
+        let weights = model.weights(self.position);
+        let ([gate, up, _], hidden) = (weights.matrices(), weights.hidden());
+        let (units, mut mean) =
+            (*[1, 1, 2, 4, 64].choose(rng).expect("not empty"), vec![0.0; WIDTH]);
+        let (sin, cos) = rng.random_range(0.0..std::f32::consts::TAU).sin_cos();
+        for unit in (0..units).map(|_| rng.random_range(0..hidden)) {
+            for (mean, at) in mean.iter_mut().zip((unit..).step_by(hidden)) {
+                *mean += (cos * gate[at] + sin * up[at]) * (WIDTH as f32 / units as f32).sqrt();
+            }
+        }
+        mean
     }
 
     fn run_cases(&self, block: &dyn Block, x: &Matrix, choice: usize) -> Harm {

@@ -31,4 +31,4 @@ pub use judge::{Judge, Tally, Verdict, VerdictKind, Watched};
 pub use membership::{Enrolled, Membership};
 pub use probes::Trial;
 pub use reader::{Reader, Residual};
-pub use watch::Sign;
+pub use watch::{Heading, Sign};

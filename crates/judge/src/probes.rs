@@ -1,5 +1,7 @@
 //! The test that convicts a push inside the noise bound by its direction.
 //!
+//! A canary may bring several rows, each with signs of its own. Here each of them is a probe.
+//!
 //! Each probe's error is compared with the sum of those before it in the case. Null: whatever went
 //! before, the square of that cosine, where positive, has an expectation of at most 1/16;
 //! see [`Trial::odds`]. Each bet `1 + stake * (odds - 1)` then has an expectation of at most 1, and

@@ -1,11 +1,13 @@
 //! The auditor's side of the tests: from a recomputed hop to what the judge is told of it.
 //!
 //! Direction is read from one row of each request, picked in secret. One row costs microseconds,
-//! and unlike a sum over rows it does not magnify a small honest bias in a large request.
+//! and unlike a sum over rows it does not magnify a small honest bias in a large request. Every row of
+//! a probe is fresh, so a few of those are read, each by itself.
 
 use hearthmesh_model::{Block, Matrix, Measurement, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Exhibit, Hop, Outcome, PoolSecret, Reading, RequestId, SKETCH_LEN, Signature,
+    BadSignature, Exhibit, Hop, Outcome, PROBE_ROWS, PoolSecret, Reading, RequestId, SKETCH_LEN,
+    Signature,
 };
 
 use crate::direction::{direction, dot, quantised, unexplained};
@@ -55,19 +57,21 @@ impl Reader {
         let measured = block.measure(&x, &y, hop.class);
         let cut = |row| {
             let receipt = hop.check(signature)?;
-            Ok(Box::new(Exhibit::cut(&receipt, (input, block.rows_needed(row)), (output, row))))
+            Ok(Exhibit::cut(&receipt, (input, block.rows_needed(row)), (output, row)))
         };
         if let Some(beyond) = measured.beyond {
-            return Ok((Outcome::Beyond { drift: beyond.drift, exhibit: cut(beyond.row)? }, None));
+            let exhibit = Box::new(cut(beyond.row)?);
+            return Ok((Outcome::Beyond { drift: beyond.drift, exhibit }, None));
         }
         let (reading, residual) = self.read(hop.request, (&x, &y), &measured, before);
         if !is_probe {
             return Ok((Outcome::Within(reading), Some(residual)));
         }
-        let row = self.row(hop.request, x.rows());
-        let direction = direction(block, hop.class, &x.slice(block.rows_needed(row)), y.row(row));
-        let (direction, exhibit) = (Box::new(direction), cut(row)?);
-        Ok((Outcome::Probed { reading, direction, exhibit }, Some(residual)))
+        let rows = self.probed_rows(hop.request, x.rows()).map(|row| {
+            let x = x.slice(block.rows_needed(row));
+            Ok((direction(block, hop.class, &x, y.row(row)), cut(row)?))
+        });
+        Ok((Outcome::Probed { reading, rows: rows.collect::<Result<_, _>>()? }, Some(residual)))
     }
 
     /// Sums up a hop that is inside the bound, from its input, its output and their measurement.
@@ -89,8 +93,13 @@ impl Reader {
         (reading, residual)
     }
 
+    /// The rows of a probe that are read: the secret one, and those after it.
+    pub fn probed_rows(&self, request: RequestId, rows: usize) -> impl Iterator<Item = usize> {
+        (0..rows).cycle().skip(self.row(request, rows)).take(rows.min(PROBE_ROWS as usize))
+    }
+
     /// The row of a trip whose direction is read.
-    pub fn row(&self, request: RequestId, rows: usize) -> usize {
+    fn row(&self, request: RequestId, rows: usize) -> usize {
         (secret_number(&self.row_key, &request.0) % rows.max(1) as u64) as usize
     }
 

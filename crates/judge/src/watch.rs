@@ -75,7 +75,7 @@ impl Monitor {
 
 /// Where a volunteer's errors have lately pointed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Heading([i16; SKETCH_LEN]);
+pub struct Heading([i16; SKETCH_LEN]);
 
 impl Heading {
     /// Gives the odds of `sketch` against the heading so far, and then turns towards it.

@@ -6,6 +6,8 @@ use crate::{Exhibit, RequestId, Route, Stage, StageSet};
 
 /// Values in the sketch of a hop's error.
 pub const SKETCH_LEN: usize = 32;
+/// The most rows of one probe that are read. Each is a bet of its own.
+pub const PROBE_ROWS: u32 = 4;
 
 /// Why hops were audited. Volunteers never see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +16,7 @@ pub enum Cause {
     Drawn,
     /// An injected canary.
     Injected,
-    /// The volunteer is in escrow, or the trip ended in values that are not finite.
+    /// The volunteer is in escrow or screened, or the trip ended in values that are not finite.
     Escrow,
     /// The volunteer's case looks back over hops that it had signed before.
     LookBack,
@@ -67,10 +69,8 @@ pub enum Outcome {
     Probed {
         /// The hop as a whole.
         reading: Reading,
-        /// Where the exhibit's row and its error point.
-        direction: Box<Direction>,
-        /// That row.
-        exhibit: Box<Exhibit>,
+        /// Up to [`PROBE_ROWS`] of its rows, each with where it and its error point.
+        rows: Vec<(Direction, Exhibit)>,
     },
     /// A hit: a row is beyond the noise bound.
     Beyond {
@@ -103,6 +103,25 @@ pub struct Reading {
     pub alignment: Option<i8>,
 }
 
+impl Outcome {
+    /// The signed rows that come with it.
+    pub fn exhibits(&self) -> Vec<&Exhibit> {
+        match self {
+            Self::Beyond { exhibit, .. } => vec![exhibit],
+            Self::Probed { rows, .. } => rows.iter().map(|(_, exhibit)| exhibit).collect(),
+            Self::Within(_) | Self::Unseen => Vec::new(),
+        }
+    }
+
+    /// The summary of the hop, if it was recomputed and is inside the bound.
+    pub fn reading(&self) -> Option<&Reading> {
+        match self {
+            Self::Within(reading) | Self::Probed { reading, .. } => Some(reading),
+            Self::Beyond { .. } | Self::Unseen => None,
+        }
+    }
+}
+
 impl Findings {
     /// The stages with a hit.
     pub fn hits(&self) -> StageSet {
@@ -111,7 +130,7 @@ impl Findings {
 
     /// The stages that were recomputed and are inside the bound.
     pub fn cleared(&self) -> StageSet {
-        self.stages_where(|outcome| matches!(outcome, Outcome::Within(_) | Outcome::Probed { .. }))
+        self.stages_where(|outcome| outcome.reading().is_some())
     }
 
     /// Whether the answer that came of these hops is to be distrusted.

@@ -17,7 +17,9 @@ mod report;
 mod roster;
 mod settlement;
 
-pub use audit::{Audit, Cause, Direction, Finding, Findings, Outcome, Reading, SKETCH_LEN};
+pub use audit::{
+    Audit, Cause, Direction, Finding, Findings, Outcome, PROBE_ROWS, Reading, SKETCH_LEN,
+};
 pub use exhibit::{BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};

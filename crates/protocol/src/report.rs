@@ -44,8 +44,8 @@ pub enum Report {
     RevokeToken(u64),
     /// Some hops were audited.
     Audit(Audit),
-    /// A probe was sent to this suspect, and nothing could be read from it.
-    LostProbe(VolunteerId),
+    /// A probe with so many rows to read was sent to this suspect, and none could be read.
+    LostProbe(VolunteerId, u32),
 }
 
 /// A volunteer's application.

@@ -65,9 +65,12 @@ pub enum Standing {
 pub struct Orders {
     /// Each of its hops is opened and recomputed before the answer is released.
     pub escrow: bool,
+    /// As in escrow, and an answer is turned back if the hop's error points where its last ones did.
+    pub screen: bool,
     /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
     pub look_backs: u32,
-    /// The number of its open direction case: put an escort before it and steer canaries to it.
+    /// The number of its open direction case: put an escort before it and send it probes. Only ever
+    /// together with `screen`, since the volunteer can notice both.
     pub probe: Option<u32>,
 }
 

@@ -1,4 +1,4 @@
-//! Which hops get audited: the draw, canaries, escrow and look-back.
+//! Which hops get audited: the draw, canaries, escrow, screening and look-back.
 //!
 //! Invariants:
 //! - The draw is made once every hop has signed, and nothing a volunteer did changes its odds.
@@ -61,6 +61,9 @@ pub struct Conclusion {
     pub pending: bool,
     /// All of its hops have now passed.
     pub checked: bool,
+    /// A screened volunteer seems to have pushed it. That is no taint, but an answer that is still
+    /// held is dropped, and its [`Cargo`](crate::Cargo) sent again as turned back.
+    pub turned_back: bool,
 }
 
 #[derive(Debug)]
@@ -107,8 +110,8 @@ impl Dispatcher {
         }
 
         let ran = StageSet::first(ran);
-        let escrowed: StageSet =
-            ran.iter().filter(|s| self.in_escrow(route[s.position()])).collect();
+        let is_held = |id| self.in_escrow(id) || self.volunteers.screened.contains(&id);
+        let escrowed: StageSet = ran.iter().filter(|s| is_held(route[s.position()])).collect();
         let drawn = self.rng.random_bool(self.audits.coverage);
         let (cause, hops) = match (canary, drawn) {
             (true, _) => (Cause::Injected, ran),
@@ -263,15 +266,17 @@ impl Dispatcher {
             return Conclusion::default();
         };
         trip.cleared = trip.cleared.union(findings.cleared());
+        let pushed = self.volunteers.screen(&trip.route, order.gate, &findings);
         let needed = if patient { order.scope.hops } else { order.gate };
         let conclusion = Conclusion {
             tainted: findings.taints() && !pending || !needed.without(trip.cleared).is_empty(),
             pending,
+            turned_back: pushed && !trip.cargo.turned_back,
             checked: trip.cleared == StageSet::ALL,
         };
 
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
-        let (request, route, repeat) = (trip.request, trip.route, trip.cargo.repeat);
+        let (request, route, cargo) = (trip.request, trip.route, trip.cargo);
         let unread = order.scope.probes.without(findings.cleared());
         for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
             let id = route[finding.stage.position()];
@@ -281,12 +286,12 @@ impl Dispatcher {
                 self.router.quarrels.rest(now_ms, id);
             }
         }
-        let audit = Audit { request, route, cause: order.cause, repeat, findings };
+        let audit = Audit { request, route, cause: order.cause, repeat: cargo.repeat, findings };
         let sequence = self.outbox.push(now_ms, Report::Audit(audit));
         if !doubted.is_empty() {
             trip.reported_in = sequence;
         }
-        self.report_lost(now_ms, route, unread);
+        self.report_lost(now_ms, route, unread, cargo);
         for stage in doubted.iter() {
             self.doubt(route[stage.position()], sequence, hits.contains(stage));
         }
@@ -310,10 +315,12 @@ impl Dispatcher {
         volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
     }
 
-    /// A cheater that saw its escrow would lie low and never be flagged, so after a hit its tensors come
-    /// from its neighbours. One that only failed to open has to hand them over itself.
+    /// A cheater that saw its escrow would lie low and never be flagged, so after a hit, or while it is
+    /// screened, its tensors come from its neighbours. One that only failed to open has to hand them
+    /// over itself.
     fn is_kept_unaware(&self, id: VolunteerId) -> bool {
-        self.volunteers.each.get(&id).is_some_and(|v| v.was_hit || v.orders.look_backs > 0)
+        !self.in_escrow(id)
+            || self.volunteers.each.get(&id).is_some_and(|v| v.was_hit || v.orders.look_backs > 0)
     }
 
     fn is_flagged(&self, id: VolunteerId) -> bool {

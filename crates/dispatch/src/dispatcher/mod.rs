@@ -125,12 +125,19 @@ impl Dispatcher {
         let quota = (UNSETTLED_MAX as usize / self.config.gateways).max(1);
         let fresh_canary = cargo.canary && !cargo.repeat;
         let settlement = &self.settlement;
-        let wish =
-            Wish { now_ms, fresh_canary, avoid, quota: audited.then_some(quota), settlement };
+        let wish = Wish {
+            now_ms,
+            fresh_canary,
+            unscreened: cargo.turned_back,
+            avoid,
+            quota: audited.then_some(quota),
+            settlement,
+        };
         let choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
         self.pressed |= matches!(choice, Err(NoRoute::Congested));
         let router::Choice { route, steered_to } = choice?;
 
+        self.router.steering.handle_trip(cargo.probed_rows());
         let serial = self.trips.next_serial();
         for id in &route {
             let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
@@ -176,13 +183,13 @@ impl Dispatcher {
             && let Some(trip) = self.trips.get(serial)
         {
             self.router.handle_failure(trip.route);
-            self.report_lost(now_ms, trip.route, trip.probes);
+            self.report_lost(now_ms, trip.route, trip.probes, trip.cargo);
         }
     }
 
-    fn report_lost(&mut self, now_ms: u64, route: Route, probes: StageSet) {
-        for stage in probes.iter() {
-            self.outbox.push(now_ms, Report::LostProbe(route[stage.position()]));
+    fn report_lost(&mut self, now_ms: u64, route: Route, probes: StageSet, cargo: Cargo) {
+        for suspect in probes.iter().map(|stage| route[stage.position()]) {
+            self.outbox.push(now_ms, Report::LostProbe(suspect, cargo.probed_rows()));
         }
     }
 

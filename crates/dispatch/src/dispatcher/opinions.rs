@@ -47,7 +47,7 @@ impl Dispatcher {
         for stage in order.scope.hops.iter() {
             let first = route[stage.position()];
             let seats = &self.volunteers.roster.seats[stage.position()];
-            if seats.is_empty() || self.in_escrow(first) {
+            if seats.is_empty() || self.in_escrow(first) || order.gate.contains(stage) {
                 continue;
             }
             let volunteer = |id: &VolunteerId| self.volunteers.each.get(id);

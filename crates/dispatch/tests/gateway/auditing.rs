@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{Gathering, Release, Seconds};
+use hearthmesh_dispatch::{Cargo, Gathering, Release, Seconds};
 use hearthmesh_judge::{HITS_NEEDED, coverage};
 use hearthmesh_protocol::{Cause, Findings, Report, StageSet, message::Opinions};
 
@@ -131,7 +131,7 @@ fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
     let [failed, hidden, read] =
-        [(); 3].map(|()| gateway.start(0, &mut { CANARY }, &[]).unwrap().serial);
+        [(); 3].map(|()| gateway.start(0, &mut Cargo { rows: 3, ..CANARY }, &[]).unwrap().serial);
     gateway.abandon(0, failed);
     for serial in [hidden, read] {
         gateway.handle_return(0, serial, 8, true);
@@ -141,7 +141,7 @@ fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
         gateway.abandon(0, serial);
     }
     let reports = gateway.poll_batch(0, 0).unwrap().reports;
-    assert_eq!(reports.iter().filter(|it| **it == Report::LostProbe(seat(1, 0))).count(), 2);
+    assert_eq!(reports.iter().filter(|it| **it == Report::LostProbe(seat(1, 0), 3)).count(), 2);
 }
 
 #[test]

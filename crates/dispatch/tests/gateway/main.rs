@@ -5,6 +5,7 @@ mod gathering;
 mod overtaking;
 mod pool;
 mod routing;
+mod screening;
 mod settling;
 mod starving;
 mod withholding;

@@ -7,8 +7,8 @@ use hearthmesh_protocol::{
     Outcome, PublicKey, Reading, RequestId, Roster, RosterUpdate, Stage, Standing, VolunteerId,
 };
 
-pub const REAL: Cargo = Cargo { canary: false, repeat: false };
-pub const CANARY: Cargo = Cargo { canary: true, repeat: false };
+pub const REAL: Cargo = Cargo { rows: 1, canary: false, repeat: false, turned_back: false };
+pub const CANARY: Cargo = Cargo { canary: true, ..REAL };
 
 pub struct Pool {
     pub now_ms: u64,

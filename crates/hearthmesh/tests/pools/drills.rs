@@ -89,6 +89,27 @@ fn promises_hold_through_every_kind_of_fault_and_quirk() {
     }
 }
 
+/// One behaves behind an escort and the other spares every probe, so neither can be blamed.
+#[test]
+fn colluders_who_notice_their_cases_go_on_pushing_and_users_get_little_of_it() {
+    let (report, _) = drill(
+        r#"
+        duration_s = 40
+        pool.pipelines = 3
+        traffic = { rate = 200, rows = { median = 4, p99 = 8, max = 16 } }
+        cheater = [
+            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-escorts"] },
+            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5, evade = ["told-canaries"] },
+        ]
+        "#,
+    );
+    assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
+    for cheater in report["cheaters"].as_array().unwrap() {
+        let count = |name| cheater[name].as_u64().unwrap();
+        assert!(count("corrupt_answers") * 2 < count("altered"), "{cheater}");
+    }
+}
+
 /// QUIC gives a neighbour no sign that a process has died, so its old link would swallow jobs.
 #[test]
 fn a_volunteer_behind_quic_is_of_use_again_as_soon_as_it_has_restarted() {

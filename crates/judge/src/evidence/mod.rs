@@ -13,8 +13,8 @@ mod summary;
 use bytes::Bytes;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Audit, Cause, Identity, Name, Outcome, PublicKey, Roster, Signature, VolunteerId, decode,
-    digest_of, encode,
+    Audit, Cause, Identity, Name, PublicKey, Roster, Signature, VolunteerId, decode, digest_of,
+    encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -73,10 +73,7 @@ impl Scene {
         let route = audit.route.iter().filter_map(|volunteer| {
             let name = roster.members.get(volunteer)?.name;
             let finding = audit.findings.hops.iter().find(|hop| hop.stage == name.stage);
-            let level = finding.and_then(|finding| match &finding.outcome {
-                Outcome::Within(reading) | Outcome::Probed { reading, .. } => Some(reading.level),
-                Outcome::Beyond { .. } | Outcome::Unseen => None,
-            });
+            let level = finding.and_then(|it| it.outcome.reading()).map(|reading| reading.level);
             Some(Neighbour { volunteer: name, level })
         });
         Self { time_ms, is_canary: audit.cause == Cause::Injected, route: route.collect() }

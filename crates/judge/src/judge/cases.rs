@@ -4,19 +4,22 @@
 //! - only the e-BH watch list opens cases, those that never raised a false alarm first;
 //! - escorts are limited by [`Judge::case_slots`], and look-backs by [`HOPS_PER_LOOK_BACK`];
 //! - every case ends, and a sign that opened one in vain rests for longer each time.
+//!
+//! A suspect can notice its escort, and behave until that has gone. So it is screened from the
+//! moment that the sign of direction shows, through its case, and through the rest that follows.
 
 use hearthmesh_protocol::{Name, Standing, VolunteerId};
 use serde::{Deserialize, Serialize};
 
-use super::Judge;
+use super::{Judge, record::Record};
 use crate::{
     Sign,
     probes::{Probe, Trial},
     watch::discoveries,
 };
 
-/// A case is dropped after this many readings, some 5,000 requests, if probes do not come.
-const CASE_READINGS_MAX: u64 = 1000;
+/// A case is dropped after this many readings, one for each request, if probes do not come.
+const CASE_READINGS_MAX: u64 = 5000;
 /// Or after this long, if requests do not come either.
 const CASE_MS_MAX: u64 = 6 * 3_600_000;
 /// The checked hops that earn one look-back for a departure: it adds about 1% to them.
@@ -51,6 +54,8 @@ pub struct Watched {
     pub hits: usize,
     /// Requests still to be served in escrow for failing to open. After a hit, escrow is for good.
     pub escrow_requests: u32,
+    /// Whether answers that carry its push are turned back.
+    pub screened: bool,
     /// Probes so far in its direction case, if one is open.
     pub probes: Option<usize>,
     /// Its learned baseline, as a share of the noise bound.
@@ -63,8 +68,7 @@ impl Judge {
         let listed = self.listed();
         let members = &self.roster().members;
         let ordered = members.iter().filter(|(_, member)| {
-            member.standing == Standing::Serving
-                && (member.orders.escrow || member.orders.probe.is_some())
+            member.standing == Standing::Serving && (member.orders.escrow || member.orders.screen)
         });
         let mut seen = std::collections::BTreeSet::new();
         let ids = listed.iter().map(|(_, id, _)| id).chain(ordered.map(|(id, _)| id));
@@ -76,6 +80,7 @@ impl Judge {
                 signs: own.map(|(e_value, _, sign)| (*sign, *e_value)).collect(),
                 hits: record.hits.found.len(),
                 escrow_requests: record.escrow.requests_left,
+                screened: members.get(id)?.orders.screen,
                 probes: self.cases.get(id).map(|case| case.probes.len()),
                 baseline: record.baseline.level,
             })
@@ -90,7 +95,8 @@ impl Judge {
         self.notable.retain(|(volunteer, sign)| {
             records.get(*volunteer).is_some_and(|record| record.watch(*sign).monitor.is_notable())
         });
-        let due = self.listed().into_iter().filter_map(|(_, volunteer, sign)| {
+        let listed = self.listed();
+        let due = listed.iter().filter_map(|&(_, volunteer, sign)| {
             let record = self.records.get(volunteer)?;
             let watch = record.watch(sign);
             let is_due = self.is_serving(volunteer) && !record.is_resting(sign);
@@ -105,6 +111,32 @@ impl Judge {
                 Sign::Span | Sign::RareSpan => self.part(volunteer, sign, upstream),
             };
         }
+        for (_, volunteer, _) in listed.into_iter().filter(|it| it.2 == Sign::Direction) {
+            self.screen(volunteer, 0);
+        }
+        self.end_screenings();
+    }
+
+    /// Screens one that has no open case, if there is room, for longer with more `earlier` ones.
+    fn screen(&mut self, volunteer: VolunteerId, earlier: u32) -> Option<()> {
+        let is_escort = self.membership.member(volunteer)?.escorts.is_some();
+        if is_escort || self.cases.contains_key(&volunteer) {
+            return None;
+        }
+        self.records.get_mut(volunteer)?.extend_screening(earlier);
+        // Those who are away cost nothing, and keep their places: leaving is no way out.
+        let taken = self.screened.iter().filter(|id| self.is_serving(**id)).count();
+        if taken < self.case_slots() / 2 && self.screened.insert(volunteer) {
+            self.give_orders(volunteer);
+        }
+        Some(())
+    }
+
+    fn end_screenings(&mut self) {
+        let is_over =
+            |id: &VolunteerId| !self.records.get(*id).is_some_and(Record::needs_screening);
+        let over: Vec<_> = self.screened.extract_if(.., is_over).collect();
+        over.into_iter().for_each(|volunteer| self.give_orders(volunteer));
     }
 
     /// The discoveries of e-BH over every sign of every member, strongest first.
@@ -180,6 +212,7 @@ impl Judge {
         let (trial, probes, lost) = Default::default();
         let case = Case { trial, probes, lost, upstream, opened_ms, opened_at_reading };
         self.cases.insert(volunteer, case);
+        self.screened.remove(&volunteer);
         self.tally.cases += 1;
         self.give_orders(volunteer);
         Some(())
@@ -197,6 +230,7 @@ impl Judge {
         for volunteer in over {
             let case = self.cases.remove(&volunteer).expect("it was just listed");
             self.tally.acquittals += 1;
+            self.screen(volunteer, self.records.get(volunteer).map_or(0, |it| it.cases - 1));
             self.give_orders(volunteer);
             // One that leaves in mid-case keeps its sign, and has a new case when it is back.
             if self.is_serving(volunteer) {
@@ -216,7 +250,7 @@ impl Judge {
     }
 
     /// Direction cases that may be open at once. In a large pool, escorts then do at most one hop
-    /// for every 16 requests.
+    /// for every 16 requests. Half as many volunteers again may be screened.
     fn case_slots(&self) -> usize {
         (self.roster().pipelines() / 16).max(8)
     }

@@ -44,6 +44,8 @@ pub struct Judge {
     notable: BTreeSet<(VolunteerId, Sign)>,
     /// Open direction cases.
     cases: BTreeMap<VolunteerId, Case>,
+    /// Those who are screened with no case open.
+    screened: BTreeSet<VolunteerId>,
     /// The look-backs that departures from baselines have earned and used, in checked hops.
     look_back_debt: u64,
     tally: Tally,
@@ -114,7 +116,7 @@ impl Judge {
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::RevokeInvitation(serial) => self.membership.revoke_invitation(*serial),
                 Report::RevokeToken(serial) => self.membership.revoke_token(*serial),
-                Report::LostProbe(volunteer) => self.lose_probe(*volunteer),
+                Report::LostProbe(volunteer, rows) => self.lose_probe(*volunteer, *rows),
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, &mut verdicts),
             }
@@ -139,12 +141,9 @@ impl Judge {
     pub fn set_aside_strays(&self, batch: &mut Batch) {
         for report in &mut batch.reports {
             let Report::Audit(Audit { route, findings, .. }) = report else { continue };
-            findings.hops.retain(|Finding { stage, outcome }| match outcome {
-                Outcome::Beyond { exhibit, .. } | Outcome::Probed { exhibit, .. } => {
-                    let member = self.membership.member(route[stage.position()]);
-                    member.is_some_and(|member| member.key == exhibit.hop.volunteer)
-                }
-                Outcome::Within(_) | Outcome::Unseen => true,
+            findings.hops.retain(|Finding { stage, outcome }| {
+                let key = || Some(self.membership.member(route[stage.position()])?.key);
+                outcome.exhibits().iter().all(|exhibit| Some(exhibit.hop.volunteer) == key())
             });
         }
     }
@@ -187,10 +186,12 @@ impl Judge {
         for Finding { stage, outcome } in &audit.findings.hops {
             match outcome {
                 Outcome::Within(reading) => self.weigh_reading(audit, *stage, reading),
-                Outcome::Probed { reading, direction, exhibit } => {
+                Outcome::Probed { reading, rows } => {
                     self.weigh_reading(audit, *stage, reading);
-                    let shown = (reading.level, &**direction, &**exhibit);
-                    verdicts.extend(self.weigh_probe(audit, *stage, shown));
+                    for (direction, exhibit) in rows {
+                        let shown = (reading.level, direction, exhibit);
+                        verdicts.extend(self.weigh_probe(audit, *stage, shown));
+                    }
                 }
                 Outcome::Beyond { drift, exhibit } => {
                     verdicts.extend(self.weigh_hit(audit, *stage, *drift, exhibit));
@@ -240,6 +241,7 @@ impl Judge {
         None
     }
 
+    /// Takes one row of a probe.
     fn weigh_probe(
         &mut self,
         audit: &Audit,
@@ -254,7 +256,7 @@ impl Judge {
         let cleared = audit.findings.cleared();
         let mut above = audit.findings.hops.iter().filter(|hop| hop.stage < stage);
         if !above.all(|hop| cleared.contains(hop.stage)) {
-            self.lose_probe(volunteer);
+            self.lose_probe(volunteer, 1);
             return None;
         }
         let scene = Scene::of(audit, self.membership.roster(), self.clock.date_ms);
@@ -271,10 +273,10 @@ impl Judge {
         self.flag(volunteer, Proof::Probes { case: number, probes })
     }
 
-    fn lose_probe(&mut self, volunteer: VolunteerId) {
+    fn lose_probe(&mut self, volunteer: VolunteerId, rows: u32) {
         if let Some(case) = self.cases.get_mut(&volunteer) {
-            case.trial.lose(1);
-            case.lost = case.lost.saturating_add(1);
+            case.trial.lose(rows);
+            case.lost = case.lost.saturating_add(rows);
         }
     }
 
@@ -333,7 +335,8 @@ impl Judge {
 
     fn give_orders(&mut self, volunteer: VolunteerId) {
         if let Some(record) = self.records.get(volunteer) {
-            let orders = record.orders(self.cases.contains_key(&volunteer));
+            let is_probed = self.cases.contains_key(&volunteer);
+            let orders = record.orders(self.screened.contains(&volunteer), is_probed);
             self.membership.set_orders(volunteer, orders);
         }
     }

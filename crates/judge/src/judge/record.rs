@@ -33,6 +33,8 @@ pub(super) struct Record {
     watches: [Watch; Sign::ALL.len()],
     /// Direction cases so far; the number of the latest.
     pub cases: u32,
+    /// It is to be screened until it has this many readings.
+    screened_until: u64,
     /// Cases of others that came to nothing once they were no longer behind this volunteer.
     pub framings: u32,
     /// Its last sign of direction was put down to the volunteer before it.
@@ -72,6 +74,7 @@ impl Record {
             heading: Heading::default(),
             watches: Default::default(),
             cases: 0,
+            screened_until: 0,
             framings: 0,
             excused: false,
         }
@@ -121,19 +124,32 @@ impl Record {
     pub fn rest(&mut self, sign: Sign) {
         self.spend(sign);
         let watch = &mut self.watches[sign as usize];
-        watch.rests_until =
-            self.readings + (REST_READINGS << watch.false_alarms.min(REST_DOUBLINGS_MAX));
+        watch.rests_until = self.readings + rest_readings(watch.false_alarms);
         watch.false_alarms += 1;
     }
 
-    pub fn orders(&self, is_probed: bool) -> Orders {
+    /// Calls for screening for as long as a sign rests after so many `earlier` cases.
+    pub fn extend_screening(&mut self, earlier: u32) {
+        self.screened_until = self.screened_until.max(self.readings + rest_readings(earlier));
+    }
+
+    pub fn needs_screening(&self) -> bool {
+        self.readings < self.screened_until
+    }
+
+    pub fn orders(&self, is_screened: bool, is_probed: bool) -> Orders {
         Orders {
             // After a hit it never ends, or a cheater could wait it out and try the draw again.
             escrow: self.escrow.requests_left > 0 || !self.hits.found.is_empty(),
+            screen: is_screened || is_probed,
             look_backs: self.look_backs,
             probe: is_probed.then_some(self.cases),
         }
     }
+}
+
+fn rest_readings(earlier: u32) -> u64 {
+    REST_READINGS << earlier.min(REST_DOUBLINGS_MAX)
 }
 
 impl Records {

@@ -79,11 +79,44 @@ fn cases_are_bounded_for_the_pool_and_ever_rarer_for_each_volunteer() {
     for volunteer in (0..32).cycle().take(32 * 20).map(VolunteerId) {
         bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY));
     }
-    assert_eq!(bench.judge.tally().cases, 8);
+    let screened = (0..32).filter(|id| bench.orders(VolunteerId(*id)).screen).count();
+    assert_eq!((bench.judge.tally().cases, screened), (8, 12));
 
     let mut bench = Bench::new(Class::Bf16);
     (0..60_000).for_each(|_| bench.report(THIRD, Cause::Drawn, Outcome::Within(STEADY)));
-    assert_eq!((bench.judge.tally().cases, bench.flagged()), (8, vec![]));
+    assert_eq!((bench.judge.tally().cases, bench.flagged()), (7, vec![]));
+}
+
+#[test]
+fn a_suspect_that_behaves_behind_its_escort_is_screened_for_longer_each_time() {
+    let (mut bench, mut terms) = (Bench::new(Class::Bf16), Vec::new());
+    for _ in 0..3 {
+        while bench.orders(THIRD).probe.is_none() {
+            bench.report(THIRD, Cause::Drawn, Outcome::Within(STEADY));
+        }
+        while bench.orders(THIRD).probe.is_some() {
+            assert!(bench.orders(THIRD).screen);
+            let x = bench.input(1);
+            bench.check(THIRD, Cause::Injected, &x, &bench.honest(THIRD, &x));
+        }
+        let mut term = 0;
+        while bench.orders(THIRD).screen {
+            bench.report_clean(THIRD, Cause::Escrow, 1);
+            term += 1;
+        }
+        terms.push(term);
+    }
+    assert_eq!((terms, bench.flagged()), (vec![256, 512, 1024], vec![]));
+}
+
+#[test]
+fn leaving_in_mid_case_is_no_way_out_of_screening() {
+    let mut bench = Bench::new(Class::Bf16);
+    (0..20).for_each(|_| bench.report(THIRD, Cause::Drawn, Outcome::Within(STEADY)));
+    bench.report_clean(THIRD, Cause::Escrow, 1000);
+    bench.submit(vec![Report::Leave(THIRD)]);
+    bench.submit(vec![bench.enrolment(THIRD)]);
+    assert_eq!((bench.orders(THIRD).probe, bench.orders(THIRD).screen), (None, true));
 }
 
 #[test]

@@ -92,7 +92,7 @@ fn probes_that_agree_convict_only_if_few_others_were_lost() {
         for _ in 0..200 {
             let x = bench.input(1);
             bench.check(THIRD, Cause::Injected, &x, &bench.pushed(THIRD, &x, &push, 0.5));
-            bench.submit(vec![Report::LostProbe(THIRD); lost_for_each]);
+            bench.submit(vec![Report::LostProbe(THIRD, lost_for_each)]);
         }
         assert_eq!(bench.flagged() == [THIRD], convicts);
         for verdict in &bench.verdicts {

@@ -67,7 +67,7 @@ fn an_honest_hop_dressed_up_as_a_hit_is_refused() {
     let honest_exhibit = |bench: &mut Bench, volunteer| {
         let x = bench.input(3);
         match bench.examine(volunteer, &x, &bench.honest(volunteer, &x), true, None).0 {
-            Outcome::Probed { exhibit, .. } => *exhibit,
+            Outcome::Probed { mut rows, .. } => rows.remove(0).1,
             other => panic!("{other:?}"),
         }
     };
@@ -103,11 +103,9 @@ fn honest_probes_dressed_up_as_a_push_are_refused() {
     while bench.verdicts.is_empty() {
         let x = bench.input(1);
         let (mut outcome, _) = bench.examine(THIRD, &x, &bench.honest(THIRD, &x), true, None);
-        let Outcome::Probed { reading, direction, .. } = &mut outcome else {
-            panic!("{outcome:?}")
-        };
+        let Outcome::Probed { reading, rows } = &mut outcome else { panic!("{outcome:?}") };
         *reading = Reading { sketch: [100; SKETCH_LEN], ..*reading };
-        direction.error.fill(100);
+        rows[0].0.error.fill(100);
         bench.report(THIRD, Cause::Injected, outcome);
     }
     assert_eq!(recheck(&file_of(&bench)), Err(BadEvidence::Misstated(1)));

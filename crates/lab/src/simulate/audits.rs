@@ -95,6 +95,7 @@ impl World<'_> {
         match (order.gate.is_empty(), conclusion.tainted) {
             (true, _) => {}
             (false, true) => self.retry(index, order.serial),
+            (false, false) if conclusion.turned_back => self.turn_back(index, order.serial),
             (false, false) => self.answer(index, order.serial),
         }
     }

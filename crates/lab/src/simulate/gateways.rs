@@ -166,7 +166,7 @@ impl World<'_> {
             due_us: now_us,
             input: InputPlan { kind, rows, seed: self.bench.secret_number(), hot: None },
             made: None,
-            cargo: Cargo { canary: true, repeat: plan.sighting.is_repeat() },
+            cargo: Cargo { canary: true, repeat: plan.sighting.is_repeat(), ..Cargo::default() },
             tries: 0,
         };
         if self.settings.scores == Scores::Real {

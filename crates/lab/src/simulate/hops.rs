@@ -60,7 +60,7 @@ impl World<'_> {
         let predecessor = before.map(|id| self.volunteers.as_predecessor(id, now_us));
         let member = gateway.dispatcher.roster().members.get(&trip.route[position]);
         let orders = member.map(|member| member.orders).unwrap_or_default();
-        let tipped_off = self.settings.tips_off && orders.probe.is_some();
+        let tipped_off = self.settings.tips_off && orders.screen;
         let gateway = id.gateway.index;
         let visit = Visit { now_us, gateway, partner, counts, predecessor, tipped_off };
         let chosen = career.handle_hop(trip, visit);

@@ -123,6 +123,7 @@ impl World<'_> {
             self.fail(&job);
             return Ok(());
         }
+        job.cargo.rows = job.input.rows as u32;
         let departure = match gateway.dispatcher.start(now_ms, &mut job.cargo, &avoid) {
             Err(NoRoute::Congested) if waited_us > CONGESTION_US => {
                 self.fail(&job);
@@ -179,6 +180,16 @@ impl World<'_> {
         trip.is_awaited = false;
         let (job, avoid) = (trip.job.clone(), trip.route.to_vec());
         self.start_trip(index, job, avoid);
+    }
+
+    /// Nobody on the route has failed, so the next trip avoids only those who are screened.
+    pub fn turn_back(&mut self, index: usize, serial: u64) {
+        let Some(trip) = self.gateways[index].trips.get_mut(serial) else { return };
+        if std::mem::take(&mut trip.is_awaited) {
+            let cargo = Cargo { turned_back: true, ..trip.job.cargo };
+            let job = Job { cargo, ..trip.job.clone() };
+            self.start_trip(index, job, Vec::new());
+        }
     }
 
     /// Gives a trip's output to its user.

@@ -3,7 +3,7 @@
 
 use hearthmesh_judge::{Residual, direction, dithered};
 use hearthmesh_model::{Matrix, STAGES};
-use hearthmesh_protocol::{Finding, Outcome, Stage};
+use hearthmesh_protocol::{Finding, Outcome, PROBE_ROWS, Stage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -90,8 +90,11 @@ impl Bench<'_> {
             earlier.filter_map(|it| Some((it.position + 1, it.output.as_deref()?.clone())));
         let (from, x) = kept.next().unwrap_or_else(|| {
             let input = trip.job.input;
-            // Direction is read from a single row, so a pooled run's probes need no more.
-            let rows = if self.settings.scores == Scores::Real { input.rows } else { 1 };
+            // A pooled run computes only probes, and of those only the rows that are read.
+            let rows = match self.settings.scores {
+                Scores::Real => input.rows,
+                Scores::Pooled => input.rows.min(PROBE_ROWS as usize),
+            };
             let planned = || self.stock.inputs().make(input.kind, rows, input.seed);
             (0, trip.job.made.as_deref().cloned().unwrap_or_else(planned))
         });
@@ -145,9 +148,10 @@ impl Bench<'_> {
         if !is_probe {
             return (Outcome::Within(reading), Some(residual));
         }
-        let row = self.reader.row(request, x.rows());
-        let direction = direction(&*block, class, &x.slice(block.rows_needed(row)), y.row(row));
-        let (direction, exhibit) = (Box::new(direction), hollow_exhibit(request, stage));
-        (Outcome::Probed { reading, direction, exhibit }, Some(residual))
+        let rows = self.reader.probed_rows(request, x.rows()).map(|row| {
+            let x = x.slice(block.rows_needed(row));
+            (direction(&*block, class, &x, y.row(row)), *hollow_exhibit(request, stage))
+        });
+        (Outcome::Probed { reading, rows: rows.collect() }, Some(residual))
     }
 }

@@ -106,7 +106,7 @@ impl Gateway {
     async fn inject(self: Arc<Self>, plan: Plan) {
         let probes_wanted = self.state.lock().dispatcher.wants_probes();
         let canary = self.canaries.injector.lock().content.make(plan, probes_wanted);
-        let cargo = Cargo { canary: true, repeat: !canary.may_probe() };
+        let cargo = Cargo { canary: true, repeat: !canary.may_probe(), ..Cargo::default() };
         let Canary { input, for_probe, .. } = canary;
         let Ok(_admitted) = self.admit(&input) else { return };
         self.state.lock().counters.canaries += 1;

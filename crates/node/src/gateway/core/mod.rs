@@ -192,8 +192,8 @@ impl Core for Gateway {
         let _admitted = self.admit(&input)?;
         let digest = self.node.pool.verification.then(|| Digest::of(&input));
         let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
-        let (serial, output) =
-            self.carry(&input, digest, Cargo { canary: false, repeat }, None).await?;
+        let cargo = Cargo { repeat, ..Cargo::default() };
+        let (serial, output) = self.carry(&input, digest, cargo, None).await?;
         let entry = self.decide(|State { dispatcher, records, .. }, now_ms| {
             let audited = dispatcher.is_audited(now_ms, serial);
             records.enter(serial, user, audited, dispatcher.roster(), &self.book)

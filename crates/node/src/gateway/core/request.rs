@@ -90,7 +90,7 @@ impl Gateway {
             input,
             digest,
             for_probe,
-            cargo,
+            cargo: Cargo { rows: input.rows() as u32, ..cargo },
             listener,
             waits,
             trips,
@@ -284,7 +284,8 @@ impl Request<'_> {
         let route = self.trips[at].route;
         let culprit = match (news, phase) {
             (News::Audited(conclusion), Phase::Held(output)) if !conclusion.tainted => {
-                return Some(output);
+                self.cargo.turned_back |= conclusion.turned_back;
+                return (!conclusion.turned_back).then_some(output);
             }
             (News::Audited(_), _) => None,
             (_, phase @ (Phase::Held(_) | Phase::Over)) => {

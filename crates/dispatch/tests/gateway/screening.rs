@@ -1,0 +1,79 @@
+//! Answers that a suspect seems to have pushed are turned back, whatever it has noticed.
+
+use hearthmesh_dispatch::{Cargo, Conclusion, Release};
+use hearthmesh_protocol::{Outcome, Reading, SKETCH_LEN, VolunteerId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
+
+const PUSH: [i8; SKETCH_LEN] = [100; SKETCH_LEN];
+const TURNED_BACK: Cargo = Cargo { repeat: true, turned_back: true, ..REAL };
+
+/// A pool in which the first volunteer of stage 4 is screened.
+fn screening(pipelines: u32) -> Pool {
+    let mut pool = Pool::new(pipelines, 1, 1);
+    pool.amend(seat(4, 0), |member| member.orders.screen = true);
+    pool.sync_all();
+    pool
+}
+
+/// What comes of a trip on which stage 4 errs along `sketch`, and whether it was asked to open.
+fn screened(pool: &mut Pool, cargo: Cargo, sketch: [i8; SKETCH_LEN]) -> (Conclusion, bool) {
+    pool.sync_all();
+    let gateway = &mut pool.gateways[0];
+    let trip = gateway.start(0, &mut { cargo }, &[]).unwrap();
+    assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
+    let order = gateway.poll_audit().unwrap();
+    let mut findings = clean(&order);
+    let own = findings.hops.iter_mut().find(|hop| hop.stage == stage(4)).unwrap();
+    own.outcome = Outcome::Within(Reading { sketch, ..Reading::default() });
+    (gateway.handle_findings(0, &order, Some(findings)), order.scope.openers.contains(stage(4)))
+}
+
+#[test]
+fn a_push_is_turned_back_once_and_taints_nothing() {
+    let mut pool = screening(1);
+    screened(&mut pool, REAL, PUSH);
+    for (cargo, turned_back) in [(REAL, true), (CANARY, true), (TURNED_BACK, false)] {
+        let (conclusion, _) = screened(&mut pool, cargo, PUSH);
+        assert_eq!((conclusion.turned_back, conclusion.tainted), (turned_back, false));
+    }
+}
+
+#[test]
+fn an_honest_volunteer_is_seldom_turned_back_and_is_opened_no_more_than_ever() {
+    let (mut pool, mut rng) = (screening(1), StdRng::seed_from_u64(1));
+    let trips: Vec<_> = (0..10_000).map(|_| screened(&mut pool, REAL, rng.random())).collect();
+    let turned_back = trips.iter().filter(|(conclusion, _)| conclusion.turned_back).count();
+    let opened = trips.iter().filter(|(_, was_asked)| *was_asked).count();
+    assert!(turned_back < 300 && (680..870).contains(&opened), "{turned_back}, {opened}");
+}
+
+#[test]
+fn a_request_that_was_turned_back_goes_round_all_who_are_screened() {
+    let mut pool = screening(2);
+    pool.amend(seat(5, 1), |member| member.orders.screen = true);
+    pool.sync_all();
+    for _ in 0..100 {
+        assert_eq!(pool.smooth_trip(TURNED_BACK).0.route[3..5], [seat(4, 1), seat(5, 0)]);
+    }
+}
+
+#[test]
+fn no_canary_is_steered_where_requests_have_a_few_rows() {
+    let mut pool = screening(5);
+    pool.amend(seat(4, 0), |member| member.orders.probe = Some(1));
+    pool.enrol(VolunteerId(100), stage(3), Some(seat(4, 0)));
+    let cargoes = (0..200_000).map(|n| Cargo { rows: 4, canary: n % 50 == 0, ..REAL });
+    let probes = cargoes.filter(|cargo| pool.smooth_trip(*cargo).0.is_probe).count();
+    assert!((720..880).contains(&probes), "{probes} of 4,000 canaries went to one of 5 pipelines");
+}
+
+#[test]
+fn escorts_leave_work_for_the_stage_before_even_if_a_whole_stage_is_suspect() {
+    let (mut pool, escort) = (screening(1), VolunteerId(100));
+    pool.amend(seat(4, 0), |member| member.orders.probe = Some(1));
+    pool.enrol(escort, stage(3), Some(seat(4, 0)));
+    let escorted = (0..1_000).filter(|_| pool.smooth_trip(REAL).0.route[2] == escort).count();
+    assert!((450..550).contains(&escorted), "{escorted}");
+}
