@@ -322,6 +322,7 @@ impl Endpoint {
             Admission::Member { frame_limit_bytes } => self.link(peer, socket, frame_limit_bytes),
             Admission::Stranger { frame_limit_bytes } => {
                 let link = self.link(peer, socket, frame_limit_bytes);
+                link.mark_as_stranger();
                 tokio::spawn(probation(link.clone(), seat));
                 link
             }

@@ -47,7 +47,7 @@ struct Shared {
     calls: Mutex<FxHashMap<u32, oneshot::Sender<Option<Bytes>>>>,
     next_call: AtomicU32,
     frame_limit_bytes: AtomicUsize,
-    accepted: AtomicBool,
+    is_stranger: AtomicBool,
     /// A stranger was accepted, or its link closed.
     judged: Notify,
     used: AtomicBool,
@@ -113,7 +113,7 @@ impl Link {
     /// Turns a stranger into a member, which may stay and may send frames up to the new limit.
     pub fn accept(&self, frame_limit_bytes: usize) {
         self.0.frame_limit_bytes.store(frame_limit_bytes, Relaxed);
-        if !self.0.accepted.swap(true, Relaxed) {
+        if self.0.is_stranger.swap(false, Relaxed) {
             self.0.judged.notify_one();
         }
     }
@@ -188,7 +188,7 @@ impl Link {
             calls: Mutex::default(),
             next_call: AtomicU32::new(0),
             frame_limit_bytes: AtomicUsize::new(frame_limit_bytes),
-            accepted: AtomicBool::new(false),
+            is_stranger: AtomicBool::new(false),
             judged: Notify::new(),
             used: AtomicBool::new(true),
             closed: OnceLock::new(),
@@ -205,13 +205,22 @@ impl Link {
         self.0.frame_limit_bytes.load(Relaxed)
     }
 
+    /// It is a stranger's from now until [`Self::accept`].
+    pub(crate) fn mark_as_stranger(&self) {
+        self.0.is_stranger.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_stranger(&self) -> bool {
+        self.0.is_stranger.load(Relaxed)
+    }
+
     pub(crate) async fn accepted_or_closed(&self) {
         self.0.judged.notified().await;
     }
 
     /// Closes a stranger's link, unless it has just been accepted.
     pub(crate) fn expel(&self) {
-        if !self.0.accepted.load(Relaxed) {
+        if self.is_stranger() {
             self.close_for(PeerMisbehaved::NoHello.into());
         }
     }

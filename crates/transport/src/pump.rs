@@ -1,14 +1,15 @@
 //! The one task that each link has: reads frames for the handler, and writes those that had to
 //! queue. An idle link holds no buffer and no timer here.
 //!
-//! Invariant: the task lets others run after a hundred or so frames, however many have come. One
-//! read can hold thousands, and a node may serve all its links on one thread.
+//! Invariant: the task lets others run after a hundred or so frames, and after each of a stranger's,
+//! however many have come. One read can hold thousands, a lobby holds thousands of strangers, and a
+//! node may serve all its links on one thread.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::{
-    task::coop::consume_budget,
+    task::{coop::consume_budget, yield_now},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -166,7 +167,7 @@ impl Inbox {
                 } else {
                     self.held.push_back((Ok(frame), due));
                 }
-                consume_budget().await;
+                if link.is_stranger() { yield_now().await } else { consume_budget().await }
             }
         }
         if self.deframer.unfinished_bytes() > 0 {

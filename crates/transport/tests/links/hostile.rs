@@ -154,10 +154,10 @@ async fn a_peer_that_never_reads_fills_a_bounded_queue() {
     assert!(taken_bytes < 100 << 20, "{taken_bytes} bytes were taken");
 }
 
-/// A trusted node serves all its links on one thread, and a message may cost it a signature check.
-#[tokio::test]
-async fn a_flood_of_small_messages_leaves_other_links_their_turn() {
-    let (peer, mut victim) = (Node::start(tcp(), MEMBER).await, Node::start(tcp(), MEMBER).await);
+/// How many messages of one flooding link are served before any of another.
+async fn longest_turn(admission: Admission) -> usize {
+    let peer = Node::start(tcp(), MEMBER).await;
+    let mut victim = Node::start(tcp(), admission).await;
     let links = [peer.dial(&victim).await, peer.dial(&victim).await];
     for link in &links {
         link.call("ping".into(), LONG).await.unwrap();
@@ -172,5 +172,12 @@ async fn a_flood_of_small_messages_leaves_other_links_their_turn() {
     while victim.hear().await.0 == first {
         in_a_row += 1;
     }
-    assert!(in_a_row < 200, "one link was served {in_a_row} times before the other");
+    in_a_row
+}
+
+/// A trusted node serves all its links on one thread, and a message may cost it a signature check.
+#[tokio::test]
+async fn a_flood_of_small_messages_leaves_other_links_their_turn() {
+    let turns = [longest_turn(MEMBER).await, longest_turn(STRANGER).await];
+    assert!(turns[0] < 200 && turns[1] <= 2, "{turns:?}");
 }
