@@ -52,7 +52,8 @@ pub struct Peer {
     pub url: String,
 }
 
-/// The pool's relay. It is not trusted: it carries packets that it cannot read.
+/// The pool's relay. It carries packets that it cannot read, and holds none of the pool's secrets.
+/// It is shown each volunteer's invitation, though, so it should be the operator's own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Relay {

@@ -30,7 +30,7 @@ const ROWS: [[u32; 4]; 6] = [
     [400_000, 120_000, 8, 60],
 ];
 
-/// As the gateways have it.
+/// These four are as the gateways have them.
 const INJECTED_SHARE: f64 = 0.02;
 const FULL_BATCH_REPORTS: u32 = 1024;
 const LAGGARDS: usize = 256;

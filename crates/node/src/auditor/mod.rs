@@ -54,8 +54,9 @@ pub async fn run(node: Trusted) -> Result<()> {
     });
     (0..STAGES).for_each(|position| auditor.node.model.block(position).prepare());
     auditor.endpoint.serve(Arc::new(Door(auditor.clone())));
+    let routes = http::monitoring(&auditor.node.secret, auditor.clone());
     tokio::select! {
-        served = http::serve(&auditor.node, http::monitoring(&auditor.node.secret, auditor.clone())) => served,
+        served = http::serve(&auditor.node, routes) => served,
         never = auditor.escorts.keep() => never,
     }
 }
@@ -141,24 +142,16 @@ impl Monitored for Auditor {
 
     fn metrics(&self) -> Vec<Metric> {
         let (traffic, hops) = (self.endpoint.traffic(), self.hops_recomputed.load(Relaxed));
-        vec![
+        let mut metrics = vec![
             Metric::new("auditor_hops_total", "Hops that this auditor recomputed.", hops as f64),
             Metric::new(
                 "auditor_volunteers",
                 "Volunteers with a link to it.",
                 self.openers.count() as f64,
             ),
-            Metric::new(
-                "link_bytes_sent_total",
-                "Bytes sent over links.",
-                traffic.sent_bytes as f64,
-            ),
-            Metric::new(
-                "link_bytes_received_total",
-                "Bytes received over links.",
-                traffic.received_bytes as f64,
-            ),
-        ]
+        ];
+        metrics.extend(Metric::of_links(traffic.sent_bytes, traffic.received_bytes));
+        metrics
     }
 }
 

@@ -45,6 +45,18 @@ impl Metric {
         Self { name, help, label: String::new(), value }
     }
 
+    /// What a role's links have carried.
+    pub fn of_links(sent_bytes: u64, received_bytes: u64) -> [Self; 2] {
+        [
+            Self::new("link_bytes_sent_total", "Bytes sent over links.", sent_bytes as f64),
+            Self::new(
+                "link_bytes_received_total",
+                "Bytes received over links.",
+                received_bytes as f64,
+            ),
+        ]
+    }
+
     /// Gives it its one label, whose value must need no escaping.
     pub fn by(self, label: &str, value: impl std::fmt::Display) -> Self {
         Self { label: format!("{{{label}=\"{value}\"}}"), ..self }

@@ -36,7 +36,7 @@ impl Monitored for Gauges {
         let leads = self.ledger.leading(Duration::from_millis(MAJORITY_LEASE_MS)).is_some();
         let has_failed = matches!(status.phase, Phase::Failed(_));
         let tally = self.ledger.peek(|court, _| court.judge.tally()).unwrap_or_default();
-        [
+        let own = [
             ("ledger_leading", "1 if it leads and a majority follows.", leads.into()),
             (
                 "ledger_failed",
@@ -51,11 +51,11 @@ impl Monitored for Gauges {
             ("judge_hits_total", "Hops found beyond it.", tally.hits),
             ("judge_cases_total", "Direction cases opened.", tally.cases),
             ("judge_separations_total", "Pairs separated.", tally.separations),
-            ("link_bytes_sent_total", "Bytes sent over links.", traffic.sent_bytes),
-            ("link_bytes_received_total", "Bytes received over links.", traffic.received_bytes),
-        ]
-        .map(|(name, help, value)| Metric::new(name, help, value as f64))
-        .into()
+        ];
+        let own = own.map(|(name, help, value)| Metric::new(name, help, value as f64));
+        own.into_iter()
+            .chain(Metric::of_links(traffic.sent_bytes, traffic.received_bytes))
+            .collect()
     }
 
     fn is_revoked(&self, serial: u64) -> bool {

@@ -71,10 +71,9 @@ impl Monitored for Api {
             ("canaries_total", "Injected canaries.", counts.canaries),
             ("hops_served_total", "Hops that volunteers signed for.", counts.hops_served),
             ("hops_recomputed_total", "Hops that auditors recomputed.", counts.hops_recomputed),
-            ("link_bytes_sent_total", "Bytes sent over links.", counts.bytes_sent),
-            ("link_bytes_received_total", "Bytes received over links.", counts.bytes_received),
         ];
         let mut metrics = Vec::from(whole.map(|(name, help, n)| Metric::new(name, help, n as f64)));
+        metrics.extend(Metric::of_links(counts.bytes_sent, counts.bytes_received));
         let (help, lag_s) =
             ("The age of the oldest unfinished trip.", health.audit_lag.as_secs_f64());
         metrics.push(Metric::new("audit_lag_seconds", help, lag_s));
