@@ -9,6 +9,8 @@ use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
 
 /// Beyond this the draw would have to take most requests.
 pub const BAD_SECONDS_MAX: f64 = 0.75;
+/// Promise 2 lets a volunteer have 150 unsettled trips in all, and each gateway needs at least one.
+pub const GATEWAYS_MAX: usize = 128;
 
 /// What anyone needs to join the pool or to recheck its verdicts. Written as TOML.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +86,9 @@ pub enum PoolError {
     /// A role has no node.
     #[error("the pool has no {0}; add at least one [[{0}]] table")]
     Missing(&'static str),
+    /// Promise 2 could not be kept.
+    #[error("a pool may have at most {GATEWAYS_MAX} gateways")]
+    TooManyGateways,
     /// There are no rows, or they are too narrow for the noise bound.
     #[error("`width` must be at least {WIDTH_MIN}, and `max_rows` at least 1")]
     SmallShape,
@@ -111,6 +116,9 @@ impl Pool {
         ];
         if let Some((role, _)) = roles.iter().find(|(_, peers)| peers.is_empty()) {
             return Err(PoolError::Missing(role));
+        }
+        if pool.gateways.len() > GATEWAYS_MAX {
+            return Err(PoolError::TooManyGateways);
         }
         if pool.width < WIDTH_MIN || pool.max_rows == 0 {
             return Err(PoolError::SmallShape);
@@ -188,5 +196,35 @@ impl PoolSecret {
 impl fmt::Debug for PoolSecret {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("PoolSecret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pool_has_no_more_gateways_than_can_share_the_unsettled_trips() {
+        let peer = || {
+            let key = Identity::generate().public_key();
+            Peer { key, address: String::new(), url: String::new() }
+        };
+        let read_back = |gateways: usize| {
+            let pool = Pool {
+                authority: peer().key,
+                model: [0; 32],
+                width: WIDTH_MIN,
+                max_rows: 1,
+                verification: true,
+                bad_seconds: None,
+                relay: None,
+                gateways: (0..gateways).map(|_| peer()).collect(),
+                auditors: vec![peer()],
+                verifiers: vec![peer()],
+            };
+            Pool::from_toml(&pool.to_toml())
+        };
+        assert!(read_back(GATEWAYS_MAX).is_ok());
+        assert!(matches!(read_back(GATEWAYS_MAX + 1), Err(PoolError::TooManyGateways)));
     }
 }

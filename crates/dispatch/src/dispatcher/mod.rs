@@ -17,8 +17,8 @@ pub use audits::{AuditOrder, Conclusion, Release};
 use hearthmesh_judge::UNSETTLED_MAX;
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    Address, Batch, BatchId, Progress, Report, RequestId, Roster, RosterUpdate, Route, Settled,
-    Stage, StageSet, VolunteerId, message::EscortOrder,
+    Address, Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate,
+    Route, Settled, Stage, StageSet, VolunteerId, message::EscortOrder,
 };
 pub use opinions::Seconds;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -33,6 +33,8 @@ use crate::{
 
 /// Trips are remembered for look-back: this many for each pipeline, over all gateways.
 const TRIPS_KEPT_PER_PIPELINE: usize = 256;
+
+const _: () = assert!(GATEWAYS_MAX <= UNSETTLED_MAX as usize, "every gateway needs a share");
 
 /// Which gateway a [`Dispatcher`] decides for.
 #[derive(Clone, Copy, Debug)]
@@ -122,7 +124,7 @@ impl Dispatcher {
         if audited && self.audits.is_full() {
             return Err(NoRoute::Congested);
         }
-        let quota = (UNSETTLED_MAX as usize / self.config.gateways).max(1);
+        let quota = UNSETTLED_MAX as usize / self.config.gateways;
         let fresh_canary = cargo.canary && !cargo.repeat;
         let settlement = &self.settlement;
         let wish = Wish {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use hearthmesh_model::WIDTH_MIN;
-use hearthmesh_protocol::{BAD_SECONDS_MAX, Name};
+use hearthmesh_protocol::{BAD_SECONDS_MAX, GATEWAYS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
 use super::{CheaterPlan, Fault, Harm, PoolPlan, Scenario, ScenarioError, Target, Traffic};
@@ -102,7 +102,7 @@ fn pool(pool: &PoolPlan) -> Checked {
     count(pool.pipelines as usize, 1_000_000, "pool.pipelines")?;
     require(pool.spares <= 1_000_000, "pool.spares", "must be at most 1000000")?;
     count(pool.verifiers, 63, "pool.verifiers")?;
-    count(pool.gateways, 128, "pool.gateways")?;
+    count(pool.gateways, GATEWAYS_MAX, "pool.gateways")?;
     count(pool.auditors, 128, "pool.auditors")?;
     // In narrower rows a single rounding can decide a whole error, and the noise bound fails.
     let rule = format!("must be from {WIDTH_MIN} to 16384");
