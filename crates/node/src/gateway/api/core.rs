@@ -64,9 +64,6 @@ pub enum InferError {
     /// Every trip failed or was overdue.
     #[error("the request failed on every route that was tried; try again")]
     Failed,
-    /// Honest arithmetic overflows on this input.
-    #[error("this input overflows the volunteers' arithmetic; scale it down")]
-    Overflow,
 }
 
 /// Why an answer cannot be checked in full.

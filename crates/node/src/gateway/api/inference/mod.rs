@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Instant};
 use axum::{
     Json, Router,
     extract::Request,
-    http::{HeaderName, StatusCode},
+    http::HeaderName,
     response::Response,
     routing::{get, post},
 };
@@ -64,10 +64,7 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     drop(head);
 
     let started = Instant::now();
-    let answer = keep_open(api.core.infer(user, input)).await.map_err(|error| match error {
-        InferError::Overflow => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
-        _ => Problem::unavailable(error),
-    })?;
+    let answer = keep_open(api.core.infer(user, input)).await.map_err(Problem::unavailable)?;
     api.tally.answered(answer.entry.stub.audited, started.elapsed());
     Ok(response::encode(&answer, &form))
 }
