@@ -11,7 +11,7 @@ use hearthmesh_ledger::wire::{self, Stamped};
 use hearthmesh_model::Tensor;
 use hearthmesh_node::{
     gateway::{
-        answers::{Seal, Status, Stub},
+        answers::{ReceiptKey, Status, Stub},
         api::{self, inference_request},
     },
     operator::TokenKey,
@@ -175,8 +175,8 @@ fn replicas(bytes: &[u8]) -> bool {
 
 fn gateways(bytes: &[u8]) -> bool {
     plain::<api::Question>(bytes)
-        | plain::<api::Opinion<Status>>(bytes)
-        | plain::<api::Opinion<Vec<Stub>>>(bytes)
+        | plain::<api::View<Status>>(bytes)
+        | plain::<api::View<Vec<Stub>>>(bytes)
         | plain::<Result<(), api::CheckRefusal>>(bytes)
 }
 
@@ -230,7 +230,7 @@ fn words(bytes: &[u8]) -> bool {
     word.parse::<Invitation>().is_ok()
         | word.parse::<Name>().is_ok()
         | TokenKey::new(&SECRET).check(&word).is_ok()
-        | Seal::new(&SECRET).open(&word).is_some()
+        | ReceiptKey::new(&SECRET).decrypt(&word).is_some()
 }
 
 /// The length of the JSON in decimal, if it is given, then a newline and the body.

@@ -25,7 +25,7 @@ use std::{
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{Name, PoolSecret};
 use parking_lot::Mutex;
-pub use receipt_id::{Seal, Stub};
+pub use receipt_id::{ReceiptKey, Stub};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, task::spawn_blocking, time::timeout};
 
@@ -50,7 +50,7 @@ pub enum Mark {
     Unverified,
 }
 
-/// What a receipt says. Of two opinions, the later in this list is the better informed.
+/// What a receipt says. Of two gateways' views, the later in this list is the better informed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Status {
@@ -79,7 +79,7 @@ pub struct Entry {
 pub struct AnswerBook {
     incarnation: u64,
     retention: Duration,
-    seal: Seal,
+    key: ReceiptKey,
     shelf: Shelf,
     pages: Mutex<Pages>,
     flagged: Mutex<BTreeSet<Name>>,
@@ -109,7 +109,7 @@ impl AnswerBook {
         Arc::new(Self {
             incarnation,
             retention,
-            seal: Seal::new(secret),
+            key: ReceiptKey::new(secret),
             shelf,
             pages: Mutex::default(),
             synced: Mutex::new(Synced { taints: 0, flagged: flagged.len() }),
@@ -133,7 +133,7 @@ impl AnswerBook {
         };
         pages.push(stub);
         drop(pages);
-        Entry { receipt: self.seal.close(&stub), stub }
+        Entry { receipt: self.key.encrypt(&stub), stub }
     }
 
     /// Notes what an audit found. A taint is final, and `Checked` outranks `Unverified`.
@@ -257,12 +257,12 @@ impl AnswerBook {
 
     /// What a receipt id holds, if a gateway of this pool made it.
     pub fn stub(&self, receipt: &str) -> Option<Stub> {
-        self.seal.open(receipt)
+        self.key.decrypt(receipt)
     }
 
     /// The id that the user was given for `stub`.
     pub fn receipt(&self, stub: &Stub) -> String {
-        self.seal.close(stub)
+        self.key.encrypt(stub)
     }
 
     /// The index of its gateway.

@@ -42,23 +42,23 @@ impl Stub {
 }
 
 /// Turns stubs into receipt ids and back.
-pub struct Seal(Mutex<Aes128Siv>);
+pub struct ReceiptKey(Mutex<Aes128Siv>);
 
-impl Seal {
+impl ReceiptKey {
     /// The same at every gateway of the pool.
     pub fn new(secret: &PoolSecret) -> Self {
         Self(Mutex::new(Aes128Siv::new(&secret.derive("hearthmesh receipt ids").into())))
     }
 
     /// The receipt id.
-    pub fn close(&self, stub: &Stub) -> String {
-        let sealed = self.0.lock().encrypt(NO_HEADERS, &encode(stub));
-        BASE64_URL_SAFE_NO_PAD.encode(sealed.expect("only too many headers can fail"))
+    pub fn encrypt(&self, stub: &Stub) -> String {
+        let encrypted = self.0.lock().encrypt(NO_HEADERS, &encode(stub));
+        BASE64_URL_SAFE_NO_PAD.encode(encrypted.expect("only too many headers can fail"))
     }
 
     /// The stub, if this pool made `id`.
-    pub fn open(&self, id: &str) -> Option<Stub> {
-        let sealed = BASE64_URL_SAFE_NO_PAD.decode(id).ok()?;
-        decode(&self.0.lock().decrypt(NO_HEADERS, &sealed).ok()?).ok()
+    pub fn decrypt(&self, id: &str) -> Option<Stub> {
+        let encrypted = BASE64_URL_SAFE_NO_PAD.decode(id).ok()?;
+        decode(&self.0.lock().decrypt(NO_HEADERS, &encrypted).ok()?).ok()
     }
 }

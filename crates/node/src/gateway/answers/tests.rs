@@ -100,5 +100,5 @@ fn a_receipt_id_opens_only_whole_and_in_its_own_pool() {
         assert_eq!(book.stub(&forged), None);
         assert_eq!(book.stub(&receipt[..at]), None);
     }
-    assert_eq!(Seal::new(&PoolSecret([8; 32])).open(&receipt), None);
+    assert_eq!(ReceiptKey::new(&PoolSecret([8; 32])).decrypt(&receipt), None);
 }

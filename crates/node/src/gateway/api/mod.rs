@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 
 pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError};
 pub use self::inference::request as inference_request;
-pub use self::peers::{CheckRefusal, Opinion, Question};
+pub use self::peers::{CheckRefusal, Question, View};
 use super::answers::AnswerBook;
 use crate::{
     Trusted,

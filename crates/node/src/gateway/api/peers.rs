@@ -19,9 +19,9 @@ pub const ANSWERS_PER_LIST: usize = 500;
 /// What one gateway asks another.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Question {
-    /// The reply is an [`Opinion`] with a [`Status`].
+    /// The reply is a [`View`] with a [`Status`].
     Status(Stub),
-    /// The reply is an [`Opinion`] with the user's earliest tainted answers from that time on: one
+    /// The reply is a [`View`] with the user's earliest tainted answers from that time on: one
     /// more than fit a list, if there are so many.
     Tainted(UserId, u64),
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
@@ -39,10 +39,10 @@ impl Question {
     }
 }
 
-/// One gateway's word.
+/// What one gateway knows.
 #[derive(Serialize, Deserialize)]
-pub struct Opinion<T> {
-    /// What it knows.
+pub struct View<T> {
+    /// A status, or a list of answers.
     pub value: T,
     /// Whether it takes in every verdict that was saved when the question was asked.
     pub current: bool,
@@ -64,7 +64,7 @@ impl Api {
         let reply = match decode(&question) {
             Ok(Question::Status(stub)) => {
                 let current = self.catch_up(Instant::now()).await;
-                spawn_blocking(move || encode(&Opinion { value: book.status(&stub), current }))
+                spawn_blocking(move || encode(&View { value: book.status(&stub), current }))
             }
             Ok(Question::Tainted(user, from_ms)) => {
                 let current = self.catch_up(Instant::now()).await;
@@ -72,7 +72,7 @@ impl Api {
                 spawn_blocking(move || {
                     let value = book.tainted(user, from_ms, ANSWERS_PER_LIST + 1);
                     drop(turn);
-                    encode(&Opinion { value, current: current && !book.disk_failing() })
+                    encode(&View { value, current: current && !book.disk_failing() })
                 })
             }
             Ok(Question::Check(stub)) => return encode(&self.check_own(stub).await),
@@ -110,27 +110,27 @@ impl Api {
 
     /// What the pool knows of an answer. None if only the gateway that gave it could say, and that
     /// one is silent.
-    pub(super) async fn status(&self, stub: Stub) -> Option<Opinion<Status>> {
+    pub(super) async fn status(&self, stub: Stub) -> Option<View<Status>> {
         let question = Question::Status(stub);
-        let here: Opinion<Status> = self.ask(self.book.gateway(), question).await?;
-        let settles_it = |opinion: &Opinion<Status>, gateway| match opinion.value {
+        let here: View<Status> = self.ask(self.book.gateway(), question).await?;
+        let settles_it = |view: &View<Status>, gateway| match view.value {
             Status::Tainted => true,
-            Status::Expired => opinion.current,
-            _ => opinion.current && gateway == stub.gateway,
+            Status::Expired => view.current,
+            _ => view.current && gateway == stub.gateway,
         };
         if settles_it(&here, self.book.gateway()) {
             return Some(here);
         }
-        let opinions = if here.current {
+        let views = if here.current {
             vec![Some(here), Some(self.ask(stub.gateway, question).await?)]
         } else {
             // Without the ledger, another gateway may know of a verdict that this one missed.
-            let all = self.ask_all::<Opinion<Status>>(question).await;
+            let all = self.ask_all::<View<Status>>(question).await;
             let owner_replied = all.get(usize::from(stub.gateway)).is_some_and(Option::is_some);
-            let is_final = |opinion: &Opinion<Status>| opinion.value >= Status::Expired;
+            let is_final = |view: &View<Status>| view.value >= Status::Expired;
             (owner_replied || all.iter().flatten().any(is_final)).then_some(all)?
         };
-        opinions.into_iter().flatten().reduce(|first, second| Opinion {
+        views.into_iter().flatten().reduce(|first, second| View {
             value: first.value.max(second.value),
             current: first.current || second.current,
         })

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::{
     Api, CheckError, Path, Query, Shared,
     limits::{FULL_CHECKS, LISTS, too_many},
-    peers::{ANSWERS_PER_LIST, CheckRefusal, Opinion, Question},
+    peers::{ANSWERS_PER_LIST, CheckRefusal, Question, View},
 };
 use crate::{
     gateway::answers::{Status, Stub},
@@ -34,8 +34,8 @@ async fn receipt(
     headers: HeaderMap,
 ) -> Result<Json<Value>, Problem> {
     let stub = own_stub(&api, &id.0, &headers)?;
-    let opinion = api.status(stub).await.ok_or_else(|| silent(&stub))?;
-    Ok(Json(describe(&api, &stub, &opinion)))
+    let view = api.status(stub).await.ok_or_else(|| silent(&stub))?;
+    Ok(Json(describe(&api, &stub, &view)))
 }
 
 /// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done.
@@ -45,9 +45,9 @@ async fn check_in_full(
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Value>), Problem> {
     let stub = own_stub(&api, &id.0, &headers)?;
-    let opinion = api.status(stub).await.ok_or_else(|| silent(&stub))?;
-    let body = Json(describe(&api, &stub, &opinion));
-    if matches!(opinion.value, Status::Checked | Status::Tainted) {
+    let view = api.status(stub).await.ok_or_else(|| silent(&stub))?;
+    let body = Json(describe(&api, &stub, &view));
+    if matches!(view.value, Status::Checked | Status::Tainted) {
         return Ok((StatusCode::OK, body));
     }
     match api.ask(stub.gateway, Question::Check(stub)).await.ok_or_else(|| silent(&stub))? {
@@ -79,7 +79,7 @@ async fn tainted(
     if !api.limits.lists.allows(user, LISTS, Instant::now()) {
         return Err(too_many("ask for this list at most once a second"));
     }
-    let lists = api.ask_all::<Opinion<Vec<Stub>>>(Question::Tainted(user, from_ms)).await;
+    let lists = api.ask_all::<View<Vec<Stub>>>(Question::Tainted(user, from_ms)).await;
     let complete = lists.iter().all(|list| list.as_ref().is_some_and(|list| list.current));
     let mut stubs: Vec<_> = lists.into_iter().flatten().flat_map(|list| list.value).collect();
     stubs.sort_by_key(|stub| stub.time_ms);
@@ -88,9 +88,9 @@ async fn tainted(
     let next_from_ms =
         stubs.get(ANSWERS_PER_LIST).map(|stub| stub.time_ms.max(from_ms.saturating_add(1)));
     stubs.retain(|stub| next_from_ms.is_none_or(|next_ms| stub.time_ms < next_ms));
-    let opinion = Opinion { value: Status::Tainted, current: true };
+    let view = View { value: Status::Tainted, current: true };
     Ok(Json(json!({
-        "answers": stubs.iter().map(|stub| describe(&api, stub, &opinion)).collect::<Vec<_>>(),
+        "answers": stubs.iter().map(|stub| describe(&api, stub, &view)).collect::<Vec<_>>(),
         "next_from_ms": next_from_ms,
         "complete": complete,
         "retention_s": api.book.retention().as_secs(),
@@ -115,11 +115,11 @@ fn silent(stub: &Stub) -> Problem {
     ))
 }
 
-fn describe(api: &Api, stub: &Stub, opinion: &Opinion<Status>) -> Value {
+fn describe(api: &Api, stub: &Stub, view: &View<Status>) -> Value {
     json!({
         "receipt": api.book.receipt(stub),
-        "status": opinion.value,
-        "current": opinion.current,
+        "status": view.value,
+        "current": view.current,
         "time_ms": stub.time_ms,
         "route": stub.route().collect::<Vec<_>>(),
         "flagged": api.book.flagged_on(stub),
