@@ -3,9 +3,13 @@
 pub mod answers;
 pub mod api;
 mod core;
+mod disk;
 pub mod joining;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, Result};
 use hearthmesh_protocol::Peer;
@@ -35,4 +39,9 @@ pub async fn run(node: Trusted, retention: Duration) -> Result<()> {
     tokio::spawn(book.keep());
     tokio::spawn(async move { gateway.work().await });
     http::serve(&node, api.router().merge(joining::router(&node))).await
+}
+
+/// Milliseconds since 1970.
+fn date_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

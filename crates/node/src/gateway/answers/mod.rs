@@ -19,7 +19,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use hearthmesh_model::STAGES;
@@ -33,10 +33,12 @@ use self::{
     pages::{Pages, State},
     shelf::{PageId, Shelf},
 };
+use super::date_ms;
 use crate::operator::UserId;
 
 /// What a crash can cost: so much of the answers turn `unverified`, and drop out of lists.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
+/// Old pages are looked for about every ten seconds.
 const SAVES_PER_TIDYING: u64 = 20;
 
 /// What an audit found out about an answer.
@@ -126,7 +128,7 @@ impl AnswerBook {
             gateway: self.shelf.gateway,
             incarnation: self.incarnation,
             serial: pages.next_serial(),
-            time_ms: now_ms(),
+            time_ms: date_ms(),
             user,
             indices: route.map(|name| name.index),
             audited,
@@ -281,10 +283,6 @@ impl AnswerBook {
     }
 
     fn window_start_ms(&self) -> u64 {
-        now_ms().saturating_sub(self.retention.as_millis() as u64)
+        date_ms().saturating_sub(self.retention.as_millis() as u64)
     }
-}
-
-fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -10,7 +10,9 @@ use std::{collections::VecDeque, ops::Range};
 
 use super::{Mark, Stub};
 
+/// Answers are saved, and forgotten, a page at a time.
 pub const ANSWERS_PER_PAGE: u64 = 1 << 14;
+/// A row is what lists an answer on disk; see [`super::shelf`]. This is over a minute's worth.
 const MAX_UNSAVED_ROWS: usize = 1 << 17;
 
 /// What is known of one answer.
@@ -19,6 +21,7 @@ const MAX_UNSAVED_ROWS: usize = 1 << 17;
 pub enum State {
     /// Came back under live sampling, but audits that bear on it are still to finish.
     Unsettled = 0,
+    /// Those audits have ended, so it stays `audited` through a crash.
     Settled = 1,
     Unverified = 2,
     Checked = 3,

@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File, OpenOptions},
-    io::{self, Write},
+    io,
     os::unix::fs::FileExt,
     path::PathBuf,
     time::{Duration, SystemTime},
@@ -19,7 +19,7 @@ use super::{
     Stub,
     pages::{ANSWERS_PER_PAGE, State, Unsaved},
 };
-use crate::operator::UserId;
+use crate::{gateway::disk, operator::UserId};
 
 /// The time with the audited bit, the user, and eight indices.
 const ROW_BYTES: usize = 48;
@@ -114,13 +114,7 @@ impl Shelf {
     /// Replaces the file whole, since half of one name could be another.
     pub fn write_flagged(&self, names: &BTreeSet<Name>) -> io::Result<()> {
         let text: String = names.iter().map(|name| format!("{name}\n")).collect();
-        let partial = self.dir.join("flagged.partial");
-        fs::create_dir_all(&self.dir)?;
-        let mut file = File::create(&partial)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(partial, self.dir.join("flagged"))?;
-        File::open(&self.dir)?.sync_all()
+        disk::replace(&self.dir.join("flagged"), &[text.as_bytes()])
     }
 
     fn unpack(&self, page: PageId, position: usize, row: &[u8; ROW_BYTES]) -> Stub {

@@ -1,3 +1,5 @@
+//! The book through crashes, failing disks and the end of its window.
+
 use std::{fs, thread::sleep};
 
 use hearthmesh_protocol::Stage;

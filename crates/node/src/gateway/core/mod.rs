@@ -20,7 +20,7 @@ mod spool;
 use std::{
     io,
     sync::{Arc, Weak},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -47,6 +47,7 @@ use self::{
 use super::{
     answers::{AnswerBook, Mark},
     api::{Answer, CheckError, Core, Counters, Health, InferError},
+    date_ms,
 };
 use crate::{Trusted, operator::UserId};
 
@@ -256,8 +257,4 @@ impl Core for Gateway {
             ..state.counters
         }
     }
-}
-
-fn date_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -7,8 +7,7 @@
 
 use std::{
     collections::VecDeque,
-    fs,
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -16,6 +15,8 @@ use bytes::Bytes;
 use hearthmesh_protocol::{Batch, BatchId, Report, decode, encode, message::ToVerifier};
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
+
+use crate::gateway::disk;
 
 /// Clean batches are kept only for a short outage, so that catching up takes a few calls.
 const CLEAN_MAX: usize = 32;
@@ -125,14 +126,7 @@ impl Waiting {
 
 /// Replaces the file at `path`, whole or not at all, with `bytes` behind their hash.
 pub(super) fn write_checked(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let (dir, draft) = (path.parent().unwrap_or(path), path.with_extension("draft"));
-    fs::create_dir_all(dir)?;
-    let mut file = fs::File::create(&draft)?;
-    file.write_all(blake3::hash(bytes).as_bytes())?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
-    fs::rename(draft, path)?;
-    fs::File::open(dir)?.sync_all()
+    disk::replace(path, &[blake3::hash(bytes).as_bytes(), bytes])
 }
 
 /// None if the file is missing or damaged.
