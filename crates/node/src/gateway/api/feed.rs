@@ -16,6 +16,7 @@ use tokio::{sync::Mutex, time::timeout};
 use super::Api;
 use crate::verifier::{Listing, Verdict};
 
+/// After this the roster has to do, and a receipt says that it is not current.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]

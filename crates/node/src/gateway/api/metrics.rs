@@ -11,8 +11,18 @@ use hearthmesh_protocol::{Stage, Standing};
 use super::Api;
 use crate::http::{Metric, Monitored};
 
+/// The label of each [`Outcome`].
 const OUTCOMES: [&str; 5] = ["audited", "unverified", "invalid", "rate_limited", "failed"];
+/// The limits of the histogram of answers' times.
 const WITHIN_S: [f64; 11] = [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+
+enum Outcome {
+    Audited,
+    Unverified,
+    Invalid,
+    RateLimited,
+    Failed,
+}
 
 /// What became of users' requests.
 #[derive(Default)]
@@ -24,18 +34,21 @@ pub struct Tally {
 
 impl Tally {
     pub fn answered(&self, audited: bool, wait: Duration) {
-        self.outcomes[usize::from(!audited)].fetch_add(1, Relaxed);
+        self.count(if audited { Outcome::Audited } else { Outcome::Unverified });
         let wait_s = wait.as_secs_f64();
         self.waits[WITHIN_S.partition_point(|limit_s| *limit_s < wait_s)].fetch_add(1, Relaxed);
     }
 
     pub fn refused(&self, status: StatusCode) {
-        let outcome = match status {
-            StatusCode::TOO_MANY_REQUESTS => 3,
-            _ if status.is_client_error() => 2,
-            _ => 4,
-        };
-        self.outcomes[outcome].fetch_add(1, Relaxed);
+        self.count(match status {
+            StatusCode::TOO_MANY_REQUESTS => Outcome::RateLimited,
+            _ if status.is_client_error() => Outcome::Invalid,
+            _ => Outcome::Failed,
+        });
+    }
+
+    fn count(&self, outcome: Outcome) {
+        self.outcomes[outcome as usize].fetch_add(1, Relaxed);
     }
 
     fn metrics(&self) -> impl Iterator<Item = Metric> {

@@ -38,6 +38,7 @@ use crate::{
 
 /// Reads of the ledger that anyone may have in progress at once.
 const MAX_PUBLIC_READS: usize = 256;
+/// Streams of verdicts, which take no token either.
 const MAX_STREAMS: usize = 2048;
 
 /// What every call shares.

@@ -31,9 +31,9 @@ pub enum Question {
 impl Question {
     fn max_wait(self) -> Duration {
         match self {
-            // Enough for the other gateway to wait out two reads of the ledger,
+            // Enough for the other gateway to wait out two reads of the ledger.
             Self::Status(_) => Duration::from_secs(4),
-            // and also to scan its book, or to finish the answer's own audits.
+            // It may also have to scan its book, or to finish the answer's own audits.
             Self::Tainted(..) | Self::Check(_) => Duration::from_secs(8),
         }
     }

@@ -10,6 +10,7 @@ use super::numbers::{self, NotNumbers};
 
 /// Just inside the range of fp16, the narrowest class.
 const MAX_MAGNITUDE: f32 = 60_000.0;
+/// The envelope is the JSON of a request, less its `data`.
 const MAX_ENVELOPE_BYTES: usize = 16 << 10;
 
 /// What the pool takes.
