@@ -1,6 +1,6 @@
 //! What a gateway does with the messages of volunteers and of other gateways.
 //!
-//! Invariant: a stranger can say hello and nothing else, and costs the ledger nothing unless it
+//! Invariant: a stranger can say hello and goodbye and nothing else, and costs the ledger nothing unless it
 //! holds an invitation.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};

@@ -127,6 +127,10 @@ impl State {
     /// The last of a stage is asked to stay for a moment, and for as long as there is no majority to
     /// enrol a newcomer.
     pub(super) fn asks_to_stay(&mut self, link: &Link, now_ms: u64) -> bool {
+        // A stranger may ask too, and must not make us count the whole pool.
+        if self.presence_on(link).is_none() {
+            return false;
+        }
         let (workers, has_lease) = (self.dispatcher.reachable(), self.dispatcher.has_lease(now_ms));
         self.presence_on(link).is_some_and(|presence| {
             let asked_ms = *presence.asked_to_leave_ms.get_or_insert(now_ms);
