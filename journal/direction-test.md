@@ -12,7 +12,7 @@ machines really meet.
 | its mean cosine with any direction is at most 0.25 | 0.31 | 92 probes: too slow. A bounded mean allows an error that points straight along the push 6 times in 10. |
 | its mean *squared* cosine is at most 1/16 | 2.0 | Chosen. It still assumes no symmetry and no tail. |
 
-Those are calculated. DESIGN.md expects some 60 observations to a conviction; this takes 12 to 17 for a push of 0.3 times the bound.
+Those are calculated. The starting design expected some 60 observations to a conviction; this takes 12 to 17 for a push of 0.3 times the bound.
 
 ## The wrong guess: fresh signs and dither are enough
 

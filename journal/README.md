@@ -1,0 +1,64 @@
+# The journal
+
+Why Hearthmesh is as it is: the options that were tried, their numbers, and the wrong guesses. Each figure is that of the commit named beside it.
+[docs/](../docs/architecture.md) says how things stand now. "The starting design" is the plan from which the project began.
+
+## Judging
+
+| file | what it decided |
+| --- | --- |
+| [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
+| [hits-and-coverage](hits-and-coverage.md) | Three hits convict, hits are never forgotten, and the coverage is derived from the draw alone. |
+| [drawing-requests](drawing-requests.md) | The draw picks whole requests, so that they are opened just as injected canaries are. |
+| [direction-test](direction-test.md) | Colluders are convicted on probes, under a null on the squared cosine that users cannot break. |
+| [baselines-and-cases](baselines-and-cases.md) | Baselines learn only downward and never blame; cases are rationed. |
+| [settlement](settlement.md) | Each gateway has a quota of unsettled trips, and a request waits when that is used up. |
+| [second-opinions](second-opinions.md) | Volunteers can recompute each other's hops. It is off by default, and meant for a real model. |
+| [attacking-the-proofs](attacking-the-proofs.md) | What two reviews broke: hence escrow for good, lost probes as lost bets, and settling in two orders. |
+
+## Canaries
+
+| file | what it decided |
+| --- | --- |
+| [canary-timing](canary-timing.md) | Canaries replay the gaps and sizes of live traffic, and join its clumps. |
+| [canary-content](canary-content.md) | Their values are dealt from many live inputs, and copy none, though popular inputs are then known to be real. |
+
+## The ledger
+
+| file | what it decided |
+| --- | --- |
+| [ledger-storage](ledger-storage.md) | openraft, on one redb file, with the judge in memory. |
+| [rejoining](rejoining.md) | No start is trusted: a replica first takes a vote and a floor from its peers. |
+| [ledger-reads](ledger-reads.md) | Every read has a majority confirm the leader; only gateways' leases trust a clock. |
+| [ledger-load](ledger-load.md) | Findings are logged in batches, and progress is not logged at all. |
+
+## Serving
+
+| file | what it decided |
+| --- | --- |
+| [direct-or-relayed](direct-or-relayed.md) | Activations go straight from volunteer to volunteer. |
+| [links](links.md) | TLS over TCP to trusted nodes; that or QUIC between volunteers. |
+| [receipts](receipts.md) | An answer's receipt id holds its route, and a look-up reads the ledger first. |
+| [stalling-volunteers](stalling-volunteers.md) | A late trip is traced, and the pair between whom it stopped is kept apart. |
+| [slowest-requests](slowest-requests.md) | How soon a frozen volunteer is given up, and why a lost gateway still holds up a small pool. |
+| [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |
+
+## Cost
+
+| file | what it decided, or measured |
+| --- | --- |
+| [trusted-cpu](trusted-cpu.md) | Every change that was tried on the project's number, and what it gave. |
+| [audit-arithmetic](audit-arithmetic.md) | A first pass in integers clears nearly every row. The floor under the trusted CPU. |
+| [gateway-cost](gateway-cost.md) | Tickets are sealed and not signed; the last receipt's signature is still checked. |
+| [latency](latency.md) | What verification adds to p99, with link delays and without. |
+| [growth](growth.md) | From one gateway to eight, and what happens past their limit. |
+| [full-scale](full-scale.md) | 4,000 volunteer processes on one machine. |
+
+## Testing
+
+| file | what it decided, or found |
+| --- | --- |
+| [simulator](simulator.md) | It drives the real dispatcher and judge, and draws scores from pools of really computed hops. |
+| [fault-campaign](fault-campaign.md) | Random faults on real processes found nothing; random pools found three bugs. |
+| [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
+| [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |
