@@ -140,7 +140,7 @@ impl Dispatcher {
         if gate.is_empty() { plain } else { Release::AfterAudit }
     }
 
-    /// A user asks for every hop of a trip to be checked. False if none is left to check, or the
+    /// A user asks for every hop of a trip to be checked. False if there is no room for that, or the
     /// trip is forgotten, or it is not finished: this check may fail to get an opening, so it must not
     /// take a hop that a look-back may yet need.
     pub fn check_in_full(&mut self, serial: u64) -> bool {
@@ -148,8 +148,8 @@ impl Dispatcher {
         let Some(trip) = trip else { return false };
         let hops = trip.ran.without(trip.claimed);
         let scope = Scope::new(hops, hops, false);
-        !hops.is_empty()
-            && self.order(AuditOrder { serial, scope, cause: Cause::Asked, gate: StageSet::NONE })
+        hops.is_empty()
+            || self.order(AuditOrder { serial, scope, cause: Cause::Asked, gate: StageSet::NONE })
     }
 
     /// Audits the recent hops of `volunteer` that have not been, newest first.
@@ -250,6 +250,12 @@ impl Dispatcher {
         let pending = findings.as_ref().is_some_and(|findings| self.recheck(order, findings));
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
         trip.open_audits -= u8::from(due);
+        if order.cause == Cause::Asked {
+            // What was not recomputed may be asked for again.
+            let recomputed = findings.as_ref().map(|it| it.cleared().union(it.hits()));
+            let missed = order.scope.hops.without(recomputed.unwrap_or(StageSet::NONE));
+            trip.claimed = trip.claimed.without(missed);
+        }
         let Some(mut findings) = findings else {
             if due && trip.audited {
                 self.write_off();

@@ -212,8 +212,8 @@ impl Core for Gateway {
         if timeout(FINISH_TIMEOUT, finished).await.is_err() || self.auditors.ready() == 0 {
             return Err(CheckError::Unable);
         }
-        self.decide(|state, _| state.dispatcher.check_in_full(serial));
-        Ok(())
+        let accepted = self.decide(|state, _| state.dispatcher.check_in_full(serial));
+        if accepted { Ok(()) } else { Err(CheckError::Unable) }
     }
 
     async fn read(&self, path: String) -> Result<Page, Unavailable> {
