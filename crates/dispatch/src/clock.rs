@@ -71,6 +71,7 @@ impl Clock {
     }
 }
 
+/// For each volunteer, the earliest of all gateways' marks.
 fn earliest<'a>(all: impl Iterator<Item = &'a Moments> + Clone) -> Option<Moments> {
     let rest = all.clone().map(|moments| moments.rest).min()?;
     let laggards = all.flat_map(|moments| &moments.laggards);

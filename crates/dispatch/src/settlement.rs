@@ -117,8 +117,11 @@ impl Settlement {
 /// How far trips are settled in one order.
 #[derive(Debug, Default)]
 pub(crate) struct Frontier {
+    /// The cuts that some volunteer has yet to pass, oldest first, each with its report's stamp.
     cuts: VecDeque<(Stamp, u64)>,
+    /// How far for every volunteer but the laggards.
     rest_below: u64,
+    /// How far for each of those that an unfinished trip holds back.
     laggards_below: FxHashMap<VolunteerId, u64>,
     all_below: u64,
 }

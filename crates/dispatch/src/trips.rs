@@ -44,12 +44,15 @@ pub(crate) struct Trip {
     pub(crate) audited: bool,
     /// None while it is in flight.
     pub(crate) landing: Option<Landing>,
+    /// The stage of the suspect that this canary was steered to.
     pub(crate) steered_to: Option<Stage>,
+    /// The stages at which it is a probe.
     pub(crate) probes: StageSet,
     /// The hops that came back signed.
     pub(crate) ran: StageSet,
     /// The hops that were recomputed, or are about to be.
     pub(crate) claimed: StageSet,
+    /// The hops that were recomputed, and passed.
     pub(crate) cleared: StageSet,
     /// Audits that have to end before it is finished.
     pub(crate) open_audits: u8,
@@ -78,6 +81,7 @@ impl Trip {
         self.landing.is_some_and(|landing| landing.number < number)
     }
 
+    /// `acted_on` is the last batch that every gateway has acted on.
     fn is_finished(&self, acted_on: u64) -> bool {
         let is_acted_on = !self.audited || self.reported_in <= acted_on;
         self.landing.is_some() && self.open_audits == 0 && is_acted_on

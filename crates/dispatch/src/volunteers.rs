@@ -37,7 +37,9 @@ pub(crate) struct Volunteer {
     pub(crate) sent: Unsettled,
     /// Those that have landed, by their numbers in that order.
     pub(crate) landed: Unsettled,
+    /// Its trips that have not landed, audited or not.
     pub(crate) in_flight: u32,
+    /// The serial of its latest trip.
     pub(crate) last_trip: u64,
 }
 

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
-    Audit, Cause, Findings, Outcome, Report, StageSet, VolunteerId, message::Scope,
+    Audit, Cause, Findings, Outcome, Report, Stage, StageSet, VolunteerId, message::Scope,
 };
 use rand::Rng;
 
@@ -68,9 +68,11 @@ pub struct Conclusion {
 
 #[derive(Debug)]
 pub(super) struct Queue {
+    /// The probability of the draw.
     coverage: f64,
     /// Those that are due: a trip is not finished without them.
     waiting: VecDeque<AuditOrder>,
+    /// All others: look-backs on settled trips, full checks, and audits that are tried again.
     older: VecDeque<AuditOrder>,
     under_way: usize,
     older_under_way: usize,
@@ -120,24 +122,29 @@ impl Dispatcher {
             _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
             _ => return plain,
         };
-        // Every other stage holds all the tensors between them. A suspect is asked about a steered
-        // canary as often as about the real request that it replaces, so it sees no more openings.
+        let unaware: StageSet =
+            escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();
+        let every_other = self.draw_every_other(hops, steered_to);
+        let others = if hops == ran { every_other } else { neighbours(unaware) };
+        let openers = escrowed.without(unaware).union(others);
+        let gate = if usable { escrowed } else { StageSet::NONE };
+        let scope = Scope::new(hops, openers, true);
+        self.order(AuditOrder { serial, scope, cause, gate });
+        if gate.is_empty() { plain } else { Release::AfterAudit }
+    }
+
+    /// The odd or the even stages of `hops`, which hold all the tensors between them.
+    fn draw_every_other(&mut self, hops: StageSet, steered_to: Option<Stage>) -> StageSet {
         let parity = match steered_to {
+            // A suspect is asked about a steered canary as often as about the real request that it
+            // replaces, so it sees no more openings.
             Some(suspect) => {
                 let asked = self.rng.random_bool(0.5 * self.audits.coverage);
                 (suspect.position() + usize::from(!asked)) % 2
             }
             None => self.rng.random_range(0..2),
         };
-        let alternate = hops.iter().filter(|stage| stage.position() % 2 == parity);
-        let unaware: StageSet =
-            escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();
-        let others = if hops == ran { alternate.collect() } else { neighbours(unaware) };
-        let openers = escrowed.without(unaware).union(others);
-        let gate = if usable { escrowed } else { StageSet::NONE };
-        let scope = Scope::new(hops, openers, true);
-        self.order(AuditOrder { serial, scope, cause, gate });
-        if gate.is_empty() { plain } else { Release::AfterAudit }
+        hops.iter().filter(|stage| stage.position() % 2 == parity).collect()
     }
 
     /// A user asks for every hop of a trip to be checked. False if there is no room for that, or the
@@ -181,6 +188,7 @@ impl Dispatcher {
         }
     }
 
+    /// Claims the order's hops, and queues it. False if there is no room, or no such trip.
     fn order(&mut self, mut order: AuditOrder) -> bool {
         let Some(trip) = self.trips.get_mut(order.serial) else { return false };
         if !order.scope.due && self.audits.older.len() >= OLDER_WAITING_MAX {
@@ -256,19 +264,8 @@ impl Dispatcher {
             let missed = order.scope.hops.without(recomputed.unwrap_or(StageSet::NONE));
             trip.claimed = trip.claimed.without(missed);
         }
-        let Some(mut findings) = findings else {
-            if due && trip.audited {
-                self.write_off();
-            }
-            if due {
-                let scope = Scope { due: false, probes: StageSet::NONE, ..order.scope };
-                self.order(AuditOrder {
-                    scope,
-                    cause: Cause::LookBack,
-                    gate: StageSet::NONE,
-                    ..*order
-                });
-            }
+        let Some(findings) = findings else {
+            self.handle_no_auditor(order);
             return Conclusion::default();
         };
         trip.cleared = trip.cleared.union(findings.cleared());
@@ -280,7 +277,25 @@ impl Dispatcher {
             turned_back: pushed && !trip.cargo.turned_back,
             checked: trip.cleared == StageSet::ALL,
         };
+        self.report_findings(now_ms, order, findings);
+        conclusion
+    }
 
+    /// No auditor could make this audit.
+    fn handle_no_auditor(&mut self, order: &AuditOrder) {
+        if !order.scope.due {
+            return;
+        }
+        if self.trips.get(order.serial).is_some_and(|trip| trip.audited) {
+            self.write_off();
+        }
+        let scope = Scope { due: false, probes: StageSet::NONE, ..order.scope };
+        self.order(AuditOrder { scope, cause: Cause::LookBack, gate: StageSet::NONE, ..*order });
+    }
+
+    /// Queues `findings` for the ledger, and acts on those that put a volunteer in doubt.
+    fn report_findings(&mut self, now_ms: u64, order: &AuditOrder, mut findings: Findings) {
+        let Some(trip) = self.trips.get_mut(order.serial) else { return };
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
         let (request, route, cargo) = (trip.request, trip.route, trip.cargo);
         let unread = order.scope.probes.without(findings.cleared());
@@ -301,7 +316,6 @@ impl Dispatcher {
         for stage in doubted.iter() {
             self.doubt(route[stage.position()], sequence, hits.contains(stage));
         }
-        conclusion
     }
 
     /// Acts on a finding at once, so that an outage of the ledger neither lets corrupt answers

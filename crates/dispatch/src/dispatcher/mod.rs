@@ -33,6 +33,8 @@ use crate::{
 
 /// Trips are remembered for look-back: this many for each pipeline, over all gateways.
 const TRIPS_KEPT_PER_PIPELINE: usize = 256;
+/// A smaller pool remembers as many trips as one with this many pipelines.
+const PIPELINES_KEPT_FOR_MIN: usize = 8;
 
 const _: () = assert!(GATEWAYS_MAX <= UNSETTLED_MAX as usize, "every gateway needs a share");
 
@@ -79,6 +81,7 @@ pub struct Dispatcher {
     audits: audits::Queue,
     rechecks: rechecks::Rechecks,
     has_auditor: bool,
+    /// What `is_auditing` last gave, so that the loss of it is noticed once.
     auditing: bool,
     /// Whether a volunteer has used over half of its quota since the last progress report.
     pressed: bool,
@@ -312,8 +315,8 @@ impl Dispatcher {
         let settled = Cut { sent: sent.all_below(), landed: landed.all_below() };
         let acted_on = self.outbox.acted_on();
         self.finished_below = self.trips.first_open(self.finished_below, settled, acted_on);
-        let kept =
-            self.roster().pipelines().max(8) * TRIPS_KEPT_PER_PIPELINE / self.config.gateways;
+        let kept = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN) * TRIPS_KEPT_PER_PIPELINE
+            / self.config.gateways;
         let rechecked = self.rechecks.oldest_trip().unwrap_or(u64::MAX);
         self.trips.forget(self.finished_below.min(rechecked), kept);
 

@@ -1,7 +1,7 @@
 //! What a gateway does with the messages of volunteers and of other gateways.
 //!
-//! Invariant: a stranger can say hello and goodbye and nothing else, and costs the ledger nothing unless it
-//! holds an invitation.
+//! Invariant: a stranger can say hello and goodbye and nothing else, and costs the ledger nothing
+//! unless it holds an invitation.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -22,6 +22,7 @@ const HELLO_BYTES_MAX: usize = 1_024;
 const QUESTION_BYTES_MAX: usize = 64 << 10;
 /// Each enrolment is a write to the ledger, so an invitation gets one at most this often.
 const ENROL_EVERY: Duration = Duration::from_secs(2);
+/// The longest that a leaver is kept waiting for the trips and audits that need it.
 const DRAIN_MAX: Duration = Duration::from_secs(10);
 
 pub(in crate::gateway) struct Door {
