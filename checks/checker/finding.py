@@ -1,4 +1,4 @@
-"""What a check gives: a row of the final table."""
+"""What a check gives, a row of the final table, and the views of a record that several checks share."""
 
 from typing import NamedTuple
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use hearthmesh_lab::{
     deadline::DEADLINE,
     scenario::{Attack, CheaterPlan, Evasion, InputKind, Rows, Scenario},
-    simulate::{self, Scores, Settings, Stock},
+    simulate::{self, Scores, Stock},
 };
 use hearthmesh_model::{Class, STAGES};
 use plotters::chart::SeriesLabelPosition;
@@ -19,7 +19,7 @@ use crate::{
 const PROMISED_STRENGTHS: [f64; 3] = [0.3, 0.5, 0.7];
 const STRENGTHS: [f64; 8] = [0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.6, 0.9];
 const SHARES: [f64; 8] = [1.0, 0.7, 0.5, 0.3, 0.1, 0.05, 0.02, 0.01];
-/// A pair is followed for this many requests through each.
+/// In the grid, a pair is followed for this many requests through each.
 const FOLLOWED: f64 = 20_000.0;
 
 #[derive(clap::Args)]
@@ -82,7 +82,7 @@ impl Place {
         }
         let index = rng.random_range(0..pipelines);
         let (up, down) = (name(position, index), name(position + 1, index));
-        let from_s = time_for_s(&scenario, rng.random_range(0.0..300.0));
+        let from_s = time_for_s(&scenario, rng.random_range(0.0..pools::BEGINS_WITHIN));
         let cheater = |volunteer, partner| CheaterPlan {
             volunteer,
             partner: Some(partner),
@@ -109,7 +109,7 @@ fn fates(
     let runs = pools::each("pairs", pairs, |seed| {
         let scenario = place.scenario(plan, seed as u64, followed);
         let pair = [0, 1].map(|place| scenario.cheaters[place].volunteer);
-        let settings = Settings { until_caught: true, ..Settings::new(seed as u64, scores) };
+        let settings = pools::until_caught(seed as u64, scores);
         let run = simulate::run(&scenario, stock, settings);
         run.report
             .violations
@@ -128,14 +128,21 @@ fn fates(
 }
 
 pub fn run(args: &Args) -> anyhow::Result<bool> {
-    let (stock, mut reached) = (pools::stock(), true);
+    let stock = pools::stock();
+    let in_time = promised_range(args, &stock);
+    Ok(grid(args, &stock)? && in_time)
+}
+
+/// The first table: pairs for which a time is promised, and pairs that cheat only side by side.
+fn promised_range(args: &Args, stock: &Stock) -> bool {
+    let mut reached = true;
     table(
         "pair | scores | pairs | both flagged within 2,000 | median | 99% | most | separated instead \
          | neither | corrupt answers: mean | most | honest flagged",
     );
     let mut line = |label: &str, (plan, place): (&CheaterPlan, Place), pairs: usize, scores| {
         let Fates { waits, separated, corrupt, honest_flagged, broken_promises } =
-            fates(&stock, (plan, place), pairs, scores, 3.0 * DEADLINE as f64);
+            fates(stock, (plan, place), pairs, scores, pools::FOLLOWED);
         let (late, neither) = (waits.above(DEADLINE), waits.above(NEVER - 1) - separated);
         let quantiles = [0.5, 0.99, 1.0].map(|share| waits.at(share)).join(" | ");
         let harm = format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0));
@@ -178,7 +185,12 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     ] {
         line(label, (&plan, Place::Anywhere), args.pairs, Scores::Pooled);
     }
+    reached
+}
 
+/// The second table and the plot: where detection ends, against strength and share.
+fn grid(args: &Args, stock: &Stock) -> anyhow::Result<bool> {
+    let mut reached = true;
     println!("\nMedian requests until both are flagged (pairs flagged + pairs only separated):");
     table(&format!("share | {}", STRENGTHS.map(|it| format!("strength {it}")).join(" | ")));
     let lines = SHARES.map(|share| {
@@ -186,7 +198,7 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
             let plan = steering(strength, share);
             (
                 strength,
-                fates(&stock, (&plan, Place::Anywhere), args.grid_pairs, Scores::Pooled, FOLLOWED),
+                fates(stock, (&plan, Place::Anywhere), args.grid_pairs, Scores::Pooled, FOLLOWED),
             )
         });
         reached &= cells.iter().all(|(_, fates)| fates.honest_flagged == 0);
