@@ -9,12 +9,15 @@ use hearthmesh_protocol::{Batch, Identity, decode, encode};
 
 use super::Decision;
 
+/// What every verifier replicates.
 pub struct Court {
+    /// All of its state.
     pub judge: Judge,
     authority: Identity,
 }
 
 impl Court {
+    /// With an empty pool.
     pub fn new(authority: Identity) -> Self {
         Self { judge: Judge::default(), authority }
     }

@@ -14,6 +14,7 @@ mod seats;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+pub use court::Court;
 use hearthmesh_ledger::{Directory, Ledger, Settings};
 use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
@@ -21,7 +22,7 @@ pub use published::{Checkpoint, Decision, Listing, Verdict};
 pub use reader::{Alarm, Reader};
 pub use seats::ToPeer;
 
-use self::{court::Court, door::Door, seats::Seats};
+use self::{door::Door, seats::Seats};
 use crate::Trusted;
 
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.

@@ -1,6 +1,7 @@
-//! Runs real replicas through random schedules of faults, and checks what their clients were told.
+//! Runs real replicas of the real judge through random schedules of faults, and checks what their
+//! clients were told.
 //!
-//! `cargo run --release -p hearthmesh-ledger --example schedules -- --count 100000`
+//! `cargo run --release -p hearthmesh-lab --example schedules -- --count 100000`
 //!
 //! A seed fixes the faults. It also fixes the order in which tokio wakes tasks, and so repeats a
 //! run exactly, if this is built with `RUSTFLAGS="--cfg tokio_unstable"`.
@@ -9,16 +10,20 @@
 
 mod client;
 mod disk;
+mod docket;
 mod history;
+mod judging;
+mod machine;
 mod network;
 mod pool;
 mod schedule;
+mod stock;
 #[cfg(test)]
 mod tests;
 
 use std::{cell::Cell, panic, process::ExitCode, time::Duration};
 
-use clap::{Parser, ValueEnum};
+use clap::{Args, Parser, ValueEnum};
 use history::{Event, Violation};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -36,6 +41,25 @@ enum Bug {
     DoubleCount,
     /// Leaders are not told of restarts, and count promises that have been forgotten.
     ForgottenPromise,
+    /// The judge does not know a batch that is sent again.
+    BatchCountsTwice,
+    /// A gateway that gets no answer takes its batches for saved.
+    BatchNotSentAgain,
+    /// A snapshot holds the baselines and running tests from one command earlier.
+    StaleSnapshot,
+    /// A hit counts against whoever has the id, whichever key signed it.
+    BlameById,
+}
+
+/// What the replicas run.
+#[derive(Args, Clone, Copy, Debug, Default)]
+struct Variant {
+    /// Put a known bug back.
+    #[arg(long)]
+    bug: Option<Bug>,
+    /// Leave the judge out: every command still makes a verdict.
+    #[arg(long)]
+    without_judge: bool,
 }
 
 #[derive(Parser)]
@@ -46,9 +70,8 @@ struct Arguments {
     /// The seed of the first.
     #[arg(long, default_value_t = 0)]
     first: u64,
-    /// Put a known bug back.
-    #[arg(long)]
-    bug: Option<Bug>,
+    #[command(flatten)]
+    variant: Variant,
 }
 
 thread_local! {
@@ -61,16 +84,19 @@ struct Totals {
     reads: usize,
     faults: usize,
     disks_lost: usize,
+    hops: u64,
+    flagged: u64,
+    acquitted: u64,
     recoveries: Vec<Duration>,
     failures: Vec<(u64, Violation)>,
 }
 
-fn campaign(seeds: std::ops::Range<u64>, bug: Option<Bug>, progress: &ProgressBar) -> Totals {
+fn campaign(seeds: std::ops::Range<u64>, variant: Variant, progress: &ProgressBar) -> Totals {
     let totals = parking_lot::Mutex::new(Totals::default());
     let narrates = seeds.end - seeds.start == 1;
     seeds.into_par_iter().for_each(|seed| {
         SEED.set(seed);
-        let (outcome, mut totals) = (schedule::run(seed, bug, narrates), totals.lock());
+        let (outcome, mut totals) = (schedule::run(seed, variant, narrates), totals.lock());
         match outcome {
             Ok(outcome) => {
                 let saved = outcome.history.iter().filter(|e| matches!(e, Event::Saved(_))).count();
@@ -78,6 +104,9 @@ fn campaign(seeds: std::ops::Range<u64>, bug: Option<Bug>, progress: &ProgressBa
                 totals.reads += outcome.history.len() - saved;
                 totals.faults += outcome.faults;
                 totals.disks_lost += outcome.disks_lost;
+                totals.hops += outcome.tally.clean_hops + outcome.tally.hits;
+                totals.flagged += outcome.tally.flagged;
+                totals.acquitted += outcome.tally.acquittals;
                 totals.recoveries.push(outcome.recovery);
             }
             Err(violation) => totals.failures.push((seed, violation)),
@@ -88,20 +117,31 @@ fn campaign(seeds: std::ops::Range<u64>, bug: Option<Bug>, progress: &ProgressBa
 }
 
 fn main() -> ExitCode {
-    let Arguments { count, first, bug } = Arguments::parse();
+    let Arguments { count, first, variant } = Arguments::parse();
     let report_panic = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         eprintln!("replay with --count 1 --first {}", SEED.get());
         report_panic(panic);
     }));
 
-    let mut totals = campaign(first..first + count, bug, &ProgressBar::new(count));
+    let mut totals = campaign(first..first + count, variant, &ProgressBar::new(count));
     totals.failures.sort_by_key(|&(seed, _)| seed);
     for (seed, violation) in &totals.failures {
         println!("{violation}; replay with --count 1 --first {seed}");
     }
-    let Totals { saved, reads, faults, disks_lost, mut recoveries, failures } = totals;
-    println!("{faults} faults, {disks_lost} disks lost, {saved} verdicts saved, {reads} reads");
+    let Totals {
+        saved,
+        reads,
+        faults,
+        disks_lost,
+        hops,
+        flagged,
+        acquitted,
+        mut recoveries,
+        failures,
+    } = totals;
+    println!("{faults} faults, {disks_lost} disks lost, {saved} commands saved, {reads} reads");
+    println!("{hops} hops judged, {flagged} cheaters flagged, {acquitted} suspects acquitted");
     recoveries.sort();
     if let Some(slowest) = recoveries.last() {
         let median = recoveries[recoveries.len() / 2];

@@ -1,6 +1,7 @@
 //! Real replicas on simulated disks and a simulated network, in virtual time.
 
 use std::{
+    collections::BTreeMap,
     future::{Future, pending},
     sync::Arc,
     time::Duration,
@@ -17,10 +18,11 @@ use tokio::{
 };
 
 use crate::{
-    Bug,
-    client::Counter,
+    Bug, Variant,
     disk::{Drive, File, Mount},
-    history::Event,
+    docket::Docket,
+    history::{Command, Event},
+    machine::Replicated,
     network::{Socket, Weather},
 };
 
@@ -55,12 +57,16 @@ impl Process {
     }
 }
 
-type Running = (Ledger<Counter>, Arc<Process>, AbortHandle);
+type Running = (Ledger<Replicated>, Arc<Process>, AbortHandle);
 
 /// Everything in one simulation.
 pub struct Pool {
     pub seats: usize,
     pub bug: Option<Bug>,
+    /// None if the replicas run the counter alone.
+    pub docket: Option<Docket>,
+    /// By writer.
+    pub last_sent: Mutex<BTreeMap<u8, Command>>,
     pub drives: Vec<Arc<Mutex<Drive>>>,
     pub weather: Mutex<Weather>,
     pub history: Mutex<Vec<Event>>,
@@ -76,7 +82,7 @@ impl Pool {
     pub fn simulate<T, F: Future<Output = T>>(
         seed: u64,
         seats: usize,
-        bug: Option<Bug>,
+        Variant { bug, without_judge }: Variant,
         script: impl FnOnce(Arc<Self>) -> F,
     ) -> T {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -88,6 +94,8 @@ impl Pool {
         let pool = Arc::new(Self {
             seats,
             bug,
+            docket: (!without_judge).then(|| Docket::new(seed)),
+            last_sent: Mutex::default(),
             drives: (0..seats).map(drive).collect(),
             weather: Mutex::new(Weather { delay_ms: 2, ..Weather::default() }),
             history: Mutex::default(),
@@ -126,9 +134,8 @@ impl Pool {
             lagging_entries: 4,
             ..Settings::new(seat, self.seats, self.rng().random())
         };
-        let (counts_repeats, ballast_bytes) =
-            (self.bug == Some(Bug::DoubleCount), self.ballast_bytes);
-        let blank = move || Counter { counts_repeats, ballast_bytes, ..Counter::default() };
+        let (has_judge, ballast_bytes, bug) = (self.docket.is_some(), self.ballast_bytes, self.bug);
+        let blank = move || Replicated::new(has_judge, ballast_bytes, bug);
         let (ledger, task) = Ledger::new(settings, Arc::new(disk), Arc::new(socket), blank);
         self.running.lock()[seat] = Some((ledger, process, tokio::spawn(task).abort_handle()));
     }
@@ -151,7 +158,7 @@ impl Pool {
         self.drives[seat].lock().cached.clone()
     }
 
-    pub fn running(&self, seat: Seat) -> Option<(Ledger<Counter>, Arc<Process>)> {
+    pub fn running(&self, seat: Seat) -> Option<(Ledger<Replicated>, Arc<Process>)> {
         let running = self.running.lock();
         running[seat].as_ref().map(|(ledger, process, _)| (ledger.clone(), process.clone()))
     }

@@ -2,6 +2,7 @@
 //! nothing of the replicas' insides.
 
 use hearthmesh_ledger::{Hash, Seat};
+use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 
 /// Each writer numbers its commands from 1, and repeats one until it is told that it is saved.
@@ -13,18 +14,34 @@ pub struct Command {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Verdict {
-    pub command: Command,
-    /// How many of that writer's commands the machine had counted, this one included.
-    pub counted: u32,
+    pub subject: Subject,
     pub hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// With how many of that writer's commands the machine had counted, this one included.
+    Counted(Command, u32),
+    /// With the hash of the evidence.
+    Flagged(Name, Hash),
+}
+
+impl Verdict {
+    fn count(&self) -> Option<(Command, u32)> {
+        match self.subject {
+            Subject::Counted(command, counted) => Some((command, counted)),
+            Subject::Flagged(..) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A proposal succeeded.
     Saved(Command),
-    /// A read succeeded. It began when the history was `began` events long.
-    Read { seat: Seat, began: usize, verdicts: Vec<Verdict> },
+    /// A read succeeded. It began when the history was `began` events long. If there is a judge, it
+    /// had had so many commands, and its state had this hash.
+    Read { seat: Seat, began: usize, verdicts: Vec<Verdict>, judge: Option<(usize, Hash)> },
     /// A replica denied a verdict that had been read, or gave other evidence for it.
     NoEvidence { seat: Seat, index: usize },
 }
@@ -42,6 +59,14 @@ pub enum Violation {
     Miscounted(Command),
     #[error("seat {seat} lost the evidence of verdict {index}")]
     NoEvidence { seat: Seat, index: usize },
+    #[error("{0} was flagged though honest, or flagged twice")]
+    FalseBlame(Name),
+    #[error("{0} was not flagged, though enough against it was saved")]
+    Missed(Name),
+    #[error("the judge's verdicts before verdict {index} are not those of a judge without faults")]
+    OtherVerdicts { index: usize },
+    #[error("after {commands} commands, the judge at seat {seat} was not as one without faults")]
+    OtherJudge { seat: Seat, commands: usize },
     #[error("the pool was not back to normal in time after the last fault")]
     Stuck,
 }
@@ -52,13 +77,14 @@ pub fn check(history: &[Event]) -> Result<(), Violation> {
         let (seat, began, verdicts) = match *event {
             Event::Saved(_) => continue,
             Event::NoEvidence { seat, index } => return Err(Violation::NoEvidence { seat, index }),
-            Event::Read { seat, began, ref verdicts } => (seat, began, verdicts),
+            Event::Read { seat, began, ref verdicts, .. } => (seat, began, verdicts),
         };
         if let Some(place) = longest.iter().zip(verdicts).position(|(old, new)| old != new) {
             return Err(Violation::Forked { seat, index: place + 1 });
         }
-        if let Some(wrong) = verdicts.iter().find(|v| v.counted != v.command.number) {
-            return Err(Violation::Miscounted(wrong.command));
+        let counts = || verdicts.iter().filter_map(Verdict::count);
+        if let Some((wrong, _)) = counts().find(|(command, counted)| *counted != command.number) {
+            return Err(Violation::Miscounted(wrong));
         }
         for earlier in &history[..began] {
             match earlier {
@@ -66,7 +92,7 @@ pub fn check(history: &[Event]) -> Result<(), Violation> {
                     let (shown, before) = (verdicts.len(), before.len());
                     return Err(Violation::Shrank { seat, shown, before });
                 }
-                &Event::Saved(command) if !verdicts.iter().any(|v| v.command == command) => {
+                &Event::Saved(command) if !counts().any(|(shown, _)| shown == command) => {
                     return Err(Violation::Lost { seat, command });
                 }
                 _ => {}

@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use hearthmesh_judge::Tally;
 use hearthmesh_ledger::Seat;
 use parking_lot::Mutex;
 use rand::{
@@ -18,9 +19,10 @@ use tokio::{
 };
 
 use crate::{
-    Bug,
+    Variant,
     disk::File,
     history::{self, Command, Event, Violation},
+    judging,
     network::Weather,
     pool::{Pool, within},
 };
@@ -36,15 +38,17 @@ pub const RECOVERY: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, PartialEq)]
 pub struct Outcome {
     pub history: Vec<Event>,
+    /// What the judge saw and did.
+    pub tally: Tally,
     pub faults: usize,
     pub disks_lost: usize,
     /// From the end of the last fault until a new verdict is saved and every replica shows it.
     pub recovery: Duration,
 }
 
-pub fn run(seed: u64, bug: Option<Bug>, narrates: bool) -> Result<Outcome, Violation> {
+pub fn run(seed: u64, variant: Variant, narrates: bool) -> Result<Outcome, Violation> {
     let seats = [5, 5, 5, 5, 5, 5, 3, 7, 4, 1][seed as usize % 10];
-    Pool::simulate(seed, seats, bug, async |pool| {
+    Pool::simulate(seed, seats, variant, async |pool| {
         *pool.narration.lock() = narrates.then(|| (Instant::now(), String::new()));
         // A pool that has never run has promised nothing; its faults have their own test.
         let all_in = async || (0..seats).all(|seat| pool.has_caught_up(seat));
@@ -73,9 +77,12 @@ pub fn run(seed: u64, bug: Option<Bug>, narrates: bool) -> Result<Outcome, Viola
         let recovery = within(RECOVERY, normal).await;
         let history = pool.history.lock().clone();
         history::check(&history)?;
+        let tally =
+            pool.docket.as_ref().map(|docket| judging::check(&history, docket)).transpose()?;
         let disks_lost = nemesis.losses.lock().count;
         Ok(Outcome {
             history,
+            tally: tally.unwrap_or_default(),
             faults: FAULTS,
             disks_lost,
             recovery: recovery.ok_or(Violation::Stuck)?,

@@ -12,7 +12,7 @@ use rand::Rng;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Bug, campaign,
+    Bug, Variant, campaign,
     disk::File,
     history::{self, Command, Violation},
     pool::{Pool, within},
@@ -24,30 +24,49 @@ const SEEDS: std::ops::Range<u64> = 0..20;
 /// Long enough for any election that is going to happen.
 const A_WHILE: Duration = Duration::from_secs(10);
 
+/// The cases by name count verdicts, and so leave the judge out.
+const COUNTER: Variant = Variant { bug: None, without_judge: true };
+const JUDGE: Variant = Variant { bug: None, without_judge: false };
+
 #[test]
 fn random_schedules_keep_the_promises() {
-    assert_eq!(campaign(0..300, None, &ProgressBar::hidden()).failures, []);
+    assert_eq!(campaign(0..300, COUNTER, &ProgressBar::hidden()).failures, []);
+    let judged = campaign(0..300, JUDGE, &ProgressBar::hidden());
+    assert_eq!(judged.failures, []);
+    assert!(judged.flagged > 300 && judged.acquitted > 0, "the judge has too little to do");
 }
 
 #[test]
 #[cfg(tokio_unstable)]
 fn a_seed_repeats_its_schedule() {
     for seed in SEEDS {
-        assert!(schedule::run(seed, None, false) == schedule::run(seed, None, false), "{seed}");
+        assert!(schedule::run(seed, JUDGE, false) == schedule::run(seed, JUDGE, false), "{seed}");
     }
 }
 
+fn is_caught(variant: Variant, bug: Bug, expected: fn(&Violation) -> bool) -> bool {
+    let variant = Variant { bug: Some(bug), ..variant };
+    (0..500).any(|seed| schedule::run(seed, variant, false).is_err_and(|v| expected(&v)))
+}
+
 #[test]
-fn the_check_catches_each_known_bug() {
-    let is_caught = |bug, expected: fn(&Violation) -> bool| {
-        (0..500).any(|seed| schedule::run(seed, Some(bug), false).is_err_and(|v| expected(&v)))
-    };
+fn the_check_catches_each_known_bug_of_the_judge() {
+    use Violation::*;
+    assert!(is_caught(JUDGE, Bug::BatchCountsTwice, |v| matches!(v, OtherJudge { .. })));
+    assert!(is_caught(JUDGE, Bug::BatchCountsTwice, |v| matches!(v, OtherVerdicts { .. })));
+    assert!(is_caught(JUDGE, Bug::BatchNotSentAgain, |v| matches!(v, Missed(_))));
+    assert!(is_caught(JUDGE, Bug::StaleSnapshot, |v| matches!(v, OtherJudge { .. })));
+    assert!(is_caught(JUDGE, Bug::BlameById, |v| matches!(v, FalseBlame(_))));
+}
+
+#[test]
+fn the_check_catches_each_known_bug_of_the_ledger() {
     use Violation::*;
     let lost = |v: &Violation| matches!(v, Lost { .. } | Shrank { .. } | Forked { .. });
-    assert!(is_caught(Bug::AnswerBeforeSync, lost));
-    assert!(is_caught(Bug::VoteWithEmptyDisk, lost));
-    assert!(is_caught(Bug::StaleRead, lost));
-    assert!(is_caught(Bug::DoubleCount, |v| matches!(v, Miscounted(_))));
+    assert!(is_caught(COUNTER, Bug::AnswerBeforeSync, lost));
+    assert!(is_caught(COUNTER, Bug::VoteWithEmptyDisk, lost));
+    assert!(is_caught(COUNTER, Bug::StaleRead, lost));
+    assert!(is_caught(COUNTER, Bug::DoubleCount, |v| matches!(v, Miscounted(_))));
 }
 
 fn command(number: u32) -> Command {
@@ -110,7 +129,7 @@ impl Pool {
 /// Runs a script for each seed, and counts the runs whose history breaks a promise.
 fn broken_runs(bug: Option<Bug>, script: impl AsyncFn(&Arc<Pool>)) -> usize {
     let is_broken = |&seed: &u64| {
-        Pool::simulate(seed, 5, bug, async |pool| {
+        Pool::simulate(seed, 5, Variant { bug, ..COUNTER }, async |pool| {
             script(&pool).await;
             history::check(&pool.history.lock()).is_err()
         })
@@ -211,7 +230,7 @@ fn two_rollbacks_at_once_lose_nothing_while_a_holder_can_be_heard() {
 #[test]
 fn a_power_cut_at_any_moment_of_the_first_start_delays_it_and_no_more() {
     for moment_ms in (0..1200).step_by(15) {
-        Pool::simulate(moment_ms, 5, None, async |pool| {
+        Pool::simulate(moment_ms, 5, COUNTER, async |pool| {
             sleep(Duration::from_millis(moment_ms)).await;
             for seat in 0..5 {
                 pool.kill(seat);
@@ -375,7 +394,7 @@ fn full_disks_say_so_lose_nothing_and_recover() {
 
 #[test]
 fn the_log_and_the_disk_level_off() {
-    Pool::simulate(0, 5, None, async |pool| {
+    Pool::simulate(0, 5, COUNTER, async |pool| {
         let [leader, follower, ..] = pool.settle::<5>().await;
         let mut sizes = Vec::new();
         for _ in 0..2 {

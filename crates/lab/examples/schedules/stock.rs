@@ -1,0 +1,90 @@
+//! Two pipelines of volunteers, and what a real auditor found in hops that they really signed.
+
+use std::sync::LazyLock;
+
+use hearthmesh_judge::Reader;
+use hearthmesh_lab::{
+    attack::{Tamperer, Target},
+    inputs::Inputs,
+    scenario::{Attack, InputKind},
+};
+use hearthmesh_model::{Arithmetic, Class, Model, STAGES, Tensor};
+use hearthmesh_protocol::{
+    Address, Digest, Enrolment, Hop, Identity, Outcome, PoolSecret, RequestId, Stage, Terms,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const VOLUNTEERS: usize = 2 * STAGES;
+pub const SECRET: PoolSecret = PoolSecret([7; 32]);
+const WIDTH: usize = 256;
+const CLASS: Class = Class::Bf16;
+/// Hops of each kind, for each volunteer.
+const HOPS: usize = 512;
+
+pub static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, WIDTH));
+/// In the order of their ids.
+pub static STOCK: LazyLock<Vec<Volunteer>> =
+    LazyLock::new(|| (0..VOLUNTEERS).map(Volunteer::new).collect());
+
+/// All that one volunteer may be found to have done. At the first stage, every hop is read as a probe.
+pub struct Volunteer {
+    pub enrolment: Enrolment,
+    pub honest: Vec<Outcome>,
+    /// Just beyond the bound.
+    pub hits: Vec<Outcome>,
+    /// Inside it, and all one way. Only the first stage has these, since its probes need no escort.
+    pub pushes: Vec<Outcome>,
+}
+
+impl Volunteer {
+    fn new(id: usize) -> Self {
+        let (position, mut rng) = (id % STAGES, ChaCha8Rng::seed_from_u64(id as u64));
+        let stage = Stage::at(position).expect("a remainder");
+        let (identity, arithmetic) =
+            (Identity::from_seed(rng.random()), Arithmetic::draw(CLASS, &mut rng));
+        let (block, inputs) = (MODEL.block(position), Inputs::new(&MODEL));
+        let (reader, is_first) = (Reader::new(&SECRET, WIDTH), stage == Stage::FIRST);
+        let mut tamperer = Tamperer::new(&MODEL, position, arithmetic, rng.random());
+        let mut hop = |attack: Option<(Attack, f32)>| {
+            let x = inputs.make(InputKind::Normal, 1, rng.random());
+            let honest = block.run(&x, &arithmetic);
+            let target = Target { x: &x, honest: &honest, victim: None };
+            let altered = attack.map(|(attack, strength)| tamperer.alter(attack, strength, target));
+            let (input, output) = (Tensor::pack(&x), Tensor::pack(&altered.unwrap_or(honest)));
+            let hop = Hop {
+                request: RequestId(rng.random()),
+                model: MODEL.id(),
+                stage,
+                volunteer: identity.public_key(),
+                class: CLASS,
+                rows: 1,
+                width: WIDTH as u32,
+                input: Digest::of(&input),
+                output: Digest::of(&output),
+            };
+            let signed = (&hop, hop.sign(&identity).signature);
+            reader
+                .examine(&*block, signed, (&input, &output), is_first, None)
+                .expect("just signed")
+                .0
+        };
+        let mut hops = |count, attack| (0..count).map(|_| hop(attack)).collect();
+        Self {
+            honest: hops(HOPS, None),
+            hits: hops(HOPS / 16, Some((Attack::Noise, 1.05))),
+            pushes: hops(if is_first { HOPS } else { 0 }, Some((Attack::Steer, 0.5))),
+            enrolment: Enrolment {
+                terms: Terms {
+                    serial: id as u64,
+                    stage,
+                    index: Some((id / STAGES) as u32),
+                    escorts: None,
+                },
+                key: identity.public_key(),
+                class: CLASS,
+                address: Address::Tcp(String::new()),
+            },
+        }
+    }
+}
