@@ -23,3 +23,7 @@ nearly repeated input could put the whole pool behind escorts. The limits are in
 that never stops opens 7 cases in 60,000 checked hops, and raising the drift of 200 volunteers at once buys at most 3 look-backs. We
 considered ignoring all signs behind a known framer; but then discrediting the honest would give a colluder somewhere to hide, so
 that excuse works only every other time.
+
+**An honest pool opens next to none.** `cargo run --release -p hearthmesh-lab --example honest_cases` audits 160,000 really computed hops of 80
+honest volunteers, for each of five kinds of input and for their mix. At `a7c3fb7` there was no departure, case or separation in any of the six, and
+an escort's dither reached 0.39 of the bound at most.
