@@ -33,6 +33,8 @@ pub(crate) struct Volunteer {
     pub(crate) has_misled: bool,
     /// Where its errors pointed while it was screened.
     heading: Option<Box<Heading>>,
+    /// The last of those pointed the same way.
+    has_just_pushed: bool,
     /// Its audited trips, by their numbers in the order of sending.
     pub(crate) sent: Unsettled,
     /// Those that have landed, by their numbers in that order.
@@ -141,11 +143,17 @@ impl Volunteers {
             let volunteer = self.each.get_mut(&route[hop.stage.position()]);
             let screened = volunteer.filter(|volunteer| volunteer.orders.screen);
             if let Some((volunteer, reading)) = screened.zip(hop.outcome.reading()) {
-                pushed |=
-                    volunteer.heading.get_or_insert_default().follow(&reading.sketch) > PUSH_ODDS;
+                let odds = volunteer.heading.get_or_insert_default().follow(&reading.sketch);
+                volunteer.has_just_pushed = odds > PUSH_ODDS;
+                pushed |= volunteer.has_just_pushed;
             }
         }
         pushed
+    }
+
+    /// Whether it is screened, and its next answer is likely to be turned back.
+    pub(crate) fn is_pushing(&self, id: VolunteerId) -> bool {
+        self.screened.contains(&id) && self.each[&id].has_just_pushed
     }
 
     pub(crate) fn set_reachable(&mut self, id: VolunteerId, reachable: bool) {

@@ -114,17 +114,19 @@ impl Dispatcher {
         let ran = StageSet::first(ran);
         let is_held = |id| self.in_escrow(id) || self.volunteers.screened.contains(&id);
         let escrowed: StageSet = ran.iter().filter(|s| is_held(route[s.position()])).collect();
+        // Such a trip is opened as a canary is, or its openings would show what its repeat carries.
+        let pushing = escrowed.iter().find(|s| self.volunteers.is_pushing(route[s.position()]));
         let drawn = self.rng.random_bool(self.audits.coverage);
         let (cause, hops) = match (canary, drawn) {
             (true, _) => (Cause::Injected, ran),
             (_, true) => (Cause::Drawn, ran),
-            _ if !whole => (Cause::Escrow, ran),
+            _ if !whole || pushing.is_some() => (Cause::Escrow, ran),
             _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
             _ => return plain,
         };
         let unaware: StageSet =
             escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();
-        let every_other = self.draw_every_other(hops, steered_to);
+        let every_other = self.draw_every_other(hops, pushing.or(steered_to));
         let others = if hops == ran { every_other } else { neighbours(unaware) };
         let openers = escrowed.without(unaware).union(others);
         let gate = if usable { escrowed } else { StageSet::NONE };
@@ -134,10 +136,10 @@ impl Dispatcher {
     }
 
     /// The odd or the even stages of `hops`, which hold all the tensors between them.
-    fn draw_every_other(&mut self, hops: StageSet, steered_to: Option<Stage>) -> StageSet {
-        let parity = match steered_to {
-            // A suspect is asked about a steered canary as often as about the real request that it
-            // replaces, so it sees no more openings.
+    fn draw_every_other(&mut self, hops: StageSet, suspect: Option<Stage>) -> StageSet {
+        let parity = match suspect {
+            // It is asked about a steered canary, or a trip that it is likely to have pushed, as often
+            // as about any real request, so it sees no more openings.
             Some(suspect) => {
                 let asked = self.rng.random_bool(0.5 * self.audits.coverage);
                 (suspect.position() + usize::from(!asked)) % 2

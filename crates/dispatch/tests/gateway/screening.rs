@@ -1,7 +1,7 @@
 //! Answers that a suspect seems to have pushed are turned back, whatever it has noticed.
 
 use hearthmesh_dispatch::{Cargo, Conclusion, Release};
-use hearthmesh_protocol::{Outcome, Reading, SKETCH_LEN, VolunteerId};
+use hearthmesh_protocol::{Outcome, Reading, SKETCH_LEN, StageSet, VolunteerId, message::Scope};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
@@ -17,8 +17,8 @@ fn screening(pipelines: u32) -> Pool {
     pool
 }
 
-/// What comes of a trip on which stage 4 errs along `sketch`, and whether it was asked to open.
-fn screened(pool: &mut Pool, cargo: Cargo, sketch: [i8; SKETCH_LEN]) -> (Conclusion, bool) {
+/// What comes of a trip on which stage 4 errs along `sketch`, and how it was audited.
+fn screened(pool: &mut Pool, cargo: Cargo, sketch: [i8; SKETCH_LEN]) -> (Conclusion, Scope) {
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
     let trip = gateway.start(0, &mut { cargo }, &[]).unwrap();
@@ -27,7 +27,7 @@ fn screened(pool: &mut Pool, cargo: Cargo, sketch: [i8; SKETCH_LEN]) -> (Conclus
     let mut findings = clean(&order);
     let own = findings.hops.iter_mut().find(|hop| hop.stage == stage(4)).unwrap();
     own.outcome = Outcome::Within(Reading { sketch, ..Reading::default() });
-    (gateway.handle_findings(0, &order, Some(findings)), order.scope.openers.contains(stage(4)))
+    (gateway.handle_findings(0, &order, Some(findings)), order.scope)
 }
 
 #[test]
@@ -41,11 +41,25 @@ fn a_push_is_turned_back_once_and_taints_nothing() {
 }
 
 #[test]
+fn the_openings_of_a_trip_that_is_turned_back_do_not_show_whether_it_was_a_canary() {
+    let mut pool = screening(1);
+    for _ in 0..2 {
+        screened(&mut pool, REAL, PUSH);
+    }
+    for cargo in [REAL, CANARY] {
+        let scopes: Vec<_> = (0..2_000).map(|_| screened(&mut pool, cargo, PUSH).1).collect();
+        assert!(scopes.iter().all(|scope| scope.hops == StageSet::ALL));
+        let opened = scopes.iter().filter(|scope| scope.openers.contains(stage(4))).count();
+        assert!((115..195).contains(&opened), "{opened}");
+    }
+}
+
+#[test]
 fn an_honest_volunteer_is_seldom_turned_back_and_is_opened_no_more_than_ever() {
     let (mut pool, mut rng) = (screening(1), StdRng::seed_from_u64(1));
     let trips: Vec<_> = (0..10_000).map(|_| screened(&mut pool, REAL, rng.random())).collect();
     let turned_back = trips.iter().filter(|(conclusion, _)| conclusion.turned_back).count();
-    let opened = trips.iter().filter(|(_, was_asked)| *was_asked).count();
+    let opened = trips.iter().filter(|(_, scope)| scope.openers.contains(stage(4))).count();
     assert!(turned_back < 300 && (680..870).contains(&opened), "{turned_back}, {opened}");
 }
 

@@ -126,7 +126,7 @@ impl Judge {
         self.records.get_mut(volunteer)?.extend_screening(earlier);
         // Those who are away cost nothing, and keep their places: leaving is no way out.
         let taken = self.screened.iter().filter(|id| self.is_serving(**id)).count();
-        if taken < self.case_slots() / 2 && self.screened.insert(volunteer) {
+        if taken < self.case_slots() && self.screened.insert(volunteer) {
             self.give_orders(volunteer);
         }
         Some(())
@@ -250,7 +250,7 @@ impl Judge {
     }
 
     /// Direction cases that may be open at once. In a large pool, escorts then do at most one hop
-    /// for every 16 requests. Half as many volunteers again may be screened.
+    /// for every 16 requests. As many volunteers again may be screened with no case open.
     fn case_slots(&self) -> usize {
         (self.roster().pipelines() / 16).max(8)
     }

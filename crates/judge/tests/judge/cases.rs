@@ -80,7 +80,7 @@ fn cases_are_bounded_for_the_pool_and_ever_rarer_for_each_volunteer() {
         bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY));
     }
     let screened = (0..32).filter(|id| bench.orders(VolunteerId(*id)).screen).count();
-    assert_eq!((bench.judge.tally().cases, screened), (8, 12));
+    assert_eq!((bench.judge.tally().cases, screened), (8, 16));
 
     let mut bench = Bench::new(Class::Bf16);
     (0..60_000).for_each(|_| bench.report(THIRD, Cause::Drawn, Outcome::Within(STEADY)));
