@@ -1,14 +1,19 @@
 //! `drill` and `demo`.
 
+use std::process::Command;
+
 use serde_json::{Value, json};
 
 use super::{hearthmesh, read_json, turn, write_scenario};
 
 /// The report and the clients' record of a drill that must pass.
 fn drill(scenario: &str) -> (Value, Value) {
+    drill_with(hearthmesh(), scenario)
+}
+
+fn drill_with(mut drill: Command, scenario: &str) -> (Value, Value) {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let (report, pool) = (dir.path().join("report.json"), dir.path().join("pool"));
-    let mut drill = hearthmesh();
     drill.arg("drill").arg(write_scenario(dir.path(), scenario));
     let ended = drill.arg("--report").arg(&report).arg("--dir").arg(&pool).output().unwrap();
     let said = [ended.stdout, ended.stderr].concat();
@@ -107,6 +112,35 @@ fn colluders_who_notice_their_cases_go_on_pushing_and_users_get_little_of_it() {
     for cheater in report["cheaters"].as_array().unwrap() {
         let count = |name| cheater[name].as_u64().unwrap();
         assert!(count("corrupt_answers") * 2 < count("altered"), "{cheater}");
+    }
+}
+
+/// One core has room for about a third of this traffic.
+#[test]
+fn an_overloaded_pool_refuses_what_is_too_much_and_audits_the_rest() {
+    let mut on_one_core = Command::new("taskset");
+    // SAFETY: it takes nothing and only reads.
+    on_one_core.arg("-c").arg(unsafe { libc::sched_getcpu() }.to_string());
+    on_one_core.arg(hearthmesh().get_program());
+    let (report, record) = drill_with(
+        on_one_core,
+        r#"
+        duration_s = 15
+        pool = { pipelines = 4, width = 32 }
+        traffic = { rate = 2000 }
+        cheater = [{ volunteer = "s3-0", share = 0.5, from_s = 4 }]
+        "#,
+    );
+    assert_eq!(report["also_promised"]["stays_audited"], true);
+    assert_eq!(report["promises"]["detection"], true);
+    let exchanges = record["exchanges"].as_array().unwrap();
+    let refusals = exchanges.iter().flat_map(|it| it["refusals"].as_array().unwrap());
+    let (clear, unclear): (Vec<_>, Vec<_>) =
+        refusals.partition(|refusal| refusal[1].as_str().unwrap().starts_with("503"));
+    assert!(!clear.is_empty() && unclear.is_empty(), "{:?}", unclear.first());
+    for from_s in [3.0, 6.0, 9.0, 12.0] {
+        let ended = between(&record["exchanges"], "done_s", from_s, from_s + 3.0);
+        assert!(ended.iter().any(|it| it["outcome"]["Ok"].is_object()), "none after {from_s} s");
     }
 }
 
