@@ -43,6 +43,8 @@ const MAX_BUFFER_BYTES: usize = 128 << 10;
 const MAX_LINGER: Duration = Duration::from_secs(2);
 /// New connections are taken this many at a time, between the runtime's other tasks.
 const ACCEPTED_PER_ROUND: usize = 32;
+/// Soon each will cost another client its connection, and that one will only dial again.
+const ACCEPTED_PER_CROWDED_ROUND: usize = 4;
 
 /// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
 pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
@@ -79,7 +81,8 @@ struct Site {
 async fn accept(listener: TcpListener, site: Arc<Site>) {
     let (mut crowd, started) = (Crowd::default(), Instant::now());
     loop {
-        for _ in 0..ACCEPTED_PER_ROUND {
+        let is_crowded = crowd.open.len() > KEPT_OPEN_MAX;
+        for _ in 0..if is_crowded { ACCEPTED_PER_CROWDED_ROUND } else { ACCEPTED_PER_ROUND } {
             match listener.accept().await {
                 Ok((stream, _)) => {
                     let activity = Activity::new(started);
