@@ -41,6 +41,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [receipts](receipts.md) | An answer's receipt id holds its route, and a look-up reads the ledger first. |
 | [stalling-volunteers](stalling-volunteers.md) | A late trip is traced, and the pair between whom it stopped is kept apart. |
 | [slowest-requests](slowest-requests.md) | How soon a frozen volunteer is given up, and why a lost gateway still holds up a small pool. |
+| [overload](overload.md) | Requests begin a few at a time, refusals are rationed, and a pool that is slow as a whole is waited for. |
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |
 
 ## Cost

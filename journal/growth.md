@@ -11,7 +11,7 @@ The goal: on separate machines, 2, 4 and 8 gateways and auditors sustain at leas
 | 8 | 12,000 | 12,000 | three of four at 12,000; none of four from 24,000 to 32,000 |
 
 The goal is met, with little to spare on these machines. Beyond it, eight answered and audited every request at 32,000 a second, but
-too slowly for the rule. A gateway's one thread gives way first, and [past its limit the pool collapses](#past-the-limit).
+too slowly for the rule. A gateway's one thread gives way first, and [past its limit the pool collapsed](#past-the-limit).
 
 ## The rule, fixed before the first run
 
@@ -141,5 +141,4 @@ connections, until the lease runs out. The ladder, with whole cores, broke neith
 
 A second design put users' connections in a tokio `LocalSet`, which gives way to the links after every 61 tasks. Two gateways shared one core with four
 busy loops, at 4,000 requests a second for 20 s, one run each. Without it 32,883 were answered, 41 of them unverified; with it 26,551, and none
-unverified, but `canary_secrecy` broke. That is no clear gain, so it was not kept. What is left to try: serve HTTP on another thread than
-the links, and refuse before reading a body. Until then, whatever stands in front of the gateways should not pass a 503 on to all of them.
+unverified, but `canary_secrecy` broke. That is no clear gain, so it was not kept. [overload.md](overload.md) has the design that mended it.

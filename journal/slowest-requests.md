@@ -58,6 +58,7 @@ does not, and every request waits. None of these was built:
 
 `failures-at-peak.toml` took 4.3 cores in the run that passed, besides its clients. Three earlier runs, at a load of 130 to 270, got about 3.3, and
 failed. Requests took seconds before any fault. Nothing was mended in between: the fourth run only had more of the machine.
+The causes were found later, and [mended](overload.md).
 
 | commit | of 70,262 requests, no answer | unverified | the cheater's last work after its verdict (2 s allowed) |
 | --- | --- | --- | --- |
