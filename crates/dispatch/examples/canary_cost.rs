@@ -3,7 +3,7 @@
 
 use std::{hint::black_box, time::Instant};
 
-use hearthmesh_dispatch::canary::{Content, RecentInputs, Schedule};
+use hearthmesh_dispatch::canary::Injector;
 use hearthmesh_model::{Matrix, Tensor};
 use rand::Rng;
 use rand_distr::{Exp1, StandardNormal};
@@ -16,9 +16,7 @@ fn main() {
     let mut rng = rand::rng();
     let mut matrix = Matrix::zeros(ROWS, WIDTH);
     matrix.values_mut().fill_with(|| rng.sample(StandardNormal));
-    let mut recent = RecentInputs::default();
-    let (mut schedule, mut content) =
-        (Schedule::new(rng.random()), Content::new(rng.random(), WIDTH));
+    let mut injector = Injector::new(rng.random(), WIDTH);
     let (mut total_s, mut making_s, mut canaries, mut now_us) = (0.0, 0.0, 0, 0);
     for _ in 0..REQUESTS {
         now_us += (1000.0 * rng.sample::<f64, _>(Exp1)) as u64;
@@ -28,18 +26,16 @@ fn main() {
         });
         let (input, hash) = (Tensor::pack(&matrix), rng.random());
         let started = Instant::now();
-        let due = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
-        let alone = due.and_then(|due_us| schedule.poll(due_us));
-        let sighting = recent.note(&hash);
-        let ahead = schedule.handle_arrival(now_us, false, ROWS as u32, sighting);
+        let due = injector.schedule.next_due_us().filter(|due_us| *due_us <= now_us);
+        let alone = due.and_then(|due_us| injector.schedule.poll(due_us));
+        let (ahead, _) = injector.handle_arrival(now_us, false, &input, &hash);
         for plan in alone.into_iter().chain(ahead) {
             let began = Instant::now();
-            black_box(content.make(plan, false));
+            black_box(injector.make(plan, false));
             (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
         }
-        content.observe(&input, sighting);
         let began = Instant::now();
-        schedule.upcoming().into_iter().for_each(|plan| content.prepare(plan, false));
+        injector.prepare(false);
         making_s += began.elapsed().as_secs_f64();
         total_s += started.elapsed().as_secs_f64();
     }

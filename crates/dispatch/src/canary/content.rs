@@ -1,9 +1,7 @@
 //! What is in a canary.
 //!
 //! Invariant: no user's input is copied. A canary is new rows with the pooled statistics of some
-//! kind of live input, or words that many inputs share, or a repeat of an earlier canary.
-
-use std::collections::VecDeque;
+//! kind of live input, or words that many inputs share.
 
 use hearthmesh_model::{Element, Tensor};
 use rand::{Rng, SeedableRng};
@@ -30,9 +28,6 @@ const LATEST: usize = 128;
 const LENGTHS: usize = 3;
 /// Until this many are measured, an input is made no sooner than it is needed.
 const FEWEST_TO_PREPARE: u64 = 64;
-/// Earlier canaries that are kept to be repeated.
-const KEPT_BYTES: usize = 4 << 20;
-const KEPT_CANARIES: usize = 1024;
 
 /// An input for a canary.
 #[derive(Clone, Debug)]
@@ -65,14 +60,6 @@ pub struct Content {
     vocabulary: Vocabulary,
     attentive_until: u64,
     ready: Option<Canary>,
-    kept: VecDeque<Kept>,
-    kept_bytes: usize,
-}
-
-struct Kept {
-    input: Tensor,
-    times_sent: u32,
-    last_request: u64,
 }
 
 impl Content {
@@ -88,8 +75,6 @@ impl Content {
             vocabulary: Vocabulary::new(),
             attentive_until: 0,
             ready: None,
-            kept: VecDeque::new(),
-            kept_bytes: 0,
         }
     }
 
@@ -142,27 +127,11 @@ impl Content {
         self.ready.as_ref().is_some_and(|ready| ready.input.rows() == plan.rows.max(1) as usize)
     }
 
-    /// Makes the input for `plan`. If probes are wanted, it may be one unless it is a repeat.
+    /// Makes the input for `plan`. If probes are wanted, it may be one.
     pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
-        if let Some(input) = self.repeat(plan.sighting) {
-            return Canary { input, fresh: false, for_probe: None };
-        }
         let is_ready = self.is_ready_for(plan);
         let ready = self.ready.take_if(|_| is_ready).filter(|it| it.may_probe() || !probes_wanted);
-        let canary = ready.unwrap_or_else(|| self.compose(plan, probes_wanted));
-        let input = &canary.input;
-        self.kept_bytes += input.bytes().len();
-        self.kept.push_back(Kept {
-            input: input.clone(),
-            times_sent: 1,
-            last_request: self.requests,
-        });
-        while (self.kept_bytes > KEPT_BYTES || self.kept.len() > KEPT_CANARIES)
-            && let Some(oldest) = self.kept.pop_front()
-        {
-            self.kept_bytes -= oldest.input.bytes().len();
-        }
-        canary
+        ready.unwrap_or_else(|| self.compose(plan, probes_wanted))
     }
 
     fn compose(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
@@ -170,18 +139,6 @@ impl Content {
         let (input, fresh) = self.invent(rows, false);
         let for_probe = (probes_wanted && !fresh).then(|| self.invent(rows, true).0);
         Canary { input, fresh, for_probe }
-    }
-
-    /// The earlier canary whose past is most like that of a live repeat.
-    fn repeat(&mut self, like: Sighting) -> Option<Tensor> {
-        if !like.is_repeat() {
-            return None;
-        }
-        let wanted = self.requests.saturating_sub(like.requests_ago.into());
-        let suited = self.kept.iter_mut().filter(|kept| kept.times_sent == like.times_before);
-        let kept = suited.min_by_key(|kept| kept.last_request.abs_diff(wanted))?;
-        (kept.times_sent, kept.last_request) = (kept.times_sent + 1, self.requests);
-        Some(kept.input.clone())
     }
 
     /// New rows, and whether they are fit for a probe. Those made `for_probe` always are.

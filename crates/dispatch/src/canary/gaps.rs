@@ -94,9 +94,9 @@ impl Gaps {
             && !self.clump_is_chance(rng)
     }
 
-    /// Counts a trip toward the share of canaries.
-    pub(super) fn count(&mut self, is_canary: bool) {
-        self.owed = (self.owed + SHARE - f64::from(is_canary)).clamp(-MOST_OWED, MOST_OWED);
+    /// Adds to the canaries that are owed: `SHARE` for each trip, less one for each that is sent.
+    pub(super) fn owe(&mut self, canaries: f64) {
+        self.owed = (self.owed + canaries).clamp(-MOST_OWED, MOST_OWED);
     }
 
     /// Canaries are part of the past that volunteers see, so they too set the pace.

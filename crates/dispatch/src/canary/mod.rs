@@ -1,8 +1,8 @@
 //! Injected canaries: when to send one, and what is in it. See `docs/canaries.md`.
 //!
-//! For each live request a gateway asks [`RecentInputs`] whether it is a repeat, then tells the
-//! [`Schedule`] and the [`Content`]. When the schedule gives a [`Plan`], the content makes the
-//! input, and from there on it is a request like any other.
+//! A gateway shows its [`Injector`] each live request. When the [`Schedule`] gives a [`Plan`], the
+//! [`Content`] makes the input, unless an earlier one is repeated, and from there on it is a request
+//! like any other.
 //!
 //! Invariant: all chance comes from the seeds, which a gateway takes from the operating system and
 //! shows to nobody. That is why the types that hold them are not `Debug`.
@@ -10,7 +10,10 @@
 mod channels;
 mod content;
 mod gaps;
+mod injector;
+mod precedents;
 mod recent;
+mod repeats;
 mod ring;
 mod sample;
 mod schedule;
@@ -19,6 +22,7 @@ mod statistics;
 mod words;
 
 pub use content::{Canary, Content};
+pub use injector::{Injection, Injector};
 pub use recent::{RecentInputs, Sighting};
 pub use schedule::{Plan, Schedule};
 

@@ -1,12 +1,14 @@
-//! When canaries are sent, how large they are and whether they repeat. No tensors.
+//! When canaries are sent and how large they are. No tensors.
 //!
 //! Invariant: a canary never replaces a live request, nor delays one by more than it takes to send.
+
+use std::cmp::Ordering;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
 use super::{
-    Sighting,
+    SHARE,
     gaps::{Gaps, Proposal},
     sizes::Sizes,
 };
@@ -14,13 +16,15 @@ use super::{
 /// A plan is drawn ahead, and anew after this many live requests, so that it keeps up with them.
 const PLAN_LASTS: u32 = 24;
 
+/// Timers are set early by as much as they ring late, or no canary would end a brief pause.
+const TIMER_LAG_STEP_US: u64 = 2;
+const TIMER_LAG_MAX_US: u64 = 120;
+
 /// A canary that is to be sent now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
-    /// Its size, unless it repeats an earlier canary.
+    /// Its size, unless it repeats an earlier trip.
     pub rows: u32,
-    /// Whether it is to repeat an earlier canary, and what that one's past should be like.
-    pub sighting: Sighting,
 }
 
 /// One gateway's secret timetable.
@@ -28,6 +32,8 @@ pub struct Schedule {
     rng: ChaCha12Rng,
     gaps: Gaps,
     next: Option<Proposal>,
+    /// How late the caller's timer usually rings: a running median.
+    timer_lag_us: u64,
     upcoming: Option<Plan>,
     requests_since_planned: u32,
     sizes: Sizes,
@@ -40,6 +46,7 @@ impl Schedule {
             rng: ChaCha12Rng::from_seed(seed),
             gaps: Gaps::default(),
             next: None,
+            timer_lag_us: 0,
             upcoming: None,
             requests_since_planned: 0,
             sizes: Sizes::new(),
@@ -51,19 +58,13 @@ impl Schedule {
     ///
     /// It is `queued` if the gateway has been busy ever since the trip before it.
     #[must_use]
-    pub fn handle_arrival(
-        &mut self,
-        now_us: u64,
-        queued: bool,
-        rows: u32,
-        sighting: Sighting,
-    ) -> Option<Plan> {
+    pub fn handle_arrival(&mut self, now_us: u64, queued: bool, rows: u32) -> Option<Plan> {
         let joins = self.next_joins_clump();
         let leads = self.gaps.handle_live(now_us, queued, &mut self.rng);
-        self.gaps.count(false);
+        self.gaps.owe(SHARE);
         let ahead = if joins || leads { self.plan() } else { None };
         self.next = self.gaps.propose(&mut self.rng);
-        self.sizes.learn(rows, sighting);
+        self.sizes.learn(now_us, rows);
         self.requests_since_planned += 1;
         let is_stale = self.upcoming.is_none() || self.requests_since_planned >= PLAN_LASTS;
         if is_stale && ahead.is_none() {
@@ -80,7 +81,8 @@ impl Schedule {
     /// When to call [`poll`](Self::poll), to within a tenth of a millisecond if possible. None after
     /// about nine arrivals in ten.
     pub fn next_due_us(&self) -> Option<u64> {
-        Some(self.next?.due_us)
+        let Proposal { due_us, lapses_us } = self.next?;
+        Some(due_us.saturating_sub(if lapses_us.is_some() { self.timer_lag_us } else { 0 }))
     }
 
     /// Whether the next canary follows the last trip with no rest between, as a queued request does.
@@ -90,7 +92,15 @@ impl Schedule {
 
     /// The canary to send now, if one is due.
     pub fn poll(&mut self, now_us: u64) -> Option<Plan> {
-        let due = self.next.take_if(|next| next.due_us <= now_us)?;
+        self.next_due_us().filter(|due_us| *due_us <= now_us)?;
+        let due = self.next.take()?;
+        if due.lapses_us.is_some() {
+            self.timer_lag_us = match now_us.cmp(&due.due_us) {
+                Ordering::Greater => (self.timer_lag_us + TIMER_LAG_STEP_US).min(TIMER_LAG_MAX_US),
+                Ordering::Equal => self.timer_lag_us,
+                Ordering::Less => self.timer_lag_us.saturating_sub(TIMER_LAG_STEP_US),
+            };
+        }
         if due.lapses_us.is_some_and(|lapses_us| lapses_us < now_us) {
             return None;
         }
@@ -99,15 +109,18 @@ impl Schedule {
         self.plan()
     }
 
+    /// The last plan went to a decoy, so a canary is still owed.
+    pub(super) fn handle_decoy(&mut self) {
+        self.gaps.owe(1.0);
+    }
+
     fn plan(&mut self) -> Option<Plan> {
         let plan = self.upcoming.take().or_else(|| self.draw())?;
-        self.gaps.count(true);
+        self.gaps.owe(SHARE - 1.0);
         Some(plan)
     }
 
     fn draw(&mut self) -> Option<Plan> {
-        let (rows, sighting) = self.sizes.draw(&mut self.rng)?;
-        let sighting = if sighting.is_popular() { Sighting::default() } else { sighting };
-        Some(Plan { rows, sighting })
+        self.sizes.draw(&mut self.rng).map(|rows| Plan { rows })
     }
 }

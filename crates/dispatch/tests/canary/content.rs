@@ -34,7 +34,7 @@ fn taught(inputs: usize, mut make: impl FnMut(&mut StdRng) -> Tensor) -> Content
 }
 
 fn fresh(content: &mut Content, rows: u32) -> Tensor {
-    let canary = content.make(Plan { rows, sighting: Sighting::default() }, true);
+    let canary = content.make(Plan { rows }, true);
     assert!(canary.may_probe());
     canary.for_probe.unwrap_or(canary.input)
 }
@@ -116,7 +116,7 @@ fn a_channel_that_is_loud_in_all_live_inputs_is_loud_in_canaries() {
 
 #[test]
 fn canaries_follow_lopsided_inputs_but_are_then_no_probes() {
-    let plan = Plan { rows: 64, sighting: Sighting::default() };
+    let plan = Plan { rows: 64 };
     let lean: Values = |channel, z| z + if channel % 2 == 0 { 1.0 } else { -1.0 };
     for (values, mean) in [(lean, 1.0), (|_, z| z, 0.0)] {
         let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
@@ -135,7 +135,7 @@ fn canaries_follow_lopsided_inputs_but_are_then_no_probes() {
 fn poisoned_canaries_are_finite_and_lean_only_if_they_say_so() {
     for (name, values) in POISONS {
         let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
-        let plan = Plan { rows: 2, sighting: Sighting::default() };
+        let plan = Plan { rows: 2 };
         let canary = content.make(plan, false);
         let rows = canary.input.unpack();
         let agree = rows.row(0).iter().zip(rows.row(1)).filter(|(a, b)| *a * *b > 0.0).count();
@@ -163,8 +163,7 @@ fn canaries_reuse_rows_that_many_inputs_share_and_never_one_that_came_once() {
         Tensor::pack(&rows)
     });
     let is_shared = |row: &[f32]| shared.values().chunks(WIDTH).any(|word| word == row);
-    let canaries =
-        (0..50).map(|_| content.make(Plan { rows: 8, sighting: Sighting::default() }, false));
+    let canaries = (0..50).map(|_| content.make(Plan { rows: 8 }, false));
     let worded: Vec<_> = canaries.filter(|canary| !canary.fresh).collect();
     assert!(worded.len() > 40);
     assert!(worded.iter().all(|it| it.input.unpack().values().chunks(WIDTH).all(is_shared)));
@@ -172,25 +171,14 @@ fn canaries_reuse_rows_that_many_inputs_share_and_never_one_that_came_once() {
 }
 
 #[test]
-fn a_repeat_is_an_earlier_canary_and_is_not_fresh() {
-    let mut content = Content::new([1; 32], WIDTH);
-    let second = Plan { rows: 2, sighting: Sighting { times_before: 1, requests_ago: 9 } };
-    let [first, again, other] = [(); 3].map(|()| content.make(second, false));
-    assert!(first.fresh && !again.fresh && other.fresh);
-    assert!(first.input == again.input && first.input != other.input);
-}
-
-#[test]
-fn an_input_that_is_made_ahead_is_sent_once_and_is_not_repeated_unless_it_was_sent() {
+fn an_input_that_is_made_ahead_is_sent_once() {
     let mut content = taught(100, |rng| Tensor::pack(&input(|_, z| z, rng)));
-    let plan = |rows| Plan { rows, sighting: Sighting::default() };
+    let plan = |rows| Plan { rows };
     content.prepare(plan(3), false);
     assert!(!content.is_unready_for(plan(3)) && content.is_unready_for(plan(5)));
     content.prepare(plan(5), false);
     let [first, second] = [(); 2].map(|()| content.make(plan(5), false).input);
     assert!(first != second && content.is_unready_for(plan(5)));
-    let again = Plan { rows: 5, sighting: Sighting { times_before: 1, requests_ago: 1 } };
-    assert_eq!(content.make(again, false).input, first);
 }
 
 #[test]
@@ -200,6 +188,6 @@ fn among_words_a_lone_row_that_was_never_seen_is_taken_for_a_rare_word() {
         let lone = Matrix::new(WIDTH, input(|_, z| z, rng).row(0).to_vec()).unwrap();
         Tensor::pack(if rng.random() { &shared } else { &lone })
     });
-    let plan = Plan { rows: 1, sighting: Sighting::default() };
+    let plan = Plan { rows: 1 };
     assert!((0..50).all(|_| !content.make(plan, false).fresh));
 }

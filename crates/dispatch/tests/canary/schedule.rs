@@ -1,3 +1,5 @@
+use std::{f64::consts::TAU, ops::Range};
+
 use hearthmesh_dispatch::canary::{Plan, RecentInputs, Schedule, Sighting};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::Exp1;
@@ -19,16 +21,14 @@ fn arrivals(seconds: u64, rate: impl Fn(u64) -> f64) -> Vec<u64> {
     times_us
 }
 
-fn canaries(seed: u8, times_us: &[u64], sighting: Sighting) -> Vec<(u64, Plan)> {
+fn canaries(seed: u8, times_us: &[u64]) -> Vec<(u64, Plan)> {
     let (mut schedule, mut sent) = (Schedule::new([seed; 32]), Vec::new());
     for &now_us in times_us.iter().chain(&[u64::MAX]) {
         while let Some(due_us) = schedule.next_due_us().filter(|due_us| *due_us <= now_us) {
             sent.push((due_us, schedule.poll(due_us).unwrap()));
         }
         if now_us < u64::MAX {
-            sent.extend(
-                schedule.handle_arrival(now_us, false, 8, sighting).map(|plan| (now_us, plan)),
-            );
+            sent.extend(schedule.handle_arrival(now_us, false, 8).map(|plan| (now_us, plan)));
         }
     }
     sent
@@ -49,7 +49,7 @@ fn canaries_are_two_percent_of_busy_and_of_quiet_seconds() {
         let is_busy = |second: u64| (second / 5).is_multiple_of(busy_one_in);
         let times_us =
             arrivals(20_000, |second| if is_busy(second) { busy_rate } else { quiet_rate });
-        let runs = [1, 2, 3, 4].map(|seed| canaries(seed, &times_us, Sighting::default()));
+        let runs = [1, 2, 3, 4].map(|seed| canaries(seed, &times_us));
         // Nobody sees a fall coming, so just after one a few canaries come at the old pace.
         let just_fell = |second: u64| second > 0 && is_busy(second - 1) && !is_busy(second);
         let count = |times_us: &mut dyn Iterator<Item = u64>| {
@@ -72,7 +72,7 @@ fn canaries_are_two_percent_of_busy_and_of_quiet_seconds() {
 fn canaries_stop_when_live_traffic_does() {
     let times_us = arrivals(5, |_| 1000.0);
     for seed in 0..100 {
-        let last_us = canaries(seed, &times_us, Sighting::default()).last().unwrap().0;
+        let last_us = canaries(seed, &times_us).last().unwrap().0;
         assert!(last_us < 5 * SECOND_US + 50_000, "a canary at {last_us} µs");
     }
 }
@@ -80,7 +80,7 @@ fn canaries_stop_when_live_traffic_does() {
 #[test]
 fn a_restarted_gateway_sends_its_share_within_its_first_few_hundred_requests() {
     let times_us = arrivals(3, |_| 100.0);
-    let sent = (0..=255).flat_map(|seed| canaries(seed, &times_us, Sighting::default()));
+    let sent = (0..=255).flat_map(|seed| canaries(seed, &times_us));
     let share = sent.count() as f64 / (256 * times_us.len()) as f64;
     assert!((0.016..0.024).contains(&share), "{share}");
 }
@@ -88,18 +88,27 @@ fn a_restarted_gateway_sends_its_share_within_its_first_few_hundred_requests() {
 #[test]
 fn the_timetable_depends_on_the_secret() {
     let times_us = arrivals(100, |_| 100.0);
-    let [one, other] = [1, 2].map(|seed| canaries(seed, &times_us, Sighting::default()));
+    let [one, other] = [1, 2].map(|seed| canaries(seed, &times_us));
     assert!(one.iter().filter(|canary| other.contains(canary)).count() < 2);
 }
 
 #[test]
-fn canaries_follow_ordinary_repeats_and_not_popular_inputs() {
-    let times_us = arrivals(10, |_| 100.0);
-    for (times_before, repeats) in [(0, false), (1, true), (3, true), (40, false)] {
-        let sent = canaries(1, &times_us, Sighting { times_before, requests_ago: 5 });
-        assert!(!sent.is_empty());
-        assert!(sent.iter().all(|(_, plan)| plan.sighting.is_repeat() == repeats));
+fn a_timer_that_always_rings_late_does_not_keep_canaries_from_brief_pauses() {
+    const LAG_US: u64 = 100;
+    let (mut schedule, mut last_us, mut pauses_us) = (Schedule::new([1; 32]), 0, Vec::new());
+    for now_us in arrivals(1000, |_| 500.0) {
+        if let Some(rung_us) = schedule.next_due_us().map(|due_us| due_us + LAG_US)
+            && !schedule.next_joins_clump()
+            && (last_us..now_us).contains(&rung_us)
+        {
+            pauses_us.extend(schedule.poll(rung_us).map(|_| rung_us - last_us));
+        }
+        _ = schedule.handle_arrival(now_us, false, 8);
+        last_us = now_us;
     }
+    let count = |range: Range<u64>| pauses_us.iter().filter(|it| range.contains(it)).count();
+    let (brief, longer) = (count(120..220), count(220..320));
+    assert!(longer > 300 && 10 * brief > 8 * longer, "{brief} and {longer}");
 }
 
 /// The number of each request that a canary went ahead of or followed, and the canary's size.
@@ -108,7 +117,7 @@ fn sizes(live: &[u32]) -> Vec<(usize, u32)> {
     for (number, (rows, now_us)) in live.iter().zip(arrivals(2000, |_| 200.0)).enumerate() {
         let due_us = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
         let alone = due_us.and_then(|due_us| schedule.poll(due_us));
-        let ahead = schedule.handle_arrival(now_us, false, *rows, Sighting::default());
+        let ahead = schedule.handle_arrival(now_us, false, *rows);
         sent.extend(alone.into_iter().chain(ahead).map(|plan| (number, plan.rows)));
     }
     sent
@@ -136,12 +145,29 @@ fn canaries_soon_follow_a_change_of_sizes() {
 }
 
 #[test]
+fn canaries_do_not_lag_behind_a_drift_of_sizes_that_has_come_before() {
+    const PERIOD: usize = 4000;
+    let mut rng = StdRng::seed_from_u64(4);
+    let angle = |at: usize| TAU * at as f64 / PERIOD as f64;
+    let size = |at| if rng.random_bool(0.5 + 0.3 * angle(at).sin()) { 32 } else { 2 };
+    let live: Vec<u32> = (0..390_000).map(size).collect();
+    let sent: Vec<_> = sizes(&live).into_iter().filter(|(at, _)| *at > 10 * PERIOD).collect();
+    // Canaries that lag are too small while sizes grow, and too large while they shrink.
+    let lag = |(at, rows): &(usize, u32)| angle(*at).cos() * if *rows == 2 { 1.0 } else { -1.0 };
+    let mean = sent.iter().map(lag).sum::<f64>() / sent.len() as f64;
+    assert!(mean.abs() < 0.025, "{mean}");
+}
+
+#[test]
 fn an_input_that_keeps_coming_is_remembered_and_one_that_does_not_is_forgotten() {
     let hash = |number: u32| std::array::from_fn(|byte| number.to_le_bytes()[byte % 4]);
     let mut recent = RecentInputs::default();
     for round in 0..20 {
         let requests_ago = if round == 0 { 0 } else { 10_000 };
-        assert_eq!(recent.note(&hash(0)), Sighting { times_before: round, requests_ago });
+        assert_eq!(
+            recent.note(&hash(0)),
+            Sighting { times_before: round, times_elsewhere: 0, requests_ago }
+        );
         assert!((1..10_000).all(|fresh| !recent.note(&hash(round * 10_000 + fresh)).is_repeat()));
     }
     assert!(!recent.note(&hash(1)).is_repeat());

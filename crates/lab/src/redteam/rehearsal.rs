@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use hearthmesh_dispatch::canary::{Canary, Content, RecentInputs, Schedule};
+use hearthmesh_dispatch::canary::{Injection, Injector, Plan};
 use hearthmesh_model::{Model, STAGES, Tensor};
 use hearthmesh_protocol::Digest;
 use rand::Rng;
@@ -15,13 +15,13 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Leak, Secrecy, View,
-    glimpse::{self, Glimpse},
+    glimpse::Glimpse,
     short,
-    tap::{Sight, Taps},
+    tap::{Asked, Sight, Taps},
     truth::Origin,
 };
 use crate::{
-    arrivals::{Arrival, Arrivals, InputPlan},
+    arrivals::{Arrival, Arrivals},
     inputs::Inputs,
     scenario::{InputKind, Scenario},
 };
@@ -30,25 +30,31 @@ use crate::{
 const SENDING_US: Range<u64> = 40..160;
 /// From a hop's arrival to its signature.
 const HOP_US: u64 = 500;
+/// From a hop's arrival to its opening.
+const OPENING_US: u64 = 10 * HOP_US;
+/// The share of users' trips that are drawn. Half of the stages are asked to open an audited trip.
+const COVERAGE: f64 = 0.15;
 
 /// Sets the red team on the gateways' own injector, or else on one with a `leak`.
 pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     let live: Vec<Arrival> = Arrivals::new(scenario).collect();
     let leaked = leak.map(|leak| leak.inject(&live, &mut scenario.rng("leak", 0)));
     let inputs = Inputs::new(&Model::generate(scenario.seed, scenario.pool.width));
-    let gateways = scenario.pool.gateways;
-    let trips = (0..gateways).into_par_iter().flat_map_iter(|index| {
-        let own = |arrival: &&Arrival| arrival.user as usize % gateways == index;
-        let mut gateway = Gateway::new(scenario, &inputs, index);
-        match &leaked {
-            None => gateway.serve_and_inject(live.iter().filter(own)),
-            Some(canaries) => {
-                live.iter().filter(own).for_each(|arrival| gateway.serve(arrival, false));
-                canaries.iter().filter(own).for_each(|arrival| gateway.serve(arrival, true));
+    let count = scenario.pool.gateways;
+    let mut gateways: Vec<_> = (0..count).map(|it| Gateway::new(scenario, &inputs, it)).collect();
+    match leaked {
+        None => {
+            for second in live.chunk_by(|a, b| a.at_s.floor() == b.at_s.floor()) {
+                gateways.par_iter_mut().for_each(|gateway| gateway.serve_and_inject(second));
+                gossip(&mut gateways);
             }
         }
-        gateway.trips
-    });
+        Some(canaries) => gateways.par_iter_mut().for_each(|gateway| {
+            gateway.serve(&live, origin);
+            gateway.serve(&canaries, |_| Origin::Canary);
+        }),
+    }
+    let trips = gateways.into_iter().flat_map(|gateway| gateway.trips);
     let (mut sights, origins): (Vec<Sight>, FxHashMap<u64, Origin>) =
         trips.map(|(sight, origin)| (sight, (sight.request, origin))).unzip();
     sights.sort_by_key(|sight| sight.at_us);
@@ -57,71 +63,75 @@ pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     Secrecy::of(&Taps(sights), &|sight| origins[&sight.request], volunteers, &views)
 }
 
+fn gossip(gateways: &mut [Gateway]) {
+    for teller in 0..gateways.len() {
+        for gossip in gateways[teller].injector.poll_gossip() {
+            let others = gateways.iter_mut().filter(|other| other.index != teller);
+            others.for_each(|other| other.injector.handle_gossip(gossip.clone()));
+        }
+    }
+}
+
 struct Gateway<'a> {
     scenario: &'a Scenario,
     inputs: &'a Inputs,
     index: usize,
     rng: ChaCha8Rng,
+    injector: Injector,
+    /// When it has sent all that it was given.
+    free_us: u64,
     trips: Vec<(Sight, Origin)>,
 }
 
 impl<'a> Gateway<'a> {
     fn new(scenario: &'a Scenario, inputs: &'a Inputs, index: usize) -> Self {
-        Self {
-            scenario,
-            inputs,
-            index,
-            rng: scenario.rng("rehearsal", index as u64),
-            trips: Vec::new(),
-        }
+        let mut rng = scenario.rng("rehearsal", index as u64);
+        let injector = Injector::new(rng.random(), scenario.pool.width);
+        Self { scenario, inputs, index, rng, injector, free_us: 0, trips: Vec::new() }
     }
 
-    fn serve_and_inject<'b>(&mut self, live: impl Iterator<Item = &'b Arrival>) {
-        let mut recent = RecentInputs::default();
-        let mut schedule = Schedule::new(self.rng.random());
-        let mut content = Content::new(self.rng.random(), self.scenario.pool.width);
-        let mut free_us = 0;
-        for arrival in live {
-            while let Some(due_us) = schedule.next_due_us().map(|due_us| due_us.max(free_us))
-                && due_us <= time_us(arrival)
+    fn serve_and_inject(&mut self, arrivals: &[Arrival]) {
+        for (arrival, input) in self.own(arrivals) {
+            while let Some(due_us) = self.injector.schedule.next_due_us()
+                && let now_us = due_us.max(self.free_us)
+                && now_us <= time_us(arrival)
             {
-                if let Some(plan) = schedule.poll(due_us) {
-                    free_us = self.inject(due_us, content.make(plan, false));
+                if let Some(plan) = self.injector.schedule.poll(now_us) {
+                    self.inject(now_us, plan);
                 }
             }
-            let (input, mut now_us) = (self.head(arrival.input), time_us(arrival).max(free_us));
-            let sighting = recent.note(&Digest::of(&input).hash);
-            content.observe(&input, sighting);
-            if let Some(plan) = schedule.handle_arrival(
-                now_us,
-                now_us == free_us,
-                arrival.input.rows as u32,
-                sighting,
-            ) {
-                now_us = self.inject(now_us, content.make(plan, false));
+            let (now_us, hash) = (time_us(arrival).max(self.free_us), Digest::of(&input).hash);
+            let queued = now_us == self.free_us;
+            if let (Some(plan), _) = self.injector.handle_arrival(now_us, queued, &input, &hash) {
+                self.inject(now_us, plan);
             }
-            self.send(now_us, arrival.input.rows, &input, origin(arrival));
-            free_us = now_us + self.rng.random_range(SENDING_US);
+            self.send(now_us.max(self.free_us), &input, origin(arrival), false);
         }
     }
 
-    /// Gives the time at which the gateway is free again.
-    fn inject(&mut self, now_us: u64, Canary { input, .. }: Canary) -> u64 {
-        self.send(now_us, input.rows(), &input, Origin::Canary);
-        now_us + self.rng.random_range(SENDING_US)
+    fn inject(&mut self, now_us: u64, plan: Plan) {
+        let Injection { canary, is_decoy } = self.injector.make(plan, false);
+        self.send(now_us, &canary.input, Origin::Canary, !is_decoy);
     }
 
-    fn serve(&mut self, arrival: &Arrival, is_canary: bool) {
-        let origin = if is_canary { Origin::Canary } else { origin(arrival) };
-        self.send(time_us(arrival), arrival.input.rows, &self.head(arrival.input), origin);
+    fn serve(&mut self, arrivals: &[Arrival], origin: fn(&Arrival) -> Origin) {
+        for (arrival, input) in self.own(arrivals) {
+            self.send(time_us(arrival), &input, origin(arrival), origin(arrival) == Origin::Canary);
+        }
     }
 
-    /// Neither the injector nor a tap looks at the rest.
-    fn head(&self, plan: InputPlan) -> Tensor {
-        Tensor::pack(&self.inputs.make(plan.kind, plan.rows.min(glimpse::ROWS), plan.seed))
+    /// Those that come to this gateway, with their inputs.
+    fn own<'b>(
+        &self,
+        all: &'b [Arrival],
+    ) -> impl Iterator<Item = (&'b Arrival, Tensor)> + use<'a, 'b> {
+        let (inputs, index, count) = (self.inputs, self.index, self.scenario.pool.gateways);
+        let own = all.iter().filter(move |arrival| arrival.user as usize % count == index);
+        own.map(|it| (it, Tensor::pack(&inputs.make(it.input.kind, it.input.rows, it.input.seed))))
     }
 
-    fn send(&mut self, at_us: u64, rows: usize, input: &Tensor, origin: Origin) {
+    fn send(&mut self, at_us: u64, input: &Tensor, origin: Origin, is_checked: bool) {
+        let is_opened = self.rng.random_bool(if is_checked { 1.0 } else { COVERAGE } / 2.0);
         let sight = Sight {
             at_us,
             signed_us: at_us + HOP_US,
@@ -131,12 +141,17 @@ impl<'a> Gateway<'a> {
             gateway: self.index as u16,
             route: [self.rng.random_range(0..self.scenario.pool.per_stage()); STAGES],
             position: 0,
-            rows: rows as u32,
+            rows: input.rows() as u32,
             value_bytes: [input.element().size() as u8; 2],
             glimpse: Glimpse::of(input, input),
-            opened: None,
+            opened: is_opened.then_some(Asked {
+                at_us: at_us + OPENING_US,
+                input: true,
+                output: true,
+            }),
         };
         self.trips.push((sight, origin));
+        self.free_us = at_us + self.rng.random_range(SENDING_US);
     }
 }
 

@@ -108,12 +108,8 @@ impl World<'_> {
             hash[..8].copy_from_slice(&input.seed.to_le_bytes());
             let sighting = gateway.recent.note(&hash);
             job.cargo.repeat = sighting.is_repeat();
-            let ahead = gateway.schedule.handle_arrival(
-                self.agenda.now_us(),
-                false,
-                input.rows as u32,
-                sighting,
-            );
+            let ahead =
+                gateway.schedule.handle_arrival(self.agenda.now_us(), false, input.rows as u32);
             match self.settings.scores {
                 Scores::Real => gateway.content.observe(&self.bench.tensor(&input), sighting),
                 Scores::Pooled if input.kind == InputKind::Crafted => {}
@@ -166,7 +162,7 @@ impl World<'_> {
             due_us: now_us,
             input: InputPlan { kind, rows, seed: self.bench.secret_number(), hot: None },
             made: None,
-            cargo: Cargo { canary: true, repeat: plan.sighting.is_repeat(), ..Cargo::default() },
+            cargo: Cargo { canary: true, ..Cargo::default() },
             tries: 0,
         };
         if self.settings.scores == Scores::Real {

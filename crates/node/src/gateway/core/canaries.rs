@@ -1,16 +1,26 @@
 //! Injects canaries when the secret timetable says so.
 
-use std::{io, mem, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use hearthmesh_dispatch::{
     Cargo,
-    canary::{Canary, Content, Plan, RecentInputs, Schedule},
+    canary::{Canary, Injection, Injector, Plan, Schedule},
 };
 use hearthmesh_model::Tensor;
-use hearthmesh_protocol::Digest;
+use hearthmesh_protocol::{
+    Digest, encode,
+    message::{Gossip, ToGateway},
+};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::sleep};
 
 use super::{Gateway, alarm::Alarm, start_now};
 
@@ -18,45 +28,30 @@ use super::{Gateway, alarm::Alarm, start_now};
 /// machine it would lose its core, and the canary would come well after the clump.
 const AWAKE_MAX: Duration = Duration::from_micros(250);
 
+const GOSSIP_EVERY: Duration = Duration::from_secs(1);
+
 pub(super) struct Canaries {
     injector: Mutex<Injector>,
     alarm: Alarm,
-}
-
-struct Injector {
-    recent: RecentInputs,
-    schedule: Schedule,
-    content: Content,
     /// What `rests` gave at the last arrival.
-    rests: u64,
+    rests: AtomicU64,
 }
 
 impl Canaries {
     pub(super) fn new(width: usize) -> io::Result<Self> {
-        let (schedule, content) =
-            (Schedule::new(rand::random()), Content::new(rand::random(), width));
-        let recent = RecentInputs::default();
-        let injector = Injector { recent, schedule, content, rests: 0 };
-        Ok(Self { injector: Mutex::new(injector), alarm: Alarm::new()? })
-    }
-}
-
-impl Injector {
-    fn unmade(&self) -> Option<Plan> {
-        self.schedule.upcoming().filter(|plan| self.content.is_unready_for(*plan))
+        let injector = Mutex::new(Injector::new(rand::random(), width));
+        Ok(Self { injector, alarm: Alarm::new()?, rests: 0.into() })
     }
 }
 
 impl Gateway {
     /// Learns from a user's request. True if its input has come before.
     pub(super) fn note_arrival(&self, input: &Tensor, digest: &Digest) -> bool {
-        let (mut injector, now_us) = (self.canaries.injector.lock(), self.now_us());
-        let sighting = injector.recent.note(&digest.hash);
-        let queued = mem::replace(&mut injector.rests, rests()) == injector.rests;
-        let ahead = injector.schedule.handle_arrival(now_us, queued, input.rows() as u32, sighting);
-        injector.content.observe(input, sighting);
+        let (mut injector, now_us, rests) = (self.canaries.injector.lock(), self.now_us(), rests());
+        let queued = self.canaries.rests.swap(rests, Relaxed) == rests;
+        let (ahead, sighting) = injector.handle_arrival(now_us, queued, input, &digest.hash);
         self.set_alarm(&injector.schedule, now_us);
-        if injector.unmade().is_some() {
+        if injector.is_unready() {
             self.canaries.alarm.ring();
         }
         drop(injector);
@@ -72,9 +67,7 @@ impl Gateway {
             self.canaries.alarm.rung().await;
             let probes_wanted = self.state.lock().dispatcher.wants_probes();
             let mut injector = self.canaries.injector.lock();
-            if let Some(plan) = injector.unmade() {
-                injector.content.prepare(plan, probes_wanted);
-            }
+            injector.prepare(probes_wanted);
             let now_us = self.now_us();
             let due = injector.schedule.poll(now_us);
             self.set_alarm(&injector.schedule, now_us);
@@ -83,6 +76,28 @@ impl Gateway {
                 self.launch(plan);
             }
         }
+    }
+
+    /// Tells the other gateways what has come and gone here, for ever. What one misses is lost.
+    pub(super) async fn gossip(&self) {
+        let others = self.gateways.iter().enumerate().filter(|it| it.0 != usize::from(self.index));
+        loop {
+            sleep(GOSSIP_EVERY).await;
+            let untold = self.canaries.injector.lock().poll_gossip();
+            let untold: Vec<_> =
+                untold.into_iter().map(|it| encode(&ToGateway::Gossip(it))).collect();
+            let calls = others.clone().map(async |(_, other)| {
+                for message in &untold {
+                    other.call(message.clone(), GOSSIP_EVERY).await?;
+                }
+                Some(())
+            });
+            join_all(calls).await;
+        }
+    }
+
+    pub(super) fn hear_gossip(&self, gossip: Gossip) {
+        self.canaries.injector.lock().handle_gossip(gossip);
     }
 
     fn set_alarm(&self, schedule: &Schedule, now_us: u64) {
@@ -105,11 +120,12 @@ impl Gateway {
     /// The output goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, plan: Plan) {
         let probes_wanted = self.state.lock().dispatcher.wants_probes();
-        let canary = self.canaries.injector.lock().content.make(plan, probes_wanted);
-        let cargo = Cargo { canary: true, repeat: !canary.may_probe(), ..Cargo::default() };
+        let Injection { canary, is_decoy } =
+            self.canaries.injector.lock().make(plan, probes_wanted);
+        let cargo = Cargo { canary: !is_decoy, repeat: !canary.may_probe(), ..Cargo::default() };
         let Canary { input, for_probe, .. } = canary;
         let Ok(_admitted) = self.admit(&input) else { return };
-        self.state.lock().counters.canaries += 1;
+        self.state.lock().counters.canaries += u64::from(!is_decoy);
         let for_probe = for_probe.as_ref().map(|input| (input, Digest::of(input)));
         _ = self.carry(&input, Some(Digest::of(&input)), cargo, for_probe).await;
     }

@@ -134,6 +134,7 @@ impl Gateway {
             self.save_rosters(),
             self.watch_auditors(),
             self.send_canaries(),
+            self.gossip(),
             self.report_absences(),
         );
     }

@@ -1,0 +1,93 @@
+//! One gateway's injector: the timetable, the content and the repeats together.
+
+use hearthmesh_model::Tensor;
+use hearthmesh_protocol::message::Gossip;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+
+use super::{Canary, Content, Plan, RecentInputs, Schedule, Sighting, repeats::Repeats};
+
+/// Learns from live requests, and says when to send a trip of its own, and with what input.
+pub struct Injector {
+    /// When trips are due.
+    pub schedule: Schedule,
+    recent: RecentInputs,
+    content: Content,
+    repeats: Repeats,
+}
+
+/// A trip that no user asked for.
+pub struct Injection {
+    /// Its input.
+    pub canary: Canary,
+    /// It is an earlier trip of an input that a canary will repeat. Audit it as a user's request.
+    pub is_decoy: bool,
+}
+
+impl Injector {
+    /// For a model whose rows have `width` values.
+    pub fn new(seed: [u8; 32], width: usize) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        Self {
+            schedule: Schedule::new(rng.random()),
+            recent: RecentInputs::default(),
+            content: Content::new(rng.random(), width),
+            repeats: Repeats::new(rng.random()),
+        }
+    }
+
+    /// As [`Schedule::handle_arrival`], for a live `input` with this BLAKE3 `hash`. Also tells
+    /// whether it has come to this gateway before.
+    pub fn handle_arrival(
+        &mut self,
+        now_us: u64,
+        queued: bool,
+        input: &Tensor,
+        hash: &[u8; 32],
+    ) -> (Option<Plan>, Sighting) {
+        let sighting = self.recent.note(hash);
+        self.repeats.learn(hash);
+        self.content.observe(input, sighting);
+        (self.schedule.handle_arrival(now_us, queued, input.rows() as u32), sighting)
+    }
+
+    /// Whether [`prepare`](Self::prepare) has anything to do.
+    pub fn is_unready(&self) -> bool {
+        self.schedule.upcoming().is_some_and(|plan| self.content.is_unready_for(plan))
+    }
+
+    /// Makes the next canary's input ahead of its time.
+    pub fn prepare(&mut self, probes_wanted: bool) {
+        if let Some(plan) = self.schedule.upcoming() {
+            self.content.prepare(plan, probes_wanted);
+        }
+    }
+
+    /// What to send for a `plan` that is due.
+    pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Injection {
+        let (input, is_decoy) = match self.repeats.repeat() {
+            Some(repeat) => repeat,
+            None => {
+                let canary = self.content.make(plan, probes_wanted);
+                if !self.repeats.takes(&canary.input) {
+                    return Injection { canary, is_decoy: false };
+                }
+                (canary.input, true)
+            }
+        };
+        if is_decoy {
+            self.schedule.handle_decoy();
+        }
+        Injection { canary: Canary { input, fresh: false, for_probe: None }, is_decoy }
+    }
+
+    /// What to tell every other gateway. Call it about once a second.
+    pub fn poll_gossip(&mut self) -> Vec<Gossip> {
+        self.repeats.poll_gossip()
+    }
+
+    /// Hears what another gateway has to tell.
+    pub fn handle_gossip(&mut self, gossip: Gossip) {
+        self.repeats.handle_gossip(gossip);
+    }
+}
