@@ -79,6 +79,8 @@ impl Membership {
         }
     }
 
+    /// While the pool is new: the seat of its name if that was given up, or else any that was, or
+    /// else the seat of its name. Failing those, and ever after, the first that is empty.
     pub(super) fn seat(&mut self, volunteer: VolunteerId) {
         let name = self.roster.members[&volunteer].name;
         let row = &self.roster.seats[name.stage.position()];

@@ -100,6 +100,7 @@ pub(super) fn time_to_open(ticket: &Ticket) -> Duration {
     OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S)
 }
 
+/// A timeout in [`STEPS`] parts, each of which starts only when this auditor runs.
 async fn within(limit: Duration, opening: impl Future<Output = Opening>) -> Option<Opening> {
     let mut opening = pin!(opening);
     for _ in 0..STEPS {

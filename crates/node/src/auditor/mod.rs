@@ -19,10 +19,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hearthmesh_judge::Reader;
-use hearthmesh_model::STAGES;
+use hearthmesh_judge::{Reader, Residual};
+use hearthmesh_model::{STAGES, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, StageSet, Ticket, decode, encode,
+    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, Stage, StageSet, Ticket, decode,
+    encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
@@ -88,34 +89,24 @@ impl Auditor {
         self.cores.run(work, examine).await
     }
 
+    /// Recomputes those of `hops` whose tensors were had.
     fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {
-        let (AuditJob { trail, scope, .. }, mut before) = (job, None);
         let (unopened, withheld) = (gathered.unopened, gathered.withheld);
         let mut findings = Findings { hops: Vec::with_capacity(STAGES), unopened, withheld };
+        let mut last_error: Option<(Stage, Residual)> = None;
         for stage in hops.iter() {
-            let previous = before.take().filter(|(earlier, _)| Some(*earlier) == stage.previous());
-            let mut seen = gathered.tensors_of(stage);
+            let mut tensors = gathered.tensors_of(stage);
             // Such an input has no reference. An honest stage sends it back, and signs nothing.
-            if seen.take_if(|(input, _)| !input.is_finite()).is_some() {
-                stage.previous().into_iter().for_each(|sender| findings.doubt_pair(sender));
+            if tensors.take_if(|(input, _)| !input.is_finite()).is_some()
+                && let Some(sender) = stage.previous()
+            {
+                findings.doubt_pair(sender);
             }
-            let claim = trail.ticket.claim(self.node.pool.model, stage, &trail.receipts);
-            let examined = seen.zip(claim).map(|(tensors, (hop, receipt))| {
-                self.hops_recomputed.fetch_add(1, Relaxed);
-                let (block, signed) =
-                    (self.node.model.block(stage.position()), (&hop, receipt.signature));
-                let previous = previous.as_ref().map(|(_, residual)| residual);
-                self.reader.examine(
-                    &*block,
-                    signed,
-                    tensors,
-                    scope.probes.contains(stage),
-                    previous,
-                )
-            });
-            let outcome = match examined {
+            let before = last_error.take().filter(|(earlier, _)| earlier.next() == Some(stage));
+            let before = before.as_ref().map(|(_, residual)| residual);
+            let outcome = match tensors.and_then(|it| self.recompute(job, stage, it, before)) {
                 Some(Ok((outcome, residual))) => {
-                    before = residual.map(|residual| (stage, residual));
+                    last_error = residual.map(|residual| (stage, residual));
                     outcome
                 }
                 // Its seal held, so it sent a bad signature and the next stage let that pass.
@@ -128,6 +119,22 @@ impl Auditor {
             findings.hops.push(Finding { stage, outcome });
         }
         findings
+    }
+
+    /// What [`Reader::examine`] makes of one hop; none if the trail has no receipt for it.
+    fn recompute(
+        &self,
+        job: &AuditJob,
+        stage: Stage,
+        tensors: (&Tensor, &Tensor),
+        before: Option<&Residual>,
+    ) -> Option<Result<(Outcome, Option<Residual>), BadSignature>> {
+        let (hop, receipt) =
+            job.trail.ticket.claim(self.node.pool.model, stage, &job.trail.receipts)?;
+        self.hops_recomputed.fetch_add(1, Relaxed);
+        let block = self.node.model.block(stage.position());
+        let is_probe = job.scope.probes.contains(stage);
+        Some(self.reader.examine(&*block, (&hop, receipt.signature), tensors, is_probe, before))
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {
