@@ -43,7 +43,7 @@ pub struct Brief {
     pub invitation: String,
     /// Where it takes links.
     pub listen: SocketAddr,
-    /// Once this exists, it holds the scenario's [`Zero`].
+    /// Once this exists, it holds the scenario's `Zero`.
     pub start_file: PathBuf,
     /// What will happen to it.
     pub quirks: Vec<Quirk>,
