@@ -75,7 +75,7 @@ pub struct Exchange {
     pub gateway: usize,
     /// Who sent it.
     pub user: u32,
-    /// The [`fingerprint`] of its input.
+    /// The fingerprint of its input.
     pub input: u64,
     /// The gateways that gave an error before that, with what they said.
     pub refusals: Vec<(usize, String)>,
@@ -160,7 +160,7 @@ pub struct Confession {
     pub at_s: f64,
     /// The gateway's index.
     pub gateway: usize,
-    /// The [`fingerprint`] of the request's input.
+    /// The fingerprint of the request's input.
     pub input: u64,
     /// Whether it passed on anything but the honest result and receipt.
     pub altered: bool,
@@ -170,9 +170,10 @@ pub struct Confession {
     pub hidden_by_both: bool,
 }
 
-/// Tells inputs apart, by the hash that their tickets carry.
-pub fn fingerprint(hash: &[u8; 32]) -> u64 {
-    u64::from_le_bytes(hash.as_chunks().0[0])
+/// Enough of a hash, key or id to tell it from all others of a run. An input's is that of the hash
+/// that its tickets carry.
+pub(crate) fn fingerprint(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(bytes.as_chunks().0[0])
 }
 
 impl Record {

@@ -25,8 +25,3 @@ pub use rehearsal::rehearse;
 pub use spotter::{Guess, Spotter};
 pub use tap::{Tap, Taps};
 pub use truth::{Truth, TruthWriter};
-
-/// Enough of a hash, key or id to tell it from all others of a run.
-fn short(bytes: &[u8]) -> u64 {
-    u64::from_le_bytes(bytes.as_chunks().0[0])
-}

@@ -16,13 +16,13 @@ use rustc_hash::FxHashMap;
 use super::{
     Leak, Secrecy, View,
     glimpse::Glimpse,
-    short,
     tap::{Asked, Sight, Taps},
     truth::Origin,
 };
 use crate::{
     arrivals::{Arrival, Arrivals},
     inputs::Inputs,
+    record::fingerprint,
     scenario::{InputKind, Scenario},
 };
 
@@ -137,7 +137,7 @@ impl<'a> Gateway<'a> {
             signed_us: at_us + HOP_US,
             issued_ms: at_us / 1000,
             request: self.rng.random(),
-            input: short(&Digest::of(input).hash),
+            input: fingerprint(&Digest::of(input).hash),
             gateway: self.index as u16,
             route: [self.rng.random_range(0..self.scenario.pool.per_stage()); STAGES],
             position: 0,

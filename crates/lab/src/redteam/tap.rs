@@ -22,7 +22,8 @@ use hearthmesh_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{glimpse::Glimpse, short};
+use super::glimpse::Glimpse;
+use crate::record::fingerprint;
 
 const EXTENSION: &str = "tap";
 /// Records that may wait for the tap's thread, before the volunteer has to.
@@ -111,7 +112,7 @@ impl Tap {
     /// Call it when the volunteer is asked to open a hop.
     pub fn record_open(&self, open: &Open) {
         let asked = Asked { at_us: now_us(), input: open.input, output: open.output };
-        _ = self.0.send(Event::Open(short(&open.request.0), asked));
+        _ = self.0.send(Event::Open(fingerprint(&open.request.0), asked));
     }
 }
 
@@ -127,10 +128,10 @@ impl Event {
             at_us,
             signed_us,
             issued_ms: ticket.issued_ms,
-            request: short(&ticket.request.0),
-            input: short(&input.hash),
+            request: fingerprint(&ticket.request.0),
+            input: fingerprint(&input.hash),
             gateway: ticket.gateway,
-            route: ticket.route.each_ref().map(|waypoint| short(&waypoint.key.0) as u32),
+            route: ticket.route.each_ref().map(|waypoint| fingerprint(&waypoint.key.0) as u32),
             position: job.receipts.len().min(STAGES - 1) as u8,
             rows: ticket.rows,
             value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),

@@ -13,9 +13,10 @@ use hearthmesh_model::{Element, Matrix, Tensor};
 use hearthmesh_protocol::Digest;
 use rustc_hash::FxHashMap;
 
-use super::short;
+use crate::record::fingerprint;
 
 const FILE_NAME: &str = "truth";
+/// An input's fingerprint, and a byte that says whether it was hostile.
 const RECORD_BYTES: usize = 9;
 
 /// Where an input came from.
@@ -44,7 +45,7 @@ impl TruthWriter {
         let wide = (packed.element() != Element::F32).then(|| Tensor::round(input, Element::F32));
         let mut records = Vec::new();
         for tensor in [Some(packed), wide].iter().flatten() {
-            records.extend(short(&Digest::of(tensor).hash).to_le_bytes());
+            records.extend(fingerprint(&Digest::of(tensor).hash).to_le_bytes());
             records.push(hostile.into());
         }
         (&self.0).write_all(&records)
@@ -71,7 +72,7 @@ impl Truth {
     /// Whether the trip whose ticket names `input` is an injected canary.
     pub fn is_canary(&mut self, input: &Digest) -> io::Result<bool> {
         self.catch_up()?;
-        Ok(self.origin(short(&input.hash)) == Origin::Canary)
+        Ok(self.origin(fingerprint(&input.hash)) == Origin::Canary)
     }
 
     pub(super) fn origin(&self, input: u64) -> Origin {
@@ -84,7 +85,7 @@ impl Truth {
         for record in records {
             let origin =
                 if record[RECORD_BYTES - 1] == 0 { Origin::User } else { Origin::Attacker };
-            self.origins.insert(short(record), origin);
+            self.origins.insert(fingerprint(record), origin);
         }
         self.unread = rest.to_vec();
         Ok(())
