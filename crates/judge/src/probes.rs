@@ -9,7 +9,8 @@
 //!
 //! Invariants:
 //! - Whether a probe that came back counts depends only on its input and on the probes before it.
-//! - One that did not is a lost bet. Otherwise neighbours could let only the most damning return.
+//! - One that did not is a lost bet, even before the first. Otherwise neighbours could let only the
+//!   most damning canaries return.
 
 use hearthmesh_protocol::{Direction, Exhibit};
 use serde::{Deserialize, Serialize};
@@ -40,12 +41,18 @@ pub(crate) struct Probe {
 }
 
 /// The bets on the probes of one case.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trial {
     branches: Vec<Vec<i8>>,
     sum: Vec<i32>,
     /// For each stake. The most that it can reach is 16 to the power of `PROBES_MAX`.
     wealth: [f64; STAKES.len()],
+}
+
+impl Default for Trial {
+    fn default() -> Self {
+        Self { branches: Vec::new(), sum: Vec::new(), wealth: [1.0; STAKES.len()] }
+    }
 }
 
 impl Trial {
@@ -58,7 +65,7 @@ impl Trial {
         }
         let agreement = cosine(&self.sum, error);
         if self.branches.is_empty() {
-            (self.sum, self.wealth) = (vec![0; error.len()], [1.0; STAKES.len()]);
+            self.sum = vec![0; error.len()];
         } else {
             let odds = Self::odds(agreement, error.len());
             for (wealth, stake) in self.wealth.iter_mut().zip(STAKES) {
@@ -88,9 +95,6 @@ impl Trial {
 
     /// The logarithm of the e-value.
     pub fn log_e_value(&self) -> f64 {
-        if self.branches.is_empty() {
-            return 0.0;
-        }
         libm::log(self.wealth.iter().sum::<f64>() / STAKES.len() as f64)
     }
 

@@ -1,8 +1,8 @@
 //! Pushes inside the bound, and the framing of those who make none. All with real arithmetic.
 
-use hearthmesh_judge::{Ground, dithered};
+use hearthmesh_judge::{Ground, Trial, dithered};
 use hearthmesh_model::{Arithmetic, Class, Matrix};
-use hearthmesh_protocol::{Cause, Report};
+use hearthmesh_protocol::{Cause, Direction, Report};
 
 use crate::bench::{Bench, FOURTH, MODEL, THIRD, WIDTH, block_of};
 
@@ -102,6 +102,21 @@ fn probes_that_agree_convict_only_if_few_others_were_lost() {
             assert_eq!((verdict.evidence.check(&MODEL), reached.count()), (Ok(()), 1));
         }
     }
+}
+
+/// Or a neighbour could fail canaries for free, until the rows of one happened to agree.
+#[test]
+fn probes_that_are_lost_before_any_has_come_back_are_lost_bets_too() {
+    let after_losing = |lost| {
+        let mut trial = Trial::default();
+        trial.lose(lost);
+        for row in 0..4 {
+            let branch = (0..WIDTH).map(|channel| i8::from(channel == row)).collect();
+            trial.bet(&Direction { branch, error: vec![1; WIDTH] }).expect("a new branch");
+        }
+        trial.log_e_value()
+    };
+    assert!(after_losing(0) > 7.0 && after_losing(16) < 0.0);
 }
 
 #[test]
