@@ -39,7 +39,7 @@ gateway's core 0.
 
 A late trip is given up when the pool is short of room, and only trips that were waited for taught the gateway how long to wait. So once all
 were late, it never learned: it gave up each trip, which stayed in the volunteers' queues, and sent another. It also parted and rested the volunteers of
-each. With all volunteers on one core, nothing at all was answered for 11 s, and some honest ones got 1% of their due until the end.
+each. With all volunteers on one core, no request that was sent in 11 s was answered, and some honest ones got 1% of their due until the end.
 
 | option | why, or why not |
 | --- | --- |
@@ -64,6 +64,8 @@ The deadline used to grow with those waits, which is how requests came to have n
 | | after, twice | 11,648 and 11,973 | 0 | none |
 
 The last is now a test (`an_overloaded_pool_refuses_what_is_too_much_and_audits_the_rest`). The first answers 4% fewer than before, since it no longer skips its audits.
+`detection` broke once in two such runs before, and we did not keep its record. The drill counts a cheater's hops on trips that were given up, which reach no user and no auditor;
+that is the likely cause.
 
 ## What is left
 

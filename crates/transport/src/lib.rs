@@ -28,5 +28,5 @@ pub use quic::local_ip_towards;
 pub use relay::{RelayPass, RelayServer};
 pub use wire::{Direction, Wire};
 
-/// Names this version of the framing in every handshake.
-const ALPN: &[u8] = b"hearthmesh/1";
+/// Names this version of the framing and the messages in every handshake.
+const ALPN: &[u8] = b"hearthmesh/2";

@@ -21,7 +21,7 @@ use crate::{
     wire::PIECE_BYTES,
 };
 
-const MAGIC: &[u8; 20] = b"hearthmesh backup 1\n";
+const MAGIC: &[u8; 20] = b"hearthmesh backup 2\n";
 
 /// Why a backup cannot be used.
 #[derive(Debug, thiserror::Error)]
