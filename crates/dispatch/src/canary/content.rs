@@ -103,7 +103,7 @@ impl Content {
         }
         let (statistics, pooled_words) = self.learned.entry(sample.kind).or_default();
         statistics.learn(sample, &mut self.rng);
-        pooled_words.learn(words);
+        pooled_words.learn(words, self.vocabulary.rare(input.element()));
     }
 
     fn are_mostly_words(&self) -> bool {
@@ -150,7 +150,8 @@ impl Content {
             return (Tensor::round(&matrix, Element::F32), fit_for_probe);
         };
         let (statistics, words) = self.learned.get_mut(kind).expect("kept while it is in `latest`");
-        if !for_probe && let Some(bytes) = words.make(rows, rng) {
+        if !for_probe && let Some(bytes) = words.make(rows, self.vocabulary.rare(kind.element), rng)
+        {
             let input = Tensor::new(kind.element, self.width, bytes.into()).expect("whole rows");
             return (input, false);
         }

@@ -1,8 +1,10 @@
+use std::collections::HashMap;
+
 use hearthmesh_dispatch::canary::{Content, Plan, Sighting};
 use hearthmesh_judge::{Trial, direction};
 use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Model, Tensor};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rand_distr::StandardNormal;
+use rand_distr::{StandardNormal, Zipf};
 
 const WIDTH: usize = 256;
 
@@ -190,4 +192,30 @@ fn among_words_a_lone_row_that_was_never_seen_is_taken_for_a_rare_word() {
     });
     let plan = Plan { rows: 1 };
     assert!((0..50).all(|_| !content.make(plan, false).fresh));
+}
+
+#[test]
+fn a_canarys_rarest_word_was_last_seen_about_as_long_ago_as_a_users() {
+    const REQUESTS: usize = 300_000;
+    let (mut content, mut rng) = (Content::new([1; 32], 16), StdRng::seed_from_u64(2));
+    let (mut last_seen, mut ages) = (HashMap::new(), [Vec::new(), Vec::new()]);
+    let tokens = Zipf::new(32_000.0, 1.1).unwrap();
+    let row = |token: f64| StdRng::seed_from_u64(token as u64).sample_iter(StandardNormal).take(16);
+    for now in 0..REQUESTS {
+        let rows = (0..8).flat_map(|_| row(rng.sample(tokens))).collect();
+        let live = Tensor::pack(&Matrix::new(16, rows).unwrap());
+        content.observe(&live, Sighting::default());
+        let canary = rng.random_bool(0.02).then(|| content.make(Plan { rows: 8 }, false).input);
+        for (input, ages) in [live].into_iter().chain(canary).zip(&mut ages) {
+            let seen = input.bytes().chunks(64).map(|row| last_seen.insert(row.to_vec(), now));
+            let oldest = seen.map(Option::unwrap_or_default).min().unwrap();
+            ages.extend((now > REQUESTS / 2).then_some(now - oldest));
+        }
+    }
+    let [mut live, canaries] = ages;
+    live.sort_unstable();
+    let older: usize =
+        canaries.iter().map(|age| live.len() - live.partition_point(|it| it <= age)).sum();
+    let auc = older as f64 / (live.len() * canaries.len()) as f64;
+    assert!((0.44..0.56).contains(&auc), "{auc}");
 }
