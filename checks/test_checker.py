@@ -115,6 +115,28 @@ def shield(until_s, wrong_at_s):
     return plant
 
 
+def overload(*plants):
+    """From 10 s to 20 s, with a second of refusals."""
+
+    def plant(record):
+        record["faults"].append(fault("crowd", ["gateway:0"], 10, 20))
+        for each in (change("requests", 11, 12, status=503, error="busy"), *plants):
+            each(record)
+
+    return plant
+
+
+def hinder(remark, is_tainted):
+    """Two neighbours are cut from the auditor, and an answer that went through both is listed as tainted, or none is."""
+
+    def plant(record):
+        record["faults"].append(fault("partition", ["s1-1", "s2-1"], 1, 2, ["auditor:0"]) | {remark: True})
+        record["requests"][101].update(route=["s1-1", "s2-1"] * 4)
+        record["tainted"] += ["101"] * is_tainted
+
+    return plant
+
+
 def drop_a_short_career(record):
     record["cheaters"]["s5-0"].update(hops=[(at_s, True) for at_s in (43, 44, 45)])
     drop_verdicts_from(2)(record)
@@ -123,6 +145,18 @@ def drop_a_short_career(record):
 def keep_together(record):
     for request in record["requests"]:
         request["route"][7] = "s8" + request["route"][6][2:]
+
+
+def push_side_by_side(from_s):
+    """Neighbours until 51 s, at 50 answers a second, and parted then."""
+
+    def plant(record):
+        for request in between(record["requests"], 0, 51):
+            request["route"][7] = "s8" + request["route"][6][2:]
+        for name in ("s7-0", "s8-0"):
+            record["cheaters"][name]["from_s"] = from_s
+
+    return plant
 
 
 PLANTED = {
@@ -153,6 +187,13 @@ PLANTED = {
     "a route is wrong before its cheater began": ("+ honest routes", change("requests", 30.01, 30.015, off_by=1e-4, route=["s5-0"] * 8)),
     "two answers share a receipt": ("+ honest routes", change("requests", 1.01, 1.015, receipt="0")),
     "a request hangs": ("+ one answer", change("requests", 30, 30.005, status=None, error="timeout")),
+    "a refusal takes 31 s": ("+ one answer", change("requests", 30, 30.005, status=503, error="busy", done=61)),
+    "an overload silences the pool": ("+ an overloaded", overload(change("requests", 12, 16.1, status=503, error="busy"))),
+    "an overload gives other errors": ("+ at most 0.1%", overload(change("requests", 13, 13.2, status=500, error="oops"))),
+    "refusals outlast an overload": ("+ at most 0.1%", overload(change("requests", 25.1, 25.3, status=503, error="busy"))),
+    "an overload ends the audits": ("4 99.9%", overload(change("requests", 13, 13.2, integrity="unverified"))),
+    "a slow pair taints an answer": ("+ the honest and the slow", hinder("only_slows", is_tainted=True)),
+    "a withholding pair taints none": ("2 withheld", hinder("withholds", is_tainted=False)),
     "0.2% of requests fail": ("+ at most 0.1%", change("requests", 30, 30.2, status=503, error="busy")),
     "a flagged route stays audited": ("+ receipts", change("requests", 2, 2.005, final="audited")),
     "an honest route is tainted": ("+ receipts", change("requests", 1.01, 1.015, final="tainted")),
@@ -167,6 +208,7 @@ PLANTED = {
     "changed evidence passes": ("+ evidence", lambda record: record["evidence"][0].update(exit_changed=0)),
     "a replica lacks the evidence": ("+ evidence", lambda record: record["evidence"][0].update(is_same_everywhere=False)),
     "colluders stay side by side": ("+ colluders", keep_together),
+    "colluders who start late are flagged late": ("+ colluders", push_side_by_side(from_s=10)),
     "a node crashes": ("+ no process", lambda record: record["has_ended"].update({"gateway:0": True})),
 }
 
@@ -179,6 +221,7 @@ def test_a_faultless_record_passes_every_check_with_the_limits_just_met(record):
     hops_before_verdict(2000)(record)
     change("requests", 41, 41.99, integrity="audited")(record)
     change("requests", 53, 55, integrity="unverified")(record)
+    overload(change("requests", 12, 15.9, status=429, error="slow down"), hinder("withholds", is_tainted=True))(record)
     assert failures(record) == []
     assert all(any(f.promise.startswith(promise) for f in judge(record)) for promise, _ in PLANTED.values())
 
@@ -193,6 +236,11 @@ def test_a_planted_fault_is_found(record, name):
 def test_escrow_is_enough_while_both_holders_withhold(record):
     shield(until_s=100, wrong_at_s=1)(record)
     assert not any(failed.startswith("2 flagged within") for failed in failures(record))
+
+
+def test_answers_from_before_colluders_began_do_not_count(record):
+    push_side_by_side(from_s=11.01)(record)
+    assert not any(failed.startswith("+ colluders") for failed in failures(record))
 
 
 def test_a_restarted_verifier_needs_three_peers(record):

@@ -1,6 +1,6 @@
 """Holds a record to each promise. No I/O; a check that the run did not put to the test yields nothing."""
 
-from checker import blame, canaries, detection, ledger, outages, right_answers
+from checker import blame, canaries, detection, ledger, outages, overload, right_answers
 
 CHECKS = [
     blame.no_false_blame,
@@ -18,7 +18,9 @@ CHECKS = [
     canaries.canary_secrecy,
     right_answers.right_answers,
     right_answers.answer_or_clear_error,
+    overload.no_collapse,
     right_answers.receipts_tell,
+    right_answers.tainted_for_cause,
     right_answers.tainted_at_once,
     right_answers.full_checks_decide,
     right_answers.tainted_are_listed,

@@ -100,7 +100,8 @@ def colluders(record):
     pairs = {tuple(sorted((name, cheater["partner"]))) for name, cheater in record["cheaters"].items() if cheater["partner"]}
     figures, held = [], True
     for a, b in sorted(pairs):
-        together = sum(a in answer["route"] and b in answer["route"] for answer in answers(record))
+        began = record["started"] + min(record["cheaters"][name].get("from_s", 0) for name in (a, b))
+        together = sum(a in answer["route"] and b in answer["route"] and answer["done"] >= began for answer in answers(record))
         outcome = f"{(a in seen) + (b in seen)} flagged" if a in seen or b in seen else "parted" if parted_at(record, a) < math.inf else "free"
         figures.append(f"{a}+{b} {outcome}, {together} side by side")
         held &= outcome != "free" and together <= LIMIT

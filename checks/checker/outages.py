@@ -1,6 +1,7 @@
 """Promise 4."""
 
 from checker.finding import Finding, answers, when
+from checker.overload import without_fair_refusals
 from checker.timeline import GRACE_S, Timeline, within
 
 MARKED_WITHIN_S = 2
@@ -41,7 +42,7 @@ def inference_goes_on(record):
     running = {gateway: timeline.running(gateway) for gateway in timeline.gateways}
     during = [
         request
-        for request in record["requests"]
+        for request in without_fair_refusals(record, record["requests"])
         if within(dark[request["gateway"]], request["sent"], request["sent"])
         and within(running[request["gateway"]], request["sent"], request["done"], GRACE_S)
     ]

@@ -1,8 +1,10 @@
 """The promises about answers: they are right, they come, and users learn which to distrust."""
 
 import math
+from itertools import pairwise
 
 from checker.finding import Finding, answers, first_seen, harmed, when
+from checker.overload import without_fair_refusals
 from checker.timeline import GRACE_S, Timeline, within
 
 # What one hop may be off by, as a share of its output's norm: at most stage 1's bounds in docs/statistics.md, section 8.
@@ -11,6 +13,8 @@ NOISE = {"fp32": 2e-6, "tf32": 0.0031, "fp16": 0.0013, "fp16-acc16": 0.01, "bf16
 # enlarge an error by 1.8, 1.6, 1.4, 1.3, 1.2, 1.1, 1.06 and 1 (medians, in the reference, on normal inputs).
 CARRIED = [1.8, 1.44, 1.18, 1.0, 0.85, 0.73, 0.64, 0.55]
 MOST_FAILED = 0.001
+REPLY_WITHIN_S = 30
+SPARE_THE_DISK = ("pause", "stutter", "crowd", "partition", "full-disk")
 
 
 def excess(record, answer):
@@ -42,11 +46,13 @@ def answer_or_clear_error(record):
     timeline = Timeline(record)
     running = {gateway: timeline.running(gateway) for gateway in timeline.gateways}
     asked = [r for r in record["requests"] if within(running[r["gateway"]], r["sent"], r["done"], GRACE_S)]
-    unclear = [r["sent"] for r in asked if r["status"] != 200 and not (r["status"] and r["error"])]
-    yield Finding("+ one answer or one clear error", f"{len(unclear)} of {len(asked)} got neither{when(record, unclear)}", not unclear)
+    unclear = [r["sent"] for r in asked if r["done"] - r["sent"] > REPLY_WITHIN_S or r["status"] != 200 and not (r["status"] and r["error"])]
+    slowest_s = max(r["done"] - r["sent"] for r in asked)
+    figure = f"{len(unclear)} of {len(asked)} got neither{when(record, unclear)}, slowest {slowest_s:.1f} s"
+    yield Finding("+ one answer or one clear error in 30 s", figure, not unclear)
     # docs/drills.md promises this much, while every stage has somebody to serve it.
     no_stage = [(fault["began"], fault["undone"] + GRACE_S) for fault in record["faults"] if fault.get("takes_a_stage")]
-    asked = [r for r in asked if not within(no_stage, r["sent"], r["sent"])]
+    asked = [r for r in without_fair_refusals(record, asked) if not within(no_stage, r["sent"], r["sent"])]
     failed = [r["sent"] for r in asked if r["status"] != 200 and r["kind"] != "hostile"]
     figure = f"{len(failed)} of {len(asked)}{when(record, failed)}"
     yield Finding("+ at most 0.1% of requests fail", figure, len(failed) <= MOST_FAILED * len(asked))
@@ -83,11 +89,24 @@ def full_checks_decide(record):
 def tainted_are_listed(record):
     """docs/using.md lets the list miss answers of a gateway that crashed."""
     flagged, listed = set(first_seen(record)), set(record["tainted"])
-    crashed = {name for fault in record["faults"] if fault["do"] not in ("pause", "partition", "full-disk") for name in fault["targets"]}
+    crashed = {name for fault in record["faults"] if fault["do"] not in SPARE_THE_DISK for name in fault["targets"]}
     due = [a for a in answers(record) if flagged & set(a["route"]) and a["gateway"] not in crashed]
     missing = [answer["sent"] for answer in due if answer["receipt"] not in listed]
     if due:
         yield Finding("+ past answers are listed as tainted", f"{len(missing)} of {len(due)} missing{when(record, missing)}", not missing)
+
+
+def tainted_for_cause(record):
+    """Being slow taints no answer. Both holders withholding a tensor does, with no verdict."""
+    listed, flagged = set(record["tainted"]), set(first_seen(record))
+    unexplained = [a for a in answers(record) if a["receipt"] in listed and flagged.isdisjoint(a["route"])]
+    suspect = harmed(dict(faults=[fault for fault in record["faults"] if not fault.get("only_slows")])) | set(record["cheaters"])
+    slandered = [answer["sent"] for answer in unexplained if suspect.isdisjoint(answer["route"])]
+    figure = f"{len(slandered)} of {len(listed)} listed have no cause{when(record, slandered)}"
+    yield Finding("+ the honest and the slow taint nothing", figure, not slandered)
+    if holders := {name for fault in record["faults"] if fault.get("withholds") for name in fault["targets"]}:
+        count = sum(a in holders and b in holders for answer in unexplained for a, b in pairwise(answer["route"]))
+        yield Finding("2 withheld tensors taint answers", f"{count} are listed with no verdict", count > 0)
 
 
 def no_crashes(record):

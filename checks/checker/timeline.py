@@ -86,7 +86,7 @@ class Timeline:
         return counted
 
     def sound(self, gateway):
-        """Starts anew at each fault of a trusted node, since even losing a leader is a short outage."""
+        """Starts anew at each fault of a trusted node, since even losing a leader is a short outage. Being overloaded is none."""
 
         def holds(moment):
             reach = self.perhaps(moment)
@@ -95,7 +95,7 @@ class Timeline:
             is_changing = any(
                 f["began"] <= moment < f["applied"] or f["undoing"] <= moment < f["undone"]
                 for f in self.faults
-                if set(f["targets"]) & set(self.trusted)
+                if set(f["targets"]) & set(self.trusted) and f["do"] != "crowd"
             )
             return has_majority and not is_changing and any(reach.links(gateway, auditor) for auditor in self.auditors)
 

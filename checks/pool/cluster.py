@@ -1,5 +1,6 @@
 """A running pool, as `cluster.json` describes it. Processes are signalled by handle, never by name."""
 
+import contextlib
 import json
 import os
 import select
@@ -53,13 +54,19 @@ class Cluster:
         entry = self.network.entry(node["host"]) if self.network else []
         with self.log(name, "log").open("a") as log:
             process = subprocess.Popen(entry + node["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        self.handles[name] = os.pidfd_open(process.pid)
+        node["pid"], self.handles[name] = process.pid, os.pidfd_open(process.pid)
 
     def signal(self, name, number):
         try:
             signal.pidfd_send_signal(self.handles[name], number)
         except ProcessLookupError:
             pass
+
+    def pin(self, name, cores):
+        if not self.has_ended(name):
+            for thread in Path(f"/proc/{self.nodes[name]['pid']}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
 
     def has_ended(self, name, within_s=0):
         # With a thousand requests waiting, a handle's number is too high for `select.select`.

@@ -7,8 +7,10 @@ import contextlib
 import fnmatch
 import functools
 import math
+import os
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +18,10 @@ from pathlib import Path
 
 from attacks import on_the_wire
 from clock import now
+
+# What a table says of its fault for the checker's sake: a stage may be left with nobody, the targets cannot show their
+# tensors at all, or they are only slow to.
+REMARKS = ("takes_a_stage", "withholds", "only_slows")
 
 
 def sleep_until(moment):
@@ -42,7 +48,7 @@ class Faults:
         leader = self.cluster.leader() if "leader" in str(table) or "follower" in str(table) else None
         targets = self.resolve(table["target"], leader)
         apart_from = [name for name in self.resolve(table.get("from", []), leader) if name not in targets]
-        note = dict(do=table["do"], targets=targets, apart_from=apart_from, takes_a_stage=table.get("takes_a_stage"), began=now())
+        note = dict(do=table["do"], targets=targets, apart_from=apart_from, began=now()) | {key: table.get(key) for key in REMARKS}
         with getattr(self, table["do"].replace("-", "_"))(table, targets, apart_from):
             note["applied"] = now()
             time.sleep(table["for_s"])
@@ -83,6 +89,31 @@ class Faults:
         yield
         for name in targets:
             self.cluster.signal(name, signal.SIGCONT)
+
+    def stutter(self, table, targets, apart_from):
+        """Frozen for `stall_s` at a time, with a moment to work in between."""
+
+        def stall():
+            with self.pause(table, targets, apart_from):
+                time.sleep(table["stall_s"])
+            time.sleep(0.05)
+
+        return on_the_wire.repeating(stall)
+
+    @contextlib.contextmanager
+    def crowd(self, table, targets, _apart_from):
+        """The targets share one core with `loops` busy loops, so that a client on the same machine can overload them."""
+        cores = os.sched_getaffinity(0)
+        loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(table["loops"])]
+        for loop in loops:
+            os.sched_setaffinity(loop.pid, {max(cores)})
+        for name in targets:
+            self.cluster.pin(name, {max(cores)})
+        yield
+        for loop in loops:
+            loop.kill()
+        for name in targets:
+            self.cluster.pin(name, cores)
 
     @contextlib.contextmanager
     def kill(self, table, targets, _apart_from):

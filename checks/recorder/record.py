@@ -84,8 +84,11 @@ def cast(scenario, cluster):
         entries = [json.loads(line) for line in lines if line.endswith("\n")]
         return sorted((entry["Hop"]["at_s"], entry["Hop"]["beyond"]) for entry in entries if "Hop" in entry)
 
+    def cheater(table):
+        return dict(partner=table.get("partner"), is_shielded=table.get("shielded"), from_s=table.get("from_s", 0), hops=hops(table["volunteer"]))
+
     return dict(
-        cheaters={t["volunteer"]: dict(partner=t.get("partner"), is_shielded=t.get("shielded"), hops=hops(t["volunteer"])) for t in tables},
+        cheaters={table["volunteer"]: cheater(table) for table in tables},
         flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] in ("flaky", "hanging")],
         rekeyed=[table["volunteer"] for table in tables if "new-identity" in table.get("evade", [])]
         + [fault["target"] for fault in scenario.get("fault", []) if fault["do"] == "new-key"],

@@ -1,12 +1,14 @@
 """The requests of a scenario's `[traffic]` table, drawn from its seed."""
 
 import math
+from collections import deque
 
 import numpy as np
 
 from model import WIDTH
 
 HOT_INPUTS = 50
+RECENT_INPUTS = 500
 VOCABULARY = 5000
 Z_OF_P99 = 2.326
 
@@ -24,13 +26,24 @@ class Traffic:
         self.embeddings = self.normal(VOCABULARY)
         self.token_shares = zipf(VOCABULARY)
         self.hot = [self.fresh() for _ in range(HOT_INPUTS)]
+        self.recent = deque(maxlen=RECENT_INPUTS)
 
     def requests(self):
         """Every (due_s, kind, x); arrivals are Poisson."""
         due_s, hot_shares = 0, zipf(HOT_INPUTS)
-        while (due_s := due_s + self.random.exponential(1 / self.table["rate"])) < self.duration_s:
+        while (due_s := due_s + self.random.exponential(1 / self.rate(due_s))) < self.duration_s:
             is_repeat = self.random.random() < self.table.get("repeat_share", 0.2)
-            yield due_s, *(self.hot[self.random.choice(HOT_INPUTS, p=hot_shares)] if is_repeat else self.fresh())
+            yield due_s, *(self.hot[self.random.choice(HOT_INPUTS, p=hot_shares)] if is_repeat else self.unpopular())
+
+    def rate(self, at_s):
+        return [self.table, *(phase for phase in self.table.get("phases", []) if phase["at_s"] <= at_s)][-1]["rate"]
+
+    def unpopular(self):
+        """With `resend_share`, that share of these repeat one of the last few hundred, and so come a few times at most."""
+        if self.recent and "resend_share" in self.table and self.random.random() < self.table["resend_share"]:
+            return self.recent[self.random.integers(len(self.recent))]
+        self.recent.append(self.fresh())
+        return self.recent[-1]
 
     def fresh(self):
         rows, shares = self.table["rows"], self.table.get("inputs", {"normal": 1})
