@@ -84,7 +84,7 @@ impl Door {
         let Some(volunteer) = state.presences.id_of(&link.peer()) else { return link.close() };
         if let Some(issued_ms) = state.records.end(request, volunteer, news) {
             let took_ms = self.gateway.started_ms + self.gateway.now_ms() - issued_ms;
-            state.patience.note_return(Duration::from_millis(took_ms));
+            state.patience.note_return(issued_ms, Duration::from_millis(took_ms));
         }
     }
 

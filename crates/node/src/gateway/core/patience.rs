@@ -3,7 +3,8 @@
 //!
 //! Invariant: a pool that is merely slow is waited for. Trips that were given up teach nothing about
 //! their size, since any one volunteer could have held them back. But they count toward the median
-//! of all trips, or a pool that slowed down at once would have every trip given up, for ever.
+//! of all trips, or a pool that slowed down at once would have every trip given up, for ever. One that
+//! was overtaken counts for little, or a volunteer could save such trips up and hand them in together.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const SHORTEST_FOR_PING: Duration = Duration::from_millis(25);
 const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(250);
 /// Each trip moves the median by this factor: a hundredfold in 50 trips.
 const MEDIAN_STEP: f32 = 1.1;
+/// A trip counts as at most this many times as slow as a later one that is back already.
+const SLOWER_THAN_OVERTAKER_MAX: u32 = 4;
 /// A request is given up after this, or after several tries if even its quickest trips take seconds.
 const DEADLINE: Duration = Duration::from_secs(30);
 const DEADLINE_IN_TRIPS: u32 = 24;
@@ -35,6 +38,8 @@ pub(super) struct Patience {
     estimates: [Option<Estimate>; u32::BITS as usize],
     /// Of the latest trips that came back, waited for or not.
     median: Duration,
+    /// Of those, the last to be sent: when, and how long it took.
+    newest: (u64, Duration),
 }
 
 /// What to wait for, counted from a trip's start.
@@ -59,7 +64,11 @@ impl Waits {
 
 impl Patience {
     /// Any trip has come back.
-    pub(super) fn note_return(&mut self, took: Duration) {
+    pub(super) fn note_return(&mut self, sent_ms: u64, took: Duration) {
+        if sent_ms >= self.newest.0 {
+            self.newest = (sent_ms, took);
+        }
+        let took = took.min(SLOWER_THAN_OVERTAKER_MAX * self.newest.1);
         let step = if took > self.median { MEDIAN_STEP } else { MEDIAN_STEP.recip() };
         self.median = self.median.mul_f32(step).max(SHORTEST / 4);
     }
@@ -104,8 +113,8 @@ mod tests {
 
     fn used_to_quick_trips() -> Patience {
         let mut patience = Patience::default();
-        for _ in 0..100 {
-            patience.note_return(QUICK);
+        for sent_ms in 0..100 {
+            patience.note_return(sent_ms, QUICK);
             patience.learn(1, QUICK);
         }
         patience
@@ -114,7 +123,7 @@ mod tests {
     #[test]
     fn a_pool_that_slows_down_at_once_is_soon_waited_for_but_the_deadline_stays() {
         let mut patience = used_to_quick_trips();
-        (0..100).for_each(|_| patience.note_return(SLOW));
+        (100..200).for_each(|sent_ms| patience.note_return(sent_ms, SLOW));
         assert!(patience.waits(1).overdue > SLOW);
         (0..100).for_each(|_| patience.learn(1, SLOW));
         assert_eq!(patience.waits(1).deadline, DEADLINE);
@@ -123,10 +132,27 @@ mod tests {
     #[test]
     fn holding_back_a_third_of_all_trips_buys_no_patience() {
         let mut patience = used_to_quick_trips();
-        for took in [SLOW, QUICK, QUICK].repeat(1_000) {
-            patience.note_return(took);
+        for (took, sent_ms) in [SLOW, QUICK, QUICK].repeat(1_000).into_iter().zip(100..) {
+            patience.note_return(sent_ms, took);
             assert_eq!(patience.waits(1).hedge, SHORTEST_FOR_HEDGE);
         }
+    }
+
+    #[test]
+    fn nor_does_saving_trips_up_and_handing_them_in_together() {
+        let mut patience = used_to_quick_trips();
+        (0..99).for_each(|sent_ms| patience.note_return(sent_ms, SLOW));
+        assert_eq!(patience.waits(1).hedge, SHORTEST_FOR_HEDGE);
+    }
+
+    #[test]
+    fn a_pool_that_has_slowed_down_is_waited_for_though_its_trips_overtake_each_other() {
+        let mut patience = used_to_quick_trips();
+        for turn in 1..100 {
+            patience.note_return(100 * turn + 50, SLOW / 3);
+            (0..2).for_each(|step| patience.note_return(100 * turn + step, SLOW));
+        }
+        assert!(patience.waits(1).overdue > SLOW);
     }
 
     #[test]
