@@ -9,7 +9,10 @@
 //! With `LEAN` above 0, that many hundredths of each canary's square are a mean of the user's choice,
 //! as they would be if canaries that follow lopsided inputs were probes. That shows why they are not.
 //!
-//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES [CHOICE [LEAN]]]`
+//! With `HELD` above 0, that neighbour also keeps so many probes under way, which costs no bet, and
+//! always lets the most damning return next.
+//!
+//! `cargo run --release -p hearthmesh-judge --example honest_bias -- [SHAPES [CHOICE [LEAN [HELD]]]]`
 
 use hearthmesh_judge::{Trial, direction, dithered};
 use hearthmesh_model::{Arithmetic, Block, Class, Fusion, Matrix, Model};
@@ -37,6 +40,13 @@ struct Shape {
     machine: Arithmetic,
 }
 
+/// What a neighbour that knows every error does with the probes.
+#[derive(Clone, Copy)]
+struct Censor {
+    choice: usize,
+    held: usize,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Harm {
     bets: usize,
@@ -48,14 +58,15 @@ struct Harm {
 
 fn main() {
     let count = |at| std::env::args().nth(at).map(|count| count.parse().expect("a count"));
-    let (shapes, choice) = (count(1).unwrap_or(200) as u64, count(2).unwrap_or(1));
+    let shapes = count(1).unwrap_or(200) as u64;
+    let censor = Censor { choice: count(2).unwrap_or(1), held: count(4).unwrap_or(0) };
     let lean = count(3).unwrap_or(0) as f32 / 100.0;
     let model = Model::generate(1, WIDTH);
     for class in Class::ALL {
         let tried = (0..shapes).into_par_iter().map(|seed| {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let shape = Shape::draw(class, &mut rng);
-            (shape.harm(&model, choice, lean, &mut rng), shape)
+            (shape.harm(&model, censor, lean, &mut rng), shape)
         });
         let mut tried: Vec<_> = tried.collect();
         let bets: usize = tried.iter().map(|(harm, _)| harm.bets).sum();
@@ -93,8 +104,8 @@ impl Shape {
         }
     }
 
-    fn harm(&self, model: &Model, choice: usize, lean: f32, rng: &mut impl Rng) -> Harm {
-        let mut x = self.canaries(CANARIES * choice, rng);
+    fn harm(&self, model: &Model, censor: Censor, lean: f32, rng: &mut impl Rng) -> Harm {
+        let mut x = self.canaries(CANARIES * censor.choice + 2 * censor.held, rng);
         if lean > 0.0 {
             let (mean, fresh) = (self.mean(model, rng), (1.0 - lean).sqrt());
             for (value, mean) in x.values_mut().iter_mut().zip(mean.iter().cycle()) {
@@ -104,7 +115,7 @@ impl Shape {
         for position in 0..self.position {
             x = dithered(&*model.block(position), self.machine.class, &x, rng);
         }
-        self.run_cases(&*model.block(self.position), &x, choice)
+        self.run_cases(&*model.block(self.position), &x, censor)
     }
 
     fn canaries(&self, count: usize, rng: &mut impl Rng) -> Matrix {
@@ -133,19 +144,22 @@ impl Shape {
         mean
     }
 
-    fn run_cases(&self, block: &dyn Block, x: &Matrix, choice: usize) -> Harm {
+    fn run_cases(&self, block: &dyn Block, x: &Matrix, Censor { choice, held }: Censor) -> Harm {
         let y = block.run(x, &self.machine);
+        let mut sent = (0..x.rows())
+            .map(|row| direction(block, self.machine.class, &x.slice(row..row + 1), y.row(row)));
         let (mut harm, mut trial, mut counted, mut odds) =
             (Harm::default(), Trial::default(), 0, 0.0);
-        let mut guarded = Trial::default();
+        let (mut guarded, mut under_way) = (Trial::default(), Vec::new());
         for turn in 0..CANARIES {
-            let offered = (turn * choice..(turn + 1) * choice).filter_map(|row| {
-                let direction =
-                    direction(block, self.machine.class, &x.slice(row..row + 1), y.row(row));
-                Some((trial.clone().bet(&direction)?, direction))
-            });
+            under_way.extend(sent.by_ref().take(held + choice - under_way.len()));
+            let offered = under_way.drain(..).filter_map(|it| Some((trial.clone().bet(&it)?, it)));
+            let mut offered: Vec<_> = offered.collect();
+            offered.sort_by(|a, b| a.0.total_cmp(&b.0));
+            let chosen = offered.pop();
+            under_way.extend(offered.into_iter().rev().take(held).map(|(_, it)| it));
             guarded.lose(choice as u32 - 1);
-            if let Some((cosine, direction)) = offered.max_by(|a, b| a.0.total_cmp(&b.0)) {
+            if let Some((cosine, direction)) = chosen {
                 trial.bet(&direction);
                 guarded.bet(&direction);
                 harm.bets += usize::from(counted > 0);
@@ -157,6 +171,7 @@ impl Shape {
             // A real case would be dropped sooner; going on gives a bias more time to show.
             if (turn + 1) % (CANARIES / 2) == 0 {
                 (trial, guarded, counted) = Default::default();
+                under_way.clear();
             }
         }
         Harm { mean_odds: odds / harm.bets as f64, ..harm }

@@ -120,6 +120,27 @@ fn probes_that_are_lost_before_any_has_come_back_are_lost_bets_too() {
 }
 
 #[test]
+fn each_of_four_rows_of_a_probe_is_one_bet_and_none_counts_twice() {
+    let mut bench = Bench::new(Class::Fp32);
+    let (push, mut canaries) = (bench.input(1), 0);
+    while bench.verdicts.is_empty() && canaries < 20 {
+        let x = bench.input(6);
+        let y = bench.pushed(THIRD, &x, &push, 0.5);
+        if bench.orders(THIRD).probe.is_none() {
+            bench.check(THIRD, Cause::Drawn, &x, &y);
+            continue;
+        }
+        let (outcome, _) = bench.examine(THIRD, &x, &y, true, None);
+        let audit = Report::Audit(bench.audit(THIRD, Cause::Injected, vec![outcome]));
+        bench.submit(vec![audit.clone(), audit]);
+        canaries += 1;
+    }
+    let evidence = &bench.verdicts[0].evidence;
+    assert_eq!(evidence.check(&MODEL), Ok(()));
+    assert_eq!(evidence.summary().steps.len().div_ceil(4), canaries);
+}
+
+#[test]
 fn trap_5_a_push_inside_the_bound_is_convicted_on_probes_in_every_class() {
     for class in Class::ALL {
         for strength in [0.3, 0.7] {
