@@ -24,6 +24,8 @@ const POOLED: usize = 1024;
 /// Rare words kept, of each element.
 const RARE: usize = 8192;
 const RARE_BYTES: usize = 8 << 20;
+/// Rare words wait in the order in which they came, so each is drawn from among this many.
+const BLENDED: usize = FEWEST_INPUTS as usize * WORDS;
 
 /// The oldest is first.
 pub(super) type RareWords = VecDeque<Box<[u8]>>;
@@ -106,7 +108,8 @@ impl Words {
         let mut bytes = Vec::new();
         for _ in 0..rows {
             let word = self.pool.deal(rng.next_u32())?;
-            let older = rare.pop_front_if(|_| word.is_rare);
+            let at = (word.is_rare && rare.len() >= BLENDED).then(|| rng.random_range(..BLENDED));
+            let older = at.and_then(|at| rare.swap_remove_front(at));
             bytes.extend_from_slice(older.as_ref().unwrap_or(&word.row));
         }
         Some(bytes)

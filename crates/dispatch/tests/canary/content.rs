@@ -172,6 +172,29 @@ fn canaries_reuse_rows_that_many_inputs_share_and_never_one_that_came_once() {
     assert!(!fresh(&mut content, 8).unpack().values().chunks(WIDTH).any(is_shared));
 }
 
+/// As in a conversation, where each request begins with the one before.
+#[test]
+fn rows_that_one_user_sends_twice_do_not_come_back_together_in_a_canary() {
+    const ROWS: usize = 8;
+    let (mut content, mut rng) = (Content::new([1; 32], 16), StdRng::seed_from_u64(2));
+    let (mut senders, mut most_of_one) = (HashMap::new(), 0);
+    for user in 0..20_000 {
+        let values: Vec<f32> = (0..16 * (ROWS + 1)).map(|_| rng.sample(StandardNormal)).collect();
+        for rows in [ROWS, ROWS + 1] {
+            let live = Tensor::pack(&Matrix::new(16, values[..16 * rows].to_vec()).unwrap());
+            senders.extend(live.bytes().chunks(64).map(|row| (row.to_vec(), user)));
+            content.observe(&live, Sighting::default());
+        }
+        if rng.random_bool(0.04) {
+            let canary = content.make(Plan { rows: ROWS as u32 }, false).input;
+            let from: Vec<_> = canary.bytes().chunks(64).filter_map(|it| senders.get(it)).collect();
+            let alike = |user| from.iter().filter(|other| *other == user).count();
+            most_of_one = from.iter().map(alike).fold(most_of_one, usize::max);
+        }
+    }
+    assert!((1..=ROWS / 2).contains(&most_of_one), "{most_of_one} of {ROWS} rows were one user's");
+}
+
 #[test]
 fn an_input_that_is_made_ahead_is_sent_once() {
     let mut content = taught(100, |rng| Tensor::pack(&input(|_, z| z, rng)));
