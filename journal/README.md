@@ -40,6 +40,8 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [links](links.md) | TLS over TCP to trusted nodes; that or QUIC between volunteers. |
 | [receipts](receipts.md) | An answer's receipt id holds its route, and a look-up reads the ledger first. |
 | [stalling-volunteers](stalling-volunteers.md) | A late trip is traced, and the pair between whom it stopped is kept apart. |
+| [no-neighbour-left](no-neighbour-left.md) | A gateway waives a separation that would leave a volunteer without work. |
+| [slow-or-withheld](slow-or-withheld.md) | A late tensor is asked for again before its answer is tainted. |
 | [slowest-requests](slowest-requests.md) | How soon a frozen volunteer is given up, and why a lost gateway still holds up a small pool. |
 | [overload](overload.md) | Requests begin a few at a time, refusals are rationed, and a pool that is slow as a whole is waited for. |
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |

@@ -43,9 +43,8 @@ bugs, and passed unchanged once they were mended.
 The last breaks promise 1, and no drill had come near it. On `d957da9` the scenarios `attacks`, `evasions`, `colluders`, `quirks` and
 `faults`, and all 30 in `scenarios/awkward`, passed.
 
-One thing is not explained. In both runs of `no-clean-pipeline.toml` before the mend, two honest neighbours of the last volunteer left in
-a stage got no work for the final 10 s. The likeliest cause is a separation made during the storm of retries: that nobody is kept from
-more than half of a stage is enforced when a pair is separated, and not again when the stage shrinks.
+In both runs of `no-clean-pipeline.toml` before the mend, two honest neighbours of the last volunteer left in a stage also got no work for the
+final 10 s. That was two more bugs: [no-neighbour-left.md](no-neighbour-left.md) and [slow-or-withheld.md](slow-or-withheld.md).
 
 ## Memory and disk
 

@@ -48,6 +48,6 @@ We have no result for five seats with two restarts, which takes hours. Only the 
 - **A resignation cost a whole election timeout,** since nobody campaigned until then. The leader now stands again at once (`b9b5c2d`).
 - **Peers cannot tell that all of them went back together.** That is beyond the promise, but it asks to stop wherever the loss can be seen.
   So each verifier pins its chain in a file beside its key (`e68c5fa`).
-- **Recovery has a long tail.** One schedule in 200,000 took over 5 s to have every replica answering; each lost election costs 1.5 s.
+- **Recovery has a long tail.** One schedule in 200,000 took over 5 s to have every replica answering. [schedules.md](schedules.md) has the cause and the mend.
 - **Random schedules do not find everything.** With the tally's news withheld, 1,000 of 1,000 still pass: it takes a wipe between one
   acknowledgement and the next. Only the model check and a scripted test catch that bug.

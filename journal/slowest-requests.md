@@ -66,7 +66,7 @@ The causes were found later, and [mended](overload.md).
 | `69f02f1` | 12 | 38,724 | 2.25 s |
 | `69f02f1` | 2,529 | 29,771 | 2.01 s |
 
-In the first, an answer with only honest volunteers was also marked tainted, and the first stage told canaries by their timing with an AUC of 0.57.
+In the first, an answer with only honest volunteers was also marked tainted ([since mended](slow-or-withheld.md)), and the first stage told canaries by their timing with an AUC of 0.57.
 In none was an answer through honest volunteers wrong, or anybody honest flagged.
 
 Could the shorter hedge (`917ca7a`) be feeding such overloads? A pool of 4 pipelines was held to 2 cores, at 250 requests a second and 600 for six seconds, eight times with each
