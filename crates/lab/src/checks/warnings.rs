@@ -1,10 +1,16 @@
 //! What follows from a verdict: no more work, tainted receipts, and evidence that anyone can check.
 
 use super::{History, Ruling};
-use crate::record::{Node, ReceiptStatus, Record};
+use crate::{
+    record::{Node, ReceiptStatus, Record},
+    scenario::Harm,
+};
 
 /// How long gateways that reach a majority may take to act on a verdict.
 const ACT_S: f64 = 2.0;
+
+/// A recheck outwaits a pause of this length, with time to spare.
+const SHORT_PAUSE_S: f64 = 15.0;
 
 pub fn no_work_after_verdict(history: &History) -> Ruling {
     let (record, mut ruling) = (history.record, Ruling::default());
@@ -30,11 +36,14 @@ pub fn no_work_after_verdict(history: &History) -> Ruling {
 }
 
 /// Every answer through a flagged volunteer ends up tainted, and none that only the honest and
-/// healthy served.
+/// healthy served, even if they were paused for a while.
 pub fn tainted_receipts(history: &History) -> Ruling {
     let (scenario, record, mut ruling) = (history.scenario, history.record, Ruling::default());
     let may_taint = |name| {
-        let hurt = history.health.harmed(Node::Volunteer(name)).iter().next().is_some();
+        let node = Node::Volunteer(name);
+        let mut injuries = record.injuries.iter().filter(|injury| injury.nodes.contains(&node));
+        let hurt = injuries.any(|injury| injury.fault.harm != Harm::Pause)
+            || history.health.harmed(node).iter().any(|span| span.1 - span.0 > SHORT_PAUSE_S);
         let odd = scenario.quirks.iter().any(|quirk| quirk.volunteer == name);
         hurt || odd || scenario.cheater(name).is_some() || record.departures.contains_key(&name)
     };

@@ -13,7 +13,7 @@ use crate::{
     clock::Clock,
     progress::Progress,
     record::{Node, Record},
-    scenario::Scenario,
+    scenario::{Harm, Scenario},
 };
 
 const SCRAPE_PAUSE: Duration = Duration::from_secs(1);
@@ -114,16 +114,20 @@ impl Session {
         Ok(())
     }
 
-    /// Of every answer that a suspect served, and of some others; each from the gateway that gave it.
+    /// Of every answer that a suspect served or that came as a pause began, and of some others; each
+    /// from the gateway that gave it.
     async fn look_up_receipts(&self, record: &mut Record, scenario: &Scenario, live: &[Node]) {
         let cheaters = scenario.cheaters.iter().map(|cheater| cheater.volunteer);
         let suspects: BTreeSet<_> = cheaters.chain(record.flagged().into_keys()).collect();
         let stride = record.exchanges.len().div_ceil(HONEST_RECEIPTS).max(1);
+        let pauses = record.injuries.iter().filter(|injury| injury.fault.harm == Harm::Pause);
+        let meets_pause = |at_s: f64| pauses.clone().any(|it| (it.start_s() - at_s).abs() < 1.0);
         let wanted = record.exchanges.iter_mut().enumerate().filter_map(|(place, exchange)| {
             let answer = exchange.outcome.as_mut().ok()?;
             let suspect = answer.route.iter().any(|name| suspects.contains(name));
             let askable = live.contains(&Node::Gateway(exchange.gateway));
-            let wanted = askable && (suspect || place % stride == 0);
+            let wanted =
+                askable && (suspect || meets_pause(exchange.done_s) || place % stride == 0);
             wanted.then_some((exchange.gateway, exchange.user, answer))
         });
         let wanted: Vec<_> = wanted.collect();
