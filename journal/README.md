@@ -62,6 +62,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | file | what it decided, or found |
 | --- | --- |
 | [simulator](simulator.md) | It drives the real dispatcher and judge, and draws scores from pools of really computed hops. |
+| [schedules](schedules.md) | Real replicas run the real judge under random faults; a leader that lost its place to nobody stands again at once. |
 | [fault-campaign](fault-campaign.md) | Random faults on real processes found nothing; random pools found three bugs. |
 | [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
 | [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |

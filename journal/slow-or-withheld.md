@@ -7,7 +7,7 @@ That run's logs were not kept, so we cannot say which path it took. We found thr
 
 | path | how we saw it | mend |
 | --- | --- | --- |
-| **Both holders are paused or slow** for more than 1.5 s. | `scenarios/awkward/paused-neighbours.toml`: 3 of 16,142 answers were tainted, and none after the mend; one run each, counted in the gateways' answer books. | One recheck, which waits 20 s more. |
+| **Both holders are paused or slow** for more than 1.5 s. | `scenarios/awkward/paused-neighbours.toml`: 3 of 16,142 answers were tainted, and none after the mend; one run each, counted in the gateways' answer books. The drill now checks this, and fails with rechecks turned off. | One recheck, which waits 20 s more. |
 | **The auditor is paused.** Its timers ran out while the openings lay unread, and its ping to see whether it was cut off succeeded. | `an_auditor_that_was_paused_holds_that_time_against_nobody` | The time to open runs out in eight steps, and a pause takes only one. |
 | **The tensors are gone.** A volunteer keeps 512 hops. No quota holds unverified trips back, so an audit that queues can come too late. | The storm of retries in [no-neighbour-left.md](no-neighbour-left.md) separated four honest pairs. With the same storm after the mend, none in two runs. | Silence about an unverified trip counts for nothing. Hits in it still count. |
 
