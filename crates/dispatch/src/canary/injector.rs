@@ -65,11 +65,12 @@ impl Injector {
 
     /// What to send for a `plan` that is due.
     pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Injection {
-        let (input, is_decoy) = match self.repeats.repeat() {
+        let may_decoy = self.schedule.affords_decoy();
+        let (input, is_decoy) = match self.repeats.repeat(may_decoy) {
             Some(repeat) => repeat,
             None => {
                 let canary = self.content.make(plan, probes_wanted);
-                if !self.repeats.takes(&canary.input) {
+                if !may_decoy || !self.repeats.takes(&canary.input) {
                     return Injection { canary, is_decoy: false };
                 }
                 (canary.input, true)

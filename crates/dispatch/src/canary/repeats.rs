@@ -87,7 +87,7 @@ impl Repeats {
     }
 
     /// The input of an earlier decoy, if this trip is to be a repeat, and whether it is a decoy again.
-    pub(super) fn repeat(&mut self) -> Option<(Tensor, bool)> {
+    pub(super) fn repeat(&mut self, may_decoy: bool) -> Option<(Tensor, bool)> {
         let count = self.sightings.len();
         let like = (count > 0).then(|| self.sightings[self.rng.random_range(0..count)]);
         let like = like.filter(|sighting| sighting.times_anywhere() > 0)?;
@@ -99,7 +99,7 @@ impl Repeats {
         let suited = self.waiting.iter().filter(|decoy| !decoy.next.is_popular());
         let decoy = suited.min_by_key(|decoy| unlike(decoy))?;
         let (key, input) = (decoy.key, decoy.input.clone());
-        let is_decoy = self.lacks(decoy.next.times_anywhere() + 1);
+        let is_decoy = may_decoy && self.lacks(decoy.next.times_anywhere() + 1);
         self.count_trip(key, is_decoy, |next| next.times_before += 1);
         self.tell(Gossip::Repeat { key, is_decoy });
         Some((input, is_decoy))

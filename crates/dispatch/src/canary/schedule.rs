@@ -109,6 +109,11 @@ impl Schedule {
         self.plan()
     }
 
+    /// Whether the last plan may go to a decoy, and canaries still have their share.
+    pub(super) fn affords_decoy(&self) -> bool {
+        !self.gaps.is_far_behind()
+    }
+
     /// The last plan went to a decoy, so a canary is still owed.
     pub(super) fn handle_decoy(&mut self) {
         self.gaps.owe(1.0);

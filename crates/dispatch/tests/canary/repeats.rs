@@ -67,8 +67,12 @@ fn there_are_next_to_no_decoys_where_inputs_are_either_new_or_popular() {
 }
 
 #[test]
-fn users_who_send_everything_twice_cannot_starve_suspects_of_fresh_canaries() {
-    let lives = lives(|number, _| if number % 2 == 1 { number.wrapping_sub(5001) } else { number });
-    let fresh = lives.iter().filter(|life| !life[0].1).count();
-    assert!(fresh as f64 > 0.008 * REQUESTS as f64, "{fresh}");
+fn users_who_send_everything_again_cannot_starve_suspects_of_fresh_canaries() {
+    let twice = lives(|number, _| if number % 2 == 1 { number.wrapping_sub(5001) } else { number });
+    let twelve_times = lives(|number, _| number / 6000 * 500 + number % 500);
+    for lives in [twice, twelve_times] {
+        let fresh = lives.iter().filter(|life| !life[0].1).count();
+        assert!(fresh as f64 > 0.008 * REQUESTS as f64, "{fresh}");
+        assert!(share_of_canaries(&lives) > 0.019, "{}", share_of_canaries(&lives));
+    }
 }
