@@ -5,6 +5,7 @@
 //!   with it.
 //! - Raft sees a vote or an acknowledgement only if the [`Tally`] allows it.
 //! - No vote is asked for or given on behalf of a log below the floor.
+//! - Raft is never told of a later vote for this very seat.
 
 use std::{future::Future, pin::pin, sync::Arc, time::Duration};
 
@@ -29,7 +30,7 @@ use tokio::{
 use crate::{
     Fault, Seat,
     pacing::RoundTrips,
-    raft::{LogId, QUIET, SnapshotMeta, Types, Vote},
+    raft::{LeaderId, LogId, QUIET, SnapshotMeta, Types, Vote},
     rejoin::{Incarnation, Incarnations, Promise, Ruling, Tally},
     storage::{Image, Store},
     wire::{PIECE_BYTES, Piece, Reply, Request, Stamped},
@@ -174,6 +175,15 @@ impl Link {
         }
     }
 
+    /// The peer's vote, as Raft may see it in `term`. A later one for this seat is from a life that
+    /// the disk has forgotten. Raft would take it and yet go on under its old ballot, as a leader that
+    /// neither leads nor campaigns. A still higher vote for the peer ends that ballot.
+    fn disown(&self, term: u64, theirs: Vote) -> Vote {
+        let LeaderId { term: later, node_id } = theirs.leader_id;
+        let is_forgotten = node_id == self.peers.me as u64 && later > term;
+        if is_forgotten { Vote::new(later + 1, self.seat as u64) } else { theirs }
+    }
+
     async fn send_verdicts(&self, count: u64) -> Result<(), Unreachable<Types>> {
         let mut next = Vec::new();
         loop {
@@ -206,7 +216,7 @@ impl Link {
                 (Reply::More, _) if !is_last => offset = end,
                 (Reply::Installed(theirs), life) => {
                     let resignation = self.admit(vote, life, promise)?;
-                    return Ok(resignation.unwrap_or(theirs));
+                    return Ok(resignation.unwrap_or(self.disown(vote.leader_id.term, theirs)));
                 }
                 _ => return Err(no_answer()),
             }
@@ -247,7 +257,7 @@ impl RaftNetworkV2<Types> for Link {
             return Err(no_answer().into());
         };
         if let Err(StreamAppendError::HigherVote(higher)) = result {
-            return Ok(Err(AppendError::HigherVote(higher)));
+            return Ok(Err(AppendError::HigherVote(self.disown(ballot.leader_id.term, higher))));
         }
         let held = result.as_ref().map_or(0, LogIdOptionExt::next_index);
         Ok(match self.admit(ballot, life, Promise::Entries(held))? {
@@ -261,9 +271,12 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        // It asks about the term after its own.
+        let term = request.vote.leader_id.term - 1;
         if self.peers.may_elect(&request)
-            && let (Reply::Vote(response), _) = self.call(Request::PreVote(request)).await?
+            && let (Reply::Vote(mut response), _) = self.call(Request::PreVote(request)).await?
         {
+            response.vote = self.disown(term, response.vote);
             return Ok(response);
         }
         Err(no_answer().into())
@@ -278,9 +291,10 @@ impl RaftNetworkV2<Types> for Link {
         self.peers.tally.lock().ask(ballot, 0);
         // A campaign that must be given up just hears no more votes, and times out.
         if self.peers.may_elect(&request)
-            && let (Reply::Vote(response), life) = self.call(Request::Vote(request)).await?
+            && let (Reply::Vote(mut response), life) = self.call(Request::Vote(request)).await?
             && (!response.vote_granted || self.admit(ballot, life, Promise::Vote)?.is_none())
         {
+            response.vote = self.disown(ballot.leader_id.term, response.vote);
             return Ok(response);
         }
         Err(no_answer().into())

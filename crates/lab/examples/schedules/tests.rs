@@ -357,6 +357,36 @@ fn after_a_full_restart_nobody_waits_out_the_lease_of_a_leader_from_before() {
 }
 
 #[test]
+fn a_candidate_that_hears_of_its_own_forgotten_campaign_campaigns_again() {
+    always(async |pool| {
+        let [leader, witness, ..] = pool.settle::<5>().await;
+        // Only the leader holds this entry, so after the restart nobody else can be elected.
+        pool.cut_off(&[leader]);
+        let write =
+            tokio::time::timeout(Duration::from_millis(100), pool.write(leader, command(2)));
+        assert!(write.await.is_err());
+        (0..5).for_each(|seat| pool.kill(seat));
+        pool.cut_off(&[]);
+        (0..5).for_each(|seat| pool.start(seat));
+        sleep(Duration::from_millis(200)).await;
+        let Reply::Testimony(Testimony { vote, last, .. }) =
+            pool.ask(leader, Request::Testify).await
+        else {
+            panic!("it is running")
+        };
+        // The witness shows that vote only after the pre-vote, and before the others have voted.
+        pool.drives.iter().for_each(|drive| drive.lock().lag = Duration::from_millis(50));
+        pool.drives[witness].lock().lag = Duration::ZERO;
+        pool.weather.lock().delay_ms = 60;
+        let stands = async || pool.running(leader).unwrap().0.status().term > vote.term;
+        within(RECOVERY, stands).await.expect("a campaign");
+        let forgotten = Vote::new(vote.term + 2, leader as u64);
+        pool.ask(witness, Request::Vote(VoteRequest::new(forgotten, last))).await;
+        assert!(pool.saves_within(3_000, 2).await);
+    });
+}
+
+#[test]
 fn followers_that_are_deaf_or_restart_do_not_unseat_the_leader() {
     always(async |pool| {
         let [leader, deaf, restarted, ..] = pool.settle::<5>().await;
