@@ -62,4 +62,4 @@ where few canaries can be steered, 9 of 800 such `bf16` colluders still took ove
 
 Summing a request's rows would strengthen a push by the root of their number, but an honest bias just as much, and users choose the
 number. Taking the worst row would let a cheater offer a decoy. One row picked by a secret hash has neither fault, costs 1.4 µs, and
-is one exhibit.
+is one exhibit. A probe now gives up to four such rows, each a bet of its own ([hiding-a-case.md](hiding-a-case.md)).

@@ -125,3 +125,12 @@ fn neighbours_who_push_on_one_request_in_twenty_are_parted() {
     ));
     assert_eq!((run.report.also_promised["colluders"], run.judge.separations), (Some(true), 1));
 }
+
+#[test]
+fn a_pusher_that_spares_every_probe_gets_few_answers_to_users() {
+    let text = "duration_s = 120\ntraffic.rate = 200
+        cheater = [{ attack = 'steer', share = 1, strength = 0.5, evade = ['told-canaries'] }]";
+    let pusher = &run(text).report.cheaters[0];
+    assert!(pusher.flagged_at_s.is_none() && pusher.altered > 4_000, "{pusher:?}");
+    assert!(pusher.corrupt_answers < 400, "{pusher:?}");
+}
