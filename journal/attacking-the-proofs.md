@@ -108,3 +108,43 @@ The review also read four changes to the checks. Each old check was wrong, and e
 | requests after a leader's loss count for promise 2 | those in any doubtful time did not, even if their receipts still said `audited` |
 | a cheater whose neighbours withhold for it need only be stopped | the excuse outlived the withholding (`81b2917`) |
 | the last audits are awaited if the pool was seen to recover | a live gateway that gave no metrics counted as having none left |
+
+## A third review
+
+Of everything since `1d524d1`: screening, probes of several rows, waivers, rechecks, decoys, and the mends for overload. No theorem fell, but one assumption
+had to be widened.
+
+| attack | what it gave | outcome |
+| --- | --- | --- |
+| Let trips be given up, keep them, and hand them in together | 70 of them lift the median that a gateway waits by, and its hedge from 0.25 s to 35 s: past the deadline, so the next stalled request is never retried | mended in `ffb44d4`: an overtaken trip counts as at most 4 times as slow as the newest (`nor_does_saving_trips_up…`) |
+| Return each trip just before its hedge | 2.6 s, for one pipeline of five, in a first try on the estimator alone | stated |
+| Send the same rows twice, as a conversation does | the queue of rare words kept their order: a canary was 8 of 8 rows of one user's input | mended in `920ffb4`: each is drawn from among 256 (`rows_that_one_user_sends_twice…`) |
+| Send every input 12 times | decoys used up the timetable: 0.62% canaries, and 0.38% fresh ones | mended in `2137827` |
+| Reorder the probes that are under way, and lose none | mean odds of 1.09 with 12 rows held back, where the null allows 1; an e-value of 63 | stated, and added to A2 |
+| Keep signs up on 8 accomplices | they hold all the places for screening, and a wary colluder is unscreened between its cases | stated; by reading |
+| Push side by side while a separation is waived | nothing stops a push whose direction changes | stated; by reading |
+| Withhold, or pass a bad signature, on a trip that was written off | no escrow and no taint; the answer stays unverified | stated under A7; by reading |
+
+**The order of probes.** The document had said that H2 "is taken to cover" it, and nobody had measured that. H2 is false on the worst shapes once a neighbour that
+knows every error may choose (`223b89e`; the table is in statistics.md). With 100 rows held back, the largest e-value of 300 shapes was 2,145.
+
+| option | why not |
+| --- | --- |
+| Book a probe that is overtaken as lost | a gateway knows only its own order, and three gateways leave the same choice among 12 rows |
+| Have the judge take probes in the order of sending | it would close the gap, but needs a report before each probe, and one slow probe holds up its case |
+| **Say so in A2** | chosen: the attack needs errors that no neighbour sees, and falls short by four orders of magnitude even then |
+
+**Attacked in vain, by reading.** Failing a canary after seeing all four rows: each lost bet pays the least that its row could have. A decoy as a probe or a sign. A decoy's or
+a turned-back trip's chance of the draw. A hop that counts twice, by a recheck or a second full check. A recheck that holds up settlement or the pair's escrow. Colluders that bring about
+their own waiver by failing trips: an honest volunteer's one success elsewhere clears it. A leader that stands again: it has a new term, so a new clock, which waits out every lease.
+
+**Tests and checks.** Each change to one was read. None accepts more of the system than before, with these exceptions:
+
+| change | what it now allows | finding |
+| --- | --- | --- |
+| `2bacd15` | a sign that never ends opens 7 cases in 60,000 readings, not 8 | still an exact figure; cases are longer |
+| `59b94cf` | 16 of 32 suspects are screened, not 12 | still exact; the limit on cost was raised on purpose |
+| `d7cfa30` | refusals during a planned overload; colluders' answers from before they began | neither touches an older scenario, and each has a planted failure |
+
+No test had taken a probe of several rows through the judge to evidence that checks; `223b89e` adds one. The simulator has no decoys, so its canaries are all fresh, and its
+times to convict by direction are a little short where users' inputs repeat.

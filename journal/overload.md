@@ -45,7 +45,7 @@ each. With all volunteers on one core, no request that was sent in 11 s was answ
 | --- | --- |
 | Learn from given-up trips like any other | One volunteer that returned 2% of all trips late would lengthen every wait without limit. |
 | Double all waits when most trips are late | Volunteers that never answer would cause that too, just when waiting helps least. |
-| **Wait for at least twice the median of all trips that come back** (`723fa9e`) | Chosen. It takes half of all trips to move it, and follows a hundredfold change in 50. |
+| **Wait for at least twice the median of all trips that come back** (`723fa9e`) | Chosen. It follows a hundredfold change in 50 trips. We thought that it took half of all trips to move it, but one volunteer could hand in old ones together ([mended](attacking-the-proofs.md#a-third-review)). |
 
 The deadline used to grow with those waits, which is how requests came to have no reply in 40 s. It now depends on the quickest trip of their size.
 
