@@ -145,6 +145,11 @@ their own waiver by failing trips: an honest volunteer's one success elsewhere c
 | `2bacd15` | a sign that never ends opens 7 cases in 60,000 readings, not 8 | still an exact figure; cases are longer |
 | `59b94cf` | 16 of 32 suspects are screened, not 12 | still exact; the limit on cost was raised on purpose |
 | `d7cfa30` | refusals during a planned overload; colluders' answers from before they began | neither touches an older scenario, and each has a planted failure |
+| `18360d2` | one drill no longer has a colluder that is handed every label | a simulation now has it |
 
 No test had taken a probe of several rows through the judge to evidence that checks; `223b89e` adds one. The simulator has no decoys, so its canaries are all fresh, and its
 times to convict by direction are a little short where users' inputs repeat.
+
+The simulator's test of single faults failed again in the way that the second review met, on 4 of 39 seeds, its own among them. This time the count was right: the cheater was
+flagged after 7 to 54 requests, and the leader's loss wrote off all its bad ones before they had settled. So the test was wrong to ask that some counted. With the same runs, it now
+accepts none counting only where the leader was hit, and only if the verdict came within 150 requests, unverified ones included. A new test asks that they count straight after an election.

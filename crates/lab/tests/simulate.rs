@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use hearthmesh_judge::Budget;
+use hearthmesh_judge::{Budget, UNSETTLED_MAX};
 use hearthmesh_lab::{
     scenario::Scenario,
     simulate::{self, Run, Scores, Settings, Stock},
@@ -79,11 +79,24 @@ fn no_single_fault_costs_an_answer_or_lets_a_cheater_through() {
             let cheater = "duration_s = 200\ncheater = [{ from_s = 19 }]";
             let report = run(&(fault(harm, target) + cheater)).report;
             assert_eq!(report.requests.answered, report.requests.sent, "{harm} {target}");
-            assert_eq!(report.promises.detection, Some(true), "{harm} {target}");
+            // Losing the leader writes off the unsettled trips, which may hold all the bad ones. The
+            // promise then counts none, so this counts every request, and allows far fewer.
+            let requests = report.cheaters[0].flagged_after_requests.expect("a verdict");
+            let is_prompt = target == "leader" && requests <= u64::from(UNSETTLED_MAX);
+            assert!(report.promises.detection.unwrap_or(is_prompt), "{harm} {target}");
             let restarts =
                 matches!((harm, target), ("kill" | "wipe" | "rollback", "leader" | "verifier:2"));
             assert_eq!(report.also_promised["judge_replays_alike"], restarts.then_some(true));
         }
+    }
+}
+
+#[test]
+fn requests_count_for_promise_2_as_soon_as_a_lost_leader_is_replaced() {
+    for harm in ["kill", "pause", "cut-off", "wipe", "rollback", "full-disk"] {
+        let cheater = "cheater = [{ share = 1, from_s = 23, until_s = 25 }]";
+        let report = run(&(fault(harm, "leader") + cheater)).report;
+        assert_eq!(report.promises.detection, Some(true), "{harm}");
     }
 }
 
