@@ -108,6 +108,11 @@ def hanging(table):
     return on_share(table, lambda _y: time.sleep(60))
 
 
+def hoarding(table):
+    """Honest, but keeps some hops and hands them in together, in case that teaches gateways to wait longer for the next."""
+    return on_share(table, lambda _y: time.sleep(table["every_s"] - time.time() % table["every_s"]))
+
+
 def flaky(table):
     """Honest, but its server fails some hops."""
 

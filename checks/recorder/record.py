@@ -17,7 +17,8 @@ from recorder.clients import Clients
 from recorder.traffic import Traffic
 
 DRAIN_S = 5
-HONEST_BACKENDS = ("honest", "flaky", "hanging")
+FLAKY_BACKENDS = ("flaky", "hanging", "hoarding")
+HONEST_BACKENDS = ("honest", *FLAKY_BACKENDS)
 
 
 def list_volunteers(cluster):
@@ -89,7 +90,7 @@ def cast(scenario, cluster):
 
     return dict(
         cheaters={table["volunteer"]: cheater(table) for table in tables},
-        flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] in ("flaky", "hanging")],
+        flaky=[table["volunteer"] for table in scenario.get("backend", []) if table["attack"] in FLAKY_BACKENDS],
         rekeyed=[table["volunteer"] for table in tables if "new-identity" in table.get("evade", [])]
         + [fault["target"] for fault in scenario.get("fault", []) if fault["do"] == "new-key"],
         reclassed=[fault["target"] for fault in scenario.get("fault", []) if "class" in fault],
