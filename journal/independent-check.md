@@ -13,7 +13,7 @@ the promises, the guides and `--help`, without reading `crates/`. Its results ar
 | `backend.py`, `attacks/` | Cheaters behind `volunteer --backend`, in numpy, each with a diary of its hops; and attacks with a disk, a key or a port. |
 | `recorder/` | Open-loop users, who send nothing twice. Reads every verifier and gateway ten times a second, and follows the streams. Judges nothing. |
 | `checker/` | A function for each promise, from a record to a finding. One that the run did not put to the test gives none. |
-| `test_checker.py` | Plants 42 faults in a faultless record, one at a time; each must fail its own promise. It is part of `scripts/test`. |
+| `test_checker.py` | Plants 50 faults in a faultless record, one at a time; each must fail its own promise. It is part of `scripts/test`. |
 
 ## Choices
 
@@ -24,6 +24,8 @@ the promises, the guides and `--help`, without reading `crates/`. Its results ar
 | Who counts a cheater's requests? | its own diary, from its first bad hop | the routes of answers | those leave out canaries and failed trips |
 | What is a right answer? | within the route's published noise of a reference in numpy | the system's own `score` | a wrong bound would pass itself |
 | What is a canary? | an input that no client is waiting on | one that no client ever sent, until 721ec98 | a canary of one common word equals some user's input |
+| How is a pool overloaded? | some roles share one core with busy loops | more traffic alone | one client cannot outrun a pool that has its cores |
+| What may an overloaded pool do? | give 429 or 503 within 30 s, until 5 s after | anything | it is no outage: answers must stay audited, and cheaters' counts run on |
 | How is a link cut? | nftables drops its packets | holding frames, as drills do | TCP's own backing off is then part of the test |
 
 The price of the fifth: a real trip that arrives over 50 ms after its answer is taken for a canary. So promise 5 is scored only in scenarios without faults.
@@ -36,7 +38,7 @@ The price of the fifth: a real trip that arrives over 50 ms after its answer is 
 | canaries had 0.0 where masked inputs have −0.0, and invented rows where real ones come from an embedding table | 57ecf92 |
 | three backends that hang on some hops made every request fail (`hanging.toml`) | e4003ef |
 | a lone row that was never seen hinted at a canary, where inputs are words | a8f73d0, in part |
-| a starved pool refuses requests, and can keep one for over 40 s first | not mended |
+| a starved pool refuses requests, and can keep one for over 40 s first | 4f0a6a4, 723fa9e; see [overload.md](overload.md) |
 | popular inputs, which repeat, are known to be real | not mended; see [canary-content.md](canary-content.md) |
 
 ## Where the check itself was wrong
@@ -49,6 +51,9 @@ Each change was reviewed by somebody who had not made it.
 - "Delayed is not dropped" was put to the test in neither `crashes.toml` nor `partitions.toml`. It waited for 93 bad hops in one outage, and gateways give a
   suspect so little work that it made 26 and 39. It now takes any cheater whose bad hops all fell in outages (52b3602).
 - The recorder watched processes with `select`, and died once a starved pool kept a thousand requests waiting. Five runs were lost to that (50b32d9).
+- Rot on both holders' disks was meant to make them withhold, and does not: the openings still came back sound, also when held up for half a second. So in
+  `wire.toml` it proves less than it seems to. The new scenarios hold the openings up and wipe the disks (d7cfa30).
+- A colluding pair's answers were counted from the start of the run, and `suspects.toml` has a pair that begins later: 2,245 of its 2,390 were honest (d7cfa30).
 
 ## Every run
 
@@ -78,6 +83,23 @@ The records of the runs before a9b497a, which made the first three findings, wer
 The last two were repeated once, unchanged, to learn whether the load was the cause. They do not replace the failed runs, and `docs/promises.md` counts both. The five runs
 that left no record had about a thousand connections open, so they would probably have failed as those two did. We did not starve an older binary alike, so we cannot say
 whether a late change made the pool worse under starvation.
+
+After the changes to overload, withholding, cases and canaries, six scenarios were added (d7cfa30 and after), and a reply must now come within 30 s.
+
+| binary | scenario | load | checks held | failed |
+| --- | --- | --- | --- | --- |
+| da6feb2 | the nine older ones with cheaters | 39 to 58 | 166 of 166 | |
+| | `canaries-mixed`, `canaries-tokens` | 55, 60 | 20 of 22 | AUC 0.609 and 0.636 |
+| | `overload` | 50 | 25 of 25 | |
+| | `suspects` | 51 | 18 of 19 | the check's own count of a late pair, above |
+| | `shrinking`, `slow-holders`, first drafts | 59, 56 | 36 of 38 | no answer was tainted, as no tensor was withheld for long: the rot, above, and a pair that was parted before its long silence |
+| | `canaries-resent`, on 3 shared cores | 59 | 11 of 12 | 8,944 of 35,133 requests refused; the clients were 3.8 s late |
+| | `shrinking` | 41 | 19 of 19 | |
+| | `slow-holders` | 41 | 17 of 19 | two honest volunteers ended, and so got no work. The shell that began the run exited while they were frozen, which sends SIGHUP; a frozen `sleep` died the same way |
+| 920ffb4 | `slow-holders`, `suspects`, `canaries-resent`, drawn from seed 4 | 31 to 50 | 72 of 72 | |
+| 99af6a4 | `hoarding` | 38 | 18 of 18 | |
+| | `canaries-tokens` | 40 | 10 of 12 | AUC 0.645; 0.595 among inputs not seen before |
+| | `overload` | 31 | 24 of 25 | 24 of 123,177 requests got their 503 after 30.001 to 30.004 s |
 
 ## On several machines
 
