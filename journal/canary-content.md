@@ -79,12 +79,61 @@ below 0.5 + *p* / 2.
 The cache does close the gap, by keeping repeats from volunteers. But then a cheater's one unchecked answer is served thousands of times
 while promise 2 counts it once; answers share a hop's receipts; and a user learns from the speed what others have asked. We left it out.
 
-Inputs that come two to four times are another matter: canaries can do that at the live rate, and they do. That is not perfect either. On
-`repeats.toml` the first stage scores 0.522 in virtual time with one gateway, 0.545 with two, and 0.559 on real processes, where it also sees
-which earlier trips were opened. Closing that would take gateways that share their canaries, and canaries that go unaudited.
+A third try gave popular *synthetic* inputs every advantage: one live input in fifty has a stand-in, which comes through any gateway within 2 s of each of
+its trips, and is opened only as often as a user's. Means of six seeds:
 
-The fourth row shows a trade. Popular inputs have their own few sizes. Canaries that follow all sizes are safe on size alone, but among
+| | size, timing, source, rate | repeats | everything |
+| --- | --- | --- | --- |
+| no stand-ins | 0.510 | 0.599 | 0.637 |
+| the same inputs have them throughout | 0.592 | 0.554 | 0.639 (0.59 to 0.82) |
+| other inputs have them every 10 s | 0.523 | 0.624 | 0.616 |
+
+The law of popularity is then right on average over runs, and wrong in each. Neither gets under 0.60 with every clue, and both show in the traffic.
+
+The fourth row of the first of these tables shows a trade. Popular inputs have their own few sizes. Canaries that follow all sizes are safe on size alone, but among
 *new* inputs a popular size then hints at a canary, which is the step from 0.60 to 0.64. Promise 5 names size, so we kept that side.
+
+## Inputs that come a few times
+
+Canaries can do that at the live rate. At first each gateway repeated its own, and `repeats.toml` broke the promise, at 0.563 on real processes.
+A user's input comes through any gateway; and every canary was opened, which told of its next trip. Now gateways tell each other what has come, and an
+input that is to come again travels as a *decoy*, which is audited only if drawn (`b87c301`). In virtual time with openings, for the first stage, popular repeats
+set aside, means of six seeds:
+
+| | repeats | content | everything |
+| --- | --- | --- | --- |
+| canaries never repeat | 0.552 | 0.506 | 0.560 |
+| they repeat across gateways, and every trip is audited | 0.557 | 0.533 | 0.563 |
+| decoys, each gateway by itself | 0.523 | 0.527 | 0.533 |
+| decoys across gateways, with only as many waiting as are needed | 0.523 | 0.530 | 0.532 |
+| with four times as many (chosen) | 0.503 | 0.533 | 0.523 |
+
+The fourth row failed its drill, at 0.550: a repeat came after a third of the time that a user's does, for want of a decoy that was old enough.
+
+**Content rose,** though the values are made as before. The trees are given the label of an input's earlier trips, and learn to know that input
+again. So against true labels a canary is spotted if it repeats and also if it does not. A real volunteer has no labels, only openings. The leak
+grows with the run: one of 1,300 s scored 0.544 with 2.5 times as many decoys, where the old injector scored 0.562 even without openings.
+
+We could not even out the openings from the other side. To open every repeat of a drawn input would tell a cheater what will be drawn.
+
+Decoys are sent on top of the 2%, up to half as many again. At first they could take the canaries' place beyond that: users who sent everything 12
+times left 0.6% (mended in `2137827`).
+
+## Rare words
+
+We meant to give canaries rows that were never seen. A model of the pool of words (32,000, Zipf, two gateways) showed that to be the small leak:
+
+| a canary invents a row | "never seen", after 50,000 requests | after 500,000 | "when was its rarest row last seen" |
+| --- | --- | --- | --- |
+| never (chosen) | 0.517 | 0.496 | 0.87 to 0.88 |
+| as often as its gateway meets a new one | 0.585, or 0.631 with the table | 0.496 | 0.88 |
+| as often as the pool does | 0.500 | 0.496 | 0.87 to 0.88 |
+
+New rows die out as a pool runs. A gateway that has restarted, or whose memory of rows overflows, would go on inventing them, and do harm as in the second row.
+
+The last column was news, and neither the red team nor the independent check looks for it: a canary's words had all come within the last 1,600 requests. Now a rare
+word gives way to one from far back (`e95f90f`). A test of the real code (`tests/canary/content.rs`) went from 0.837 to 0.525; dealing the old words at random, and
+not the oldest first, gave 0.592. But the oldest came out in one user's order, so they are blended (`920ffb4`).
 
 ## Comparing fairly
 

@@ -65,6 +65,53 @@ worth. We kept the third, with a plan that is at most 24 requests old (`ea34e09`
 Azure column is 0.01 to 0.02 higher. The full Azure drill then gave 0.508 alone, 0.515 for a tenth and 0.539 for the first stage, which still
 fails it. Virtual time, which has no stalling client, gives 0.531 there, so we take most of what is left to be sizes.
 
+## The Azure trace: mostly learned by heart
+
+We had taken the first stage's 0.539 for sizes that lag and for clumps across gateways. On cores of its own the same code scored 0.524
+(`1d524d1`), so half of the excess was the crowded machine. In virtual time it scored 0.531, and timing alone gave 0.529.
+
+The drill plays the trace's 19,366 requests 27 times, so the trips that are held out have the very gaps and sizes of those that were learned from. We
+scored the same taps in two ways, with another library's trees:
+
+| held out | all | sizes | timing |
+| --- | --- | --- | --- |
+| other times, as the red team does | 0.531 | 0.522 | 0.528 |
+| other parts of the trace | 0.510 | 0.503 | 0.506 |
+
+An injector that *sees the future*, and picks time and size from the requests on both sides, scored 0.522 to 0.539 with four widths of window.
+So about 0.52 is the floor in virtual time, which has no jitter to blur the loops. We left the scenario as it is: traffic does recur, and a
+volunteer may learn that. So the injector now learns it too. Means of six seeds, each within 0.003, for the first stage in virtual time:
+
+| | Azure |
+| --- | --- |
+| as it was | 0.529 |
+| memories that are weighed 12 times more slowly | 0.532 |
+| 4 times more slowly, and no plan made ahead | 0.527 |
+| sizes from *precedents*: what came next when the mix and the pace were last like this | 0.522 |
+| half as many precedents; twice as many | 0.523; 0.523 |
+| precedents correct the rate as well | 0.523 |
+
+We kept precedents for sizes alone (`b87c301`). The memories take over when they foresee better, as after a change that is new. Then, on
+traffic that we had not tuned to:
+
+| | Azure | its other column of sizes, backwards | Azure, 4 gateways | a drift that never recurs | jumps that never recur |
+| --- | --- | --- | --- | --- | --- |
+| before | 0.526 | 0.531 | 0.536 | 0.515 | 0.518 |
+| after | 0.524 | 0.524 | 0.529 | 0.519 | 0.520 |
+
+The gain is about 0.005 where traffic recurs. Where it does not there is none, and perhaps a loss. With more gateways each knows less of what the first stage knows.
+
+The same commit sets timers early by as much as they ring late, since a lone canary could not end a pause shorter than that. On real processes
+the two together took the first stage from 0.524 to the figure in [docs/canaries.md](../docs/canaries.md).
+
+Two designs we worked out and did not build:
+
+- **A canary takes a real request's slot,** and the request goes a little later. All that came before the canary is then real. But every canary has
+  a request close behind it, which is the first row of the first table, and a volunteer can wait for that before it signs. Hiding it takes a delay
+  of many gaps, 4 ms each, where a whole trip takes 2.5 ms.
+- **One gateway nudges another** to send at the same instant. Within 100 µs of another gateway's trip there are 0.6 to 0.9 times as many canaries as there should be.
+  The missing ones are under 2% of all, which is worth less than 0.01, and a nudge takes about as long as the gap that it should fill.
+
 ## Steering by count
 
 Canaries were first steered to a suspect whenever 20 trips had passed without one, and a real request was then sent elsewhere. That
