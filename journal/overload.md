@@ -48,6 +48,10 @@ each. With all volunteers on one core, no request that was sent in 11 s was answ
 | **Wait for at least twice the median of all trips that come back** (`723fa9e`) | Chosen. It follows a hundredfold change in 50 trips. We thought that it took half of all trips to move it, but one volunteer could hand in old ones together ([mended](attacking-the-proofs.md#a-third-review)). |
 
 The deadline used to grow with those waits, which is how requests came to have no reply in 40 s. It now depends on the quickest trip of their size.
+It was also 30 s to the millisecond, so the independent check's clients gave up just before their error came; it is now 24 s.
+
+A review found that one volunteer could move the median after all, by saving up trips and handing them in together. So a trip that was overtaken counts for little (`ffb44d4`).
+With all volunteers on one core, 40,154 and 40,634 were then answered.
 
 ## Both together
 

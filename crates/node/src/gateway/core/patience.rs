@@ -22,7 +22,8 @@ const MEDIAN_STEP: f32 = 1.1;
 /// A trip counts as at most this many times as slow as a later one that is back already.
 const SLOWER_THAN_OVERTAKER_MAX: u32 = 4;
 /// A request is given up after this, or after several tries if even its quickest trips take seconds.
-const DEADLINE: Duration = Duration::from_secs(30);
+/// With its wait in line, that is still before the 30 s after which many clients stop listening.
+const DEADLINE: Duration = Duration::from_secs(24);
 const DEADLINE_IN_TRIPS: u32 = 24;
 
 #[derive(Clone, Copy)]
