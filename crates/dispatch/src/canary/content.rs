@@ -26,6 +26,8 @@ const ATTENTIVE_REQUESTS: u64 = 256;
 const LATEST: usize = 128;
 /// Inputs of one row, of two, and of more: the fewer the rows, the less of its kind an input shows.
 const LENGTHS: usize = 3;
+/// Inputs of so few words are often alike, though no user repeats anything.
+const RECURRING_WORDS: usize = 4;
 /// Until this many are measured, an input is made no sooner than it is needed.
 const FEWEST_TO_PREPARE: u64 = 64;
 
@@ -104,6 +106,11 @@ impl Content {
         let (statistics, pooled_words) = self.learned.entry(sample.kind).or_default();
         statistics.learn(sample, &mut self.rng);
         pooled_words.learn(words, self.vocabulary.rare(input.element()));
+    }
+
+    /// Whether inputs like this one come again by mere chance, as canaries then do unaided.
+    pub(super) fn recurs_by_chance(&self, input: &Tensor) -> bool {
+        input.rows() <= RECURRING_WORDS && self.are_mostly_words()
     }
 
     fn are_mostly_words(&self) -> bool {

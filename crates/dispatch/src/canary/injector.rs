@@ -46,7 +46,9 @@ impl Injector {
         hash: &[u8; 32],
     ) -> (Option<Plan>, Sighting) {
         let sighting = self.recent.note(hash);
-        self.repeats.learn(hash);
+        if !self.content.recurs_by_chance(input) {
+            self.repeats.learn(hash);
+        }
         self.content.observe(input, sighting);
         (self.schedule.handle_arrival(now_us, queued, input.rows() as u32), sighting)
     }
