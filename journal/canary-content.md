@@ -135,6 +135,15 @@ The last column was news, and neither the red team nor the independent check loo
 word gives way to one from far back (`e95f90f`). A test of the real code (`tests/canary/content.rs`) went from 0.837 to 0.525; dealing the old words at random, and
 not the oldest first, gave 0.592. But the oldest came out in one user's order, so they are blended (`920ffb4`).
 
+**Decoys made words worse,** which our own tests let pass. The independent check failed, at 0.595 among new inputs. Short inputs of words recur by chance, and so do
+canaries that are made of words; decoys doubled that. Such inputs are now left out of the count of repeats. With `canaries-tokens.toml` stretched to 200 s, each within 0.024:
+
+| | all trips | inputs not seen before |
+| --- | --- | --- |
+| before decoys (`1d524d1`) | 0.618 | 0.507 |
+| with them (`2137827`) | 0.648 | 0.526 |
+| but not for short inputs of words (`4f63307`) | 0.609 | 0.495 |
+
 ## Comparing fairly
 
 Our deciding scores for repeats and content leave out popular repeats, and crafted inputs. With three inputs making half of the traffic,
