@@ -32,6 +32,16 @@ Other slow ones showed a third wait: after a restart, Raft granted a fresh lease
 A seed's run changes with any change to the replicas, so each of the three waits has a test by name, which failed before. What remains of the tail is a call that was lost in the
 last fault (1 s), one election, and a snapshot.
 
+## A leader that neither led nor campaigned
+
+The first 100,000 schedules with the judge, on `4bdbb75`, had two that did not recover at all: seeds 76894 and 78614. In both, a replica had campaigned, been rolled back, and stood again
+in an earlier term, without having heard the one peer that held its later vote. When that peer showed it, openraft took the vote for its own, and kept the old ballot too. Such a replica saved nothing, and
+nobody took its place. No verdict was lost, but the ledger stayed down.
+
+By our reading that could happen before the mend above too, though it makes more campaigns to forget. Such a vote now reaches Raft as a higher one for the peer, which ends the ballot (`50643df`).
+The two seeds stuck in 6 of 10 and 2 of 150 replays before, and in none of 20 and 300 after. `a_candidate_that_hears_of_its_own_forgotten_campaign_campaigns_again` scripts it.
+The same 100,000 seeds then all passed, with the judge and without. The slowest took 4.46 s, so the margin is thin.
+
 ## The judge in the schedules
 
 The schedules moved to the lab, which may depend on the verifier's own `Court` (`4bdbb75`).
