@@ -1,6 +1,6 @@
 """Checks every promise from the outside, and exits with 1 if one fails. docs/promises.md says how.
 
-It takes under 10 minutes and about 8 cores, and all its traffic stays in network namespaces that it makes.
+It plays half an hour of traffic, three scenarios at a time, and all its traffic stays in network namespaces that it makes.
 """
 
 import argparse

@@ -39,6 +39,8 @@ The price of the fifth: a real trip that arrives over 50 ms after its answer is 
 | three backends that hang on some hops made every request fail (`hanging.toml`) | e4003ef |
 | a lone row that was never seen hinted at a canary, where inputs are words | a8f73d0, in part |
 | a starved pool refuses requests, and can keep one for over 40 s first | 4f0a6a4, 723fa9e; see [overload.md](overload.md) |
+| a gateway gave up at exactly 30 s, so a client that waits as long got no clear error | 4f9941d |
+| canaries of words could be told among new inputs too (0.595) | 4f63307, in part |
 | popular inputs, which repeat, are known to be real | not mended; see [canary-content.md](canary-content.md) |
 
 ## Where the check itself was wrong
@@ -80,7 +82,7 @@ The records of the runs before a9b497a, which made the first three findings, wer
 | | `partitions` again | 34 | 22 of 22 | |
 | | `canaries-mixed` again | 52 | 10 of 11 | AUC 0.612 |
 
-The last two were repeated once, unchanged, to learn whether the load was the cause. They do not replace the failed runs, and `docs/promises.md` counts both. The five runs
+The last two were repeated once, unchanged, to learn whether the load was the cause. They do not replace the failed runs, and `docs/promises.md` counted both at the time. The five runs
 that left no record had about a thousand connections open, so they would probably have failed as those two did. We did not starve an older binary alike, so we cannot say
 whether a late change made the pool worse under starvation.
 
@@ -100,12 +102,19 @@ After the changes to overload, withholding, cases and canaries, six scenarios we
 | 99af6a4 | `hoarding` | 38 | 18 of 18 | |
 | | `canaries-tokens` | 40 | 10 of 12 | AUC 0.645; 0.595 among inputs not seen before |
 | | `overload` | 31 | 24 of 25 | 24 of 123,177 requests got their 503 after 30.001 to 30.004 s |
+| 4f9941d | `overload` | 36 | 25 of 25 | |
+| 4f63307 | `canaries-mixed`, `canaries-tokens` | 43, 48 | 22 of 24 | AUC 0.642 and 0.639 |
+| | the other 15 | 41 to 81 | 287 of 287 | |
+| | drawn from seeds 5 to 7 | 45 | 63 of 63 | |
+| | `power`, on 14 virtual machines | | 21 of 21 | |
 
 ## On several machines
 
-`checks/scenarios/machines/power.toml` lists its faults. There were five verifiers, two auditors, two gateways, four hosts of volunteers and one of clients, 29 cores in all.
-A power cut dropped the writes that had not been synced. In both runs no request failed at a gateway that was up, and answers were marked within 1.40 s and 1.59 s of
+`checks/scenarios/machines/power.toml` lists its faults. There were five verifiers, two auditors, two gateways, four hosts of volunteers and one of clients, 29 cores in all, and 27 in the third run.
+A power cut dropped the writes that had not been synced. In all three no request failed at a gateway that was up, and answers were marked within 1.40 s, 1.59 s and 1.76 s of
 losing the majority.
 
 In the second, the cheater that delays its bad hops was not flagged, though five of its wrong answers were `tainted`. That looked like five hits with no verdict. But all
 five had also gone through another cheater, flagged later. Only 11 of its 53 bad hops came back to a user, and the chance that none of 11 is drawn is 16%.
+
+In the third that cheater was flagged. Another was not: restarted after a power cut, it altered two hops of its own self-test, which kept it out of the pool.
