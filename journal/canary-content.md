@@ -132,7 +132,7 @@ We meant to give canaries rows that were never seen. A model of the pool of word
 New rows die out as a pool runs. A gateway that has restarted, or whose memory of rows overflows, would go on inventing them, and do harm as in the second row.
 
 The last column was news, and neither the red team nor the independent check looks for it: a canary's words had all come within the last 1,600 requests. Now a rare
-word gives way to one from far back (`e95f90f`). A test of the real code (`tests/canary/content.rs`) went from 0.837 to 0.525; dealing the old words at random, and
+word gives way to one from far back (`e95f90f`). A test of the real code (`crates/dispatch/tests/canary/content.rs`) went from 0.837 to 0.525; dealing the old words at random, and
 not the oldest first, gave 0.592. But the oldest came out in one user's order, so they are blended (`920ffb4`).
 
 **Decoys made words worse,** which our own tests let pass. The independent check failed, at 0.595 among new inputs. Short inputs of words recur by chance, and so do

@@ -21,9 +21,12 @@ No run failed, and none was repeated. The machine's 32 cores were shared with ot
 | times the leader was lost and a majority remained | 275 | 262 |
 | verdicts could be read again after: median, longest (3 s allowed) | 1.29 s, 2.72 s | 1.27 s, 2.37 s |
 
-After the last change to the nodes, seeds 1 to 8 were run again at `69c02ff`, on a quiet machine. They made 1,011 faults, and all passed: all 384,736
+Seeds 1 to 8 were run again at `69c02ff`, on a quiet machine. They made 1,011 faults, and all passed: all 384,736
 requests answered, 192 cheaters flagged within 459 requests, and verdicts resumed within 1.63 s. So did `attacks`, `evasions`, `colluders`, `quirks`,
 `faults`, `second-opinions` and all 30 in `scenarios/awkward`.
+
+They were run once more after the last change to the nodes, at `4f63307`, and all passed: 1,011 faults, all 384,736 requests answered, 192 cheaters flagged within 467
+requests, and verdicts resumed within 1.68 s. So did those scenarios, now with 31 awkward ones, and `wary-colluders` and `spooled-hits`.
 
 Its client moves to the other gateway when one fails, but a refusal by a gateway that is well counts as a failure all the same. A kill
 on one machine drops no unsynced write, so power cuts are not among these faults.

@@ -23,11 +23,15 @@ All the other pairs that were run without delays:
 
 Over those 16 pairs the median is 1.105.
 
+Five more pairs without delays, at `4f63307`: p99 was 27.5, 28.9, 27.3, 28.5 and 30.2 ms with verification off, and 32.3, 29.2, 31.4, 29.1 and 31.6 with it on.
+That is **1.18**, 1.01, **1.15**, 1.02 and 1.05. Their median meets the goal, and two of the five do not.
+
 ## Where it goes
 
 Without delays the slowest 1% are requests of 64 rows and more, and those that meet a burst. Verification adds 1.5 to 2.5 ms to the median, which alone is 5 to 9% of 28 ms. A request meets
 sixteen signings and checks of signatures, and as many hashes; how much of the gap is theirs was not measured. Verification also takes half as much CPU again from the volunteers (251 to
 268 s against 170 to 177), and on one machine they compete for cores in every burst, which they would not at home.
+In a profile of volunteers at `6330973`, the thread that writes tensors to disk took 8% of their CPU and the red team's tap 6%; the largest routines of signing and checking came to 7%.
 
 ## What is off the path
 

@@ -25,6 +25,7 @@ On a quiet machine, `failures-at-peak.toml` at `69c02ff` answered all 70,262 req
 | | a tenth killed | a tenth paused | an auditor killed | a gateway killed |
 | --- | --- | --- | --- | --- |
 | p99 during, and before | 12.9, 12.8 | 22.4, 10.8 | 12.3, 11.8 | 13.1, 12.2 |
+| the same at `4f63307`, which also answered all | 12.4, 13.5 | 19.1, 12.4 | 12.3, 11.6 | 12.1, 12.2 |
 
 ## Frozen volunteers
 

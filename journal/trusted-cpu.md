@@ -9,6 +9,9 @@ Three alternating pairs on an otherwise idle 32-core machine. Every run answered
 | `8648de8` | 1.79, 1.91, 1.86 | 27.0 to 28.7 | 24.1 to 25.8 | 3.1 to 3.2 | 13.4, 14.5, 14.2 | 90, 115, 84 |
 | `69c02ff` | 0.85, 0.83, 0.91 | 13.3 to 14.6 | 8.8 to 9.8 | 3.0 to 3.2 | 10.2, 9.7, 11.2 | 36, 28, 34 |
 | new / old | **0.47, 0.43, 0.49** | | | | | |
+| `8648de8`, on another day | 1.92, 1.77, 1.86 | 26.4 to 28.4 | 24.1 to 26.3 | 3.0 to 3.3 | 14.9, 13.1, 14.2 | 144, 82, 94 |
+| `50643df`, with the waiting line, decoys and screening | 0.93, 0.86, 0.88 | 14.0 to 14.7 | 8.9 to 10.0 | 3.1 to 3.3 | 10.9, 10.0, 10.4 | 33, 30, 30 |
+| new / old | **0.48, 0.48, 0.47** | | | | | |
 
 To repeat it, build the tag and run `scripts/compare scenarios/benchmark.toml OLD_BINARY same`. Earlier, on a slower host, `733d500` gave 0.99, 0.99 and
 1.04 ms against 2.07, 1.97 and 2.07, which is 0.48, 0.50 and 0.50. Hosts differ by a fifth, so compare only runs that alternate. Coverage rose from 15.2% to 15.5% between the
