@@ -26,6 +26,12 @@ request there, and 7.5 ms with verification, the cheaters' work and the red team
 
 The run takes about 13 cores and **35 GB of disk,** nearly all of it the volunteers' last 512 hops.
 
+## After the last change
+
+One run at `4f63307`, with the same 10 threads of simulation beside it for the first 14 minutes. The same 12 checks held, and all 1,437,618 requests were answered and audited.
+Trusted CPU was **0.669 ms a request, or 0.80 cores:** gateways 0.40 ms, auditors 0.22, verifiers 0.04. All 40 cheaters were flagged, after a median of 65 requests and at most 371, and
+nobody else. The red team scored 0.504, or 0.642 with popular repeats. The pool started in 22 s. p99 was 522 ms, and 527 ms in two minutes with `verification = false` straight afterwards.
+
 ## Earlier runs
 
 | | what happened |
