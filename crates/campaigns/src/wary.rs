@@ -49,12 +49,8 @@ pub fn run(args: &Args) -> bool {
             let runs = pools::each("pairs", args.pairs, |seed| {
                 let mut scenario = Place::Anywhere.scenario(&plan, seed as u64, FOLLOWED);
                 scenario.pool.churn_per_hour = if seed % 4 == 0 { CHURN_PER_HOUR } else { 0.0 };
-                let settings = Settings::new(seed as u64, Scores::Pooled);
-                simulate::run(
-                    &scenario,
-                    &stock,
-                    Settings { tips_off, until_caught: true, ..settings },
-                )
+                let settings = pools::until_caught(seed as u64, Scores::Pooled);
+                simulate::run(&scenario, &stock, Settings { tips_off, ..settings })
             });
             let mean =
                 |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>() / runs.len() as f64;

@@ -93,6 +93,13 @@ impl Pool {
         Stamped::decode(&reply).expect("a reply").message
     }
 
+    async fn testimony(&self, seat: Seat) -> Testimony {
+        match self.ask(seat, Request::Testify).await {
+            Reply::Testimony(testimony) => testimony,
+            _ => panic!("it is running"),
+        }
+    }
+
     /// Saves a first verdict on every replica. Returns the seats, the leader's first.
     async fn settle<const SEATS: usize>(&self) -> [Seat; SEATS] {
         self.save(1).await;
@@ -332,11 +339,7 @@ fn a_leader_that_a_hopeless_challenger_unseats_is_back_before_any_election_timeo
         let [leader, voter, challenger, ..] = pool.settle::<5>().await;
         pool.cut_off(&[voter]);
         sleep(Duration::from_secs(1)).await;
-        let Reply::Testimony(Testimony { vote, last, .. }) =
-            pool.ask(voter, Request::Testify).await
-        else {
-            panic!("it is running")
-        };
+        let Testimony { vote, last, .. } = pool.testimony(voter).await;
         let challenge = Vote::new(vote.term + 1, challenger as u64);
         pool.ask(voter, Request::Vote(VoteRequest::new(challenge, last))).await;
         pool.cut_off(&[]);
@@ -369,11 +372,7 @@ fn a_candidate_that_hears_of_its_own_forgotten_campaign_campaigns_again() {
         pool.cut_off(&[]);
         (0..5).for_each(|seat| pool.start(seat));
         sleep(Duration::from_millis(200)).await;
-        let Reply::Testimony(Testimony { vote, last, .. }) =
-            pool.ask(leader, Request::Testify).await
-        else {
-            panic!("it is running")
-        };
+        let Testimony { vote, last, .. } = pool.testimony(leader).await;
         // The witness shows that vote only after the pre-vote, and before the others have voted.
         pool.drives.iter().for_each(|drive| drive.lock().lag = Duration::from_millis(50));
         pool.drives[witness].lock().lag = Duration::ZERO;
