@@ -17,7 +17,7 @@ volunteer waited behind them all, and the lease ran out.
 | Keep the connections that are being worked for (`956fda8`) | Half as many answers again, and the leases were still lost. Kept. |
 | All of a user's connection in a slow lane | No gain. We now think that was because a request's later steps ran there too, so trips that had come back were left waiting. |
 | The ledger's calls on a thread of their own | Not built. A gateway whose other thread hung would keep its lease, and hold up the whole pool's settlement for ever. |
-| Refuse as soon as the thread lags | Not built. A refusal costs roughly a sixth of an answer, and a client that tries all eight gateways makes eight: refusals alone would fill the thread. |
+| Refuse as soon as the thread lags | Not built. We put a refusal at a sixth of an answer's cost, which is an estimate and was not timed, and a client that tries all eight gateways makes eight: refusals alone would fill the thread. |
 | **Ration the beginnings, and the refusals too** (`4f0a6a4`) | Chosen. 16 requests begin and 48 are refused for each round of the other tasks. What has begun is never held back. |
 
 On a thread with time to spare that costs one more wake-up for 17 requests.

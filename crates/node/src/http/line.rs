@@ -19,7 +19,7 @@ use tokio::{
 };
 
 const SERVED_PER_ROUND: usize = 16;
-/// A refusal costs about a sixth of an answer, so answers keep two thirds of the thread.
+/// If a refusal costs a sixth of an answer, which is an estimate, answers keep two thirds of the thread.
 const REFUSED_PER_ROUND: usize = 3 * SERVED_PER_ROUND;
 /// Beyond either of these, the first in line are refused. There is room for a stall of some seconds.
 const LENGTH_MAX: usize = 1_536;
