@@ -6,6 +6,7 @@
 mod samples;
 
 use bytes::Bytes;
+use hearthmesh_engine::read_backend_answer;
 use hearthmesh_judge::Evidence;
 use hearthmesh_ledger::wire::{self, Stamped};
 use hearthmesh_model::Tensor;
@@ -16,7 +17,6 @@ use hearthmesh_node::{
     },
     operator::TokenKey,
     verifier::{Listing, Reader, ToPeer},
-    volunteer::read_backend_answer,
 };
 use hearthmesh_protocol::{
     Digest, Exhibit, Invitation, Name, Pool, Receipt, Settled, SignedPool, Stage, Ticket, decode,

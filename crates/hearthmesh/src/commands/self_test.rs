@@ -3,8 +3,8 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_engine::{Backend, Builtin, Remote, SelfTest};
 use hearthmesh_model::{Arithmetic, Class, Model};
-use hearthmesh_node::volunteer::{Backend, Builtin, Remote, SelfTest};
 use hearthmesh_protocol::Stage;
 use rand::{SeedableRng, rngs::StdRng};
 

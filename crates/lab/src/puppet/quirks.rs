@@ -10,8 +10,9 @@ use std::{
     time::Instant,
 };
 
+use hearthmesh_engine::{Backend, BackendError, Builtin};
 use hearthmesh_model::{Arithmetic, Tensor};
-use hearthmesh_node::volunteer::{Arrival, Backend, BackendError, Builtin, Conduct};
+use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Hop, Identity, Receipt, RequestId,
     message::{Open, Opening, Opinion},

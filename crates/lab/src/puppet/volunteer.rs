@@ -9,8 +9,9 @@ use std::{
 };
 
 use anyhow::{Result, bail};
+use hearthmesh_engine::Builtin;
 use hearthmesh_model::{Arithmetic, Model, Tensor};
-use hearthmesh_node::volunteer::{Arrival, Builtin, Conduct, Config, Honest, Volunteer};
+use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
     Hop, Identity, Pool, PublicKey, Receipt,
     message::{Open, Opening, Opinion, Refusal},

@@ -4,6 +4,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use hearthmesh_engine::{Backend, BackendError};
 use hearthmesh_judge::dithered;
 use hearthmesh_model::{Block, Class, Tensor};
 use hearthmesh_protocol::{Identity, Invitation, Peer, Terms, message::EscortOrder};
@@ -17,7 +18,7 @@ use tokio::{
 
 use crate::{
     Trusted,
-    volunteer::{Backend, BackendError, Config, Volunteer},
+    volunteer::{Config, Volunteer},
 };
 
 /// Long enough for its last hops to be audited.

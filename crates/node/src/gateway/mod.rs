@@ -4,6 +4,7 @@ pub mod answers;
 pub mod api;
 mod core;
 mod disk;
+pub mod generator;
 pub mod joining;
 
 use std::{

@@ -3,15 +3,12 @@
 //! Links are served on the caller's runtime. The arithmetic and the disk each have one thread of
 //! their own, so that neither a long hop nor a slow disk delays a ping or an opening.
 
-mod backend;
 mod conduct;
 mod door;
 mod gate;
 mod home;
 mod membership;
-mod remote;
 mod segments;
-mod self_test;
 mod store;
 mod worker;
 
@@ -25,8 +22,8 @@ use std::{
     },
 };
 
-pub use backend::{Backend, BackendError, Builtin};
 pub use conduct::{Arrival, Conduct, Honest};
+use hearthmesh_engine::Backend;
 use hearthmesh_model::{Block, Class};
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pool, RequestId, SealKey, Stage,
@@ -35,8 +32,6 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::{Endpoint, Listen, RelayPass, Wire};
 pub use home::Home;
 use parking_lot::Mutex;
-pub use remote::{Remote, read_answer as read_backend_answer};
-pub use self_test::{Fit, SelfTest};
 use tokio::task::JoinSet;
 
 use self::{door::Door, membership::Membership, store::Store};

@@ -11,6 +11,7 @@ use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed, mpsc},
 };
 
+use hearthmesh_engine::BackendError;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Pool, Receipt, RequestId, SealKey, encode,
@@ -21,7 +22,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
-use super::{Arrival, BackendError, Node, store::KeptHop};
+use super::{Arrival, Node, store::KeptHop};
 
 /// The backlog is counted in these.
 const UNIT_BYTES: usize = 1 << 10;

@@ -1,7 +1,7 @@
 //! The self-test, and servers of the Open Inference Protocol that know only JSON.
 
 use axum::{Json, Router, routing::post};
-use hearthmesh_node::volunteer::{Backend, BackendError, Remote, SelfTest};
+use hearthmesh_engine::{Backend, BackendError, Builtin, Remote, SelfTest};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 

@@ -8,8 +8,9 @@ mod serving;
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use hearthmesh_engine::Builtin;
 use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Model, Tensor};
-use hearthmesh_node::volunteer::{Builtin, Config, Volunteer};
+use hearthmesh_node::volunteer::{Config, Volunteer};
 use hearthmesh_protocol::{
     Address, Digest, Identity, Invitation, Name, Peer, Pool, PublicKey, RequestId, SealKey,
     SealedTicket, Stage, Standing, Terms, Ticket, Waypoint, decode, encode,

@@ -1,8 +1,7 @@
 //! Joining, serving and leaving.
 
+use hearthmesh_engine::{Backend, BackendError};
 use std::{sync::Mutex, time::Instant};
-
-use hearthmesh_node::volunteer::{Backend, BackendError};
 
 use super::*;
 

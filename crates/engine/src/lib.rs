@@ -1,0 +1,12 @@
+//! What does a volunteer's arithmetic.
+//!
+//! A [`Backend`] computes one stage, a [`Step`] of each session at a time. The [`SelfTest`] finds the
+//! class that it may declare.
+
+mod backend;
+mod remote;
+mod self_test;
+
+pub use backend::{Backend, BackendError, Builtin, Step};
+pub use remote::{Remote, read_answer as read_backend_answer};
+pub use self_test::{Fit, SelfTest};

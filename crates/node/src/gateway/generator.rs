@@ -1,0 +1,25 @@
+//! What turns a session's outputs into an answer: a language model's sampler, or nothing at all.
+
+use async_trait::async_trait;
+use hearthmesh_model::Tensor;
+
+use super::answers::Entry;
+
+/// The user's side of a session. The gateway calls [`pick`](Self::pick) once for each token, and
+/// says apart from that when tokens may be shown, since a volunteer in quarantine is checked first.
+#[async_trait]
+pub trait Generator: Send + Sync {
+    /// Picks a token from the last row of `output`, which is finite and covered by signed hops.
+    /// Gives the row to send next, or none if that token ends the answer.
+    async fn pick(&mut self, output: Tensor) -> Option<Tensor>;
+
+    /// The first `count` tokens picked may go to the user. `entry` is the same at every call, and
+    /// holds the answer's receipt. Must not wait for the user.
+    fn release(&mut self, count: usize, entry: &Entry);
+
+    /// Forgets every token picked after the first `count`. None of those was released.
+    fn rewind(&mut self, count: usize);
+
+    /// Returns once the user has hung up. May be dropped and called again.
+    async fn cancelled(&self);
+}
