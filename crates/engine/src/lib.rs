@@ -4,9 +4,11 @@
 //! class that it may declare.
 
 mod backend;
+mod dithered;
 mod remote;
 mod self_test;
 
 pub use backend::{Backend, BackendError, Builtin, Step};
+pub use dithered::Dithered;
 pub use remote::{Remote, read_answer as read_backend_answer};
 pub use self_test::{Fit, SelfTest};

@@ -1,0 +1,51 @@
+//! A volunteer's secret moves on its own input.
+//!
+//! Arithmetic repeats, so whoever chooses an input's last bits chooses its roundings, and can have
+//! them again and again. Moved by a secret coin, they can be neither repeated nor wholly steered.
+//!
+//! Invariants:
+//! - A value moves by at most one last bit of the class's operands, up as often as down.
+//! - No finite value becomes infinite, and a zero stays zero.
+
+use rand::Rng;
+
+use crate::{Class, Matrix, format::binade};
+
+/// An input with some of its values moved.
+pub struct Dither {
+    /// What to compute on. The volunteer still signs for the input that it was given.
+    pub input: Matrix,
+    /// Where, and by how much.
+    moves: Vec<(usize, f32)>,
+}
+
+impl Dither {
+    /// The share of values that a volunteer moves. A whole last bit has the variance of twelve
+    /// roundings, so moving all would use up the noise bound.
+    pub const SHARE: f32 = 0.125;
+
+    /// Moves `share` of the values of `x`, in steps of 1/128. `rng` must be secret.
+    pub fn new(x: &Matrix, class: Class, share: f32, rng: &mut (impl Rng + ?Sized)) -> Self {
+        let (mut input, mut moves) = (x.clone(), Vec::new());
+        let mut coins = vec![0u8; x.values().len()];
+        rng.fill_bytes(&mut coins);
+        let (stored, last_bit) = (class.stored(), 2.0 * class.roundoff());
+        for (at, (value, coin)) in input.values_mut().iter_mut().zip(coins).enumerate() {
+            if coin >> 1 < (share * 128.0) as u8 {
+                let from = stored.round(*value);
+                let step = binade(from) * if coin & 1 == 0 { last_bit } else { -last_bit };
+                if from.abs() + step.abs() <= stored.largest() {
+                    *value = stored.round(from + step);
+                    moves.push((at, *value - from));
+                }
+            }
+        }
+        Self { input, moves }
+    }
+
+    /// Takes the moves out of an output of the input's shape, to which the residual connection has
+    /// carried them. What they did to the layers' arithmetic stays. The result is not rounded.
+    pub fn undo(&self, y: &mut Matrix) {
+        self.moves.iter().for_each(|(at, by)| y.values_mut()[*at] -= by);
+    }
+}
