@@ -14,7 +14,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [baselines-and-cases](baselines-and-cases.md) | Baselines learn only downward and never blame; cases are rationed. |
 | [hiding-a-case](hiding-a-case.md) | An escort cannot be hidden cheaply, so a suspect's answers are screened, and noticing gains it little. |
 | [settlement](settlement.md) | Each gateway has a quota of unsettled trips, and a request waits when that is used up. |
-| [second-opinions](second-opinions.md) | Volunteers can recompute each other's hops. It is off by default, and meant for a real model. |
+| [second-opinions](second-opinions.md) | Volunteers could recompute each other's hops. Removed: it rested on an assumption that nothing enforces. |
 | [attacking-the-proofs](attacking-the-proofs.md) | What two reviews broke: hence escrow for good, lost probes as lost bets, and settling in two orders. |
 
 ## Canaries

@@ -1,5 +1,9 @@
 # Who pays for the coverage
 
+**Since removed; `54ca1d5` is the last commit that has second opinions,** with their proof, figures, campaign and scenarios. Promise 2 held with them only while few enough
+volunteers of each stage would lie for a cheater, which nothing can enforce. And with a language model, a second would need a whole session's activations: one more stranger who
+sees what a user wrote. The rest of this page describes that commit.
+
 At real size, recomputing 17% of hops on trusted machines takes some 700 GPUs like a volunteer's, where the cooperative budgeted for 2%
 ([../docs/capacity.md](../docs/capacity.md)). So both sides were built: trusted recomputation of every drawn hop, and **second opinions** (`4f6d5d4`), in
 which another volunteer of the same stage repeats the hop first. Both are on main, because which is better depends on the model: `bad_seconds` in the pool

@@ -29,8 +29,7 @@ def lay_out(binary, scenario, folder, hosts):
 
     (folder / "logs").mkdir(parents=True)
     placed = [f"--{role}s=" + ",".join(hosts[f"{role}:{i}"] for i in range(count)) for role, count in TRUSTED.items()]
-    seconds = [f"--bad-seconds={scenario['pool']['bad_seconds']}"] if "bad_seconds" in scenario["pool"] else []
-    hearthmesh("init", ".", *placed, *seconds)
+    hearthmesh("init", ".", *placed)
     pool = folder / "pool.toml"
     listed = tomllib.loads(pool.read_text())
     backends = {table["volunteer"]: table for table in scenario["backend"]}

@@ -54,8 +54,6 @@ struct Fates {
 pub enum Place {
     /// At any two stages, and of any classes; every other pool is small and busy.
     Anywhere,
-    /// The same, where volunteers give second opinions, so that the judge reads fewer hops.
-    AmongSeconds,
     /// Where a push shows least: `bf16` at the last two stages, on rows of all scales. The fewer
     /// the pipelines, the fewer canaries there are to steer to it.
     Hardest { pipelines: u32 },
@@ -74,7 +72,6 @@ impl Place {
                 scenario.traffic.inputs = [(InputKind::Normal, 1.0)].into();
             }
             Self::Anywhere => {}
-            Self::AmongSeconds => scenario.pool.bad_seconds = Some(0.2),
             Self::Hardest { .. } => {
                 (scenario.pool.spares, position, plan.class) = (0, STAGES - 2, Some(Class::Bf16));
                 scenario.traffic.inputs = [(InputKind::Scales, 1.0)].into();
@@ -172,8 +169,6 @@ fn promised_range(args: &Args, stock: &Stock) -> bool {
         line(&label, pair, args.pairs, Scores::Pooled);
         line(&label, pair, args.real_pairs, Scores::Real);
     }
-    let among_seconds = (&steering(0.3, 1.0), Place::AmongSeconds);
-    line("push of 0.3, with second opinions", among_seconds, args.pairs, Scores::Pooled);
     let side_by_side = |plan| CheaterPlan { only_when_adjacent: true, ..plan };
     let withholding = |plan| CheaterPlan { evade: vec![Evasion::Withhold], ..side_by_side(plan) };
     for (label, plan) in [

@@ -9,7 +9,6 @@ mod honest;
 mod loose;
 mod pools;
 mod rivals;
-mod seconds;
 mod show;
 mod wary;
 
@@ -36,8 +35,6 @@ enum Campaign {
     Faults(faults::Args),
     /// 40,000 volunteers at 12,000 requests a second
     Growth(growth::Args),
-    /// Second opinions, against seconds that clear whatever they are shown
-    Seconds(seconds::Args),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -50,7 +47,6 @@ fn main() -> anyhow::Result<ExitCode> {
         Campaign::Rivals(args) => rivals::run(&args),
         Campaign::Faults(args) => faults::run(&args)?,
         Campaign::Growth(args) => growth::run(&args),
-        Campaign::Seconds(args) => seconds::run(&args),
     };
     Ok(if reached { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -15,7 +15,7 @@ mod volunteers;
 mod waivers;
 
 pub use clock::{Clock, MAJORITY_LEASE_MS};
-pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release, Seconds};
+pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release};
 pub use gathering::{Ask, Gathering};
 pub use router::NoRoute;
 pub use settlement::{Asked, LEASE_MS};

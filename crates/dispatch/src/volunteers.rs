@@ -29,8 +29,6 @@ pub(crate) struct Volunteer {
     pub(crate) was_hit: bool,
     /// How many hits of it were reported and are not yet acted on, and the last one's batch.
     pub(crate) pending_hits: (u32, u64),
-    /// It gave a false opinion, and is asked for no more.
-    pub(crate) has_misled: bool,
     /// Where its errors pointed while it was screened.
     heading: Option<Box<Heading>>,
     /// The last of those pointed the same way.

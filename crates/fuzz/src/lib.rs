@@ -22,7 +22,7 @@ use hearthmesh_protocol::{
     Digest, Exhibit, Invitation, Name, Pool, Receipt, Settled, SignedPool, Stage, Ticket, decode,
     encode,
     message::{
-        AuditReply, Opening, Opinion, Page, Refusal, ToAuditor, ToGateway, ToVerifier, ToVolunteer,
+        AuditReply, Opening, Page, Refusal, ToAuditor, ToGateway, ToVerifier, ToVolunteer,
         Unavailable, Welcome,
     },
 };
@@ -140,9 +140,6 @@ fn to_volunteer(bytes: &[u8]) -> bool {
             use_trail(&job.ticket.ticket, &job.receipts);
             use_tensor(&job.input);
         }
-        Some(ToVolunteer::Review(review)) => {
-            [&review.input, &review.output].into_iter().for_each(use_tensor)
-        }
         _ => {}
     }
     message.is_some()
@@ -198,7 +195,7 @@ fn opening(bytes: &[u8]) -> bool {
 /// A volunteer signs whatever it likes, so each exhibit is signed again before it is opened.
 fn findings(bytes: &[u8]) -> bool {
     let Some(reply) = message::<AuditReply>(bytes) else { return false };
-    for finding in reply.into_iter().flat_map(|(findings, _)| findings.hops) {
+    for finding in reply.into_iter().flat_map(|findings| findings.hops) {
         for exhibit in finding.outcome.exhibits() {
             let signature = exhibit.hop.sign(&SECRET.authority()).signature;
             let _ = Exhibit { signature, ..exhibit.clone() }.open();
@@ -211,7 +208,6 @@ fn replies(bytes: &[u8]) -> bool {
     plain::<Result<Welcome, Refusal>>(bytes)
         | plain::<Result<(Settled, u16), Unavailable>>(bytes)
         | plain::<Result<Page, Unavailable>>(bytes)
-        | plain::<Opinion>(bytes)
 }
 
 /// A file's body is read only once its signature holds, so a bare body is tried as well.

@@ -85,13 +85,7 @@ pub fn to_volunteer() -> Vec<Bytes> {
         input: tensor(Element::F16),
     };
     let open = Open { request: REQUEST, input: true, output: false };
-    let review =
-        Review { class: Class::Fp16, input: tensor(Element::F32), output: tensor(Element::F16) };
-    encode_each(&[
-        ToVolunteer::Job(job.into()),
-        ToVolunteer::Open(open),
-        ToVolunteer::Review(review),
-    ])
+    encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
 }
 
 pub fn to_gateway() -> Vec<Bytes> {
@@ -113,14 +107,7 @@ pub fn to_gateway() -> Vec<Bytes> {
 pub fn to_auditor() -> Vec<Bytes> {
     let all = StageSet::ALL;
     let scope = Scope { hops: all, openers: all, probes: all, due: true, patient: true };
-    let job = AuditJob {
-        trail: trail(),
-        scope,
-        input: Some(tensor(Element::F32)),
-        output: None,
-        seconds: [Some(key()); _],
-        spot_checks: all,
-    };
+    let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }
 
@@ -177,14 +164,13 @@ pub fn openings() -> Vec<Bytes> {
 }
 
 pub fn findings() -> Vec<Bytes> {
-    encode_each::<AuditReply>(&[Some((found(), Default::default()))])
+    encode_each::<AuditReply>(&[Some(found())])
 }
 
 pub fn replies() -> Vec<Bytes> {
     let flagged = Refusal::Flagged(Name { stage: Stage::FIRST, index: 0 });
     let page = Page { status: 200, content_type: "text/plain".into(), body: "text".into() };
-    let opinion = Opinion { beyond: false, level: 0.3 };
-    vec![encode(&Err::<Welcome, _>(flagged)), encode(&Ok::<_, Unavailable>(page)), encode(&opinion)]
+    vec![encode(&Err::<Welcome, _>(flagged)), encode(&Ok::<_, Unavailable>(page))]
 }
 
 /// A verdict's file, and its body alone.
@@ -210,7 +196,6 @@ pub fn pool() -> Pool {
         max_rows: 4,
         verification: true,
         relay: None,
-        bad_seconds: None,
         gateways: vec![peer(1)],
         auditors: vec![peer(2)],
         verifiers: vec![Peer { key: key(), ..peer(3) }],

@@ -12,7 +12,7 @@ const LONG: Duration = Duration::from_secs(30);
 const WIDTH: usize = 32;
 const CLASS: Class = Class::Fp16;
 
-/// A volunteer that answers pings, clears any hop, and shows this so long after it is asked to open.
+/// A volunteer that answers pings, and shows this so long after it is asked to open.
 struct Shows(Opening, Duration);
 
 impl Handler for Shows {
@@ -23,9 +23,6 @@ impl Handler for Shows {
     fn on_message(&self, _: &Link, body: Bytes, reply: Option<Reply>) {
         let (answer, delay) = match decode(&body) {
             Ok(ToVolunteer::Ping) => (Bytes::new(), Duration::ZERO),
-            Ok(ToVolunteer::Review(_)) => {
-                (encode(&Opinion { beyond: false, level: 0.0 }), Duration::ZERO)
-            }
             _ => (encode(&self.0), self.1),
         };
         tokio::spawn(async move {
@@ -39,7 +36,6 @@ struct Rig {
     node: Trusted,
     gateway: Identity,
     route: [Identity; STAGES],
-    second: Option<PublicKey>,
     patient: bool,
     /// How long those who join from now on take to open.
     delay: Duration,
@@ -62,7 +58,6 @@ impl Rig {
             width: WIDTH,
             max_rows: 8,
             verification: true,
-            bad_seconds: None,
             relay: None,
             gateways: vec![peer(&gateway)],
             auditors: vec![peer(&identity)],
@@ -84,15 +79,7 @@ impl Rig {
         };
         tokio::spawn(auditor::run(node.clone()));
         let route = std::array::from_fn(|_| Identity::generate());
-        Self {
-            node,
-            gateway,
-            route,
-            second: None,
-            patient: false,
-            delay: Duration::ZERO,
-            endpoints: Vec::new(),
-        }
+        Self { node, gateway, route, patient: false, delay: Duration::ZERO, endpoints: Vec::new() }
     }
 
     async fn dial(&mut self, identity: Identity, shows: Opening) -> Link {
@@ -153,18 +140,16 @@ impl Rig {
             let hop = ticket.hop(self.node.pool.model, stage, &receipts, Digest::of(output));
             receipts.push(hop.unwrap().sign(signer));
         }
-        let (hops, none) = (StageSet::ALL, StageSet::NONE);
+        let hops = StageSet::ALL;
         let job = AuditJob {
             trail: Trail { ticket, receipts },
             scope: Scope { patient: self.patient, ..Scope::new(hops, hops, !self.patient) },
             input: tensors.first().cloned(),
             output: tensors.last().cloned(),
-            seconds: [self.second; STAGES],
-            spot_checks: none,
         };
         let link = self.dial(self.gateway.clone(), Opening::default()).await;
         let reply = link.call(encode(&ToAuditor::Audit(job.into())), LONG).await.unwrap();
-        decode::<AuditReply>(&reply).unwrap().map(|(findings, _)| findings)
+        decode::<AuditReply>(&reply).unwrap()
     }
 }
 
@@ -191,22 +176,6 @@ async fn an_output_made_up_for_an_input_that_is_not_finite_taints_the_answer() {
     assert!(findings.hits().is_empty(), "the first stage overflowed honestly");
     assert!(findings.taints());
     assert_eq!(findings.withheld, StageSet::only(Stage::FIRST));
-}
-
-#[tokio::test]
-async fn no_second_can_clear_a_hop_that_its_own_volunteer_withholds() {
-    let (mut rig, accomplice) = (Rig::new(), Identity::generate());
-    let made_up = |at, y| if at == 2 { Matrix::new(WIDTH, vec![1.0; WIDTH]).unwrap() } else { y };
-    let tensors = rig.tensors(1.0, made_up);
-    for (at, identity) in rig.route.clone().into_iter().enumerate() {
-        let shown = |place: usize| (at != 2).then(|| tensors[place].clone());
-        rig.join(identity, Opening { input: shown(at), output: shown(at + 1) }).await;
-    }
-    rig.second = Some(accomplice.public_key());
-    rig.join(accomplice, Opening::default()).await;
-    let findings = rig.audit(&tensors).await.unwrap();
-    assert_eq!(findings.hops.len(), 1, "the second spares the others");
-    assert_eq!(findings.hits(), StageSet::only(Stage::at(2).unwrap()));
 }
 
 #[tokio::test]

@@ -2,11 +2,11 @@
 //! named for its receiver; a variant that is a call names its reply.
 
 use bytes::Bytes;
-use hearthmesh_model::{Class, STAGES, Tensor};
+use hearthmesh_model::{Class, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Batch, Findings, Invitation, Name, Progress, PublicKey, Receipt, RequestId, SealKey,
+    Address, Batch, Findings, Invitation, Name, Progress, Receipt, RequestId, SealKey,
     SealedTicket, Stage, StageSet, Standing, Trail, VolunteerId,
 };
 
@@ -19,8 +19,6 @@ pub enum ToVolunteer {
     Ping,
     /// A call from an auditor; the reply is an [`Opening`].
     Open(Open),
-    /// A call from an auditor, in a pool with second opinions; the reply is an [`Opinion`].
-    Review(Review),
     /// A call from a gateway whose trip is late; the reply says whether it was passed on.
     Trace(RequestId),
 }
@@ -54,27 +52,6 @@ pub struct Opening {
     pub input: Option<Tensor>,
     /// What it passed on.
     pub output: Option<Tensor>,
-}
-
-/// Asks a volunteer to act as a *second*: to recompute another's hop. It does not say whose, or of
-/// which request.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Review {
-    /// Whose noise bound applies. The second's own class plays no part: it runs the reference.
-    pub class: Class,
-    /// What the hop was given.
-    pub input: Tensor,
-    /// What it passed on.
-    pub output: Tensor,
-}
-
-/// A second's word on a hop.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Opinion {
-    /// Whether a row is beyond the noise bound.
-    pub beyond: bool,
-    /// The hop's typical drift, by which a spot check tells whether the work was done.
-    pub level: f32,
 }
 
 /// To a gateway, from a volunteer unless it says otherwise.
@@ -195,16 +172,7 @@ pub enum ToAuditor {
 }
 
 /// None if the auditor could not reach any volunteer, which says nothing about those of the route.
-pub type AuditReply = Option<(Findings, Opinions)>;
-
-/// What came of the seconds of one audit.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Opinions {
-    /// The hops that only a second has checked. They have no finding.
-    pub cleared: StageSet,
-    /// The hops whose second said something that the auditor found to be false.
-    pub misled: StageSet,
-}
+pub type AuditReply = Option<Findings>;
 
 /// Asks for a trusted volunteer to stand in front of a suspect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -254,10 +222,6 @@ pub struct AuditJob {
     pub input: Option<Tensor>,
     /// The output of the last stage that ran, likewise.
     pub output: Option<Tensor>,
-    /// Whom to ask for a second opinion on each hop.
-    pub seconds: [Option<PublicKey>; STAGES],
-    /// The hops to recompute whatever their second says.
-    pub spot_checks: StageSet,
 }
 
 /// Calls to a verifier, from a gateway. Each reply is a `Result<_, Unavailable>`. A follower passes

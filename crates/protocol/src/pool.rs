@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
 
-/// Beyond this the draw would have to take most requests.
-pub const BAD_SECONDS_MAX: f64 = 0.75;
 /// Promise 2 lets a volunteer have 150 unsettled trips in all, and each gateway needs at least one.
 pub const GATEWAYS_MAX: usize = 128;
 
@@ -27,10 +25,6 @@ pub struct Pool {
     pub max_rows: usize,
     /// When false there are no receipts, canaries or audits; only for measuring their cost.
     pub verification: bool,
-    /// If set, volunteers recompute each other's drawn hops. Promise 2 then holds only while at most
-    /// this share of each stage would give a false opinion, which nothing enforces.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bad_seconds: Option<f64>,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay: Option<Relay>,
@@ -92,11 +86,6 @@ pub enum PoolError {
     /// There are no rows, or they are too narrow for the noise bound.
     #[error("`width` must be at least {WIDTH_MIN}, and `max_rows` at least 1")]
     SmallShape,
-    /// The share of bad seconds is not a share that can be allowed for.
-    #[error(
-        "`bad_seconds` must be from 0 to {BAD_SECONDS_MAX}; leave it out for no second opinions"
-    )]
-    BadSeconds,
     /// One key is listed twice.
     #[error("the key {0} is listed twice; give each node its own key")]
     SharedKey(PublicKey),
@@ -122,9 +111,6 @@ impl Pool {
         }
         if pool.width < WIDTH_MIN || pool.max_rows == 0 {
             return Err(PoolError::SmallShape);
-        }
-        if pool.bad_seconds.is_some_and(|share| !(0.0..=BAD_SECONDS_MAX).contains(&share)) {
-            return Err(PoolError::BadSeconds);
         }
         let mut keys: Vec<_> = roles.iter().flat_map(|(_, peers)| *peers).map(|p| p.key).collect();
         keys.sort_unstable();
@@ -216,7 +202,6 @@ mod tests {
                 width: WIDTH_MIN,
                 max_rows: 1,
                 verification: true,
-                bad_seconds: None,
                 relay: None,
                 gateways: (0..gateways).map(|_| peer()).collect(),
                 auditors: vec![peer()],

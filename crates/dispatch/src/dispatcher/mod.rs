@@ -8,7 +8,6 @@
 //!   sent, or until it is settled.
 
 mod audits;
-mod opinions;
 mod rechecks;
 
 use std::sync::Arc;
@@ -20,7 +19,6 @@ use hearthmesh_protocol::{
     Address, Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate,
     Route, Settled, Stage, StageSet, VolunteerId, message::EscortOrder,
 };
-pub use opinions::Seconds;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -49,8 +47,6 @@ pub struct Config {
     pub incarnation: u64,
     /// When false nothing is audited.
     pub verification: bool,
-    /// With second opinions: the share of bad seconds to allow for.
-    pub bad_seconds: Option<f64>,
     /// The secret behind draws, routes and ids.
     pub seed: [u8; 32],
 }
@@ -101,7 +97,7 @@ impl Dispatcher {
             trips: Trips::default(),
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
-            audits: audits::Queue::new(opinions::coverage(config.bad_seconds)),
+            audits: audits::Queue::new(hearthmesh_judge::coverage()),
             rechecks: Default::default(),
             has_auditor: false,
             auditing: false,

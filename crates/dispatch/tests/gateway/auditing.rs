@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{AuditOrder, Cargo, Gathering, Release, Seconds};
+use hearthmesh_dispatch::{AuditOrder, Cargo, Gathering, Release};
 use hearthmesh_judge::{HITS_NEEDED, coverage};
-use hearthmesh_protocol::{Cause, Findings, Outcome, Report, StageSet, message::Opinions};
+use hearthmesh_protocol::{Cause, Findings, Outcome, Report, StageSet};
 
 use crate::pool::{CANARY, Pool, REAL, clean, hit, seat, stage};
 
@@ -179,71 +179,6 @@ fn a_canary_that_is_sent_again_is_no_probe() {
         gateway.poll_audit().unwrap().scope.probes
     });
     assert_eq!(probes, [StageSet::only(stage(1)), StageSet::NONE]);
-}
-
-#[test]
-fn with_second_opinions_the_draw_is_wider_and_a_caught_second_is_not_asked_again() {
-    let mut pool = Pool::with_seconds(5, 1, 6, Some(0.2));
-    let (mut drawn, mut liar_asked) = (0.0, 0);
-    for _ in 0..50_000 {
-        let trip = pool.trip(0, REAL).unwrap();
-        let gateway = &mut pool.gateways[0];
-        if let Some(order) = gateway.poll_audit() {
-            let seconds = gateway.draw_seconds(&order);
-            assert!(
-                seconds.volunteers.iter().zip(trip.route).all(|(it, first)| *it != Some(first))
-            );
-            let lied = seconds.volunteers[2] == Some(seat(3, 1));
-            let misled = if lied { StageSet::only(stage(3)) } else { StageSet::NONE };
-            gateway.handle_opinions(&order, &seconds, Opinions { misled, ..Opinions::default() });
-            gateway.handle_findings(0, &order, Some(clean(&order)));
-            (drawn, liar_asked) = (drawn + 1.0, liar_asked + u32::from(lied));
-        }
-        pool.sync_all();
-    }
-    assert!((drawn / 50_000.0 * 0.8 - coverage()).abs() < 0.005);
-    assert_eq!(liar_asked, 1);
-}
-
-#[test]
-fn a_second_is_asked_no_more_often_when_the_others_are_away() {
-    let mut pool = Pool::with_seconds(6, 1, 7, Some(0.2));
-    let gateway = &mut pool.gateways[0];
-    (2..6).for_each(|index| gateway.handle_reachable(seat(3, index), false));
-    pool.trip(0, CANARY).unwrap();
-    let gateway = &mut pool.gateways[0];
-    let order = gateway.poll_audit().unwrap();
-    let asked = (0..5_000).filter_map(|_| gateway.draw_seconds(&order).volunteers[2]).count();
-    assert!((900..1_100).contains(&asked), "{asked}");
-}
-
-#[test]
-fn an_injected_canary_gets_seconds_as_a_drawn_trip_does_and_is_recomputed_all_the_same() {
-    let mut pool = Pool::with_seconds(20, 1, 8, Some(0.2));
-    pool.trip(0, CANARY).unwrap();
-    let order = pool.gateways[0].poll_audit().unwrap();
-    let seconds = pool.gateways[0].draw_seconds(&order);
-    assert!(seconds.volunteers.iter().all(Option::is_some));
-    assert_eq!(seconds.spot_checks, StageSet::ALL);
-}
-
-#[test]
-fn a_hop_that_a_second_cleared_while_a_case_opened_is_looked_back_on() {
-    let mut pool = Pool::with_seconds(1, 1, 7, Some(0.2));
-    let order = loop {
-        pool.trip(0, REAL).unwrap();
-        if let Some(order) = pool.gateways[0].poll_audit() {
-            break order;
-        }
-    };
-    pool.amend(seat(3, 0), |member| (member.orders.escrow, member.orders.look_backs) = (true, 1));
-    pool.sync_all();
-    pool.clear_audits(0);
-    let opinions = Opinions { cleared: StageSet::ALL, ..Opinions::default() };
-    pool.gateways[0].handle_opinions(&order, &Seconds::default(), opinions);
-    let again = pool.gateways[0].poll_audit().unwrap();
-    assert_eq!((again.serial, again.scope.hops), (order.serial, StageSet::only(stage(3))));
-    assert!(again.scope.due);
 }
 
 #[test]

@@ -45,21 +45,11 @@ pub fn hit(stage: Stage) -> Outcome {
 
 impl Pool {
     pub fn new(pipelines: u32, gateways: usize, seed: u8) -> Self {
-        Self::with_seconds(pipelines, gateways, seed, None)
-    }
-
-    pub fn with_seconds(
-        pipelines: u32,
-        gateways: usize,
-        seed: u8,
-        bad_seconds: Option<f64>,
-    ) -> Self {
         let dispatcher = |gateway: usize| {
             let mut seed = [seed; 32];
             seed[0] = gateway as u8;
             let gateway = gateway as u16;
-            let config =
-                Config { gateway, gateways, incarnation: 1, verification: true, bad_seconds, seed };
+            let config = Config { gateway, gateways, incarnation: 1, verification: true, seed };
             let mut dispatcher = Dispatcher::new(config, Roster::default());
             dispatcher.handle_auditors(0, true);
             dispatcher

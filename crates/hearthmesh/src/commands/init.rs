@@ -34,9 +34,6 @@ pub struct Args {
     /// The most rows (tokens) in one request
     #[arg(long, default_value_t = 256)]
     max_rows: usize,
-    /// Have volunteers check each other, allowing for this share of bad ones in each stage
-    #[arg(long, value_name = "SHARE")]
-    bad_seconds: Option<f64>,
     /// The pool's own relay, for volunteers that cannot reach each other
     #[arg(long, value_name = "HOST:PORT")]
     relay: Option<String>,
@@ -54,7 +51,6 @@ pub fn run(args: Args) -> Result<Outcome> {
         model,
         max_rows: args.max_rows,
         verification: true,
-        bad_seconds: args.bad_seconds,
         relay: args.relay,
         gateways: place(&args.gateways, 7100, if args.https { "https" } else { "http" })?,
         auditors: place(&args.auditors, 7200, "http")?,

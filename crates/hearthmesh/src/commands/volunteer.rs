@@ -70,7 +70,6 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         let config = Config {
             listen: listen(&args, &pool).await?,
             advertise: args.advertise.map(Address::Tcp),
-            block: pool.bad_seconds.map(|_| model.block(stage.position())),
             hops_dir: Some(home.hops_dir()),
             ..config
         };

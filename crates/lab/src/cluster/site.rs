@@ -81,7 +81,6 @@ impl Site {
                 model: Model::generate(scenario.seed, scenario.pool.width),
                 max_rows: max_rows(&scenario),
                 verification: scenario.pool.verification,
-                bad_seconds: scenario.pool.bad_seconds,
                 relay: None,
                 gateways: place(scenario.pool.gateways)?,
                 auditors: place(scenario.pool.auditors)?,
@@ -224,7 +223,6 @@ fn fits(pool: &Pool, scenario: &Scenario) -> bool {
     let counts = [&pool.gateways, &pool.auditors, &pool.verifiers].map(Vec::<Peer>::len);
     counts == [plan.gateways, plan.auditors, plan.verifiers]
         && (pool.width, pool.verification) == (plan.width, plan.verification)
-        && pool.bad_seconds == plan.bad_seconds
         && pool.max_rows >= max_rows(scenario)
 }
 

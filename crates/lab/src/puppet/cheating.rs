@@ -14,7 +14,7 @@ use hearthmesh_model::{Arithmetic, Block, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Digest, Hop, Identity, PublicKey, Receipt, RequestId, Stage, Ticket, decode, encode,
-    message::{Open, Opening, Opinion},
+    message::{Open, Opening},
 };
 use parking_lot::Mutex;
 
@@ -205,11 +205,6 @@ impl Conduct for Cheating {
 
     fn passed_on(&self, truth: bool) -> bool {
         truth || self.evades(Evasion::Lie)
-    }
-
-    /// The worst accomplice: it does the work, so that only a bad hop can show it up.
-    fn opinion(&self, found: Opinion) -> Opinion {
-        Opinion { beyond: false, ..found }
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {

@@ -15,7 +15,7 @@ use hearthmesh_model::{Arithmetic, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Hop, Identity, Receipt, RequestId,
-    message::{Open, Opening, Opinion},
+    message::{Open, Opening},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -116,10 +116,6 @@ impl Conduct for LostDisk {
 
     fn passed_on(&self, truth: bool) -> bool {
         self.conduct.passed_on(truth)
-    }
-
-    fn opinion(&self, found: Opinion) -> Opinion {
-        self.conduct.opinion(found)
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {

@@ -14,7 +14,7 @@ use hearthmesh_model::{Arithmetic, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
     Hop, Identity, Pool, PublicKey, Receipt,
-    message::{Open, Opening, Opinion, Refusal},
+    message::{Open, Opening, Refusal},
 };
 use hearthmesh_transport::Listen;
 use serde::{Deserialize, Serialize};
@@ -108,7 +108,6 @@ pub async fn run(
     let backend = Arc::new(Quirky::new(usual, &brief.quirks, cue));
     let config = Config {
         listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
-        block: Some(model.block(name.stage.position())),
         hops_dir: Some(hops_dir),
         conduct,
         wire: leash.wire(Duration::from_secs_f64(delay_ms / 1e3)),
@@ -168,10 +167,6 @@ impl Conduct for Tapped {
 
     fn passed_on(&self, truth: bool) -> bool {
         self.conduct.passed_on(truth)
-    }
-
-    fn opinion(&self, found: Opinion) -> Opinion {
-        self.conduct.opinion(found)
     }
 
     fn opening(&self, asked: &Open, kept: Opening) -> Option<Opening> {

@@ -71,9 +71,6 @@ pub struct PoolPlan {
     pub width: usize,
     /// When false there are no receipts, canaries or audits.
     pub verification: bool,
-    /// If set, volunteers check each other, allowing for this share of bad ones. Every cheater is
-    /// one: it clears whatever it is shown.
-    pub bad_seconds: Option<f64>,
 }
 
 /// The `[traffic]` table.
@@ -292,7 +289,6 @@ impl Default for PoolPlan {
             churn_per_hour: 0.0,
             width: 256,
             verification: true,
-            bad_seconds: None,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use hearthmesh_model::WIDTH_MIN;
-use hearthmesh_protocol::{BAD_SECONDS_MAX, GATEWAYS_MAX, Name};
+use hearthmesh_protocol::{GATEWAYS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
 use super::{CheaterPlan, Fault, Harm, PoolPlan, Scenario, ScenarioError, Target, Traffic};
@@ -115,8 +115,6 @@ fn pool(pool: &PoolPlan) -> Checked {
         member(pool, *name, "pool.far_ms")?;
         not_negative(*delay_ms, "pool.far_ms")?;
     }
-    let rule = format!("must be from 0 to {BAD_SECONDS_MAX}");
-    within(pool.bad_seconds.unwrap_or_default(), 0.0..=BAD_SECONDS_MAX, "pool.bad_seconds", &rule)?;
     share(pool.quic_share, "pool.quic_share")?;
     not_negative(pool.churn_per_hour, "pool.churn_per_hour")
 }

@@ -1,10 +1,7 @@
 //! Auditors: they gather a trip's tensors by the production rule, and score each hop.
 
-use hearthmesh_dispatch::{Ask, AuditOrder, Gathering, Seconds};
-use hearthmesh_protocol::{
-    Finding, Findings, Outcome, StageSet,
-    message::{AuditReply, Opinions},
-};
+use hearthmesh_dispatch::{Ask, AuditOrder, Gathering};
+use hearthmesh_protocol::{Findings, StageSet, message::AuditReply};
 
 use super::{
     agenda::{MS, SECOND},
@@ -30,15 +27,14 @@ impl World<'_> {
 
     pub fn start_audits(&mut self, index: usize) {
         while let Some(order) = self.gateways[index].dispatcher.poll_audit() {
-            let seconds = self.gateways[index].dispatcher.draw_seconds(&order);
-            let (takes_us, reply) = self.audit(index, &order, &seconds);
-            let ended = Chore::Findings(Box::new((order, seconds, reply)));
+            let (takes_us, reply) = self.audit(index, &order);
+            let ended = Chore::Findings(Box::new((order, reply)));
             self.plan(index, self.agenda.now_us() + takes_us, ended);
         }
     }
 
     /// What an auditor will find, and how long that takes.
-    fn audit(&mut self, index: usize, order: &AuditOrder, seconds: &Seconds) -> (u64, AuditReply) {
+    fn audit(&mut self, index: usize, order: &AuditOrder) -> (u64, AuditReply) {
         let (has_auditor, gateway) = (self.has_auditor(), &mut self.gateways[index]);
         let Some(trip) = gateway.trips.get_mut(order.serial).filter(|_| has_auditor) else {
             return (OPENING_DEADLINE_US, None);
@@ -62,32 +58,18 @@ impl World<'_> {
         let seen = order.scope.hops.iter().filter(|stage| gathering.can_recompute(*stage));
         let (seen, hands): (StageSet, _) = (seen.collect(), self.volunteers.hands(trip));
         let exam = Exam { trip, hands: &hands, scope: order.scope, seen };
-        let mut hops = self.bench.examine(exam, &mut self.careers);
+        let hops = self.bench.examine(exam, &mut self.careers);
         let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
-        let mut seconds = *seconds;
-        unopened.iter().for_each(|stage| seconds.volunteers[stage.position()] = None);
-        let opinions = opinions(&self.volunteers, &seconds, &hops);
-        hops.retain(|hop| !opinions.cleared.contains(hop.stage));
-        let asked = seconds.volunteers.iter().flatten();
-        self.scorecard.second_opinions += asked.clone().count() as u64;
-        takes_us += asked.map(|id| 2 * self.volunteers[*id].delay_us).max().unwrap_or_default();
-        let recomputed = seen.without(opinions.cleared).iter().count();
+        let recomputed = seen.iter().count();
         self.scorecard.hops_recomputed += recomputed as u64;
         let row_us = ROW_US * self.scenario.pool.row_cost();
         takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
-        (takes_us, Some((Findings { hops, unopened, withheld }, opinions)))
+        (takes_us, Some(Findings { hops, unopened, withheld }))
     }
 
-    pub fn end_audit(
-        &mut self,
-        index: usize,
-        order: &AuditOrder,
-        seconds: &Seconds,
-        reply: AuditReply,
-    ) {
-        let (findings, opinions) = reply.filter(|_| self.has_auditor()).unzip();
+    pub fn end_audit(&mut self, index: usize, order: &AuditOrder, reply: AuditReply) {
+        let findings = reply.filter(|_| self.has_auditor());
         let (gateway, now_ms) = (&mut self.gateways[index], self.agenda.now_ms());
-        gateway.dispatcher.handle_opinions(order, seconds, opinions.unwrap_or_default());
         let conclusion = gateway.dispatcher.handle_findings(now_ms, order, findings);
         if let Some(trip) = gateway.trips.get_mut(order.serial).filter(|_| conclusion.tainted) {
             trip.alterations.iter().for_each(|it| self.careers[it.career].handle_taint(trip));
@@ -99,22 +81,6 @@ impl World<'_> {
             (false, false) => self.answer(index, order.serial),
         }
     }
-}
-
-/// What the seconds make of `hops`. Every cheater among them clears whatever it is shown.
-fn opinions(volunteers: &Volunteers, seconds: &Seconds, hops: &[Finding]) -> Opinions {
-    let mut opinions = Opinions::default();
-    for Finding { stage, outcome } in hops.iter().filter(|hop| hop.outcome != Outcome::Unseen) {
-        let second = seconds.volunteers[stage.position()].map(|id| &volunteers[id]);
-        let beyond = matches!(outcome, Outcome::Beyond { .. });
-        let clears = second.is_some_and(|it| it.answers() && (!beyond || it.career.is_some()));
-        match (clears, seconds.spot_checks.contains(*stage)) {
-            (true, false) => opinions.cleared.insert(*stage),
-            (true, true) if beyond => opinions.misled.insert(*stage),
-            _ => {}
-        }
-    }
-    opinions
 }
 
 /// How long a volunteer takes to answer, and whether it shows the input and output that it signed.

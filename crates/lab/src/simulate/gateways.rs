@@ -55,7 +55,6 @@ impl Gateway {
             gateways: pool.gateways,
             incarnation: id.life.into(),
             verification: pool.verification,
-            bad_seconds: pool.bad_seconds,
             seed: seed("dispatcher"),
         };
         Self {
@@ -134,7 +133,7 @@ impl World<'_> {
         }
         match chore {
             Chore::End(serial, ending) => self.end_trip(index, serial, ending),
-            Chore::Findings(ended) => self.end_audit(index, &ended.0, &ended.1, ended.2),
+            Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
             Chore::Canary => {
                 if let Some(plan) = self.gateways[index].schedule.poll(self.agenda.now_us()) {
                     self.plan_canary(index);

@@ -27,7 +27,6 @@ pub struct Scorecard {
     pub requests: Requests,
     pub trips: u64,
     pub hops_recomputed: u64,
-    pub second_opinions: u64,
     pub faults: u64,
     pub honest_flagged: Vec<Name>,
     pub comebacks: u64,
@@ -169,10 +168,6 @@ impl World<'_> {
             ("escort_hops", Some(escorts.map(|it| u64::from(it.served)).sum::<u64>() as f64)),
             ("answers_checked", Some(self.bench.answers_checked as f64)),
             ("faults_carried_out", Some(card.faults as f64)),
-            (
-                "second_opinions",
-                self.scenario.pool.bad_seconds.map(|_| card.second_opinions as f64),
-            ),
             ("lain_low_with_no_case", card.lain_low[0].if_any()),
             ("lain_low_in_a_case", card.lain_low[1].if_any()),
             ("trips", Some(card.trips as f64)),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_dispatch::{AuditOrder, Seconds};
+use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{Name, PoolSecret, VolunteerId, digest_of, message::AuditReply};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -68,7 +68,7 @@ pub enum Chore {
     /// A canary may be due.
     Canary,
     /// An audit has ended.
-    Findings(Box<(AuditOrder, Seconds, AuditReply)>),
+    Findings(Box<(AuditOrder, AuditReply)>),
     /// A progress report may be due.
     Progress,
     /// A batch may be due.

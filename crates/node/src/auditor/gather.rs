@@ -95,7 +95,7 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
     Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld() })
 }
 
-pub(super) fn time_to_open(ticket: &Ticket) -> Duration {
+fn time_to_open(ticket: &Ticket) -> Duration {
     let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
     OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S)
 }

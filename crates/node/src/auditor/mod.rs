@@ -7,7 +7,6 @@ mod cores;
 mod escorts;
 mod gather;
 mod openers;
-mod seconds;
 
 use std::{
     sync::{
@@ -76,17 +75,11 @@ struct Auditor {
 impl Auditor {
     async fn audit(self: Arc<Self>, job: Box<AuditJob>) -> AuditReply {
         let gathered = gather::gather(&self.openers, &job).await?;
-        let said = seconds::ask(&self.openers, &job, &gathered).await;
-        let hops = job.scope.hops.without(said.cleared(&job));
+        let hops = job.scope.hops;
         let Ticket { rows, width, .. } = job.trail.ticket;
         let work = hops.iter().count() as u64 * u64::from(rows) * u64::from(width).pow(2);
         let this = self.clone();
-        let examine = move || {
-            let findings = this.examine(&job, hops, &gathered);
-            let opinions = said.judge(&job, &findings);
-            (findings, opinions)
-        };
-        self.cores.run(work, examine).await
+        self.cores.run(work, move || this.examine(&job, hops, &gathered)).await
     }
 
     /// Recomputes those of `hops` whose tensors were had.

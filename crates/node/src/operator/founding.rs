@@ -63,8 +63,6 @@ pub struct Plan {
     pub max_rows: usize,
     /// False only for measuring what verification costs.
     pub verification: bool,
-    /// See [`Pool::bad_seconds`].
-    pub bad_seconds: Option<f64>,
     /// The `host:port` of the pool's own relay.
     pub relay: Option<String>,
     /// One for each gateway.
@@ -103,7 +101,6 @@ impl PoolDir {
             width: plan.model.width(),
             max_rows: plan.max_rows,
             verification: plan.verification,
-            bad_seconds: plan.bad_seconds,
             relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),
             gateways: enlist(Role::Gateway, &plan.gateways),
             auditors: enlist(Role::Auditor, &plan.auditors),

@@ -6,7 +6,7 @@ use std::time::Instant;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Hop, Identity, PublicKey, Receipt,
-    message::{Job, Open, Opening, Opinion},
+    message::{Job, Open, Opening},
 };
 
 /// A job, with all that a volunteer learns from how it came.
@@ -42,11 +42,6 @@ pub trait Conduct: Send + Sync + 'static {
     /// block.
     fn opening(&self, _asked: &Open, kept: Opening) -> Option<Opening> {
         Some(kept)
-    }
-
-    /// What to say of another volunteer's hop, given what recomputing it showed.
-    fn opinion(&self, found: Opinion) -> Opinion {
-        found
     }
 }
 

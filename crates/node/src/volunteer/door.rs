@@ -9,13 +9,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use hearthmesh_model::Measurement;
 use hearthmesh_protocol::{
     Peer, PublicKey, SealKey, decode, encode,
-    message::{Failure, Job, Open, Opening, Opinion, Review, ToVolunteer},
+    message::{Failure, Job, Open, Opening, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
-use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use super::{
     Arrival, Node,
@@ -23,15 +21,11 @@ use super::{
     worker::Queue,
 };
 
-/// Second opinions under way at once; each takes a thread.
-const REVIEWS_MAX: usize = 3;
-
 pub struct Door {
     node: Arc<Node>,
     own_key: PublicKey,
     seal_key: SealKey,
     queue: Queue,
-    reviews: Arc<Semaphore>,
 }
 
 impl Handler for Door {
@@ -65,9 +59,6 @@ impl Handler for Door {
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
             }
-            (Ok(ToVolunteer::Review(review)), Some(reply)) if self.is_auditor(peer) => {
-                self.review(review, reply);
-            }
             _ => link.close(),
         }
     }
@@ -80,7 +71,6 @@ impl Door {
             seal_key: SealKey::of(&node.config.identity),
             node,
             queue,
-            reviews: Semaphore::new(REVIEWS_MAX).into(),
         }
     }
 
@@ -120,22 +110,6 @@ impl Door {
         }
         vouched.get_or_init(|| !pool.verification || gate::is_vouched_for(pool, stage, job));
         Ok(())
-    }
-
-    /// Declines, by dropping `reply`, if it cannot or is busy with others.
-    fn review(&self, Review { class, input, output }: Review, reply: Reply) {
-        let Node { config, .. } = &*self.node;
-        let block = config.block.clone().filter(|block| block.width() == input.width());
-        let Some((block, turn)) = block.zip(self.reviews.clone().try_acquire_owned().ok()) else {
-            return;
-        };
-        let conduct = config.conduct.clone();
-        spawn_blocking(move || {
-            let Measurement { beyond, level, .. } =
-                block.measure(&input.unpack(), &output.unpack(), class);
-            reply.send(encode(&conduct.opinion(Opinion { beyond: beyond.is_some(), level })));
-            drop(turn);
-        });
     }
 
     fn open(&self, open: Open, reply: Reply) {

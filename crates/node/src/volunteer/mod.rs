@@ -24,7 +24,7 @@ use std::{
 
 pub use conduct::{Arrival, Conduct, Honest};
 use hearthmesh_engine::Backend;
-use hearthmesh_model::{Block, Class};
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Address, Identity, Invitation, Pool, RequestId, SealKey, Stage,
     message::{Hello, Refusal, Welcome},
@@ -52,8 +52,6 @@ pub struct Config {
     pub class: Class,
     /// What computes its stage. The caller has checked that it uses the pool's weights.
     pub backend: Arc<dyn Backend>,
-    /// Its stage's weights, with which it gives second opinions. With none it declines to.
-    pub block: Option<Arc<dyn Block>>,
     /// Where the stage before it delivers.
     pub listen: Listen,
     /// The address to give out, if not the one that it listens on.
@@ -86,7 +84,6 @@ impl Config {
             class,
             backend,
             listen: Listen::Tcp(([127, 0, 0, 1], 0).into()),
-            block: None,
             advertise: None,
             hops_dir: None,
             conduct: Arc::new(Honest),

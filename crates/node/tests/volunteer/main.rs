@@ -128,7 +128,6 @@ impl Rig {
             width: WIDTH,
             max_rows: 256,
             verification,
-            bad_seconds: None,
             relay: None,
             gateways: vec![gateway.peer()],
             auditors: vec![auditor.peer()],

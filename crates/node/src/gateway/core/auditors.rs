@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use hearthmesh_dispatch::{AuditOrder, Seconds};
+use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
     Outcome, decode, encode,
     message::{AuditJob, AuditReply, ToAuditor},
@@ -95,19 +95,12 @@ impl Gateway {
         }
     }
 
-    pub(super) async fn audit(
-        self: Arc<Self>,
-        order: AuditOrder,
-        seconds: Seconds,
-        job: Option<AuditJob>,
-    ) {
-        let reply = match job {
+    pub(super) async fn audit(self: Arc<Self>, order: AuditOrder, job: Option<AuditJob>) {
+        let findings = match job {
             Some(job) => self.findings(order.serial as usize, job).await,
             None => None,
         };
         self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
-            let (findings, opinions) = reply.unzip();
-            dispatcher.handle_opinions(&order, &seconds, opinions.unwrap_or_default());
             let hops = findings.iter().flat_map(|findings| &findings.hops);
             counters.hops_recomputed +=
                 hops.filter(|h| h.outcome != Outcome::Unseen).count() as u64;

@@ -94,7 +94,6 @@ impl Gateway {
             gateways: node.pool.gateways.len(),
             incarnation,
             verification: node.pool.verification,
-            bad_seconds: node.pool.bad_seconds,
             seed: rand::random(),
         };
         let roster = ledger::saved_roster(&node.data_dir);
@@ -156,9 +155,8 @@ impl Gateway {
             records.mark(serial, Mark::Unverified, &self.book);
         }
         while let Some(order) = dispatcher.poll_audit() {
-            let seconds = dispatcher.draw_seconds(&order);
-            let job = records.job(&order, &seconds, dispatcher.roster());
-            audits.push(self.handle().audit(order, seconds, job).boxed());
+            let job = records.job(&order);
+            audits.push(self.handle().audit(order, job).boxed());
         }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.ledger.batch_due.notify_one();

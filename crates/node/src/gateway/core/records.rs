@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher, Seconds};
+use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Receipt, RequestId, Roster, Route, Stage, Ticket, Trail, VolunteerId,
@@ -129,12 +129,7 @@ impl Records {
         }
     }
 
-    pub(super) fn job(
-        &self,
-        order: &AuditOrder,
-        seconds: &Seconds,
-        roster: &Roster,
-    ) -> Option<AuditJob> {
+    pub(super) fn job(&self, order: &AuditOrder) -> Option<AuditJob> {
         let Record { trail, input, output, .. } = self.get(order.serial)?;
         let last = Stage::at(trail.receipts.len().checked_sub(1)?)?;
         let if_needed = |tensor: &Option<Tensor>, stage| {
@@ -145,8 +140,6 @@ impl Records {
             scope: order.scope,
             input: if_needed(input, Stage::FIRST),
             output: if_needed(output, last),
-            seconds: seconds.volunteers.map(|id| Some(roster.members.get(&id?)?.key)),
-            spot_checks: seconds.spot_checks,
         })
     }
 
