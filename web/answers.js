@@ -4,7 +4,7 @@ import { call, pause, verdictOn } from "./gateway.js";
 import { tokenField } from "./token.js";
 
 const ADVICE = {
-  checked: ["good", "Trust it: checked in full", "Trusted machines recomputed all eight hops, and all passed."],
+  checked: ["good", "Trust it: checked in full", "Trusted machines recomputed every hop, and all passed."],
   audited: ["good", "No reason to doubt it", "It came back under live secret sampling, and nobody on its route has been flagged. It was not itself recomputed."],
   unverified: ["warn", "Nobody can vouch for it", "Auditing was down, or was cut short, around that time. Ask again if it matters."],
   tainted: ["bad", "Do not trust it", "One of its hops failed an audit, or it went through a volunteer that has since been flagged. Ask again."],

@@ -1,9 +1,7 @@
 // Talks to the gateway that served the page, and keeps what every view shares up to date.
 
-export const STAGES = 8;
-
 // A name is like s3-0.
-export const stageOf = (name) => Number(name[1]);
+export const stageOf = (name) => parseInt(name.slice(1));
 
 // A field is undefined until it is first heard of; `status` is null while the gateway is silent.
 export const pool = { status: undefined, volunteers: undefined, verdicts: [] };

@@ -1,6 +1,6 @@
 // The pool by stage. Volunteers are in order of name: who works with whom is not public.
 import { h, legend, note, number } from "./dom.js";
-import { STAGES, pool, stageOf, watch } from "./gateway.js";
+import { pool, stageOf, watch } from "./gateway.js";
 
 const STANDINGS = ["serving", "away", "revoked", "flagged"];
 // By the most volunteers in a stage: the side of a cell and the gap, in pixels.
@@ -15,12 +15,19 @@ function cell({ name, class: hardware, standing }, named) {
 }
 
 export function mapCard(signal) {
-  const stages = Array.from({ length: STAGES }, () => ({ tally: h("span"), cells: h("div", { class: "cells" }) }));
+  const stages = [];
   const column = ({ tally, cells }, i) =>
     h("div", { class: "stage" }, h("header", {}, h("b", {}, `Stage ${i + 1}`), tally), cells);
-  const map = h("div", { class: "map" }, stages.map(column));
+  const map = h("div", { class: "map" });
   const empty = note("Nobody has joined yet. An operator invites a volunteer with ", h("code", {}, "hearthmesh invite"), ".");
 
+  watch(["status"], signal, () => {
+    if (stages.length || !pool.status) return;
+    while (stages.length < pool.status.stages) stages.push({ tally: h("span"), cells: h("div", { class: "cells" }) });
+    map.style.setProperty("--columns", Math.min(stages.length, 8));
+    map.replaceChildren(...stages.map(column));
+    drawVolunteers();
+  });
   watch(["status"], signal, () =>
     stages.forEach(({ tally }, i) => {
       const online = pool.status?.reachable[i];
@@ -28,7 +35,7 @@ export function mapCard(signal) {
       tally.className = online === 0 ? "bad" : online === 1 ? "warn" : "plain";
     }),
   );
-  watch(["volunteers"], signal, () => {
+  function drawVolunteers() {
     const members = stages.map((_, i) => pool.volunteers?.filter(({ name }) => stageOf(name) === i + 1) ?? []);
     const size = SIZES.find(([most]) => members.every((list) => list.length <= most));
     const named = size === SIZES[0];
@@ -37,7 +44,8 @@ export function mapCard(signal) {
     map.style.setProperty("--gap", `${size[2]}px`);
     stages.forEach(({ cells }, i) => cells.replaceChildren(...members[i].map((one) => cell(one, named))));
     empty.hidden = pool.volunteers?.length !== 0;
-  });
+  }
+  watch(["volunteers"], signal, drawVolunteers);
 
   const name = h("input", { placeholder: "Name", "aria-label": "A volunteer's name", required: "", size: 8 });
   const onsubmit = (event) => {

@@ -1,7 +1,7 @@
 // The first page: whether answers are audited, who serves, and the verdicts.
 import { receiptCard } from "./answers.js";
 import { badge, banner, card, h, note, number, p, tile, when } from "./dom.js";
-import { STAGES, pool, watch } from "./gateway.js";
+import { pool, watch } from "./gateway.js";
 import { mapCard } from "./map.js";
 
 const VERDICTS_SHOWN = 200;
@@ -15,8 +15,8 @@ export function condition(status) {
   }
   const unserved = status.reachable.flatMap((serving, i) => (serving ? [] : [i + 1]));
   if (unserved.length) {
-    const stages = unserved.length === STAGES ? "any stage" : `stage ${unserved.join(", ")}`;
-    const why = `No volunteer is serving ${stages}. A request needs one at each of the eight.`;
+    const stages = unserved.length === status.stages ? "any stage" : `stage ${unserved.join(", ")}`;
+    const why = `No volunteer is serving ${stages}. A request needs one at every stage.`;
     return is("bad", "Not serving", "The pool cannot answer requests", why);
   }
   if (!status.verification) return unverified("This pool runs with verification turned off.");

@@ -1,6 +1,6 @@
 // One verdict: what the volunteer did, how sure the pool is, and how to check.
 import { badge, banner, card, count, h, isInfinite, note, number, p, powerOfTen, table, when } from "./dom.js";
-import { STAGES, call, stageOf } from "./gateway.js";
+import { call, stageOf } from "./gateway.js";
 import { plot } from "./plot.js";
 
 const REQUESTS_SHOWN = 8;
@@ -70,7 +70,7 @@ function hopsAround(summary) {
       step.route.filter((hop) => keep(hop) && drift(step, hop) != null).map((hop) => [stageOf(hop.volunteer), drift(step, hop)]),
     );
   const picture = plot({
-    x: { label: "stage", whole: true, from: 1, to: STAGES },
+    x: { label: "stage", whole: true, from: 1, to: Math.max(2, ...steps.flatMap((step) => step.route.map((hop) => stageOf(hop.volunteer)))) },
     y: { label: "drift, as a multiple of each one's noise bound", log: steps.some((step) => step.drift > LINEAR_DRIFT_MAX) },
     series: [
       { name: "other volunteers", tone: "calm", kind: "dots", points: points((hop) => !own(hop)) },

@@ -7,7 +7,7 @@ use hearthmesh_lab::{
     scenario::{Attack, CheaterPlan, Evasion, InputKind, Rows, Scenario},
     simulate::{self, Scores, Stock},
 };
-use hearthmesh_model::{Class, STAGES};
+use hearthmesh_model::{Class, STAGES_DEFAULT};
 use plotters::chart::SeriesLabelPosition;
 use rand::Rng;
 
@@ -66,14 +66,15 @@ impl Place {
         let (mut scenario, mut plan) = (pool(seed, pipelines), plan.clone());
         scenario.traffic.rows = Rows { median: 2.0, p99: 8.0, max: 16 };
         let rng = &mut scenario.rng("campaign", 0);
-        let mut position = rng.random_range(0..STAGES - 1);
+        let mut position = rng.random_range(0..STAGES_DEFAULT - 1);
         match self {
             Self::Anywhere if plan.strength < PROMISED_STRENGTHS[0] || plan.share < 1.0 => {
                 scenario.traffic.inputs = [(InputKind::Normal, 1.0)].into();
             }
             Self::Anywhere => {}
             Self::Hardest { .. } => {
-                (scenario.pool.spares, position, plan.class) = (0, STAGES - 2, Some(Class::Bf16));
+                (scenario.pool.spares, position, plan.class) =
+                    (0, STAGES_DEFAULT - 2, Some(Class::Bf16));
                 scenario.traffic.inputs = [(InputKind::Scales, 1.0)].into();
             }
         }

@@ -8,7 +8,7 @@ use hearthmesh_lab::{
     scenario::{CheaterPlan, Scenario},
     simulate::{self, Run, Scores, Stock},
 };
-use hearthmesh_model::STAGES;
+use hearthmesh_model::STAGES_DEFAULT;
 use plotters::chart::SeriesLabelPosition;
 use rand::Rng;
 
@@ -83,7 +83,7 @@ impl Setting {
         };
         let clean = if self == Self::Veteran { VETERAN_REQUESTS } else { 0.0 };
         let rng = &mut scenario.rng("campaign", 0);
-        let first = rng.random_range(0..STAGES);
+        let first = rng.random_range(0..STAGES_DEFAULT);
         for number in 0..pipelines * each {
             let volunteer =
                 name(first + (number + number / pipelines * 4) as usize, number % pipelines);

@@ -4,7 +4,7 @@ use hearthmesh_lab::{
     scenario::{Attack, CheaterPlan, Fault, Harm, Quirk, QuirkChange, Scenario, Target},
     simulate::{self, Run, Scores, Settings},
 };
-use hearthmesh_model::{Class, STAGES};
+use hearthmesh_model::{Class, STAGES_DEFAULT};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
@@ -61,7 +61,7 @@ fn scenario(seed: u64, days: f64) -> Scenario {
 
     // They stay inside their bounds, frame on every request, and start one after another.
     scenario.cheaters.extend((0..FRAMERS).map(|index| {
-        let position = index as usize % (STAGES - 1);
+        let position = index as usize % (STAGES_DEFAULT - 1);
         CheaterPlan {
             volunteer: name(position, index),
             class: Some(Class::ALL[position % Class::ALL.len()]),
@@ -75,7 +75,7 @@ fn scenario(seed: u64, days: f64) -> Scenario {
     scenario.quirks.extend((FRAMERS..FRAMERS + QUIRKS).map(|index| {
         use QuirkChange::{ClockSkew, LoseDisk, Slow, SummationOrder};
         Quirk {
-            volunteer: name(rng.random_range(0..STAGES), index),
+            volunteer: name(rng.random_range(0..STAGES_DEFAULT), index),
             at_s: rng.random_range(0.0..duration_s),
             change: [SummationOrder, Slow, ClockSkew, LoseDisk][index as usize % 4],
         }

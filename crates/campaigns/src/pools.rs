@@ -6,7 +6,7 @@ use hearthmesh_lab::{
     scenario::{Attack, CheaterPlan, Evasion, InputKind, Scenario, Schedule},
     simulate::{self, Scores, Settings, Stock},
 };
-use hearthmesh_model::{Class, STAGES};
+use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::{Name, Stage};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -75,7 +75,7 @@ pub fn time_for_s(scenario: &Scenario, requests: f64) -> f64 {
 
 /// The volunteer with this `index` at `position`, which wraps round the stages.
 pub fn name(position: usize, index: u32) -> Name {
-    Name { stage: Stage::at(position % STAGES).expect("a remainder"), index }
+    Name { stage: Stage::at(position % STAGES_DEFAULT).expect("a remainder"), index }
 }
 
 /// A cheater at the edge of promise 2, of any attack, class and schedule. It has no evasion, or

@@ -21,9 +21,9 @@ pub struct Ask {
 pub struct Gathering {
     scope: Scope,
     ran: StageSet,
-    missing: u16,
-    sender_asked: u16,
-    receiver_asked: u16,
+    missing: u32,
+    sender_asked: u32,
+    receiver_asked: u32,
     unopened: StageSet,
 }
 
@@ -32,7 +32,7 @@ impl Gathering {
     pub fn new(scope: Scope, ran: usize, has_input: bool, has_output: bool) -> Self {
         let needed =
             scope.hops.iter().fold(0, |mask, stage| mask | input_of(stage) | output_of(stage));
-        let held = u16::from(has_input) | u16::from(has_output) << ran;
+        let held = u32::from(has_input) | u32::from(has_output) << ran;
         Self {
             scope,
             ran: StageSet::first(ran),
@@ -53,7 +53,8 @@ impl Gathering {
 
     /// Questions to the other holders of what `stage` was asked for and has not shown.
     pub fn ask_around(&mut self, stage: Stage) -> Vec<Ask> {
-        let neighbours = stage.previous().into_iter().chain(stage.next()).collect();
+        let neighbours =
+            stage.previous().into_iter().chain(stage.next(self.ran.iter().count())).collect();
         self.ask(neighbours, self.missing & (input_of(stage) | output_of(stage)))
     }
 
@@ -61,8 +62,8 @@ impl Gathering {
     /// by the deadline is one with neither. False if the volunteer failed to open.
     pub fn handle_opening(&mut self, ask: Ask, input: bool, output: bool) -> bool {
         let stage = ask.stage;
-        self.missing &= !(input_of(stage) * u16::from(input));
-        self.missing &= !(output_of(stage) * u16::from(output));
+        self.missing &= !(input_of(stage) * u32::from(input));
+        self.missing &= !(output_of(stage) * u32::from(output));
         let opened = (input || !ask.input) && (output || !ask.output);
         if !opened {
             self.unopened.insert(stage);
@@ -88,10 +89,10 @@ impl Gathering {
     /// Those whose output neither they nor the next stage showed, though both must hold it.
     pub fn withheld(&self) -> StageSet {
         let by_both = self.missing & self.sender_asked & self.receiver_asked;
-        Stage::all().filter(|stage| self.scope.due && by_both & output_of(*stage) != 0).collect()
+        self.ran.iter().filter(|stage| self.scope.due && by_both & output_of(*stage) != 0).collect()
     }
 
-    fn ask(&mut self, stages: StageSet, wanted: u16) -> Vec<Ask> {
+    fn ask(&mut self, stages: StageSet, wanted: u32) -> Vec<Ask> {
         let asks = stages.intersection(self.ran).iter().filter_map(|stage| {
             let input = wanted & input_of(stage) & !self.receiver_asked;
             let output = wanted & output_of(stage) & !self.sender_asked;
@@ -103,10 +104,10 @@ impl Gathering {
     }
 }
 
-fn input_of(stage: Stage) -> u16 {
+fn input_of(stage: Stage) -> u32 {
     1 << stage.position()
 }
 
-fn output_of(stage: Stage) -> u16 {
+fn output_of(stage: Stage) -> u32 {
     input_of(stage) << 1
 }

@@ -12,7 +12,6 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{Member, Route, Stage, VolunteerId};
 use rand::{Rng, seq::IteratorRandom};
 
@@ -69,12 +68,13 @@ pub(crate) struct Choice {
 
 #[derive(Debug, Default)]
 pub(crate) struct Router {
+    stages: usize,
     pub(crate) quarrels: Quarrels,
     pub(crate) steering: Steering,
     waivers: Waivers,
     /// Routes drawn so far.
     turns: usize,
-    lost_turns: [VecDeque<LostTurn>; STAGES],
+    lost_turns: Vec<VecDeque<LostTurn>>,
     proven: VecDeque<Route>,
 }
 
@@ -86,6 +86,14 @@ struct LostTurn {
 }
 
 impl Router {
+    pub(crate) fn new(stages: usize) -> Self {
+        Self {
+            stages,
+            lost_turns: (0..stages).map(|_| VecDeque::new()).collect(),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn handle_success(&mut self, route: Route) {
         self.quarrels.handle_success(&route);
         if self.proven.len() == PROVEN_MAX {
@@ -101,13 +109,13 @@ impl Router {
     /// Avoiding whole routes avoids their honest volunteers too, and soon leaves only those that
     /// fail. So after two failures a request follows one that got through.
     fn proven_route(&self, all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> Option<Route> {
-        if wish.avoid.len() < 2 * STAGES {
+        if wish.avoid.len() < 2 * self.stages {
             return None;
         }
         let anyone = Wish { avoid: &[], ..*wish };
         let search = Search { router: self, volunteers: all, wish: &anyone, strict: true };
         let usable = self.proven.iter().filter(|route| {
-            !wish.avoid.chunks(STAGES).any(|failed| failed == *route)
+            !wish.avoid.chunks(self.stages).any(|failed| failed == route.as_slice())
                 && search.fits(route[0], None)
                 && route.windows(2).all(|pair| search.fits(pair[1], Some(pair[0])))
         });
@@ -158,7 +166,7 @@ impl Router {
             return;
         }
         let search = Search { router: self, volunteers, wish, strict: true };
-        for position in (1..STAGES).rev() {
+        for position in (1..self.stages).rev() {
             let Some(suspect) = volunteers.suspect(route[position]) else { continue };
             let is_alone =
                 volunteers.workers(suspect.stage).all(|id| volunteers.suspect(id).is_some());
@@ -239,12 +247,12 @@ impl Search<'_> {
     fn fill(&self, pipeline: usize) -> Result<Route, Stage> {
         let mut route = Route::default();
         let strict = Search { strict: true, ..*self };
-        for stage in Stage::all() {
+        for stage in Stage::all(self.router.stages) {
             let upstream = stage.previous().map(|before| route[before.position()]);
             let preferred = strict.pick(stage, pipeline, upstream);
             let preferred = preferred.or_else(|| strict.sidestep(stage, pipeline, &mut route));
             let last_resort = || (!self.strict).then(|| self.make_do(stage, pipeline, upstream))?;
-            route[stage.position()] = preferred.or_else(last_resort).ok_or(stage)?;
+            route.push(preferred.or_else(last_resort).ok_or(stage)?);
         }
         Ok(route)
     }
@@ -280,7 +288,7 @@ impl Search<'_> {
         pipeline: usize,
         upstream: Option<VolunteerId>,
     ) -> Option<VolunteerId> {
-        let seats = &self.volunteers.roster.seats[stage.position()];
+        let seats = self.volunteers.roster.seats_of(stage);
         let holder = seats.get(pipeline).copied().flatten();
         let owed = self.router.lost_turns[stage.position()].iter().filter(|lost| {
             self.may_repay(lost, pipeline)

@@ -127,7 +127,7 @@ impl Volunteers {
         let look_backs =
             touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect();
         for suspect in &mut self.suspects {
-            let seats = &roster.seats[suspect.stage.position()];
+            let seats = roster.seats_of(suspect.stage);
             suspect.pipeline = seats.iter().position(|seat| *seat == Some(suspect.id));
         }
         self.pick_escorts();
@@ -205,7 +205,7 @@ impl Volunteers {
 
     /// The seated volunteers of `stage` that can be given work.
     pub(crate) fn workers(&self, stage: Stage) -> impl Iterator<Item = VolunteerId> {
-        let seated = self.roster.seats[stage.position()].iter().flatten().copied();
+        let seated = self.roster.seats_of(stage).iter().flatten().copied();
         seated.filter(|id| self.each.get(id).is_some_and(Volunteer::can_work))
     }
 

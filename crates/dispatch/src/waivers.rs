@@ -45,14 +45,16 @@ fn stranding(all: &Volunteers, quarrels: &Quarrels) -> FxHashSet<Pair> {
         return FxHashSet::default();
     }
     let sound = |stage| all.workers(stage).filter(|id| !quarrels.keeps_failing(*id));
-    let stages: FxHashMap<_, _> =
-        Stage::all().flat_map(|stage| sound(stage).map(move |id| (id, stage))).collect();
+    let stages: FxHashMap<_, _> = Stage::all(all.roster.seats.len())
+        .flat_map(|stage| sound(stage).map(move |id| (id, stage)))
+        .collect();
     // Each volunteer of a pair, with the stage of the other.
     let sides = |&(first, second): &Pair| {
         Some([(first, *stages.get(&second)?), (second, *stages.get(&first)?)])
     };
     let mut ways_left = FxHashMap::<(VolunteerId, Stage), usize>::default();
-    let sizes: Vec<_> = Stage::all().map(|stage| sound(stage).count()).collect();
+    let sizes: Vec<_> =
+        Stage::all(all.roster.seats.len()).map(|stage| sound(stage).count()).collect();
     for side in all.roster.separated.iter().filter_map(sides).flatten() {
         *ways_left.entry(side).or_insert(sizes[side.1.position()]) -= 1;
     }

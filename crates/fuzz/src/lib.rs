@@ -111,7 +111,7 @@ fn use_tensor(tensor: &Tensor) {
 
 fn use_trail(ticket: &Ticket, receipts: &[Receipt]) {
     // Two stages take every branch; a signature costs more than all the rest.
-    for stage in [Stage::FIRST, Stage::LAST] {
+    for stage in [Stage::FIRST, Stage::at(7).expect("a stage")] {
         let _ = ticket.check([0; 32], stage, receipts);
     }
 }
@@ -134,13 +134,10 @@ fn frames(bytes: &[u8]) -> bool {
 
 fn to_volunteer(bytes: &[u8]) -> bool {
     let message = message(bytes);
-    match &message {
-        Some(ToVolunteer::Job(job)) => {
-            job.ticket.ticket.fits(&job.input);
-            use_trail(&job.ticket.ticket, &job.receipts);
-            use_tensor(&job.input);
-        }
-        _ => {}
+    if let Some(ToVolunteer::Job(job)) = &message {
+        job.ticket.ticket.fits(&job.input);
+        use_trail(&job.ticket.ticket, &job.receipts);
+        use_tensor(&job.input);
     }
     message.is_some()
 }

@@ -29,7 +29,8 @@ pub fn key() -> PublicKey {
 }
 
 pub fn invitation() -> Invitation {
-    let terms = Terms { serial: 1, stage: Stage::LAST, index: Some(2), escorts: None };
+    let terms =
+        Terms { serial: 1, stage: Stage::at(7).expect("a stage"), index: Some(2), escorts: None };
     Invitation::issue(&SECRET.authority(), terms)
 }
 
@@ -52,7 +53,7 @@ fn trail() -> Trail {
         rows: 2,
         width: WIDTH as u32,
         input: Some(digest),
-        route: std::array::from_fn(|_| waypoint.clone()),
+        route: vec![waypoint; 8],
     };
     let hop = ticket.hop([0; 32], Stage::FIRST, &[], digest).expect("the ticket has an input");
     Trail { ticket, receipts: vec![hop.sign(&SECRET.authority())] }
@@ -63,7 +64,7 @@ fn found() -> Findings {
     let receipt = ticket.check([0; 32], Stage::FIRST, &receipts).expect("it was just signed");
     let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 1..2), (&tensor, 1)));
     let outcomes = [Outcome::Beyond { drift: 2.0, exhibit }, Outcome::Within(Reading::default())];
-    let hops = Stage::all().zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome });
+    let hops = Stage::all(8).zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome });
     Findings { hops: hops.collect(), ..Findings::default() }
 }
 
@@ -80,7 +81,7 @@ pub fn frames() -> Vec<Bytes> {
 pub fn to_volunteer() -> Vec<Bytes> {
     let Trail { ticket, receipts } = trail();
     let job = Job {
-        ticket: ticket.seal(&[SealKey::of(&SECRET.authority()); _]),
+        ticket: ticket.seal(&[SealKey::of(&SECRET.authority()); 8]),
         receipts,
         input: tensor(Element::F16),
     };
@@ -105,7 +106,7 @@ pub fn to_gateway() -> Vec<Bytes> {
 }
 
 pub fn to_auditor() -> Vec<Bytes> {
-    let all = StageSet::ALL;
+    let all = StageSet::first(8);
     let scope = Scope { hops: all, openers: all, probes: all, due: true, patient: true };
     let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
@@ -113,7 +114,7 @@ pub fn to_auditor() -> Vec<Bytes> {
 
 /// Enrols the one volunteer, and reports each of `findings` about it.
 fn batch(findings: impl IntoIterator<Item = Findings>) -> Batch {
-    let (route, cause) = (Default::default(), Cause::Drawn);
+    let (route, cause) = ([VolunteerId(0); 8].into_iter().collect(), Cause::Drawn);
     let audit =
         |findings| Report::Audit(Audit { request: REQUEST, route, cause, repeat: false, findings });
     let terms = invitation().terms;
@@ -192,6 +193,7 @@ pub fn pool() -> Pool {
     Pool {
         authority: key(),
         model: [0; 32],
+        stages: 8,
         width: WIDTH_MIN,
         max_rows: 4,
         verification: true,

@@ -43,6 +43,8 @@ impl PoolArgs {
         ensure!(model.id() == pool.model, "{shown} holds other weights; copy the pool's again");
         let width = model.width();
         ensure!(width == pool.width, "the pool file's `width` must be {width}, as in {shown}");
+        let stages = model.stages();
+        ensure!(stages == pool.stages, "the pool file's `stages` must be {stages}, as in {shown}");
         Ok(model)
     }
 

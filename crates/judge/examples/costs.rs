@@ -5,7 +5,7 @@
 use std::{hint::black_box, time::Instant};
 
 use hearthmesh_judge::{Judge, Reader};
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Enrolment, Finding, Findings, Outcome, PoolSecret,
     PublicKey, Reading, Report, RequestId, Stage, Terms, VolunteerId, encode,
@@ -36,7 +36,7 @@ fn main() {
 
     let mut judge = Judge::default();
     let id = BatchId { gateway: 0, incarnation: 1, sequence: 1 };
-    let reports = (0..PIPELINES * STAGES as u32).map(enrolment).collect();
+    let reports = (0..PIPELINES * STAGES_DEFAULT as u32).map(enrolment).collect();
     let founding = Batch { id, time_ms: 0, entropy: [0; 32], reports };
     judge.apply(&founding);
     let mut batches: Vec<_> = (0..97)
@@ -49,7 +49,7 @@ fn main() {
         batch.id.sequence = sequence as u64;
         judge.apply(batch)
     });
-    println!("applying it: {:.0} ns", batch_ns / (AUDITS_PER_BATCH * STAGES) as f64);
+    println!("applying it: {:.0} ns", batch_ns / (AUDITS_PER_BATCH * STAGES_DEFAULT) as f64);
     println!("snapshot of 4,000 volunteers: {} bytes; {:?}", encode(&judge).len(), judge.tally());
 }
 
@@ -64,7 +64,7 @@ fn least_ns<T>(mut work: impl FnMut() -> T) -> f64 {
 }
 
 fn enrolment(serial: u32) -> Report {
-    let stage = Stage::at(serial as usize % STAGES).expect("a remainder");
+    let stage = Stage::at(serial as usize % STAGES_DEFAULT).expect("a remainder");
     Report::Enrol(Enrolment {
         terms: Terms { serial: serial.into(), stage, index: None, escorts: None },
         key: PublicKey(blake3::hash(&serial.to_le_bytes()).into()),
@@ -74,8 +74,8 @@ fn enrolment(serial: u32) -> Report {
 }
 
 fn audit(rng: &mut impl Rng) -> Report {
-    let first = rng.random_range(0..PIPELINES) * STAGES as u32;
-    let hops = Stage::all().map(|stage| {
+    let first = rng.random_range(0..PIPELINES) * STAGES_DEFAULT as u32;
+    let hops = Stage::all(STAGES_DEFAULT).map(|stage| {
         let (level, alignment) = (rng.random_range(0.25..0.35), Some(rng.random_range(-8..8)));
         Finding {
             stage,
@@ -85,7 +85,7 @@ fn audit(rng: &mut impl Rng) -> Report {
     Report::Audit(Audit {
         findings: Findings { hops: hops.collect(), ..Findings::default() },
         request: RequestId::default(),
-        route: std::array::from_fn(|position| VolunteerId(first + position as u32)),
+        route: (0..STAGES_DEFAULT).map(|position| VolunteerId(first + position as u32)).collect(),
         cause: Cause::Drawn,
         repeat: false,
     })

@@ -23,7 +23,7 @@ use hearthmesh_lab::{
     inputs::Inputs,
     scenario::Scenario,
 };
-use hearthmesh_model::{Class, Model, STAGES, Tensor};
+use hearthmesh_model::{Class, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{Digest, Identity};
 use rand::seq::IndexedRandom;
 
@@ -56,11 +56,13 @@ fn print_floor(scenario: &Scenario) -> Result<()> {
     };
     // The gateway handles the tensors at the ends of every trip, and an auditor those in between.
     let of_tensors = |step: &mut dyn FnMut(&Tensor) -> f64| {
-        let ends = mean(&mut |trip| trip.tensors.iter().step_by(STAGES).map(&mut *step).sum());
-        (ends, mean(&mut |trip| trip.tensors[1..STAGES].iter().map(&mut *step).sum()))
+        let ends =
+            mean(&mut |trip| trip.tensors.iter().step_by(STAGES_DEFAULT).map(&mut *step).sum());
+        (ends, mean(&mut |trip| trip.tensors[1..STAGES_DEFAULT].iter().map(&mut *step).sum()))
     };
 
-    let arithmetic = mean(&mut |trip| (0..STAGES).map(|at| audit_us(&model, trip, at)).sum());
+    let arithmetic =
+        mean(&mut |trip| (0..STAGES_DEFAULT).map(|at| audit_us(&model, trip, at)).sum());
     let (volunteer, digest) = (Identity::generate(), [1; 32]);
     let (key, signature) = (volunteer.public_key(), volunteer.sign(&digest));
     let signature = mean(&mut |_| least_us(|| key.verify(&digest, &signature)));
@@ -74,12 +76,13 @@ fn print_floor(scenario: &Scenario) -> Result<()> {
     let mut sockets = Sockets::new()?;
     // The input is read and sent on; the output is read, and sent to the user as F32.
     let relaying = mean(&mut |trip| {
-        let (input, output) = (trip.tensors[0].bytes().len(), trip.tensors[STAGES].bytes().len());
+        let (input, output) =
+            (trip.tensors[0].bytes().len(), trip.tensors[STAGES_DEFAULT].bytes().len());
         2.0 * sockets.pass_us(input).0 + sockets.pass_us(input).1 + sockets.pass_us(output).1
     });
     // Every other stage is asked, and opens both its tensors.
     let opening = mean(&mut |trip| {
-        let sizes = trip.tensors[1..STAGES].chunks(2).map(bytes_of);
+        let sizes = trip.tensors[1..STAGES_DEFAULT].chunks(2).map(bytes_of);
         sizes.map(|bytes| sockets.pass_us(1).0 + sockets.pass_us(bytes).1).sum()
     });
 
@@ -114,7 +117,7 @@ fn sample(scenario: &Scenario, model: &Model) -> Vec<Trip> {
     let trips = plans.iter().skip(stride / 2).step_by(stride).map(|plan| {
         let mut x = inputs.make(plan.kind, plan.rows, plan.seed);
         let mut trip = Trip { tensors: vec![Tensor::pack(&x)], classes: Vec::new() };
-        for position in 0..STAGES {
+        for position in 0..STAGES_DEFAULT {
             let arithmetic = machines.choose(&mut rng).expect("a pool has volunteers").arithmetic;
             x = model.block(position).run(&x, &arithmetic);
             trip.tensors.push(Tensor::pack(&x));

@@ -7,7 +7,7 @@
 
 use hearthmesh_judge::{Judge, Reader, dithered};
 use hearthmesh_lab::{inputs::Inputs, scenario::InputKind};
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Enrolment, Finding, Findings, Outcome, PoolSecret,
     PublicKey, Report, RequestId, Stage, Terms, VolunteerId,
@@ -29,8 +29,9 @@ fn main() {
     let audits = std::env::args().nth(1).map_or(20_000, |count| count.parse().expect("a count"));
     let (model, rng) = (Model::generate(1, WIDTH), &mut ChaCha8Rng::seed_from_u64(1));
     let inputs = Inputs::new(&model);
-    let machines = (0..PIPELINES * STAGES).map(|index| {
-        let class = Class::ALL[(index / STAGES + index % STAGES * 2) % Class::ALL.len()];
+    let machines = (0..PIPELINES * STAGES_DEFAULT).map(|index| {
+        let class =
+            Class::ALL[(index / STAGES_DEFAULT + index % STAGES_DEFAULT * 2) % Class::ALL.len()];
         if rng.random_ratio(1, 5) {
             Arithmetic::noisiest(class)
         } else {
@@ -62,7 +63,7 @@ fn main() {
 impl Pool {
     fn enrolments(&self) -> impl Iterator<Item = Report> {
         self.machines.iter().enumerate().map(|(index, machine)| {
-            let stage = Stage::at(index % STAGES).expect("a remainder");
+            let stage = Stage::at(index % STAGES_DEFAULT).expect("a remainder");
             Report::Enrol(Enrolment {
                 terms: Terms { serial: index as u64, stage, index: None, escorts: None },
                 key: PublicKey([index as u8; 32]),
@@ -74,12 +75,13 @@ impl Pool {
 
     /// Sends `x` through a pipeline. Also gives the drift of an escort in place of its first stage.
     fn audit(&self, mut x: Matrix, rng: &mut impl Rng) -> (Audit, f32) {
-        let (first, request) = (rng.random_range(0..PIPELINES) * STAGES, RequestId(rng.random()));
+        let (first, request) =
+            (rng.random_range(0..PIPELINES) * STAGES_DEFAULT, RequestId(rng.random()));
         let (block, class) = (self.model.block(0), self.machines[first].class);
         let escorted = block.measure(&x, &dithered(&*block, class, &x, rng), class);
 
         let (mut hops, mut before) = (Vec::new(), None);
-        for stage in Stage::all() {
+        for stage in Stage::all(STAGES_DEFAULT) {
             let block = self.model.block(stage.position());
             let machine = &self.machines[first + stage.position()];
             let y = block.run(&x, machine);
@@ -90,7 +92,8 @@ impl Pool {
             hops.push(Finding { stage, outcome: Outcome::Within(reading) });
             (x, before) = (y, Some(residual));
         }
-        let route = std::array::from_fn(|position| VolunteerId((first + position) as u32));
+        let route =
+            (0..STAGES_DEFAULT).map(|position| VolunteerId((first + position) as u32)).collect();
         let findings = Findings { hops, ..Findings::default() };
         let audit = Audit { request, route, cause: Cause::Drawn, repeat: false, findings };
         (audit, escorted.beyond.map_or(escorted.level, |beyond| beyond.drift))

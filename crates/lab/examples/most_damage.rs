@@ -7,7 +7,7 @@
 //!     cargo run --release -p hearthmesh-lab --example most_damage
 
 use hearthmesh_lab::{inputs::Inputs, scenario::InputKind};
-use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 const ROWS: usize = 64;
@@ -31,7 +31,7 @@ fn main() {
         let x = inputs.make(kind, ROWS, 1);
         let errors = [Conduct::Honest, Conduct::Noisy, Conduct::Shrinking].map(|conduct| {
             let (mut exact, mut y) = (x.clone(), x.clone());
-            let after_each = (0..STAGES).map(|position| {
+            let after_each = (0..STAGES_DEFAULT).map(|position| {
                 let block = model.block(position);
                 (exact, y) = (block.reference(&exact), serve(&*block, class, &y, conduct, rng));
                 percent_off(&y, &exact)
@@ -41,7 +41,8 @@ fn main() {
         let medians = |position: usize| {
             errors.each_ref().map(|it| format!("{:>7.4}%", it[position][ROWS / 2])).concat()
         };
-        let (first, last, worst) = (medians(0), medians(STAGES - 1), errors[2][0][ROWS - 1]);
+        let (first, last, worst) =
+            (medians(0), medians(STAGES_DEFAULT - 1), errors[2][0][ROWS - 1]);
         let skipped = model.block(0).drift(&x, &x, class).iter().filter(|it| **it <= 1.0).count();
         let (kind, class) = (format!("{kind:?}"), class.to_string());
         println!("{kind:<9}{class:<10}{first} {worst:>7.2}% {last} {skipped:>8}");

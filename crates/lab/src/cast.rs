@@ -36,8 +36,9 @@ pub struct Departure {
 
 /// The volunteers at the start, pipeline by pipeline, spares last.
 pub fn founders(scenario: &Scenario) -> Vec<Machine> {
-    let indices = 0..scenario.pool.per_stage();
-    let names = indices.flat_map(|index| Stage::all().map(move |stage| Name { stage, index }));
+    let (indices, stages) = (0..scenario.pool.per_stage(), scenario.pool.stages);
+    let names =
+        indices.flat_map(|index| Stage::all(stages).map(move |stage| Name { stage, index }));
     names.map(|name| machine(scenario, name)).collect()
 }
 
@@ -67,7 +68,7 @@ pub fn departures(scenario: &Scenario) -> impl Iterator<Item = Departure> + '_ {
     present.retain(|name| !named.contains(name));
 
     let rate = present.len() as f64 * scenario.pool.churn_per_hour / 3600.0;
-    let mut next_index = [scenario.pool.per_stage(); hearthmesh_model::STAGES];
+    let mut next_index = vec![scenario.pool.per_stage(); scenario.pool.stages];
     let (mut rng, mut at_s) = (scenario.rng("churn", 0), 0.0);
     std::iter::from_fn(move || {
         at_s += rng.sample::<f64, _>(Exp1) / rate;

@@ -10,7 +10,6 @@ use std::{
     sync::Arc,
 };
 
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 
@@ -89,7 +88,7 @@ pub struct Answer {
     /// Whether it was marked `audited`.
     pub audited: bool,
     /// Who served it.
-    pub route: [Name; STAGES],
+    pub route: Vec<Name>,
     /// Its receipt's id.
     pub receipt: String,
     /// Whether it is the reference, within the route's noise.

@@ -10,7 +10,7 @@ use hearthmesh_lab::{
     inputs::{Inputs, answer_error},
     scenario::{Attack, InputKind},
 };
-use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, StandIn};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, StandIn};
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -125,8 +125,8 @@ fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
     for kind in InputKind::STANDARD {
         let (mut most, mut least) = (0f32, f32::MAX);
         for seed in 0..40 {
-            let classes: [Class; STAGES] = match Class::ALL.get(seed as usize) {
-                Some(class) => [*class; STAGES],
+            let classes: [Class; STAGES_DEFAULT] = match Class::ALL.get(seed as usize) {
+                Some(class) => [*class; STAGES_DEFAULT],
                 None => std::array::from_fn(|_| *Class::ALL.choose(rng).unwrap()),
             };
             let machines = classes.map(|class| match seed % 2 {
@@ -134,15 +134,15 @@ fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
                 _ => Arithmetic::draw(class, rng),
             });
             let through = |x: &Matrix, skipped: usize| {
-                let hops = (0..STAGES).filter(|position| *position != skipped);
+                let hops = (0..STAGES_DEFAULT).filter(|position| *position != skipped);
                 hops.fold(x.clone(), |x, at| MODEL.block(at).run(&x, &machines[at]))
             };
             let (x, other) = (INPUTS.make(kind, 6, seed), INPUTS.make(kind, 6, seed + 1000));
             let error = |y: Matrix| answer_error(&MODEL, &classes, &x, &y);
-            most = most.max(error(through(&x, STAGES)));
-            least = least.min(error(through(&other, STAGES)));
+            most = most.max(error(through(&x, STAGES_DEFAULT)));
+            least = least.min(error(through(&other, STAGES_DEFAULT)));
             if kind == InputKind::Normal {
-                least = least.min(error(through(&x, seed as usize % STAGES)));
+                least = least.min(error(through(&x, seed as usize % STAGES_DEFAULT)));
             }
         }
         println!("{kind:?}: right answers up to {most}, wrong ones from {least}");

@@ -147,3 +147,25 @@ fn a_pusher_that_spares_every_probe_gets_few_answers_to_users() {
     assert!(pusher.flagged_at_s.is_none() && pusher.altered > 4_000, "{pusher:?}");
     assert!(pusher.corrupt_answers < 400, "{pusher:?}");
 }
+
+#[test]
+fn a_cheater_at_the_last_of_two_or_sixteen_stages_is_flagged_though_it_withholds() {
+    for stages in [2, 16] {
+        let text = format!(
+            "duration_s = 120
+            pool = {{ stages = {stages}, pipelines = 2, churn_per_hour = 10 }}
+            traffic = {{ rate = 60, rows = {{ median = 1, p99 = 3, max = 4 }} }}
+            cheater = [{{ volunteer = 's{stages}-0', share = 0.2, evade = ['withhold'] }}]"
+        );
+        let (scenario, stock) =
+            (Scenario::parse(&text).unwrap(), Stock::with_stages(1, 256, stages));
+        let report = simulate::run(&scenario, &stock, Settings::new(1, Scores::Real)).report;
+        assert!(report.passed(), "{:?}", report.violations);
+        assert_eq!(report.promises.detection, Some(true));
+        assert!(report.hops.served >= stages as u64 * report.requests.answered);
+        assert!(
+            Scenario::parse(&text.replace(&format!("s{stages}-"), &format!("s{}-", stages + 1)))
+                .is_err()
+        );
+    }
+}

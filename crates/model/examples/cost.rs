@@ -8,7 +8,7 @@
 
 use std::time::Instant;
 
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
 
@@ -27,7 +27,7 @@ fn main() {
                 tensors.truncate(stage + 1);
                 tensors.push(model.block(stage).run(&tensors[stage], &arithmetic));
             });
-            (0..STAGES).for_each(|stage| model.block(stage).prepare());
+            (0..STAGES_DEFAULT).for_each(|stage| model.block(stage).prepare());
             let measure_us = per_hop_us(|stage| {
                 let seen = model.block(stage).measure(&tensors[stage], &tensors[stage + 1], class);
                 assert_eq!(seen.beyond, None);
@@ -48,7 +48,7 @@ fn main() {
 
 /// The least time of each stage over some rounds, averaged: other work on the machine only adds.
 fn per_hop_us(mut hop: impl FnMut(usize)) -> f64 {
-    let (began, mut least_s) = (Instant::now(), [f64::INFINITY; STAGES]);
+    let (began, mut least_s) = (Instant::now(), [f64::INFINITY; STAGES_DEFAULT]);
     while began.elapsed().as_secs_f64() < 1.0 {
         for (stage, least_s) in least_s.iter_mut().enumerate() {
             let start = Instant::now();
@@ -56,5 +56,5 @@ fn per_hop_us(mut hop: impl FnMut(usize)) -> f64 {
             *least_s = least_s.min(start.elapsed().as_secs_f64());
         }
     }
-    least_s.iter().sum::<f64>() * 1e6 / STAGES as f64
+    least_s.iter().sum::<f64>() * 1e6 / STAGES_DEFAULT as f64
 }

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p hearthmesh-model --example levels [WIDTH]
 
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
 
@@ -16,9 +16,9 @@ fn main() {
     let mut x = Matrix::new(width, values).expect("whole rows");
     println!("                   level of drawn machines             bound, as a share of");
     println!("stage  class        least  median   most  noisiest    the output  along the branch");
-    for stage in 1..=STAGES {
+    for stage in 1..=STAGES_DEFAULT {
         let block = model.block(stage - 1);
-        for class in Class::ALL.into_iter().filter(|_| stage == 1 || stage == STAGES) {
+        for class in Class::ALL.into_iter().filter(|_| stage == 1 || stage == STAGES_DEFAULT) {
             let level = |machine| block.measure(&x, &block.run(&x, &machine), class).level;
             let levels = sorted((0..MACHINES).map(|_| level(Arithmetic::draw(class, rng))));
             let [least, median, most] = [0, MACHINES / 2, MACHINES - 1].map(|at| levels[at]);

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, StandIn};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, StandIn};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rand_distr::{LogNormal, StandardNormal};
 
@@ -40,7 +40,8 @@ impl Hop {
 
 fn main() {
     let (model, rng) = (Model::generate(1, WIDTH), &mut StdRng::seed_from_u64(1));
-    let blocks: [_; STAGES] = std::array::from_fn(|at| StandIn::new(model.weights(at).clone()));
+    let blocks: [_; STAGES_DEFAULT] =
+        std::array::from_fn(|at| StandIn::new(model.weights(at).clone()));
     let mut requests: Vec<_> = (0..REQUESTS).map(|index| serve(&blocks, index, rng)).collect();
     let mut other_work = vec![0u8; 8 << 20];
     for round in 0..3 {

@@ -1,6 +1,6 @@
 //! The stand-in block, hardware classes, the reference and drift.
 //!
-//! A [`Model`] is eight [`Block`]s. A volunteer runs one in its own [`Arithmetic`]; an auditor
+//! A [`Model`] is one [`Block`] for each stage. A volunteer runs one in its own [`Arithmetic`]; an auditor
 //! measures the result against the noise [`Bound`] of the volunteer's [`Class`].
 
 mod arithmetic;
@@ -25,8 +25,12 @@ pub use recording::{Recording, RecordingError};
 pub use stand_in::{Slope, StandIn, Weights};
 pub use tensor::{Element, Matrix, ShapeError, Tensor};
 
-/// Stages in a pipeline.
-pub const STAGES: usize = 8;
+/// The fewest stages in a pipeline: a tensor needs two holders.
+pub const STAGES_MIN: usize = 2;
+/// The most stages in a pipeline.
+pub const STAGES_MAX: usize = 16;
+/// The stages of a pool that does not say.
+pub const STAGES_DEFAULT: usize = 8;
 
 /// The fewest values in a row. In fewer, honest errors do not average out as the noise bound assumes.
 pub const WIDTH_MIN: usize = 16;

@@ -1,4 +1,4 @@
-//! The eight stages' weights, and their file.
+//! The stages' weights, and their file.
 //!
 //! Thousands of volunteers on one machine open the same file, so weights are used where they are
 //! mapped: all share one copy, and a stage that a process never runs costs it no memory.
@@ -17,7 +17,10 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
-use crate::{Block, Class, STAGES, StandIn, WIDTH_MIN, Weights, stand_in::WEIGHT_STEPS};
+use crate::{
+    Block, Class, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN, StandIn, WIDTH_MIN, Weights,
+    stand_in::WEIGHT_STEPS,
+};
 
 /// Why a model file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -47,26 +50,31 @@ pub struct Model {
 }
 
 /// Each matrix's name and shape, in the order in which they are hashed.
-fn layout(width: usize) -> impl Iterator<Item = (String, [usize; 2])> {
-    (1..=STAGES).flat_map(move |stage| {
+fn layout(width: usize, stages: usize) -> impl Iterator<Item = (String, [usize; 2])> {
+    (1..=stages).flat_map(move |stage| {
         [("gate", [width, 2 * width]), ("up", [width, 2 * width]), ("down", [2 * width, width])]
             .map(|(name, shape)| (format!("stage{stage}.{name}"), shape))
     })
 }
 
 impl Model {
-    /// Draws weights: normal with deviation 1/16, in steps of 1/512 up to ±127/512.
+    /// [`Self::generate_stages`] with [`STAGES_DEFAULT`] stages.
     pub fn generate(seed: u64, width: usize) -> Self {
+        Self::generate_stages(seed, width, STAGES_DEFAULT)
+    }
+
+    /// Draws weights: normal with deviation 1/16, in steps of 1/512 up to ±127/512.
+    pub fn generate_stages(seed: u64, width: usize, stages: usize) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let matrix_bytes = 2 * width * width * size_of::<f32>();
-        let mut map = MmapMut::map_anon(3 * STAGES * matrix_bytes).expect("memory for the weights");
+        let mut map = MmapMut::map_anon(3 * stages * matrix_bytes).expect("memory for the weights");
         for bytes in map.as_chunks_mut().0 {
             let steps = (rng.sample::<f32, _>(StandardNormal) * WEIGHT_STEPS / 16.0).round();
             *bytes = (steps.clamp(-127.0, 127.0) / WEIGHT_STEPS).to_le_bytes();
         }
         let id = blake3::hash(&map).into();
         let ranges: Vec<_> =
-            (0..3 * STAGES).map(|i| i * matrix_bytes..(i + 1) * matrix_bytes).collect();
+            (0..3 * stages).map(|i| i * matrix_bytes..(i + 1) * matrix_bytes).collect();
         Self::assemble(id, width, map.make_read_only().expect("the map is ours"), &ranges)
     }
 
@@ -81,14 +89,17 @@ impl Model {
         // With no width that makes sense, any will do: the loop below then refuses this tensor.
         let width = width.filter(|width| (1..=1 << 20).contains(width)).unwrap_or(1);
 
+        let has = |stage: &usize| header.info(&format!("stage{stage}.gate")).is_some();
+        let stages = (STAGES_MIN..=STAGES_MAX).rfind(has).unwrap_or(STAGES_MIN);
+
         let (mut hasher, mut ranges) = (blake3::Hasher::new(), Vec::new());
-        for (name, shape) in layout(width) {
+        for (name, shape) in layout(width, stages) {
             let info = header.info(&name).filter(|info| {
                 let aligned = (start + info.data_offsets.0).is_multiple_of(align_of::<f32>());
                 info.dtype == Dtype::F32 && info.shape == shape && aligned
             });
             let (from, to) = info.ok_or(ModelError::Tensor(name))?.data_offsets;
-            // Hashing through the map would make all eight stages resident.
+            // Hashing through the map would make all stages resident.
             file.seek(SeekFrom::Start((start + from) as u64))?;
             hasher.update_reader((&file).take((to - from) as u64))?;
             ranges.push(start + from..start + to);
@@ -102,7 +113,7 @@ impl Model {
     /// The noise bound allows for no rounding of weights. This reads all of them, so it is done
     /// once, when a pool takes the model on.
     pub fn check_weights(&self) -> Result<(), ModelError> {
-        for ((name, _), values) in layout(self.width()).zip(self.matrices()) {
+        for ((name, _), values) in layout(self.width(), self.stages()).zip(self.matrices()) {
             for class in [Class::Bf16, Class::Fp16] {
                 let mut held = values.to_vec();
                 class.round(&mut held);
@@ -126,11 +137,13 @@ impl Model {
         Self { id, stages: stages.collect() }
     }
 
-    /// `stage<1..8>.gate`, `.up` and `.down` as F32 safetensors.
+    /// `stage<n>.gate`, `.up` and `.down` as F32 safetensors.
     pub fn to_file(&self) -> Result<Vec<u8>, ModelError> {
-        let views = layout(self.width()).zip(self.matrices()).map(|((name, shape), values)| {
-            Ok((name, TensorView::new(Dtype::F32, shape.into(), bytemuck::cast_slice(values))?))
-        });
+        let views = layout(self.width(), self.stages()).zip(self.matrices()).map(
+            |((name, shape), values)| {
+                Ok((name, TensorView::new(Dtype::F32, shape.into(), bytemuck::cast_slice(values))?))
+            },
+        );
         let views = views.collect::<Result<Vec<_>, SafeTensorError>>()?;
         Ok(safetensors::serialize(views, None)?)
     }
@@ -151,6 +164,11 @@ impl Model {
     /// The number of values in a row.
     pub fn width(&self) -> usize {
         self.stages[0].width()
+    }
+
+    /// How many stages it has.
+    pub fn stages(&self) -> usize {
+        self.stages.len()
     }
 
     /// The block at `position`, which counts from 0. Panics past the last.

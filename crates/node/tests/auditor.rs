@@ -3,7 +3,7 @@
 use std::{net::TcpListener, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES, Tensor};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_node::{Trusted, auditor};
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
@@ -35,7 +35,7 @@ impl Handler for Shows {
 struct Rig {
     node: Trusted,
     gateway: Identity,
-    route: [Identity; STAGES],
+    route: [Identity; STAGES_DEFAULT],
     patient: bool,
     /// How long those who join from now on take to open.
     delay: Duration,
@@ -55,6 +55,7 @@ impl Rig {
         let pool = Arc::new(Pool {
             authority: secret.authority().public_key(),
             model: model.id(),
+            stages: model.stages(),
             width: WIDTH,
             max_rows: 8,
             verification: true,
@@ -114,7 +115,7 @@ impl Rig {
     fn tensors(&self, scale: f32, alter: impl Fn(usize, Matrix) -> Matrix) -> Vec<Tensor> {
         let values = (0..WIDTH).map(|_| scale * rand::random_range(1.0..2.0)).collect();
         let mut all = vec![Matrix::new(WIDTH, values).unwrap()];
-        for at in 0..STAGES {
+        for at in 0..STAGES_DEFAULT {
             let y = self.node.model.block(at).run(&all[at], &Arithmetic::noisiest(CLASS));
             all.push(alter(at, y));
         }
@@ -133,14 +134,16 @@ impl Rig {
             rows: 1,
             width: WIDTH as u32,
             input: Some(Digest::of(&tensors[0])),
-            route: self.route.each_ref().map(waypoint),
+            route: self.route.iter().map(waypoint).collect(),
         };
         let mut receipts = Vec::new();
-        for ((stage, signer), output) in Stage::all().zip(&self.route).zip(&tensors[1..]) {
+        for ((stage, signer), output) in
+            Stage::all(STAGES_DEFAULT).zip(&self.route).zip(&tensors[1..])
+        {
             let hop = ticket.hop(self.node.pool.model, stage, &receipts, Digest::of(output));
             receipts.push(hop.unwrap().sign(signer));
         }
-        let hops = StageSet::ALL;
+        let hops = StageSet::first(STAGES_DEFAULT);
         let job = AuditJob {
             trail: Trail { ticket, receipts },
             scope: Scope { patient: self.patient, ..Scope::new(hops, hops, !self.patient) },
@@ -162,7 +165,7 @@ async fn a_silent_route_cannot_pass_for_an_auditor_that_is_cut_off() {
 
     rig.join(Identity::generate(), Opening::default()).await;
     let findings = rig.audit(&tensors).await.expect("it reaches a bystander");
-    assert!(findings.taints() && findings.unopened == StageSet::ALL);
+    assert!(findings.taints() && findings.unopened == StageSet::first(STAGES_DEFAULT));
 }
 
 #[tokio::test]
@@ -185,7 +188,7 @@ async fn a_recheck_waits_for_volunteers_that_were_too_slow_for_the_audit() {
     rig.join_route(&tensors).await;
     assert!(!rig.audit(&tensors).await.unwrap().withheld.is_empty());
     rig.patient = true;
-    assert_eq!(rig.audit(&tensors).await.unwrap().cleared(), StageSet::ALL);
+    assert_eq!(rig.audit(&tensors).await.unwrap().cleared(), StageSet::first(STAGES_DEFAULT));
 }
 
 #[tokio::test]
@@ -199,5 +202,8 @@ async fn an_auditor_that_was_paused_holds_that_time_against_nobody() {
         std::thread::sleep(Duration::from_secs(2));
     };
     let findings = tokio::join!(rig.audit(&tensors), pause).0.unwrap();
-    assert_eq!((findings.cleared(), findings.unopened), (StageSet::ALL, StageSet::NONE));
+    assert_eq!(
+        (findings.cleared(), findings.unopened),
+        (StageSet::first(STAGES_DEFAULT), StageSet::NONE)
+    );
 }

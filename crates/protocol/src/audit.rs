@@ -103,6 +103,15 @@ pub struct Reading {
     pub alignment: Option<i8>,
 }
 
+impl Audit {
+    /// Whether every stage that its findings name is on its route.
+    pub fn is_well_formed(&self) -> bool {
+        let Findings { hops, unopened, withheld } = &self.findings;
+        let mut named = hops.iter().map(|hop| hop.stage).chain(unopened.union(*withheld).iter());
+        named.all(|stage| stage.position() < self.route.len())
+    }
+}
+
 impl Outcome {
     /// The signed rows that come with it.
     pub fn exhibits(&self) -> Vec<&Exhibit> {
@@ -139,9 +148,10 @@ impl Findings {
     }
 
     /// Notes that what `first` passed on cannot be judged, just as if both holders withheld it.
-    pub fn doubt_pair(&mut self, first: Stage) {
+    pub fn doubt_pair(&mut self, first: Stage, stages: usize) {
         self.withheld.insert(first);
-        self.unopened = self.unopened.union([first].into_iter().chain(first.next()).collect());
+        self.unopened =
+            self.unopened.union([first].into_iter().chain(first.next(stages)).collect());
     }
 
     fn stages_where(&self, test: impl Fn(&Outcome) -> bool) -> StageSet {

@@ -23,7 +23,7 @@ pub use audit::{
 pub use exhibit::{BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};
-pub use names::{Name, RequestId, Route, Stage, StageSet, VolunteerId};
+pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolSecret, Relay, SignedPool};
 pub use receipt::{
     CheckedReceipt, Digest, Hop, Receipt, SealKey, SealedTicket, Ticket, Trail, Waypoint,

@@ -2,10 +2,10 @@
 
 use std::{fmt, str::FromStr};
 
-use hearthmesh_model::STAGES;
+use hearthmesh_model::STAGES_MAX;
 use serde::{Deserialize, Serialize};
 
-const NO_SUCH_STAGE: &str = "stages count from 1 to 8";
+const NO_SUCH_STAGE: &str = "stages count from 1 to 16";
 
 /// One of the model's stages. People count them from 1, arrays from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,17 +15,15 @@ pub struct Stage(u8);
 impl Stage {
     /// The stage that takes the gateway's input.
     pub const FIRST: Self = Self(1);
-    /// The stage that returns the answer.
-    pub const LAST: Self = Self(STAGES as u8);
 
-    /// Every stage, in order.
-    pub fn all() -> impl DoubleEndedIterator<Item = Self> + Clone {
-        (1..=STAGES as u8).map(Self)
+    /// Every stage of a pool that has so many `stages`, in order.
+    pub fn all(stages: usize) -> impl DoubleEndedIterator<Item = Self> + Clone {
+        (1..=stages.min(STAGES_MAX) as u8).map(Self)
     }
 
     /// The stage at `position`, counted from 0.
     pub fn at(position: usize) -> Option<Self> {
-        (position < STAGES).then(|| Self(position as u8 + 1))
+        (position < STAGES_MAX).then(|| Self(position as u8 + 1))
     }
 
     /// Counted from 0.
@@ -33,9 +31,9 @@ impl Stage {
         usize::from(self.0) - 1
     }
 
-    /// The stage after this one.
-    pub fn next(self) -> Option<Self> {
-        Self::at(self.position() + 1)
+    /// The stage after this one, in a pool that has so many `stages`.
+    pub fn next(self, stages: usize) -> Option<Self> {
+        Self::at(self.position() + 1).filter(|next| next.position() < stages)
     }
 
     /// The stage before this one.
@@ -48,7 +46,7 @@ impl TryFrom<u8> for Stage {
     type Error = &'static str;
 
     fn try_from(number: u8) -> Result<Self, Self::Error> {
-        Self::all().find(|stage| stage.0 == number).ok_or(NO_SUCH_STAGE)
+        Self::all(STAGES_MAX).find(|stage| stage.0 == number).ok_or(NO_SUCH_STAGE)
     }
 }
 
@@ -68,15 +66,13 @@ impl fmt::Display for Stage {
 
 /// Some of the stages of one request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StageSet(u8);
+pub struct StageSet(u16);
 
-const _: () = assert!(STAGES == u8::BITS as usize, "a set has one bit for each stage");
+const _: () = assert!(STAGES_MAX == u16::BITS as usize, "a set has one bit for each stage");
 
 impl StageSet {
     /// No stage.
     pub const NONE: Self = Self(0);
-    /// Every stage.
-    pub const ALL: Self = Self(u8::MAX);
 
     /// Just `stage`.
     pub fn only(stage: Stage) -> Self {
@@ -85,7 +81,7 @@ impl StageSet {
 
     /// The first `count` stages.
     pub fn first(count: usize) -> Self {
-        Self(((1u16 << count.min(STAGES)) - 1) as u8)
+        Self(((1u32 << count.min(STAGES_MAX)) - 1) as u16)
     }
 
     /// Adds `stage`.
@@ -120,7 +116,7 @@ impl StageSet {
 
     /// The stages, in order.
     pub fn iter(self) -> impl Iterator<Item = Stage> {
-        Stage::all().filter(move |stage| self.contains(*stage))
+        Stage::all(STAGES_MAX).filter(move |stage| self.contains(*stage))
     }
 }
 
@@ -136,8 +132,11 @@ impl FromIterator<Stage> for StageSet {
 )]
 pub struct VolunteerId(pub u32);
 
+/// One value for each stage of the pool, held inline. Derefs to a slice; the default is empty.
+pub type PerStage<T> = tinyvec::ArrayVec<[T; STAGES_MAX]>;
+
 /// Who serves each stage of one request.
-pub type Route = [VolunteerId; STAGES];
+pub type Route = PerStage<VolunteerId>;
 
 /// A volunteer's public name, `s<stage>-<index>`. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -163,7 +162,8 @@ impl FromStr for Name {
             let (stage, index) = text.strip_prefix('s')?.split_once('-')?;
             Some(Self { stage: stage.parse().ok()?, index: index.parse().ok()? })
         };
-        parse().ok_or_else(|| format!("`{text}` is not a name like `s3-0`, with a stage of 1 to 8"))
+        parse()
+            .ok_or_else(|| format!("`{text}` is not a name like `s3-0`, with a stage of 1 to 16"))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hearthmesh_model::WIDTH_MIN;
+use hearthmesh_model::{STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
@@ -19,6 +19,8 @@ pub struct Pool {
     /// The hash of the model's weights.
     #[serde(with = "hex")]
     pub model: [u8; 32],
+    /// Volunteers in a pipeline.
+    pub stages: usize,
     /// Values in a row of activations.
     pub width: usize,
     /// The most rows in one request.
@@ -86,6 +88,9 @@ pub enum PoolError {
     /// There are no rows, or they are too narrow for the noise bound.
     #[error("`width` must be at least {WIDTH_MIN}, and `max_rows` at least 1")]
     SmallShape,
+    /// There are too few stages, or too many.
+    #[error("`stages` must be from {STAGES_MIN} to {STAGES_MAX}")]
+    Stages,
     /// One key is listed twice.
     #[error("the key {0} is listed twice; give each node its own key")]
     SharedKey(PublicKey),
@@ -112,6 +117,9 @@ impl Pool {
         if pool.width < WIDTH_MIN || pool.max_rows == 0 {
             return Err(PoolError::SmallShape);
         }
+        if !(STAGES_MIN..=STAGES_MAX).contains(&pool.stages) {
+            return Err(PoolError::Stages);
+        }
         let mut keys: Vec<_> = roles.iter().flat_map(|(_, peers)| *peers).map(|p| p.key).collect();
         keys.sort_unstable();
         match keys.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -127,7 +135,7 @@ impl Pool {
 
     /// The largest honest message that carries `tensors` tensors.
     pub fn max_message_bytes(&self, tensors: usize) -> usize {
-        const TICKET_AND_RECEIPTS_BYTES: usize = 16 << 10;
+        const TICKET_AND_RECEIPTS_BYTES: usize = STAGES_MAX * (2 << 10);
         tensors * self.max_rows * self.width * size_of::<f32>() + TICKET_AND_RECEIPTS_BYTES
     }
 }
@@ -199,6 +207,7 @@ mod tests {
             let pool = Pool {
                 authority: peer().key,
                 model: [0; 32],
+                stages: STAGES_MIN,
                 width: WIDTH_MIN,
                 max_rows: 1,
                 verification: true,

@@ -12,10 +12,12 @@
 use std::{fmt, sync::Arc};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use hearthmesh_model::{Class, Element, STAGES, Tensor};
+use hearthmesh_model::{Class, Element, STAGES_MAX, Tensor};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, BadSignature, Identity, PublicKey, RequestId, Signature, Stage, digest_of};
+use crate::{
+    Address, BadSignature, Identity, PerStage, PublicKey, RequestId, Signature, Stage, digest_of,
+};
 
 /// Pins down a tensor's values; the ticket gives its shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ pub struct Ticket {
     /// What the first stage is given; none when verification is off.
     pub input: Option<Digest>,
     /// Who serves each stage.
-    pub route: [Arc<Waypoint>; STAGES],
+    pub route: Vec<Arc<Waypoint>>,
 }
 
 impl Ticket {
@@ -71,9 +73,10 @@ impl Ticket {
     }
 
     /// Seals it as the gateway, which knows the `keys` of everyone on its route.
-    pub fn seal(self, keys: &[SealKey; STAGES]) -> SealedTicket {
-        let (digest, mut seals) = (self.digest(), [[0; _]; STAGES]);
-        for position in (0..STAGES).rev() {
+    pub fn seal(self, keys: &[SealKey]) -> SealedTicket {
+        let mut seals: PerStage<_> = self.route.iter().map(|_| [0; _]).collect();
+        let digest = self.digest();
+        for position in (0..seals.len()).rev() {
             seals[position] = keys[position].seal_ticket(&digest, &seals[position + 1..]);
         }
         SealedTicket { ticket: self, seals }
@@ -96,7 +99,7 @@ impl Ticket {
         output: Digest,
     ) -> Option<Hop> {
         let input = self.input_of(stage, receipts)?;
-        let Waypoint { key, class, .. } = *self.route[stage.position()];
+        let Waypoint { key, class, .. } = **self.route.get(stage.position())?;
         let Self { request, rows, width, .. } = *self;
         Some(Hop { request, model, stage, volunteer: key, class, rows, width, input, output })
     }
@@ -128,11 +131,11 @@ impl Ticket {
     pub fn check_seals(
         &self,
         model: [u8; 32],
-        keys: &[SealKey; STAGES],
+        keys: &[SealKey],
         receipts: &[Receipt],
     ) -> Result<(), Stage> {
-        let ran = receipts.len().min(STAGES);
-        for (stage, key) in Stage::all().zip(keys).take(ran) {
+        let ran = receipts.len().min(keys.len());
+        for (stage, key) in Stage::all(ran).zip(keys) {
             let (hop, receipt) = self.claim(model, stage, receipts).ok_or(stage)?;
             let seal = key.seal(&hop, &receipt, &receipts[..stage.position()]);
             verify_slices_are_equal(&seal, &receipt.seal).map_err(|_| stage)?;
@@ -156,14 +159,16 @@ impl Ticket {
 pub struct SealedTicket {
     /// Not to be believed before [`SealedTicket::verify`].
     pub ticket: Ticket,
-    seals: [[u8; 16]; STAGES],
+    seals: PerStage<[u8; 16]>,
 }
 
 impl SealedTicket {
     /// Checks that a gateway issued it, as the volunteer at `stage` with its own `key`.
     pub fn verify(&self, stage: Stage, key: &SealKey) -> Result<(), BadSignature> {
-        let seal = key.seal_ticket(&self.ticket.digest(), &self.seals[stage.position() + 1..]);
-        verify_slices_are_equal(&seal, &self.seals[stage.position()]).map_err(|_| BadSignature)
+        let own_and_later = self.seals.get(stage.position()..).and_then(<[_]>::split_first);
+        let (own, later) = own_and_later.ok_or(BadSignature)?;
+        verify_slices_are_equal(&key.seal_ticket(&self.ticket.digest(), later), own)
+            .map_err(|_| BadSignature)
     }
 }
 
@@ -237,7 +242,7 @@ impl SealKey {
 
     /// Cannot pass for a receipt's seal, since the two kinds of digest have different contexts.
     fn seal_ticket(&self, digest: &[u8; 32], later: &[[u8; 16]]) -> [u8; 16] {
-        let mut sealed = [0; 32 + 16 * STAGES];
+        let mut sealed = [0; 32 + 16 * STAGES_MAX];
         sealed[..32].copy_from_slice(digest);
         sealed[32..][..size_of_val(later)].copy_from_slice(later.as_flattened());
         self.tag(&sealed[..32 + size_of_val(later)])
@@ -276,21 +281,22 @@ mod tests {
 
     #[test]
     fn a_spoiled_seal_fails_at_every_stage_up_to_its_own() {
-        let volunteers: [_; STAGES] = std::array::from_fn(|_| Identity::generate());
+        let volunteers: [_; 8] = std::array::from_fn(|_| Identity::generate());
         let keys = volunteers.each_ref().map(SealKey::of);
         let route = volunteers.map(|it| {
             let address = Address::Tcp(String::new());
             Arc::new(Waypoint { key: it.public_key(), class: Class::Bf16, address })
         });
+        let route = route.into();
         let request = RequestId([1; _]);
         let ticket =
             Ticket { request, gateway: 0, issued_ms: 0, rows: 1, width: 1, input: None, route };
         let holds_at = |sealed: &SealedTicket| {
             let holds = |stage: &Stage| sealed.verify(*stage, &keys[stage.position()]).is_ok();
-            Stage::all().filter(holds).map(|stage| stage.position()).collect::<Vec<_>>()
+            Stage::all(STAGES_MAX).filter(holds).map(|stage| stage.position()).collect::<Vec<_>>()
         };
         let mut sealed = ticket.seal(&keys);
-        assert_eq!(holds_at(&sealed).len(), STAGES);
+        assert_eq!(holds_at(&sealed).len(), 8);
         sealed.seals[5][0] ^= 1;
         assert_eq!(holds_at(&sealed), [6, 7]);
         sealed.ticket.rows += 1;

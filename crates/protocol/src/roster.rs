@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthmesh_model::{Class, STAGES};
+use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Name, PublicKey, Stage, VolunteerId};
@@ -16,7 +16,8 @@ pub struct Roster {
     /// Everyone enrolled and not yet forgotten. The flagged are never forgotten.
     pub members: BTreeMap<VolunteerId, Member>,
     /// `seats[stage.position()][pipeline]`. Gateways fill an empty seat from nearby pipelines.
-    pub seats: [Vec<Option<VolunteerId>>; STAGES],
+    /// It ends with the last stage that anyone has joined; [`Roster::seats_of`] takes any.
+    pub seats: Vec<Vec<Option<VolunteerId>>>,
     /// Pairs, upstream first, that are not to be neighbours where there is any other way.
     pub separated: BTreeSet<(VolunteerId, VolunteerId)>,
     /// Serials of withdrawn invitations.
@@ -124,6 +125,7 @@ impl Roster {
             Change::Member(id, member) => drop(self.members.insert(id, member)),
             Change::Forget(id) => drop(self.members.remove(&id)),
             Change::Seat(stage, pipeline, volunteer) => {
+                self.seats.resize(self.seats.len().max(stage.position() + 1), Vec::new());
                 let (seats, pipeline) = (&mut self.seats[stage.position()], pipeline as usize);
                 seats.resize(seats.len().max(pipeline + 1), None);
                 seats[pipeline] = volunteer;
@@ -134,6 +136,11 @@ impl Roster {
             Change::RevokeInvitation(serial) => drop(self.revoked_invitations.insert(serial)),
             Change::RevokeToken(serial) => drop(self.revoked_tokens.insert(serial)),
         }
+    }
+
+    /// Who sits at `stage`, by pipeline.
+    pub fn seats_of(&self, stage: Stage) -> &[Option<VolunteerId>] {
+        self.seats.get(stage.position()).map_or(&[], Vec::as_slice)
     }
 
     /// The length of the longest row of seats.

@@ -16,7 +16,7 @@ use hearthmesh_lab::{
     scenario::{Attack, CheaterPlan, Evasion},
     simulate::{self, Scores, Settings, Stock},
 };
-use hearthmesh_model::{Class, STAGES};
+use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::{Name, RequestId};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
@@ -76,7 +76,7 @@ impl Arena {
     fn new() -> Self {
         let stock = pools::stock();
         let threshold = |class| {
-            let names = (0..3 * STAGES).map(|number| name(number, number as u32));
+            let names = (0..3 * STAGES_DEFAULT).map(|number| name(number, number as u32));
             let mut drifts: Vec<_> =
                 names.flat_map(|name| drifts(&stock, name, class, None)).collect();
             drifts.sort_by(f32::total_cmp);

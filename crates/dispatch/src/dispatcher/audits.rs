@@ -9,7 +9,6 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
     Audit, Cause, Findings, Outcome, Report, Stage, StageSet, VolunteerId, message::Scope,
 };
@@ -102,7 +101,7 @@ impl Dispatcher {
         let route = trip.route;
         let (canary, steered_to, audited) = (trip.cargo.canary, trip.steered_to, trip.audited);
         // A verdict that came while the trip was out would only taint its answer.
-        let usable = whole && ran == STAGES && !route.iter().any(|id| self.is_flagged(*id));
+        let usable = whole && ran == route.len() && !route.iter().any(|id| self.is_flagged(*id));
         if usable {
             self.router.handle_success(route);
         }
@@ -127,7 +126,7 @@ impl Dispatcher {
         let unaware: StageSet =
             escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();
         let every_other = self.draw_every_other(hops, pushing.or(steered_to));
-        let others = if hops == ran { every_other } else { neighbours(unaware) };
+        let others = if hops == ran { every_other } else { neighbours(unaware, route.len()) };
         let openers = escrowed.without(unaware).union(others);
         let gate = if usable { escrowed } else { StageSet::NONE };
         let scope = Scope::new(hops, openers, true);
@@ -181,7 +180,7 @@ impl Dispatcher {
             .filter(|(_, (_, trip))| trip.ran.without(trip.claimed).contains(stage))
             .map(|(_, (serial, trip))| {
                 let due = trip.audited && is_unsettled(serial, trip);
-                let scope = Scope::new(hops, neighbours(hops), due);
+                let scope = Scope::new(hops, neighbours(hops, trip.route.len()), due);
                 AuditOrder { serial, scope, cause: Cause::LookBack, gate: StageSet::NONE }
             })
             .collect();
@@ -277,7 +276,7 @@ impl Dispatcher {
             tainted: findings.taints() && !pending || !needed.without(trip.cleared).is_empty(),
             pending,
             turned_back: pushed && !trip.cargo.turned_back,
-            checked: trip.cleared == StageSet::ALL,
+            checked: trip.cleared == StageSet::first(trip.route.len()),
         };
         self.report_findings(now_ms, order, findings);
         conclusion
@@ -350,8 +349,9 @@ impl Dispatcher {
     }
 }
 
-/// The other holders of the tensors of `stages`.
-fn neighbours(stages: StageSet) -> StageSet {
-    let around = stages.iter().flat_map(|stage| stage.previous().into_iter().chain(stage.next()));
+/// The other holders of the tensors of `stages`, in a pool that has `count` of them.
+fn neighbours(stages: StageSet, count: usize) -> StageSet {
+    let around =
+        stages.iter().flat_map(|stage| stage.previous().into_iter().chain(stage.next(count)));
     around.collect::<StageSet>().without(stages)
 }

@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 pub use audits::{AuditOrder, Conclusion, Release};
 use hearthmesh_judge::UNSETTLED_MAX;
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
     Address, Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate,
     Route, Settled, Stage, StageSet, VolunteerId, message::EscortOrder,
@@ -43,6 +42,8 @@ pub struct Config {
     pub gateway: u16,
     /// How many gateways the pool has.
     pub gateways: usize,
+    /// How many stages it has.
+    pub stages: usize,
     /// Random for each start.
     pub incarnation: u64,
     /// When false nothing is audited.
@@ -93,7 +94,7 @@ impl Dispatcher {
         Self {
             rng: StdRng::from_seed(config.seed),
             volunteers,
-            router: Router::default(),
+            router: Router::new(config.stages),
             trips: Trips::default(),
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
@@ -218,7 +219,7 @@ impl Dispatcher {
     /// What `stage` of `route` passed on was not taken. Keeps it apart from its neighbour for a
     /// while, and blames neither.
     pub fn handle_falling_out(&mut self, now_ms: u64, route: Route, stage: Stage) {
-        let first = stage.position().min(STAGES - 2);
+        let first = stage.position().min(route.len() - 2);
         let (quarrels, first, second) = (&mut self.router.quarrels, route[first], route[first + 1]);
         match self.volunteers.roster.members.get(&first).and_then(|member| member.escorts) {
             // An escort is trusted, and is never parted from its suspect.
@@ -232,7 +233,9 @@ impl Dispatcher {
     pub fn handle_trace(&mut self, now_ms: u64, serial: u64, passed_on: StageSet) {
         let Some(trip) = self.trips.get(serial).filter(|trip| trip.ran.is_empty()) else { return };
         let route = trip.route;
-        let stops = passed_on.iter().filter(|it| !it.next().is_some_and(|n| passed_on.contains(n)));
+        let stops = passed_on
+            .iter()
+            .filter(|it| !it.next(route.len()).is_some_and(|n| passed_on.contains(n)));
         for stage in stops.chain((!passed_on.contains(Stage::FIRST)).then_some(Stage::FIRST)) {
             self.handle_falling_out(now_ms, route, stage);
         }
@@ -358,12 +361,8 @@ impl Dispatcher {
     }
 
     /// How many seated volunteers of each stage can be given work.
-    pub fn reachable(&self) -> [usize; STAGES] {
-        let can_work = |id| self.volunteers.each.get(id).is_some_and(|v| v.can_work());
-        self.roster()
-            .seats
-            .each_ref()
-            .map(|seats| seats.iter().flatten().filter(|id| can_work(*id)).count())
+    pub fn reachable(&self) -> Vec<usize> {
+        Stage::all(self.config.stages).map(|stage| self.volunteers.workers(stage).count()).collect()
     }
 
     /// The roster that this gateway follows.

@@ -107,7 +107,7 @@ fn an_audit_that_nobody_could_make_is_made_once_an_auditor_is_back_and_blames_no
 
     gateway.handle_auditors(0, true);
     let again = gateway.poll_audit().unwrap();
-    assert_eq!((again.serial, again.scope.hops), (trip.serial, StageSet::ALL));
+    assert_eq!((again.serial, again.scope.hops), (trip.serial, StageSet::first(8)));
     assert!(!again.scope.due, "its volunteers may have dropped the tensors since");
     gateway.handle_findings(0, &again, None);
     assert_eq!(gateway.audit_backlog(), 0);
@@ -125,13 +125,13 @@ fn a_full_check_that_came_to_nothing_can_be_asked_for_again() {
         let order = gateway.poll_audit().expect("a check that is accepted is made");
         (order.scope.hops, gateway.handle_findings(0, &order, find(&order)).checked)
     };
-    assert_eq!(ask(|_| None), (StageSet::ALL, false));
+    assert_eq!(ask(|_| None), (StageSet::first(8), false));
     let but_for_stage_3 = |order: &AuditOrder| {
         let mut findings = clean(order);
         findings.hops[2].outcome = Outcome::Unseen;
         Some(findings)
     };
-    assert_eq!(ask(but_for_stage_3), (StageSet::ALL, false));
+    assert_eq!(ask(but_for_stage_3), (StageSet::first(8), false));
     assert_eq!(ask(|order| Some(clean(order))), (StageSet::only(stage(3)), true));
     assert!(gateway.check_in_full(serial) && gateway.poll_audit().is_none(), "nothing is left");
 }

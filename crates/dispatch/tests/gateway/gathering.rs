@@ -8,7 +8,7 @@ use crate::pool::stage;
 /// Audits a whole trip, on which the `silent` show nothing. Gives how many were asked.
 fn gather(silent: &[u8], due: bool) -> (Gathering, usize) {
     let openers = [1, 3, 5, 7].map(stage).into_iter().collect();
-    let scope = Scope::new(StageSet::ALL, openers, due);
+    let scope = Scope::new(StageSet::first(8), openers, due);
     let mut gathering = Gathering::new(scope, 8, true, true);
     let (mut asks, mut asked) = (gathering.first_asks(), 0);
     while let Some(ask) = asks.pop() {
@@ -39,7 +39,8 @@ fn neighbours_show_what_one_volunteer_withholds() {
 fn two_that_withhold_together_hide_only_their_own_hops() {
     let (gathering, _) = gather(&[3, 4], true);
     assert_eq!(gathering.withheld(), StageSet::only(stage(3)));
-    let hidden: StageSet = StageSet::ALL.iter().filter(|s| !gathering.can_recompute(*s)).collect();
+    let hidden: StageSet =
+        StageSet::first(8).iter().filter(|s| !gathering.can_recompute(*s)).collect();
     assert_eq!(hidden, [stage(3), stage(4)].into_iter().collect());
     assert_eq!(gathering.unopened(), hidden);
 }

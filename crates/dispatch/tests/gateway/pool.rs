@@ -49,7 +49,8 @@ impl Pool {
             let mut seed = [seed; 32];
             seed[0] = gateway as u8;
             let gateway = gateway as u16;
-            let config = Config { gateway, gateways, incarnation: 1, verification: true, seed };
+            let config =
+                Config { gateway, gateways, stages: 8, incarnation: 1, verification: true, seed };
             let mut dispatcher = Dispatcher::new(config, Roster::default());
             dispatcher.handle_auditors(0, true);
             dispatcher

@@ -226,7 +226,7 @@ fn volunteers_that_stall_and_lie_about_it_are_routed_round_and_starve_nobody() {
             let Departure { serial, route, .. } =
                 gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
             let is_staller = |stage: &Stage| stallers.contains(&route[stage.position()]);
-            let Some(stop) = Stage::all().filter(is_staller).find(|_| rng.random_ratio(1, one_in))
+            let Some(stop) = Stage::all(8).filter(is_staller).find(|_| rng.random_ratio(1, one_in))
             else {
                 gateway.handle_return(now_ms, serial, 8, true);
                 pool.clear_audits(0);
@@ -235,7 +235,7 @@ fn volunteers_that_stall_and_lie_about_it_are_routed_round_and_starve_nobody() {
             };
             let says_yes =
                 |it: &Stage| *it < stop || is_staller(it) && rng.random_ratio(lies_in_two, 2);
-            late.push_back((now_ms + LATE_MS, serial, Stage::all().filter(says_yes).collect()));
+            late.push_back((now_ms + LATE_MS, serial, Stage::all(8).filter(says_yes).collect()));
             stalls += 1;
             assert!(stalls < TRIPS / 20, "with one in {one_in}, and {lies_in_two} lies in two");
         }

@@ -48,7 +48,7 @@ fn the_openings_of_a_trip_that_is_turned_back_do_not_show_whether_it_was_a_canar
     }
     for cargo in [REAL, CANARY] {
         let scopes: Vec<_> = (0..2_000).map(|_| screened(&mut pool, cargo, PUSH).1).collect();
-        assert!(scopes.iter().all(|scope| scope.hops == StageSet::ALL));
+        assert!(scopes.iter().all(|scope| scope.hops == StageSet::first(8)));
         let opened = scopes.iter().filter(|scope| scope.openers.contains(stage(4))).count();
         assert!((115..195).contains(&opened), "{opened}");
     }

@@ -101,7 +101,7 @@ impl History {
         let (membership, enrolments, unreachable) = Default::default();
         let pool = Pool::new(0, 1, seed as u8);
         let mut history = Self { pool, membership, enrolments, unreachable, judge_ms: 0, rng };
-        (0..pipelines).flat_map(|_| Stage::all()).for_each(|stage| history.join(stage));
+        (0..pipelines).flat_map(|_| Stage::all(8)).for_each(|stage| history.join(stage));
         history
     }
 
@@ -153,7 +153,7 @@ impl History {
             _ => {
                 let sizes = if event % 2 == 0 { [1, usize::MAX] } else { [usize::MAX, 1] };
                 let firsts = self.some(at, sizes[0], 0);
-                for second in self.some(at.next().unwrap(), sizes[1], 0) {
+                for second in self.some(at.next(8).unwrap(), sizes[1], 0) {
                     firsts.iter().for_each(|first| _ = self.membership.separate(*first, second));
                 }
             }
@@ -183,7 +183,7 @@ impl History {
         self.pool.traffic(100, GRUDGE_MS, None);
         let trips = DUE * self.pool.roster.pipelines() as u64;
         let mut served: BTreeMap<_, u32> =
-            Stage::all().flat_map(|stage| self.workers(stage)).map(|id| (id, 0)).collect();
+            Stage::all(8).flat_map(|stage| self.workers(stage)).map(|id| (id, 0)).collect();
         for id in self.pool.traffic(trips, 5 * trips, None).iter().flatten() {
             *served.get_mut(id).expect("only workers get work") += 1;
         }

@@ -25,7 +25,7 @@ fn withheld(order: &AuditOrder) -> Findings {
     let hidden = findings.hops.iter_mut().filter(|hop| pair().contains(hop.stage));
     hidden.for_each(|hop| hop.outcome = Outcome::Unseen);
     if order.scope.due {
-        findings.doubt_pair(stage(3));
+        findings.doubt_pair(stage(3), 8);
     }
     findings
 }

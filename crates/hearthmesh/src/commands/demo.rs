@@ -9,7 +9,6 @@ use hearthmesh_lab::{
     progress::say,
     scenario::Scenario,
 };
-use hearthmesh_model::STAGES;
 
 use super::{Outcome, stop_signal};
 use crate::reports::conclude;
@@ -58,9 +57,10 @@ fn introduce(cluster: &Cluster) {
     say(format!("A user's token, for docs/using.md: {}", cluster.client.unlimited_token()));
     say(format!("An operator's token: {}\n", cluster.client.operator_token()));
     say(format!(
-        "{} volunteers in {STAGES} stages serve {} requests a second, watched by {} gateways, {} \
+        "{} volunteers in {} stages serve {} requests a second, watched by {} gateways, {} \
          auditors and {} verifiers.",
-        STAGES as u32 * pool.per_stage(),
+        pool.volunteers(),
+        pool.stages,
         scenario.traffic.rate,
         pool.gateways,
         pool.auditors,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_model::Model;
+use hearthmesh_model::{Model, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN};
 use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
 
 use super::Outcome;
@@ -31,6 +31,9 @@ pub struct Args {
     /// The weights to serve [default: new stand-in weights]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+    /// Volunteers in a pipeline, from 2 to 16 [default: 8, or what a stand-in's file holds]
+    #[arg(long)]
+    stages: Option<usize>,
     /// The most rows (tokens) in one request
     #[arg(long, default_value_t = 256)]
     max_rows: usize,
@@ -40,12 +43,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Outcome> {
+    let stages = args.stages.unwrap_or(STAGES_DEFAULT);
+    ensure!(
+        (STAGES_MIN..=STAGES_MAX).contains(&stages),
+        "--stages must be from {STAGES_MIN} to {STAGES_MAX}"
+    );
     let model = match &args.model {
         Some(path) => Model::open(path)
             .and_then(|model| model.check_weights().map(|()| model))
             .with_context(|| format!("cannot use {}", path.display()))?,
-        None => Model::generate(rand::random(), STAND_IN_WIDTH),
+        None => Model::generate_stages(rand::random(), STAND_IN_WIDTH, stages),
     };
+    let held = model.stages();
+    ensure!(args.stages.is_none() || stages == held, "that model has {held} stages, not {stages}");
     let dir = PoolDir(args.dir);
     let (pool, _) = dir.found(&Plan {
         model,

@@ -1,6 +1,6 @@
 //! `hearthmesh invite`: leave for one volunteer to join.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hearthmesh_node::operator::fresh_serial;
 use hearthmesh_protocol::{Invitation, Stage, Terms};
 
@@ -9,7 +9,7 @@ use crate::settings::OperatorArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The stage to serve, from 1 to 8; the dashboard shows which are short
+    /// The stage to serve, counted from 1; the dashboard shows which are short
     #[arg(long)]
     stage: Stage,
     #[command(flatten)]
@@ -18,6 +18,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let (pool, secret) = args.operator.load()?;
+    ensure!(args.stage.position() < pool.stages, "this pool has {} stages", pool.stages);
     let serial = fresh_serial();
     let terms = Terms { serial, stage: args.stage, index: None, escorts: None };
     println!("{}", Invitation::issue(&secret.authority(), terms));

@@ -7,7 +7,6 @@ use hearthmesh_lab::{
     redteam::{Leak, assess, rehearse},
     scenario::Scenario,
 };
-use hearthmesh_model::STAGES;
 
 use super::Outcome;
 
@@ -26,7 +25,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
     let secrecy = match &args.taps {
-        Some(dir) => assess(dir, STAGES * scenario.pool.per_stage() as usize)
+        Some(dir) => assess(dir, scenario.pool.volunteers())
             .with_context(|| format!("cannot read the taps in {}", dir.display()))?,
         None => rehearse(&scenario, args.leak),
     };

@@ -20,7 +20,7 @@ pub struct Args {
         value_name = "FILE"
     )]
     model: PathBuf,
-    /// The stage to try, from 1 to 8
+    /// The stage to try, counted from 1
     #[arg(long, default_value = "1")]
     stage: Stage,
     #[command(flatten)]
@@ -41,6 +41,7 @@ pub struct ComputeArgs {
 
 impl ComputeArgs {
     pub fn backend(&self, model: &Model, stage: Stage) -> Result<Arc<dyn Backend>> {
+        ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
         if let Some(url) = &self.backend {
             let http = url.starts_with("http://") || url.starts_with("https://");
             ensure!(http, "give --backend a whole URL, such as http://{url}");

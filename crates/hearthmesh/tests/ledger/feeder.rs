@@ -6,7 +6,7 @@ use std::{
 };
 
 use hearthmesh_lab::cluster::Site;
-use hearthmesh_model::{Class, Matrix, STAGES, Tensor};
+use hearthmesh_model::{Class, Matrix, STAGES_DEFAULT, Tensor};
 use hearthmesh_node::operator::{Role, read_secret};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
@@ -116,7 +116,7 @@ fn key_of(volunteer: u32) -> Identity {
 }
 
 fn stage_of(volunteer: u32) -> Stage {
-    Stage::at(volunteer as usize % STAGES).unwrap()
+    Stage::at(volunteer as usize % STAGES_DEFAULT).unwrap()
 }
 
 /// All eight hops of a request through `pipeline`, inside the bound.
@@ -129,15 +129,20 @@ pub fn clean_audit(pipeline: u32) -> Audit {
     };
     Audit {
         request: RequestId(rand::random()),
-        route: std::array::from_fn(|at| VolunteerId(pipeline * STAGES as u32 + at as u32)),
+        route: (0..STAGES_DEFAULT)
+            .map(|at| VolunteerId(pipeline * STAGES_DEFAULT as u32 + at as u32))
+            .collect(),
         cause: Cause::Drawn,
         repeat: false,
-        findings: Findings { hops: Stage::all().map(finding).collect(), ..Findings::default() },
+        findings: Findings {
+            hops: Stage::all(STAGES_DEFAULT).map(finding).collect(),
+            ..Findings::default()
+        },
     }
 }
 
 fn hit(volunteer: u32, key: &Identity) -> Report {
-    let (mut audit, stage) = (clean_audit(volunteer / STAGES as u32), stage_of(volunteer));
+    let (mut audit, stage) = (clean_audit(volunteer / STAGES_DEFAULT as u32), stage_of(volunteer));
     let tensor = Tensor::pack(&Matrix::zeros(8, 256));
     let hop = Hop {
         request: audit.request,

@@ -206,3 +206,21 @@ fn a_bad_scenario_exits_with_2_and_names_the_line() {
     assert_eq!(ended.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&ended.stderr).contains("line 2"));
 }
+
+#[test]
+fn pools_of_two_and_of_sixteen_stages_give_right_answers_and_flag_their_last_stage() {
+    for stages in [2, 16] {
+        let (report, record) = drill(&format!(
+            r#"
+            duration_s = 6
+            pool = {{ stages = {stages}, pipelines = 1, verifiers = 1, gateways = 1 }}
+            traffic = {{ rate = 60, rows = {{ median = 2, p99 = 8, max = 8 }} }}
+            cheater = [{{ volunteer = "s{stages}-0", share = 1.0, strength = 3.0 }}]
+            "#
+        ));
+        assert!(report["cheaters"][0]["flagged_after_requests"].is_u64(), "{report}");
+        let last = &record["exchanges"].as_array().unwrap().last().unwrap()["outcome"]["Ok"];
+        assert_eq!(last["route"].as_array().unwrap().len(), stages);
+        assert_eq!(last["right"], true);
+    }
+}

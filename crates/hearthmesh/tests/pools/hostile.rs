@@ -120,8 +120,8 @@ impl Intruder {
             let trip = Return { request: ticket.request, receipts, output: output.clone() };
             encode(&ToGateway::Return(trip))
         };
-        let onward = |output: &Tensor, receipts| match self.stage {
-            Stage::LAST => back(output, receipts),
+        let onward = |output: &Tensor, receipts| match self.stage.next(8) {
+            None => back(output, receipts),
             _ => {
                 let job = Job { ticket: job.ticket.clone(), receipts, input: output.clone() };
                 encode(&ToVolunteer::Job(job.into()))
@@ -143,7 +143,7 @@ impl Intruder {
                 return;
             }
         };
-        let next = self.stage.next().map(|next| &ticket.route[next.position()]);
+        let next = self.stage.next(8).map(|next| &ticket.route[next.position()]);
         let next = next.map(|next| self.endpoint.connect(next.key, &next.address));
         tokio::spawn(async move {
             let link = if let Some(dial) = next { dial.await.ok() } else { gateway };
@@ -215,7 +215,7 @@ fn ask(gateway: &Peer, token: &str, model: &Model) {
     let answer: Value = serde_json::from_reader(answer.body_mut().as_reader()).unwrap();
     assert!(answer["error"].is_null(), "{answer}");
     let y: Vec<f32> = serde_json::from_value(answer["outputs"][0]["data"].clone()).unwrap();
-    let right = Stage::all().fold(x, |x, stage| model.block(stage.position()).reference(&x));
+    let right = Stage::all(8).fold(x, |x, stage| model.block(stage.position()).reference(&x));
     let close = y.iter().zip(right.values()).filter(|(y, right)| (*y - *right).abs() < 1e-3);
     assert_eq!(close.count(), right.values().len(), "a wrong answer: {}", answer["parameters"]);
 }

@@ -203,9 +203,9 @@ impl Judge {
         // An escort takes the place of the stage before, which would leave a suspect there idle.
         for other in self.cases.keys().copied().collect::<Vec<_>>() {
             let other_stage = self.membership.member(other).map(|other| other.name.stage);
-            if other_stage.is_some_and(|it| it.next() == Some(stage)) {
+            if other_stage.is_some_and(|it| stage.previous() == Some(it)) {
                 self.separate(other, volunteer);
-            } else if other_stage.is_some_and(|it| stage.next() == Some(it)) {
+            } else if other_stage.is_some_and(|it| it.previous() == Some(stage)) {
                 self.separate(volunteer, other);
             }
         }

@@ -117,6 +117,7 @@ impl Judge {
                 Report::RevokeInvitation(serial) => self.membership.revoke_invitation(*serial),
                 Report::RevokeToken(serial) => self.membership.revoke_token(*serial),
                 Report::LostProbe(volunteer, rows) => self.lose_probe(*volunteer, *rows),
+                Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, &mut verdicts),
             }
@@ -142,7 +143,7 @@ impl Judge {
         for report in &mut batch.reports {
             let Report::Audit(Audit { route, findings, .. }) = report else { continue };
             findings.hops.retain(|Finding { stage, outcome }| {
-                let key = || Some(self.membership.member(route[stage.position()])?.key);
+                let key = || Some(self.membership.member(*route.get(stage.position())?)?.key);
                 outcome.exhibits().iter().all(|exhibit| Some(exhibit.hop.volunteer) == key())
             });
         }
@@ -285,7 +286,7 @@ impl Judge {
         let mut silent = audit.findings.unopened;
         for stage in audit.findings.withheld.iter() {
             silent.insert(stage);
-            if let Some(next) = stage.next() {
+            if let Some(next) = stage.next(audit.route.len()) {
                 silent.insert(next);
                 self.separate(audit.route[stage.position()], audit.route[next.position()]);
             }

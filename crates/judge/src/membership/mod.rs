@@ -13,7 +13,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hearthmesh_model::STAGES;
+use hearthmesh_model::STAGES_MAX;
 use hearthmesh_protocol::{
     Change, Enrolment, Member, Name, Orders, PublicKey, Roster, RosterUpdate, Standing, VolunteerId,
 };
@@ -37,7 +37,7 @@ pub struct Membership {
     /// The judge's time.
     now_ms: u64,
     enrolled: u32,
-    indices: [Indices; STAGES],
+    indices: [Indices; STAGES_MAX],
     /// By serial. Kept for good, so it grows with the invitations that the operator issues.
     bindings: BTreeMap<u64, Binding>,
     bound_keys: BTreeSet<PublicKey>,

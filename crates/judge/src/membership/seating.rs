@@ -67,7 +67,7 @@ impl Membership {
     /// left on every side there is a seating in which everybody has work.
     fn leave_half(&mut self, other: VolunteerId, its_own: impl Fn(&Pair) -> bool) {
         let Some(member) = self.member(other) else { return };
-        let seated = self.roster.seats[member.name.stage.position()].iter().flatten().count();
+        let seated = self.roster.seats_of(member.name.stage).iter().flatten().count();
         let Seating { separations, seats, .. } = &self.seating;
         let own = separations.iter().rev().map(|(_, pair)| *pair).filter(its_own);
         let in_force =
@@ -83,7 +83,7 @@ impl Membership {
     /// else the seat of its name. Failing those, and ever after, the first that is empty.
     pub(super) fn seat(&mut self, volunteer: VolunteerId) {
         let name = self.roster.members[&volunteer].name;
-        let row = &self.roster.seats[name.stage.position()];
+        let row = self.roster.seats_of(name.stage);
         let vacated = self.seating.vacated.range((name.stage, 0)..=(name.stage, u32::MAX)).next();
         // In a new pool the other gaps are kept for founders that have not enrolled yet.
         let named = (!self.seating.dealing && name.index < FOUNDING_PIPELINES)
@@ -120,7 +120,7 @@ impl Membership {
         };
         self.seating.dealing = true;
         self.seating.vacated.clear();
-        Stage::all().for_each(|stage| self.close_gaps(stage));
+        Stage::all(self.roster.seats.len()).for_each(|stage| self.close_gaps(stage));
         let mut due_ms = due_ms.max(self.now_ms.saturating_sub(CATCH_UP_MS));
         let mut dice = Dice::new(entropy);
         while due_ms <= self.now_ms {
@@ -132,7 +132,7 @@ impl Membership {
     /// Moves the last of a stage into its empty seats, so that the pipelines before are whole.
     fn close_gaps(&mut self, stage: Stage) {
         loop {
-            let row = &self.roster.seats[stage.position()];
+            let row = self.roster.seats_of(stage);
             let (Some(gap), Some(&Some(last))) = (row.iter().position(Option::is_none), row.last())
             else {
                 return;
@@ -153,7 +153,7 @@ impl Membership {
         }
         let rest = if undealt.len() < 2 * GROUP { 0 } else { undealt.len() - GROUP };
         let group = undealt.split_off(rest);
-        for stage in Stage::all() {
+        for stage in Stage::all(self.roster.seats.len()) {
             let taken = group.iter().filter_map(|&at| Some((at, self.holder(stage, at)?)));
             let (seats, mut holders): (Vec<_>, Vec<_>) = taken.unzip();
             dice.shuffle(&mut holders);
@@ -168,12 +168,12 @@ impl Membership {
         if self.roster.separated.is_empty() {
             return;
         }
-        for stage in Stage::all() {
+        for stage in Stage::all(self.roster.seats.len()) {
             let Some(mover) = self.holder(stage, pipeline) else { continue };
             if self.may_follow(stage, pipeline, mover) {
                 continue;
             }
-            let length = self.roster.seats[stage.position()].len() as u32;
+            let length = self.roster.seats_of(stage).len() as u32;
             let swap = (1..length).map(|step| (pipeline + step) % length).find_map(|there| {
                 let other = self.holder(stage, there)?;
                 // A pair that this makes further down `pipeline` is parted in its turn.
@@ -195,12 +195,13 @@ impl Membership {
     }
 
     fn may_lead(&self, stage: Stage, pipeline: u32, volunteer: VolunteerId) -> bool {
-        let after = stage.next().and_then(|stage| self.holder(stage, pipeline));
+        let after =
+            stage.next(self.roster.seats.len()).and_then(|stage| self.holder(stage, pipeline));
         after.is_none_or(|after| !self.roster.separated.contains(&(volunteer, after)))
     }
 
     fn holder(&self, stage: Stage, pipeline: u32) -> Option<VolunteerId> {
-        *self.roster.seats[stage.position()].get(pipeline as usize)?
+        *self.roster.seats_of(stage).get(pipeline as usize)?
     }
 
     fn put(&mut self, stage: Stage, pipeline: u32, volunteer: VolunteerId) {

@@ -18,7 +18,7 @@ fn application(stage: usize, index: u32) -> Enrolment {
 fn pool(pipelines: u32) -> Membership {
     let mut pool = Membership::default();
     for index in (0..pipelines).rev() {
-        (0..STAGES).for_each(|stage| _ = pool.enrol(&application(stage, index)));
+        (0..8).for_each(|stage| _ = pool.enrol(&application(stage, index)));
     }
     pool
 }
@@ -43,7 +43,7 @@ fn run(pool: &mut Membership, for_ms: u64, mut each_second: impl FnMut(&Membersh
 fn a_new_pool_sits_as_it_is_named_and_a_newcomer_takes_a_leavers_seat() {
     let mut pool = pool(6);
     run(&mut pool, ROUND_MS, |_| {});
-    for (stage, pipeline) in (0..STAGES).flat_map(|stage| (0..6).map(move |at| (stage, at))) {
+    for (stage, pipeline) in (0..8).flat_map(|stage| (0..6).map(move |at| (stage, at))) {
         assert_eq!(pool.member(at(&pool, stage, pipeline)).unwrap().name.index, pipeline as u32);
     }
     pool.leave(at(&pool, 2, 1));
@@ -87,7 +87,7 @@ fn the_flagged_and_the_revoked_never_come_back() {
         }
     }
     assert!(pool.roster.is_flagged(flagged));
-    assert_eq!(pool.roster.seats.iter().flatten().flatten().count(), 2 * STAGES - 2);
+    assert_eq!(pool.roster.seats.iter().flatten().flatten().count(), 2 * 8 - 2);
 }
 
 #[test]
@@ -140,11 +140,11 @@ fn nobody_is_kept_from_more_than_half_of_a_stage_and_the_latest_separations_stan
 #[test]
 fn a_shrunken_pool_closes_ranks() {
     let mut pool = pool(9);
-    for (stage, step) in (0..STAGES).flat_map(|stage| (0..4).map(move |step| (stage, step))) {
+    for (stage, step) in (0..8).flat_map(|stage| (0..4).map(move |step| (stage, step))) {
         pool.leave(at(&pool, stage, (stage + 2 * step) % 8));
     }
     run(&mut pool, ROUND_MS + 2000, |_| {});
-    assert_eq!((pool.roster.pipelines(), neighbours(&pool).count()), (5, 5 * (STAGES - 1)));
+    assert_eq!((pool.roster.pipelines(), neighbours(&pool).count()), (5, 5 * (8 - 1)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use hearthmesh_judge::{Budget, Judge, Reader, Residual, Verdict};
-use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES, Tensor};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
     Identity, Orders, Outcome, PoolSecret, Reading, Report, RequestId, Stage, Terms, VolunteerId,
@@ -33,7 +33,7 @@ pub struct Bench {
 }
 
 pub fn stage_of(volunteer: VolunteerId) -> Stage {
-    Stage::at(volunteer.0 as usize % STAGES).expect("a remainder")
+    Stage::at(volunteer.0 as usize % STAGES_DEFAULT).expect("a remainder")
 }
 
 pub fn block_of(volunteer: VolunteerId) -> Arc<dyn Block> {
@@ -61,7 +61,8 @@ impl Bench {
             reader: Reader::new(&SECRET, WIDTH),
             any_exhibit: None,
         };
-        let founders = (0..pipelines * STAGES as u32).map(|id| bench.enrolment(VolunteerId(id)));
+        let founders =
+            (0..pipelines * STAGES_DEFAULT as u32).map(|id| bench.enrolment(VolunteerId(id)));
         bench.submit(founders.collect());
         bench
     }
@@ -84,12 +85,14 @@ impl Bench {
 
     /// An audit of the pipeline that `volunteer` was founded in, from its stage on.
     pub fn audit(&mut self, volunteer: VolunteerId, cause: Cause, outcomes: Vec<Outcome>) -> Audit {
-        let first = volunteer.0 - volunteer.0 % STAGES as u32;
-        let stages = Stage::all().skip(stage_of(volunteer).position());
+        let first = volunteer.0 - volunteer.0 % STAGES_DEFAULT as u32;
+        let stages = Stage::all(STAGES_DEFAULT).skip(stage_of(volunteer).position());
         let hops = stages.zip(outcomes).map(|(stage, outcome)| Finding { stage, outcome });
         Audit {
             request: RequestId(self.rng.random()),
-            route: std::array::from_fn(|position| VolunteerId(first + position as u32)),
+            route: (0..STAGES_DEFAULT)
+                .map(|position| VolunteerId(first + position as u32))
+                .collect(),
             cause,
             repeat: false,
             findings: Findings { hops: hops.collect(), ..Findings::default() },

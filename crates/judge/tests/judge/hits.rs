@@ -1,7 +1,7 @@
 //! Rows beyond the bound: promise 2, and the budget of promise 1.
 
 use hearthmesh_judge::{Budget, coverage};
-use hearthmesh_model::{Class, Matrix, STAGES};
+use hearthmesh_model::{Class, Matrix, STAGES_DEFAULT};
 use hearthmesh_protocol::{Cause, Outcome, Report, VolunteerId};
 use rand::Rng;
 
@@ -35,7 +35,7 @@ fn trap_2_a_bad_hop_leaves_no_mark_on_those_after_it() {
     for _ in 0..3 {
         let (mut x, mut outcomes, mut end_to_end) = (bench.input(64), Vec::new(), Vec::new());
         let mut untouched = x.clone();
-        for volunteer in (0..STAGES as u32).map(VolunteerId) {
+        for volunteer in (0..STAGES_DEFAULT as u32).map(VolunteerId) {
             let mut y = bench.honest(volunteer, &x);
             if volunteer == THIRD {
                 y.row_mut(40)[7] += 0.25;
@@ -74,7 +74,7 @@ fn trap_4_one_budget_holds_for_a_pool_that_a_fixed_threshold_empties() {
     let (mut by_threshold, mut pools_with_blame) = (0, 0);
     for seed in 0..POOLS {
         let mut bench = Bench::with(budget, 2, Class::Bf16, seed);
-        for volunteer in (0..2 * STAGES as u32).map(VolunteerId) {
+        for volunteer in (0..2 * STAGES_DEFAULT as u32).map(VolunteerId) {
             let reports = (0..2000).map(|_| {
                 let glitches = bench.rng.random_bool(budget.glitch_rate);
                 by_threshold += u64::from(glitches);
@@ -138,7 +138,7 @@ fn staying_away_until_forgotten_wipes_no_slate() {
     bench.submit(vec![Report::Leave(THIRD)]);
     bench.batch.time_ms += 2 * 24 * 3_600_000;
     bench.submit(vec![bench.enrolment(THIRD)]);
-    let newcomer = VolunteerId(3 * STAGES as u32);
+    let newcomer = VolunteerId(3 * STAGES_DEFAULT as u32);
     assert!(bench.orders(newcomer).escrow);
 
     let hit = bench.hit();

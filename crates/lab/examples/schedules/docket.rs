@@ -4,7 +4,7 @@
 //! them again.
 
 use hearthmesh_judge::HITS_NEEDED;
-use hearthmesh_model::STAGES;
+use hearthmesh_model::STAGES_DEFAULT;
 use hearthmesh_protocol::{
     Audit, Batch, BatchId, Cause, Finding, Findings, Outcome, Report, RequestId, Stage, VolunteerId,
 };
@@ -56,12 +56,13 @@ impl Docket {
         let mut rng = ChaCha8Rng::seed_from_u64(!seed);
         let mut start = || rng.random_range(1..=USUAL_COMMANDS);
         let mut firsts = vec![Conduct::Framed, Conduct::Pushes(start())];
-        let mut others: Vec<_> = (0..STAGES).map(|_| Conduct::LeavesBound(start())).collect();
+        let mut others: Vec<_> =
+            (0..STAGES_DEFAULT).map(|_| Conduct::LeavesBound(start())).collect();
         others.extend([Conduct::Glitches, Conduct::Glitches, Conduct::Namesake]);
         others.resize(VOLUNTEERS - firsts.len(), Conduct::Honest);
         firsts.shuffle(&mut rng);
         others.shuffle(&mut rng);
-        let conduct = |id| if id % STAGES == 0 { firsts.pop() } else { others.pop() };
+        let conduct = |id| if id % STAGES_DEFAULT == 0 { firsts.pop() } else { others.pop() };
         let conducts = std::array::from_fn(conduct).map(|it| it.expect("one for each"));
         Self { seed, conducts }
     }
@@ -95,7 +96,7 @@ impl Docket {
         };
         // Not of the first stage, where leaving would close a case.
         if rng.random_ratio(1, 4) {
-            let id = rng.random_range(1..STAGES);
+            let id = rng.random_range(1..STAGES_DEFAULT);
             reports.extend([Report::Leave(VolunteerId(id as u32)), enrol(id)]);
         }
         let id = BatchId {
@@ -107,11 +108,14 @@ impl Docket {
     }
 
     fn audit(&self, number: u32, rng: &mut impl Rng) -> Audit {
-        let route = std::array::from_fn(|position| {
-            let id = rng.random_range(0..VOLUNTEERS / STAGES) * STAGES + position;
-            let is_early = matches!(self.conducts[id], Conduct::Pushes(from) if number < from);
-            VolunteerId(if is_early { twin(id) } else { id } as u32)
-        });
+        let route: hearthmesh_protocol::Route = (0..STAGES_DEFAULT)
+            .map(|position| {
+                let id =
+                    rng.random_range(0..VOLUNTEERS / STAGES_DEFAULT) * STAGES_DEFAULT + position;
+                let is_early = matches!(self.conducts[id], Conduct::Pushes(from) if number < from);
+                VolunteerId(if is_early { twin(id) } else { id } as u32)
+            })
+            .collect();
         let cause = *[Cause::Injected, Cause::Injected, Cause::Drawn, Cause::Escrow]
             .choose(rng)
             .expect("a cause");
@@ -119,10 +123,13 @@ impl Docket {
             stage,
             outcome: self.outcome(id.0 as usize, number, cause, rng),
         };
-        let hops = Stage::all().zip(&route).map(finding).collect();
+        let hops = Stage::all(STAGES_DEFAULT).zip(&route).map(finding).collect();
         let mut findings = Findings { hops, ..Findings::default() };
         if rng.random_ratio(1, 50) {
-            findings.doubt_pair(Stage::at(rng.random_range(1..STAGES - 1)).expect("a stage"));
+            findings.doubt_pair(
+                Stage::at(rng.random_range(1..STAGES_DEFAULT - 1)).expect("a stage"),
+                STAGES_DEFAULT,
+            );
         }
         Audit { request: RequestId(rng.random()), route, cause, repeat: false, findings }
     }
@@ -143,5 +150,5 @@ impl Docket {
 
 /// The other volunteer of its stage.
 fn twin(id: usize) -> usize {
-    (id + STAGES) % VOLUNTEERS
+    (id + STAGES_DEFAULT) % VOLUNTEERS
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use hearthmesh_judge::{HITS_NEEDED, Tally};
 use hearthmesh_ledger::Machine;
-use hearthmesh_model::STAGES;
+use hearthmesh_model::STAGES_DEFAULT;
 use hearthmesh_node::verifier::Court;
 use hearthmesh_protocol::{Audit, Batch, Cause, Name, Report, encode};
 
@@ -61,7 +61,7 @@ fn check_blame(chain: &[Verdict], docket: &Docket) -> Result<(), Violation> {
     for verdict in chain {
         match verdict.subject {
             Subject::Flagged(name, _) => {
-                let id = name.index as usize * STAGES + name.stage.position();
+                let id = name.index as usize * STAGES_DEFAULT + name.stage.position();
                 let cheats =
                     matches!(docket.conducts[id], Conduct::LeavesBound(_) | Conduct::Pushes(_));
                 if !cheats || std::mem::replace(&mut flagged[id], true) {
@@ -73,7 +73,10 @@ fn check_blame(chain: &[Verdict], docket: &Docket) -> Result<(), Violation> {
                 let missed = |id: &usize| !flagged[*id] && misdeeds.convict(*id, docket);
                 if let Some(id) = (0..VOLUNTEERS).find(missed) {
                     let stage = STOCK[id].enrolment.terms.stage;
-                    return Err(Violation::Missed(Name { stage, index: (id / STAGES) as u32 }));
+                    return Err(Violation::Missed(Name {
+                        stage,
+                        index: (id / STAGES_DEFAULT) as u32,
+                    }));
                 }
             }
         }

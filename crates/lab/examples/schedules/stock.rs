@@ -8,14 +8,14 @@ use hearthmesh_lab::{
     inputs::Inputs,
     scenario::{Attack, InputKind},
 };
-use hearthmesh_model::{Arithmetic, Class, Model, STAGES, Tensor};
+use hearthmesh_model::{Arithmetic, Class, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
     Address, Digest, Enrolment, Hop, Identity, Outcome, PoolSecret, RequestId, Stage, Terms,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub const VOLUNTEERS: usize = 2 * STAGES;
+pub const VOLUNTEERS: usize = 2 * STAGES_DEFAULT;
 pub const SECRET: PoolSecret = PoolSecret([7; 32]);
 const WIDTH: usize = 256;
 const CLASS: Class = Class::Bf16;
@@ -39,7 +39,7 @@ pub struct Volunteer {
 
 impl Volunteer {
     fn new(id: usize) -> Self {
-        let (position, mut rng) = (id % STAGES, ChaCha8Rng::seed_from_u64(id as u64));
+        let (position, mut rng) = (id % STAGES_DEFAULT, ChaCha8Rng::seed_from_u64(id as u64));
         let stage = Stage::at(position).expect("a remainder");
         let (identity, arithmetic) =
             (Identity::from_seed(rng.random()), Arithmetic::draw(CLASS, &mut rng));
@@ -78,7 +78,7 @@ impl Volunteer {
                 terms: Terms {
                     serial: id as u64,
                     stage,
-                    index: Some((id / STAGES) as u32),
+                    index: Some((id / STAGES_DEFAULT) as u32),
                     escorts: None,
                 },
                 key: identity.public_key(),

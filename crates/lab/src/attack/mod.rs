@@ -121,7 +121,7 @@ impl Tamperer {
                 y.row_mut(row)[column] = *values.choose(&mut self.rng).expect("not empty");
             }
             Attack::FrameNext => {
-                match target.victim.filter(|_| self.position + 1 < hearthmesh_model::STAGES) {
+                match target.victim.filter(|_| self.position + 1 < self.model.stages()) {
                     Some(victim) => y = self.framed(x, &victim, strength),
                     None => y = self.alter(Attack::Noise, strength, target),
                 }

@@ -14,7 +14,7 @@ pub fn honest<'a>(history: &History<'a>) -> impl Iterator<Item = (&'a Exchange, 
 
 pub fn check(history: &History) -> Ruling {
     let wrong = honest(history).filter(|(_, answer)| !answer.right).map(|(exchange, answer)| {
-        let route = answer.route.map(|name| name.to_string()).join(",");
+        let route = answer.route.iter().map(|name| name.to_string()).collect::<Vec<_>>().join(",");
         format!("the answer at {:.2} s by {route} is wrong", exchange.done_s)
     });
     let mut receipts = FxHashSet::default();

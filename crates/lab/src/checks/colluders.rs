@@ -11,7 +11,7 @@ use crate::deadline::DEADLINE;
 pub fn check(history: &History, careers: &[Career]) -> Ruling {
     let mut ruling = Ruling::default();
     for first in careers.iter().filter(|career| career.plan.pushes_hard()) {
-        let next_stage = first.plan.volunteer.stage.next();
+        let next_stage = first.plan.volunteer.stage.next(history.scenario.pool.stages);
         let partner = first.plan.partner.filter(|partner| Some(partner.stage) == next_stage);
         let second = careers.iter().find(|career| Some(career.plan.volunteer) == partner);
         let Some(second) = second.filter(|career| career.plan.pushes_hard()) else { continue };

@@ -72,7 +72,7 @@ fn has_means(history: &History, exchange: &Exchange) -> bool {
     lost.extend(history.scenario.cheaters.iter().map(|cheater| cheater.volunteer));
     let left =
         |stage| lost.iter().filter(|it| it.stage == stage).count() < pool.per_stage() as usize;
-    percent <= BEARABLE_PERCENT && Stage::all().all(left)
+    percent <= BEARABLE_PERCENT && Stage::all(pool.stages).all(left)
 }
 
 /// No cost may be hidden in a queue.

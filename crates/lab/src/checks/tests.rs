@@ -42,7 +42,7 @@ fn history(flagged_s: f64) -> Record {
     let hops = record.confessions.entry(name("s3-0")).or_default();
     for number in 0..16_000 {
         let (due_s, index) = (f64::from(number) / 200.0, number % 2);
-        let mut route = std::array::from_fn(|at| Name { stage: Stage::at(at).unwrap(), index });
+        let mut route: Vec<_> = Stage::all(8).map(|stage| Name { stage, index }).collect();
         route[2].index = index.max((due_s > flagged_s).into());
         let cheated = route[2].index == 0;
         let (input, at_s, beyond) = (number.into(), due_s + 0.001, hops.len().is_multiple_of(20));

@@ -59,7 +59,7 @@ pub fn tainted_receipts(history: &History) -> Ruling {
         if let Some(name) = blamed.filter(|_| !tainted && !lost) {
             ruling.breaches.push(format!("{receipt} went through {name}, and is {status:?}"));
         }
-        if tainted && !answer.route.into_iter().any(may_taint) {
+        if tainted && !answer.route.iter().copied().any(may_taint) {
             ruling.breaches.push(format!("{receipt} had only honest volunteers, and is tainted"));
         }
         ruling.tested |= blamed.is_some();

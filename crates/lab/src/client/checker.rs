@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
-use hearthmesh_model::{Class, Element, Model, STAGES, Tensor};
+use hearthmesh_model::{Class, Element, Model, Tensor};
 use hearthmesh_protocol::Name;
 use rayon::prelude::*;
 
@@ -26,7 +26,7 @@ pub struct Sample {
     pub place: usize,
     pub x: Bytes,
     pub y: Bytes,
-    pub route: [Name; STAGES],
+    pub route: Vec<Name>,
 }
 
 pub struct Checker {
@@ -93,10 +93,19 @@ impl Bench {
         };
         // The ledger names newcomers and escorts, so only a founder's name tells its class. The
         // others are allowed the most noise.
-        let classes = sample.route.map(|name| {
-            let founder = name.index < self.scenario.pool.per_stage();
-            if founder { cast::machine(&self.scenario, name).arithmetic.class } else { Class::Bf16 }
-        });
+        let classes: Vec<_> = sample
+            .route
+            .iter()
+            .copied()
+            .map(|name| {
+                let founder = name.index < self.scenario.pool.per_stage();
+                if founder {
+                    cast::machine(&self.scenario, name).arithmetic.class
+                } else {
+                    Class::Bf16
+                }
+            })
+            .collect();
         let (x, y) = (matrix(&sample.x)?, matrix(&sample.y)?);
         (answer_error(&self.model, &classes, &x, &y) <= 1.0).then_some(sample.place)
     }

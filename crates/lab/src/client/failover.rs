@@ -40,8 +40,9 @@ struct Standing {
 
 impl Failover {
     pub fn new(client: Client, scenario: &Scenario, clock: Clock) -> Self {
-        // A trip crosses each of eight volunteers' lines twice.
-        let silence_s = SILENCE_S + 16.0 * scenario.pool.link_delay_ms[1] / 1e3;
+        // A trip crosses each volunteer's line twice.
+        let silence_s =
+            SILENCE_S + 2.0 * scenario.pool.stages as f64 * scenario.pool.link_delay_ms[1] / 1e3;
         let gateways = client.pool.gateways.iter().map(|_| Mutex::default()).collect();
         Self { client, clock, silence_s, gateways }
     }

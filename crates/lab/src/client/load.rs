@@ -164,7 +164,8 @@ impl Load {
         while let Some((exchange, values)) = endings.recv().await {
             match (&exchange.outcome, values) {
                 (Ok(answer), Some((x, y))) => {
-                    let sample = Sample { place: all.exchanges.len(), x, y, route: answer.route };
+                    let sample =
+                        Sample { place: all.exchanges.len(), x, y, route: answer.route.clone() };
                     all.right.extend(all.checker.submit(sample));
                 }
                 _ => failed += 1,

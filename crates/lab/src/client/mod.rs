@@ -244,7 +244,7 @@ fn read_answer(response: Response<Bytes>) -> Result<(Answer, Bytes)> {
     let head: Head = serde_json::from_slice(body.get(..json_bytes).context("it is cut short")?)?;
     let Parameters { integrity, route, receipt } = head.parameters;
     let names: Option<Vec<Name>> = route.split(',').map(|name| name.parse().ok()).collect();
-    let route = names.and_then(|names| names.try_into().ok()).context("its route is garbled")?;
+    let route = names.context("its route is garbled")?;
     let audited = integrity == ReceiptStatus::Audited;
     Ok((Answer { audited, route, receipt, right: false, later: None }, body.slice(json_bytes..)))
 }

@@ -78,7 +78,11 @@ impl Site {
             let mut place =
                 |count| (0..count).map(|_| addresses(&mut ports)).collect::<Result<_>>();
             dir.found(&Plan {
-                model: Model::generate(scenario.seed, scenario.pool.width),
+                model: Model::generate_stages(
+                    scenario.seed,
+                    scenario.pool.width,
+                    scenario.pool.stages,
+                ),
                 max_rows: max_rows(&scenario),
                 verification: scenario.pool.verification,
                 relay: None,
@@ -156,7 +160,9 @@ impl Site {
             secret: shared_secret(scenario, plan),
             partner: plan.partner.map(|partner| self.identity(partner).public_key()),
             victims: match plan.attack {
-                Attack::FrameNext => self.founders_of(name.stage.next()).collect(),
+                Attack::FrameNext => {
+                    self.founders_of(name.stage.next(scenario.pool.stages)).collect()
+                }
                 _ => Vec::new(),
             },
             elders: self.founders_of(name.stage.previous()).map(|(key, _)| key).collect(),
@@ -223,6 +229,7 @@ fn fits(pool: &Pool, scenario: &Scenario) -> bool {
     let counts = [&pool.gateways, &pool.auditors, &pool.verifiers].map(Vec::<Peer>::len);
     counts == [plan.gateways, plan.auditors, plan.verifiers]
         && (pool.width, pool.verification) == (plan.width, plan.verification)
+        && pool.stages == plan.stages
         && pool.max_rows >= max_rows(scenario)
 }
 

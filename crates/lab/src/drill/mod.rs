@@ -8,7 +8,6 @@ mod summary;
 use std::time::Duration;
 
 use anyhow::Result;
-use hearthmesh_model::STAGES;
 pub use summary::summarise;
 
 use self::session::Session;
@@ -73,8 +72,7 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     report.figures.extend(figures.into_iter().filter_map(|(name, it)| Some((name.into(), *it?))));
     if site.tapped {
         let _progress = Progress::new("Training the red team", 1);
-        let secrecy =
-            redteam::assess(&site.tap_dir(), STAGES * scenario.pool.per_stage() as usize)?;
+        let secrecy = redteam::assess(&site.tap_dir(), scenario.pool.volunteers())?;
         report.promises.canary_secrecy = secrecy.holds;
         if secrecy.holds.is_some() {
             say(secrecy.to_string());

@@ -106,7 +106,7 @@ impl Cheating {
 
     /// The next stage's arithmetic; a guess if that volunteer is new.
     fn victim(&self, ticket: &Ticket) -> Option<Arithmetic> {
-        let next = &ticket.route[self.plan.volunteer.stage.next()?.position()];
+        let next = ticket.route.get(self.plan.volunteer.stage.position() + 1)?;
         let known = self.victims.iter().find(|victim| victim.0 == next.key);
         Some(known.map_or(Arithmetic::noisiest(next.class), |victim| victim.1))
     }

@@ -219,8 +219,10 @@ impl<'a> Outlook<'a> {
 
 /// In order of time.
 fn one_hop_of_each_trip<'a>(hops: impl Iterator<Item = &'a Sight>) -> Vec<&'a Sight> {
-    let lot =
-        |hop: &Sight| FxBuildHasher.hash_one(hop.request.rotate_left(8 * u32::from(hop.position)));
+    let lot = |hop: &Sight| {
+        FxBuildHasher
+            .hash_one(hop.request.rotate_left(u32::from(8 * hop.position + hop.position / 8)))
+    };
     let mut picked = FxHashMap::<u64, &Sight>::default();
     for hop in hops {
         let best = picked.entry(hop.request).or_insert(hop);

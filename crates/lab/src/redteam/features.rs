@@ -134,7 +134,7 @@ impl Case<'_> {
     fn source(&self) -> Vec<f64> {
         let (hop, stream) = (self.hop, &self.past.stream);
         let same_route = |other: &Sight| other.route == hop.route;
-        let mut features = hop.route.map(f64::from).to_vec();
+        let mut features = hop.route.into_iter().map(f64::from).collect::<Vec<_>>();
         features.extend([
             hop.gateway.into(),
             hop.position.into(),

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use hearthmesh_dispatch::canary::{Injection, Injector, Plan};
-use hearthmesh_model::{Model, STAGES, Tensor};
+use hearthmesh_model::{Model, Tensor};
 use hearthmesh_protocol::Digest;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -39,7 +39,11 @@ const COVERAGE: f64 = 0.15;
 pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     let live: Vec<Arrival> = Arrivals::new(scenario).collect();
     let leaked = leak.map(|leak| leak.inject(&live, &mut scenario.rng("leak", 0)));
-    let inputs = Inputs::new(&Model::generate(scenario.seed, scenario.pool.width));
+    let inputs = Inputs::new(&Model::generate_stages(
+        scenario.seed,
+        scenario.pool.width,
+        scenario.pool.stages,
+    ));
     let count = scenario.pool.gateways;
     let mut gateways: Vec<_> = (0..count).map(|it| Gateway::new(scenario, &inputs, it)).collect();
     match leaked {
@@ -58,7 +62,7 @@ pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     let (mut sights, origins): (Vec<Sight>, FxHashMap<u64, Origin>) =
         trips.map(|(sight, origin)| (sight, (sight.request, origin))).unzip();
     sights.sort_by_key(|sight| sight.at_us);
-    let volunteers = STAGES * scenario.pool.per_stage() as usize;
+    let volunteers = scenario.pool.volunteers();
     let views = [View::Alone, View::FirstStage];
     Secrecy::of(&Taps(sights), &|sight| origins[&sight.request], volunteers, &views)
 }
@@ -139,7 +143,11 @@ impl<'a> Gateway<'a> {
             request: self.rng.random(),
             input: fingerprint(&Digest::of(input).hash),
             gateway: self.index as u16,
-            route: [self.rng.random_range(0..self.scenario.pool.per_stage()); STAGES],
+            route: std::iter::repeat_n(
+                self.rng.random_range(0..self.scenario.pool.per_stage()),
+                self.scenario.pool.stages,
+            )
+            .collect(),
             position: 0,
             rows: input.rows() as u32,
             value_bytes: [input.element().size() as u8; 2],

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     encode,
     message::{Job, Open},
@@ -41,7 +41,7 @@ pub(super) struct Sight {
     /// The hash of the first stage's input, which the ticket shows to every stage.
     pub input: u64,
     pub gateway: u16,
-    pub route: [u32; STAGES],
+    pub route: hearthmesh_protocol::PerStage<u32>,
     /// The volunteer's place in `route`.
     pub position: u8,
     pub rows: u32,
@@ -131,8 +131,12 @@ impl Event {
             request: fingerprint(&ticket.request.0),
             input: fingerprint(&input.hash),
             gateway: ticket.gateway,
-            route: ticket.route.each_ref().map(|waypoint| fingerprint(&waypoint.key.0) as u32),
-            position: job.receipts.len().min(STAGES - 1) as u8,
+            route: ticket
+                .route
+                .iter()
+                .map(|waypoint| fingerprint(&waypoint.key.0) as u32)
+                .collect(),
+            position: job.receipts.len().min(ticket.route.len() - 1) as u8,
             rows: ticket.rows,
             value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),
             glimpse: Glimpse::of(&job.input, &computed),

@@ -47,7 +47,9 @@ pub struct Scenario {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PoolPlan {
-    /// Of eight volunteers each.
+    /// Volunteers in a pipeline.
+    pub stages: usize,
+    /// Of one volunteer for each stage.
     pub pipelines: u32,
     /// Further volunteers for each stage.
     pub spares: u32,
@@ -243,6 +245,11 @@ impl Scenario {
 }
 
 impl PoolPlan {
+    /// How many volunteers there are at the start.
+    pub fn volunteers(&self) -> usize {
+        self.stages * self.per_stage() as usize
+    }
+
     /// Volunteers in each stage at the start, spares included.
     pub fn per_stage(&self) -> u32 {
         self.pipelines + self.spares
@@ -287,6 +294,7 @@ impl Default for PoolPlan {
             far_ms: BTreeMap::new(),
             quic_share: 0.0,
             churn_per_hour: 0.0,
+            stages: hearthmesh_model::STAGES_DEFAULT,
             width: 256,
             verification: true,
         }

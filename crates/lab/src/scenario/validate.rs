@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use hearthmesh_model::WIDTH_MIN;
+use hearthmesh_model::{STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use hearthmesh_protocol::{GATEWAYS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
@@ -73,6 +73,8 @@ fn shares<K>(shares: &BTreeMap<K, f64>, path: &str) -> Checked {
 }
 
 fn member(pool: &PoolPlan, name: Name, path: &str) -> Checked {
+    let rule = format!("is {name}, but the pool has {} stages", pool.stages);
+    require(name.stage.position() < pool.stages, path, &rule)?;
     let last = pool.per_stage() - 1;
     require(name.index <= last, path, &format!("is {name}, but the pool's indices end at {last}"))
 }
@@ -99,6 +101,8 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
 }
 
 fn pool(pool: &PoolPlan) -> Checked {
+    let rule = format!("must be from {STAGES_MIN} to {STAGES_MAX}");
+    require((STAGES_MIN..=STAGES_MAX).contains(&pool.stages), "pool.stages", &rule)?;
     count(pool.pipelines as usize, 1_000_000, "pool.pipelines")?;
     require(pool.spares <= 1_000_000, "pool.spares", "must be at most 1000000")?;
     count(pool.verifiers, 63, "pool.verifiers")?;

@@ -54,6 +54,7 @@ impl Gateway {
             gateway: id.index,
             gateways: pool.gateways,
             incarnation: id.life.into(),
+            stages: pool.stages,
             verification: pool.verification,
             seed: seed("dispatcher"),
         };

@@ -2,7 +2,6 @@
 //!
 //! Honest volunteers that no fault can hit are passed in one step, so most trips cost one event.
 
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::Route;
 
 use super::{
@@ -101,7 +100,8 @@ impl World<'_> {
     fn pass_on(&mut self, id: TripId, from: usize, mut at_us: u64) {
         let gateway = &mut self.gateways[usize::from(id.gateway.index)];
         let trip = gateway.trips.get_mut(id.serial).expect("it is under way");
-        for position in from..STAGES {
+        let stages = trip.route.len();
+        for position in from..stages {
             let volunteer = &mut self.volunteers[trip.route[position]];
             if position > from {
                 at_us += volunteer.delay_us;
@@ -112,7 +112,7 @@ impl World<'_> {
             trip.hop_numbers[position] = volunteer.served;
             at_us = volunteer.serve(at_us, trip.job.input.rows);
         }
-        self.end_at(id, at_us, Ending::Returned { ran: STAGES as u8, whole: true });
+        self.end_at(id, at_us, Ending::Returned { ran: stages as u8, whole: true });
     }
 
     fn end_at(&mut self, id: TripId, at_us: u64, ending: Ending) {

@@ -232,7 +232,7 @@ impl World<'_> {
         let pairs =
             self.careers.iter().filter(|career| career.plan().pushes_hard()).filter_map(|career| {
                 let pair = [career.plan().volunteer, career.plan().partner?];
-                (pair[0].stage.next() == Some(pair[1].stage))
+                (pair[1].stage.previous() == Some(pair[0].stage))
                     .then_some((pair, career.spoilt_together))
             });
         let ended = |pair: &[Name; 2]| {

@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use hearthmesh_dispatch::{Cargo, NoRoute, Release};
-use hearthmesh_model::{Matrix, STAGES};
+use hearthmesh_model::{Matrix, STAGES_MAX};
 use hearthmesh_protocol::{RequestId, Route, VolunteerId};
 
 use super::{
@@ -46,7 +46,7 @@ pub struct Trip {
     pub route: Route,
     pub sent_us: u64,
     /// For each stage that ran: how many hops its volunteer had served before.
-    pub hop_numbers: [u32; STAGES],
+    pub hop_numbers: [u32; STAGES_MAX],
     /// How many stages came back signed.
     pub ran: u8,
     /// Whether its request still waits for this trip.
@@ -142,7 +142,7 @@ impl World<'_> {
             request: departure.request,
             route: departure.route,
             sent_us: now_us,
-            hop_numbers: [u32::MAX; STAGES],
+            hop_numbers: [u32::MAX; STAGES_MAX],
             ran: 0,
             is_awaited: true,
             alterations: Vec::new(),

@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use hearthmesh_model::{Arithmetic, STAGES};
+use hearthmesh_model::Arithmetic;
 use hearthmesh_protocol::{
     Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
     message::EscortOrder,
@@ -121,16 +121,18 @@ impl Volunteers {
     }
 
     /// Who computed each hop of `trip`, or would, as they were at the time.
-    pub fn hands(&self, trip: &Trip) -> [Hand; STAGES] {
-        std::array::from_fn(|position| {
-            let volunteer = &self[trip.route[position]];
-            let number = trip.hop_numbers[position].min(volunteer.served);
-            if number < volunteer.noisiest_from {
-                return volunteer.hand;
-            }
-            let noisiest = Arithmetic::noisiest(volunteer.hand.arithmetic.class);
-            Hand { arithmetic: noisiest, stocked: noisiest, ..volunteer.hand }
-        })
+    pub fn hands(&self, trip: &Trip) -> Vec<Hand> {
+        (0..trip.route.len())
+            .map(|position| {
+                let volunteer = &self[trip.route[position]];
+                let number = trip.hop_numbers[position].min(volunteer.served);
+                if number < volunteer.noisiest_from {
+                    return volunteer.hand;
+                }
+                let noisiest = Arithmetic::noisiest(volunteer.hand.arithmetic.class);
+                Hand { arithmetic: noisiest, stocked: noisiest, ..volunteer.hand }
+            })
+            .collect()
     }
 }
 

@@ -11,7 +11,7 @@ use std::{pin::pin, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use hearthmesh_dispatch::{Ask, Gathering};
-use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Stage, StageSet, Ticket, Trail, decode, encode,
     message::{AuditJob, Open, Opening, ToVolunteer},
@@ -31,11 +31,11 @@ const STEPS: u32 = 8;
 const HEDGE_PART: u32 = 4;
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// Volunteers that are pinged to learn whether it is this auditor that is cut off.
-const WITNESSES: usize = 4 * STAGES;
+const WITNESSES: usize = 32;
 
 /// What could be had of a trip's tensors.
 pub(super) struct Gathered {
-    tensors: [Option<Tensor>; STAGES + 1],
+    tensors: Vec<Option<Tensor>>,
     pub(super) unopened: StageSet,
     pub(super) withheld: StageSet,
 }
@@ -49,8 +49,8 @@ impl Gathered {
 /// None if this auditor seems to be the one that is cut off.
 pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered> {
     let AuditJob { trail, scope, input, output, .. } = job;
-    let (ticket, ran) = (&trail.ticket, trail.receipts.len().min(STAGES));
-    let mut tensors: [Option<Tensor>; STAGES + 1] = Default::default();
+    let (ticket, ran) = (&trail.ticket, trail.receipts.len().min(trail.ticket.route.len()));
+    let mut tensors: Vec<_> = vec![None; ticket.route.len() + 1];
     (tensors[ran], tensors[0]) = (output.clone(), input.clone());
     let mut gathering = Gathering::new(*scope, ran, input.is_some(), output.is_some());
 

@@ -19,7 +19,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hearthmesh_judge::{Reader, Residual};
-use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     BadSignature, Finding, Findings, Outcome, Peer, PublicKey, Stage, StageSet, Ticket, decode,
     encode,
@@ -52,7 +52,7 @@ pub async fn run(node: Trusted) -> Result<()> {
         endpoint,
         node,
     });
-    (0..STAGES).for_each(|position| auditor.node.model.block(position).prepare());
+    (0..auditor.node.pool.stages).for_each(|position| auditor.node.model.block(position).prepare());
     auditor.endpoint.serve(Arc::new(Door(auditor.clone())));
     let routes = http::monitoring(&auditor.node.secret, auditor.clone());
     tokio::select! {
@@ -85,7 +85,8 @@ impl Auditor {
     /// Recomputes those of `hops` whose tensors were had.
     fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {
         let (unopened, withheld) = (gathered.unopened, gathered.withheld);
-        let mut findings = Findings { hops: Vec::with_capacity(STAGES), unopened, withheld };
+        let stages = self.node.pool.stages;
+        let mut findings = Findings { hops: Vec::with_capacity(stages), unopened, withheld };
         let mut last_error: Option<(Stage, Residual)> = None;
         for stage in hops.iter() {
             let mut tensors = gathered.tensors_of(stage);
@@ -93,9 +94,10 @@ impl Auditor {
             if tensors.take_if(|(input, _)| !input.is_finite()).is_some()
                 && let Some(sender) = stage.previous()
             {
-                findings.doubt_pair(sender);
+                findings.doubt_pair(sender, stages);
             }
-            let before = last_error.take().filter(|(earlier, _)| earlier.next() == Some(stage));
+            let before =
+                last_error.take().filter(|(earlier, _)| stage.previous() == Some(*earlier));
             let before = before.as_ref().map(|(_, residual)| residual);
             let outcome = match tensors.and_then(|it| self.recompute(job, stage, it, before)) {
                 Some(Ok((outcome, residual))) => {
@@ -104,7 +106,7 @@ impl Auditor {
                 }
                 // Its seal held, so it sent a bad signature and the next stage let that pass.
                 Some(Err(BadSignature)) => {
-                    findings.doubt_pair(stage);
+                    findings.doubt_pair(stage, stages);
                     Outcome::Unseen
                 }
                 None => Outcome::Unseen,

@@ -98,6 +98,7 @@ impl PoolDir {
         let pool = Pool {
             authority: secret.authority().public_key(),
             model: plan.model.id(),
+            stages: plan.model.stages(),
             width: plan.model.width(),
             max_rows: plan.max_rows,
             verification: plan.verification,

@@ -105,7 +105,9 @@ impl Door {
 
         // What follows overlaps with the arithmetic, and so adds nothing to the hop's time.
         // Dialling first replaces a link to an older address before the worker can use it.
-        if let Some(next) = stage.next().map(|next| &ticket.route[next.position()]) {
+        if let Some(next) =
+            stage.next(ticket.route.len()).map(|next| &ticket.route[next.position()])
+        {
             drop(endpoint.connect(next.key, &next.address));
         }
         vouched.get_or_init(|| !pool.verification || gate::is_vouched_for(pool, stage, job));

@@ -39,11 +39,14 @@ pub fn check_ticket(
 ) -> Result<(), Unwanted> {
     let Ticket { gateway, route, .. } = &sealed.ticket;
     let gateway = pool.gateways.get(usize::from(*gateway)).ok_or(Unwanted::ForgedTicket)?.key;
-    if route[stage.position()].key != own {
+    if route.get(stage.position()).is_none_or(|waypoint| waypoint.key != own) {
         return Err(Unwanted::OtherVolunteer);
     }
     if source != stage.previous().map_or(gateway, |previous| route[previous.position()].key) {
         return Err(Unwanted::WrongSource);
+    }
+    if route.len() != pool.stages {
+        return Err(Unwanted::ForgedTicket);
     }
     sealed.verify(stage, seal_key).map_err(|_| Unwanted::ForgedTicket)
 }

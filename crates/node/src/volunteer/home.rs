@@ -6,14 +6,14 @@
 use std::{fs, io, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use hearthmesh_model::{Model, STAGES};
+use hearthmesh_model::{Model, STAGES_MAX};
 use hearthmesh_protocol::{Invitation, Name, Pool, SignedPool, Standing, decode};
 use serde::{Deserialize, Serialize};
 
 use crate::{http::get, operator::PoolDir};
 
 /// A stand-in stage has three matrices, each of the width by twice that.
-const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES * 3 * 2 * size_of::<f32>()) as u64;
+const MODEL_BYTES_PER_WIDTH_SQUARED: u64 = (STAGES_MAX * 3 * 2 * size_of::<f32>()) as u64;
 const MODEL_HEADER_BYTES_MAX: u64 = 1 << 20;
 
 /// The folder. All of it may be lost; the key lives elsewhere.

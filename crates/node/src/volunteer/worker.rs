@@ -159,7 +159,7 @@ impl Worker {
         output: Tensor,
         backlog: OwnedSemaphorePermit,
     ) {
-        let Some(next) = self.node.config.stage().next() else {
+        let Some(next) = self.node.config.stage().next(self.node.config.pool.stages) else {
             return self.give_back(job, receipts, output);
         };
         let ticket = &job.ticket.ticket;

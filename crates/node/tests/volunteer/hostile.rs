@@ -87,7 +87,7 @@ async fn an_input_that_its_receipt_does_not_cover_is_refused_and_reported() {
 async fn a_ticket_that_is_forged_or_meant_for_others_costs_the_link() {
     let mut scene = Scene::new().await;
     let mut forged = scene.job(scene.ticket());
-    forged.ticket = forged.ticket.ticket.seal(&[SealKey::of(&scene.upstream.identity); _]);
+    forged.ticket = forged.ticket.ticket.seal(&[SealKey::of(&scene.upstream.identity); 8]);
     let mut rerouted = scene.job(scene.ticket());
     rerouted.ticket.ticket.route[2] = scene.upstream.waypoint().into();
     let mut for_another = scene.ticket();

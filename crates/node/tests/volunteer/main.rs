@@ -125,6 +125,7 @@ impl Rig {
         let pool = Arc::new(Pool {
             authority: authority.public_key(),
             model: model.id(),
+            stages: model.stages(),
             width: WIDTH,
             max_rows: 256,
             verification,
@@ -175,14 +176,18 @@ impl Rig {
             rows: input.rows() as u32,
             width: WIDTH as u32,
             input: self.pool.verification.then(|| Digest::of(input)),
-            route: std::array::from_fn(|at| route.get(at).copied().unwrap_or(&rest).clone().into()),
+            route: (0..8)
+                .map(|at| route.get(at).copied().unwrap_or(&rest).clone().into())
+                .collect(),
         }
     }
 
     fn seal(&self, ticket: Ticket) -> SealedTicket {
         let key = |at: &Arc<Waypoint>| self.seal_keys.get(&at.key).copied();
-        let keys = ticket.route.each_ref().map(key);
-        ticket.seal(&keys.map(|key| key.unwrap_or(SealKey::of(&self.gateway.identity))))
+        let keys = ticket.route.iter().map(key);
+        let keys: Vec<_> =
+            keys.map(|key| key.unwrap_or(SealKey::of(&self.gateway.identity))).collect();
+        ticket.seal(&keys)
     }
 
     fn job(&self, route: &[&Waypoint], input: Tensor) -> Job {

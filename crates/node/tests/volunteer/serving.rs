@@ -8,7 +8,7 @@ use super::*;
 /// Half of it takes hops over QUIC.
 async fn pipeline(rig: &mut Rig) -> Vec<Member> {
     let mut members = Vec::new();
-    for stage in Stage::all() {
+    for stage in Stage::all(8) {
         let mut config = rig.config(stage);
         if stage.position() % 4 >= 2 {
             config.listen = Listen::Quic(([127, 0, 0, 1], 0).into());
@@ -22,7 +22,7 @@ async fn run_through(rig: &mut Rig, members: &[Member]) -> (Job, Return) {
     let job = rig.job(&members.iter().map(|it| &it.waypoint).collect::<Vec<_>>(), input(9));
     deliver(&members[0].gateway, &job);
     let trip = rig.returned().await;
-    let expected = Stage::all().fold(job.input.unpack(), |x, stage| {
+    let expected = Stage::all(8).fold(job.input.unpack(), |x, stage| {
         rig.model.block(stage.position()).run(&x, &Arithmetic::noisiest(CLASS))
     });
     assert_eq!(trip.output.unpack(), expected);
@@ -35,7 +35,7 @@ async fn a_pipeline_signs_each_hop_and_opens_what_it_signed() {
     let members = pipeline(&mut rig).await;
     let (job, trip) = run_through(&mut rig, &members).await;
     let ticket = &job.ticket.ticket;
-    for (stage, member) in Stage::all().zip(&members) {
+    for (stage, member) in Stage::all(8).zip(&members) {
         ticket.check(rig.pool.model, stage, &trip.receipts).unwrap();
         let opening = member.open(ticket.request).await;
         assert_eq!(opening.input.as_ref().map(Digest::of), ticket.input_of(stage, &trip.receipts));

@@ -9,7 +9,7 @@ mod stock;
 use std::{fmt, sync::Arc};
 
 use hearthmesh_judge::Reader;
-use hearthmesh_model::{Arithmetic, Class, Element, Matrix, STAGES, Tensor};
+use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Tensor};
 use hearthmesh_protocol::{
     Digest, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, RequestId, Stage, StageSet,
     message::Scope,
@@ -71,7 +71,7 @@ pub struct Alteration {
 #[derive(Clone, Copy)]
 pub struct Exam<'a> {
     pub trip: &'a Trip,
-    pub hands: &'a [Hand; STAGES],
+    pub hands: &'a [Hand],
     pub scope: Scope,
     /// The hops of which both tensors were shown.
     pub seen: StageSet,
@@ -150,7 +150,7 @@ impl<'a> Bench<'a> {
     pub fn alter(
         &mut self,
         trip: &mut Trip,
-        hands: &[Hand; STAGES],
+        hands: &[Hand],
         (index, careers): (usize, &mut [Career]),
         mut strength: f32,
     ) -> Made {
@@ -203,10 +203,10 @@ impl<'a> Bench<'a> {
 
     fn examine_by_stock(&mut self, exam: Exam, careers: &mut [Career]) -> Vec<Finding> {
         let Exam { trip, hands, scope, seen } = exam;
-        let mut findings = Vec::<Finding>::with_capacity(STAGES);
+        let mut findings = Vec::<Finding>::with_capacity(hands.len());
         for stage in scope.hops.iter() {
             let follows_a_reading = findings.last().is_some_and(|before| {
-                before.stage.next() == Some(stage)
+                stage.previous() == Some(before.stage)
                     && matches!(before.outcome, Outcome::Within(_) | Outcome::Probed { .. })
             });
             let sample = seen.contains(stage).then(|| self.draw(trip, hands, stage.position()));
@@ -226,7 +226,7 @@ impl<'a> Bench<'a> {
 
     /// The same input through the same volunteers always draws the same score, as its rounding
     /// would repeat. That is what makes a popular input dangerous.
-    fn draw(&mut self, trip: &Trip, hands: &[Hand; STAGES], position: usize) -> Sample {
+    fn draw(&mut self, trip: &Trip, hands: &[Hand], position: usize) -> Sample {
         let deed = |position: usize| {
             let altered = trip.alterations.iter().find(|it| it.position == position);
             Deed::new(&hands[position], altered.map(|it| (it.attack, it.strength)))

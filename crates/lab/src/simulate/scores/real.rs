@@ -2,7 +2,7 @@
 //! needed, which for most is never.
 
 use hearthmesh_judge::{Residual, direction, dithered};
-use hearthmesh_model::{Matrix, STAGES};
+use hearthmesh_model::Matrix;
 use hearthmesh_protocol::{Finding, Outcome, PROBE_ROWS, Stage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +29,7 @@ impl Bench<'_> {
                 continue;
             }
             let position = stage.position();
-            let (x, residual) = match before.take().filter(|it| it.0.next() == Some(stage)) {
+            let (x, residual) = match before.take().filter(|it| stage.previous() == Some(it.0)) {
                 Some((_, output, residual)) => (output, residual),
                 None => (self.input_at(trip, hands, position, careers), None),
             };
@@ -40,12 +40,15 @@ impl Bench<'_> {
             findings.push(Finding { stage, outcome });
             before = Some((stage, y, residual));
         }
-        if let Some((Stage::LAST, answer, _)) = before
+        if let Some((last, answer, _)) = before
+            && last.next(hands.len()).is_none()
             && trip.alterations.is_empty()
             && trip.request.0[0].is_multiple_of(ANSWERS_PER_CHECK)
         {
-            let (classes, x) =
-                (hands.map(|it| it.arithmetic.class), self.input_at(trip, hands, 0, careers));
+            let (classes, x) = (
+                hands.iter().map(|it| it.arithmetic.class).collect::<Vec<_>>(),
+                self.input_at(trip, hands, 0, careers),
+            );
             self.answers_checked += 1;
             self.answers_wrong +=
                 u64::from(answer_error(self.stock.model(), &classes, &x, &answer) > 1.0);
@@ -57,7 +60,7 @@ impl Bench<'_> {
     pub(super) fn probe(
         &mut self,
         trip: &Trip,
-        hands: &[Hand; STAGES],
+        hands: &[Hand],
         stage: Stage,
         careers: &mut [Career],
     ) -> Outcome {
@@ -69,7 +72,7 @@ impl Bench<'_> {
     pub(super) fn compute_hop(
         &self,
         trip: &Trip,
-        hands: &[Hand; STAGES],
+        hands: &[Hand],
         position: usize,
         careers: &mut [Career],
     ) -> (Matrix, Matrix) {
@@ -81,7 +84,7 @@ impl Bench<'_> {
     fn input_at(
         &self,
         trip: &Trip,
-        hands: &[Hand; STAGES],
+        hands: &[Hand],
         position: usize,
         careers: &mut [Career],
     ) -> Matrix {
@@ -104,7 +107,7 @@ impl Bench<'_> {
     fn output_at(
         &self,
         trip: &Trip,
-        hands: &[Hand; STAGES],
+        hands: &[Hand],
         (position, x): (usize, &Matrix),
         careers: &mut [Career],
     ) -> Matrix {
@@ -133,7 +136,7 @@ impl Bench<'_> {
     fn score(
         &self,
         trip: &Trip,
-        hands: &[Hand; STAGES],
+        hands: &[Hand],
         (stage, is_probe): (Stage, bool),
         (x, y): (&Matrix, &Matrix),
         before: Option<Residual>,

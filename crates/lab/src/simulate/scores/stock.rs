@@ -12,7 +12,7 @@ use std::{
 };
 
 use hearthmesh_judge::{Reader, Residual, dithered};
-use hearthmesh_model::{Arithmetic, Class, Element, Fusion, Matrix, Model, Order, STAGES};
+use hearthmesh_model::{Arithmetic, Class, Element, Fusion, Matrix, Model, Order};
 use hearthmesh_protocol::{Name, PoolSecret, Reading, RequestId, SKETCH_LEN, digest_of};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -147,7 +147,12 @@ impl Situation {
 impl Stock {
     /// For the model that `seed` gives at this `width`. Computes no hop yet.
     pub fn new(seed: u64, width: usize) -> Self {
-        let model = Model::generate(seed, width);
+        Self::with_stages(seed, width, hearthmesh_model::STAGES_DEFAULT)
+    }
+
+    /// The same, for a pool of so many `stages`.
+    pub fn with_stages(seed: u64, width: usize, stages: usize) -> Self {
+        let model = Model::generate_stages(seed, width, stages);
         Self {
             seed,
             inputs: Inputs::new(&model),
@@ -218,7 +223,7 @@ impl Stock {
             each_sample(|n| {
                 let mut tensors =
                     vec![self.inputs.make(kind, 1 + n % ROWS_MAX, self.rng(n, 0).random())];
-                for position in 0..STAGES - 1 {
+                for position in 0..self.model.stages() - 1 {
                     tensors.push(
                         self.model.block(position).run(&tensors[position], &ordinary(Class::Fp32)),
                     );

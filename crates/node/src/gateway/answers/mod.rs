@@ -22,7 +22,6 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{Name, PoolSecret};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
@@ -122,7 +121,7 @@ impl AnswerBook {
     }
 
     /// Enters an answer that is about to be released. Serials count from 0.
-    pub fn record(&self, user: UserId, route: [Name; STAGES], audited: bool) -> Entry {
+    pub fn record(&self, user: UserId, route: &[Name], audited: bool) -> Entry {
         let mut pages = self.pages.lock();
         let stub = Stub {
             gateway: self.shelf.gateway,
@@ -130,7 +129,7 @@ impl AnswerBook {
             serial: pages.next_serial(),
             time_ms: date_ms(),
             user,
-            indices: route.map(|name| name.index),
+            indices: route.iter().map(|name| name.index).collect(),
             audited,
         };
         pages.push(stub);

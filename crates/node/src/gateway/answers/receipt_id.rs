@@ -6,8 +6,7 @@
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use hearthmesh_model::STAGES;
-use hearthmesh_protocol::{Name, PoolSecret, Stage, decode, encode};
+use hearthmesh_protocol::{Name, PerStage, PoolSecret, Stage, decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +28,7 @@ pub struct Stub {
     /// Who asked.
     pub user: UserId,
     /// The index in each stage's volunteer's name.
-    pub indices: [u32; STAGES],
+    pub indices: PerStage<u32>,
     /// Whether it came back under live sampling.
     pub audited: bool,
 }
@@ -37,7 +36,9 @@ pub struct Stub {
 impl Stub {
     /// Whom it went through.
     pub fn route(&self) -> impl Iterator<Item = Name> + Clone + use<> {
-        Stage::all().zip(self.indices).map(|(stage, index)| Name { stage, index })
+        Stage::all(self.indices.len())
+            .zip(self.indices.to_vec())
+            .map(|(stage, index)| Name { stage, index })
     }
 }
 

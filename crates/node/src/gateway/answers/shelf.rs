@@ -21,8 +21,8 @@ use super::{
 };
 use crate::{gateway::disk, operator::UserId};
 
-/// The time with the audited bit, the user, and eight indices.
-const ROW_BYTES: usize = 48;
+/// The time with the audited bit, the user, the count of stages, and their indices.
+const ROW_BYTES: usize = 84;
 
 /// Names the two files of a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,7 +118,7 @@ impl Shelf {
     }
 
     fn unpack(&self, page: PageId, position: usize, row: &[u8; ROW_BYTES]) -> Stub {
-        let (words, indices) = (row.as_chunks::<8>().0, row[16..].as_chunks::<4>().0);
+        let (words, indices) = (row.as_chunks::<8>().0, row[20..].as_chunks::<4>().0);
         let time_and_audited = u64::from_le_bytes(words[0]);
         Stub {
             gateway: self.gateway,
@@ -126,7 +126,11 @@ impl Shelf {
             serial: page.number * ANSWERS_PER_PAGE + position as u64,
             time_ms: time_and_audited >> 1,
             user: UserId(u64::from_le_bytes(words[1])),
-            indices: std::array::from_fn(|stage| u32::from_le_bytes(indices[stage])),
+            indices: indices
+                .iter()
+                .take(row[16].into())
+                .map(|it| u32::from_le_bytes(*it))
+                .collect(),
             audited: time_and_audited & 1 == 1,
         }
     }
@@ -136,6 +140,9 @@ fn pack(stub: &Stub) -> [u8; ROW_BYTES] {
     let mut row = [0; ROW_BYTES];
     row[..8].copy_from_slice(&(stub.time_ms << 1 | u64::from(stub.audited)).to_le_bytes());
     row[8..16].copy_from_slice(&stub.user.0.to_le_bytes());
-    row[16..].copy_from_slice(stub.indices.map(u32::to_le_bytes).as_flattened());
+    row[16] = stub.indices.len() as u8;
+    for (place, index) in row[20..].as_chunks_mut().0.iter_mut().zip(stub.indices) {
+        *place = index.to_le_bytes();
+    }
     row
 }

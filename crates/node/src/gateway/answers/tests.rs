@@ -15,12 +15,12 @@ fn start(dir: &TempDir, retention: Duration) -> Arc<AnswerBook> {
     AnswerBook::open(dir.path(), &PoolSecret([7; 32]), 0, rand::random(), retention)
 }
 
-fn pipeline(index: u32) -> [Name; STAGES] {
+fn pipeline(index: u32) -> [Name; 8] {
     std::array::from_fn(|position| Name { stage: Stage::at(position).unwrap(), index })
 }
 
 fn answer(book: &AnswerBook, index: u32) -> Stub {
-    book.record(ADA, pipeline(index), true).stub
+    book.record(ADA, &pipeline(index), true).stub
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn past_the_window_pages_are_dropped_and_only_a_verdict_still_speaks() {
 #[test]
 fn a_receipt_id_opens_only_whole_and_in_its_own_pool() {
     let dir = tempdir().unwrap();
-    let Entry { stub, receipt } = start(&dir, HOUR).record(ADA, pipeline(499), true);
+    let Entry { stub, receipt } = start(&dir, HOUR).record(ADA, &pipeline(499), true);
     let book = start(&tempdir().unwrap(), HOUR);
     assert_eq!(book.stub(&receipt), Some(stub));
     for at in 0..receipt.len() {

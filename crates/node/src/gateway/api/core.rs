@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Report, Roster,
     message::{Page, Unavailable},
@@ -78,7 +78,7 @@ pub enum CheckError {
 }
 
 /// How a gateway stands.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Health {
     /// Whether it holds a lease from a majority of verifiers.
     pub lease: bool,
@@ -87,7 +87,7 @@ pub struct Health {
     /// The age of the oldest trip that is not finished.
     pub audit_lag: Duration,
     /// Volunteers that it could send work to now, by stage.
-    pub reachable: [usize; STAGES],
+    pub reachable: Vec<usize>,
     /// Batches that the ledger has yet to save.
     pub batches_waiting: usize,
 }

@@ -90,10 +90,12 @@ impl Monitored for Api {
         let (help, lag_s) =
             ("The age of the oldest unfinished trip.", health.audit_lag.as_secs_f64());
         metrics.push(Metric::new("audit_lag_seconds", help, lag_s));
-        metrics.extend(Stage::all().zip(health.reachable).map(|(stage, count)| {
-            let help = "Volunteers that can be given work.";
-            Metric::new("reachable_volunteers", help, count as f64).by("stage", stage)
-        }));
+        metrics.extend(Stage::all(health.reachable.len()).zip(health.reachable).map(
+            |(stage, count)| {
+                let help = "Volunteers that can be given work.";
+                Metric::new("reachable_volunteers", help, count as f64).by("stage", stage)
+            },
+        ));
         let roster = self.core.roster();
         let flagged = roster.members.values().filter(|m| m.standing == Standing::Flagged).count();
         metrics.push(Metric::new("flagged_volunteers", "Volunteers flagged.", flagged as f64));

@@ -36,6 +36,7 @@ async fn status(api: Shared) -> Json<Value> {
         "auditors": health.auditors,
         "reachable": health.reachable,
         "gateway": api.book.gateway(),
+        "stages": pool.stages,
         "width": pool.width,
         "max_rows": pool.max_rows,
         "retention_s": api.book.retention().as_secs(),

@@ -96,7 +96,7 @@ impl Door {
             // Another try should cost a stranger a handshake, as it costs us a signature.
             return link.close();
         };
-        if hello.model != pool.model {
+        if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return refuse(reply, Refusal::OtherModel);
         }
         let Hello { class, address, seal_key, .. } = hello;

@@ -92,6 +92,7 @@ impl Gateway {
         let config = Config {
             gateway: index,
             gateways: node.pool.gateways.len(),
+            stages: node.pool.stages,
             incarnation,
             verification: node.pool.verification,
             seed: rand::random(),

@@ -7,7 +7,6 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
-use hearthmesh_model::STAGES;
 use hearthmesh_protocol::{
     Enrolment, PublicKey, Report, RequestId, Roster, Route, SealKey, Stage, Standing, VolunteerId,
     Waypoint, decode, encode,
@@ -68,8 +67,8 @@ impl Presences {
     }
 
     /// For a route that the dispatcher has just given.
-    pub(super) fn contacts(&self, route: &Route) -> [&Contact; STAGES] {
-        route.map(|id| &self.reachable[&id])
+    pub(super) fn contacts(&self, route: &Route) -> Vec<&Contact> {
+        route.iter().map(|id| &self.reachable[id]).collect()
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
@@ -253,7 +252,8 @@ impl Gateway {
             let reply = link.call(encode(&ToVolunteer::Trace(request)), limit).await.ok()?;
             decode::<bool>(&reply).ok()?.then_some(stage)
         };
-        let passed_on = join_all(Stage::all().map(ask)).await.into_iter().flatten().collect();
+        let passed_on =
+            join_all(Stage::all(route.len()).map(ask)).await.into_iter().flatten().collect();
         self.decide(|state, now_ms| state.dispatcher.handle_trace(now_ms, serial, passed_on));
     }
 

@@ -88,10 +88,11 @@ impl Records {
         news: impl FnOnce(Stage) -> News,
     ) -> Option<u64> {
         let serial = *self.out.get(&request)?;
-        let stage = Stage::at(self.get(serial)?.route.iter().position(|id| *id == by)?)?;
+        let route = self.get(serial)?.route;
+        let stage = Stage::at(route.iter().position(|id| *id == by)?)?;
         self.out.remove(&request);
         self.tell(serial, news(stage));
-        self.issued_ms(serial).filter(|_| stage == Stage::LAST)
+        self.issued_ms(serial).filter(|_| stage.next(route.len()).is_none())
     }
 
     /// Tells the requests whose trips go through `volunteer` that it is gone. False if none does.
@@ -153,11 +154,8 @@ impl Records {
         book: &AnswerBook,
     ) -> Option<Entry> {
         let record = self.get_mut(serial)?;
-        let mut names = [roster.members.get(&record.route[0])?.name; _];
-        for (name, id) in names.iter_mut().zip(&record.route).skip(1) {
-            *name = roster.members.get(id)?.name;
-        }
-        let entry = book.record(user, names, audited);
+        let names = record.route.iter().map(|id| Some(roster.members.get(id)?.name));
+        let entry = book.record(user, &names.collect::<Option<Vec<_>>>()?, audited);
         record.answer = Some(entry.stub.serial);
         if let Some(mark) = record.early_mark {
             book.mark(entry.stub.serial, mark);

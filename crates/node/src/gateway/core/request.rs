@@ -7,7 +7,7 @@ use std::{
 };
 
 use hearthmesh_dispatch::{Cargo, Departure, NoRoute, Release};
-use hearthmesh_model::{STAGES, Tensor};
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Route, SealKey, Stage, Ticket, VolunteerId, encode,
     message::{Failure, Job, Return, ToVolunteer},
@@ -135,7 +135,7 @@ struct Trip {
     serial: u64,
     route: Route,
     ticket: Ticket,
-    seal_keys: [SealKey; STAGES],
+    seal_keys: Vec<SealKey>,
     started: Instant,
     phase: Phase,
 }
@@ -257,8 +257,10 @@ impl Request<'_> {
             (self.input, self.digest) = (input, Some(digest));
         }
         let contacts = state.presences.contacts(&route);
-        let (first, seal_keys) =
-            (contacts[0].link.clone(), contacts.map(|contact| contact.seal_key));
+        let (first, seal_keys) = (
+            contacts[0].link.clone(),
+            contacts.iter().map(|contact| contact.seal_key).collect::<Vec<_>>(),
+        );
         let ticket = Ticket {
             request: departure.request,
             gateway: self.gateway.index,
@@ -266,7 +268,7 @@ impl Request<'_> {
             rows: self.input.rows() as u32,
             width: self.input.width() as u32,
             input: self.digest,
-            route: contacts.map(|contact| contact.waypoint.clone()),
+            route: contacts.iter().map(|contact| contact.waypoint.clone()).collect(),
         };
         state.records.open(&departure, ticket.clone(), self.input.clone(), self.listener.clone());
         state.counters.trips += 1;
@@ -337,10 +339,14 @@ impl Request<'_> {
             // No audit will find who made it.
             return Err(from.previous().unwrap_or(from));
         }
-        let ran = if self.digest.is_some() { receipts.len() } else { STAGES };
+        let stages = trip.route.len();
+        let ran = if self.digest.is_some() { receipts.len() } else { stages };
         // Only a tensor that is not finite may come back early, and from the stage that refused it.
-        let in_turn =
-            if ran == STAGES { from == Stage::LAST } else { !finite && ran == from.position() };
+        let in_turn = if ran == stages {
+            from.next(stages).is_none()
+        } else {
+            !finite && ran == from.position()
+        };
         if !in_turn || !trip.ticket.fits(&output) {
             return Err(from);
         }
@@ -354,7 +360,7 @@ impl Request<'_> {
             state.patience.learn(trip.ticket.rows, trip.started.elapsed());
             state.counters.hops_served += ran as u64;
             state.records.keep_return(trip.serial, receipts, output.clone());
-            state.dispatcher.handle_return(now_ms, trip.serial, ran, finite && ran == STAGES)
+            state.dispatcher.handle_return(now_ms, trip.serial, ran, finite && ran == stages)
         });
         // Ahead of the answer. A canary has none to wait for, so it would be opened sooner.
         audits.into_iter().for_each(start_now);
