@@ -38,7 +38,7 @@ impl PoolArgs {
     pub fn model(&self, pool: &Pool, path: Option<&PathBuf>) -> Result<Model> {
         let path = path.cloned().unwrap_or_else(|| self.dir().model_file());
         let shown = path.display();
-        let model = Model::open(&path)
+        let model = Model::open_or_split(&path, pool.stages)
             .with_context(|| format!("cannot use {shown}; give --model the pool's model file"))?;
         ensure!(model.id() == pool.model, "{shown} holds other weights; copy the pool's again");
         let width = model.width();

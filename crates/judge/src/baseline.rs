@@ -33,7 +33,7 @@ impl Baseline {
             Class::Fp32 => 0.21,
             Class::Tf32 => 0.25,
             Class::Fp16Acc16 => 0.31,
-            Class::Fp16 | Class::Bf16 => 0.34,
+            Class::Fp16 | Class::Bf16 | Class::Q8 => 0.34,
         };
         Self { level, class_level: level, recent: Vec::new(), next: 0 }
     }

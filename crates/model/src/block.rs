@@ -1,6 +1,6 @@
 //! What the rest of the pool knows about a stage's computation.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use crate::{Arithmetic, Bound, Class, Matrix, lanes};
 
@@ -40,6 +40,11 @@ pub trait Block: Send + Sync {
 
     /// The input rows from which output row `row` can be recomputed.
     fn rows_needed(&self, row: usize) -> Range<usize>;
+
+    /// The same block with other shadows, if its bound has any. An audit keeps `seed` secret.
+    fn seeded(&self, _seed: u64) -> Option<Arc<dyn Block>> {
+        None
+    }
 
     /// A cheaper imitation of this block, with its weights rounded to `bits` bits.
     fn with_weight_bits(&self, bits: u32) -> Box<dyn Block>;

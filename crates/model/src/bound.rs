@@ -22,10 +22,16 @@ const SHARED_AT_LEAST: f32 = 0.05;
 const REFINEMENTS: usize = 2;
 const REFINEMENT_RATE: f32 = 0.4;
 
+/// The mean drift of so many of a session's rows may be about this share of what one row's may.
+const MEAN_ROWS: usize = 32;
+const MEAN_SHARE: f32 = 0.5;
+
 /// The noise bound of one class on one input, row by row.
 #[derive(Clone)]
 pub struct Bound {
     pub(crate) rows: Vec<RowBound>,
+    /// The rows are a session's, so their running mean is tested too.
+    pub(crate) is_session: bool,
 }
 
 /// The noise bound of one row.
@@ -43,7 +49,8 @@ pub(crate) struct Envelope {
     pub scales: Vec<f32>,
     /// Any multiple of this from -1 to 1 may be added: one rounding that moves every value.
     pub shared: Vec<f32>,
-    pub reach: Arc<dyn Reach>,
+    /// Without one, the drift is just the norm of the scaled errors.
+    pub reach: Option<Arc<dyn Reach>>,
     /// The class can overflow on this input, so a value that is not finite is no error.
     pub may_overflow: bool,
 }
@@ -67,6 +74,10 @@ pub(crate) struct Tests {
 }
 
 impl Bound {
+    pub(crate) fn of_session(rows: Vec<RowBound>) -> Self {
+        Self { rows, is_session: true }
+    }
+
     /// The bound of each row.
     pub fn rows(&self) -> &[RowBound] {
         &self.rows
@@ -77,11 +88,20 @@ impl Bound {
         if y.rows() != self.rows.len() {
             return vec![f32::INFINITY; self.rows.len()];
         }
-        self.rows.iter().enumerate().map(|(row, bound)| bound.drift(y.row(row))).collect()
+        let drifts = self.rows.iter().enumerate().map(|(row, bound)| bound.drift(y.row(row)));
+        if self.is_session { with_running_mean(drifts.collect()) } else { drifts.collect() }
     }
 }
 
 impl RowBound {
+    /// All rows whose errors, times `scales`, have a norm of at most 1.
+    pub(crate) fn plain(reference: &[f32], scales: Vec<f32>, may_overflow: bool) -> Self {
+        let reference = reference.iter().map(|exact| f64::from(*exact)).collect();
+        let envelope =
+            Envelope { reference, scales, shared: Vec::new(), reach: None, may_overflow };
+        Self { envelopes: vec![envelope] }
+    }
+
     /// The exact output, for the input as the class stores it.
     pub fn reference(&self) -> &[f64] {
         &self.envelopes[0].reference
@@ -137,7 +157,10 @@ impl Envelope {
     }
 
     fn drift(&self, errors: &[f32]) -> f32 {
-        let drift = self.out_of_reach(errors);
+        let Some(reach) = &self.reach else {
+            return Tests { single_value: 0.0, ..Tests::of(errors) }.drift();
+        };
+        let drift = self.out_of_reach(&**reach, errors);
         let shared: Vec<f32> = self.shared.iter().zip(&self.scales).map(|(a, b)| a * b).collect();
         // The multiple for which its own square and the rest's add up to least.
         let multiple = lanes::dot(errors, &shared) / (1.0 + lanes::dot(&shared, &shared));
@@ -146,20 +169,20 @@ impl Envelope {
             return drift;
         }
         let rest: Vec<f32> = errors.iter().zip(&shared).map(|(e, s)| e - multiple * s).collect();
-        let of_rest = self.out_of_reach(&rest);
+        let of_rest = self.out_of_reach(&**reach, &rest);
         drift.min((multiple * multiple + of_rest * of_rest).sqrt())
     }
 
     /// How many times further `errors` go than lined-up roundings can, at most their [`Tests`].
     /// Honest errors are within reach in every direction, so any direction may be tried.
-    fn out_of_reach(&self, errors: &[f32]) -> f32 {
+    fn out_of_reach(&self, steered: &dyn Reach, errors: &[f32]) -> f32 {
         let tests = Tests::of(errors);
         let unit: Vec<f32> = errors.iter().map(|error| error / tests.whole_row).collect();
         let (mut direction, mut most) = (unit.clone(), 0.0f32);
         for step in 0..=REFINEMENTS {
             let unscaled: Vec<f32> =
                 direction.iter().zip(&self.scales).map(|(a, b)| a * b).collect();
-            let reach = self.reach.along(&unscaled) as f32;
+            let reach = steered.along(&unscaled) as f32;
             let unsteered = UNSTEERED_SHARE * UNSTEERED_SHARE;
             let square = reach * reach + unsteered * lanes::dot(&direction, &direction);
             let times = lanes::dot(errors, &direction) / square.sqrt();
@@ -167,7 +190,7 @@ impl Envelope {
                 return tests.drift();
             }
             most = most.max(times);
-            let gradient = (step < REFINEMENTS).then(|| self.reach.gradient(&unscaled)).flatten();
+            let gradient = (step < REFINEMENTS).then(|| steered.gradient(&unscaled)).flatten();
             let Some(gradient) = gradient else { break };
             for (c, value) in direction.iter_mut().enumerate() {
                 let uphill = gradient[c] * self.scales[c] + unsteered * *value;
@@ -188,6 +211,18 @@ impl Tests {
     fn drift(self) -> f32 {
         if self.whole_row.is_nan() { f32::INFINITY } else { self.whole_row.max(self.single_value) }
     }
+}
+
+/// Raises each row's drift to that of the mean of the latest rows, whose bound is tighter.
+pub(crate) fn with_running_mean(drifts: Vec<f32>) -> Vec<f32> {
+    let each = drifts.iter().enumerate().map(|(row, drift)| {
+        let latest = &drifts[(row + 1).saturating_sub(MEAN_ROWS)..=row];
+        // A row beyond the bound is a hit by itself, and says nothing of the rows after it.
+        let count = latest.len() as f32;
+        let mean = latest.iter().map(|drift| drift.min(1.0)).sum::<f32>() / count;
+        drift.max(mean / (MEAN_SHARE + (1.0 - MEAN_SHARE) / count))
+    });
+    each.collect()
 }
 
 /// The limits of single values, as [`RowBound::limits`] gives them.

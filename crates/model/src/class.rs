@@ -20,11 +20,17 @@ pub enum Class {
     Fp16Acc16,
     /// `bf16` values, `f32` running sums.
     Bf16,
+    /// `f32` values. Products with quantised weights take 8-bit activations, and attention is in
+    /// `f16`, as in llama.cpp. Only language models have it.
+    Q8,
 }
 
 impl Class {
-    /// Every class; `class as usize` indexes this.
+    /// The stand-in's classes; `class as usize` indexes this.
     pub const ALL: [Self; 5] = [Self::Fp32, Self::Tf32, Self::Fp16, Self::Fp16Acc16, Self::Bf16];
+
+    /// A language model's classes, the tightest first.
+    pub const LANGUAGE: [Self; 4] = [Self::Fp32, Self::Fp16, Self::Bf16, Self::Q8];
 
     /// The name used in scenarios, recordings and on the command line.
     fn name(self) -> &'static str {
@@ -34,13 +40,14 @@ impl Class {
             Self::Fp16 => "fp16",
             Self::Fp16Acc16 => "fp16-acc16",
             Self::Bf16 => "bf16",
+            Self::Q8 => "q8",
         }
     }
 
     /// The type of the class's outputs.
     pub fn element(self) -> Element {
         match self {
-            Self::Fp32 | Self::Tf32 => Element::F32,
+            Self::Fp32 | Self::Tf32 | Self::Q8 => Element::F32,
             Self::Fp16 | Self::Fp16Acc16 => Element::F16,
             Self::Bf16 => Element::Bf16,
         }
@@ -68,7 +75,12 @@ impl Class {
 
     /// The format of a matrix product's operands.
     pub(crate) fn operand(self) -> Format {
-        if self == Self::Tf32 { Format::Tf32 } else { self.stored() }
+        match self {
+            Self::Tf32 => Format::Tf32,
+            // It has as many bits.
+            Self::Q8 => Format::Bf16,
+            _ => self.stored(),
+        }
     }
 
     /// The format of a matrix product's running sums.
@@ -87,11 +99,10 @@ impl FromStr for Class {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|class| class.name() == name).ok_or_else(|| {
-            format!(
-                "no class is named `{name}`; use one of {}",
-                Self::ALL.map(Self::name).join(", ")
-            )
+        let all = || Self::ALL.into_iter().chain([Self::Q8]);
+        all().find(|class| class.name() == name).ok_or_else(|| {
+            let names: Vec<_> = all().map(Self::name).collect();
+            format!("no class is named `{name}`; use one of {}", names.join(", "))
         })
     }
 }

@@ -18,7 +18,8 @@ use rand_distr::StandardNormal;
 use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 
 use crate::{
-    Block, Class, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN, StandIn, WIDTH_MIN, Weights,
+    Block, Class, Language, STAGES_DEFAULT, STAGES_MAX, STAGES_MIN, StandIn, WIDTH_MIN, Weights,
+    language::{self, Manifest},
     stand_in::WEIGHT_STEPS,
 };
 
@@ -31,6 +32,12 @@ pub enum ModelError {
     /// It is not in the safetensors format.
     #[error("not a safetensors file: {0}")]
     Format(#[from] SafeTensorError),
+    /// A GGUF file or a manifest contradicts itself.
+    #[error("{0}")]
+    Damaged(String),
+    /// It may be a sound model, but not one that can be served so.
+    #[error("{0}")]
+    Unsupported(String),
     /// A tensor is missing, or has the wrong type or shape.
     #[error("`{0}` must be an aligned F32 matrix, width by twice that (`down` the other way)")]
     Tensor(String),
@@ -42,11 +49,13 @@ pub enum ModelError {
     Inexact(String, Class),
 }
 
-/// All stages. Cheap to clone.
+/// The stand-in or a language model, with all its stages. Cheap to clone.
 #[derive(Clone)]
 pub struct Model {
     id: [u8; 32],
+    /// Empty for a language model.
     stages: Vec<Arc<StandIn>>,
+    language: Option<Arc<Language>>,
 }
 
 /// Each matrix's name and shape, in the order in which they are hashed.
@@ -78,8 +87,32 @@ impl Model {
         Self::assemble(id, width, map.make_read_only().expect("the map is ours"), &ranges)
     }
 
-    /// Maps a model file, which must not change while it is in use.
+    /// The built-in language model with random weights. Panics unless it can have `stages` stages.
+    pub fn tiny(stages: usize) -> Self {
+        Language::split_in_memory(language::tiny(), stages).expect("2 to 16 stages").into()
+    }
+
+    /// As [`Self::open`], but a GGUF file, or the word `tiny`, is split into `stages` stages.
+    pub fn open_or_split(path: &Path, stages: usize) -> Result<Self, ModelError> {
+        if path == Path::new("tiny") {
+            return Ok(Language::split_in_memory(language::tiny(), stages)?.into());
+        }
+        let mut magic = [0; 4];
+        let begun = File::open(path).and_then(|mut file| file.read_exact(&mut magic));
+        if begun.is_ok() && magic == *b"GGUF" || path.extension().is_some_and(|it| it == "gguf") {
+            return Ok(Language::split(path, stages)?.into());
+        }
+        Self::open(path)
+    }
+
+    /// Opens a language model's folder or manifest, or maps the stand-in's file. No file may change
+    /// while it is in use.
     pub fn open(path: impl AsRef<Path>) -> Result<Self, ModelError> {
+        let path = path.as_ref();
+        if path.is_dir() || path.ends_with(Manifest::FILE) {
+            let folder = if path.is_dir() { path.into() } else { path.with_file_name("") };
+            return Ok(Language::open(&folder)?.into());
+        }
         let mut file = File::open(path)?;
         // SAFETY: `save` replaces a model file by renaming, so a mapped one never changes.
         let map = unsafe { Mmap::map(&file)? };
@@ -134,7 +167,7 @@ impl Model {
         let stages = ranges.as_chunks::<3>().0.iter().map(|ranges| {
             Arc::new(StandIn::new(Weights::mapped(width, map.clone(), ranges.clone())))
         });
-        Self { id, stages: stages.collect() }
+        Self { id, stages: stages.collect(), language: None }
     }
 
     /// `stage<n>.gate`, `.up` and `.down` as F32 safetensors.
@@ -148,12 +181,25 @@ impl Model {
         Ok(safetensors::serialize(views, None)?)
     }
 
-    /// Writes [`Self::to_file`].
+    /// Writes [`Self::to_file`], or a language model's folder.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ModelError> {
+        if let Some(language) = &self.language {
+            return language.save(path.as_ref());
+        }
         let partial = path.as_ref().with_extension("partial");
         std::fs::write(&partial, self.to_file()?)?;
         File::open(&partial)?.sync_all()?;
         Ok(std::fs::rename(partial, path)?)
+    }
+
+    /// The language model, unless this is the stand-in.
+    pub fn language(&self) -> Option<&Language> {
+        self.language.as_deref()
+    }
+
+    /// The classes that its volunteers may have.
+    pub fn classes(&self) -> &'static [Class] {
+        if self.language.is_some() { &Class::LANGUAGE } else { &Class::ALL }
     }
 
     /// The hash of all weights.
@@ -163,22 +209,36 @@ impl Model {
 
     /// The number of values in a row.
     pub fn width(&self) -> usize {
-        self.stages[0].width()
+        self.language().map_or_else(|| self.stages[0].width(), |it| it.manifest().width)
     }
 
     /// How many stages it has.
     pub fn stages(&self) -> usize {
-        self.stages.len()
+        self.language().map_or(self.stages.len(), |it| it.manifest().stages.len())
     }
 
-    /// The block at `position`, which counts from 0. Panics past the last.
+    /// The block at `position`, which counts from 0. Panics past the last, or if a language
+    /// model's stage cannot be read: [`Language::stage`] says why.
     pub fn block(&self, position: usize) -> Arc<dyn Block> {
-        self.stages[position].clone()
+        match &self.language {
+            Some(language) => Arc::new(language.stage(position).expect("a stage's file").clone()),
+            None => self.stages[position].clone(),
+        }
     }
 
     /// The weights at `position`, for those who search them for hard inputs.
     pub fn weights(&self, position: usize) -> &Weights {
         self.stages[position].weights()
+    }
+}
+
+impl From<Language> for Model {
+    fn from(language: Language) -> Self {
+        Self {
+            id: language.manifest().id(),
+            stages: Vec::new(),
+            language: Some(Arc::new(language)),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
 use super::Outcome;
 
 const STAND_IN_WIDTH: usize = 256;
+const STAND_IN_ROWS_MAX: usize = 256;
 /// A node serves HTTP this far above the port of its links.
 const HTTP_PORT_OFFSET: usize = 1000;
 
@@ -28,15 +29,16 @@ pub struct Args {
     /// The gateways will serve HTTPS
     #[arg(long)]
     https: bool,
-    /// The weights to serve [default: new stand-in weights]
+    /// A GGUF file, `tiny` for a built-in model with random weights, or a stand-in's file
+    /// [default: a new stand-in]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
     /// Volunteers in a pipeline, from 2 to 16 [default: 8, or what a stand-in's file holds]
     #[arg(long)]
     stages: Option<usize>,
-    /// The most rows (tokens) in one request
-    #[arg(long, default_value_t = 256)]
-    max_rows: usize,
+    /// The most rows (tokens) in one request [default: a language model's context length, or 256]
+    #[arg(long)]
+    max_rows: Option<usize>,
     /// The pool's own relay, for volunteers that cannot reach each other
     #[arg(long, value_name = "HOST:PORT")]
     relay: Option<String>,
@@ -49,17 +51,22 @@ pub fn run(args: Args) -> Result<Outcome> {
         "--stages must be from {STAGES_MIN} to {STAGES_MAX}"
     );
     let model = match &args.model {
-        Some(path) => Model::open(path)
+        Some(path) => Model::open_or_split(path, stages)
             .and_then(|model| model.check_weights().map(|()| model))
             .with_context(|| format!("cannot use {}", path.display()))?,
         None => Model::generate_stages(rand::random(), STAND_IN_WIDTH, stages),
     };
     let held = model.stages();
     ensure!(args.stages.is_none() || stages == held, "that model has {held} stages, not {stages}");
+    let context = model.language().map(|language| language.manifest().context_length);
+    let max_rows = args.max_rows.or(context).unwrap_or(STAND_IN_ROWS_MAX);
+    if let Some(context) = context {
+        ensure!(max_rows <= context, "--max-rows must be at most the model's context, {context}");
+    }
     let dir = PoolDir(args.dir);
     let (pool, _) = dir.found(&Plan {
         model,
-        max_rows: args.max_rows,
+        max_rows,
         verification: true,
         relay: args.relay,
         gateways: place(&args.gateways, 7100, if args.https { "https" } else { "http" })?,

@@ -87,7 +87,7 @@ impl StandIn {
         let may_overflow = self.may_overflow(&trace, class);
         let steerable = Steerable::new(&self.weights, &trace, class);
         let shared = steerable.normaliser_effect(&trace, class);
-        Envelope { reference, scales, shared, reach: Arc::new(steerable), may_overflow }
+        Envelope { reference, scales, shared, reach: Some(Arc::new(steerable)), may_overflow }
     }
 
     fn may_overflow(&self, trace: &Trace, class: Class) -> bool {
@@ -142,7 +142,10 @@ impl Block for StandIn {
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
         self.check_width(x);
-        Bound { rows: (0..x.rows()).map(|row| self.row_bound(x.row(row), class)).collect() }
+        Bound {
+            rows: (0..x.rows()).map(|row| self.row_bound(x.row(row), class)).collect(),
+            is_session: false,
+        }
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {

@@ -5,7 +5,7 @@
 use std::{fmt, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_model::Model;
+use hearthmesh_model::{Model, language::Manifest};
 use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret, Relay};
 
 use super::{read_secret, write_secret};
@@ -113,7 +113,8 @@ impl PoolDir {
         fs::create_dir_all(self.0.join("keys")).with_context(|| format!("cannot make {shown}"))?;
         write_secret(&self.secret_file(), &secret.0)?;
         keys.iter().try_for_each(|(path, seed)| write_secret(path, seed))?;
-        plan.model.save(self.model_file())?;
+        let is_language = plan.model.language().is_some();
+        plan.model.save(if is_language { self.model_folder() } else { self.model_file() })?;
         fs::write(self.pool_file(), text)?;
         Ok((pool, secret))
     }
@@ -131,9 +132,15 @@ impl PoolDir {
         self.0.join("pool.toml")
     }
 
-    /// Public.
+    /// Public: a language model's manifest if there is one, or else the stand-in's weights.
     pub fn model_file(&self) -> PathBuf {
-        self.0.join("model.safetensors")
+        let manifest = self.model_folder().join(Manifest::FILE);
+        if manifest.exists() { manifest } else { self.0.join("model.safetensors") }
+    }
+
+    /// Public: a language model's manifest, ends and stages.
+    pub fn model_folder(&self) -> PathBuf {
+        self.0.join("model")
     }
 
     /// For trusted machines only.

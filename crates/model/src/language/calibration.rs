@@ -1,0 +1,147 @@
+//! What is usual for a stage, measured on one session when the model is split.
+//!
+//! No honest volunteer depends on it: the usual error only weighs the channels, and clears rows
+//! without the cost of shadows.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    gguf::Metadata,
+    layers::{Cache, Layers},
+    shadow::Shadow,
+    stage::{Peak, own_errors},
+};
+use crate::{Class, Element, Matrix, ModelError, format};
+
+/// Prose, code and numbers. The session is its first tokens.
+const TEXT: &str = "The ferry left at seven, and by noon the island was only a grey line behind us. \
+    \"Do you think they'll remember to feed the cat?\" Maria asked.\n\
+    def mean(values):\n    return sum(values) / len(values)\n\
+    In 1854, 616 people died of cholera in Soho. Why? A doctor traced the outbreak to one pump.\n\
+    To make bread you need flour, water, salt and time. Mix them, wait until the dough has doubled, \
+    and bake it in a hot oven. Prices rose by 3.5% last year, while wages hardly changed, \
+    so many families now spend less on travel than they did before.";
+const ROWS: usize = 128;
+const TOKEN_BYTES_MAX: usize = 32;
+/// No channel's usual error is taken to be below this share of the median channel's.
+const FLOOR: f32 = 0.5;
+
+/// One stage's calibration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Calibration {
+    /// For each class, each channel's usual error.
+    pub usual_error: BTreeMap<Class, Channels>,
+    /// The largest size of any value in the stage. Above 65,504, `fp16` cannot run it.
+    pub peak: f32,
+    /// A session's first input row, which is unlike all others.
+    pub first_row: Channels,
+    /// The mean of the later input rows.
+    pub mean: Channels,
+    /// Their standard deviation.
+    pub deviation: Channels,
+}
+
+/// A number for each channel. Written as hexadecimal little-endian `bf16`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Channels(pub Vec<f32>);
+
+impl Calibration {
+    /// Measures `layers` on the input `x`, and gives their exact output too.
+    pub(super) fn measure(layers: &Layers, x: &Matrix) -> Result<(Self, Matrix), ModelError> {
+        let mut peak = Peak::default();
+        let exact = layers.forward(x, &mut Cache::default(), &mut peak);
+        if !exact.values().iter().all(|value| value.is_finite()) {
+            let layers = &layers.architecture().layers;
+            return Err(ModelError::Damaged(format!("layers {layers:?} give no finite result")));
+        }
+        let usual_error = std::thread::scope(|scope| {
+            let exact = &exact;
+            let each = |class| scope.spawn(move || (class, usual_error(layers, x, exact, class)));
+            Class::LANGUAGE.map(each).map(|it| it.join().expect("a shadow does not panic")).into()
+        });
+        let mean = by_channel(x, |_, value| value);
+        let variance = by_channel(x, |channel, value| (value - mean[channel]).powi(2));
+        let calibration = Self {
+            usual_error,
+            peak: peak.0,
+            first_row: Channels::new(x.row(0).into()),
+            mean: Channels::new(mean),
+            deviation: Channels::new(variance.into_iter().map(f32::sqrt).collect()),
+        };
+        Ok((calibration, exact))
+    }
+
+    pub(super) fn fits(&self, width: usize) -> bool {
+        let usable = |class| {
+            let usual = self.usual_error.get(&class).filter(|it| it.0.len() == width);
+            usual.is_some_and(|it| it.0.iter().all(|error| error.is_normal() && *error > 0.0))
+        };
+        Class::LANGUAGE.into_iter().all(usable)
+            && [&self.first_row, &self.mean, &self.deviation].iter().all(|it| it.0.len() == width)
+    }
+}
+
+fn usual_error(layers: &Layers, x: &Matrix, exact: &Matrix, class: Class) -> Channels {
+    let mut errors = Shadow::run(layers, x, class, 0);
+    for row in 0..x.rows() {
+        // What a value's own size explains is allowed for apart, row by row.
+        let own = own_errors(x.row(row), exact.row(row), class);
+        for ((y, exact), own) in errors.row_mut(row).iter_mut().zip(exact.row(row)).zip(own) {
+            *y = ((*y - exact).abs() - own).max(0.0);
+        }
+    }
+    // Mean sizes, which a few wild rows move less than they move mean squares.
+    let usual = by_channel(&errors, |_, error| error * 1.25);
+    let mut sorted = usual.clone();
+    sorted.sort_by(f32::total_cmp);
+    let floor = (FLOOR * sorted[sorted.len() / 2]).max(1e-18);
+    Channels::new(usual.into_iter().map(|error| error.max(floor)).collect())
+}
+
+/// The mean of `term` in each channel, over all rows but the first.
+fn by_channel(matrix: &Matrix, term: impl Fn(usize, f32) -> f32) -> Vec<f32> {
+    let sum = |at| (1..matrix.rows()).map(|row| term(at, matrix.row(row)[at])).sum::<f32>();
+    (0..matrix.width()).map(|channel| sum(channel) / (matrix.rows() - 1) as f32).collect()
+}
+
+/// The session's tokens. The longest match is near enough to any tokenizer's choice.
+pub(super) fn tokens(metadata: &Metadata, vocabulary: usize) -> Vec<u32> {
+    let pieces = metadata.texts("tokenizer.ggml.tokens").unwrap_or_default();
+    let spelled = pieces.iter().map(|it| it.replace(['Ġ', '▁'], " ").replace('Ċ', "\n"));
+    let known: BTreeMap<String, u32> =
+        spelled.zip(0..vocabulary as u32).filter(|(piece, _)| TEXT.contains(piece)).collect();
+    let first = metadata.integer("tokenizer.ggml.bos_token_id").unwrap_or(0) % vocabulary as u64;
+    let (mut tokens, mut rest) = (vec![first as u32], TEXT);
+    while tokens.len() < ROWS && !rest.is_empty() {
+        let mut lengths = (1..=rest.len().min(TOKEN_BYTES_MAX)).rev();
+        let longest = lengths.find_map(|length| Some((length, *known.get(&rest[..length])?)));
+        let (length, token) = longest.unwrap_or((1, (rest.len() % vocabulary) as u32));
+        tokens.push(token);
+        rest = &rest[length..];
+    }
+    tokens
+}
+
+impl Channels {
+    fn new(mut values: Vec<f32>) -> Self {
+        Class::Bf16.round(&mut values);
+        Self(values)
+    }
+}
+
+impl From<Channels> for String {
+    fn from(channels: Channels) -> Self {
+        hex::encode(format::encode(&channels.0, Element::Bf16))
+    }
+}
+
+impl TryFrom<String> for Channels {
+    type Error = hex::FromHexError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        Ok(Self(format::decode(&hex::decode(text)?, Element::Bf16)))
+    }
+}

@@ -1,0 +1,25 @@
+//! Gemma 3: five layers that see a window, then one that sees all, and a norm after each branch.
+
+use super::{Activation, Architecture, Attention, Keys, MODEL_LAYERS_KEY, frequencies};
+use crate::ModelError;
+
+/// The 27B model, known by its depth, scales attention by another size than that of its heads.
+const LAYERS_OF_27B: u64 = 62;
+
+pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelError> {
+    model.activation = Activation::Gelu;
+    model.embedding_scale = (model.width as f32).sqrt();
+    model.further_norms = &["attn_q_norm", "attn_k_norm", "post_attention_norm", "post_ffw_norm"];
+    let layers = keys.metadata.integer(MODEL_LAYERS_KEY).unwrap_or(model.layers.len() as u64);
+    if layers == LAYERS_OF_27B {
+        model.attention_scale = ((model.width / model.heads) as f32).sqrt().recip();
+    }
+    if keys.number("attention.sliding_window") > Some(0.0) {
+        let local = Attention {
+            window: Some(keys.size("attention.sliding_window")?),
+            frequencies: frequencies(keys.positive_or("rope.freq_base_swa", 1e4)?, model.head_size),
+        };
+        model.local = Some((keys.size_or("attention.sliding_window_pattern", 6)?, local));
+    }
+    Ok(())
+}

@@ -1,0 +1,204 @@
+//! What a transformer's layers compute, read from a file's metadata. The families share one
+//! layout, and each one's file says only how it departs from that.
+
+mod gemma3;
+mod llama;
+mod qwen;
+
+use std::ops::Range;
+
+use super::gguf::{Gguf, Metadata};
+use crate::{ModelError, WIDTH_MIN};
+
+/// In a stage's file: the number that its first layer has in the whole model, and how many that has.
+pub(super) const FIRST_LAYER_KEY: &str = "hearthmesh.first_layer";
+pub(super) const MODEL_LAYERS_KEY: &str = "hearthmesh.model_layers";
+/// Llama 3 stretches long wavelengths by these factors.
+pub(super) const ROTARY_FACTORS: &str = "rope_freqs.weight";
+/// No size of a real model comes near this, so products of two sizes cannot overflow.
+const SIZE_MAX: u64 = 1 << 24;
+
+/// The shape of a model. Biases and further norms are not here: a layer has them if its file does.
+#[derive(Clone, Debug)]
+pub struct Architecture {
+    /// GGUF's name for it: `llama`, `qwen2`, `qwen3` or `gemma3`.
+    pub family: String,
+    /// The layers that this file holds, by their numbers in the whole model.
+    pub layers: Range<usize>,
+    /// The most rows in a session.
+    pub context_length: usize,
+    /// The values in a row.
+    pub width: usize,
+    /// The values inside the feed-forward block.
+    pub hidden: usize,
+    /// Heads of queries.
+    pub heads: usize,
+    /// Heads of keys and values. Each serves a run of neighbouring heads of queries.
+    pub kv_heads: usize,
+    /// The values in a head.
+    pub head_size: usize,
+    /// Added to a row's mean square in every norm.
+    pub epsilon: f32,
+    /// Multiplies the products of queries and keys.
+    pub attention_scale: f32,
+    /// Multiplies the embedding.
+    pub embedding_scale: f32,
+    /// Applied to the feed-forward block's gate.
+    pub activation: Activation,
+    /// Which values of a head are rotated together.
+    pub pairing: Pairing,
+    /// The norms that a layer has beyond `attn_norm` and `ffn_norm`.
+    pub(super) further_norms: &'static [&'static str],
+    global: Attention,
+    /// What all but the last of every so many layers use.
+    local: Option<(usize, Attention)>,
+}
+
+/// The function of the feed-forward block's gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activation {
+    /// `x / (1 + exp(-x))`.
+    Silu,
+    /// GELU, in its approximation by `tanh`.
+    Gelu,
+}
+
+/// The pairs that a position rotates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pairing {
+    /// Values `2i` and `2i + 1`.
+    Adjacent,
+    /// Values `i` and `i + head_size / 2`; ggml calls this NeoX.
+    Halves,
+}
+
+/// How one layer attends.
+#[derive(Clone, Debug)]
+pub struct Attention {
+    /// How many rows a row sees, itself included; all earlier ones if `None`.
+    pub window: Option<usize>,
+    /// For each pair, the angle by which one position turns it. Any scaling is included.
+    pub frequencies: Vec<f64>,
+}
+
+impl Architecture {
+    /// Reads a whole model's file, or a stage's.
+    pub fn of(file: &Gguf) -> Result<Self, ModelError> {
+        let family = file.metadata.text("general.architecture").unwrap_or("unnamed");
+        let depart = match family {
+            "llama" => llama::depart,
+            "qwen2" | "qwen3" => qwen::depart,
+            "gemma3" => gemma3::depart,
+            _ => {
+                let served = "llama, qwen2, qwen3 and gemma3 are served, none with experts";
+                return Err(ModelError::Unsupported(format!("it is a `{family}` model; {served}")));
+            }
+        };
+        let keys = Keys { metadata: &file.metadata, family };
+        let mut architecture = Self::common(file, &keys)?;
+        depart(&mut architecture, &keys)?;
+        Ok(architecture)
+    }
+
+    /// How `layer` attends, by its number in the whole model.
+    pub fn attention(&self, layer: usize) -> &Attention {
+        match &self.local {
+            Some((period, local)) if !(layer + 1).is_multiple_of(*period) => local,
+            _ => &self.global,
+        }
+    }
+
+    fn common(file: &Gguf, keys: &Keys) -> Result<Self, ModelError> {
+        let (width, heads) = (keys.size("embedding_length")?, keys.size("attention.head_count")?);
+        let kv_heads = keys.size_or("attention.head_count_kv", heads)?;
+        let head_size = keys.size_or("attention.key_length", width / heads)?;
+        let whole_heads = head_size > 0 && head_size.is_multiple_of(2) && head_size <= 1 << 12;
+        if width < WIDTH_MIN || !heads.is_multiple_of(kv_heads) || !whole_heads {
+            let shape = format!("{heads} heads of {head_size} on {kv_heads}, in rows of {width}");
+            return Err(ModelError::Damaged(format!("it claims {shape}")));
+        }
+        let scaling = keys.metadata.text(&keys.full("rope.scaling.type")).unwrap_or("linear");
+        let differs = |key, usual: usize| keys.number(key).is_some_and(|it| it != usual as f64);
+        let refusals = [
+            (keys.number("expert_count") > Some(1.0), "is a mixture of experts"),
+            (differs("attention.value_length", head_size), "has keys and values of two sizes"),
+            (differs("rope.dimension_count", head_size), "rotates only a part of each head"),
+            (differs("attn_logit_softcapping", 0), "caps its attention scores"),
+            (differs("final_logit_softcapping", 0), "caps its logits"),
+            (!["none", "linear"].contains(&scaling), "scales positions by YaRN or the like"),
+            (
+                file.metadata.integer("split.count") > Some(1),
+                "is one file of several; join them with `llama-gguf-split --merge`",
+            ),
+        ];
+        if let Some((_, why)) = refusals.iter().find(|(holds, _)| *holds) {
+            return Err(ModelError::Unsupported(format!("it {why}")));
+        }
+
+        let mut frequencies = frequencies(keys.positive_or("rope.freq_base", 1e4)?, head_size);
+        let stretch =
+            keys.number("rope.scaling.factor").filter(|it| scaling != "none" && *it > 0.0);
+        frequencies.iter_mut().for_each(|frequency| *frequency /= stretch.unwrap_or(1.0));
+        if file.tensors.contains_key(ROTARY_FACTORS) {
+            let factors = file.tensor(ROTARY_FACTORS, 1, head_size / 2)?.to_f32();
+            frequencies.iter_mut().zip(factors).for_each(|(it, factor)| *it /= f64::from(factor));
+        }
+        let first = file.metadata.integer(FIRST_LAYER_KEY).unwrap_or(0).min(SIZE_MAX) as usize;
+        Ok(Self {
+            family: keys.family.into(),
+            layers: first..first + keys.size("block_count")?,
+            context_length: keys.size("context_length")?,
+            width,
+            hidden: keys.size("feed_forward_length")?,
+            heads,
+            kv_heads,
+            head_size,
+            epsilon: keys.positive_or("attention.layer_norm_rms_epsilon", 1e-6)? as f32,
+            attention_scale: (head_size as f32).sqrt().recip(),
+            embedding_scale: 1.0,
+            activation: Activation::Silu,
+            pairing: Pairing::Halves,
+            further_norms: &[],
+            global: Attention { window: None, frequencies },
+            local: None,
+        })
+    }
+}
+
+fn frequencies(base: f64, head_size: usize) -> Vec<f64> {
+    (0..head_size / 2).map(|pair| base.powf(-2.0 * pair as f64 / head_size as f64)).collect()
+}
+
+/// The metadata whose keys begin with the family's name.
+struct Keys<'a> {
+    metadata: &'a Metadata,
+    family: &'a str,
+}
+
+impl Keys<'_> {
+    fn full(&self, key: &str) -> String {
+        format!("{}.{key}", self.family)
+    }
+
+    fn number(&self, key: &str) -> Option<f64> {
+        self.metadata.number(&self.full(key))
+    }
+
+    fn size(&self, key: &str) -> Result<usize, ModelError> {
+        let size = self.metadata.integer(&self.full(key)).filter(|it| (1..=SIZE_MAX).contains(it));
+        size.map(|size| size as usize).ok_or_else(|| self.unusable(key))
+    }
+
+    fn size_or(&self, key: &str, default: usize) -> Result<usize, ModelError> {
+        if self.metadata.has(&self.full(key)) { self.size(key) } else { Ok(default) }
+    }
+
+    fn positive_or(&self, key: &str, default: f64) -> Result<f64, ModelError> {
+        let number = self.number(key).unwrap_or(default);
+        if number.is_normal() && number > 0.0 { Ok(number) } else { Err(self.unusable(key)) }
+    }
+
+    fn unusable(&self, key: &str) -> ModelError {
+        ModelError::Damaged(format!("`{}` is missing or absurd", self.full(key)))
+    }
+}

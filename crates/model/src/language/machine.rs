@@ -1,0 +1,63 @@
+//! Where a forward pass can be made to depart from the reference.
+
+use super::gguf::Quantisation;
+
+/// A way of computing a stage. Every method's default is what the reference does.
+///
+/// A machine must treat a value alike however a session is cut into steps.
+pub trait Machine {
+    /// Sees the result of each operator, and may change it. `values` are whole rows.
+    fn alter(&mut self, _result: Op, _values: &mut [f32]) {}
+
+    /// The weights to use in place of `exact`, some whole rows of a matrix; or else `None`.
+    fn weights<'a>(&'a mut self, _exact: &[f32]) -> Option<&'a [f32]> {
+        None
+    }
+
+    /// One over the root mean square of `width` values, whose mean square is given.
+    fn normaliser(&mut self, mean_square: f64, _width: usize) -> f32 {
+        mean_square.sqrt().recip() as f32
+    }
+
+    /// The angle by which `position` turns a pair of that `frequency`.
+    fn angle(&mut self, position: usize, frequency: f64) -> f64 {
+        position as f64 * frequency
+    }
+
+    /// Whether it computes `layer`, which counts from the stage's first.
+    fn runs(&self, _layer: usize) -> bool {
+        true
+    }
+}
+
+/// The machine of the reference.
+pub struct Exact;
+
+impl Machine for Exact {}
+
+/// What a [`Machine`] is shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Op {
+    /// The stage's input.
+    Input,
+    /// The result of a norm, a rotation, an activation or a sum.
+    Elementwise,
+    /// The rows about to be multiplied by weights that are stored so.
+    Operand(Quantisation),
+    /// The result of a matrix product.
+    Product,
+    /// Queries, after their rotation.
+    Queries,
+    /// Keys or values, on their way into the cache.
+    Cached,
+    /// One head's scores of the row at `position`, for the rows from `first` up to itself.
+    /// Minus infinity hides a row.
+    Scores {
+        /// The row that attends.
+        position: usize,
+        /// The earliest row that it sees.
+        first: usize,
+    },
+    /// The same after the softmax.
+    Attention,
+}

@@ -1,0 +1,79 @@
+//! The description of a split model, which every role reads first.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::calibration::Calibration;
+use crate::ModelError;
+
+/// What `manifest.json` holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The model's own name.
+    pub name: String,
+    /// GGUF's name for its architecture.
+    pub family: String,
+    /// The values in a row.
+    pub width: usize,
+    /// The most rows in a session.
+    pub context_length: usize,
+    /// The embedding, the final norm, the head and the tokenizer.
+    pub ends: Part,
+    /// In their order.
+    pub stages: Vec<Part>,
+    /// One for each stage.
+    pub calibration: Vec<Calibration>,
+}
+
+/// One file of a split model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    /// The layers that it holds, by their numbers in the whole model.
+    pub layers: Range<usize>,
+    /// Its name in the model's folder.
+    pub file: String,
+    /// Its size.
+    pub bytes: u64,
+    /// The BLAKE3 hash of its bytes.
+    #[serde(with = "hex")]
+    pub blake3: [u8; 32],
+}
+
+impl Manifest {
+    /// Its name in the model's folder.
+    pub const FILE: &str = "manifest.json";
+
+    /// Reads one. Its files' names are checked, so they are safe to join to a folder's.
+    pub fn parse(json: &[u8]) -> Result<Self, ModelError> {
+        let damaged = |why| ModelError::Damaged(format!("its manifest {why}"));
+        let manifest: Self = serde_json::from_slice(json)
+            .map_err(|error| damaged(format!("cannot be read: {error}")))?;
+        let Self { ends, stages, calibration, width, .. } = &manifest;
+        let named = stages.iter().enumerate().all(|(at, it)| it.file == Part::name(Some(at)));
+        let calibrated =
+            calibration.len() == stages.len() && calibration.iter().all(|it| it.fits(*width));
+        if !(super::STAGES.contains(&stages.len()) && named && ends.file == Part::name(None)) {
+            return Err(damaged("names the wrong files".into()));
+        }
+        if calibrated { Ok(manifest) } else { Err(damaged("has a faulty calibration".into())) }
+    }
+
+    /// What [`Self::parse`] reads.
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(self).expect("plain data")
+    }
+
+    /// The hash of all but the calibration, whose last bits depend on the processor. So the
+    /// original file, split again anywhere, has the same id.
+    pub fn id(&self) -> [u8; 32] {
+        blake3::hash(&Self { calibration: Vec::new(), ..self.clone() }.to_json()).into()
+    }
+}
+
+impl Part {
+    /// The file of the stage at that position, or else of the ends.
+    pub(super) fn name(position: Option<usize>) -> String {
+        position.map_or("ends.gguf".into(), |position| format!("stage-{}.gguf", position + 1))
+    }
+}

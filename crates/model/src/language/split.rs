@@ -1,0 +1,120 @@
+//! Cuts a whole model's file into its ends and its stages. No weight is copied or changed.
+
+use std::ops::Range;
+
+use super::{
+    calibration::{self, Calibration},
+    ends::{self, Ends},
+    family::{Architecture, FIRST_LAYER_KEY, MODEL_LAYERS_KEY, ROTARY_FACTORS},
+    gguf::Gguf,
+    layers::{Cache, Layers},
+    machine::Exact,
+    manifest::{Manifest, Part},
+    stage::Transformer,
+};
+use crate::{Matrix, ModelError};
+
+/// Describes and calibrates the model that `open` gives. It is opened anew for each part, so that
+/// no more than one part is in memory.
+pub(super) fn manifest(
+    open: impl Fn() -> Result<Gguf, ModelError>,
+    stages: usize,
+) -> Result<Manifest, ModelError> {
+    let (model, mut x) = begin(&open()?)?;
+    let (count, least, most) = (model.layers.len(), super::STAGES.start(), super::STAGES.end());
+    if !super::STAGES.contains(&stages) || stages > count {
+        let range = format!("{least} to {}", count.min(*most));
+        return Err(ModelError::Unsupported(format!("its {count} layers make {range} stages")));
+    }
+    let name = open()?.metadata.text("general.name").unwrap_or(&model.family).to_owned();
+    let ends = describe(&ends_of(&open()?), 0..0, None)?;
+    let (mut parts, mut calibrations) = (Vec::new(), Vec::new());
+    // The earlier stages take the layers that are left over.
+    let first = |position: usize| position * (count / stages) + position.min(count % stages);
+    for position in 0..stages {
+        let layers = first(position)..first(position + 1);
+        let file = stage_of(&open()?, layers.clone())?;
+        let (calibration, y) = Calibration::measure(&Layers::new(&file)?, &x)?;
+        parts.push(describe(&file, layers, Some(position))?);
+        calibrations.push(calibration);
+        x = y;
+    }
+    let Architecture { family, width, context_length, .. } = model;
+    Ok(Manifest {
+        name,
+        family,
+        width,
+        context_length,
+        ends,
+        stages: parts,
+        calibration: calibrations,
+    })
+}
+
+/// Any run of the layers of `whole` as a stage, calibrated as in a pool.
+pub fn any_stage(whole: &Gguf, layers: Range<usize>) -> Result<Transformer, ModelError> {
+    let (model, mut x) = begin(whole)?;
+    if layers.is_empty() || layers.end > model.layers.end {
+        let why = format!("it has the layers {:?}, and not {layers:?}", model.layers);
+        return Err(ModelError::Unsupported(why));
+    }
+    for layer in 0..layers.start {
+        let earlier = Layers::new(&stage_of(whole, layer..layer + 1)?)?;
+        x = earlier.forward(&x, &mut Cache::default(), &mut Exact);
+    }
+    let layers = Layers::new(&stage_of(whole, layers)?)?;
+    let (calibration, _) = Calibration::measure(&layers, &x)?;
+    Ok(Transformer::new(layers, calibration))
+}
+
+/// Checks that all of `whole` can be served, and embeds the session that calibrates it.
+fn begin(whole: &Gguf) -> Result<(Architecture, Matrix), ModelError> {
+    if whole.metadata.has(FIRST_LAYER_KEY) {
+        return Err(ModelError::Unsupported("it is one stage of a model".into()));
+    }
+    let ends = Ends::new(whole.clone())?;
+    Layers::new(whole)?;
+    let known = |name: &str| {
+        name.starts_with("blk.") || name == ROTARY_FACTORS || ends::TENSORS.contains(&name)
+    };
+    if let Some(name) = whole.tensors.keys().find(|name| !known(name)) {
+        return Err(ModelError::Unsupported(format!("it has a tensor `{name}`")));
+    }
+    let x = ends.embed(&calibration::tokens(ends.metadata(), ends.vocabulary()));
+    Ok((ends.architecture().clone(), x))
+}
+
+pub(super) fn ends_of(whole: &Gguf) -> Gguf {
+    let mut ends = whole.clone();
+    ends.tensors.retain(|name, _| !name.starts_with("blk."));
+    ends
+}
+
+/// A file with just `layers`, numbered from 0.
+pub(super) fn stage_of(whole: &Gguf, layers: Range<usize>) -> Result<Gguf, ModelError> {
+    let (model, mut metadata) = (Architecture::of(whole)?, whole.metadata.clone());
+    metadata.retain(|key| !key.starts_with("tokenizer."));
+    metadata.set_integer(&format!("{}.block_count", model.family), layers.len());
+    metadata.set_integer(FIRST_LAYER_KEY, layers.start);
+    metadata.set_integer(MODEL_LAYERS_KEY, model.layers.len());
+    let renamed = |name: &str| {
+        let (layer, rest) = name.strip_prefix("blk.")?.split_once('.')?;
+        let layer = layer.parse().ok().filter(|layer| layers.contains(layer))?;
+        Some(format!("blk.{}.{rest}", layer - layers.start))
+    };
+    let tensors = whole.tensors.iter().filter_map(|(name, tensor)| {
+        let name = if name == ROTARY_FACTORS { name.clone() } else { renamed(name)? };
+        Some((name, tensor.clone()))
+    });
+    Ok(Gguf { metadata, tensors: tensors.collect() })
+}
+
+fn describe(
+    file: &Gguf,
+    layers: Range<usize>,
+    position: Option<usize>,
+) -> Result<Part, ModelError> {
+    let mut hasher = blake3::Hasher::new();
+    let bytes = file.write(&mut hasher)?;
+    Ok(Part { layers, file: Part::name(position), bytes, blake3: hasher.finalize().into() })
+}

@@ -1,0 +1,257 @@
+//! A transformer's stage as a [`Block`]: its reference, and its noise bound.
+//! See `docs/noise-bound.md`.
+//!
+//! Invariants:
+//! - A further shadow can only widen a row's bound. So an audit stops at the first shadow that
+//!   clears the hop, and finds a hit exactly where the whole bound does.
+//! - A row's bound depends only on the seed and the rows up to it, but for the excuse of overflow.
+
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    ops::Range,
+    sync::Arc,
+};
+
+use rand::Rng;
+use rand_distr::StandardNormal;
+
+use super::{
+    calibration::Calibration,
+    layers::{Cache, Layers},
+    machine::{Exact, Machine, Op},
+    shadow::Shadow,
+};
+use crate::{
+    Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
+    bound::with_running_mean, lanes,
+};
+
+/// A row is inside the bound if its error is within this multiple of the usual error,
+const TIMES_USUAL: f32 = 6.0;
+/// or within this multiple of the error that any of the shadows has in that row.
+const TIMES_SHADOW: f32 = 6.0;
+const SHADOWS: u64 = 12;
+
+/// A value above this share of the largest finite one may overflow. Partial sums are not seen.
+const NEAR_OVERFLOW: f32 = 0.5;
+/// A scaled error is reported as at most this, which keeps sums of them finite.
+const LARGEST_ERROR: f32 = 1e3;
+
+/// One stage of a language model. `x` is always a whole session, from position 0. Cheap to clone.
+#[derive(Clone)]
+pub struct Transformer {
+    layers: Arc<Layers>,
+    calibration: Arc<Calibration>,
+    seed: u64,
+}
+
+/// The machine of the reference, noting the largest size of any value.
+#[derive(Default)]
+pub(super) struct Peak(pub f32);
+
+impl Machine for Peak {
+    fn alter(&mut self, result: Op, values: &mut [f32]) {
+        if matches!(result, Op::Input | Op::Elementwise | Op::Product | Op::Scores { .. }) {
+            self.0 = self.0.max(lanes::largest_size(values));
+        }
+    }
+}
+
+/// The bound on one session, as far as the shadows so far have widened it.
+struct Allowance {
+    reference: Matrix,
+    /// Times these, a row's usual error has a norm of 1.
+    weights: Matrix,
+    /// For each row, the largest such norm that is inside the bound.
+    limits: Vec<f32>,
+    may_overflow: bool,
+}
+
+impl Transformer {
+    pub(super) fn new(layers: Layers, calibration: Calibration) -> Self {
+        Self { layers: Arc::new(layers), calibration: Arc::new(calibration), seed: 0 }
+    }
+
+    /// For running a session step by step.
+    pub fn layers(&self) -> &Layers {
+        &self.layers
+    }
+
+    /// What is usual for this stage.
+    pub fn calibration(&self) -> &Calibration {
+        &self.calibration
+    }
+
+    /// A made-up session whose channels have the sizes that this stage's inputs have.
+    pub fn typical_input(&self, rows: usize, rng: &mut impl Rng) -> Matrix {
+        let Calibration { first_row, mean, deviation, .. } = &*self.calibration;
+        let mut values = first_row.0.clone();
+        for (mean, deviation) in (1..rows).flat_map(|_| mean.0.iter().zip(&deviation.0)) {
+            values.push(mean + deviation * rng.sample::<f32, _>(StandardNormal));
+        }
+        Matrix::new(self.width(), values).expect("whole rows")
+    }
+
+    /// [`Forecast::limits`] for any rows whose input and rough output are known, at no cost.
+    /// Shadows may widen the bound of a row beyond this, and never narrow it.
+    pub fn least_limits(&self, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
+        let mut limits = self.weights(x, y, class);
+        let root = (self.width() as f32).sqrt();
+        limits.values_mut().iter_mut().for_each(|it| *it = TIMES_USUAL / (*it * root));
+        limits
+    }
+
+    fn weights(&self, x: &Matrix, exact: &Matrix, class: Class) -> Matrix {
+        let (usual, root) = (&self.calibration.usual_error[&class].0, (self.width() as f32).sqrt());
+        let mut weights = exact.clone();
+        for row in 0..x.rows() {
+            let errors = own_errors(x.row(row), exact.row(row), class).zip(usual);
+            for (weight, (own, usual)) in weights.row_mut(row).iter_mut().zip(errors) {
+                *weight = 1.0 / (own + usual) / root;
+            }
+        }
+        weights
+    }
+
+    fn allowance(&self, x: &Matrix, class: Class) -> Allowance {
+        let mut peak = Peak::default();
+        let reference = self.layers.forward(x, &mut Cache::default(), &mut peak);
+        let finite = x.values().iter().all(|value| value.is_finite());
+        Allowance {
+            weights: self.weights(x, &reference, class),
+            reference,
+            limits: vec![TIMES_USUAL; x.rows()],
+            // One row's infinity reaches all others, the earlier too: masks multiply it by zero.
+            may_overflow: !finite || peak.0 > NEAR_OVERFLOW * class.stored().largest(),
+        }
+    }
+
+    /// Lets shadow number `index` widen the bound of the rows of `x`.
+    fn widen(&self, allowance: &mut Allowance, x: &Matrix, class: Class, index: u64) {
+        let seed = self.seed.wrapping_mul(SHADOWS).wrapping_add(index + 1);
+        let y = Shadow::run(&self.layers, x, class, seed);
+        let sizes = norms(&allowance.errors(&y));
+        for (limit, size) in allowance.limits.iter_mut().zip(sizes) {
+            *limit = limit.max(TIMES_SHADOW * size);
+        }
+    }
+
+    /// [`Block::measure`], and how many shadows that took.
+    pub fn audit(&self, x: &Matrix, y: &Matrix, class: Class) -> (Measurement, u64) {
+        if y.shape() != x.shape() {
+            let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
+            return (Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond), 0);
+        }
+        let mut allowance = self.allowance(x, class);
+        let mut error = allowance.errors(y);
+        let sizes = norms(&error);
+        // `tried` shadows have run on the rows before `reach`.
+        let (mut reach, mut tried, mut shadows) = (0, 0, 0);
+        let beyond = loop {
+            let drifts = sizes.iter().zip(&allowance.limits).map(|(size, limit)| size / limit);
+            let drifts = with_running_mean(drifts.collect());
+            let Some(row) = drifts.iter().position(|drift| *drift > 1.0) else { break None };
+            if row >= reach {
+                tried = 0;
+            }
+            if tried == SHADOWS {
+                break Some(Hit { row, drift: drifts[row] });
+            }
+            // The first shadow takes all doubtful rows. The rest take a prefix that at least
+            // doubles each time, so a cheater's first rows settle its hop.
+            let last = drifts.iter().rposition(|drift| *drift > 1.0).expect("there is one");
+            if tried == 0 {
+                reach = (2 * row + 8).min(last + 1).max(2 * reach).min(x.rows());
+            }
+            let rows = if shadows == 0 { reach.max(last + 1) } else { reach };
+            self.widen(&mut allowance, &x.slice(0..rows), class, tried);
+            (tried, shadows) = (tried + 1, shadows + 1);
+        };
+        for (row, limit) in allowance.limits.iter().enumerate() {
+            for e in error.row_mut(row) {
+                let scaled = (*e / limit).clamp(-LARGEST_ERROR, LARGEST_ERROR);
+                *e = if scaled.is_nan() { 0.0 } else { scaled };
+            }
+        }
+        (Measurement::new(error, beyond), shadows)
+    }
+}
+
+impl Allowance {
+    /// The weighed errors of the session's first rows.
+    fn errors(&self, y: &Matrix) -> Matrix {
+        let mut errors = y.clone();
+        let exact = self.reference.values().iter().zip(self.weights.values());
+        for (y, (exact, weight)) in errors.values_mut().iter_mut().zip(exact) {
+            let excused = !exact.is_finite() || self.may_overflow && !y.is_finite();
+            *y = if excused { 0.0 } else { (*y - exact) * weight };
+            *y = if y.is_nan() { f32::INFINITY } else { *y };
+        }
+        errors
+    }
+}
+
+fn norms(errors: &Matrix) -> Vec<f32> {
+    let rows = errors.values().chunks(errors.width());
+    rows.map(|row| lanes::dot(row, row).sqrt()).collect()
+}
+
+/// The error that each value of a row has just by being so large, in the input or in the output.
+pub(super) fn own_errors(x: &[f32], y: &[f32], class: Class) -> impl Iterator<Item = f32> {
+    let roundoff = class.stored().roundoff() as f32;
+    x.iter().zip(y).map(move |(x, y)| 0.5 * roundoff * x.abs().max(y.abs()))
+}
+
+impl Block for Transformer {
+    fn width(&self) -> usize {
+        self.layers.architecture().width
+    }
+
+    fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
+        let seed = BuildHasherDefault::<DefaultHasher>::new().hash_one(arithmetic);
+        let mut engine = Shadow::engine(arithmetic.class, seed);
+        let mut y = self.layers.forward(x, &mut Cache::default(), &mut engine);
+        arithmetic.class.round(y.values_mut());
+        y
+    }
+
+    fn reference(&self, x: &Matrix) -> Matrix {
+        self.layers.forward(x, &mut Cache::default(), &mut Exact)
+    }
+
+    fn bound(&self, x: &Matrix, class: Class) -> Bound {
+        let mut allowance = self.allowance(x, class);
+        (0..SHADOWS).for_each(|index| self.widen(&mut allowance, x, class, index));
+        let Allowance { reference, weights, limits, may_overflow } = allowance;
+        let rows = limits.iter().enumerate().map(|(row, limit)| {
+            let scales = weights.row(row).iter().map(|weight| weight / limit).collect();
+            RowBound::plain(reference.row(row), scales, may_overflow)
+        });
+        Bound::of_session(rows.collect())
+    }
+
+    fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
+        self.audit(x, y, class).0
+    }
+
+    fn forecast(&self, x: &Matrix, class: Class) -> Forecast {
+        let output = self.reference(x);
+        Forecast { limits: self.least_limits(x, &output, class), output }
+    }
+
+    fn prepare(&self) {
+        self.reference(&Matrix::zeros(1, self.width()));
+    }
+
+    fn rows_needed(&self, row: usize) -> Range<usize> {
+        0..row + 1
+    }
+
+    fn seeded(&self, seed: u64) -> Option<Arc<dyn Block>> {
+        Some(Arc::new(Self { seed, ..self.clone() }))
+    }
+
+    fn with_weight_bits(&self, bits: u32) -> Box<dyn Block> {
+        Box::new(Self { layers: Arc::new(self.layers.with_weight_bits(bits)), ..self.clone() })
+    }
+}
