@@ -1,4 +1,4 @@
-"""Checks every promise from the outside, and exits with 1 if one fails. docs/promises.md says how.
+"""Checks every promise from the outside, and exits with 1 if one fails. docs/outside-check.md says how.
 
 It plays half an hour of traffic, three scenarios at a time, and all its traffic stays in network namespaces that it makes.
 """

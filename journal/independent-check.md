@@ -3,7 +3,7 @@
 ## The problem
 
 Drills are judged by code that was written beside the system, so a promise that was misread in one is misread in the other. `checks/` was written from
-the promises, the guides and `--help`, without reading `crates/`. Its results are in [docs/promises.md](../docs/promises.md).
+the promises, the guides and `--help`, without reading `crates/`. Its results are in [docs/outside-check.md](../docs/outside-check.md).
 
 ## How it works
 
@@ -82,7 +82,7 @@ The records of the runs before a9b497a, which made the first three findings, wer
 | | `partitions` again | 34 | 22 of 22 | |
 | | `canaries-mixed` again | 52 | 10 of 11 | AUC 0.612 |
 
-The last two were repeated once, unchanged, to learn whether the load was the cause. They do not replace the failed runs, and `docs/promises.md` counted both at the time. The five runs
+The last two were repeated once, unchanged, to learn whether the load was the cause. They do not replace the failed runs, and `docs/outside-check.md` counted both at the time. The five runs
 that left no record had about a thousand connections open, so they would probably have failed as those two did. We did not starve an older binary alike, so we cannot say
 whether a late change made the pool worse under starvation.
 

@@ -99,7 +99,7 @@ fn bursts_keep_the_mean_rate() {
 
 #[test]
 fn a_trace_is_scaled_and_looped() {
-    let trace = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/traces/azure-conv.csv");
+    let trace = concat!(env!("CARGO_MANIFEST_DIR"), "/../../data/azure-conv.csv");
     let all =
         arrivals(&format!("traffic = {{ rate = 1000, repeat_share = 0, trace = {trace:?} }}"));
     assert!(all.len().abs_diff(60_000) < 1000);

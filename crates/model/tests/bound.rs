@@ -36,8 +36,8 @@ fn median(mut values: Vec<f32>) -> f32 {
 }
 
 fn shared_recording() -> Recording {
-    let shared = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/recordings");
-    Recording::open(shared.join("cpu.safetensors")).unwrap()
+    Recording::open(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../data/cpu.safetensors"))
+        .unwrap()
 }
 
 /// How many times the median honest error the design allows the bound to be.
