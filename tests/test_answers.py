@@ -10,7 +10,7 @@ import time
 
 import openapi_spec_validator
 import pytest
-from common import BINARY, ROOT, eventually
+from common import BINARY, ROOT, eventually, hearthmesh
 from up import CHEATER, SPEC, WITH_CHEATER, Up
 
 
@@ -88,14 +88,17 @@ def test_the_server_does_all_that_its_openapi_document_says(pool):
     gateway = pool.gateways[0]
     assert gateway.session.get(gateway.url + "/openapi.json").json() == SPEC
     openapi_spec_validator.validate(SPEC)
-    samples = {"id": pool.bad[0]["receipt"], "index": 1, "name": CHEATER, "serial": 987654321}
+    samples = {"id": pool.bad[0]["receipt"], "index": 1, "name": CHEATER}
+    issue = lambda *args: hearthmesh(*args, "--pool", pool.cluster["pool"]).stderr.split()[-1]
+    serials = {"tokens": issue("token", "eve"), "invitations": issue("invite", "--stage", 1)}
     tokens = {"user": pool.ada, "operator": pool.operator, "invitation": pool.command("invite", "--stage", 1)}
     gateway.answer()
     for template, operations in SPEC["paths"].items():
         for method, operation in operations.items():
             if "requestBody" not in operation:
                 token = next((tokens[kind] for need in operation.get("security", []) for kind in need), None)
-                with gateway.call(method.upper(), template.format(**samples), token, stream=True) as response:
+                serial = next((serials[kind] for kind in serials if kind in template), None)
+                with gateway.call(method.upper(), template.format(**samples, serial=serial), token, stream=True) as response:
                     assert response.status_code == 200, template
     assert gateway.called == {(method, path) for path in SPEC["paths"] for method in SPEC["paths"][path]}
     assert gateway.call("GET", "/v1/verdicts/2").status_code == 404

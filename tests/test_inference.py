@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 import tritonclient.http as triton
 from by_hand import reference
-from common import JSON_LENGTH, WIDTH, eventually, normal
+from common import JSON_LENGTH, WIDTH, eventually, hearthmesh, normal
 from tritonclient.utils import InferenceServerException
 from up import HONEST, INFER, Gateway, Up, request_for
 
@@ -155,6 +155,17 @@ def test_a_revoked_token_works_at_no_gateway(pool):
         refused = lambda: gateway.call("POST", INFER, old, json=request_for(normal(1))).status_code == 401
         eventually(refused, "the token is refused", within_s=5)
         assert gateway.status(answer, new) in ("audited", "checked")
+
+
+def test_only_what_was_issued_can_be_revoked(pool):
+    made = {"token": ["token", "ada"], "invitation": ["invite", "--stage", 1]}
+    serials = {kind: int(hearthmesh(*args, "--pool", pool.cluster["pool"]).stderr.split()[-1]) for kind, args in made.items()}
+    for kind, other in zip(serials, reversed(serials)):
+        for wrong in [12345, serials[kind] + 1, serials[kind] // 10, serials[other]]:
+            refused = hearthmesh("revoke", kind, wrong, "--pool", pool.cluster["pool"], expect=2)
+            assert "never issued" in refused.stderr and not refused.stdout
+            assert pool.gateways[0].call("PUT", f"/v1/revoked/{kind}s/{wrong}", pool.operator).status_code == 404
+        assert "is revoked" in pool.command("revoke", kind, serials[kind])
 
 
 @contextlib.contextmanager

@@ -1,7 +1,7 @@
 //! `hearthmesh invite`: leave for one volunteer to join.
 
 use anyhow::{Result, ensure};
-use hearthmesh_node::operator::fresh_serial;
+use hearthmesh_node::operator::Credential;
 use hearthmesh_protocol::{Invitation, Stage, Terms};
 
 use super::Outcome;
@@ -19,7 +19,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Outcome> {
     let (pool, secret) = args.operator.load()?;
     ensure!(args.stage.position() < pool.stages, "this pool has {} stages", pool.stages);
-    let serial = fresh_serial();
+    let serial = Credential::Invitation.fresh_serial(&secret);
     let terms = Terms { serial, stage: args.stage, index: None, escorts: None };
     println!("{}", Invitation::issue(&secret.authority(), terms));
     let url = &pool.gateways[0].url;

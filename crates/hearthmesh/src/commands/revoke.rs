@@ -1,7 +1,10 @@
 //! `hearthmesh revoke`: withdraws a token or an invitation, at every gateway and for good.
 
 use anyhow::{Context, Result, bail};
-use hearthmesh_node::{http::put, operator::TokenKey};
+use hearthmesh_node::{
+    http::put,
+    operator::{Credential, TokenKey},
+};
 use hearthmesh_protocol::Invitation;
 
 use super::Outcome;
@@ -29,15 +32,16 @@ pub fn run(args: Args) -> Result<Outcome> {
     let key = TokenKey::new(&secret);
     let which = args.which.trim();
     let (noun, inside) = match args.kind {
-        Kind::Token => ("token", key.check(which).ok().map(|grant| grant.serial)),
+        Kind::Token => (Credential::Token, key.check(which).ok().map(|grant| grant.serial)),
         Kind::Invitation => {
             let invitation = which.parse::<Invitation>().and_then(|it| it.check(pool.authority));
-            ("invitation", invitation.ok().map(|terms| terms.serial))
+            (Credential::Invitation, invitation.ok().map(|terms| terms.serial))
         }
     };
     let serial = inside.or_else(|| which.parse().ok()).with_context(|| {
         format!("that is not one of this pool's {noun}s; give all of it, or its serial")
     })?;
+    noun.check_serial(&secret, serial)?;
 
     let token = key.for_command("revoke")?;
     for gateway in &pool.gateways {

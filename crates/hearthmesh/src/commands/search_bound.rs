@@ -13,7 +13,7 @@ use super::Outcome;
 #[derive(clap::Args)]
 pub struct Args {
     /// Attacks to make, each on a newly drawn machine
-    #[arg(long, default_value_t = 700)]
+    #[arg(long, default_value_t = 700, value_parser = clap::value_parser!(u64).range(1..))]
     trials: u64,
     /// The first trial's seed; with `--trials 1` it repeats that trial
     #[arg(long, default_value_t = 0)]

@@ -1,7 +1,7 @@
 //! `hearthmesh token`: a bearer token.
 
 use anyhow::Result;
-use hearthmesh_node::operator::{Grant, Rights, TokenKey, fresh_serial};
+use hearthmesh_node::operator::{Credential, Grant, Rights, TokenKey};
 
 use super::Outcome;
 use crate::settings::OperatorArgs;
@@ -22,7 +22,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let (_, secret) = args.pool.load()?;
-    let serial = fresh_serial();
+    let serial = Credential::Token.fresh_serial(&secret);
     let rights = if args.operator { Rights::Operator } else { Rights::User };
     let grant = Grant { user: &args.user, serial, requests_per_s: args.rate, rights };
     println!("{}", TokenKey::new(&secret).issue(grant)?);

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_model::{Element, Matrix, Tensor};
-use hearthmesh_node::operator::{Grant, Rights, TokenKey};
+use hearthmesh_node::operator::{Credential, Grant, Rights, TokenKey};
 use hearthmesh_protocol::{Name, Pool, PoolSecret};
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response, header::AUTHORIZATION};
@@ -41,6 +41,7 @@ pub struct Client {
     http: legacy::Client<HttpConnector, Full<Bytes>>,
     pool: Arc<Pool>,
     tokens: TokenKey,
+    secret: PoolSecret,
 }
 
 /// An input, as the body of a request in the binary tensor extension.
@@ -83,7 +84,12 @@ impl Client {
         connector.set_nodelay(true);
         let mut http = legacy::Client::builder(TokioExecutor::new());
         http.pool_idle_timeout(IDLE_TIMEOUT).pool_timer(TokioTimer::new());
-        Self { http: http.build(connector), pool, tokens: TokenKey::new(secret) }
+        Self {
+            http: http.build(connector),
+            pool,
+            tokens: TokenKey::new(secret),
+            secret: secret.clone(),
+        }
     }
 
     /// The base of a node's HTTP API. A volunteer has none.
@@ -127,7 +133,8 @@ impl Client {
         self.token(&format!("user-{user}"), 3 + u64::from(user), USER_REQUESTS_PER_S, Rights::User)
     }
 
-    fn token(&self, user: &str, serial: u64, requests_per_s: u32, rights: Rights) -> String {
+    fn token(&self, user: &str, number: u64, requests_per_s: u32, rights: Rights) -> String {
+        let serial = Credential::Token.serial(&self.secret, number);
         self.tokens.issue(Grant { user, serial, requests_per_s, rights }).expect("a plain name")
     }
 

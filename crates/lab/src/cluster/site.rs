@@ -18,7 +18,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use hearthmesh_model::{Arithmetic, Model};
-use hearthmesh_node::operator::{Addresses, Plan, PoolDir, Role};
+use hearthmesh_node::operator::{Addresses, Credential, Plan, PoolDir, Role};
 use hearthmesh_protocol::{
     Identity, Invitation, Name, Peer, Pool, PoolSecret, PublicKey, Stage, Terms,
 };
@@ -153,8 +153,8 @@ impl Site {
     /// Writes the brief of a volunteer that is to take links at `listen`, and says where.
     pub fn write_brief(&self, machine: Machine, listen: SocketAddr) -> Result<PathBuf> {
         let (name, scenario) = (machine.name, &self.scenario);
-        let (serial, index) = (cast::number_of(name), Some(name.index));
-        let terms = Terms { serial, stage: name.stage, index, escorts: None };
+        let serial = Credential::Invitation.serial(&self.secret, cast::number_of(name));
+        let terms = Terms { serial, stage: name.stage, index: Some(name.index), escorts: None };
         let plot = scenario.cheater(name).map(|plan| Plot {
             plan: plan.clone(),
             secret: shared_secret(scenario, plan),

@@ -77,7 +77,7 @@ impl TokenKey {
 
     /// An operator's token for a command that holds the pool's secret; `command` names it in logs.
     pub fn for_command(&self, command: &str) -> Result<String, BadToken> {
-        let (serial, rights) = (super::fresh_serial(), Rights::Operator);
+        let (serial, rights) = (rand::random(), Rights::Operator);
         self.issue(Grant { user: command, serial, requests_per_s: 0, rights })
     }
 
