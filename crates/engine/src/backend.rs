@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hearthmesh_model::{Arithmetic, Block, Tensor};
 
 /// A hop could not be computed. The request goes another way, and nobody is blamed.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum BackendError {
     /// The server did not answer, or answered with an error.
     #[error("the backend failed: {0}")]
@@ -13,6 +13,15 @@ pub enum BackendError {
     /// Its answer does not hold an output `y` of the input's shape.
     #[error("the backend's answer is of no use: {0}")]
     BadAnswer(&'static str),
+    /// The step does not follow on from what the KV cache holds.
+    #[error("earlier rows of the session are missing")]
+    MissingRows,
+    /// The KV cache has no room for the step.
+    #[error("the KV cache is full")]
+    Full,
+    /// This machine might err by more than its class allows, so it signs nothing.
+    #[error("the step was declined: {0}")]
+    Declined(&'static str),
 }
 
 /// The next rows of one session.

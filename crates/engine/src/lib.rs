@@ -5,10 +5,15 @@
 
 mod backend;
 mod dithered;
+mod open;
 mod remote;
 mod self_test;
+mod sequences;
+mod transformer;
 
 pub use backend::{Backend, BackendError, Builtin, Step};
 pub use dithered::Dithered;
+pub use open::{OpenError, Options, classes, open};
 pub use remote::{Remote, read_answer as read_backend_answer};
 pub use self_test::{Fit, SelfTest};
+pub use sequences::Sequences;

@@ -13,11 +13,13 @@ use super::{Backend, BackendError, BackendError::BadAnswer};
 
 const JSON_LENGTH_HEADER: &str = "Inference-Header-Content-Length";
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// The most requests that are sent side by side, for the server to batch if it can.
+pub(crate) const AT_ONCE: usize = 32;
 /// Room for the longest way to write a number, and for all that is not a number.
 const ANSWER_BYTES_PER_VALUE: usize = 64;
 const ANSWER_EXTRA_BYTES: usize = 64 << 10;
 
-/// A client for one model on one server.
+/// A client for one model on one server. As a [`Backend`] it keeps no sessions.
 pub struct Remote {
     agent: Agent,
     server_url: String,
@@ -51,6 +53,7 @@ impl Remote {
             None => (url.trim_end_matches("/v2"), format!("stage{stage}")),
         };
         let config = Agent::config_builder().http_status_as_error(false).proxy(None);
+        let config = config.max_idle_connections(AT_ONCE).max_idle_connections_per_host(AT_ONCE);
         Self {
             agent: config.timeout_global(Some(TIMEOUT)).build().into(),
             server_url: format!("{server}/v2"),
@@ -70,26 +73,49 @@ impl Remote {
         Ok(*self.binary.get_or_init(|| binary))
     }
 
-    fn infer(&self, input: &Tensor) -> Result<Result<Tensor, BackendError>, ureq::Error> {
-        let x = input.unpack();
+    /// Sends `x`, which may have no rows, with the request's `parameters`, which must make it safe to send twice.
+    pub(crate) fn infer(
+        &self,
+        x: &[f32],
+        width: usize,
+        parameters: &Value,
+    ) -> Result<Tensor, BackendError> {
+        // A kept connection may have been closed by the server just now.
+        let answer = match self.ask(x, width, parameters) {
+            Err(ureq::Error::Io(_)) => self.ask(x, width, parameters),
+            answer => answer,
+        };
+        answer.map_err(|error| BackendError::Failed(format!("{}: {error}", self.infer_url)))?
+    }
+
+    fn ask(
+        &self,
+        x: &[f32],
+        width: usize,
+        parameters: &Value,
+    ) -> Result<Result<Tensor, BackendError>, ureq::Error> {
         let mut described =
-            json!({"name": "x", "shape": [x.rows(), x.width()], "datatype": "FP32"});
+            json!({"name": "x", "shape": [x.len() / width, width], "datatype": "FP32"});
         let request = self.agent.post(&self.infer_url);
-        let mut response = if self.takes_binary()? {
-            let raw = Tensor::round(&x, Element::F32);
-            described["parameters"] = json!({"binary_data_size": raw.bytes().len()});
+        let mut response = if !x.is_empty() && self.takes_binary()? {
+            let raw: Vec<u8> = x.iter().flat_map(|value| value.to_le_bytes()).collect();
+            described["parameters"] = json!({"binary_data_size": raw.len()});
             let wanted = json!({"name": "y", "parameters": {"binary_data": true}});
-            let head = json!({"inputs": [described], "outputs": [wanted]}).to_string();
+            let head =
+                json!({"parameters": parameters, "inputs": [described], "outputs": [wanted]});
+            let head = head.to_string();
             let request = request.content_type("application/octet-stream");
-            let body = [head.as_bytes(), raw.bytes()].concat();
+            let body = [head.as_bytes(), &raw].concat();
             request.header(JSON_LENGTH_HEADER, head.len()).send(body)?
         } else {
-            described["data"] = x.values().into();
-            let body = json!({"inputs": [described], "outputs": [{"name": "y"}]});
+            described["data"] = x.into();
+            let wanted = json!({"name": "y"});
+            let body =
+                json!({"parameters": parameters, "inputs": [described], "outputs": [wanted]});
             request.content_type("application/json").send(body.to_string())?
         };
 
-        let limit_bytes = x.values().len() * ANSWER_BYTES_PER_VALUE + ANSWER_EXTRA_BYTES;
+        let limit_bytes = x.len() * ANSWER_BYTES_PER_VALUE + ANSWER_EXTRA_BYTES;
         let body = response.body_mut().with_config().limit(limit_bytes as u64).read_to_vec()?;
         if !response.status().is_success() {
             let text = String::from_utf8_lossy(&body);
@@ -98,18 +124,13 @@ impl Remote {
         }
         let json_bytes = response.headers().get(JSON_LENGTH_HEADER);
         let json_bytes = json_bytes.and_then(|length| length.to_str().ok()?.parse().ok());
-        Ok(read_answer(&body, json_bytes.unwrap_or(body.len()), x.width()))
+        Ok(read_answer(&body, json_bytes.unwrap_or(body.len()), width))
     }
 }
 
 impl Backend for Remote {
     fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
-        // A kept connection may have been closed by the server just now; a hop is safe to repeat.
-        let answer = match self.infer(input) {
-            Err(ureq::Error::Io(_)) => self.infer(input),
-            answer => answer,
-        };
-        answer.map_err(|error| BackendError::Failed(format!("{}: {error}", self.infer_url)))?
+        self.infer(input.unpack().values(), input.width(), &json!({}))
     }
 }
 

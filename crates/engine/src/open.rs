@@ -1,0 +1,75 @@
+//! Starts the built-in engine for any model.
+
+use std::sync::Arc;
+
+use hearthmesh_model::{Arithmetic, Class, Model, ModelError};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{Backend, Builtin, transformer::Transformer};
+
+/// What the built-in engine may use of its machine. The stand-in needs none of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The most threads at work at once. There are none between steps.
+    pub threads: usize,
+    /// The most memory for all KV caches, taken as sessions need it. The default is 1 GiB, or what
+    /// one session of the whole context needs if that is more.
+    pub cache_mib: Option<usize>,
+    /// How many of the stage's layers go to a GPU. The default is all, if there is one.
+    pub gpu_layers: Option<usize>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { threads: 1, cache_mib: None, gpu_layers: None }
+    }
+}
+
+/// Why the built-in engine did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The stage's file cannot be used.
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    /// The machine cannot run it.
+    #[error(transparent)]
+    Device(#[from] hearthmesh_ggml::Error),
+    /// The model has no such class.
+    #[error("this model cannot be run as {0}")]
+    Class(Class),
+    /// Layers were to go to a GPU.
+    #[error("no GPU was found; this program needs one of the features cuda, metal, rocm or vulkan")]
+    NoGpu,
+    /// It would not hold one session.
+    #[error("the KV cache needs at least {mib} MiB")]
+    CacheTooSmall {
+        /// The least that would.
+        mib: usize,
+    },
+}
+
+/// The classes in which the built-in engine can run every stage of `model`, the fastest first.
+pub fn classes(model: &Model) -> Vec<Class> {
+    let Some(language) = model.language() else { return Class::ALL.into() };
+    let peak = language.manifest().calibration.iter().map(|it| it.peak).fold(0.0, f32::max);
+    let classes = [Class::Q8, Class::Fp32, Class::Bf16, Class::Fp16].into_iter();
+    classes.filter(|class| *class != Class::Fp16 || peak < 65_504.0).collect()
+}
+
+/// The built-in engine for the stage at `position`, which counts from 0. It does not dither.
+pub fn open(
+    model: &Model,
+    position: usize,
+    class: Class,
+    options: &Options,
+) -> Result<Arc<dyn Backend>, OpenError> {
+    if !model.classes().contains(&class) {
+        return Err(OpenError::Class(class));
+    }
+    if let Some(language) = model.language() {
+        return Ok(Arc::new(Transformer::open(language, position, class, options)?));
+    }
+    // The same kernel after every restart, so that its baseline stays true.
+    let arithmetic = Arithmetic::draw(class, &mut StdRng::seed_from_u64(0));
+    Ok(Arc::new(Builtin { block: model.block(position), arithmetic }))
+}

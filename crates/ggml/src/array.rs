@@ -1,0 +1,115 @@
+//! Tensors that outlast a graph: weights and caches.
+
+use std::ptr;
+
+use bytes::Bytes;
+
+use crate::{Device, Error, Shape, sys};
+
+/// How values are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Type(pub(crate) u32);
+
+impl Type {
+    /// Single precision.
+    pub const F32: Self = Self(0);
+    /// Half precision.
+    pub const F16: Self = Self(1);
+    /// Single precision's range, in 16 bits.
+    pub const BF16: Self = Self(30);
+    pub(crate) const I32: Self = Self(26);
+
+    /// The type with this number in a GGUF file, if it is one that we know.
+    pub fn numbered(number: u32) -> Option<Self> {
+        let kind = Some(Self(number)).filter(|_| number <= Self::BF16.0)?;
+        (kind.traits().block_values > 0).then_some(kind)
+    }
+
+    /// The size of a tensor, if its rows are whole blocks of this type.
+    pub fn bytes(self, [width, rows, layers]: Shape) -> Option<usize> {
+        let block_values = self.traits().block_values as usize;
+        let blocks = width.is_multiple_of(block_values).then_some(width / block_values)?;
+        [blocks, rows, layers].into_iter().try_fold(self.traits().block_bytes, usize::checked_mul)
+    }
+
+    fn traits(self) -> &'static sys::TypeTraits {
+        // SAFETY: the number is within ggml's static table.
+        unsafe { &*sys::ggml_get_type_traits(self.0) }
+    }
+}
+
+/// A tensor in a device's memory. Use it only in that device's graphs.
+pub struct Array {
+    pub(crate) tensor: sys::T,
+    context: sys::Handle,
+    buffer: sys::Handle,
+    /// The memory that it reads in place, and must never write.
+    pub(crate) borrowed: Option<Bytes>,
+}
+
+// SAFETY: it owns what its pointers lead to, and is not `Sync`.
+unsafe impl Send for Array {}
+
+impl Array {
+    /// All zeros.
+    pub fn zeros(device: &Device, kind: Type, shape: Shape) -> Result<Self, Error> {
+        let mut array = Self::described(kind, shape)?;
+        // SAFETY: the context holds one tensor, which has no memory yet.
+        unsafe {
+            array.buffer = sys::ggml_backend_alloc_ctx_tensors(array.context, device.backend);
+            if array.buffer.is_null() {
+                return Err(Error::OutOfMemory);
+            }
+            sys::ggml_backend_buffer_clear(array.buffer, 0);
+        }
+        Ok(array)
+    }
+
+    /// The processor reads aligned `bytes` where they are, so a mapped file stays shared.
+    pub fn new(device: &Device, kind: Type, shape: Shape, bytes: Bytes) -> Result<Self, Error> {
+        if kind.bytes(shape) != Some(bytes.len()) {
+            return Err(Error::Malformed);
+        }
+        if !device.is_cpu || !bytes.as_ptr().addr().is_multiple_of(sys::ALIGNMENT) {
+            let array = Self::zeros(device, kind, shape)?;
+            // SAFETY: the tensor has exactly that many bytes.
+            unsafe { sys::ggml_backend_tensor_set(array.tensor, bytes.as_ptr(), 0, bytes.len()) };
+            return Ok(array);
+        }
+        let mut array = Self::described(kind, shape)?;
+        // SAFETY: as above, and the array keeps `bytes` alive.
+        unsafe {
+            array.buffer = sys::ggml_backend_cpu_buffer_from_ptr(bytes.as_ptr(), bytes.len());
+            sys::ggml_backend_tensor_alloc(array.buffer, array.tensor, bytes.as_ptr());
+        }
+        array.borrowed = Some(bytes);
+        Ok(array)
+    }
+
+    fn described(kind: Type, shape: Shape) -> Result<Self, Error> {
+        kind.bytes(shape).filter(|bytes| *bytes > 0).ok_or(Error::Malformed)?;
+        let context = context(sys::ggml_tensor_overhead());
+        let [n0, n1, n2] = shape.map(|length| length as i64);
+        // SAFETY: the context has room for one tensor's description.
+        let tensor = unsafe { sys::ggml_new_tensor_3d(context, kind.0, n0, n1, n2) };
+        Ok(Self { tensor, context, buffer: ptr::null_mut(), borrowed: None })
+    }
+}
+
+impl Drop for Array {
+    fn drop(&mut self) {
+        // SAFETY: both are ours, a null buffer is allowed, and no node outlives its array.
+        unsafe {
+            sys::ggml_backend_buffer_free(self.buffer);
+            sys::ggml_free(self.context);
+        }
+    }
+}
+
+/// Room for descriptions of tensors, but not for their values.
+pub(crate) fn context(mem_size: usize) -> sys::Handle {
+    // SAFETY: ggml allocates the memory itself.
+    unsafe {
+        sys::ggml_init(sys::InitParams { mem_size, mem_buffer: ptr::null_mut(), no_alloc: true })
+    }
+}

@@ -1,0 +1,34 @@
+//! ggml, the library that does llama.cpp's arithmetic on processors and GPUs.
+//!
+//! A [`Device`] holds [`Array`]s and computes a [`Graph`] of [`Node`]s. Shapes are in ggml's order:
+//! the first axis is the one whose values lie side by side, so `[width, rows, 1]` is a matrix.
+//! ggml ends the process if the shapes in an operation do not fit, so check those from outside.
+
+mod array;
+mod device;
+mod graph;
+mod sys;
+
+pub use array::{Array, Type};
+pub use device::Device;
+pub use graph::{Graph, Node};
+
+/// The lengths of a tensor's axes.
+pub type Shape = [usize; 3];
+
+/// What can go wrong with well-formed tensors.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The kernels were compiled for a later processor.
+    #[error("the built-in engine needs a processor with AVX2")]
+    OldProcessor,
+    /// An allocation failed.
+    #[error("the device is out of memory")]
+    OutOfMemory,
+    /// The bytes given are not those of a tensor of that type and shape.
+    #[error("a tensor's bytes do not match its type and shape")]
+    Malformed,
+    /// The device lacks a kernel, or failed in one.
+    #[error("the device cannot compute this model")]
+    Unsupported,
+}
