@@ -159,7 +159,7 @@ fn to_f16(value: f32) -> u16 {
 }
 
 #[inline(always)]
-fn from_f16(bits: u16) -> f32 {
+pub(crate) fn from_f16(bits: u16) -> f32 {
     let (sign, size) = (u32::from(bits & 0x8000) << 16, u32::from(bits & 0x7fff));
     let size = match size {
         // Denormals; then normal values; then infinity and NaN.

@@ -3,23 +3,34 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use hearthmesh_model::Recording;
+use hearthmesh_model::{
+    Recording,
+    language::{Gguf, any_stage},
+};
 
 use super::Outcome;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A safetensors file such as `scripts/record.py` writes
+    /// A safetensors file such as `scripts/record.py` or `scripts/record-sessions.py` writes
     file: PathBuf,
+    /// The GGUF file of the language model that ran the session
+    #[arg(long, value_name = "FILE")]
+    model: Option<PathBuf>,
     /// Print every row's drift, as {"<class>.<way>": [...]}
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> Result<Outcome> {
-    let recording = Recording::open(&args.file)
-        .with_context(|| format!("cannot score {}", args.file.display()))?;
-    let mut scores = recording.score();
+    let scores = match &args.model {
+        Some(model) => {
+            Recording::open_session(&args.file, |layers| any_stage(&Gguf::open(model)?, layers))
+                .map(|session| session.score())
+        }
+        None => Recording::open(&args.file).map(|recording| recording.score()),
+    };
+    let mut scores = scores.with_context(|| format!("cannot score {}", args.file.display()))?;
     let beyond = |drifts: &[f32]| drifts.iter().filter(|drift| **drift > 1.0).count();
     if args.json {
         // JSON has no infinity.

@@ -1,7 +1,5 @@
 //! The two ends of a model, which a gateway computes itself: the embedding, and the head.
 
-use candle_core::quantized::{GgmlType, k_quants::BlockQ8_0};
-
 use super::{
     family::Architecture,
     gguf::{Gguf, Metadata, Quantisation, Stored},
@@ -17,7 +15,6 @@ pub(super) const TENSORS: [&str; 3] = [EMBEDDING, NORM, HEAD];
 
 /// From this many rows, dequantising the head for one exact product is the cheaper way.
 const EXACT_FROM_ROWS: usize = 12;
-const TILE_ROWS: usize = 256;
 /// After a rough product, this many of the likeliest tokens are scored again, exactly.
 const RESCORED: usize = 256;
 
@@ -72,20 +69,13 @@ impl Ends {
     /// The logits that follow each row of the last stage's output, on one thread.
     /// Those of the likely tokens are exact; the others may be off by some hundredths.
     pub fn logits(&self, y: &Matrix) -> Matrix {
-        if y.rows() >= EXACT_FROM_ROWS || self.head.quantisation() != Quantisation::Q8_0 {
+        // Eight-bit blocks dequantise as fast as memory delivers them.
+        if y.rows() >= EXACT_FROM_ROWS || self.head.quantisation() == Quantisation::Q8_0 {
             return self.exact_logits(y);
         }
-        let (normed, width) = (self.normalise(y), y.width());
-        let mut logits = Matrix::zeros(y.rows(), self.vocabulary());
-        let mut rough = vec![BlockQ8_0::zeros(); y.rows() * width / BlockQ8_0::BLCK_SIZE];
-        BlockQ8_0::from_float(normed.values(), &mut rough);
-        for token in 0..self.vocabulary() {
-            let weights = self.head.blocks(token..token + 1);
-            for (row, rough) in rough.chunks(weights.len()).enumerate() {
-                logits.row_mut(row)[token] = BlockQ8_0::vec_dot(width, weights, rough);
-            }
-        }
+        let (normed, mut logits) = (self.normalise(y), Matrix::zeros(y.rows(), self.vocabulary()));
         for row in 0..y.rows() {
+            self.head.rough_product(normed.row(row), logits.row_mut(row));
             self.rescore(normed.row(row), logits.row_mut(row));
         }
         logits
@@ -95,8 +85,10 @@ impl Ends {
     pub fn exact_logits(&self, y: &Matrix) -> Matrix {
         let (normed, width, tokens) = (self.normalise(y), y.width(), self.vocabulary());
         let (mut logits, mut tile) = (Matrix::zeros(y.rows(), tokens), Vec::new());
-        for first in (0..tokens).step_by(TILE_ROWS) {
-            let rows = first..tokens.min(first + TILE_ROWS);
+        // A small tile stays in the nearest cache; a large one pays only for many rows.
+        let tile_rows = if y.rows() < 24 { 16 } else { 256 };
+        for first in (0..tokens).step_by(tile_rows) {
+            let rows = first..tokens.min(first + tile_rows);
             tile.resize(rows.len() * width, 0.0);
             self.head.dequantise(rows, &mut tile);
             let (a, b) = (View::rows_of(normed.values(), width), View::rows_of(&tile, width));

@@ -7,9 +7,10 @@ use std::ops::Range;
 use bytes::Bytes;
 pub use candle_core::quantized::GgmlDType as Quantisation;
 use candle_core::quantized::{GgmlType, k_quants as blocks};
+use multiversion::multiversion;
 
 use super::Cursor;
-use crate::ModelError;
+use crate::{ModelError, format::from_f16};
 
 /// The types that can be served, by ggml's numbers for them.
 const TYPES: [(u32, Quantisation); 13] = {
@@ -30,6 +31,29 @@ const TYPES: [(u32, Quantisation); 13] = {
         (30, BF16),
     ]
 };
+
+/// Evaluates `$body` with `$T` as candle's type for a block of that quantisation.
+#[rustfmt::skip]
+macro_rules! with_block_type {
+    ($quantisation:expr, $T:ident => $body:expr) => {
+        match $quantisation {
+            Quantisation::F32 => { type $T = f32; $body }
+            Quantisation::F16 => { type $T = half::f16; $body }
+            Quantisation::BF16 => { type $T = half::bf16; $body }
+            Quantisation::Q4_0 => { type $T = blocks::BlockQ4_0; $body }
+            Quantisation::Q4_1 => { type $T = blocks::BlockQ4_1; $body }
+            Quantisation::Q5_0 => { type $T = blocks::BlockQ5_0; $body }
+            Quantisation::Q5_1 => { type $T = blocks::BlockQ5_1; $body }
+            Quantisation::Q8_0 => { type $T = blocks::BlockQ8_0; $body }
+            Quantisation::Q2K => { type $T = blocks::BlockQ2K; $body }
+            Quantisation::Q3K => { type $T = blocks::BlockQ3K; $body }
+            Quantisation::Q4K => { type $T = blocks::BlockQ4K; $body }
+            Quantisation::Q5K => { type $T = blocks::BlockQ5K; $body }
+            Quantisation::Q6K => { type $T = blocks::BlockQ6K; $body }
+            other => unreachable!("{other:?} is refused when a file is read"),
+        }
+    };
+}
 
 /// Rows of quantised values. Cheap to clone.
 #[derive(Clone)]
@@ -138,35 +162,56 @@ impl Stored {
     /// Writes the values of `rows` to `to`, which must have just that size.
     pub fn dequantise(&self, rows: Range<usize>, to: &mut [f32]) {
         assert_eq!(to.len(), rows.len() * self.width());
-        let each = match self.quantisation {
-            Quantisation::F32 => Self::unpack::<f32>,
-            Quantisation::F16 => Self::unpack::<half::f16>,
-            Quantisation::BF16 => Self::unpack::<half::bf16>,
-            Quantisation::Q4_0 => Self::unpack::<blocks::BlockQ4_0>,
-            Quantisation::Q4_1 => Self::unpack::<blocks::BlockQ4_1>,
-            Quantisation::Q5_0 => Self::unpack::<blocks::BlockQ5_0>,
-            Quantisation::Q5_1 => Self::unpack::<blocks::BlockQ5_1>,
-            Quantisation::Q8_0 => Self::unpack::<blocks::BlockQ8_0>,
-            Quantisation::Q2K => Self::unpack::<blocks::BlockQ2K>,
-            Quantisation::Q3K => Self::unpack::<blocks::BlockQ3K>,
-            Quantisation::Q4K => Self::unpack::<blocks::BlockQ4K>,
-            Quantisation::Q5K => Self::unpack::<blocks::BlockQ5K>,
-            Quantisation::Q6K => Self::unpack::<blocks::BlockQ6K>,
-            other => unreachable!("{other:?} is refused when a file is read"),
-        };
-        each(self, rows, to);
+        if self.quantisation == Quantisation::Q8_0 {
+            let each = self.bytes.len() / self.rows();
+            return dequantise_q8(&self.bytes[rows.start * each..rows.end * each], to);
+        }
+        with_block_type!(self.quantisation, T => T::to_float(self.blocks::<T>(rows), to));
     }
 
-    fn unpack<T: GgmlType>(&self, rows: Range<usize>, to: &mut [f32]) {
-        T::to_float(self.blocks::<T>(rows), to);
+    /// The product of `x` with each row, after rounding `x` as llama.cpp does: by up to half a percent.
+    pub(crate) fn rough_product(&self, x: &[f32], to: &mut [f32]) {
+        with_block_type!(self.quantisation, T => self.rough_product_as::<T>(x, to));
+    }
+
+    fn rough_product_as<T: GgmlType>(&self, x: &[f32], to: &mut [f32]) {
+        let mut rough = vec![T::VecDotType::zeros(); x.len() / T::BLCK_SIZE];
+        T::VecDotType::from_float(x, &mut rough);
+        for (to, row) in to.iter_mut().zip(self.blocks::<T>(0..self.rows()).chunks(rough.len())) {
+            *to = T::vec_dot(x.len(), row, &rough);
+        }
     }
 
     /// The blocks of `rows`. Panics unless they are `T`s.
-    pub(crate) fn blocks<T: GgmlType>(&self, rows: Range<usize>) -> &[T] {
+    fn blocks<T: GgmlType>(&self, rows: Range<usize>) -> &[T] {
         // SAFETY: a block is integers and floats without padding, so any bytes are one.
         let (before, blocks, _) = unsafe { self.bytes.align_to::<T>() };
         assert!(T::DTYPE == self.quantisation && before.is_empty());
         let each = self.width() / T::BLCK_SIZE;
         &blocks[rows.start * each..rows.end * each]
+    }
+}
+
+/// What candle does, in wide vectors: a gateway does this to the whole head for every token.
+#[multiversion(targets("x86_64+avx512f+avx512bw", "x86_64+avx2"))]
+fn dequantise_q8(blocks: &[u8], to: &mut [f32]) {
+    for ([low, high, steps @ ..], to) in
+        blocks.as_chunks::<34>().0.iter().zip(to.as_chunks_mut::<32>().0)
+    {
+        read_ahead(low);
+        // Hidden from the compiler, which would otherwise vectorise across blocks, with gathers.
+        let step = std::hint::black_box(from_f16(u16::from_le_bytes([*low, *high])));
+        *to = std::array::from_fn(|at| step * f32::from(steps[at] as i8));
+    }
+}
+
+/// The processor's own reading ahead stops at the end of each page.
+#[inline(always)]
+fn read_ahead(_from: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch cannot fault.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch(_from.wrapping_add(4096).cast(), _MM_HINT_T1);
     }
 }

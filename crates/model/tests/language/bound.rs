@@ -1,0 +1,108 @@
+//! The noise bound of a transformer's stage.
+
+use hearthmesh_model::{
+    Arithmetic, Block, Class, Matrix,
+    language::{Cache, Machine, Op, Transformer, any_stage, tiny},
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub fn rng(seed: u64) -> ChaCha8Rng {
+    ChaCha8Rng::seed_from_u64(seed)
+}
+
+fn stage_and_input(rows: usize) -> (Transformer, Matrix) {
+    let stage = any_stage(&tiny(), 4..6).unwrap();
+    let x = stage.typical_input(rows, &mut rng(1));
+    (stage, x)
+}
+
+fn worst(drifts: &[f32]) -> f32 {
+    drifts.iter().copied().fold(0.0, f32::max)
+}
+
+/// Moves `rows` of the reference by `times` what each alone is allowed.
+fn pushed(stage: &Transformer, x: &Matrix, rows: std::ops::Range<usize>, times: f32) -> Matrix {
+    let (bound, mut y, mut rng) = (stage.bound(x, Class::Bf16), stage.reference(x), rng(2));
+    for row in rows {
+        for (y, limit) in y.row_mut(row).iter_mut().zip(bound.rows()[row].limits()) {
+            *y += if rng.random() { times * limit } else { -times * limit };
+        }
+    }
+    y
+}
+
+#[test]
+fn cheats_that_save_work_leave_the_bound() {
+    struct Skipping;
+    impl Machine for Skipping {
+        fn runs(&self, layer: usize) -> bool {
+            layer != 1
+        }
+    }
+    struct Forgetting;
+    impl Machine for Forgetting {
+        fn alter(&mut self, result: Op, scores: &mut [f32]) {
+            if let Op::Scores { position: position @ 68.., .. } = result {
+                scores[4..=position - 64].fill(f32::NEG_INFINITY);
+            }
+        }
+    }
+    let (stage, x) = stage_and_input(96);
+    let cheat =
+        |machine: &mut dyn Machine| stage.layers().forward(&x, &mut Cache::default(), machine);
+    let with_bits = |bits| stage.with_weight_bits(bits).reference(&x);
+    for class in Class::LANGUAGE {
+        let first_hit = |y: Matrix| stage.measure(&x, &y, class).beyond.map(|hit| hit.row);
+        assert_eq!(first_hit(stage.run(&x, &Arithmetic::noisiest(class))), None);
+        assert_eq!(first_hit(with_bits(4)), Some(0), "{class}");
+        assert_eq!(first_hit(cheat(&mut Skipping)), Some(0), "{class}");
+        assert!(first_hit(cheat(&mut Forgetting)).unwrap() >= 68, "{class}");
+        assert!(class == Class::Q8 || first_hit(with_bits(6)).is_some(), "{class}");
+    }
+}
+
+#[test]
+fn an_audit_finds_the_earliest_row_that_the_whole_bound_does() {
+    let (stage, x) = stage_and_input(120);
+    let cases =
+        [(70..71, 1.1, true), (70..71, 0.9, false), (0..120, 0.3, false), (50..120, 0.8, true)];
+    for (rows, times, is_beyond) in cases {
+        let y = pushed(&stage, &x, rows, times);
+        let (drifts, hit) =
+            (stage.drift(&x, &y, Class::Bf16), stage.measure(&x, &y, Class::Bf16).beyond);
+        assert_eq!(hit.is_some(), is_beyond, "{times}");
+        assert_eq!(hit.map(|hit| hit.row), drifts.iter().position(|drift| *drift > 1.0));
+    }
+}
+
+#[test]
+fn honest_work_stays_inside_on_inputs_of_any_size() {
+    let (stage, typical) = stage_and_input(40);
+    let mut rng = rng(3);
+    for (least, most) in [(-44, -36), (-9, -5), (-6, 3), (3, 5), (15, 22), (-40, 37)] {
+        let mut x = typical.clone();
+        for row in 0..x.rows() {
+            let scale = 10f32.powi(rng.random_range(least..=most));
+            x.row_mut(row).iter_mut().for_each(|value| *value *= scale);
+        }
+        assert!(stage.reference(&x).values().iter().all(|value| value.is_finite()));
+        for class in Class::LANGUAGE {
+            let y = stage.run(&x, &Arithmetic::draw(class, &mut rng));
+            assert!(worst(&stage.drift(&x, &y, class)) < 0.8, "{class}, 1e{least} to 1e{most}");
+            assert_eq!(stage.measure(&x, &y, class).beyond, None);
+        }
+    }
+}
+
+#[test]
+fn a_value_that_is_not_finite_is_a_hit_unless_the_class_overflows() {
+    let (stage, mut x) = stage_and_input(8);
+    for (size, excused) in [(1.0, false), (6e4, true)] {
+        x.row_mut(2)[0] = size;
+        let mut y = stage.reference(&x);
+        y.row_mut(5)[9] = f32::NAN;
+        let hit = |class| stage.measure(&x, &y, class).beyond.map(|hit| hit.row);
+        assert_eq!((hit(Class::Fp16), hit(Class::Bf16)), ((!excused).then_some(5), Some(5)));
+    }
+}

@@ -1,0 +1,111 @@
+//! Splitting, and what is said of a file that cannot be served.
+
+use std::fs;
+
+use hearthmesh_model::{
+    Language, Model,
+    language::{Gguf, Manifest, any_stage, tiny},
+};
+use rand::Rng;
+
+use crate::{bound::rng, data};
+
+fn bytes_of(file: &Gguf) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    file.write(&mut bytes).unwrap();
+    bytes
+}
+
+fn refusal(bytes: Vec<u8>) -> Option<String> {
+    let split = Gguf::parse(bytes.into()).and_then(|file| Language::split_in_memory(file, 2));
+    split.err().map(|why| why.to_string())
+}
+
+#[test]
+fn each_role_needs_only_its_own_files_and_notices_a_changed_one() {
+    let (folder, model) = (tempfile::tempdir().unwrap(), Model::tiny(5));
+    model.save(folder.path()).unwrap();
+    for gone in ["ends.gguf", "stage-1.gguf"] {
+        fs::remove_file(folder.path().join(gone)).unwrap();
+    }
+    let mut bytes = fs::read(folder.path().join("stage-3.gguf")).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(folder.path().join("stage-3.gguf"), bytes).unwrap();
+
+    let opened = Model::open(folder.path().join("manifest.json")).unwrap();
+    let language = opened.language().unwrap();
+    assert_eq!(
+        (opened.id(), language.manifest()),
+        (model.id(), model.language().unwrap().manifest())
+    );
+    let layers: Vec<_> = language.manifest().stages.iter().map(|it| it.layers.clone()).collect();
+    assert_eq!(layers, [0..4, 4..7, 7..10, 10..13, 13..16]);
+    assert!(language.stage(1).is_ok());
+    assert!(language.ends().err().unwrap().to_string().contains("ends.gguf"));
+    assert!(language.stage(2).err().unwrap().to_string().contains("stage-3.gguf is not the file"));
+    assert_ne!(model.id(), Model::tiny(4).id());
+}
+
+#[test]
+fn any_run_of_layers_is_calibrated_as_in_a_pool() {
+    let model = Model::tiny(4);
+    let in_pool = model.language().unwrap().stage(2).unwrap();
+    assert_eq!(any_stage(&tiny(), 8..12).unwrap().calibration(), in_pool.calibration());
+    assert!(any_stage(&tiny(), 12..17).is_err());
+}
+
+#[test]
+fn a_manifest_cannot_name_a_file_outside_its_folder() {
+    let mut manifest = Model::tiny(2).language().unwrap().manifest().clone();
+    assert!(Manifest::parse(&manifest.to_json()).is_ok());
+    manifest.stages[1].file = "../pool.secret".into();
+    assert!(Manifest::parse(&manifest.to_json()).is_err());
+}
+
+#[test]
+fn a_file_that_cannot_be_served_is_refused_with_the_reason() {
+    type Change = fn(&mut Gguf);
+    let changes: [(Change, &str); 8] = [
+        (|it| it.metadata.set_text("general.architecture", "mamba"), "`mamba`"),
+        (|it| it.metadata.set_integer("llama.expert_count", 8), "mixture of experts"),
+        (|it| it.metadata.set_text("llama.rope.scaling.type", "yarn"), "YaRN"),
+        (|it| it.metadata.set_integer("llama.block_count", 1 << 31), "llama.block_count"),
+        (|it| it.metadata.set_integer("llama.block_count", 1 << 20), "no tensor `blk.16."),
+        (|it| it.metadata.set_integer("llama.feed_forward_length", 64), "128 by 128"),
+        (|it| drop(it.tensors.remove("blk.9.ffn_up.weight")), "blk.9.ffn_up.weight"),
+        (
+            |it| drop(it.tensors.insert("blk.3.odd".into(), it.tensors["output.weight"].clone())),
+            "odd",
+        ),
+    ];
+    for (change, reason) in changes {
+        let mut file = tiny();
+        change(&mut file);
+        let why = refusal(bytes_of(&file)).unwrap();
+        assert!(why.contains(reason), "{why}");
+    }
+    let whole = bytes_of(&tiny());
+    assert!(refusal(whole[..whole.len() - 100].into()).unwrap().contains("cut off"));
+    assert!(refusal(whole[..500].into()).unwrap().contains("middle of its header"));
+    let mut unknown = whole.clone();
+    let name = b"blk.0.attn_k.weight";
+    unknown[whole.windows(name.len()).position(|it| it == name).unwrap() + name.len() + 20] = 23;
+    assert!(refusal(unknown).unwrap().contains("quantisation number 23"));
+    let few_layers = Language::split(&data("llama.gguf"), 4).err().unwrap();
+    assert_eq!(few_layers.to_string(), "its 3 layers make 2 to 3 stages");
+}
+
+#[test]
+fn no_damage_to_a_header_causes_a_panic() {
+    let mut rng = rng(1);
+    for family in ["llama", "gemma3"] {
+        let whole = fs::read(data(&format!("{family}.gguf"))).unwrap();
+        let refused = (0..600).filter_map(|_| {
+            let (mut bytes, at) = (whole.clone(), rng.random_range(0..3000));
+            let byte = [0, 1, 0x7f, 0xff, rng.random()][rng.random_range(0..5)];
+            bytes[at..at + [1, 1, 4, 8][rng.random_range(0..4)]].fill(byte);
+            refusal(bytes)
+        });
+        assert!(refused.count() > 300);
+    }
+}

@@ -1,0 +1,97 @@
+//! From tokens to log-probabilities, against what `transformers` gave: see `data/make.py`.
+
+use std::{fs, path::Path, process::Command};
+
+use hearthmesh_model::{
+    Block, Language, Matrix, Model,
+    language::{Cache, Exact, Gguf, Quantisation, Stored, any_stage, tiny},
+};
+
+use crate::data;
+
+#[derive(serde::Deserialize)]
+struct Recorded {
+    tokens: Vec<u32>,
+    likeliest: Vec<(usize, Vec<(usize, f32)>)>,
+}
+
+fn log_probabilities(logits: &[f32]) -> Vec<f32> {
+    let largest = logits.iter().copied().fold(f32::MIN, f32::max);
+    let sum: f64 = logits.iter().map(|logit| f64::from(logit - largest).exp()).sum();
+    logits.iter().map(|logit| logit - largest - sum.ln() as f32).collect()
+}
+
+/// Goes through the files of a pool's folder.
+fn check(split: Language, name: &str, tolerance: f32) {
+    let folder = tempfile::tempdir().unwrap();
+    split.save(folder.path()).unwrap();
+    let model = Language::open(folder.path()).unwrap();
+    let recorded: Recorded =
+        serde_json::from_slice(&fs::read(data(&format!("{name}.json"))).unwrap()).unwrap();
+    let y = model.reference_from(0, &model.embed(&recorded.tokens));
+    let mut worst = 0.0f32;
+    for (row, likeliest) in recorded.likeliest {
+        let ours = log_probabilities(model.logits(&y.slice(row..row + 1)).values());
+        for (token, theirs) in likeliest {
+            let off = (ours[token] - theirs).abs();
+            assert!(off < tolerance, "{name}, row {row}: {} and {theirs}", ours[token]);
+            worst = worst.max(off);
+        }
+    }
+    println!("{name}: off by at most {worst} nats");
+}
+
+#[test]
+fn each_family_matches_transformers() {
+    for family in ["llama", "qwen2", "qwen3", "gemma3"] {
+        check(Language::split(&data(&format!("{family}.gguf")), 3).unwrap(), family, 2e-4);
+    }
+    check(Language::split_in_memory(tiny(), 16).unwrap(), "tiny", 1e-3);
+}
+
+/// 700 rows, which is beyond Gemma's window.
+#[test]
+fn the_real_models_match_transformers() {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
+    for name in ["smol", "gemma"] {
+        let fetched = Command::new(&script).arg(name).output().unwrap();
+        assert!(fetched.status.success(), "{}", String::from_utf8_lossy(&fetched.stderr));
+        let path = String::from_utf8(fetched.stdout).unwrap();
+        check(Language::split(path.trim().as_ref(), 8).unwrap(), name, 2e-3);
+    }
+}
+
+#[test]
+fn steps_and_a_rewound_cache_give_what_one_pass_gives() {
+    let stage = any_stage(&Gguf::open(&data("gemma3.gguf")).unwrap(), 4..7).unwrap();
+    let x = stage.typical_input(600, &mut crate::bound::rng(1));
+    let (whole, mut cache) = (stage.reference(&x), Cache::default());
+    for rows in [0..1, 1..70, 65..66, 66..67, 67..600] {
+        cache.truncate(rows.start);
+        let y = stage.layers().forward(&x.slice(rows.clone()), &mut cache, &mut Exact);
+        let expected = whole.slice(rows);
+        assert!(y.values().iter().zip(expected.values()).all(|(a, b)| (a - b).abs() < 1e-3));
+    }
+}
+
+#[test]
+fn a_rough_head_is_exact_on_the_likely_tokens() {
+    let mut file = tiny();
+    let values: Vec<f32> = file.tensors["output.weight"].to_f32();
+    let turned = |by: usize| values.iter().cycle().skip(by).take(values.len()).map(|it| 2.0 * it);
+    let values: Vec<f32> = (0..50).flat_map(turned).collect();
+    for name in ["output.weight", "token_embd.weight"] {
+        file.tensors.insert(name.into(), Stored::quantise(&values, 128, Quantisation::Q5_0));
+    }
+    let model = Model::from(Language::split_in_memory(file, 2).unwrap());
+    let (language, tokens) = (model.language().unwrap(), [5, 900, 7000]);
+    let y: Matrix = language.reference_from(0, &language.embed(&tokens));
+    let (quick, exact) = (language.logits(&y), language.ends().unwrap().exact_logits(&y));
+    assert_ne!(quick, exact);
+    for row in 0..tokens.len() {
+        let [quick, exact] = [&quick, &exact].map(|logits| log_probabilities(logits.row(row)));
+        for (quick, exact) in quick.into_iter().zip(exact) {
+            assert!((quick - exact).abs() < if exact > -7.0 { 1e-3 } else { 0.2 });
+        }
+    }
+}
