@@ -15,6 +15,7 @@ mod model;
 mod recording;
 mod stand_in;
 mod tensor;
+pub mod text;
 
 pub use arithmetic::{Arithmetic, Fusion, Order};
 pub use block::{Block, Forecast, Hit, Measurement};

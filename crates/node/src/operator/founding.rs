@@ -5,7 +5,7 @@
 use std::{fmt, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_model::{Model, language::Manifest};
+use hearthmesh_model::{Model, language::Manifest, text::Text};
 use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret, Relay};
 
 use super::{read_secret, write_secret};
@@ -83,6 +83,9 @@ impl PoolDir {
         let shown = self.0.display();
         let taken = self.pool_file().exists() || self.secret_file().exists();
         ensure!(!taken, "{shown} already holds a pool; choose another folder");
+        if let Some(language) = plan.model.language() {
+            Text::of(language.ends()?)?;
+        }
 
         let (secret, mut keys) = (PoolSecret::generate(), Vec::new());
         let relay = Identity::generate();

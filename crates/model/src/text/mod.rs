@@ -1,0 +1,139 @@
+//! A language model's text: its tokenizer, its chat template, and how its tokens are picked.
+
+mod decoder;
+mod sampler;
+mod template;
+mod tokenizer;
+mod vocabulary;
+
+pub use decoder::Decoder;
+pub use sampler::{Pick, Sampling};
+pub use template::{Message, Template};
+
+use self::{
+    tokenizer::Tokenizer,
+    vocabulary::{Kind, Scheme, Vocabulary},
+};
+use crate::language::{Ends, Metadata};
+
+/// A model with no template was not trained to chat, and does best with a plain transcript.
+const TRANSCRIPT: &str = "{{ bos_token }}{% for message in messages %}\
+    {{ message.role | capitalize }}: {{ message.content }}\n\n{% endfor %}Assistant:";
+/// Such a model would go on to write the next turn too.
+const TRANSCRIPT_STOPS: &[&str] = &["\n\nUser:", "\n\nAssistant:"];
+
+/// Files often name only the end of a text, though a chat's turn ends with one of these.
+const TURN_ENDS: [&str; 7] = [
+    "<|im_end|>",
+    "<|eot_id|>",
+    "<|eom_id|>",
+    "<|end_of_text|>",
+    "<|endoftext|>",
+    "<|end|>",
+    "<end_of_turn>",
+];
+
+/// Why text and tokens cannot be turned into each other.
+#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+pub enum TextError {
+    /// The vocabulary is damaged, or of a kind that is not supported.
+    #[error("the model's tokenizer cannot be used: {0}")]
+    Tokenizer(String),
+    /// The template is broken, or refuses this conversation.
+    #[error("the model's chat template failed: {0}")]
+    Template(String),
+}
+
+/// All that a gateway knows of a model's text.
+pub struct Text {
+    tokenizer: Tokenizer,
+    kinds: Vec<Kind>,
+    adds_space: bool,
+    /// The token that starts each prompt, if the model wants one.
+    start: Option<u32>,
+    ends: Vec<u32>,
+    template: Template,
+    chat_stops: &'static [&'static str],
+}
+
+impl Text {
+    /// That of the model which has these `ends`.
+    pub fn of(ends: &Ends) -> Result<Self, TextError> {
+        let (text, rows) = (Self::new(ends.metadata())?, ends.vocabulary());
+        let tokens = text.vocabulary();
+        let why = || format!("it has {tokens} tokens, and the embedding has {rows}");
+        (tokens == rows).then_some(text).ok_or_else(|| TextError::Tokenizer(why()))
+    }
+
+    /// From a model file's `tokenizer.*` keys.
+    pub fn new(metadata: &Metadata) -> Result<Self, TextError> {
+        let vocabulary = Vocabulary::read(metadata).map_err(TextError::Tokenizer)?;
+        let Vocabulary { tokens, bos, eos, adds_bos, template, .. } = &vocabulary;
+        let turn_ends = (0..).zip(vocabulary.entries());
+        let turn_ends =
+            turn_ends.filter(|(_, (it, kind))| *kind != Kind::Normal && TURN_ENDS.contains(it));
+        let ends = eos.iter().chain(&vocabulary.eot).copied().chain(turn_ends.map(|it| it.0));
+        let spell = |token: Option<u32>| token.map_or("", |token| &tokens[token as usize]);
+        let bos_token = spell(bos.filter(|_| *adds_bos || template.is_some()));
+        let text = Self {
+            tokenizer: Tokenizer::new(&vocabulary)?,
+            adds_space: matches!(vocabulary.scheme, Scheme::SentencePiece { adds_space: true, .. }),
+            start: bos.filter(|_| *adds_bos),
+            ends: ends.collect(),
+            template: Template::new(template.unwrap_or(TRANSCRIPT), bos_token, spell(*eos))?,
+            chat_stops: if template.is_none() { TRANSCRIPT_STOPS } else { &[] },
+            kinds: vocabulary.kinds,
+        };
+        text.chat(&[Message { role: "user", content: "Hello".into() }])?;
+        Ok(text)
+    }
+
+    /// How many tokens there are.
+    pub fn vocabulary(&self) -> usize {
+        self.kinds.len()
+    }
+
+    /// The tokens of `text`. As in other servers, a control token may be spelt out.
+    pub fn encode(&self, text: &str) -> Result<Vec<u32>, TextError> {
+        self.tokenizer.encode(text)
+    }
+
+    /// Those, after the token that starts a prompt if the model has one.
+    pub fn prompt(&self, text: &str) -> Result<Vec<u32>, TextError> {
+        let mut tokens = self.tokenizer.encode(text)?;
+        tokens.splice(..0, self.start.filter(|start| tokens.first() != Some(start)));
+        Ok(tokens)
+    }
+
+    /// The prompt for the assistant's next turn. The template says whether it has a start token.
+    pub fn chat(&self, messages: &[Message]) -> Result<Vec<u32>, TextError> {
+        self.tokenizer.encode(&self.template.render(messages)?)
+    }
+
+    /// What ends the assistant's turn, for a model that has no token for that.
+    pub fn chat_stops(&self) -> &'static [&'static str] {
+        self.chat_stops
+    }
+
+    /// The tokens of `words` in the middle of a text, after a space.
+    pub fn continuation(&self, words: &str) -> Result<Vec<u32>, TextError> {
+        self.tokenizer.encode(&format!("{}{words}", if self.adds_space { "" } else { " " }))
+    }
+
+    /// The tokens that end an answer.
+    pub fn ends(&self) -> &[u32] {
+        &self.ends
+    }
+
+    /// A token's bytes, which may be part of a character. A control token's are its name.
+    pub fn spelling(&self, token: u32) -> &[u8] {
+        self.kinds.get(token as usize).map_or(&[], |_| self.tokenizer.spelling(token))
+    }
+
+    /// What a token adds to an answer's text. A control token adds nothing.
+    pub fn shown(&self, token: u32) -> &[u8] {
+        let is_shown = |kind: &Kind| matches!(kind, Kind::Normal | Kind::Added | Kind::Byte);
+        let is_shown = self.kinds.get(token as usize).is_some_and(is_shown);
+        if is_shown && !self.ends.contains(&token) { self.spelling(token) } else { &[] }
+    }
+}

@@ -1,0 +1,140 @@
+//! Picks the next token from a row of logits.
+//!
+//! Invariant: a pick depends only on the logits, the settings and the token's place in the answer.
+//! There is no generator to rewind.
+//!
+//! Every token gets Gumbel noise from a hash of the seed, the place and its own id, and the highest
+//! sum wins. That is an exact draw, and a small change to the logits seldom changes it, so a seed
+//! mostly gives the same answer on different volunteers too.
+
+use std::f32::consts::LN_2;
+
+/// Tokens are sorted for `top_p` only within one bin of this many to a nat.
+const BINS_PER_NAT: f32 = 8.0;
+/// A million tokens this far below the best hold less than 2 parts in 100,000 of the mass.
+const NEGLIGIBLE_NATS: f32 = 25.0;
+/// As in other servers, a lower temperature is taken for 0.
+const TEMPERATURE_MIN: f32 = 1e-5;
+
+/// How to pick.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sampling {
+    /// 0 picks the likeliest token.
+    pub temperature: f32,
+    /// Only the likeliest tokens that together have this chance may be picked.
+    pub top_p: f32,
+    /// All chance comes from it.
+    pub seed: u64,
+    /// Report the pick's log-probability, and those of so many of the likeliest tokens.
+    pub logprobs: Option<usize>,
+}
+
+/// A token, and what was asked about it. Log-probabilities are the model's own, before the
+/// temperature or anything else is applied.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Pick {
+    /// Its id.
+    pub token: u32,
+    /// Its log-probability, if that was asked for.
+    pub logprob: Option<f32>,
+    /// The likeliest tokens, best first.
+    pub likeliest: Vec<(u32, f32)>,
+}
+
+impl Sampling {
+    /// The token at `place` in the answer, which is none of `banned`. `logits` are spoilt.
+    pub fn pick(&self, logits: &mut [f32], place: usize, banned: &[u32]) -> Pick {
+        // The head can overflow on finite activations, and a volunteer chooses those.
+        logits.iter_mut().for_each(|it| *it = if it.abs() < 1e30 { *it } else { -1e30 });
+        let log_total = self.logprobs.map(|_| log_sum_exp(logits));
+        let likeliest = likeliest(logits, self.logprobs.unwrap_or(0));
+        banned.iter().for_each(|token| logits[*token as usize] = f32::NEG_INFINITY);
+
+        let best = highest(logits);
+        let token = if self.temperature < TEMPERATURE_MIN {
+            logits.iter().position(|logit| *logit == best).unwrap_or(0)
+        } else {
+            self.draw(logits, best, place)
+        };
+        let logprob = |logit: f32| log_total.map(|total| (logit - total).min(0.0));
+        let likeliest = likeliest.into_iter().filter_map(|(id, logit)| Some((id, logprob(logit)?)));
+        Pick {
+            token: token as u32,
+            logprob: logprob(logits[token]),
+            likeliest: likeliest.collect(),
+        }
+    }
+
+    fn draw(&self, logits: &[f32], best: f32, place: usize) -> usize {
+        let (cold, key) = (self.temperature.recip(), mix(mix(self.seed) ^ place as u64));
+        let floor = if self.top_p < 1.0 { self.floor(logits, best) } else { f32::NEG_INFINITY };
+        // A token below this needs more luck than any hash can give.
+        let floor = floor.max(best - 2.0 * NEGLIGIBLE_NATS * self.temperature);
+        let (mut winner, mut score_to_beat) = (0, f32::NEG_INFINITY);
+        for (token, logit) in logits.iter().enumerate().filter(|(_, logit)| **logit >= floor) {
+            let (merit, hash) = ((logit - best) * cold, mix(key.wrapping_add(mix(token as u64))));
+            // The noise is at most -ln(uniform), which saves nearly all the logarithms.
+            if merit + (hash.leading_zeros() + 1) as f32 * LN_2 > score_to_beat {
+                let uniform = ((hash >> 12) as f64 + 0.5) / (1_u64 << 52) as f64;
+                let score = merit - (-(-uniform).ln_1p()).ln() as f32;
+                if score > score_to_beat {
+                    (winner, score_to_beat) = (token, score);
+                }
+            }
+        }
+        winner
+    }
+
+    /// The lowest logit among the likeliest tokens that together have `top_p`.
+    fn floor(&self, logits: &[f32], best: f32) -> f32 {
+        let cold = self.temperature.recip();
+        let chance = |logit: f32| f64::from(((logit - best) * cold).exp());
+        let bin_of = |logit: f32| ((best - logit) * cold * BINS_PER_NAT) as usize;
+        let mut bins = [0.0; (NEGLIGIBLE_NATS * BINS_PER_NAT) as usize];
+        for logit in logits {
+            if let Some(bin) = bins.get_mut(bin_of(*logit)) {
+                *bin += chance(*logit);
+            }
+        }
+        let mut wanted = f64::from(self.top_p) * bins.iter().sum::<f64>();
+        let mut suffices = |mass: f64| {
+            let suffices = mass >= wanted;
+            wanted -= if suffices { 0.0 } else { mass };
+            suffices
+        };
+        let Some(last) = bins.into_iter().position(&mut suffices) else { return f32::MIN };
+        let mut edge: Vec<_> = logits.iter().copied().filter(|it| bin_of(*it) == last).collect();
+        edge.sort_unstable_by(|a, b| b.total_cmp(a));
+        edge.iter().find(|it| suffices(chance(**it))).or(edge.last()).copied().unwrap_or(best)
+    }
+}
+
+fn highest(logits: &[f32]) -> f32 {
+    logits.iter().copied().fold(f32::NEG_INFINITY, f32::max)
+}
+
+fn log_sum_exp(logits: &[f32]) -> f32 {
+    let best = highest(logits);
+    let gaps = logits.iter().map(|logit| logit - best).filter(|gap| *gap > -NEGLIGIBLE_NATS);
+    best + gaps.map(|gap| f64::from(gap.exp())).sum::<f64>().ln() as f32
+}
+
+fn likeliest(logits: &[f32], count: usize) -> Vec<(u32, f32)> {
+    let (mut kept, mut floor) = (Vec::<(u32, f32)>::new(), f32::NEG_INFINITY);
+    for (token, logit) in (0..).zip(if count > 0 { logits } else { &[] }) {
+        if *logit > floor {
+            kept.insert(kept.partition_point(|it| it.1 >= *logit), (token, *logit));
+            kept.truncate(count);
+            floor = kept.get(count - 1).map_or(floor, |it| it.1);
+        }
+    }
+    kept
+}
+
+/// SplitMix64's step.
+fn mix(value: u64) -> u64 {
+    let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}

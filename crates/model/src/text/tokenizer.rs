@@ -1,0 +1,164 @@
+//! A model's own tokenizer, put together from the vocabulary in its file.
+//!
+//! Invariant: a vocabulary whose way of splitting text is not known is refused. A guess would give
+//! the model ids that it was not trained on, and nobody would notice.
+
+use std::collections::HashMap;
+
+use tokenizers::{
+    EncodeOptions, RegexPattern, RegexSyntax, SplitDelimiterBehavior,
+    models::bpe::{BPE, BpeConfig, Merges},
+    normalizers::{Prepend, Replace},
+    pipeline::{Model, Normalizer, PreTokenizer},
+    pre_tokenizers::{Digits, Sequence, Split, SplitPattern},
+    vocab::{AddedToken, AddedVocabulary},
+};
+use unicode_normalization::UnicodeNormalization;
+
+use super::{
+    TextError,
+    vocabulary::{Kind, Scheme, Vocabulary},
+};
+
+/// How SentencePiece writes a space.
+const SPACE: &str = "\u{2581}";
+
+/// These also want each accent composed with its letter.
+const QWEN_SPLITTERS: [&str; 2] = ["qwen2", "deepseek-r1-qwen"];
+
+const GPT2: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+";
+const LLAMA3: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+const QWEN2: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+const TEKKEN: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+
+/// From text to ids, and from each id to its bytes.
+pub(super) struct Tokenizer {
+    pipeline: tokenizers::Tokenizer,
+    composes: bool,
+    /// The bytes of all tokens, and where each starts.
+    spellings: Vec<u8>,
+    starts: Vec<u32>,
+}
+
+impl Tokenizer {
+    pub(super) fn new(vocabulary: &Vocabulary) -> Result<Self, TextError> {
+        let pipeline = assemble(vocabulary).map_err(|why| TextError::Tokenizer(why.to_string()))?;
+        let (mut spellings, mut starts) = (Vec::new(), vec![0]);
+        for (token, kind) in vocabulary.entries() {
+            match (kind, &vocabulary.scheme) {
+                (Kind::Normal, Scheme::Bytes { .. }) => spellings.extend(unescape(token)),
+                (Kind::Normal, _) => spellings.extend(token.replace(SPACE, " ").bytes()),
+                (Kind::Byte, _) => {
+                    spellings.extend(token.get(3..5).and_then(|it| u8::from_str_radix(it, 16).ok()))
+                }
+                _ => spellings.extend(token.bytes()),
+            }
+            starts.push(spellings.len() as u32);
+        }
+        let composes = matches!(vocabulary.scheme, Scheme::Bytes { splitter, .. } if QWEN_SPLITTERS.contains(&splitter));
+        Ok(Self { pipeline, composes, spellings, starts })
+    }
+
+    pub(super) fn encode(&self, text: &str) -> Result<Vec<u32>, TextError> {
+        let composed = self.composes.then(|| text.nfc().collect::<String>());
+        let (text, mut tokens) = (composed.as_deref().unwrap_or(text), Vec::new());
+        let encoded = self.pipeline.encode_into(text, &EncodeOptions::no_specials(), &mut tokens);
+        encoded.map_err(|why| TextError::Tokenizer(why.to_string()))?;
+        Ok(tokens.into_iter().map(u32::from).collect())
+    }
+
+    pub(super) fn spelling(&self, token: u32) -> &[u8] {
+        let token = token as usize;
+        &self.spellings[self.starts[token] as usize..self.starts[token + 1] as usize]
+    }
+}
+
+fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer> {
+    let mut config = BpeConfig::default();
+    // If two tokens are spelt alike, the first is the one that text becomes.
+    let numbered = vocabulary.tokens.iter().enumerate().rev();
+    config.vocab = numbered.map(|(id, token)| (token.clone(), id as u32)).collect();
+    let (mut normalizers, mut splitter) = (Vec::new(), PreTokenizer::None);
+    match &vocabulary.scheme {
+        Scheme::Bytes { splitter: name, merges } => {
+            let pairs = merges.iter().map(|merge| merge.split_once(' ').ok_or("a broken merge"));
+            let pairs = pairs.map(|pair| pair.map(|(a, b)| (a.to_owned(), b.to_owned())));
+            config.merges = pairs.collect::<Result<_, _>>()?;
+            config.byte_level = true;
+            (splitter, config.ignore_merges) = match *name {
+                "gpt-2" | "olmo" => (split(GPT2)?, false),
+                "smollm" | "starcoder" | "refact" | "exaone" | "minerva-7b" => {
+                    let steps = vec![PreTokenizer::Digits(Digits::new(true)), split(GPT2)?];
+                    (PreTokenizer::Sequence(Sequence::new(steps)), false)
+                }
+                "llama-bpe" | "llama3" | "llama-v3" => (split(LLAMA3)?, true),
+                "dbrx" | "smaug-bpe" => (split(LLAMA3)?, false),
+                "tekken" => (split(TEKKEN)?, true),
+                name if QWEN_SPLITTERS.contains(&name) => (split(QWEN2)?, false),
+                _ => return Err(format!("its way of splitting text, `{name}`, is unknown").into()),
+            };
+        }
+        Scheme::SentencePiece { scores, adds_space } => {
+            config.merges = merges_by_score(vocabulary, scores);
+            config.byte_fallback = true;
+            let unknown = vocabulary.entries().find(|(_, kind)| *kind == Kind::Unknown);
+            config.unk_token = unknown.map(|(token, _)| token.to_owned());
+            normalizers.extend(adds_space.then(|| Normalizer::Prepend(Prepend::new(SPACE.into()))));
+            normalizers.push(Normalizer::Replace(Replace::new(" ", SPACE)?));
+        }
+    }
+
+    let is_whole = |kind| matches!(kind, Kind::Control | Kind::Unknown | Kind::Added);
+    let whole = vocabulary.entries().filter(|(_, kind)| is_whole(*kind));
+    let mut added = AddedVocabulary::new();
+    added.add_tokens(
+        whole.map(|(token, _)| AddedToken::from(token, true)),
+        vocabulary.tokens.len(),
+        |token| config.vocab.get(token).copied(),
+        None::<&Prepend>,
+    )?;
+    let (model, plain) = (Model::BPE(BPE::from_config(config)?), Default::default());
+    let roles = Default::default();
+    Ok(tokenizers::Tokenizer::from_parts(
+        added,
+        normalizers,
+        None,
+        splitter,
+        model,
+        plain,
+        None,
+        roles,
+        None,
+        None,
+    ))
+}
+
+fn split(pattern: &str) -> tokenizers::Result<PreTokenizer> {
+    let pattern = SplitPattern::Regex(RegexPattern::new(pattern.into(), RegexSyntax::Oniguruma));
+    let split = Split::native(pattern, SplitDelimiterBehavior::Isolated, false)?;
+    Ok(PreTokenizer::Split(split.canonicalized_for_pipeline()?))
+}
+
+/// SentencePiece joins the two neighbours that make the token with the highest score. So each way
+/// to cut a token in two is a merge.
+fn merges_by_score(vocabulary: &Vocabulary, scores: &[f64]) -> Merges {
+    let scored = vocabulary.entries().zip(scores).filter(|((_, kind), _)| *kind == Kind::Normal);
+    let mut scored: Vec<_> = scored.map(|((token, _), score)| (token, *score)).collect();
+    scored.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let known: HashMap<_, _> = scored.iter().copied().collect();
+    let cuts = scored.iter().flat_map(|(token, _)| {
+        token.char_indices().skip(1).map(|(at, _)| token.split_at(at)).collect::<Vec<_>>()
+    });
+    let merges = cuts.filter(|(left, right)| known.contains_key(left) && known.contains_key(right));
+    merges.map(|(left, right)| (left.to_owned(), right.to_owned())).collect()
+}
+
+/// A byte-level vocabulary writes the 68 bytes that do not print as characters from U+0100 on.
+fn unescape(token: &str) -> impl Iterator<Item = u8> {
+    token.chars().map(|letter| match u32::from(letter) {
+        code @ 0x100..=0x120 => (code - 0x100) as u8,
+        code @ 0x121..=0x142 => (code - 0x121 + 0x7f) as u8,
+        0x143 => 0xad,
+        code => code as u8,
+    })
+}

@@ -1,0 +1,105 @@
+//! Tokenizers, templates, the sampler and the decoder. `scripts/compare-text` does the long comparison.
+
+mod sampler;
+
+use std::{collections::BTreeMap, path::Path, process::Command};
+
+use hearthmesh_model::{
+    language::{Gguf, tiny},
+    text::{Decoder, Message, Template, Text, TextError},
+};
+
+fn real(name: &str) -> Text {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
+    let fetched = Command::new(script).arg(name).output().unwrap();
+    assert!(fetched.status.success(), "{}", String::from_utf8_lossy(&fetched.stderr));
+    let path = String::from_utf8(fetched.stdout).unwrap();
+    Text::new(&Gguf::open(path.trim().as_ref()).unwrap().metadata).unwrap()
+}
+
+fn hello() -> [Message; 1] {
+    [Message { role: "user", content: "Hello".into() }]
+}
+
+fn spell(text: &Text, tokens: &[u32]) -> String {
+    String::from_utf8(tokens.iter().flat_map(|it| text.spelling(*it)).copied().collect()).unwrap()
+}
+
+#[test]
+fn the_real_models_have_the_ids_that_llama_cpp_gives_them() {
+    let recorded: BTreeMap<String, Vec<(String, Vec<u32>)>> =
+        serde_json::from_str(include_str!("llama-cpp-ids.json")).unwrap();
+    let smol = "<|im_start|>system\nYou are a helpful AI assistant named SmolLM, trained by Hugging \
+        Face<|im_end|>\n<|im_start|>user\nHello<|im_end|>\n<|im_start|>assistant\n";
+    for (name, start, chat, end) in
+        [("smol", "", smol, 2), ("gemma", "<bos>", "<bos>User: Hello\n\nAssistant:", 106)]
+    {
+        let text = real(name);
+        for (prompt, ids) in &recorded[name] {
+            assert_eq!(text.prompt(prompt).as_ref(), Ok(ids), "{name}: {prompt}");
+            assert_eq!(spell(&text, ids), format!("{start}{prompt}"));
+            assert_eq!(
+                text.prompt(&format!("{start}{prompt}")).as_ref(),
+                Ok(ids),
+                "one start token"
+            );
+        }
+        assert_eq!(spell(&text, &text.chat(&hello()).unwrap()), chat);
+        assert!(text.ends().contains(&end) && text.shown(end).is_empty());
+    }
+}
+
+#[test]
+fn a_tokenizer_that_is_unknown_or_damaged_is_refused_with_the_reason() {
+    for (key, value, reason) in [
+        ("tokenizer.ggml.pre", "falcon", "`falcon`"),
+        ("tokenizer.ggml.model", "bert", "`bert`"),
+        ("tokenizer.ggml.merges", "", "merges"),
+        ("tokenizer.ggml.token_type", "", "token_type"),
+        ("tokenizer.chat_template", "{% if %}", "template"),
+    ] {
+        let mut metadata = tiny().metadata;
+        metadata.set_text(key, value);
+        let refusal = Text::new(&metadata).err().expect(key).to_string();
+        assert!(refusal.contains(reason), "{refusal}");
+    }
+}
+
+#[test]
+fn a_template_has_pythons_methods_may_refuse_and_cannot_run_away() {
+    let render = |source| Template::new(source, "<s>", "</s>")?.render(&hello());
+    let trimmed = "{% for m in messages %}\n  {% if m.content.startswith('He') %}\n{{ bos_token + m['content'].upper() }}{% endif %}{% endfor %}";
+    assert_eq!(render(trimmed).unwrap(), "<s>HELLO");
+    assert_eq!(render("{{ raise_exception('no') }}"), Err(TextError::Template("no".into())));
+    for endless in [
+        "{% for a in range(99999) %}{% for b in range(99999) %}{% endfor %}{% endfor %}",
+        "{% set n = namespace(s='x') %}{% for a in range(40) %}{% set n.s = n.s + n.s %}{% endfor %}",
+        "{% macro f() %}{{ f() }}{% endmacro %}{{ f() }}",
+    ] {
+        assert!(render(endless).is_err(), "{endless}");
+    }
+}
+
+#[test]
+fn text_is_the_same_however_its_bytes_are_cut_and_never_holds_part_of_a_stop() {
+    let stops = ["🦙!".to_owned(), "aab".to_owned()];
+    for (bytes, wanted, stopped) in [
+        ("né🦙?aa".as_bytes(), "né🦙?aa", false),
+        ("é🦙🦙!x".as_bytes(), "é🦙", true),
+        ("aaab🦙!".as_bytes(), "a", true),
+        (b"x\xf0\x9fy\xffz\xe2\x82", "x\u{fffd}y\u{fffd}z", false),
+    ] {
+        for cuts in 0..1_u32 << bytes.len() {
+            let (mut decoder, mut shown, mut start) = (Decoder::default(), String::new(), 0);
+            let ends = (1..=bytes.len()).filter(|end| *end == bytes.len() || cuts >> end & 1 == 1);
+            let mut pushes = ends.map(|end| {
+                let (text, stopped) =
+                    decoder.push(&bytes[std::mem::replace(&mut start, end)..end], &stops);
+                shown += &text;
+                stopped
+            });
+            assert_eq!(pushes.any(|stopped| stopped), stopped);
+            assert_eq!(shown + &decoder.finish(), wanted);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+use hearthmesh_model::text::Sampling;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+const PLAIN: Sampling = Sampling { temperature: 1.0, top_p: 1.0, seed: 7, logprobs: None };
+const CHANCES: [f32; 6] = [0.04, 0.5, 0.01, 0.21, 0.2, 0.04];
+
+#[test]
+fn tokens_come_as_often_as_temperature_and_top_p_say() {
+    const DRAWS: usize = 200_000;
+    for (temperature, top_p, wanted) in [
+        (1.0, 1.0, CHANCES),
+        (0.5, 1.0, CHANCES.map(|chance| chance * chance)),
+        (1.0, 0.7, [0.0, 0.5, 0.0, 0.21, 0.0, 0.0]),
+        (1.0, 0.72, [0.0, 0.5, 0.0, 0.21, 0.2, 0.0]),
+        (2.0, 0.0, [0.0, 1.0, 0.0, 0.0, 0.0, 0.0]),
+        (0.0, 1.0, [0.0, 1.0, 0.0, 0.0, 0.0, 0.0]),
+    ] {
+        let mut counts = [0.0_f32; 6];
+        for draw in 0..DRAWS {
+            let sampling = Sampling { temperature, top_p, seed: (draw / 400) as u64, ..PLAIN };
+            counts[sampling.pick(&mut CHANCES.map(f32::ln), draw % 400, &[]).token as usize] += 1.0;
+        }
+        for (count, chance) in counts.into_iter().zip(wanted) {
+            let mean = DRAWS as f32 * chance / wanted.iter().sum::<f32>();
+            assert!((count - mean).abs() <= 4.0 * mean.sqrt(), "{temperature} {top_p}: {counts:?}");
+        }
+    }
+}
+
+#[test]
+fn a_seed_picks_the_same_through_a_volunteers_noise_and_another_seed_does_not() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let (mut through_noise, mut other_seed) = (0, 0);
+    for place in 0..1000 {
+        let logits: Vec<f32> = (0..5000).map(|_| rng.random_range(0.0..5.0)).collect();
+        let mut noisy: Vec<_> =
+            logits.iter().map(|it| it + rng.random_range(-0.02..0.02)).collect();
+        let first = PLAIN.pick(&mut logits.clone(), place, &[]);
+        through_noise += usize::from(PLAIN.pick(&mut noisy, place, &[]) == first);
+        other_seed +=
+            usize::from(Sampling { seed: 8, ..PLAIN }.pick(&mut noisy, place, &[]) == first);
+    }
+    assert!(through_noise >= 975 && other_seed <= 5, "{through_noise} and {other_seed} of 1000");
+}
+
+#[test]
+fn logprobs_are_the_models_own_whatever_is_banned_and_however_hot() {
+    let sampling = Sampling { temperature: 0.3, top_p: 0.1, logprobs: Some(2), ..PLAIN };
+    let pick = sampling.pick(&mut CHANCES.map(|chance| chance.ln() + 30.0), 0, &[1]);
+    let listed = [(pick.token, pick.logprob.unwrap())].into_iter().chain(pick.likeliest);
+    let listed: Vec<_> = listed.map(|(token, it)| (token, (it.exp() * 1000.0).round())).collect();
+    assert_eq!(listed, [(3, 210.0), (1, 500.0), (3, 210.0)]);
+}
+
+#[test]
+fn logits_that_are_not_finite_still_give_a_token_and_numbers() {
+    let sampling = Sampling { top_p: 0.5, logprobs: Some(9), ..PLAIN };
+    for mut logits in
+        [[f32::NAN; 3], [f32::INFINITY, f32::MAX, f32::NEG_INFINITY], [9e29, 0.0, -9e29]]
+    {
+        let pick = sampling.pick(&mut logits, 0, &[]);
+        assert!(
+            pick.logprob.unwrap().is_finite() && pick.likeliest.iter().all(|it| it.1.is_finite())
+        );
+    }
+}
