@@ -3,3 +3,4 @@
 mod content;
 mod repeats;
 mod schedule;
+mod sessions;
