@@ -209,7 +209,13 @@ pub fn pool_files() -> Vec<Bytes> {
 }
 
 pub fn words() -> Vec<Bytes> {
-    let grant = Grant { user: "ada", serial: 1, requests_per_s: 2, rights: Rights::User };
+    let grant = Grant {
+        user: "ada",
+        serial: 1,
+        requests_per_s: 2,
+        tokens_per_min: 3,
+        rights: Rights::User,
+    };
     let token = TokenKey::new(&SECRET).issue(grant).expect("the name is plain");
     vec![token.into(), invitation().to_string().into(), "s3-14".into()]
 }

@@ -13,6 +13,10 @@ pub struct Args {
     /// Requests a second at each gateway; 0 for no limit
     #[arg(long, default_value_t = 20)]
     rate: u32,
+    /// A language model's tokens a minute at each gateway, prompts and answers together; 0 for no
+    /// limit [default: 3,000 times the rate]
+    #[arg(long)]
+    tokens_per_min: Option<u32>,
     /// Let it see open cases and metrics, and revoke
     #[arg(long)]
     operator: bool,
@@ -24,7 +28,9 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (_, secret) = args.pool.load()?;
     let serial = Credential::Token.fresh_serial(&secret);
     let rights = if args.operator { Rights::Operator } else { Rights::User };
-    let grant = Grant { user: &args.user, serial, requests_per_s: args.rate, rights };
+    let tokens_per_min = args.tokens_per_min.unwrap_or(args.rate.saturating_mul(3000));
+    let grant =
+        Grant { user: &args.user, serial, requests_per_s: args.rate, tokens_per_min, rights };
     println!("{}", TokenKey::new(&secret).issue(grant)?);
     eprintln!("To withdraw it: hearthmesh revoke token {serial}");
     Ok(Outcome::Fine)

@@ -135,7 +135,9 @@ impl Client {
 
     fn token(&self, user: &str, number: u64, requests_per_s: u32, rights: Rights) -> String {
         let serial = Credential::Token.serial(&self.secret, number);
-        self.tokens.issue(Grant { user, serial, requests_per_s, rights }).expect("a plain name")
+        self.tokens
+            .issue(Grant { user, serial, requests_per_s, tokens_per_min: 0, rights })
+            .expect("a plain name")
     }
 
     /// The answer, not yet checked, and the bytes of its values.

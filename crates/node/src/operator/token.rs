@@ -1,4 +1,4 @@
-//! Bearer tokens: `hm1.<rights>.<user>.<serial>.<requests a second>.<tag>`.
+//! Bearer tokens: `hm1.<rights>.<user>.<serial>.<requests a second>[-<tokens a minute>].<tag>`.
 //!
 //! A token carries all that a gateway needs, under a tag keyed by the pool's secret, so gateways
 //! keep no list of users. Only revocations are shared, through the roster.
@@ -26,6 +26,8 @@ pub struct Grant<'a> {
     pub serial: u64,
     /// At each gateway; 0 for no limit.
     pub requests_per_s: u32,
+    /// Of prompts and answers on a language model, at each gateway; 0 for no limit.
+    pub tokens_per_min: u32,
     /// What it may do.
     pub rights: Rights,
 }
@@ -65,20 +67,20 @@ impl TokenKey {
 
     /// The token for `grant`.
     pub fn issue(&self, grant: Grant<'_>) -> Result<String, BadToken> {
-        let Grant { user, serial, requests_per_s, rights } = grant;
+        let Grant { user, serial, requests_per_s, tokens_per_min, rights } = grant;
         let plain = user.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.@".contains(&b));
         if !plain || !(1..=USER_BYTES_MAX).contains(&user.len()) {
             return Err(BadToken::Name);
         }
         let rights = if rights == Rights::Operator { "operator" } else { "user" };
-        let claims = format!("hm1.{rights}.{user}.{serial}.{requests_per_s}");
+        let claims = format!("hm1.{rights}.{user}.{serial}.{requests_per_s}-{tokens_per_min}");
         Ok(format!("{claims}.{}", self.tag(&claims)))
     }
 
     /// An operator's token for a command that holds the pool's secret; `command` names it in logs.
     pub fn for_command(&self, command: &str) -> Result<String, BadToken> {
         let (serial, rights) = (rand::random(), Rights::Operator);
-        self.issue(Grant { user: command, serial, requests_per_s: 0, rights })
+        self.issue(Grant { user: command, serial, requests_per_s: 0, tokens_per_min: 0, rights })
     }
 
     /// What `token` says, if this key made it. It may since have been revoked.
@@ -88,12 +90,14 @@ impl TokenKey {
             // Hashes compare in constant time.
             (blake3::Hash::from_hex(tag).ok()? == self.tag(claims)).then_some(())?;
             let (rights, rest) = claims.strip_prefix("hm1.")?.split_once('.')?;
-            let (rest, requests_per_s) = rest.rsplit_once('.')?;
+            let (rest, rates) = rest.rsplit_once('.')?;
+            let (requests_per_s, tokens_per_min) = rates.split_once('-').unwrap_or((rates, "0"));
             let (user, serial) = rest.rsplit_once('.')?;
             Some(Grant {
                 user,
                 serial: serial.parse().ok()?,
                 requests_per_s: requests_per_s.parse().ok()?,
+                tokens_per_min: tokens_per_min.parse().ok()?,
                 rights: if rights == "operator" { Rights::Operator } else { Rights::User },
             })
         };
@@ -109,16 +113,26 @@ impl TokenKey {
 mod tests {
     use super::*;
 
-    const ADA: Grant =
-        Grant { user: "ada.l@example.org", serial: 7, requests_per_s: 20, rights: Rights::User };
+    const ADA: Grant = Grant {
+        user: "ada.l@example.org",
+        serial: 7,
+        requests_per_s: 20,
+        tokens_per_min: 900,
+        rights: Rights::User,
+    };
 
     #[test]
     fn a_token_says_what_was_granted_and_cannot_be_bettered() {
         let key = TokenKey::new(&PoolSecret::generate());
         let token = key.issue(ADA).unwrap();
         assert_eq!(key.check(&token), Ok(ADA));
-        for (from, to) in [(".user.", ".operator."), (".20.", ".0."), (".7.", ".8."), ("ada", "b")]
-        {
+        for (from, to) in [
+            (".user.", ".operator."),
+            (".20-", ".0-"),
+            ("-900.", "."),
+            (".7.", ".8."),
+            ("ada", "b"),
+        ] {
             assert_eq!(key.check(&token.replacen(from, to, 1)), Err(BadToken::Foreign));
         }
         assert_eq!(TokenKey::new(&PoolSecret::generate()).check(&token), Err(BadToken::Foreign));
