@@ -30,6 +30,21 @@ Without a majority there is no such read. A gateway then asks all the others, ta
 Another gateway can still say `tainted` by verdict, or `expired`. For the rest I first meant to say `unverified`. But the owner may already
 have said `tainted`, for a hit with no verdict yet, and a receipt must not go back. So it is a 503, with words that say what is known.
 
+## Answers that change their route
+
+A stream's id is given with its first token, so it cannot hold who takes over later, nor whether the answer ends up audited.
+
+| option | why not, or what it costs |
+| --- | --- |
+| a second id with the last chunk | A user who hangs up never gets it, and OpenAI's clients keep one id for a stream. |
+| replacements in the ledger | Any gateway could tell of them, but each would be a write to five disks, and impossible without a majority, when inference has to go on. |
+| **replacements in a file beside each page** | Chosen. One sync, off the path of any token, for each save in which an answer moved. |
+
+The danger is a state that reaches the disk without the names: the answer would read `audited` though a flagged replacement served it. The file is
+synced first, but a disk that is restored from a copy may still mix two moments. So the state's byte also counts the answer's moves, and if the
+file has another number, the answer is `unverified`. What is given up: a verdict on a replacement taints only while that gateway's disk has the page.
+The window now runs from an answer's end, which only its gateway knows, so the others ask it before they say `expired`.
+
 ## What went wrong
 
 A full check asked through another gateway failed about one time in six, and used up the quota all the same. The owner first waits for the

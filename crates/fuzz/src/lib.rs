@@ -12,7 +12,7 @@ use hearthmesh_ledger::wire::{self, Stamped};
 use hearthmesh_model::Tensor;
 use hearthmesh_node::{
     gateway::{
-        answers::{ReceiptKey, Status, Stub},
+        answers::{Known, ReceiptKey, Stub},
         api::{self, inference_request},
     },
     operator::TokenKey,
@@ -169,8 +169,8 @@ fn replicas(bytes: &[u8]) -> bool {
 
 fn gateways(bytes: &[u8]) -> bool {
     plain::<api::Question>(bytes)
-        | plain::<api::View<Status>>(bytes)
-        | plain::<api::View<Vec<Stub>>>(bytes)
+        | plain::<api::View<Known>>(bytes)
+        | plain::<api::View<Vec<(Stub, Known)>>>(bytes)
         | plain::<Result<(), api::CheckRefusal>>(bytes)
 }
 

@@ -293,7 +293,7 @@ mod tests {
             Ticket { request, gateway: 0, issued_ms: 0, rows: 1, width: 1, input: None, route };
         let holds_at = |sealed: &SealedTicket| {
             let holds = |stage: &Stage| sealed.verify(*stage, &keys[stage.position()]).is_ok();
-            Stage::all(STAGES_MAX).filter(holds).map(|stage| stage.position()).collect::<Vec<_>>()
+            Stage::all(8).filter(holds).map(|stage| stage.position()).collect::<Vec<_>>()
         };
         let mut sealed = ticket.seal(&keys);
         assert_eq!(holds_at(&sealed).len(), 8);

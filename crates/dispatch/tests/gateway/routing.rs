@@ -190,7 +190,7 @@ fn volunteers_that_fail_trips_starve_nobody() {
 fn after_its_rest_a_volunteer_has_one_trip_at_a_time_until_one_comes_back() {
     let (mut pool, stuck) = (Pool::new(3, 1, 11), seat(4, 0));
     for upstream in [seat(3, 0), seat(3, 1)] {
-        let mut route = Route::default();
+        let mut route: Route = (1..=8).map(|number| seat(number, 2)).collect();
         (route[2], route[3]) = (upstream, stuck);
         pool.gateways[0].handle_falling_out(0, route, stage(3));
     }

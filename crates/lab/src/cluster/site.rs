@@ -214,7 +214,7 @@ impl Site {
 
     /// Each volunteer has a loopback address to itself, so one reserved port does for thousands.
     fn address_of(&self, name: Name) -> Result<SocketAddr> {
-        let block = u32::from(Ipv4Addr::new(127, 16 + 16 * name.stage.position() as u8, 0, 1));
+        let block = u32::from(Ipv4Addr::new(127, 16 + 15 * name.stage.position() as u8, 0, 1));
         Ok((Ipv4Addr::from(block + name.index), port_of(&self.pool.gateways[0].address)?).into())
     }
 }

@@ -33,7 +33,13 @@ pub async fn run(node: Trusted, retention: Duration) -> Result<()> {
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
 
     let incarnation = rand::random();
-    let book = AnswerBook::open(&node.data_dir, &node.secret, index, incarnation, retention);
+    let book = AnswerBook::new(
+        &node.data_dir,
+        &node.secret,
+        (index, incarnation),
+        node.pool.stages,
+        retention,
+    );
     let gateway = Gateway::new(node.clone(), (index, incarnation), endpoint.clone(), book.clone())?;
     let api = Api::new(&node, gateway.clone(), book.clone());
     endpoint.serve(Arc::new(Door::new(gateway.clone(), api.clone())));

@@ -1,10 +1,15 @@
 //! The answer book: what is known by now of each answer that this gateway gave.
 //!
+//! An answer is opened with its first token, may move to other routes, is closed with its last, and
+//! is settled when the audits that bear on it have ended.
+//!
 //! Invariants:
-//! - Recording and marking touch memory only. A disk that is slow or full stops no inference.
+//! - Opening, marking and closing touch memory only. A disk that is slow or full stops no inference.
 //! - `tainted` is said only once it is synced, disk permitting, so a crash does not take it back.
-//! - After a crash, an answer that was not saved as settled is `unverified`.
-//! - Memory and disk hold the retention window, and at most a page more for each incarnation.
+//! - An open answer is `unverified` or `tainted`, and so is one, after a crash, that was not saved
+//!   as settled along with everyone who served it.
+//! - Memory and disk hold open answers, the retention window from each answer's end, and
+//!   at most a page more for each incarnation.
 
 mod pages;
 mod receipt_id;
@@ -29,7 +34,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, task::spawn_blocking, time::timeout};
 
 use self::{
-    pages::{Pages, State},
+    pages::{Pages, Row, State},
     shelf::{PageId, Shelf},
 };
 use super::date_ms;
@@ -76,6 +81,17 @@ pub struct Entry {
     pub receipt: String,
 }
 
+/// What one gateway knows of an answer, beside what its [`Stub`] says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Known {
+    /// What its receipt says.
+    pub status: Status,
+    /// Who served it beside its first route, in the order in which they joined.
+    pub later: Vec<Name>,
+    /// Whether it has ended, and those are known to be all.
+    pub route_complete: bool,
+}
+
 /// One gateway's answers.
 pub struct AnswerBook {
     incarnation: u64,
@@ -87,7 +103,8 @@ pub struct AnswerBook {
     /// Held while writing.
     synced: Mutex<Synced>,
     disk_failing: AtomicBool,
-    tainted: Notify,
+    /// Rung for what should not wait for the next regular save.
+    urgent: Notify,
 }
 
 /// How many of each are safely on disk.
@@ -97,15 +114,15 @@ struct Synced {
 }
 
 impl AnswerBook {
-    /// Opens the book in `data_dir`. `incarnation` must be new. Run [`AnswerBook::keep`] with it.
-    pub fn open(
+    /// The book in `data_dir`. `incarnation` must be new. Run [`AnswerBook::keep`] with it.
+    pub fn new(
         data_dir: &Path,
         secret: &PoolSecret,
-        gateway: u16,
-        incarnation: u64,
+        (gateway, incarnation): (u16, u64),
+        stages: usize,
         retention: Duration,
     ) -> Arc<Self> {
-        let shelf = Shelf { dir: data_dir.join("answers"), gateway };
+        let shelf = Shelf { dir: data_dir.join("answers"), gateway, stages };
         let flagged = shelf.flagged();
         Arc::new(Self {
             incarnation,
@@ -116,12 +133,13 @@ impl AnswerBook {
             synced: Mutex::new(Synced { taints: 0, flagged: flagged.len() }),
             flagged: Mutex::new(flagged),
             disk_failing: AtomicBool::new(false),
-            tainted: Notify::new(),
+            urgent: Notify::new(),
         })
     }
 
-    /// Enters an answer that is about to be released. Serials count from 0.
-    pub fn record(&self, user: UserId, route: &[Name], audited: bool) -> Entry {
+    /// Enters an answer whose first part is about to be released, with a name for each stage in
+    /// order. Serials count from 0. Every answer has to be closed.
+    pub fn open(&self, user: UserId, route: &[Name]) -> Entry {
         let mut pages = self.pages.lock();
         let stub = Stub {
             gateway: self.shelf.gateway,
@@ -130,30 +148,43 @@ impl AnswerBook {
             time_ms: date_ms(),
             user,
             indices: route.iter().map(|name| name.index).collect(),
-            audited,
         };
-        pages.push(stub);
+        pages.open(stub);
         drop(pages);
         Entry { receipt: self.key.encrypt(&stub), stub }
     }
 
-    /// Notes what an audit found. A taint is final, and `Checked` outranks `Unverified`.
-    pub fn mark(&self, serial: u64, mark: Mark) {
-        self.pages.lock().mark(serial, mark);
-        if mark == Mark::Tainted {
-            self.tainted.notify_one();
+    /// An open answer goes on through `route`. Call it before anything from there is released.
+    pub fn add_route(&self, serial: u64, route: &[Name]) {
+        if self.pages.lock().add_route(serial, route) {
+            self.urgent.notify_one();
         }
     }
 
-    /// Every answer below `serial` is settled, and so stays `audited` through a crash.
-    pub fn settled_below(&self, serial: u64) {
-        self.pages.lock().settle_below(serial);
+    /// The answer has ended, and came back under live sampling throughout if `audited`. Only the
+    /// first call counts.
+    pub fn close(&self, serial: u64, audited: bool) {
+        self.pages.lock().close(serial, audited, date_ms());
+    }
+
+    /// Notes what an audit found. A taint is final, and `Checked` outranks `Unverified`. On an open
+    /// answer those two show once it is closed, and another route voids `Checked`.
+    pub fn mark(&self, serial: u64, mark: Mark) {
+        self.pages.lock().mark(serial, mark);
+        if mark == Mark::Tainted {
+            self.urgent.notify_one();
+        }
+    }
+
+    /// The audits that bear on a closed answer have ended, so it stays `audited` through a crash.
+    pub fn settle(&self, serial: u64) {
+        self.pages.lock().settle(serial);
     }
 
     /// Saves and tidies the book, for ever.
     pub async fn keep(self: Arc<Self>) {
         for round in 0.. {
-            _ = timeout(SAVE_EVERY, self.tainted.notified()).await;
+            _ = timeout(SAVE_EVERY, self.urgent.notified()).await;
             let book = self.clone();
             let chores = spawn_blocking(move || {
                 if round % SAVES_PER_TIDYING == 0 {
@@ -174,7 +205,7 @@ impl AnswerBook {
         };
         let sync = taints != synced.taints;
         let mut written = Ok(());
-        if sync || !unsaved.pages.is_empty() || !unsaved.rows.is_empty() {
+        if sync || !unsaved.slots.is_empty() || !unsaved.rows.is_empty() {
             written = self.shelf.write(self.incarnation, &unsaved, sync);
         }
         match written {
@@ -194,12 +225,10 @@ impl AnswerBook {
     fn tidy(&self) {
         // A save in progress may yet hand its pages back.
         let _writing = self.synced.lock();
-        let number = {
-            let mut pages = self.pages.lock();
-            pages.forget_before(self.window_start_ms());
-            pages.last_page()
-        };
-        self.shelf.discard(self.retention, PageId { incarnation: self.incarnation, number });
+        self.pages.lock().forget_before(self.window_start_ms());
+        self.shelf.discard(self.retention, |PageId { incarnation, number }| {
+            incarnation == self.incarnation && self.pages.lock().holds(number)
+        });
     }
 
     /// Notes volunteers that saved verdicts blame.
@@ -207,48 +236,69 @@ impl AnswerBook {
         self.flagged.lock().extend(names);
     }
 
-    /// Those on the answer's route that are known to be flagged.
-    pub fn flagged_on(&self, stub: &Stub) -> Vec<Name> {
+    /// Those of `names` that are known to be flagged.
+    pub fn flagged_among(&self, names: impl IntoIterator<Item = Name>) -> Vec<Name> {
         let flagged = self.flagged.lock();
-        stub.route().filter(|name| flagged.contains(name)).collect()
+        names.into_iter().filter(|name| flagged.contains(name)).collect()
     }
 
     /// What this gateway knows of any gateway's answer. Blocks.
-    pub fn status(&self, stub: &Stub) -> Status {
-        let state = match (self.gave(stub), stub.gateway == self.shelf.gateway) {
-            (true, _) => self.pages.lock().state(stub.serial),
-            (false, true) => Some(self.shelf.state(stub)),
-            (false, false) => None,
+    pub fn look_up(&self, stub: &Stub) -> Known {
+        let is_own = stub.gateway == self.shelf.gateway;
+        let found = match self.gave(stub) {
+            true => self.pages.lock().get(stub.serial),
+            false => is_own.then(|| self.shelf.get(stub)),
         };
-        let expired = stub.time_ms < self.window_start_ms();
-        if (state == Some(State::Tainted) && !expired) || !self.flagged_on(stub).is_empty() {
+        let (slot, later) = found.unwrap_or_default();
+        let ended_lately = || {
             self.save();
-            return Status::Tainted;
+            self.shelf.last_ms(stub) >= self.window_start_ms()
+        };
+        let in_window = stub.time_ms >= self.window_start_ms()
+            || self.is_open(stub)
+            || (is_own && ended_lately());
+        let blamed = !self.flagged_among(stub.route().chain(later.iter().copied())).is_empty();
+        let status = match slot.state {
+            _ if blamed => Status::Tainted,
+            _ if !in_window => Status::Expired,
+            State::Tainted => Status::Tainted,
+            State::Checked => Status::Checked,
+            State::Unsettled | State::Settled => Status::Audited,
+            State::Unverified => Status::Unverified,
+        };
+        if status == Status::Tainted {
+            self.save();
         }
-        match state {
-            _ if expired => Status::Expired,
-            Some(State::Checked) => Status::Checked,
-            Some(State::Unsettled | State::Settled) => Status::Audited,
-            _ => Status::Unverified,
-        }
+        Known { status, later, route_complete: slot.closed }
     }
 
-    /// The earliest `limit` of the tainted answers of `user` from `from_ms` on. Blocks for a scan.
-    pub fn tainted(&self, user: UserId, from_ms: u64, limit: usize) -> Vec<Stub> {
+    /// The earliest `limit` of the tainted answers that `user` began to get from `from_ms` on.
+    /// Blocks for a scan.
+    pub fn tainted(&self, user: UserId, from_ms: u64, limit: usize) -> Vec<(Stub, Known)> {
         self.save();
-        let from_ms = from_ms.max(self.window_start_ms());
-        let flagged = self.flagged.lock().clone();
+        let (window_start_ms, flagged) = (self.window_start_ms(), self.flagged.lock().clone());
         let mut found = Vec::new();
         for (page, _) in self.shelf.pages() {
-            let answers = self.shelf.answers_of(user, page).into_iter().filter(|(stub, state)| {
-                let blamed = || stub.route().any(|name| flagged.contains(&name));
-                stub.time_ms >= from_ms && (*state == State::Tainted || blamed())
-            });
-            found.extend(answers.map(|(stub, _)| stub));
-            found.sort_by_key(|stub| (stub.time_ms, stub.serial));
+            for (Row { stub, last_ms }, slot, later) in self.shelf.answers_of(user, page) {
+                let mut names = stub.route().chain(later.iter().copied());
+                if stub.time_ms >= from_ms
+                    && (slot.state == State::Tainted || names.any(|name| flagged.contains(&name)))
+                    && (last_ms >= window_start_ms || self.is_open(&stub))
+                {
+                    found.push((
+                        stub,
+                        Known { status: Status::Tainted, later, route_complete: slot.closed },
+                    ));
+                }
+            }
+            found.sort_by_key(|(stub, _)| (stub.time_ms, stub.serial));
             found.truncate(limit);
         }
         found
+    }
+
+    fn is_open(&self, stub: &Stub) -> bool {
+        self.gave(stub) && self.pages.lock().is_open(stub.serial)
     }
 
     /// Whether this very incarnation gave the answer.

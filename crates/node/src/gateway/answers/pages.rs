@@ -1,66 +1,109 @@
-//! The answer book's memory: one state for each answer of this incarnation. No I/O.
+//! The answer book's memory: one slot for each answer of this incarnation. No I/O.
 //!
 //! Invariants:
-//! - A taint is never replaced.
-//! - A state is one byte and stands alone, and the byte 0 means "not settled". So whatever part of
-//!   a write reaches the disk, an answer reads as no better than it was.
+//! - A taint is never replaced. Until it is closed, an answer is tainted or unverified.
+//! - A slot is one byte, 0 means "nothing is known", and it counts its answer's moves. So whatever
+//!   part of a write reaches the disk, an answer reads as no better than it was.
+//! - A page is kept while it has an open answer, and for the window after the last one closed.
 //! - At most [`MAX_UNSAVED_ROWS`] rows wait for the disk; later ones are dropped.
 
-use std::{collections::VecDeque, ops::Range};
+use std::collections::BTreeMap;
+
+use hearthmesh_protocol::Name;
 
 use super::{Mark, Stub};
 
 /// Answers are saved, and forgotten, a page at a time.
 pub const ANSWERS_PER_PAGE: u64 = 1 << 14;
-/// A row is what lists an answer on disk; see [`super::shelf`]. This is over a minute's worth.
+/// Over a minute's worth.
 const MAX_UNSAVED_ROWS: usize = 1 << 17;
+/// What four bits of a slot can count.
+const MOVES_COUNTED: usize = 15;
 
-/// What is known of one answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What audits say of one answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(u8)]
 pub enum State {
+    #[default]
+    Unverified = 0,
     /// Came back under live sampling, but audits that bear on it are still to finish.
-    Unsettled = 0,
+    Unsettled = 1,
     /// Those audits have ended, so it stays `audited` through a crash.
-    Settled = 1,
-    Unverified = 2,
+    Settled = 2,
     Checked = 3,
     Tainted = 4,
 }
 
-impl State {
-    /// What a byte left by an earlier incarnation means now: its audits died with it.
-    pub fn after_restart(byte: u8) -> Self {
-        let known = [Self::Settled, Self::Checked, Self::Tainted];
-        known.into_iter().find(|state| *state as u8 == byte).unwrap_or(Self::Unverified)
+/// All that changes about an answer, but for the names of those that it moved to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slot {
+    pub state: State,
+    /// It has ended, so nobody else will serve it.
+    pub closed: bool,
+    /// How often it went on through volunteers that had not served it yet.
+    moves: u8,
+}
+
+/// For each answer of a page that moved, by serial: who joined it at each move.
+pub type Moves = BTreeMap<u64, Vec<Vec<Name>>>;
+
+impl Slot {
+    fn to_byte(self) -> u8 {
+        self.state as u8 | u8::from(self.closed) << 3 | self.moves << 4
+    }
+
+    /// What a saved `byte` means to another incarnation, which finds so many `moves` beside it.
+    /// Audits died with the gateway, and a route that is not all there may hide a cheater.
+    pub fn after_restart(byte: u8, moves: usize) -> Self {
+        let moves = moves.min(MOVES_COUNTED) as u8;
+        let closed = byte & 8 != 0 && byte >> 4 == moves;
+        let lasting = [State::Settled, State::Checked, State::Tainted];
+        let state = lasting.into_iter().find(|state| *state as u8 == byte & 7);
+        let state = state.filter(|state| closed || *state == State::Tainted).unwrap_or_default();
+        Self { state, closed, moves }
     }
 }
 
+/// What lists an answer on disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    pub stub: Stub,
+    /// When it was closed; until then, when it was opened.
+    pub last_ms: u64,
+}
+
+/// An answer that is still being given, with the marks that wait for its end.
+struct Open {
+    stub: Stub,
+    checked: bool,
+    unverified: bool,
+}
+
+#[derive(Default)]
 struct Page {
-    states: Vec<State>,
+    slots: Vec<Slot>,
+    moves: Moves,
     last_ms: u64,
-    unsaved: bool,
+    slots_unsaved: bool,
+    moves_unsaved: bool,
 }
 
 #[derive(Default)]
 pub struct Pages {
-    /// The number of the first of `pages`.
-    first: u64,
-    pages: VecDeque<Page>,
+    pages: BTreeMap<u64, Page>,
+    open: BTreeMap<u64, Open>,
     next_serial: u64,
-    /// No answer below this is unsettled.
-    settled_below: u64,
-    unsaved_rows: Vec<Stub>,
+    unsaved_rows: BTreeMap<u64, Row>,
     /// How many taints there have been.
     pub taints: u64,
 }
 
-/// What is to be written.
+/// What is to be written: of each changed page, by its number, and rows by serial.
+#[derive(Default)]
 pub struct Unsaved {
-    /// Each changed page's number and states.
-    pub pages: Vec<(u64, Vec<u8>)>,
-    /// In order of serial.
-    pub rows: Vec<Stub>,
+    pub slots: Vec<(u64, Vec<u8>)>,
+    pub moves: Vec<(u64, Moves)>,
+    pub rows: BTreeMap<u64, Row>,
 }
 
 impl Pages {
@@ -69,82 +112,135 @@ impl Pages {
     }
 
     /// Adds the answer whose serial is [`Pages::next_serial`].
-    pub fn push(&mut self, stub: Stub) {
-        if self.next_serial.is_multiple_of(ANSWERS_PER_PAGE) {
-            let states = Vec::with_capacity(ANSWERS_PER_PAGE as usize);
-            self.pages.push_back(Page { states, last_ms: 0, unsaved: true });
-        }
-        let page = self.pages.back_mut().expect("the last page is never dropped");
-        page.states.push(if stub.audited { State::Unsettled } else { State::Unverified });
-        (page.last_ms, page.unsaved) = (stub.time_ms, true);
+    pub fn open(&mut self, stub: Stub) {
+        let page = self.pages.entry(stub.serial / ANSWERS_PER_PAGE).or_default();
+        page.slots.push(Slot::default());
         self.next_serial += 1;
-        if self.unsaved_rows.len() < MAX_UNSAVED_ROWS {
-            self.unsaved_rows.push(stub);
-        }
+        self.open.insert(stub.serial, Open { stub, checked: false, unverified: false });
+        self.list(Row { stub, last_ms: stub.time_ms });
     }
 
-    pub fn state(&self, serial: u64) -> Option<State> {
-        let page = self.pages.get((serial / ANSWERS_PER_PAGE).checked_sub(self.first)? as usize)?;
-        page.states.get((serial % ANSWERS_PER_PAGE) as usize).copied()
+    /// False if nobody on `route` is new to the answer, or it is not open.
+    pub fn add_route(&mut self, serial: u64, route: &[Name]) -> bool {
+        let page = self.pages.get_mut(&(serial / ANSWERS_PER_PAGE));
+        let Some((open, page)) = self.open.get_mut(&serial).zip(page) else { return false };
+        // More hops follow, which no check has seen.
+        open.checked = false;
+        let earlier = page.moves.get(&serial).into_iter().flatten().flatten().copied();
+        let known: Vec<_> = open.stub.route().chain(earlier).collect();
+        let joined: Vec<_> = route.iter().copied().filter(|name| !known.contains(name)).collect();
+        if joined.is_empty() {
+            return false;
+        }
+        let moves = page.moves.entry(serial).or_default();
+        moves.push(joined);
+        let count = moves.len().min(MOVES_COUNTED) as u8;
+        page.moves_unsaved = true;
+        self.change(serial, |slot| slot.moves = count);
+        true
+    }
+
+    pub fn close(&mut self, serial: u64, audited: bool, time_ms: u64) {
+        let Some(Open { stub, checked, unverified }) = self.open.remove(&serial) else { return };
+        self.change(serial, |slot| {
+            slot.closed = true;
+            slot.state = match slot.state {
+                State::Tainted => State::Tainted,
+                _ if checked => State::Checked,
+                _ if audited && !unverified => State::Unsettled,
+                _ => State::Unverified,
+            };
+        });
+        self.list(Row { stub, last_ms: time_ms.max(stub.time_ms) });
     }
 
     pub fn mark(&mut self, serial: u64, mark: Mark) {
         self.taints += u64::from(mark == Mark::Tainted);
-        self.change(serial..serial.saturating_add(1), |state| match (state, mark) {
-            (State::Tainted, _) | (_, Mark::Tainted) => State::Tainted,
-            // All its hops passed, whatever became of other audits.
-            (State::Checked, _) | (_, Mark::Checked) => State::Checked,
-            (_, Mark::Unverified) => State::Unverified,
+        match (self.open.get_mut(&serial), mark) {
+            (Some(open), Mark::Checked) => open.checked = true,
+            (Some(open), Mark::Unverified) => open.unverified = true,
+            _ => self.change(serial, |slot| {
+                slot.state = match (slot.state, mark) {
+                    (State::Tainted, _) | (_, Mark::Tainted) => State::Tainted,
+                    // All its hops passed, whatever became of other audits.
+                    (State::Checked, _) | (_, Mark::Checked) => State::Checked,
+                    (_, Mark::Unverified) => State::Unverified,
+                }
+            }),
+        }
+    }
+
+    pub fn settle(&mut self, serial: u64) {
+        self.change(serial, |slot| {
+            if slot.state == State::Unsettled {
+                slot.state = State::Settled;
+            }
         });
     }
 
-    pub fn settle_below(&mut self, serial: u64) {
-        let serials = self.settled_below..serial.min(self.next_serial);
-        self.settled_below = serials.end.max(serials.start);
-        self.change(
-            serials,
-            |state| if state == State::Unsettled { State::Settled } else { state },
-        );
+    /// The answer's slot, and those who joined it after its first route.
+    pub fn get(&self, serial: u64) -> Option<(Slot, Vec<Name>)> {
+        let page = self.pages.get(&(serial / ANSWERS_PER_PAGE))?;
+        let later = page.moves.get(&serial).map(|moves| moves.concat()).unwrap_or_default();
+        Some((*page.slots.get((serial % ANSWERS_PER_PAGE) as usize)?, later))
     }
 
-    fn change(&mut self, serials: Range<u64>, step: impl Fn(State) -> State) {
-        let kept = serials.start.max(self.first * ANSWERS_PER_PAGE);
-        for serial in kept..serials.end.min(self.next_serial) {
-            let page = &mut self.pages[(serial / ANSWERS_PER_PAGE - self.first) as usize];
-            let state = &mut page.states[(serial % ANSWERS_PER_PAGE) as usize];
-            (*state, page.unsaved) = (step(*state), true);
+    pub fn is_open(&self, serial: u64) -> bool {
+        self.open.contains_key(&serial)
+    }
+
+    /// Whether the page of this `number` is still kept.
+    pub fn holds(&self, number: u64) -> bool {
+        self.pages.contains_key(&number)
+    }
+
+    fn change(&mut self, serial: u64, edit: impl FnOnce(&mut Slot)) {
+        let Some(page) = self.pages.get_mut(&(serial / ANSWERS_PER_PAGE)) else { return };
+        page.slots_unsaved = true;
+        page.slots.get_mut((serial % ANSWERS_PER_PAGE) as usize).map(edit);
+    }
+
+    fn list(&mut self, row: Row) {
+        let serial = row.stub.serial;
+        if let Some(page) = self.pages.get_mut(&(serial / ANSWERS_PER_PAGE)) {
+            (page.last_ms, page.slots_unsaved) = (page.last_ms.max(row.last_ms), true);
+        }
+        if self.unsaved_rows.len() < MAX_UNSAVED_ROWS {
+            self.unsaved_rows.insert(serial, row);
         }
     }
 
-    /// Drops the full pages whose answers all came before `time_ms`.
+    /// Drops the pages, but for the last, whose answers were all closed before `time_ms`.
     pub fn forget_before(&mut self, time_ms: u64) {
-        while self.pages.len() > 1 && self.pages[0].last_ms < time_ms {
-            self.pages.pop_front();
-            self.first += 1;
-        }
-    }
-
-    /// The number of the page that is being filled.
-    pub fn last_page(&self) -> u64 {
-        self.next_serial.saturating_sub(1) / ANSWERS_PER_PAGE
+        self.pages.retain(|number, page| {
+            let serials = number * ANSWERS_PER_PAGE..(number + 1) * ANSWERS_PER_PAGE;
+            page.last_ms >= time_ms
+                || serials.end >= self.next_serial
+                || self.open.range(serials).next().is_some()
+        });
     }
 
     pub fn take_unsaved(&mut self) -> Unsaved {
-        let changed = (self.first..).zip(&mut self.pages).filter(|(_, page)| page.unsaved);
-        let pages = changed.map(|(number, page)| {
-            page.unsaved = false;
-            (number, page.states.iter().map(|state| *state as u8).collect())
-        });
-        Unsaved { pages: pages.collect(), rows: std::mem::take(&mut self.unsaved_rows) }
+        let mut unsaved =
+            Unsaved { rows: std::mem::take(&mut self.unsaved_rows), ..Unsaved::default() };
+        for (number, page) in &mut self.pages {
+            if std::mem::take(&mut page.slots_unsaved) {
+                unsaved.slots.push((*number, page.slots.iter().map(|it| it.to_byte()).collect()));
+            }
+            if std::mem::take(&mut page.moves_unsaved) {
+                unsaved.moves.push((*number, page.moves.clone()));
+            }
+        }
+        unsaved
     }
 
     /// Takes back what could not be written.
-    pub fn restore(&mut self, Unsaved { pages, mut rows }: Unsaved) {
-        for position in pages.iter().filter_map(|(number, _)| number.checked_sub(self.first)) {
-            self.pages[position as usize].unsaved = true;
+    pub fn restore(&mut self, Unsaved { slots, moves, mut rows }: Unsaved) {
+        for (number, page) in &mut self.pages {
+            page.slots_unsaved |= slots.iter().any(|(unsaved, _)| unsaved == number);
+            page.moves_unsaved |= moves.iter().any(|(unsaved, _)| unsaved == number);
         }
         rows.append(&mut self.unsaved_rows);
-        rows.truncate(MAX_UNSAVED_ROWS);
-        self.unsaved_rows = rows;
+        self.unsaved_rows = rows.into_iter().take(MAX_UNSAVED_ROWS).collect();
     }
 }

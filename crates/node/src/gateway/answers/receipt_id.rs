@@ -2,7 +2,7 @@
 //!
 //! An id is the answer's [`Stub`], encrypted and authenticated under a key that all gateways
 //! share. So any gateway, even one with an empty disk, knows whose answer it was, how old it is and
-//! whom it went through; and the user cannot tell how many answers came between two.
+//! whom it began with; and the user cannot tell how many answers came between two.
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -14,7 +14,7 @@ use crate::operator::UserId;
 
 const NO_HEADERS: [&[u8]; 0] = [];
 
-/// What was known of an answer when it was released.
+/// What was known of an answer when its first part was released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stub {
     /// The index of the gateway that gave it.
@@ -27,14 +27,12 @@ pub struct Stub {
     pub time_ms: u64,
     /// Who asked.
     pub user: UserId,
-    /// The index in each stage's volunteer's name.
+    /// The index in the name of each volunteer of its first route.
     pub indices: PerStage<u32>,
-    /// Whether it came back under live sampling.
-    pub audited: bool,
 }
 
 impl Stub {
-    /// Whom it went through.
+    /// Its first route. Only its gateway knows of later ones.
     pub fn route(&self) -> impl Iterator<Item = Name> + Clone + use<> {
         Stage::all(self.indices.len())
             .zip(self.indices.to_vec())

@@ -50,6 +50,8 @@ pub struct Answer {
     pub output: Tensor,
     /// Its line in the answer book.
     pub entry: Entry,
+    /// Whether it came back under live sampling.
+    pub audited: bool,
 }
 
 /// Why a request has no answer.

@@ -4,35 +4,39 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use hearthmesh_protocol::{decode, encode};
+use hearthmesh_protocol::{Name, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{Api, CheckError, limits::FULL_CHECKS};
 use crate::{
-    gateway::answers::{Status, Stub},
+    gateway::answers::{Known, Status, Stub},
     operator::UserId,
 };
 
 pub const ANSWERS_PER_LIST: usize = 500;
+/// How long a taint that is already known waits for the rest of its answer's route.
+const ROUTE_WAIT: Duration = Duration::from_millis(500);
 
 /// What one gateway asks another.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    /// The reply is a [`View`] with a [`Status`].
+    /// The reply is a [`View`] with what is [`Known`].
     Status(Stub),
     /// The reply is a [`View`] with the user's earliest tainted answers from that time on: one
     /// more than fit a list, if there are so many.
     Tainted(UserId, u64),
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
     Check(Stub),
+    /// The reply is those of these volunteers that it knows to be flagged.
+    Flagged(Vec<Name>),
 }
 
 impl Question {
-    fn max_wait(self) -> Duration {
+    fn max_wait(&self) -> Duration {
         match self {
             // Enough for the other gateway to wait out two reads of the ledger.
-            Self::Status(_) => Duration::from_secs(4),
+            Self::Status(_) | Self::Flagged(_) => Duration::from_secs(4),
             // It may also have to scan its book, or to finish the answer's own audits.
             Self::Tainted(..) | Self::Check(_) => Duration::from_secs(8),
         }
@@ -64,7 +68,7 @@ impl Api {
         let reply = match decode(&question) {
             Ok(Question::Status(stub)) => {
                 let current = self.catch_up(Instant::now()).await;
-                spawn_blocking(move || encode(&View { value: book.status(&stub), current }))
+                spawn_blocking(move || encode(&View { value: book.look_up(&stub), current }))
             }
             Ok(Question::Tainted(user, from_ms)) => {
                 let current = self.catch_up(Instant::now()).await;
@@ -76,6 +80,7 @@ impl Api {
                 })
             }
             Ok(Question::Check(stub)) => return encode(&self.check_own(stub).await),
+            Ok(Question::Flagged(names)) => return encode(&book.flagged_among(names)),
             Err(_) => return Bytes::new(),
         };
         reply.await.unwrap_or_default()
@@ -105,34 +110,44 @@ impl Api {
 
     /// Each gateway's reply, in the order of the pool file.
     pub(super) async fn ask_all<T: DeserializeOwned>(&self, what: Question) -> Vec<Option<T>> {
-        join_all((0..self.pool().gateways.len() as u16).map(|index| self.ask(index, what))).await
+        join_all((0..self.pool().gateways.len() as u16).map(|index| self.ask(index, what.clone())))
+            .await
     }
 
     /// What the pool knows of an answer. None if only the gateway that gave it could say, and that
     /// one is silent.
-    pub(super) async fn status(&self, stub: Stub) -> Option<View<Status>> {
-        let question = Question::Status(stub);
-        let here: View<Status> = self.ask(self.book.gateway(), question).await?;
-        let settles_it = |view: &View<Status>, gateway| match view.value {
-            Status::Tainted => true,
-            Status::Expired => view.current,
-            _ => view.current && gateway == stub.gateway,
-        };
-        if settles_it(&here, self.book.gateway()) {
+    pub(super) async fn status(&self, stub: Stub) -> Option<View<Known>> {
+        let ask = |gateway| self.ask::<View<Known>>(gateway, Question::Status(stub));
+        let here = ask(self.book.gateway()).await?;
+        let is_tainted = here.value.status == Status::Tainted;
+        if stub.gateway == self.book.gateway() && (here.current || is_tainted) {
             return Some(here);
         }
-        let views = if here.current {
-            vec![Some(here), Some(self.ask(stub.gateway, question).await?)]
+        let (owners, others) = if is_tainted {
+            (timeout(ROUTE_WAIT, ask(stub.gateway)).await.ok().flatten(), vec![here])
+        } else if here.current {
+            (ask(stub.gateway).await, vec![here])
         } else {
             // Without the ledger, another gateway may know of a verdict that this one missed.
-            let all = self.ask_all::<View<Status>>(question).await;
-            let owner_replied = all.get(usize::from(stub.gateway)).is_some_and(Option::is_some);
-            let is_final = |view: &View<Status>| view.value >= Status::Expired;
-            (owner_replied || all.iter().flatten().any(is_final)).then_some(all)?
+            let mut all = self.ask_all(Question::Status(stub)).await;
+            (all.get_mut(usize::from(stub.gateway))?.take(), all.into_iter().flatten().collect())
         };
-        views.into_iter().flatten().reduce(|first, second| View {
-            value: first.value.max(second.value),
-            current: first.current || second.current,
-        })
+        let current = owners.iter().chain(&others).any(|view| view.current);
+        let worst = others.into_iter().map(|view| view.value).max_by_key(|known| known.status);
+        let Some(View { value: mut known, .. }) = owners else {
+            let value = worst.filter(|known| known.status >= Status::Expired)?;
+            return Some(View { value, current });
+        };
+        // Only the owner knew of later routes, so the others have yet to be asked about those.
+        if !current && !known.later.is_empty() {
+            let told = self.ask_all::<Vec<Name>>(Question::Flagged(known.later.clone())).await;
+            self.book.flag(told.into_iter().flatten().flatten());
+        }
+        if worst.is_some_and(|other| other.status == Status::Tainted)
+            || !self.book.flagged_among(known.later.iter().copied()).is_empty()
+        {
+            known.status = Status::Tainted;
+        }
+        Some(View { value: known, current })
     }
 }

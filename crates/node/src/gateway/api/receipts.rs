@@ -16,7 +16,7 @@ use super::{
     peers::{ANSWERS_PER_LIST, CheckRefusal, Question, View},
 };
 use crate::{
-    gateway::answers::{Status, Stub},
+    gateway::answers::{Known, Status, Stub},
     http::Problem,
     operator::Rights,
 };
@@ -47,7 +47,7 @@ async fn check_in_full(
     let stub = own_stub(&api, &id.0, &headers)?;
     let view = api.status(stub).await.ok_or_else(|| silent(&stub))?;
     let body = Json(describe(&api, &stub, &view));
-    if matches!(view.value, Status::Checked | Status::Tainted) {
+    if matches!(view.value.status, Status::Checked | Status::Tainted) {
         return Ok((StatusCode::OK, body));
     }
     match api.ask(stub.gateway, Question::Check(stub)).await.ok_or_else(|| silent(&stub))? {
@@ -79,18 +79,20 @@ async fn tainted(
     if !api.limits.lists.allows(user, LISTS, Instant::now()) {
         return Err(too_many("ask for this list at most once a second"));
     }
-    let lists = api.ask_all::<View<Vec<Stub>>>(Question::Tainted(user, from_ms)).await;
+    let lists = api.ask_all::<View<Vec<(Stub, Known)>>>(Question::Tainted(user, from_ms)).await;
     let complete = lists.iter().all(|list| list.as_ref().is_some_and(|list| list.current));
     let mut stubs: Vec<_> = lists.into_iter().flatten().flat_map(|list| list.value).collect();
-    stubs.sort_by_key(|stub| stub.time_ms);
+    stubs.sort_by_key(|(stub, _)| stub.time_ms);
 
     // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
     let next_from_ms =
-        stubs.get(ANSWERS_PER_LIST).map(|stub| stub.time_ms.max(from_ms.saturating_add(1)));
-    stubs.retain(|stub| next_from_ms.is_none_or(|next_ms| stub.time_ms < next_ms));
-    let view = View { value: Status::Tainted, current: true };
+        stubs.get(ANSWERS_PER_LIST).map(|(stub, _)| stub.time_ms.max(from_ms.saturating_add(1)));
+    stubs.retain(|(stub, _)| next_from_ms.is_none_or(|next_ms| stub.time_ms < next_ms));
+    let answers = stubs
+        .into_iter()
+        .map(|(stub, value)| describe(&api, &stub, &View { value, current: true }));
     Ok(Json(json!({
-        "answers": stubs.iter().map(|stub| describe(&api, stub, &view)).collect::<Vec<_>>(),
+        "answers": answers.collect::<Vec<_>>(),
         "next_from_ms": next_from_ms,
         "complete": complete,
         "retention_s": api.book.retention().as_secs(),
@@ -109,20 +111,22 @@ fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
 
 fn silent(stub: &Stub) -> Problem {
     Problem::unavailable(format!(
-        "gateway {} gave this answer and cannot be reached; nobody on its route is known to be \
+        "gateway {} gave this answer and cannot be reached; nobody on its first route is known to be \
          flagged, but treat it as unverified for now",
         stub.gateway,
     ))
 }
 
-fn describe(api: &Api, stub: &Stub, view: &View<Status>) -> Value {
+fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
+    let route: Vec<_> = stub.route().chain(view.value.later.iter().copied()).collect();
     json!({
         "receipt": api.book.receipt(stub),
-        "status": view.value,
+        "status": view.value.status,
         "current": view.current,
         "time_ms": stub.time_ms,
-        "route": stub.route().collect::<Vec<_>>(),
-        "flagged": api.book.flagged_on(stub),
+        "route": route,
+        "route_complete": view.value.route_complete,
+        "flagged": api.book.flagged_among(route.iter().copied()),
         "retention_s": api.book.retention().as_secs(),
     })
 }

@@ -195,11 +195,11 @@ impl Core for Gateway {
         let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
         let cargo = Cargo { repeat, ..Cargo::default() };
         let (serial, output) = self.carry(&input, digest, cargo, None).await?;
-        let entry = self.decide(|State { dispatcher, records, .. }, now_ms| {
+        let (entry, audited) = self.decide(|State { dispatcher, records, .. }, now_ms| {
             let audited = dispatcher.is_audited(now_ms, serial);
-            records.enter(serial, user, audited, dispatcher.roster(), &self.book)
+            (records.enter(serial, user, audited, dispatcher.roster(), &self.book), audited)
         });
-        Ok(Answer { output, entry: entry.ok_or(InferError::Failed)? })
+        Ok(Answer { output, entry: entry.ok_or(InferError::Failed)?, audited })
     }
 
     async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {

@@ -155,11 +155,12 @@ impl Records {
     ) -> Option<Entry> {
         let record = self.get_mut(serial)?;
         let names = record.route.iter().map(|id| Some(roster.members.get(id)?.name));
-        let entry = book.record(user, &names.collect::<Option<Vec<_>>>()?, audited);
+        let entry = book.open(user, &names.collect::<Option<Vec<_>>>()?);
         record.answer = Some(entry.stub.serial);
         if let Some(mark) = record.early_mark {
             book.mark(entry.stub.serial, mark);
         }
+        book.close(entry.stub.serial, audited);
         self.unsettled_answers.push_back((serial, entry.stub.serial));
         Some(entry)
     }
@@ -189,9 +190,7 @@ impl Records {
         let answers = &mut self.unsettled_answers;
         let settled =
             std::iter::from_fn(|| answers.pop_front_if(|(trip, _)| *trip < finished_below));
-        if let Some((_, answer)) = settled.last() {
-            book.settled_below(answer + 1);
-        }
+        settled.for_each(|(_, answer)| book.settle(answer));
     }
 
     pub(super) fn trip_of(&self, answer: u64) -> Option<u64> {

@@ -16,7 +16,7 @@ const ENVELOPE_BYTES: usize = 512;
 const BYTES_A_NUMBER: usize = 13;
 
 /// Written by hand, since only the client's id can need escaping.
-pub fn encode(Answer { output, entry }: &Answer, form: &Form) -> Response {
+pub fn encode(Answer { output, entry, audited }: &Answer, form: &Form) -> Response {
     let output = output.unpack();
     let (rows, width, values) = (output.rows(), output.width(), output.values());
     let bytes_each = if form.binary { size_of::<f32>() } else { BYTES_A_NUMBER };
@@ -26,7 +26,7 @@ pub fn encode(Answer { output, entry }: &Answer, form: &Form) -> Response {
     if let Some(id) = &form.id {
         _ = write!(body, r#""id":{},"#, serde_json::Value::from(id.as_str()));
     }
-    let integrity = if entry.stub.audited { "audited" } else { "unverified" };
+    let integrity = if *audited { "audited" } else { "unverified" };
     _ = write!(body, r#""parameters":{{"integrity":"{integrity}","route":""#);
     for name in entry.stub.route() {
         _ = write!(body, "{name},");
