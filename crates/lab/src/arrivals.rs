@@ -7,7 +7,7 @@ use rand_distr::{Exp1, StandardNormal, Zipf};
 
 use crate::{
     cast::pick,
-    scenario::{InputKind, Scenario},
+    scenario::{InputKind, Rows, Scenario},
 };
 
 /// The standard normal's 99th percentile.
@@ -24,6 +24,8 @@ pub struct Arrival {
     pub user: u32,
     /// What it holds.
     pub input: InputPlan,
+    /// The tokens after which its user hangs up, if it does: at least one, and not all.
+    pub cancel_after: Option<usize>,
 }
 
 /// All that decides an input's values. Equal plans give equal inputs.
@@ -33,6 +35,8 @@ pub struct InputPlan {
     pub kind: InputKind,
     /// How many rows.
     pub rows: usize,
+    /// The tokens of its answer. The stand-in's answer counts as one.
+    pub output: usize,
     /// Of the values.
     pub seed: u64,
     /// Its rank among the hot inputs, from 0, if it is one.
@@ -102,7 +106,7 @@ impl Iterator for Arrivals<'_> {
     fn next(&mut self) -> Option<Arrival> {
         let traffic = &self.scenario.traffic;
         let gap = match &traffic.recorded {
-            Some(trace) => trace.requests[self.count % trace.requests.len()].0,
+            Some(trace) => trace.at(self.count).gap,
             None => self.rng.sample(Exp1),
         };
         let at_s = self.advance(gap)?;
@@ -112,19 +116,31 @@ impl Iterator for Arrivals<'_> {
             fresh_input(self.scenario, self.count, &mut self.rng)
         };
         self.count += 1;
-        Some(Arrival { at_s, user: self.rng.sample(self.users) as u32 - 1, input })
+        let user = self.rng.sample(self.users) as u32 - 1;
+        let cancels = input.output > 1 && self.rng.random_bool(traffic.cancel_share);
+        let cancel_after = cancels.then(|| self.rng.random_range(1..input.output));
+        Some(Arrival { at_s, user, input, cancel_after })
     }
 }
 
-/// A new input, whose size is that at `place` in the trace if there is one.
+/// A new input, whose sizes are those at `place` in the trace if there is one.
 fn fresh_input(scenario: &Scenario, place: usize, rng: &mut ChaCha8Rng) -> InputPlan {
-    let (traffic, sizes) = (&scenario.traffic, scenario.traffic.rows);
-    let factor = match &traffic.recorded {
-        Some(trace) => trace.requests[place % trace.requests.len()].1,
-        None => (sizes.p99 / sizes.median).powf(rng.sample::<f64, _>(StandardNormal) / Z_99),
+    let traffic = &scenario.traffic;
+    let recorded = traffic.recorded.as_ref().map(|trace| trace.at(place));
+    let rows = size(traffic.rows, recorded.map(|it| it.rows), rng);
+    let (kind, output) = match scenario.pool.model {
+        Some(_) => {
+            (InputKind::Tokens, size(traffic.output_tokens, recorded.and_then(|it| it.output), rng))
+        }
+        None => (pick(&traffic.inputs, rng), 1),
     };
-    let rows = ((sizes.median * factor).round() as usize).clamp(1, sizes.max);
-    InputPlan { kind: pick(&traffic.inputs, rng), rows, seed: rng.random(), hot: None }
+    InputPlan { kind, rows, output, seed: rng.random(), hot: None }
+}
+
+/// The `recorded` multiple of the median, or else a log-normal one.
+fn size(sizes: Rows, recorded: Option<f64>, rng: &mut ChaCha8Rng) -> usize {
+    let drawn = || (sizes.p99 / sizes.median).powf(rng.sample::<f64, _>(StandardNormal) / Z_99);
+    ((sizes.median * recorded.unwrap_or_else(drawn)).round() as usize).clamp(1, sizes.max)
 }
 
 /// The rate at `now_s`, and the next moment at which it may change.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthmesh_model::Arithmetic;
+use hearthmesh_model::{Arithmetic, Class};
 use hearthmesh_protocol::{Name, Stage};
 use rand::{Rng, seq::IndexedRandom};
 use rand_distr::Exp1;
@@ -52,6 +52,13 @@ pub fn machine(scenario: &Scenario, name: Name) -> Machine {
     let delay_ms = scenario.pool.far_ms.get(&name).copied().unwrap_or(drawn_ms);
     let arithmetic = Arithmetic::draw(class, &mut rng);
     Machine { name, arithmetic, delay_ms, quic: rng.random_bool(scenario.pool.quic_share) }
+}
+
+/// The class of whoever the ledger calls `name`. It names newcomers itself, so only a founder's name
+/// tells its class; the others are taken to have the noisiest.
+pub fn class_of(scenario: &Scenario, name: Name) -> Class {
+    let is_founder = name.index < scenario.pool.per_stage();
+    if is_founder { machine(scenario, name).arithmetic.class } else { Class::Bf16 }
 }
 
 /// The churn, in order of time. Those whom the scenario names stay, or it would not test what it

@@ -83,18 +83,38 @@ pub struct Exchange {
 }
 
 /// What a user got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
-    /// Whether it was marked `audited`.
+    /// Whether it was marked `audited`. A cancelled stream has no mark, so its receipt says.
     pub audited: bool,
-    /// Who served it.
+    /// All who served it. Empty if it was cancelled and its receipt could not be looked up.
     pub route: Vec<Name>,
     /// Its receipt's id.
     pub receipt: String,
-    /// Whether it is the reference, within the route's noise.
-    pub right: bool,
+    /// Whether it is the reference, within the route's noise; none if it was not checked.
+    pub right: Option<bool>,
     /// What its receipt said after the run, if it was looked up.
     pub later: Option<ReceiptStatus>,
+    /// Present with a language model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<Stream>,
+}
+
+/// A greedy completion.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stream {
+    /// The tokens of its prompt.
+    pub prompt: Vec<u32>,
+    /// The tokens that came.
+    pub tokens: Vec<u32>,
+    /// When each came.
+    pub times_s: Vec<f64>,
+    /// Whether its user hung up after those.
+    pub cancelled: bool,
+    /// The fingerprints of the inputs with which it may have begun again, after a lost volunteer.
+    pub replays: Vec<u64>,
+    /// Its worst token's distance from the reference's choice, as a multiple of what is allowed.
+    pub excess: Option<f32>,
 }
 
 /// What a gateway says of a past answer.
@@ -150,16 +170,16 @@ pub struct Injury {
     pub hit_leader: bool,
 }
 
-/// A cheater's own account of one hop.
+/// A cheater's own account of one hop, which is all the steps of one attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Confession {
-    /// When the gateway issued the ticket.
+    /// When the gateway issued the last ticket.
     pub issued_s: f64,
-    /// When the cheater passed it on.
+    /// When the cheater passed on the last step.
     pub at_s: f64,
     /// The gateway's index.
     pub gateway: usize,
-    /// The fingerprint of the request's input.
+    /// The fingerprint of the attempt's first input.
     pub input: u64,
     /// Whether it passed on anything but the honest result and receipt.
     pub altered: bool,
@@ -188,6 +208,11 @@ impl Record {
         self.exchanges.iter().filter_map(|it| Some((it, it.outcome.as_ref().ok()?)))
     }
 
+    /// Those of them that were read to the end, where a gateway marks them.
+    pub fn marked_answers(&self) -> impl Iterator<Item = (&Exchange, &Answer)> {
+        self.answers().filter(|(_, answer)| !answer.is_cancelled())
+    }
+
     /// The reads that succeeded.
     pub fn good_reads(&self) -> impl Iterator<Item = (&Read, &[Verdict])> {
         self.reads.iter().filter_map(|read| Some((read, read.verdicts.as_deref()?)))
@@ -210,6 +235,13 @@ impl Exchange {
     /// From when it was due; none if it failed.
     pub fn latency_ms(&self) -> Option<f64> {
         self.outcome.is_ok().then_some((self.done_s - self.due_s) * 1e3)
+    }
+}
+
+impl Answer {
+    /// Whether its user hung up in mid-stream.
+    pub fn is_cancelled(&self) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.cancelled)
     }
 }
 

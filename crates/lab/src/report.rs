@@ -20,6 +20,9 @@ pub struct Report {
     pub requests: Requests,
     /// From when a request was due.
     pub latency_ms: Latency,
+    /// Present with a language model.
+    #[serde(flatten)]
+    pub streams: Option<Streams>,
     /// Must be empty.
     pub honest_flagged: Vec<Name>,
     /// One for each `[[cheater]]` table.
@@ -71,6 +74,26 @@ pub struct Requests {
     pub unverified: u64,
     /// Injected by gateways.
     pub canaries: u64,
+}
+
+/// What a language model's users sent and got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Streams {
+    /// Of the requests that were answered, cancelled ones included.
+    pub tokens: Tokens,
+    /// From when a request was due.
+    pub first_token_ms: Latency,
+    /// Between two tokens of one answer.
+    pub token_gap_ms: Latency,
+}
+
+/// Counts of tokens.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tokens {
+    /// That users sent.
+    pub prompt: u64,
+    /// That they got.
+    pub output: u64,
 }
 
 /// Percentiles. A failed request is infinitely slow, which JSON has to write as [`f64::MAX`].

@@ -58,6 +58,16 @@ fn a_mistake_names_its_line() {
         ("[[cheater]]\npartner = \"s4-0\"", 2),
         ("[[cheater]]\n\n[[cheater]]\nshare = 1", 3),
         ("[[fault]]\ndo = \"kill\"\ntarget = \"verifier:5\"", 3),
+        ("[pool]\n\nmodel = \"nowhere.gguf\"", 3),
+        ("[pool]\nmodel = \"tiny\"\nclasses = { tf32 = 1 }", 3),
+        ("[pool]\nclasses = { q8 = 1 }", 2),
+        ("[traffic]\nrate = 1\ncancel_share = 0.1", 3),
+        ("pool.model = \"tiny\"\n[traffic]\ncancel_share = 2", 3),
+        ("pool.model = \"tiny\"\n[traffic]\noutput_tokens = { median = 9, max = 8 }", 3),
+        ("pool.model = \"tiny\"\n[traffic]\nprompts = \"Cargo.toml\"", 3),
+        ("[[cheater]]\nattack = \"forget\"", 2),
+        ("[[cheater]]\nevade = [\"hang-up\"]", 2),
+        ("[[cheater]]\nattack = \"cheaper\"\nbits = 1", 3),
         ("[[fault]]\ndo = \"melt\"\ntarget = \"leader\"", 2),
     ];
     for (text, expected) in mistakes {
@@ -65,6 +75,25 @@ fn a_mistake_names_its_line() {
         let named = matches!(error, ScenarioError::Invalid { line, .. } if line == expected);
         assert!(named, "{text}\ngave: {error}");
     }
+}
+
+#[test]
+fn a_language_model_has_its_own_sizes_and_some_users_hang_up() {
+    let median = |all: &[Arrival], size: fn(&Arrival) -> usize| {
+        let mut sizes: Vec<_> = all.iter().map(size).collect();
+        sizes.sort_unstable();
+        sizes[sizes.len() / 2]
+    };
+    let common = "pool.model = 'tiny'\n[traffic]\nrate = 400\nrepeat_share = 0\n";
+    let all = arrivals(&format!("{common}cancel_share = 0.25"));
+    assert_eq!((median(&all, |it| it.input.rows), median(&all, |it| it.input.output)), (32, 24));
+    let cancelled = all.iter().filter(|it| it.cancel_after.is_some_and(|at| at < it.input.output));
+    assert!(cancelled.count().abs_diff(all.len() / 4) < 300);
+
+    // The trace begins with answers of 44 and 109 tokens, and its median is 129.
+    let traced = "trace = '../../data/azure-conv.csv'\noutput_tokens = { median = 129 }";
+    let all = arrivals(&format!("{common}{traced}"));
+    assert_eq!([all[0].input.output, all[1].input.output], [44, 109]);
 }
 
 #[test]

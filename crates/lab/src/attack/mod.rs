@@ -2,22 +2,30 @@
 //!
 //! Invariant: an attack that has a size is measured on what is really sent, after rounding to the
 //! class's type. Its drift is at least `strength` if that is above 1, and otherwise at most
-//! `strength`, unless the undistorted output already drifts more.
+//! `strength`, unless the undistorted output already drifts more. On a language model that holds
+//! only for most rows.
 
 mod frame;
 pub mod search;
+mod session;
+mod shortcuts;
 mod sums;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use hearthmesh_model::{Arithmetic, Block, Matrix, Model, RowBound};
+use hearthmesh_model::{Arithmetic, Block, Matrix, Model, RowBound, language::Layers};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{inputs::vector, scenario::Attack};
+pub use self::{session::Tampering, shortcuts::ROWS_KEPT};
+use crate::{
+    inputs::vector,
+    scenario::{Attack, CheaterPlan},
+};
 
 /// `replay` keeps at most this many values of earlier outputs.
 const REMEMBERED_VALUES: usize = 1 << 19;
+const NOT_FINITE: [f32; 3] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY];
 
 /// One cheater's tools. The same calls in the same order give the same outputs.
 pub struct Tamperer {
@@ -28,7 +36,11 @@ pub struct Tamperer {
     /// The unit vector along which it and its partners push.
     direction: Vec<f32>,
     rng: ChaCha8Rng,
+    /// Of each weight, for `cheaper`.
+    bits: u32,
     cheap_block: Option<Box<dyn Block>>,
+    cheap_layers: Option<Layers>,
+    sample: Option<session::Sample>,
     /// By number of rows.
     earlier: BTreeMap<usize, Matrix>,
 }
@@ -57,9 +69,17 @@ impl Tamperer {
             arithmetic,
             direction,
             rng,
+            bits: CheaterPlan::default().bits,
             cheap_block: None,
+            cheap_layers: None,
+            sample: None,
             earlier: BTreeMap::new(),
         }
+    }
+
+    /// With `cheaper`, it cuts its weights to so many `bits`.
+    pub fn with_bits(self, bits: u32) -> Self {
+        Self { bits, ..self }
     }
 
     /// The unit vector along which `steer` pushes, and `frame-next` makes its victim err.
@@ -82,9 +102,18 @@ impl Tamperer {
         }
     }
 
-    /// The output to pass on, exact in the cheater's class. [`Block::measure`] tells whether it is
+    /// The output to pass on for a whole session, exact in the cheater's class. [`Block::measure`] tells whether it is
     /// beyond the bound: `skip`, for one, is not where the input dwarfs the branch.
     pub fn alter(&mut self, attack: Attack, strength: f32, target: Target) -> Matrix {
+        if self.model.language().is_none() {
+            return self.alter_stand_in(attack, strength, target);
+        }
+        let mut session = self.begin(attack, strength, target.x.rows());
+        session.target_row %= target.x.rows();
+        self.step(&mut session, target)
+    }
+
+    fn alter_stand_in(&mut self, attack: Attack, strength: f32, target: Target) -> Matrix {
         let Target { x, honest, .. } = target;
         let (class, width) = (self.arithmetic.class, x.width());
         let mut y = honest.clone();
@@ -112,21 +141,24 @@ impl Tamperer {
             Attack::Scale => y = self.scaled(target, strength),
             Attack::Skip => y = x.clone(),
             Attack::Cheaper => {
-                let cheap = self.cheap_block.get_or_insert_with(|| self.block.with_weight_bits(4));
+                let cheap =
+                    self.cheap_block.get_or_insert_with(|| self.block.with_weight_bits(self.bits));
                 y = cheap.run(x, &self.arithmetic);
             }
             Attack::Replay => y = self.replayed(honest),
             Attack::NonFinite => {
-                let values = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY];
-                y.row_mut(row)[column] = *values.choose(&mut self.rng).expect("not empty");
+                y.row_mut(row)[column] = *NOT_FINITE.choose(&mut self.rng).expect("not empty");
             }
             Attack::FrameNext => {
                 match target.victim.filter(|_| self.position + 1 < self.model.stages()) {
                     Some(victim) => y = self.framed(x, &victim, strength),
-                    None => y = self.alter(Attack::Noise, strength, target),
+                    None => y = self.alter_stand_in(Attack::Noise, strength, target),
                 }
             }
             Attack::BadReceipt | Attack::Stall => {}
+            Attack::SmallCache | Attack::Forget | Attack::SkipLayer | Attack::ChooseWords => {
+                unreachable!("a scenario with no language model has no such attack")
+            }
         }
         class.round(y.values_mut());
         y

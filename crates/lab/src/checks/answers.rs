@@ -13,14 +13,17 @@ pub fn honest<'a>(history: &History<'a>) -> impl Iterator<Item = (&'a Exchange, 
 }
 
 pub fn check(history: &History) -> Ruling {
-    let wrong = honest(history).filter(|(_, answer)| !answer.right).map(|(exchange, answer)| {
-        let route = answer.route.iter().map(|name| name.to_string()).collect::<Vec<_>>().join(",");
-        format!("the answer at {:.2} s by {route} is wrong", exchange.done_s)
-    });
+    let wrong = honest(history).filter(|(_, answer)| answer.right == Some(false)).map(
+        |(exchange, answer)| {
+            let route =
+                answer.route.iter().map(|name| name.to_string()).collect::<Vec<_>>().join(",");
+            format!("the answer at {:.2} s by {route} is wrong", exchange.done_s)
+        },
+    );
     let mut receipts = FxHashSet::default();
     let answers = history.record.answers().filter(|_| history.scenario.pool.verification);
     let shared = answers.filter(|(_, answer)| !receipts.insert(&answer.receipt));
     let shared =
         shared.map(|(_, answer)| format!("two answers have the receipt {}", answer.receipt));
-    Ruling::new(honest(history).next().is_some(), wrong.chain(shared))
+    Ruling::new(honest(history).any(|(_, answer)| answer.right.is_some()), wrong.chain(shared))
 }

@@ -3,7 +3,7 @@
 use super::{History, answers, detection::Career, service};
 use crate::{
     record::{Exchange, Injury},
-    report::{FaultReport, Latency, Report, Requests, Second},
+    report::{FaultReport, Latency, Report, Requests, Second, Streams, Tokens},
 };
 
 /// The time before a fault with which it is compared.
@@ -14,11 +14,11 @@ pub fn report(history: &History, careers: &[Career]) -> Report {
     let seconds = 0..history.scenario.duration_s.ceil() as u32;
     // Part of the latency, but the load generator's own doing unless a gateway failed.
     let send_delays_ms = record.exchanges.iter().map(|it| Some((it.sent_s - it.due_s) * 1e3));
-    Report {
+    let mut report = Report {
         requests: Requests {
             sent: record.exchanges.len() as u64,
             answered: record.answers().count() as u64,
-            wrong: answers::honest(history).filter(|(_, answer)| !answer.right).count() as u64,
+            wrong: answers::honest(history).filter(|it| it.1.right == Some(false)).count() as u64,
             unverified: record.answers().filter(|(_, answer)| !answer.audited).count() as u64,
             canaries: 0,
         },
@@ -30,7 +30,49 @@ pub fn report(history: &History, careers: &[Career]) -> Report {
             .collect(),
         figures: [("send_delay_ms_p99".into(), Latency::of(send_delays_ms).p99)].into(),
         ..Report::default()
+    };
+    if history.scenario.pool.model.is_some() {
+        enter_streams(history, &mut report);
     }
+    report
+}
+
+/// A failed request never gets its first token, and its next is infinitely late.
+fn enter_streams(history: &History, report: &mut Report) {
+    let exchanges = &history.record.exchanges;
+    let each = || {
+        exchanges.iter().map(|it| (it, it.outcome.as_ref().ok().and_then(|it| it.stream.as_ref())))
+    };
+    let streams = || each().filter_map(|(_, stream)| stream);
+    let firsts = each().map(|(it, stream)| Some((stream?.times_s.first()? - it.due_s) * 1e3));
+    let gaps = || streams().flat_map(|it| it.times_s.windows(2)).map(|it| (it[1] - it[0]) * 1e3);
+    let failures = each().filter(|(_, stream)| stream.is_none()).map(|_| None);
+    let tokens = Tokens {
+        prompt: streams().map(|it| it.prompt.len() as u64).sum(),
+        output: streams().map(|it| it.tokens.len() as u64).sum(),
+    };
+    let token_gap_ms = Latency::of(gaps().map(Some).chain(failures));
+    report.streams = Some(Streams { tokens, first_token_ms: Latency::of(firsts), token_gap_ms });
+
+    let last_s = exchanges.iter().map(|it| it.done_s).fold(history.scenario.duration_s, f64::max);
+    let excesses = || streams().filter_map(|it| it.excess).map(f64::from);
+    let figures = [
+        ("output_tokens_per_s", tokens.output as f64 / last_s),
+        ("token_gap_ms_most", gaps().fold(0.0, f64::max)),
+        ("answers_cancelled", streams().filter(|it| it.cancelled).count() as f64),
+        (
+            "answers_with_a_replacement",
+            history
+                .record
+                .answers()
+                .filter(|it| it.1.route.len() > history.scenario.pool.stages)
+                .count() as f64,
+        ),
+        ("answers_from_honest_routes", answers::honest(history).count() as f64),
+        ("answers_checked", excesses().count() as f64),
+        ("worst_token_of_its_allowance", excesses().fold(0.0, f64::max).min(f64::MAX)),
+    ];
+    report.figures.extend(figures.map(|(name, figure)| (name.into(), figure)));
 }
 
 fn due<'a>(history: &History<'a>, from_s: f64, until_s: f64) -> &'a [Exchange] {

@@ -17,7 +17,9 @@ pub fn check(history: &History, careers: &[Career]) -> Ruling {
     if outages.iter().next().is_none() || !history.scenario.pool.verification {
         return ruling;
     }
-    for (exchange, answer) in record.answers().filter(|(it, _)| noticed(it.done_s, it.done_s)) {
+    for (exchange, answer) in
+        record.marked_answers().filter(|(it, _)| noticed(it.done_s, it.done_s))
+    {
         // A gateway that was frozen may hand over an answer that it had made before.
         let gateway = history.health.harmed(Node::Gateway(exchange.gateway));
         let frozen = gateway.touch(exchange.sent_s, exchange.done_s);
@@ -39,7 +41,7 @@ pub fn check(history: &History, careers: &[Career]) -> Ruling {
 
 /// From 5 s after a majority and auditors are back, 99.9% of results are marked audited.
 pub fn stays_audited(history: &History) -> Ruling {
-    let answers = history.record.answers();
+    let answers = history.record.marked_answers();
     let calm: Vec<_> = answers
         .filter(|(it, _)| history.health.is_calm(it.gateway, it.sent_s, it.done_s))
         .collect();

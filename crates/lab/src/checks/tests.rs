@@ -59,7 +59,8 @@ fn history(flagged_s: f64) -> Record {
             audited: !(OUTAGE.start + 1.0..OUTAGE.end + 1.0).contains(&due_s),
             route,
             receipt: number.to_string(),
-            right: !(cheated && beyond),
+            right: Some(!(cheated && beyond)),
+            stream: None,
             later: (cheated && flagged_s < 80.0).then_some(ReceiptStatus::Tainted),
         };
         let (sent_s, done_s, outcome) = (due_s, due_s + 0.004, Ok(answer));
@@ -295,7 +296,7 @@ fn a_verdict_dropped_in_an_outage_is_caught() {
 
 #[test]
 fn a_wrong_answer_is_caught() {
-    let spoil = |it: &mut Record| change_answers(it, 60.0..60.001, |it| it.right = false);
+    let spoil = |it: &mut Record| change_answers(it, 60.0..60.001, |it| it.right = Some(false));
     assert_eq!(broken_by(spoil), ["right_answers"]);
 }
 

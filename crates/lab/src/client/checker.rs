@@ -1,4 +1,4 @@
-//! Checks every answer against the reference, on time that the pool has no use for.
+//! Checks every answer of the stand-in against the reference, on time that the pool has no use for.
 
 use std::{
     sync::{
@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
-use hearthmesh_model::{Class, Element, Model, Tensor};
+use hearthmesh_model::{Element, Model, Tensor};
 use hearthmesh_protocol::Name;
 use rayon::prelude::*;
 
@@ -91,21 +91,8 @@ impl Bench {
         let matrix = |values: &Bytes| {
             Tensor::new(Element::F32, self.model.width(), values.clone()).map(|it| it.unpack()).ok()
         };
-        // The ledger names newcomers and escorts, so only a founder's name tells its class. The
-        // others are allowed the most noise.
-        let classes: Vec<_> = sample
-            .route
-            .iter()
-            .copied()
-            .map(|name| {
-                let founder = name.index < self.scenario.pool.per_stage();
-                if founder {
-                    cast::machine(&self.scenario, name).arithmetic.class
-                } else {
-                    Class::Bf16
-                }
-            })
-            .collect();
+        let classes: Vec<_> =
+            sample.route.iter().map(|it| cast::class_of(&self.scenario, *it)).collect();
         let (x, y) = (matrix(&sample.x)?, matrix(&sample.y)?);
         (answer_error(&self.model, &classes, &x, &y) <= 1.0).then_some(sample.place)
     }

@@ -1,8 +1,12 @@
 //! Gets an answer from one gateway or another, as a sensible client would.
 //!
 //! Invariant: no gateway is asked twice for one request, so a retry hides none of its failures.
+//! A stream that breaks off is such a failure, and is asked for again from its start.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -16,10 +20,14 @@ use crate::{
     scenario::Scenario,
 };
 
-/// A request that has had no answer for this long has failed.
+/// A request that has had no answer, or no further token, for this long has failed.
 const GIVE_UP_S: f64 = 30.0;
 /// A gateway that has answered nobody for this long, plus the lines' delay, may be frozen.
 const SILENCE_S: f64 = 1.0;
+/// What a language model may add to that: a stream may pause for a replay, and each token of a
+/// prompt is work to be done before the first is answered.
+const STREAM_PAUSE_S: f64 = 4.0;
+const PROMPT_TOKEN_S: f64 = 0.01;
 /// A gateway that failed gets one request in this time, until it answers again.
 const SHUN_S: f64 = 1.0;
 const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
@@ -47,15 +55,29 @@ impl Failover {
         Self { client, clock, silence_s, gateways }
     }
 
-    /// Fills in `exchange`, and gives the answer's values.
+    /// Fills in `exchange`, and gives the answer's values, which are empty for a stream.
     pub async fn ask(&self, exchange: &mut Exchange, question: &Question) -> Option<Bytes> {
         let (mut untried, user) = (self.order(), exchange.user);
+        let heard_ms = AtomicU64::new((exchange.due_s * 1e3) as u64);
+        let heard = |gateway: usize| {
+            let now_s = self.clock.now_s();
+            self.gateways[gateway].lock().answered_s = now_s;
+            heard_ms.store((now_s * 1e3) as u64, Relaxed);
+            now_s
+        };
+        let silence_s = match question {
+            Question::Rows(_) => self.silence_s,
+            Question::Text(asked) => {
+                self.silence_s + STREAM_PAUSE_S + PROMPT_TOKEN_S * asked.prompt.tokens.len() as f64
+            }
+        };
         let mut waiting = FuturesUnordered::new();
         let mut moves_on = true;
         loop {
             if moves_on && let Some(gateway) = untried.next() {
                 (exchange.gateway, exchange.sent_s) = (gateway, self.clock.now_s());
-                let (sent_s, reply) = (exchange.sent_s, self.client.infer(gateway, user, question));
+                let sent_s = exchange.sent_s;
+                let reply = self.client.ask(gateway, user, question, move || heard(gateway));
                 waiting.push(async move { (gateway, sent_s, reply.await) });
             }
             let reply = tokio::select! {
@@ -71,11 +93,11 @@ impl Failover {
                     }
                     true
                 }
-                None if exchange.done_s > exchange.due_s + GIVE_UP_S => {
+                None if exchange.done_s > heard_ms.load(Relaxed) as f64 / 1e3 + GIVE_UP_S => {
                     exchange.outcome = Err(format!("no answer in {GIVE_UP_S} s"));
                     return None;
                 }
-                None => self.has_gone_silent(exchange),
+                None => self.has_gone_silent(exchange, silence_s),
             };
         }
     }
@@ -101,9 +123,9 @@ impl Failover {
         }
     }
 
-    fn has_gone_silent(&self, exchange: &Exchange) -> bool {
+    fn has_gone_silent(&self, exchange: &Exchange, silence_s: f64) -> bool {
         let mut standing = self.gateways[exchange.gateway].lock();
-        let silent = exchange.done_s > exchange.sent_s.max(standing.answered_s) + self.silence_s;
+        let silent = exchange.done_s > exchange.sent_s.max(standing.answered_s) + silence_s;
         if silent {
             standing.shunned_until_s = Some(exchange.done_s + SHUN_S);
         }

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use hearthmesh_model::{Model, Tensor};
+use hearthmesh_model::{Element, Language, Model, Tensor};
 use hearthmesh_protocol::Digest;
 use rand::Rng;
 use rayon::prelude::*;
@@ -24,9 +24,11 @@ use tokio::{
 };
 
 use super::{
-    Client, Question, RETRY,
+    Client, Question, RETRY, Rows,
     checker::{Checker, Sample},
     failover::Failover,
+    stream::Completion,
+    tokens,
 };
 use crate::{
     arrivals::{Arrival, Arrivals, InputPlan},
@@ -41,9 +43,12 @@ use crate::{
 /// Inputs are made this many ahead of their time, in batches.
 const MADE_AHEAD: usize = 4096;
 const BATCH: usize = 64;
+const STEP_ROWS_MAX: usize = 128;
 /// Each takes a socket. A request that finds no room has failed.
 const MOST_IN_FLIGHT: usize = 8192;
 const WARM_UP_AT_ONCE: usize = 64;
+/// Longer prompts would only delay the start on a small machine.
+const WARM_UP_TOKENS: usize = 12;
 /// How soon a wait for the next request notices that the load is to stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
 
@@ -101,20 +106,24 @@ impl Load {
         model: Model,
         tap_dir: &Path,
     ) -> Result<Arc<Self>> {
-        let (inputs, truth) = (Inputs::new(&model), TruthWriter::open(tap_dir)?);
+        let (inputs, truth) =
+            (Inputs::for_traffic(&model, &scenario.traffic)?, TruthWriter::open(tap_dir)?);
         Ok(Arc::new(Self { scenario, client, model, inputs, truth, stopped: false.into() }))
     }
 
     /// Sends a few requests for each pipeline, again and again until each comes back audited.
     pub async fn warm_up(&self) -> Result<()> {
         let (pool, rows) = (&self.scenario.pool, self.scenario.traffic.rows);
+        let most_rows =
+            if pool.model.is_some() { WARM_UP_TOKENS } else { 2 * rows.median as usize };
         let requests = (0..2 * pool.per_stage() as usize + 2 * pool.gateways).map(async |number| {
             loop {
                 let seed = rand::rng().random();
-                let rows = rand::random_range(1..=2 * rows.median as usize).min(rows.max);
-                let input = InputPlan { kind: InputKind::Normal, rows, seed, hot: None };
-                let question = self.prepare(Arrival { at_s: 0.0, user: 0, input })?.question;
-                match self.client.infer(number % pool.gateways, 0, &question).await {
+                let rows = rand::random_range(1..=most_rows).min(rows.max);
+                let input = InputPlan { kind: InputKind::Normal, rows, output: 2, seed, hot: None };
+                let arrival = Arrival { at_s: 0.0, user: 0, input, cancel_after: None };
+                let question = self.prepare(arrival)?.question;
+                match self.client.ask(number % pool.gateways, 0, &question, || 0.0).await {
                     Ok((answer, _)) if answer.audited || !pool.verification => return Ok(()),
                     _ => sleep(RETRY).await,
                 }
@@ -143,6 +152,34 @@ impl Load {
         Supply(supply)
     }
 
+    /// What is left to do for a language model's answers, once their receipts have been looked up.
+    /// Takes all cores.
+    pub fn check_streams(&self, exchanges: &mut [Exchange]) -> Result<()> {
+        let Some(language) = self.model.language() else { return Ok(()) };
+        tokens::check(&self.scenario, &self.model, exchanges);
+        self.note_replays(language, exchanges)
+    }
+
+    /// Notes the inputs with which a session may have begun again, on a volunteer's replacement:
+    /// the prompt and the tokens so far. Otherwise those attempts would pass for canaries.
+    fn note_replays(&self, language: &Language, exchanges: &mut [Exchange]) -> Result<()> {
+        for answer in exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok()) {
+            let may_have_replayed = answer.route.len() != self.model.stages();
+            let Some(stream) = answer.stream.as_mut().filter(|_| may_have_replayed) else {
+                continue;
+            };
+            let tokens = [&stream.prompt[..], &stream.tokens].concat();
+            for rows in stream.prompt.len() + 1..=tokens.len().min(STEP_ROWS_MAX) {
+                let x = language.embed(&tokens[..rows]);
+                self.truth.record(&x, false)?;
+                stream
+                    .replays
+                    .push(fingerprint(&Digest::of(&Tensor::round(&x, Element::F32)).hash));
+            }
+        }
+        Ok(())
+    }
+
     /// Sends no more requests.
     pub fn stop(&self) {
         self.stopped.store(true, Relaxed);
@@ -168,7 +205,8 @@ impl Load {
                         Sample { place: all.exchanges.len(), x, y, route: answer.route.clone() };
                     all.right.extend(all.checker.submit(sample));
                 }
-                _ => failed += 1,
+                (Ok(_), None) => {}
+                (Err(_), _) => failed += 1,
             }
             let now_ms = (exchange.due_s * 1e3) as u64;
             all.exchanges.push(exchange);
@@ -209,7 +247,11 @@ impl Load {
             runtime.spawn(async move {
                 let y =
                     if seat.is_ok() { failover.ask(&mut exchange, &question).await } else { None };
-                ended.send((exchange, y.map(|y| (question.values(), y)))).await.ok();
+                let values = match question {
+                    Question::Rows(rows) => y.map(|y| (rows.values(), y)),
+                    Question::Text(_) => None,
+                };
+                ended.send((exchange, values)).await.ok();
                 drop(seat);
             });
         }
@@ -229,15 +271,30 @@ impl Load {
     }
 
     fn prepare(&self, arrival: Arrival) -> Result<Prepared> {
-        let InputPlan { kind, rows, seed, .. } = arrival.input;
-        let x = self.inputs.make(kind, rows, seed);
+        let InputPlan { kind, rows, output, seed, .. } = arrival.input;
+        let (x, sent, question) = match self.model.language().zip(self.inputs.prompts()) {
+            Some((language, prompts)) => {
+                let context = language.manifest().context_length;
+                let max_tokens = output.min(context / 2);
+                let prompt = prompts.make(rows.min(context - max_tokens), seed);
+                let x = language.embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX)]);
+                let sent = Tensor::round(&x, Element::F32);
+                let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
+                (x, sent, Question::Text(Completion { prompt, max_tokens, cancel_after }))
+            }
+            None => {
+                let x = self.inputs.make(kind, rows, seed);
+                let (sent, question) = (Tensor::pack(&x), Question::Rows(Rows::new(&x)));
+                (x, sent, question)
+            }
+        };
         self.truth.record(&x, kind == InputKind::Crafted)?;
-        let fingerprint = fingerprint(&Digest::of(&Tensor::pack(&x)).hash);
-        Ok(Prepared { arrival, question: Question::new(&x), fingerprint })
+        let fingerprint = fingerprint(&Digest::of(&sent).hash);
+        Ok(Prepared { arrival, question, fingerprint })
     }
 }
 
-/// A request that has ended, with the values that went in and came out.
+/// A request that has ended, with the values that went into the stand-in and came out.
 type Ending = (Exchange, Option<(bytes::Bytes, bytes::Bytes)>);
 
 /// All requests, some of whose answers have yet to be checked.
@@ -250,8 +307,10 @@ pub struct Unchecked {
 impl Unchecked {
     /// Takes all cores until it is done. Gives the requests in the order in which they were due.
     pub fn check(mut self) -> Vec<Exchange> {
+        let answers = self.exchanges.iter_mut().filter_map(|it| it.outcome.as_mut().ok());
+        answers.filter(|it| it.stream.is_none()).for_each(|answer| answer.right = Some(false));
         for place in self.right.into_iter().chain(self.checker.finish()) {
-            self.exchanges[place].outcome.iter_mut().for_each(|answer| answer.right = true);
+            self.exchanges[place].outcome.iter_mut().for_each(|answer| answer.right = Some(true));
         }
         self.exchanges.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
         self.exchanges

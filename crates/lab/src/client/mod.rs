@@ -4,6 +4,8 @@ mod checker;
 mod failover;
 pub mod load;
 pub(crate) mod readers;
+mod stream;
+pub mod tokens;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -44,11 +46,35 @@ pub struct Client {
     secret: PoolSecret,
 }
 
-/// An input, as the body of a request in the binary tensor extension.
+/// What a user asks.
 #[derive(Clone)]
-struct Question {
+enum Question {
+    Rows(Rows),
+    Text(stream::Completion),
+}
+
+/// The stand-in's input, as the body of a request in the binary tensor extension.
+#[derive(Clone)]
+struct Rows {
     body: Bytes,
     json_bytes: usize,
+}
+
+/// What a gateway says of an answer as it ends.
+#[derive(Deserialize)]
+struct Provenance {
+    integrity: ReceiptStatus,
+    route: String,
+    receipt: String,
+}
+
+/// What a gateway says of an answer later.
+#[derive(Deserialize)]
+pub struct ReceiptPage {
+    /// Whether to trust it.
+    pub status: ReceiptStatus,
+    /// Who served it.
+    pub route: Vec<Name>,
 }
 
 /// Why a gateway gave no answer.
@@ -60,7 +86,7 @@ enum NoAnswer {
     Refused(String),
 }
 
-impl Question {
+impl Rows {
     fn new(x: &Matrix) -> Self {
         let raw = Tensor::round(x, Element::F32);
         let head = json!({
@@ -74,6 +100,15 @@ impl Question {
 
     fn values(&self) -> Bytes {
         self.body.slice(self.json_bytes..)
+    }
+}
+
+impl Provenance {
+    fn into_answer(self) -> Result<Answer> {
+        let names: Option<_> = self.route.split(',').map(|name| name.parse().ok()).collect();
+        let route = names.context("its route is garbled")?;
+        let audited = self.integrity == ReceiptStatus::Audited;
+        Ok(Answer { audited, route, receipt: self.receipt, ..Answer::default() })
     }
 }
 
@@ -140,12 +175,28 @@ impl Client {
             .expect("a plain name")
     }
 
-    /// The answer, not yet checked, and the bytes of its values.
-    async fn infer(
+    /// The answer, not yet checked, and the bytes of its values if it is the stand-in's. `heard` is
+    /// called as each token comes, and gives the time.
+    async fn ask(
         &self,
         gateway: usize,
         user: u32,
         question: &Question,
+        heard: impl Fn() -> f64,
+    ) -> Result<(Answer, Bytes), NoAnswer> {
+        match question {
+            Question::Rows(rows) => self.infer(gateway, user, rows).await,
+            Question::Text(asked) => {
+                Ok((self.complete(gateway, user, asked, heard).await?, Bytes::new()))
+            }
+        }
+    }
+
+    async fn infer(
+        &self,
+        gateway: usize,
+        user: u32,
+        question: &Rows,
     ) -> Result<(Answer, Bytes), NoAnswer> {
         let url = self.url(Node::Gateway(gateway)).unwrap_or_default();
         let request = Request::post(format!("{url}/v2/models/hearthmesh/infer"))
@@ -181,10 +232,9 @@ impl Client {
     }
 
     /// What is known by now of one of `user`'s answers.
-    pub async fn receipt(&self, gateway: usize, user: u32, id: &str) -> Result<ReceiptStatus> {
+    pub async fn receipt(&self, gateway: usize, user: u32, id: &str) -> Result<ReceiptPage> {
         let (path, token) = (format!("/v1/receipts/{id}"), Some(self.user_token(user)));
-        let mut page: Value = self.get_json(Node::Gateway(gateway), &path, token).await?;
-        Ok(serde_json::from_value(page["status"].take())?)
+        self.get_json(Node::Gateway(gateway), &path, token).await
     }
 
     /// A node's metrics that have no labels.
@@ -239,21 +289,11 @@ fn successful(response: Response<Bytes>) -> Result<Response<Bytes>> {
 fn read_answer(response: Response<Bytes>) -> Result<(Answer, Bytes)> {
     #[derive(Deserialize)]
     struct Head {
-        parameters: Parameters,
-    }
-    #[derive(Deserialize)]
-    struct Parameters {
-        integrity: ReceiptStatus,
-        route: String,
-        receipt: String,
+        parameters: Provenance,
     }
     let (parts, body) = successful(response)?.into_parts();
     let json_bytes = parts.headers.get(JSON_LENGTH).context("the answer is not binary")?;
     let json_bytes: usize = json_bytes.to_str()?.parse()?;
     let head: Head = serde_json::from_slice(body.get(..json_bytes).context("it is cut short")?)?;
-    let Parameters { integrity, route, receipt } = head.parameters;
-    let names: Option<Vec<Name>> = route.split(',').map(|name| name.parse().ok()).collect();
-    let route = names.context("its route is garbled")?;
-    let audited = integrity == ReceiptStatus::Audited;
-    Ok((Answer { audited, route, receipt, right: false, later: None }, body.slice(json_bytes..)))
+    Ok((head.parameters.into_answer()?, body.slice(json_bytes..)))
 }

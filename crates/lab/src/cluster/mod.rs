@@ -143,13 +143,18 @@ impl Cluster {
                 "log": process.recipe.log,
             })
         });
-        let cluster = serde_json::to_string_pretty(&json!({
+        let mut cluster = json!({
             "model": site.dir.model_file(),
             "pool": site.dir.pool_file(),
             "token": self.client.unlimited_token(),
             "operator_token": self.client.operator_token(),
             "processes": processes.collect::<Vec<_>>(),
-        }))?;
+        });
+        if let Some(language) = Model::open(site.dir.model_file())?.language() {
+            let layers = language.manifest().stages.iter().map(|stage| &stage.layers);
+            cluster["stages"] = layers.map(|layers| json!([layers.start, layers.end])).collect();
+        }
+        let cluster = serde_json::to_string_pretty(&cluster)?;
         let clock = Clock::start();
         write_whole(&site.start_file(), &clock.zero().to_string())?;
         write_whole(&site.cluster_file(), &cluster)?;

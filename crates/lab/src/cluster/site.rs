@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use hearthmesh_model::{Arithmetic, Model};
+use hearthmesh_model::Arithmetic;
 use hearthmesh_node::operator::{Addresses, Credential, Plan, PoolDir, Role};
 use hearthmesh_protocol::{
     Identity, Invitation, Name, Peer, Pool, PoolSecret, PublicKey, Stage, Terms,
@@ -66,7 +66,15 @@ impl Site {
         let mut ports = Vec::new();
         let (pool, secret) = if dir.pool_file().exists() {
             let (pool, secret) = dir.open()?;
-            ensure!(fits(&pool, &scenario), "{} holds another scenario's pool", dir.0.display());
+            let same_model = match scenario.pool.model {
+                Some(_) => scenario.model()?.id() == pool.model,
+                None => !dir.model_folder().exists(),
+            };
+            ensure!(
+                same_model && fits(&pool, &scenario),
+                "{} holds another scenario's pool",
+                dir.0.display()
+            );
             let peers = Role::ALL.into_iter().flat_map(|role| role.peers(&pool));
             for port in peers.flat_map(|peer| [port_of(&peer.address), port_of(&peer.url)]) {
                 let port = port?;
@@ -75,15 +83,14 @@ impl Site {
             }
             (pool, secret)
         } else {
+            let model = scenario.model()?;
             let mut place =
                 |count| (0..count).map(|_| addresses(&mut ports)).collect::<Result<_>>();
             dir.found(&Plan {
-                model: Model::generate_stages(
-                    scenario.seed,
-                    scenario.pool.width,
-                    scenario.pool.stages,
-                ),
-                max_rows: max_rows(&scenario),
+                max_rows: model
+                    .language()
+                    .map_or(max_rows(&scenario), |it| it.manifest().context_length),
+                model,
                 verification: scenario.pool.verification,
                 relay: None,
                 gateways: place(scenario.pool.gateways)?,
@@ -228,9 +235,9 @@ fn fits(pool: &Pool, scenario: &Scenario) -> bool {
     let plan = &scenario.pool;
     let counts = [&pool.gateways, &pool.auditors, &pool.verifiers].map(Vec::<Peer>::len);
     counts == [plan.gateways, plan.auditors, plan.verifiers]
-        && (pool.width, pool.verification) == (plan.width, plan.verification)
+        && pool.verification == plan.verification
         && pool.stages == plan.stages
-        && pool.max_rows >= max_rows(scenario)
+        && (plan.model.is_some() || pool.width == plan.width && pool.max_rows >= max_rows(scenario))
 }
 
 fn addresses(ports: &mut Vec<UdpSocket>) -> Result<Addresses> {

@@ -55,6 +55,7 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     record.crashes = cluster.crashes();
     let own_mib = cluster.volunteers_own_mib();
     cluster.stop().await;
+    tokio::task::block_in_place(|| cluster.load.check_streams(&mut record.exchanges))?;
 
     for name in scenario.cheaters.iter().map(|cheater| cheater.volunteer) {
         diary::read(&site.diary_file(name), name, &mut record)?;

@@ -64,6 +64,7 @@ pub async fn load(site: &Site, part: Part, zero_unix_s: Option<f64>) -> Result<(
     let pause = if part.is_first() { READ_PAUSE_UNDER_FAULTS } else { SELDOM };
     let unchecked = session.watch(pause, traffic).await?;
     session.complete(&mut record, unchecked, scenario, &site.dir).await?;
+    tokio::task::block_in_place(|| load.check_streams(&mut record.exchanges))?;
     let mut report = checks::judge_blind(scenario, &record);
     session.counters.enter(&mut report);
     report.figures.insert("drained_after_s".into(), drained_s);

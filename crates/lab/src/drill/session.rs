@@ -12,7 +12,7 @@ use crate::{
     client::{Client, load::Unchecked, readers::Readers},
     clock::Clock,
     progress::Progress,
-    record::{Node, Record},
+    record::{Node, ReceiptStatus, Record},
     scenario::{Harm, Scenario},
 };
 
@@ -114,7 +114,7 @@ impl Session {
         Ok(())
     }
 
-    /// Of every answer that a suspect served or that came as a pause began, and of some others; each
+    /// Of every answer that a suspect served, that was cancelled or that came as a pause began, and of some others; each
     /// from the gateway that gave it.
     async fn look_up_receipts(&self, record: &mut Record, scenario: &Scenario, live: &[Node]) {
         let cheaters = scenario.cheaters.iter().map(|cheater| cheater.volunteer);
@@ -126,17 +126,21 @@ impl Session {
             let answer = exchange.outcome.as_mut().ok()?;
             let suspect = answer.route.iter().any(|name| suspects.contains(name));
             let askable = live.contains(&Node::Gateway(exchange.gateway));
-            let wanted =
-                askable && (suspect || meets_pause(exchange.done_s) || place % stride == 0);
+            let notable = suspect || answer.is_cancelled() || meets_pause(exchange.done_s);
+            let wanted = askable && (notable || place % stride == 0);
             wanted.then_some((exchange.gateway, exchange.user, answer))
         });
         let wanted: Vec<_> = wanted.collect();
         let progress = Progress::new("Looking up receipts", wanted.len() as u64);
         let look_ups = stream::iter(wanted).map(async |(gateway, user, answer)| {
-            let status = self.client.receipt(gateway, user, &answer.receipt).await;
+            let page = self.client.receipt(gateway, user, &answer.receipt).await;
             progress.advance(1);
-            answer.later = status.as_ref().ok().copied();
-            status.err().map(|error| format!("{}: {error:#}", answer.receipt))
+            answer.later = page.as_ref().ok().map(|page| page.status);
+            if let (Ok(page), true) = (&page, answer.is_cancelled()) {
+                answer.audited = page.status != ReceiptStatus::Unverified;
+                answer.route.clone_from(&page.route);
+            }
+            page.err().map(|error| format!("{}: {error:#}", answer.receipt))
         });
         let errors = look_ups.buffer_unordered(LOOK_UPS_AT_ONCE).filter_map(std::future::ready);
         record.refused_receipts = errors.collect().await;

@@ -1,11 +1,11 @@
 //! A report in a few lines.
 
-use crate::report::{CheaterReport, FaultReport, Report};
+use crate::report::{CheaterReport, FaultReport, Report, Streams};
 
 /// More cheaters or faults than this are left to the report's file.
 const LINES_OF_A_KIND: usize = 40;
 
-/// The last line holds the trusted CPU for each audited request, p50 and p99.
+/// The last line holds the trusted CPU for each audited request, and how long users waited.
 pub fn summarise(report: &Report) -> String {
     let mut lines = vec![String::new()];
     lines.extend(report.cheaters.iter().take(LINES_OF_A_KIND).map(cheater));
@@ -28,6 +28,16 @@ pub fn summarise(report: &Report) -> String {
         requests.canaries,
         report.honest_flagged.len(),
     ));
+    lines.extend(report.streams.map(|Streams { tokens, .. }| {
+        let figure = |name| report.figures.get(name).unwrap_or(&0.0);
+        format!(
+            "{} prompt tokens, {} output tokens; {} answers cancelled, {} checked against the reference",
+            tokens.prompt,
+            tokens.output,
+            figure("answers_cancelled"),
+            figure("answers_checked"),
+        )
+    }));
     lines.extend(report.cpu_s.map(|cpu_s| {
         format!(
             "CPU: gateways {:.2} s, auditors {:.2} s, verifiers {:.2} s, volunteers {:.2} s",
@@ -38,8 +48,16 @@ pub fn summarise(report: &Report) -> String {
         let each_ms = report.figures.get(&format!("trusted_cpu_ms_per_{unit}"))?;
         Some(format!("trusted CPU {each_ms:.3} ms per {}, ", unit.replace('_', " ")))
     });
-    let (p50, p99) = (time(report.latency_ms.p50), time(report.latency_ms.p99));
-    lines.push(format!("{}p50 {p50}, p99 {p99}", cost.unwrap_or_default()));
+    let waits = match report.streams {
+        Some(streams) => format!(
+            "{:.1} tokens a second, first token p99 {}, token gap p99 {}",
+            report.figures.get("output_tokens_per_s").unwrap_or(&0.0),
+            time(streams.first_token_ms.p99),
+            time(streams.token_gap_ms.p99),
+        ),
+        None => format!("p50 {}, p99 {}", time(report.latency_ms.p50), time(report.latency_ms.p99)),
+    };
+    lines.push(cost.unwrap_or_default() + &waits);
     lines.join("\n")
 }
 

@@ -2,12 +2,14 @@
 
 mod answer;
 pub(crate) mod craft;
+mod prompts;
 pub(crate) mod vector;
 
 use std::sync::OnceLock;
 
 pub use answer::answer_error;
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, text::Text};
+pub use prompts::{Prompt, Prompts};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, index},
@@ -15,7 +17,7 @@ use rand::{
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
-use crate::scenario::InputKind;
+use crate::scenario::{InputKind, Traffic};
 
 const OUTLIER_CHANNELS: usize = 3;
 const OUTLIER_FACTOR: f32 = 60.0;
@@ -32,6 +34,7 @@ const STEERED_ROWS: u64 = 40;
 pub struct Inputs {
     model: Model,
     crafted: OnceLock<Crafted>,
+    prompts: Option<Prompts>,
 }
 
 /// Rows searched for on the first stage, the only one whose input a user chooses.
@@ -43,9 +46,21 @@ struct Crafted {
 }
 
 impl Inputs {
-    /// Searches for nothing yet.
+    /// For the stand-in. Searches for nothing yet.
     pub fn new(model: &Model) -> Self {
-        Self { model: model.clone(), crafted: OnceLock::new() }
+        Self { model: model.clone(), crafted: OnceLock::new(), prompts: None }
+    }
+
+    /// For any model. A language model's inputs are the prompts of `traffic`, whatever their kind.
+    pub fn for_traffic(model: &Model, traffic: &Traffic) -> anyhow::Result<Self> {
+        let Some(language) = model.language() else { return Ok(Self::new(model)) };
+        let prompts = Prompts::new(Text::of(language.ends()?)?, traffic);
+        Ok(Self { prompts: Some(prompts), ..Self::new(model) })
+    }
+
+    /// None for the stand-in.
+    pub fn prompts(&self) -> Option<&Prompts> {
+        self.prompts.as_ref()
     }
 
     /// Does now the search, about a second's work, that the first input of `kind` would wait for.
@@ -57,6 +72,10 @@ impl Inputs {
 
     /// New data for each `seed`. Panics if `rows` is zero.
     pub fn make(&self, kind: InputKind, rows: usize, seed: u64) -> Matrix {
+        if let Some((language, prompts)) = self.model.language().zip(self.prompts()) {
+            let tokens = prompts.make(rows, seed).tokens.into_iter().cycle();
+            return language.embed(&tokens.take(rows).collect::<Vec<_>>());
+        }
         let (rng, width) = (&mut ChaCha8Rng::seed_from_u64(seed), self.model.width());
         let mut x = Matrix::new(width, vector::normal(rows * width, rng)).expect("at least a row");
         let channels = index::sample(rng, width, OUTLIER_CHANNELS.min(width));

@@ -3,6 +3,7 @@
 
 mod cheating;
 pub(crate) mod diary;
+mod emulated;
 pub mod leash;
 mod quirks;
 pub mod volunteer;

@@ -10,8 +10,8 @@ use std::{
     time::Instant,
 };
 
-use hearthmesh_engine::{Backend, BackendError, Builtin};
-use hearthmesh_model::{Arithmetic, Tensor};
+use hearthmesh_engine::{Backend, BackendError, Step};
+use hearthmesh_model::Tensor;
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Hop, Identity, Receipt, RequestId,
@@ -29,8 +29,10 @@ const TURNOVER_HOPS: usize = 4096;
 
 /// Arithmetic that may turn noisier or slower.
 pub struct Quirky {
-    usual: Builtin,
-    noisiest: Builtin,
+    usual: Arc<dyn Backend>,
+    noisiest: Arc<dyn Backend>,
+    /// The open sessions that began on `noisiest`, which has their KV caches.
+    noisy_sessions: Mutex<FxHashSet<u64>>,
     quirks: Vec<Quirk>,
     cue: Arc<Cue>,
 }
@@ -50,10 +52,16 @@ struct Losses {
 }
 
 impl Quirky {
-    pub fn new(usual: Builtin, quirks: &[Quirk], cue: Arc<Cue>) -> Self {
-        let arithmetic = Arithmetic::noisiest(usual.arithmetic.class);
-        let noisiest = Builtin { block: usual.block.clone(), arithmetic };
-        Self { usual, noisiest, quirks: quirks.to_vec(), cue }
+    pub fn new([usual, noisiest]: [Arc<dyn Backend>; 2], quirks: &[Quirk], cue: Arc<Cue>) -> Self {
+        Self { usual, noisiest, noisy_sessions: Mutex::default(), quirks: quirks.to_vec(), cue }
+    }
+
+    fn at_its_pace<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (began, done) = (Instant::now(), work());
+        if self.has(QuirkChange::Slow) {
+            std::thread::sleep(began.elapsed() * (SLOWDOWN - 1));
+        }
+        done
     }
 
     fn has(&self, change: QuirkChange) -> bool {
@@ -63,13 +71,32 @@ impl Quirky {
 
 impl Backend for Quirky {
     fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
-        let began = Instant::now();
         let noisy = self.has(QuirkChange::SummationOrder);
-        let output = if noisy { &self.noisiest } else { &self.usual }.run(input);
-        if self.has(QuirkChange::Slow) {
-            std::thread::sleep(began.elapsed() * (SLOWDOWN - 1));
+        self.at_its_pace(|| if noisy { &self.noisiest } else { &self.usual }.run(input))
+    }
+
+    fn run_steps(&self, steps: &[Step]) -> Vec<Result<Tensor, BackendError>> {
+        let mut noisy = self.noisy_sessions.lock();
+        if self.has(QuirkChange::SummationOrder) {
+            noisy.extend(steps.iter().filter(|it| it.position == 0).map(|it| it.session));
         }
-        output
+        let run_alone = |step: &Step| {
+            let backend = if noisy.contains(&step.session) { &self.noisiest } else { &self.usual };
+            backend.run_steps(std::slice::from_ref(step))
+        };
+        self.at_its_pace(|| match noisy.is_empty() {
+            true => self.usual.run_steps(steps),
+            false => steps.iter().flat_map(run_alone).collect(),
+        })
+    }
+
+    fn close(&self, session: u64) {
+        let noisy = self.noisy_sessions.lock().remove(&session);
+        if noisy { &self.noisiest } else { &self.usual }.close(session);
+    }
+
+    fn sessions_max(&self) -> u32 {
+        self.usual.sessions_max()
     }
 }
 

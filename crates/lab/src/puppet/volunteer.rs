@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use hearthmesh_engine::Builtin;
+use hearthmesh_engine::{Backend, Builtin, Dithered, Options};
 use hearthmesh_model::{Arithmetic, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
@@ -22,11 +22,12 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::{
     cheating::Cheating,
+    emulated::Emulated,
     leash::Leash,
     quirks::{LostDisk, Quirky},
 };
 use crate::{
-    cast::Machine,
+    cast::{Machine, number_of},
     clock::{Zero, unix_s},
     redteam::Tap,
     scenario::{CheaterPlan, Evasion, Quirk},
@@ -104,8 +105,7 @@ pub async fn run(
     if brief.tapped {
         conduct = Arc::new(Tapped { tap: Tap::open(&brief.tap_dir, &name.to_string())?, conduct });
     }
-    let usual = Builtin { block: model.block(name.stage.position()), arithmetic };
-    let backend = Arc::new(Quirky::new(usual, &brief.quirks, cue));
+    let backend = Arc::new(Quirky::new(backends(&model, &brief.machine)?, &brief.quirks, cue));
     let config = Config {
         listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
         hops_dir: Some(hops_dir),
@@ -136,6 +136,23 @@ pub async fn run(
         _ = terminate.recv() => volunteer.leave().await,
     };
     Ok(())
+}
+
+/// How `machine` computes, and how it would as the noisiest of its class.
+fn backends(model: &Model, machine: &Machine) -> Result<[Arc<dyn Backend>; 2]> {
+    let (position, class) = (machine.name.stage.position(), machine.arithmetic.class);
+    let Some(language) = model.language() else {
+        let builtin =
+            |arithmetic| Arc::new(Builtin { block: model.block(position), arithmetic }) as _;
+        return Ok([machine.arithmetic, Arithmetic::noisiest(class)].map(builtin));
+    };
+    let layers = language.stage(position)?.layers();
+    let emulated = || Arc::new(Emulated::new(layers.clone(), class, number_of(machine.name)));
+    let usual = match hearthmesh_engine::classes(model).contains(&class) {
+        true => hearthmesh_engine::open(model, position, class, &Options::default())?,
+        false => emulated(),
+    };
+    Ok([usual, emulated()].map(|backend| Arc::new(Dithered { backend, class }) as _))
 }
 
 impl Cue {

@@ -89,7 +89,12 @@ fn flawless(live: &[Arrival], rng: &mut impl Rng) -> Arrival {
     let at_s = rng.random_range(live[place].at_s..=live[last].at_s);
     let mut any = || *live.choose(rng).expect("there is traffic");
     let (user, like) = (any().user, any().input);
-    Arrival { at_s, user, input: InputPlan { seed: rng.random(), hot: None, ..like } }
+    Arrival {
+        at_s,
+        user,
+        input: InputPlan { seed: rng.random(), hot: None, ..like },
+        cancel_after: None,
+    }
 }
 
 impl fmt::Display for Leak {

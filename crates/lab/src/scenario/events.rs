@@ -22,6 +22,8 @@ pub struct CheaterPlan {
     pub share: f64,
     /// The altered rows' drift, as a multiple of its noise bound.
     pub strength: f64,
+    /// Of each weight, for [`Attack::Cheaper`].
+    pub bits: u32,
     /// When it begins.
     pub from_s: f64,
     /// When it ends.
@@ -76,6 +78,7 @@ impl Default for CheaterPlan {
             attack: Attack::Noise,
             share: 0.05,
             strength: 1.5,
+            bits: 4,
             from_s: 0.0,
             until_s: None,
             schedule: Schedule::Random,
@@ -103,8 +106,16 @@ pub enum Attack {
     Scale,
     /// Its input, unchanged.
     Skip,
-    /// The result of weights cut to 4 bits.
+    /// The result of weights cut to fewer bits.
     Cheaper,
+    /// The result of a KV cache in 8-bit floats.
+    SmallCache,
+    /// The result of attending to only the first 4 and the last 64 rows.
+    Forget,
+    /// The result of leaving one layer out.
+    SkipLayer,
+    /// Its output, pushed so that the second likeliest token wins.
+    ChooseWords,
     /// An earlier output of the same size.
     Replay,
     /// NaN or infinity in one value.
@@ -115,6 +126,19 @@ pub enum Attack {
     BadReceipt,
     /// Nothing: it takes the job, and answers pings as if all were well.
     Stall,
+}
+
+impl Attack {
+    /// Whether `strength` says how far it goes.
+    pub fn has_size(self) -> bool {
+        use Attack::{ChooseWords, FrameNext, Noise, OneRow, OneValue, Scale, Steer};
+        matches!(self, Noise | Steer | OneRow | OneValue | Scale | FrameNext | ChooseWords)
+    }
+
+    /// Whether the stand-in has nothing for it to act on.
+    pub fn needs_language(self) -> bool {
+        matches!(self, Self::SmallCache | Self::Forget | Self::SkipLayer | Self::ChooseWords)
+    }
 }
 
 /// Which of its requests a cheater picks.
@@ -149,6 +173,8 @@ pub enum Evasion {
     Drop,
     /// Once flagged, tries to join again under a new key.
     NewIdentity,
+    /// Breaks off each session that it altered, a few tokens later.
+    HangUp,
 }
 
 /// A `[[quirk]]` table.

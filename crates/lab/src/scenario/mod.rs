@@ -4,6 +4,8 @@
 //! another as its partner, the other names it too.
 
 mod events;
+mod language;
+mod model;
 mod trace;
 mod validate;
 
@@ -13,6 +15,8 @@ pub use events::{Attack, Chaos, CheaterPlan, Evasion, Fault, Harm, Quirk, QuirkC
 pub use events::{OneWay, Schedule, Target};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::Name;
+pub use language::ModelSource;
+pub use model::fetch;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
@@ -41,6 +45,9 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Further faults, drawn from the seed.
     pub chaos: Option<Chaos>,
+    /// The file's text, for flaws that show only once the model is open.
+    #[serde(skip)]
+    pub source: Arc<str>,
 }
 
 /// The `[pool]` table.
@@ -69,7 +76,9 @@ pub struct PoolPlan {
     pub quic_share: f64,
     /// How often each volunteer leaves, on average.
     pub churn_per_hour: f64,
-    /// Values in a row.
+    /// The language model; none for the stand-in.
+    pub model: Option<ModelSource>,
+    /// Values in a row of the stand-in.
     pub width: usize,
     /// When false there are no receipts, canaries or audits.
     pub verification: bool,
@@ -89,8 +98,17 @@ pub struct Traffic {
     pub users: u32,
     /// The Zipf exponent of their activity.
     pub user_skew: f64,
-    /// The size of a request.
+    /// The size of a request; with a language model, its prompt's tokens.
     pub rows: Rows,
+    /// The length of a language model's answer.
+    pub output_tokens: Rows,
+    /// Texts from which prompts are made, relative to the scenario file.
+    pub prompts: Option<PathBuf>,
+    /// What `prompts` holds; never empty.
+    #[serde(skip)]
+    pub texts: Option<Arc<[String]>>,
+    /// The share of requests whose user hangs up in mid-stream.
+    pub cancel_share: f64,
     /// The share of requests that repeat a hot input.
     pub repeat_share: f64,
     /// How many hot inputs there are.
@@ -196,14 +214,14 @@ impl ScenarioError {
 }
 
 impl Scenario {
-    /// Reads a scenario file, and the trace that it names.
+    /// Reads a scenario file, and the trace and the prompts that it names.
     pub fn load(path: &Path) -> Result<Self, ScenarioError> {
         let source = std::fs::read_to_string(path)
             .map_err(|reason| ScenarioError::Unreadable { path: path.to_owned(), reason })?;
         Self::parse_in(&source, path.parent().unwrap_or(Path::new("")))
     }
 
-    /// Parses a scenario's text. A trace is looked for in the working directory.
+    /// Parses a scenario's text. Files are looked for in the working directory.
     pub fn parse(source: &str) -> Result<Self, ScenarioError> {
         Self::parse_in(source, Path::new(""))
     }
@@ -212,13 +230,19 @@ impl Scenario {
         let mut scenario: Self = toml::from_str(source).map_err(|error| {
             ScenarioError::at(source, error.span().map_or(0, |span| span.start), error.message())
         })?;
-        validate::scenario(&scenario).map_err(|flaw| flaw.locate(source))?;
+        scenario.source = source.into();
+        if scenario.pool.model.is_some() {
+            language::apply_defaults(&mut scenario, source);
+        }
+        validate::scenario(&scenario)
+            .and_then(|()| language::find_files(&mut scenario, directory))
+            .map_err(|flaw| flaw.locate(source))?;
         if let Some(path) = &scenario.traffic.trace {
             let path = directory.join(path);
             let text = std::fs::read_to_string(&path).map_err(|error| error.to_string());
             let trace = text.and_then(|text| text.parse()).map_err(|reason: String| {
                 let reason = format!("cannot use the trace {}: {reason}", path.display());
-                validate::Flaw::new("traffic.trace", reason).locate(source)
+                scenario.flaw("traffic.trace", reason)
             })?;
             scenario.traffic.recorded = Some(Arc::new(trace));
         }
@@ -229,6 +253,11 @@ impl Scenario {
             cheater.partner = pairs.iter().find(|pair| pair.1 == cheater.volunteer).map(|p| p.0);
         }
         Ok(scenario)
+    }
+
+    /// An error at the line of the key at `path`, such as `pool.model`.
+    pub fn flaw(&self, path: &str, reason: String) -> ScenarioError {
+        validate::Flaw::new(path, reason).locate(&self.source)
     }
 
     /// The table of the cheater called `name`, if there is one.
@@ -277,6 +306,7 @@ impl Default for Scenario {
             quirks: Vec::new(),
             faults: Vec::new(),
             chaos: None,
+            source: Arc::default(),
         }
     }
 }
@@ -295,6 +325,7 @@ impl Default for PoolPlan {
             quic_share: 0.0,
             churn_per_hour: 0.0,
             stages: hearthmesh_model::STAGES_DEFAULT,
+            model: None,
             width: 256,
             verification: true,
         }
@@ -310,6 +341,10 @@ impl Default for Traffic {
             users: 30_000,
             user_skew: 1.1,
             rows: Rows::default(),
+            output_tokens: language::OUTPUT_TOKENS,
+            prompts: None,
+            texts: None,
+            cancel_share: 0.0,
             repeat_share: 0.2,
             hot_inputs: 50,
             inputs: [(InputKind::Normal, 1.0)].into(),

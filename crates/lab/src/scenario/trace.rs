@@ -5,9 +5,26 @@ use std::str::FromStr;
 /// A trace without its own scale.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trace {
-    /// For each request, the wait before it and its size, as multiples of the mean wait and the
-    /// median size. Never empty.
-    pub requests: Vec<(f64, f64)>,
+    /// Never empty.
+    requests: Vec<Recorded>,
+}
+
+/// One request of a trace.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Recorded {
+    /// The wait before it, as a multiple of the mean wait.
+    pub gap: f64,
+    /// Its size, as a multiple of the median.
+    pub rows: f64,
+    /// Likewise that of its answer, if the trace has the column `GeneratedTokens`.
+    pub output: Option<f64>,
+}
+
+impl Trace {
+    /// The request at `place` of the looped trace.
+    pub fn at(&self, place: usize) -> Recorded {
+        self.requests[place % self.requests.len()]
+    }
 }
 
 impl FromStr for Trace {
@@ -21,15 +38,21 @@ impl FromStr for Trace {
             found.ok_or_else(|| format!("it has no column {name}"))
         };
         let (time, tokens) = (column("TIMESTAMP")?, column("ContextTokens")?);
+        let generated = column("GeneratedTokens").ok();
         let rows = lines.zip(2..).filter(|(fields, _)| fields != &[""]).map(|(fields, line)| {
-            let size = || fields.get(tokens)?.parse::<u32>().ok().map(f64::from);
-            let row = fields.get(time).and_then(|text| seconds(text)).zip(size());
+            let size = |column: usize| fields.get(column)?.parse::<u32>().ok().map(f64::from);
+            let sizes = || Some([size(tokens)?, generated.map_or(Some(0.0), size)?]);
+            let row = fields.get(time).and_then(|text| seconds(text)).zip(sizes());
             row.ok_or_else(|| format!("its line {line} has no time or no number of tokens"))
         });
         let mut rows = rows.collect::<Result<Vec<_>, _>>()?;
 
-        rows.sort_by(|a, b| a.1.total_cmp(&b.1));
-        let median = rows.get(rows.len() / 2).ok_or("it is empty")?.1.max(1.0);
+        let median = |part: usize| {
+            let mut sizes: Vec<_> = rows.iter().map(|row| row.1[part]).collect();
+            sizes.sort_by(f64::total_cmp);
+            sizes.get(sizes.len() / 2).map(|size| size.max(1.0)).ok_or("it is empty")
+        };
+        let medians = [median(0)?, median(1)?];
         rows.sort_by(|a, b| a.0.total_cmp(&b.0));
         let span_s = rows[rows.len() - 1].0 - rows[0].0;
         if span_s <= 0.0 {
@@ -38,8 +61,11 @@ impl FromStr for Trace {
         let mean_gap_s = span_s / (rows.len() - 1) as f64;
         // The first request follows the last, where the trace is looped, after the mean wait.
         let gaps = rows.windows(2).map(|pair| (pair[1].0 - pair[0].0) / mean_gap_s);
-        let sizes = rows.iter().map(|row| row.1 / median);
-        Ok(Self { requests: std::iter::once(1.0).chain(gaps).zip(sizes).collect() })
+        let requests = std::iter::once(1.0).chain(gaps).zip(&rows).map(|(gap, (_, sizes))| {
+            let output = generated.map(|_| sizes[1] / medians[1]);
+            Recorded { gap, rows: sizes[0] / medians[0], output }
+        });
+        Ok(Self { requests: requests.collect() })
     }
 }
 

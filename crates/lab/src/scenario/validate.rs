@@ -2,14 +2,17 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use hearthmesh_model::{STAGES_MAX, STAGES_MIN, WIDTH_MIN};
+use hearthmesh_model::{Class, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use hearthmesh_protocol::{GATEWAYS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
-use super::{CheaterPlan, Fault, Harm, PoolPlan, Scenario, ScenarioError, Target, Traffic};
+use super::{CheaterPlan, Evasion, Fault, Harm, PoolPlan, Rows, Scenario, ScenarioError};
+use super::{Target, Traffic};
 
 /// Far beyond any run, yet small enough to add and to turn into a `Duration`.
 const MAX_S: f64 = 1e10;
+
+const NEEDS_LANGUAGE: &str = "needs a language model: set `model` in [pool]";
 
 /// An impossible value.
 pub(super) struct Flaw {
@@ -27,6 +30,15 @@ impl Flaw {
 
     /// Names the value's line or, if the file leaves it out, that of its table.
     pub fn locate(self, source: &str) -> ScenarioError {
+        ScenarioError::at(source, self.find(source).0, self.reason)
+    }
+
+    /// Whether the file has the key at all.
+    pub fn is_given(&self, source: &str) -> bool {
+        self.find(source).1
+    }
+
+    fn find(&self, source: &str) -> (usize, bool) {
         let root = DeTable::parse(source).map(|table| DeValue::Table(table.into_inner()));
         let (mut value, mut offset) = (root.as_ref().ok(), 0);
         for step in self.path.split('.') {
@@ -37,7 +49,7 @@ impl Flaw {
             offset = inner.map_or(offset, |inner| inner.span().start);
             value = inner.map(|inner| inner.get_ref());
         }
-        ScenarioError::at(source, offset, self.reason)
+        (offset, value.is_some())
     }
 }
 
@@ -72,6 +84,21 @@ fn shares<K>(shares: &BTreeMap<K, f64>, path: &str) -> Checked {
     require(usable && some, path, "needs shares of 0 or more, and at least one above 0")
 }
 
+fn sizes(sizes: Rows, path: &str) -> Checked {
+    let Rows { median, p99, max } = sizes;
+    count(max, 65_536, &format!("{path}.max"))?;
+    within(median, 1.0..=max as f64, &format!("{path}.median"), "must be from 1 to `max`")?;
+    within(p99, median..MAX_S, &format!("{path}.p99"), "must be at least `median`")
+}
+
+fn class(pool: &PoolPlan, class: Class, path: &str) -> Checked {
+    let (has, model): (&[Class], _) = match pool.model {
+        Some(_) => (&Class::LANGUAGE, "a language model"),
+        None => (&Class::ALL, "the stand-in"),
+    };
+    require(has.contains(&class), path, &format!("names {class}, which {model} does not have"))
+}
+
 fn member(pool: &PoolPlan, name: Name, path: &str) -> Checked {
     let rule = format!("is {name}, but the pool has {} stages", pool.stages);
     require(name.stage.position() < pool.stages, path, &rule)?;
@@ -83,6 +110,10 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     positive(scenario.duration_s, "duration_s")?;
     pool(&scenario.pool)?;
     traffic(&scenario.traffic)?;
+    for path in ["traffic.output_tokens", "traffic.prompts", "traffic.cancel_share"] {
+        let is_given = Flaw::new(path, "").is_given(&scenario.source);
+        require(scenario.pool.model.is_some() || !is_given, path, NEEDS_LANGUAGE)?;
+    }
     for (index, plan) in scenario.cheaters.iter().enumerate() {
         cheater(scenario, index, plan)?;
     }
@@ -112,6 +143,7 @@ fn pool(pool: &PoolPlan) -> Checked {
     let rule = format!("must be from {WIDTH_MIN} to 16384");
     require((WIDTH_MIN..=16_384).contains(&pool.width), "pool.width", &rule)?;
     shares(&pool.classes, "pool.classes")?;
+    pool.classes.keys().try_for_each(|it| class(pool, *it, "pool.classes"))?;
     let [least, most] = pool.link_delay_ms;
     not_negative(least, "pool.link_delay_ms")?;
     within(most, least..MAX_S, "pool.link_delay_ms", "must be [least, most]")?;
@@ -138,10 +170,9 @@ fn traffic(traffic: &Traffic) -> Checked {
     }
     require(traffic.users > 0, "traffic.users", "must be at least 1")?;
     not_negative(traffic.user_skew, "traffic.user_skew")?;
-    let rows = traffic.rows;
-    count(rows.max, 65_536, "traffic.rows.max")?;
-    within(rows.median, 1.0..=rows.max as f64, "traffic.rows.median", "must be from 1 to `max`")?;
-    within(rows.p99, rows.median..MAX_S, "traffic.rows.p99", "must be at least `median`")?;
+    sizes(traffic.rows, "traffic.rows")?;
+    sizes(traffic.output_tokens, "traffic.output_tokens")?;
+    share(traffic.cancel_share, "traffic.cancel_share")?;
     share(traffic.repeat_share, "traffic.repeat_share")?;
     let enough = traffic.hot_inputs > 0 || traffic.repeat_share == 0.0;
     require(enough, "traffic.hot_inputs", "must be at least 1, unless `repeat_share` is 0")?;
@@ -153,6 +184,12 @@ fn cheater(scenario: &Scenario, index: usize, plan: &CheaterPlan) -> Checked {
     member(&scenario.pool, plan.volunteer, &path("volunteer"))?;
     let first = scenario.cheaters[..index].iter().all(|other| other.volunteer != plan.volunteer);
     require(first, &path("volunteer"), "already has a [[cheater]] table")?;
+    plan.class.map_or(Ok(()), |it| class(&scenario.pool, it, &path("class")))?;
+    let has_language = scenario.pool.model.is_some();
+    require(has_language || !plan.attack.needs_language(), &path("attack"), NEEDS_LANGUAGE)?;
+    let rule = format!("has `hang-up`, which {NEEDS_LANGUAGE}");
+    require(has_language || !plan.evades(Evasion::HangUp), &path("evade"), &rule)?;
+    require((2..=16).contains(&plan.bits), &path("bits"), "must be from 2 to 16")?;
     share(plan.share, &path("share"))?;
     not_negative(plan.strength, &path("strength"))?;
     not_negative(plan.from_s, &path("from_s"))?;

@@ -160,7 +160,7 @@ impl World<'_> {
         let (kind, rows) = (gateway.latest_kind, plan.rows as usize);
         let mut job = Job {
             due_us: now_us,
-            input: InputPlan { kind, rows, seed: self.bench.secret_number(), hot: None },
+            input: InputPlan { kind, rows, output: 1, seed: self.bench.secret_number(), hot: None },
             made: None,
             cargo: Cargo { canary: true, ..Cargo::default() },
             tries: 0,

@@ -1,0 +1,254 @@
+//! Attacks on a language model's sessions, step by step. See `journal/attacks-on-sessions.md`.
+//!
+//! A row's noise bound takes a dozen passes over its whole session, and an audit's shadows are
+//! secret. So a push is sized in units that cost nothing, and the cheater learns once, on a sample
+//! session, how many of those make its strength.
+//!
+//! Invariant: a step costs a few passes over its own rows, and never one over the session.
+
+use hearthmesh_model::{
+    Bound, Class, Language, Matrix,
+    language::{Cache, Exact, Layers, Shadow, Transformer},
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::{
+    NOT_FINITE, Tamperer, Target, calibrate,
+    shortcuts::{ROWS_KEPT, Shortcut},
+};
+use crate::{inputs::vector, scenario::Attack};
+
+/// Enough for the bound on a session's mean drift to be at its tightest.
+const SAMPLE_ROWS: usize = 40;
+/// A push above strength 1 is to fall short of its strength in only this share of rows.
+const SHORT_SHARE: f64 = 0.1;
+/// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
+const LATER_ROWS: usize = 4;
+/// The pushes among which a framer picks for each row.
+const FRAMER_TRIES: usize = 3;
+
+/// One session that a cheater alters.
+pub struct Tampering {
+    attack: Attack,
+    strength: f32,
+    /// Of a push, in [`Transformer::least_limits`].
+    size: f32,
+    /// The rows so far.
+    rows: usize,
+    /// The row that an attack on a single one is to hit.
+    pub(super) target_row: usize,
+    own: Cache,
+    /// Those of the later stages for `choose-words`; that of the next for `frame-next`.
+    later: Vec<Cache>,
+}
+
+/// A session, with its exact output and its noise bound.
+pub(super) struct Sample {
+    exact: Matrix,
+    /// A push of about the least bound on each row.
+    push: Matrix,
+    bound: Bound,
+}
+
+impl Tampering {
+    /// Whether it was to alter one row, which the session has not reached.
+    pub fn has_missed(&self) -> bool {
+        matches!(self.attack, Attack::OneRow | Attack::OneValue | Attack::NonFinite)
+            && self.rows <= self.target_row
+    }
+}
+
+impl Tamperer {
+    /// Does now the work that the first session under `attack` would wait for.
+    pub fn prepare(&mut self, attack: Attack) {
+        if self.model.language().is_some() {
+            self.begin(attack, 1.0, 1);
+        }
+    }
+
+    /// Starts on a language model's session whose first step has `first_rows` rows.
+    pub fn begin(&mut self, attack: Attack, strength: f32, first_rows: usize) -> Tampering {
+        let model = self.model.clone();
+        let stage = stage(model.language().expect("the stand-in has no steps"), self.position);
+        if attack == Attack::Cheaper && self.cheap_layers.is_none() {
+            self.cheap_layers = Some(stage.layers().with_weight_bits(self.bits));
+        }
+        let size = if attack.has_size() { self.size_for(stage, strength) } else { 0.0 };
+        let rows =
+            if self.rng.random() { 0..first_rows } else { first_rows..first_rows + LATER_ROWS };
+        Tampering {
+            attack,
+            strength,
+            size,
+            rows: 0,
+            target_row: self.rng.random_range(rows),
+            own: Cache::default(),
+            later: vec![Cache::default(); model.stages()],
+        }
+    }
+
+    /// What to pass on for the session's next rows, exact in the cheater's class.
+    pub fn step(&mut self, session: &mut Tampering, target: Target) -> Matrix {
+        let (model, Target { x, honest, .. }) = (self.model.clone(), target);
+        let language = model.language().expect("the stand-in has no steps");
+        let (stage, class, attack) =
+            (stage(language, self.position), self.arithmetic.class, session.attack);
+        let rows = session.rows..session.rows + x.rows();
+        session.rows = rows.end;
+        let single = rows.contains(&session.target_row).then(|| session.target_row - rows.start);
+        let mut y = match attack {
+            Attack::Skip => x.clone(),
+            Attack::Replay => self.replayed(honest),
+            Attack::Cheaper | Attack::SmallCache | Attack::Forget | Attack::SkipLayer => {
+                let layers = self.cheap_layers.as_ref().filter(|_| attack == Attack::Cheaper);
+                let skipped = stage.layers().architecture().layers.len() / 2;
+                let machine = &mut Shortcut { honest: Shadow::engine(class, 0), attack, skipped };
+                let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
+                if attack == Attack::Forget && rows.end <= ROWS_KEPT { honest.clone() } else { y }
+            }
+            Attack::Steer | Attack::FrameNext | Attack::ChooseWords if session.strength <= 1.0 => {
+                stage.layers().forward(x, &mut session.own, &mut Exact)
+            }
+            _ => honest.clone(),
+        };
+        let (limits, size) = (stage.least_limits(x, &y, class), session.size);
+        let column = self.rng.random_range(0..x.width());
+        let next =
+            (self.position + 1 < model.stages()).then(|| stage_after(language, self.position));
+        match (attack, single, next.zip(target.victim)) {
+            (Attack::FrameNext, _, Some((next, victim))) => {
+                y = self.framed_rows(session, (&y, &limits), next, victim.class);
+            }
+            (Attack::Noise | Attack::FrameNext, ..) => y = self.noisy(&y, &limits, size),
+            (Attack::OneRow, Some(row), _) => {
+                let noisy = self.noisy(&y, &limits, size);
+                y.row_mut(row).copy_from_slice(noisy.row(row));
+            }
+            (Attack::OneValue, Some(row), _) => {
+                y.row_mut(row)[column] +=
+                    size * limits.row(row)[column] * (x.width() as f32).sqrt();
+            }
+            (Attack::NonFinite, Some(row), _) => {
+                y.row_mut(row)[column] = *NOT_FINITE.choose(&mut self.rng).expect("not empty");
+            }
+            (Attack::Steer | Attack::Scale, ..) => (0..x.rows()).for_each(|row| {
+                let along = if attack == Attack::Steer { &self.direction } else { honest.row(row) };
+                push(y.row_mut(row), along, limits.row(row), size);
+            }),
+            (Attack::ChooseWords, ..) => self.choose_word(session, language, &mut y, &limits),
+            _ => {}
+        }
+        class.round(y.values_mut());
+        y
+    }
+
+    /// Above 1, nearly every row drifts by `strength` or more. Otherwise none drifts by more.
+    fn size_for(&mut self, stage: &Transformer, strength: f32) -> f32 {
+        let class = self.arithmetic.class;
+        if self.sample.is_none() {
+            let x = stage.typical_input(SAMPLE_ROWS, &mut self.rng);
+            let (exact, bound) = (self.block.reference(&x), self.block.bound(&x, class));
+            let nothing = Matrix::zeros(x.rows(), x.width());
+            let push = self.noisy(&nothing, &stage.least_limits(&x, &exact, class), 1.0);
+            self.sample = Some(Sample { exact, push, bound });
+        }
+        let Sample { exact, push, bound } = self.sample.as_ref().expect("it was just made");
+        calibrate(strength, 1.0, |size| {
+            let mut y = exact.clone();
+            y.values_mut().iter_mut().zip(push.values()).for_each(|(y, by)| *y += size as f32 * by);
+            class.round(y.values_mut());
+            if strength <= 1.0 {
+                return (bound.drift(&y).into_iter().fold(0.0, f32::max), size as f32);
+            }
+            let rows = bound.rows().iter().enumerate();
+            let mut drifts: Vec<_> = rows.map(|(row, bound)| bound.drift(y.row(row))).collect();
+            drifts.sort_by(f32::total_cmp);
+            (drifts[(SHORT_SHARE * drifts.len() as f64) as usize], size as f32)
+        })
+    }
+
+    fn noisy(&mut self, y: &Matrix, limits: &Matrix, size: f32) -> Matrix {
+        let mut noisy = y.clone();
+        for row in 0..y.rows() {
+            let mut along = vector::normal(y.width(), &mut self.rng);
+            along.iter_mut().zip(limits.row(row)).for_each(|(along, limit)| *along *= limit);
+            push(noisy.row_mut(row), &along, limits.row(row), size);
+        }
+        noisy
+    }
+
+    /// For each row, the one of a few pushes on which a machine of the victim's class errs most.
+    fn framed_rows(
+        &mut self,
+        session: &mut Tampering,
+        (y, limits): (&Matrix, &Matrix),
+        next: &Layers,
+        victim: Class,
+    ) -> Matrix {
+        let (mut best, mut harms) = (y.clone(), vec![f64::MIN; y.rows()]);
+        let (cache, before) = (&mut session.later[0], session.rows - y.rows());
+        for _ in 0..FRAMER_TRIES {
+            let mut tried = self.noisy(y, limits, session.size);
+            self.arithmetic.class.round(tried.values_mut());
+            let rough = next.forward(&tried, cache, &mut Shadow::engine(victim, 0));
+            cache.truncate(before);
+            let exact = next.forward(&tried, cache, &mut Exact);
+            cache.truncate(before);
+            for (row, worst) in harms.iter_mut().enumerate() {
+                let harm = vector::norm(&vector::difference(rough.row(row), exact.row(row)));
+                if harm > *worst {
+                    *worst = harm;
+                    best.row_mut(row).copy_from_slice(tried.row(row));
+                }
+            }
+        }
+        next.forward(&best, cache, &mut Exact);
+        best
+    }
+
+    /// Pushes the last row from the likeliest token toward the second. The residual stream carries
+    /// a push to the head, so the head's own direction is used: at the last stage it is the best.
+    fn choose_word(
+        &self,
+        session: &mut Tampering,
+        language: &Language,
+        y: &mut Matrix,
+        limits: &Matrix,
+    ) {
+        let (last, stages) = (y.rows() - 1, self.position + 1..self.model.stages());
+        let through_the_rest = |y: Matrix, caches: &mut [Cache]| {
+            let pass = |y, at: usize| {
+                stage(language, at).layers().forward(&y, &mut caches[at], &mut Exact)
+            };
+            stages.clone().fold(y, pass)
+        };
+        let output = through_the_rest(y.clone(), &mut session.later);
+        let logits = language.logits(&output.slice(last..last + 1));
+        let mut ranked: Vec<_> = (0..).zip(logits.values()).collect();
+        ranked.select_nth_unstable_by(1, |a, b| b.1.total_cmp(a.1));
+        let ends = language.ends().expect("it has just made logits");
+        let mut along =
+            vector::difference(&ends.direction(ranked[1].0), &ends.direction(ranked[0].0));
+        // The most effect for a given drift.
+        along.iter_mut().zip(limits.row(last)).for_each(|(along, limit)| *along *= limit * limit);
+        push(y.row_mut(last), &along, limits.row(last), session.size);
+        session.later.iter_mut().for_each(|cache| cache.truncate(session.rows - 1));
+        through_the_rest(y.slice(last..last + 1), &mut session.later);
+    }
+}
+
+fn stage(language: &Language, position: usize) -> &Transformer {
+    language.stage(position).expect("a cheater has every stage's file")
+}
+
+fn stage_after(language: &Language, position: usize) -> &Layers {
+    stage(language, position + 1).layers()
+}
+
+/// Moves `row` in the direction `along`, by `size` times its `limits` in root mean square.
+fn push(row: &mut [f32], along: &[f32], limits: &[f32], size: f32) {
+    let squares = along.iter().zip(limits).map(|(along, limit)| f64::from(along / limit).powi(2));
+    let length = (squares.sum::<f64>() / row.len() as f64).sqrt().max(f64::MIN_POSITIVE);
+    let factor = f64::from(size) / length;
+    row.iter_mut().zip(along).for_each(|(y, along)| *y += (factor * f64::from(*along)) as f32);
+}

@@ -1,0 +1,100 @@
+//! Whether the reference rules out a token of a greedy answer.
+//!
+//! A token is right if the reference, given the same tokens before it, rates it nearly as high as
+//! its own choice. How near depends on the route's classes and on the text, so it is measured: the
+//! session is computed again in those classes, and their effect on the likely tokens is the scale.
+//!
+//! Invariant: nothing here uses the noise bound, so a loose bound hides no wrong answer.
+
+use std::time::{Duration, Instant};
+
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model};
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+
+use crate::{
+    cast,
+    progress::Progress,
+    record::{Answer, Exchange, Stream},
+    scenario::Scenario,
+};
+
+/// In nats. Any route may be this far off; one that is all `fp32` gets next to nothing more.
+const ALWAYS_ALLOWED: f32 = 0.05;
+/// The multiple of the classes' typical effect on a likely token's logit that is allowed too.
+const HEADROOM: f32 = 8.0;
+/// The tokens of a row on which that effect is measured.
+const LIKELY: usize = 16;
+/// Checking may take as long as the traffic did, or this long.
+const LEAST_TIME_S: f64 = 60.0;
+
+/// Checks the answers of routes with no cheater, for as long as there is time: first those in
+/// which a volunteer was replaced, and then the others in a random order.
+pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {
+    let answers = exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok());
+    let is_honest = |answer: &&mut Answer| {
+        !answer.route.is_empty() && answer.route.iter().all(|it| scenario.cheater(*it).is_none())
+    };
+    let mut answers: Vec<_> = answers.filter(is_honest).collect();
+    answers.shuffle(&mut scenario.rng("checks", 0));
+    answers.sort_by_key(|answer| answer.route.len() == model.stages());
+
+    let time = Duration::from_secs_f64(scenario.duration_s.max(LEAST_TIME_S));
+    let (began, progress) =
+        (Instant::now(), Progress::new("Checking answers", answers.len() as u64));
+    answers.into_iter().take_while(|_| began.elapsed() < time).par_bridge().for_each(|answer| {
+        let classes = noisiest_classes(scenario, answer);
+        if let Some(stream) = &mut answer.stream {
+            let excess = excess(model, &classes, stream);
+            (answer.right, stream.excess) = (Some(excess <= 1.0), Some(excess));
+        }
+        progress.advance(1);
+    });
+}
+
+/// For each stage, the noisiest class that served it.
+fn noisiest_classes(scenario: &Scenario, answer: &Answer) -> Vec<Class> {
+    let mut classes = vec![Class::Fp32; scenario.pool.stages];
+    for name in &answer.route {
+        let (class, worst) = (cast::class_of(scenario, *name), &mut classes[name.stage.position()]);
+        *worst = if class.roundoff() > worst.roundoff() { class } else { *worst };
+    }
+    classes
+}
+
+/// The worst token's distance from the reference's choice, as a multiple of what hops of `classes`
+/// are allowed. Above 1 is a wrong answer.
+pub fn excess(model: &Model, classes: &[Class], stream: &Stream) -> f32 {
+    let language = model.language().expect("only a language model streams");
+    let Some((_, fed_back)) = stream.tokens.split_last() else { return 0.0 };
+    let x = language.embed(&[&stream.prompt, fed_back].concat());
+    let logits = |y: Matrix| language.logits(&y.slice(stream.prompt.len() - 1..y.rows()));
+    let exact = logits(language.reference_from(0, &x));
+    let gaps = stream.tokens.iter().enumerate().map(|(row, token)| {
+        let best = exact.row(row).iter().copied().fold(f32::MIN, f32::max);
+        exact.row(row).get(*token as usize).map_or(f32::INFINITY, |logit| best - logit)
+    });
+    let gaps: Vec<f32> = gaps.collect();
+    let widest = gaps.iter().copied().fold(0.0, f32::max);
+    if widest <= ALWAYS_ALLOWED {
+        return widest / ALWAYS_ALLOWED;
+    }
+
+    let hop =
+        |x, (at, class): (usize, &Class)| model.block(at).run(&x, &Arithmetic::noisiest(*class));
+    let noisy = logits(classes.iter().enumerate().fold(x, hop));
+    let effects: Vec<_> = (0..gaps.len()).map(|at| effect(exact.row(at), noisy.row(at))).collect();
+    // One row's effect may be small by chance.
+    let usual = (effects.iter().map(|it| it * it).sum::<f32>() / effects.len() as f32).sqrt();
+    let allowed = effects.iter().map(|effect| ALWAYS_ALLOWED + HEADROOM * effect.max(usual));
+    gaps.iter().zip(allowed).map(|(gap, allowed)| gap / allowed).fold(0.0, f32::max)
+}
+
+/// The standard deviation of the changes to the likeliest tokens' logits.
+fn effect(exact: &[f32], noisy: &[f32]) -> f32 {
+    let mut pairs: Vec<_> = exact.iter().zip(noisy).collect();
+    pairs.select_nth_unstable_by(LIKELY, |a, b| b.0.total_cmp(a.0));
+    let changes = pairs[..LIKELY].iter().map(|(exact, noisy)| *noisy - *exact);
+    let mean = changes.clone().sum::<f32>() / LIKELY as f32;
+    (changes.map(|change| (change - mean).powi(2)).sum::<f32>() / LIKELY as f32).sqrt()
+}

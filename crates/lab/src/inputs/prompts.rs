@@ -1,0 +1,64 @@
+//! Users' prompts: natural text, joined or cut to size.
+
+use std::sync::Arc;
+
+use hearthmesh_model::text::Text;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::scenario::Traffic;
+
+/// Written apart from the gateways' canaries, as real users' prompts would be.
+const BUILT_IN: &str = include_str!("prompts.txt");
+
+/// Makes prompts for one model. The same arguments give the same prompt.
+pub struct Prompts {
+    text: Text,
+    texts: Arc<[String]>,
+    /// The built-in texts are few, so prompts that all began where they do would be repeats.
+    starts_anywhere: bool,
+}
+
+/// One prompt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Prompt {
+    /// What the user sends.
+    pub text: String,
+    /// What a gateway makes of it. Never empty.
+    pub tokens: Vec<u32>,
+}
+
+impl Prompts {
+    /// From the texts that `traffic` names, or else from the built-in ones.
+    pub fn new(text: Text, traffic: &Traffic) -> Self {
+        let built_in = || BUILT_IN.lines().map(String::from).collect();
+        let texts = traffic.texts.clone().unwrap_or_else(built_in);
+        Self { text, texts, starts_anywhere: traffic.texts.is_none() }
+    }
+
+    /// The longest start of some joined texts that has at most `tokens` tokens, and at least one
+    /// character.
+    pub fn make(&self, tokens: usize, seed: u64) -> Prompt {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut text = self.texts.choose(rng).expect("not empty").clone();
+        if self.starts_anywhere {
+            let words: Vec<_> = text.split(' ').collect();
+            text = words[rng.random_range(0..words.len())..].join(" ");
+        }
+        while self.encode(&text).len() < tokens {
+            let wanted = 2 * text.len();
+            while text.len() <= wanted {
+                text = text + "\n" + self.texts.choose(rng).expect("not empty");
+            }
+        }
+        let ends: Vec<_> = text.char_indices().map(|(at, it)| at + it.len_utf8()).collect();
+        let fitting = ends.partition_point(|end| self.encode(&text[..*end]).len() <= tokens);
+        text.truncate(ends[fitting.saturating_sub(1)]);
+        Prompt { tokens: self.encode(&text), text }
+    }
+
+    fn encode(&self, text: &str) -> Vec<u32> {
+        // A text that the tokenizer refuses is refused by the gateway too, and so is reported.
+        self.text.prompt(text).unwrap_or_else(|_| vec![0; text.len()])
+    }
+}

@@ -1,0 +1,44 @@
+//! The model that a scenario names.
+
+use std::{
+    path::PathBuf,
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_model::Model;
+
+use super::{ModelSource, Scenario};
+use crate::progress::Progress;
+
+/// Built in, since an installed program has no repository beside it.
+const FETCH_MODELS: &str = include_str!("../../../../scripts/fetch-models");
+
+impl Scenario {
+    /// Makes its model, or splits it. One that is published is downloaded first, if need be.
+    pub fn model(&self) -> Result<Model> {
+        let path = match &self.pool.model {
+            None => {
+                return Ok(Model::generate_stages(self.seed, self.pool.width, self.pool.stages));
+            }
+            Some(ModelSource::Tiny) => "tiny".into(),
+            Some(ModelSource::Published(name)) => fetch(name)?,
+            Some(ModelSource::File(path)) => path.clone(),
+        };
+        let _progress = Progress::new("Splitting the model", 1);
+        let flaw = |why| self.flaw("pool.model", format!("cannot use {}: {why}", path.display()));
+        let model = Model::open_or_split(&path, self.pool.stages);
+        let model = model.map_err(|error| flaw(error.to_string()))?;
+        ensure!(model.language().is_some(), flaw("it is no language model".into()));
+        Ok(model)
+    }
+}
+
+/// Where the published model `name` is cached, once it has been downloaded and its hash checked.
+pub fn fetch(name: &str) -> Result<PathBuf> {
+    let mut python = Command::new("python3");
+    let fetched = python.args(["-I", "-c", FETCH_MODELS, name]).stderr(Stdio::inherit()).output();
+    let fetched = fetched.context("cannot run python3, whose pip downloads the model")?;
+    ensure!(fetched.status.success(), "the model `{name}` cannot be downloaded");
+    Ok(String::from_utf8(fetched.stdout)?.trim_end().into())
+}
