@@ -23,6 +23,11 @@ const STORED_PARTS: f32 = 8.0;
 /// a few roundings can all be at their worst (as in Bernstein's inequality).
 const CONCENTRATION: f32 = 4.0;
 
+/// The allowance for flushed denormals, as a multiple of all that can be lost. It is given only where
+/// it widens the bound by `FLUSH_MATTERS`, so ordinary rows get none: their margin covers it.
+const FLUSH_DEVIATIONS: f32 = 1.75;
+const FLUSH_MATTERS: f32 = 1.25;
+
 /// No error this small counts, so it does not matter whether a machine flushes `f32` denormals.
 const SMALLEST_LIMIT: f32 = 1e-15;
 
@@ -114,6 +119,37 @@ impl Norms {
             gate_columns,
             up_columns,
             down_rows,
+        }
+    }
+
+    /// Widens `scales` for a machine that takes any `f16` denormal for zero: an operand, a term of
+    /// a sum, or a result. The first pass leaves this out, and so clears less.
+    pub(super) fn allow_flushing(&self, trace: &Trace, class: Class, scales: &mut [f32]) {
+        let (least, width) = (class.stored().denormal_below(), scales.len() as f32);
+        if least == 0.0 {
+            return;
+        }
+        // The square of what is lost of values of about this size: all, or those that fall short.
+        let lost = |size: f32| (size * size).min(least * least * least / size.abs());
+        let squares = lanes::dot(&self.gate_columns, &vec![1.0; trace.h.len()]);
+        let weight = (squares / (width * trace.h.len() as f32)).sqrt();
+        let terms = trace.normalised().into_iter();
+        let first: f32 = terms.map(|n| lost(n) * weight * weight + lost(n * weight)).sum();
+        let (mut second, units) = (0.0, izip!(&trace.g, &trace.u, &trace.sigmoid, &self.down_rows));
+        for (&g, &u, &sigmoid, down_norm) in units {
+            let (by_g, by_u) = slopes(g, u, sigmoid);
+            let (h, weight) = (by_u * u, (down_norm / width).sqrt());
+            let before = by_g * by_g * (first + lost(g)) + by_u * by_u * (first + lost(u));
+            second += (before + lost(by_u) * u * u + lost(h)) * weight * weight + lost(h * weight);
+        }
+        let widenings = izip!(&*scales, &trace.x, &trace.branch, &self.output_shares);
+        let widenings = widenings.map(|(scale, &x, &d, share)| {
+            let variance = second * (share * width).max(1.0) + lost(d) + lost(x + d);
+            (1.0 + FLUSH_DEVIATIONS * FLUSH_DEVIATIONS * variance * width * scale * scale).sqrt()
+        });
+        let widenings: Vec<f32> = widenings.collect();
+        if widenings.iter().sum::<f32>() > FLUSH_MATTERS * width {
+            scales.iter_mut().zip(widenings).for_each(|(scale, by)| *scale /= by);
         }
     }
 }

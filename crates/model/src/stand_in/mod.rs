@@ -18,7 +18,7 @@ use std::{
 
 use estimate::{Estimator, Norms, Trace};
 use first_pass::FirstPass;
-use reach::Steerable;
+use reach::{Steerable, sum_of_squares_error};
 pub use slope::Slope;
 pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
@@ -83,7 +83,8 @@ impl StandIn {
 
     fn envelope(&self, x: &[f32], class: Class) -> Envelope {
         let (reference, trace) = exact::output(&self.weights, x);
-        let scales = Estimator::new(self.norms(), class).estimate(&trace);
+        let mut scales = Estimator::new(self.norms(), class).estimate(&trace);
+        self.norms().allow_flushing(&trace, class, &mut scales);
         let may_overflow = self.may_overflow(&trace, class);
         let steerable = Steerable::new(&self.weights, &trace, class);
         let shared = steerable.normaliser_effect(&trace, class);
@@ -94,17 +95,24 @@ impl StandIn {
         // No partial sum of the branch, in any order, is larger than this.
         let branch = lanes::dot(&trace.h, &trace.h).sqrt() * self.norms().longest_down_column;
         let inner = [&trace.g, &trace.u, &trace.h].map(|values| lanes::largest_size(values));
+        // A machine may multiply first and normalise afterwards.
+        let raw = inner[0].max(inner[1]) / trace.normaliser as f32;
         let peak = inner.into_iter().fold(lanes::largest_size(&trace.x) + branch, f32::max);
-        let finite = trace.x.iter().all(|x| x.is_finite());
-        !finite || peak > NEAR_OVERFLOW as f32 * class.stored().largest()
+        // A Newton step on the inverse root of infinity gives NaN.
+        let summable = lanes::squares(&trace.x) < NEAR_OVERFLOW * f64::from(f32::MAX);
+        !summable || peak.max(raw) > NEAR_OVERFLOW as f32 * class.stored().largest()
     }
 
     /// The envelope of the input as the class stores it, then any other that honest machines hit.
     fn row_bound(&self, x: &[f32], class: Class) -> RowBound {
         let mut stored = x.to_vec();
         class.round(&mut stored);
-        // A machine finer than its class takes the input as it comes.
-        let inputs = if stored == x { vec![x] } else { vec![&stored, x] };
+        let least = class.stored().denormal_below();
+        let flushed: Vec<f32> =
+            stored.iter().map(|x| if x.abs() < least { 0.0 } else { *x }).collect();
+        // Some machines read denormals as zeros. One finer than its class takes the input as it is.
+        let mut inputs = vec![&stored, &flushed, x];
+        inputs.dedup();
         let mut envelopes = Vec::new();
         for x in inputs {
             let envelope = self.envelope(x, class);
@@ -117,11 +125,10 @@ impl StandIn {
     }
 }
 
-/// Where a square or their sum overflows, the normalised row is zero and so is the branch.
+/// Where the sum of squares overflows the class's type, the normalised row and the branch are zero.
 fn branch_may_vanish(x: &[f32], class: Class) -> bool {
-    let mut squares = x.iter().map(|x| f64::from(*x) * f64::from(*x));
-    squares.clone().sum::<f64>() > NEAR_OVERFLOW * f64::from(f32::MAX)
-        || squares.any(|square| square > f64::from(class.stored().largest()))
+    let rounded_up = 1.0 + sum_of_squares_error(x, class) / lanes::squares(x);
+    lanes::squares(x) * rounded_up > NEAR_OVERFLOW * f64::from(class.stored().largest())
 }
 
 impl Block for StandIn {

@@ -16,6 +16,7 @@ use crate::{
     Class,
     bound::Reach,
     format::{Format, binade},
+    lanes,
 };
 
 /// On top of a worst case that leaves out second-order effects.
@@ -35,6 +36,9 @@ const HIDDEN_GAIN: f64 = 1.2;
 /// squares, their mean, its sum with epsilon, the root and its reciprocal can add up to 3.5. Cutting
 /// `tf32` operands shrinks them all, which has much the same effect, by up to 3.
 const NORMALISER_ROUNDOFFS: f64 = 7.0;
+
+/// On top of the worst that the sum of squares can do, which one row of tiny values reaches.
+const SUM_HEADROOM: f64 = 1.2;
 
 /// The roundings of one row that an attacker can steer.
 pub(super) struct Steerable {
@@ -95,6 +99,8 @@ impl Steerable {
         let denormal_error = stored.roundoff() * f64::from(stored.denormal_below());
         let of_mean_square = denormal_error * trace.normaliser * trace.normaliser;
         let share = NORMALISER_ROUNDOFFS * (class.operand().roundoff() + of_mean_square / 2.0);
+        let of_sum = sum_of_squares_error(&trace.x, class) / trace.x.len() as f64;
+        let share = share + SUM_HEADROOM * of_sum * trace.normaliser * trace.normaliser / 2.0;
         let step: Vec<f32> = trace.normalised().iter().map(|n| n * share as f32).collect();
         self.slope.push(&step)
     }
@@ -123,12 +129,40 @@ impl Reach for Steerable {
     }
 }
 
-/// Half a step of the class's operands near `n`; a whole step for `tf32`, which may be cut.
+/// The most by which a running sum of the squares of `x` can be off, in any order.
+///
+/// A running sum lies on a grid, so what an addition loses depends on the term and the grid's step
+/// alone. Each term is given the step at which it errs most, all upward or all downward.
+pub(super) fn sum_of_squares_error(x: &[f32], class: Class) -> f64 {
+    let roundoff = class.running_sum().roundoff();
+    let total = lanes::squares(x) * (1.0 + x.len() as f64 * roundoff);
+    let coarsest = 2.0 * roundoff * f64::from(binade((total as f32).clamp(1e-30, f32::MAX)));
+    let (mut up, mut down) = (0.0, 0.0);
+    for term in x.iter().map(|x| f64::from(*x) * f64::from(*x)) {
+        let (mut most_up, mut most_down) = (0.0, 0.0);
+        for step in [1.0, 0.5, 0.25, 0.125].map(|share| share * coarsest) {
+            // A term's own rounding, or dither, may carry it over a tie.
+            let (rest, play) = (term - (term / step).floor() * step, 4.0 * roundoff * term);
+            if rest - play <= step / 2.0 {
+                most_down = rest.min(step / 2.0).max(most_down);
+            }
+            if rest + play >= step / 2.0 {
+                most_up = (step - rest).min(step / 2.0).max(most_up);
+            }
+        }
+        (up, down) = (up + most_up, down + most_down);
+    }
+    f64::max(up, down)
+}
+
+/// Half a step of the class's operands near `n`; a whole step for `tf32`, which may be cut; all of a
+/// denormal, which may be flushed.
 fn largest_error(n: f32, class: Class) -> f64 {
     // Another machine's normaliser may carry it over a power of two.
     let size = (n.abs() * (1.0 + 4.0 * class.roundoff())).max(class.operand().denormal_below());
     let half_step = f64::from(binade(size)) * class.operand().roundoff();
-    if class == Class::Tf32 { 2.0 * half_step } else { half_step }
+    let flushed = if n.abs() < class.operand().denormal_below() { n.abs() } else { 0.0 };
+    if class == Class::Tf32 { 2.0 * half_step } else { half_step.max(flushed.into()) }
 }
 
 /// For each column of `row` times `matrix`, the sum of the squares of its partial sums: as expected
