@@ -5,11 +5,13 @@
 //!
 //! Invariants:
 //! - A value moves by at most one last bit of the class's operands, up as often as down.
+//! - However the coins fall, a row moves by no more than if `share` of its values, all of one size,
+//!   had moved. So the few values that dominate a row stay, and bad luck cannot leave the bound.
 //! - No finite value becomes infinite, and a zero stays zero.
 
 use rand::Rng;
 
-use crate::{Class, Matrix, format::binade};
+use crate::{Class, Matrix, format::binade, lanes};
 
 /// An input with some of its values moved.
 pub struct Dither {
@@ -30,13 +32,19 @@ impl Dither {
         let mut coins = vec![0u8; x.values().len()];
         rng.fill_bytes(&mut coins);
         let (stored, last_bit) = (class.stored(), 2.0 * class.roundoff());
-        for (at, (value, coin)) in input.values_mut().iter_mut().zip(coins).enumerate() {
-            if coin >> 1 < (share * 128.0) as u8 {
-                let from = stored.round(*value);
-                let step = binade(from) * if coin & 1 == 0 { last_bit } else { -last_bit };
-                if from.abs() + step.abs() <= stored.largest() {
-                    *value = stored.round(from + step);
-                    moves.push((at, *value - from));
+        for (row, coins) in coins.chunks(x.width()).enumerate() {
+            let values = input.row_mut(row);
+            let mut budget = f64::from(share * last_bit * last_bit) * lanes::squares(values);
+            // From a random place, so that no column is the first to go without.
+            let start = rng.random_range(0..coins.len());
+            let columns = (start..coins.len()).chain(0..start);
+            for at in columns.filter(|at| coins[*at] >> 1 < (share * 128.0) as u8) {
+                let from = stored.round(values[at]);
+                let step = binade(from) * if coins[at] & 1 == 0 { last_bit } else { -last_bit };
+                let cost = f64::from(step) * f64::from(step);
+                if cost <= budget && from.abs() + step.abs() <= stored.largest() {
+                    (values[at], budget) = (stored.round(from + step), budget - cost);
+                    moves.push((row * coins.len() + at, values[at] - from));
                 }
             }
         }
