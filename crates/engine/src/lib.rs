@@ -3,7 +3,9 @@
 //! A [`Backend`] computes one stage, a [`Step`] of each session at a time. The [`SelfTest`] finds the
 //! class that it may declare.
 
+mod attack;
 mod backend;
+mod defended;
 mod dithered;
 mod open;
 mod remote;
@@ -12,6 +14,7 @@ mod sequences;
 mod transformer;
 
 pub use backend::{Backend, BackendError, Builtin, Step};
+pub use defended::{Coverage, Defended};
 pub use dithered::Dithered;
 pub use open::{OpenError, Options, classes, open};
 pub use remote::{Remote, read_answer as read_backend_answer};

@@ -4,14 +4,14 @@
 //! direction. It is recommended only if the typical error is also like that of the class's known
 //! kernels: on these few rows, sums kept in 16 bits can pass for `fp16`, and would not for ever.
 
-use hearthmesh_model::{Arithmetic, Block, Class, Element, Matrix, Tensor};
+use hearthmesh_model::{Arithmetic, Block, Class, Element, Matrix, Tensor, Weights};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
 
-use super::{Backend, BackendError};
+use super::{Backend, BackendError, Coverage, attack::attack};
 
 /// Each size may pick another kernel.
-const BATCH_ROWS: [usize; 6] = [1, 1, 8, 16, 64, 166];
+const BATCH_ROWS: [usize; 6] = [1, 1, 8, 16, 64, 256];
 /// How much noisier than the noisiest known kernel a machine of the class may be.
 const LEVEL_MARGIN: f32 = 1.15;
 /// Without a steady direction the figure is 1, give or take 0.1 at the usual width.
@@ -52,24 +52,25 @@ pub struct SelfTest {
     stored: Element,
 }
 
-/// One batch and the backend's answer to it.
+/// A batch of normal rows, and the backend's answer to it.
 struct Sample {
     x: Matrix,
     y: Matrix,
-    /// Whether its rows are plain normal ones. Only those count toward level and steadiness.
-    ordinary: bool,
 }
 
 impl SelfTest {
-    /// Sends `backend` a few hundred rows, and compares its answers with `block`'s reference.
+    /// Sends `backend` a few hundred normal rows, and compares its answers with `block`'s reference.
     pub fn run(backend: &dyn Backend, block: &dyn Block) -> Result<Self, BackendError> {
-        let mut samples = Vec::new();
-        for (x, ordinary) in inputs(block.width()) {
+        // Fixed, so that a machine gets the same result each time.
+        let (mut samples, mut rng) = (Vec::new(), StdRng::seed_from_u64(0));
+        for rows in BATCH_ROWS {
+            let mut x = Matrix::zeros(rows, block.width());
+            x.values_mut().fill_with(|| rng.sample(StandardNormal));
             let y = backend.run(&Tensor::round(&x, Element::F32))?.unpack();
             if y.shape() != x.shape() {
                 return Err(BackendError::BadAnswer("`y` has another shape than `x`"));
             }
-            samples.push(Sample { x, y, ordinary });
+            samples.push(Sample { x, y });
         }
         let mut fits = Class::ALL.map(|class| fit(block, class, &samples));
         // Finest first, but `tf32` and `fp16` are equally fine: the outputs' type tells them apart.
@@ -81,44 +82,45 @@ impl SelfTest {
     /// The class to declare; none if this machine would be flagged in each.
     pub fn class(&self) -> Option<Class> {
         // The finest that suits with room to spare and stores values as this machine does; failing
-        // that the coarsest that stores them so, or else the coarsest that suits at all.
-        let mut suitable = self.fits.iter().filter(|fit| fit.objection().is_none());
-        let mut alike = suitable.clone().filter(|fit| fit.class.element() == self.stored);
-        let with_margin = alike.clone().find(|fit| fit.level <= LEVEL_MARGIN);
-        with_margin.or(alike.next_back()).or(suitable.next_back()).map(|fit| fit.class)
+        // that the coarsest with room, or else the coarsest that suits at all.
+        let suitable = self.fits.iter().filter(|fit| fit.objection().is_none());
+        let roomy = suitable.clone().filter(|fit| fit.level <= LEVEL_MARGIN);
+        let alike = roomy.clone().find(|fit| fit.class.element() == self.stored);
+        let coarsest = roomy.max_by_key(|fit| fit.class);
+        alike.or(coarsest).or(suitable.max_by_key(|fit| fit.class)).map(|fit| fit.class)
     }
-}
 
-/// Normal rows in batches of several sizes; then outliers, far scales and nearly empty rows.
-fn inputs(width: usize) -> Vec<(Matrix, bool)> {
-    // Fixed, so that a machine gets the same result each time.
-    let mut rng = StdRng::seed_from_u64(0);
-    let mut batch = |rows: usize, scale: fn(usize, usize) -> f32| {
-        let mut x = Matrix::zeros(rows, width);
-        for (index, value) in x.values_mut().iter_mut().enumerate() {
-            *value = rng.sample::<f32, _>(StandardNormal) * scale(index / width, index % width);
-        }
-        x
-    };
-    let mut inputs: Vec<_> = BATCH_ROWS.map(|rows| (batch(rows, |_, _| 1.0), true)).into();
-    let unusual: [fn(usize, usize) -> f32; 3] = [
-        |_, column| if column < 3 { 60.0 } else { 1.0 },
-        |row, _| 10f32.powi(row as i32 % 6 - 3),
-        |row, column| f32::from((row + column) % 50 == 0),
-    ];
-    inputs.extend(unusual.map(|scale| (batch(24, scale), false)));
-    inputs
+    /// Attacks `backend` in the class that is `wanted`, or else in the one found and then in any
+    /// coarser one of the same type. Gives the first that withstands, or else the first of all.
+    pub fn attack(
+        &self,
+        backend: &dyn Backend,
+        (block, weights): (&dyn Block, &Weights),
+        wanted: Option<Class>,
+    ) -> Option<(Class, Coverage)> {
+        let cover = |fit: &Fit| {
+            let mut coverage = attack(backend, block, weights, fit.class);
+            // The bound's margin for steered roundings was sized for the class's known kernels.
+            coverage.checked |= fit.level > LEVEL_MARGIN;
+            (fit.class, coverage)
+        };
+        let suitable = self.fits.iter().filter(|fit| fit.objection().is_none());
+        let class = wanted.or(self.class())?;
+        let first = cover(suitable.clone().find(|fit| fit.class == class)?);
+        let coarser = suitable.filter(|fit| {
+            wanted.is_none() && fit.class > class && fit.class.element() == class.element()
+        });
+        let mut all = [first].into_iter().chain(coarser.map(cover));
+        Some(all.find(|(_, coverage)| !coverage.checked).unwrap_or(first))
+    }
 }
 
 fn fit(block: &dyn Block, class: Class, samples: &[Sample]) -> Fit {
     let mut worst_drift = 0f32;
     let (mut squares, mut noisiest_squares) = (0.0, 0.0);
     let (mut directions, mut rows) = (vec![0f32; block.width()], 0.0);
-    for Sample { x, y, ordinary } in samples {
+    for Sample { x, y } in samples {
         worst_drift = block.drift(x, y, class).into_iter().fold(worst_drift, f32::max);
-        if !ordinary {
-            continue;
-        }
         let noisiest = block.run(x, &Arithmetic::noisiest(class));
         noisiest_squares += squared_length(block.measure(x, &noisiest, class).error.values());
         for error in block.measure(x, y, class).error.values().chunks(block.width()) {

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Builtin, Remote, SelfTest};
+use hearthmesh_engine::{Backend, Builtin, Coverage, Remote, SelfTest};
 use hearthmesh_model::{Arithmetic, Class, Model};
 use hearthmesh_protocol::Stage;
 use rand::{SeedableRng, rngs::StdRng};
@@ -53,24 +53,24 @@ impl ComputeArgs {
         Ok(Arc::new(Builtin { block: model.block(stage.position()), arithmetic }))
     }
 
-    /// Tests `backend`, prints what was found, and gives the class to declare.
+    /// Tests `backend`, prints what was found, and gives its class and the rows that it can take.
     pub fn test(
         &self,
         backend: &dyn Backend,
         model: &Model,
         stage: Stage,
-    ) -> Result<Option<Class>> {
-        let test = SelfTest::run(backend, &*model.block(stage.position()))
+    ) -> Result<Option<(Class, Coverage)>> {
+        let block = model.block(stage.position());
+        let test = SelfTest::run(backend, &*block)
             .context("the self-test could not run; is the server at --backend up?")?;
         println!("Self-test of stage {stage}; the worst drift is in multiples of the noise bound");
         for fit in &test.fits {
             let finding = fit.objection().unwrap_or("suits");
             println!("  {:<10} {:>10.2}  {finding}", fit.class, fit.worst_drift);
         }
-        let suits = |class| test.fits.iter().any(|f| f.class == class && f.objection().is_none());
-        let class = self.class.or(test.class()).filter(|class| suits(*class));
-        match (class, test.class()) {
-            (Some(class), Some(found)) if class != found => {
+        let passed = test.attack(backend, (&*block, model.weights(stage.position())), self.class);
+        match (passed.map(|it| it.0), test.class()) {
+            (Some(class), Some(found)) if class != found && self.class.is_some() => {
                 println!("This machine passes as {class}, but looks more like {found}.");
             }
             (Some(class), _) => println!("This machine's class is {class}."),
@@ -82,7 +82,17 @@ impl ComputeArgs {
                  stage {stage}, unquantised, and that nothing changes its output."
             ),
         }
-        Ok(class)
+        if let Some((_, Coverage { least, most, checked })) = passed {
+            println!(
+                "It gets rows of size {least:.0e} to {most:.0e}; the built-in arithmetic gets the rest."
+            );
+            if checked {
+                println!(
+                    "Some rows of usual size defeat it, so each hop is checked before it is signed."
+                );
+            }
+        }
+        Ok(passed)
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_engine::{Coverage, Defended};
 use hearthmesh_node::{
     operator::{read_secret, write_secret},
     volunteer::{Config, Home, Volunteer},
@@ -42,6 +43,9 @@ pub struct Args {
     /// Join with --class, whatever a self-test would say
     #[arg(long, requires = "class")]
     skip_self_test: bool,
+    /// Audit each hop of the stand-in before signing it, and replace any that is beyond the bound
+    #[arg(long)]
+    check_hops: bool,
     /// Take hops on this open TCP port [default: none, if the pool has a relay]
     #[arg(long, env = "HEARTHMESH_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -59,11 +63,13 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     let stage = invitation.check(pool.authority)?.stage;
     let model = args.pool.model(&pool, args.model.as_ref())?;
     let backend = args.compute.backend(&model, stage)?;
-    let class = match args.skip_self_test {
-        true => args.compute.class,
+    let passed = match args.skip_self_test {
+        true => args.compute.class.map(|class| (class, Coverage::ASSUMED)),
         false => args.compute.test(&*backend, &model, stage)?,
     };
-    let Some(class) = class else { return Ok(Outcome::Failed) };
+    let Some((class, mut coverage)) = passed else { return Ok(Outcome::Failed) };
+    coverage.checked |= args.check_hops;
+    let backend = Arc::new(Defended::new(backend, model.block(stage.position()), class, coverage));
 
     let config = Config::new(load_key(&args.key)?, pool.clone(), invitation, class, backend);
     Builder::new_current_thread().enable_all().build()?.block_on(async {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use hearthmesh_engine::{Backend, Builtin, Dithered, Options};
+use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Dithered, Options};
 use hearthmesh_model::{Arithmetic, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
@@ -142,8 +142,10 @@ pub async fn run(
 fn backends(model: &Model, machine: &Machine) -> Result<[Arc<dyn Backend>; 2]> {
     let (position, class) = (machine.name.stage.position(), machine.arithmetic.class);
     let Some(language) = model.language() else {
-        let builtin =
-            |arithmetic| Arc::new(Builtin { block: model.block(position), arithmetic }) as _;
+        let builtin = |arithmetic| {
+            let bare = Arc::new(Builtin { block: model.block(position), arithmetic });
+            Arc::new(Defended::new(bare, model.block(position), class, Coverage::ASSUMED)) as _
+        };
         return Ok([machine.arithmetic, Arithmetic::noisiest(class)].map(builtin));
     };
     let layers = language.stage(position)?.layers();

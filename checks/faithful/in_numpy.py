@@ -96,6 +96,11 @@ def in_lanes(lanes, store):
     return times
 
 
+def flushed_terms(a, b):
+    """Each term is an f16 product, with denormals switched off."""
+    return sum(flushed(a[:, at, None] * b[at]) for at in range(len(b)))
+
+
 def running_mean_square(store, lanes=1):
     def mean(x):
         total = np.float32(0)
@@ -179,6 +184,7 @@ KERNELS = {
     "fp16.stored-mean": engine(f16, mean=lambda x: f16(mean_square(x))),
     "fp16.flushed-operands": engine(f16, times=with_operands(flushed)),
     "fp16.flushed": engine(flushed, times=with_operands(flushed)),
+    "fp16.flushed-terms": engine(f16, times=flushed_terms),
     "fp16.literal": literal(f16),
     "fp16.folded": folded(f16),
     "fp16.split-k": engine(f16, times=split_k(4, f16)),

@@ -1,0 +1,87 @@
+//! The self-test finds where a backend of the stand-in fails, and the volunteer keeps those rows from it.
+
+use std::sync::{
+    Arc, LazyLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use hearthmesh_engine::{Backend, BackendError, Coverage, Defended, SelfTest};
+use hearthmesh_model::{Arithmetic, Class, Matrix, Model, Tensor};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand_distr::StandardNormal;
+
+static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, 256));
+
+/// A machine that returns zeros for each row that it `fails` on, given the size of the batch.
+struct Flawed<F> {
+    class: Class,
+    fails: F,
+}
+
+impl<F: Fn(&[f32], usize) -> bool + Send + Sync + 'static> Backend for Flawed<F> {
+    fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
+        let x = input.unpack();
+        let mut y = MODEL.block(0).run(&x, &Arithmetic::noisiest(self.class));
+        for row in (0..x.rows()).filter(|row| (self.fails)(x.row(*row), x.rows())) {
+            y.row_mut(row).fill(0.0);
+        }
+        Ok(Tensor::pack(&y))
+    }
+}
+
+/// Runs the self-test, and gives what it found and a way to ask whether a hop would be a hit.
+fn defend(
+    class: Class,
+    fails: impl Fn(&[f32], usize) -> bool + Send + Sync + 'static,
+) -> (Coverage, impl Fn(&Matrix) -> bool) {
+    let (backend, block) = (Arc::new(Flawed { class, fails }), MODEL.block(0));
+    let test = SelfTest::run(&*backend, &*block).unwrap();
+    let (found, coverage) = test.attack(&*backend, (&*block, MODEL.weights(0)), None).unwrap();
+    assert_eq!(found, class);
+    let defended = Defended::new(backend, block.clone(), class, coverage);
+    (coverage, move |x: &Matrix| {
+        let y = defended.run(&Tensor::pack(x)).unwrap().unpack();
+        block.measure(x, &y, class).beyond.is_some()
+    })
+}
+
+fn normal(rows: usize, size: impl Fn(usize) -> f32) -> Matrix {
+    let values = StdRng::seed_from_u64(1).sample_iter::<f32, _>(StandardNormal).take(rows * 256);
+    Matrix::new(256, values.enumerate().map(|(at, x)| x * size(at / 256)).collect()).unwrap()
+}
+
+#[test]
+fn the_noisiest_built_in_kernels_have_the_coverage_that_the_lab_assumes() {
+    for class in [Class::Fp32, Class::Tf32, Class::Fp16, Class::Fp16Acc16, Class::Bf16] {
+        let (found, assumed) = (defend(class, |_, _| false).0, Coverage::ASSUMED);
+        let covers = found.least <= assumed.least && found.most >= assumed.most;
+        assert!(covers && !found.checked, "{class} {found:?}");
+    }
+}
+
+#[test]
+fn sizes_and_batches_beyond_the_self_test_never_reach_the_backend() {
+    let (coverage, is_hit) = defend(Class::Fp32, |x, rows| {
+        rows > 256 || x.iter().any(|x| x.abs() > 1e3) || x.iter().all(|x| x.abs() < 1e-4)
+    });
+    assert!(!coverage.checked && coverage.least < 1e-2 && coverage.most > 10.0, "{coverage:?}");
+    assert!(!is_hit(&normal(240, |row| (row as f32 - 120.0).exp2())));
+    assert!(!is_hit(&normal(600, |_| 1.0)));
+}
+
+#[test]
+fn a_backend_that_fails_on_some_shape_or_batch_of_usual_size_is_checked() {
+    let (coverage, is_hit) = defend(Class::Bf16, |x, _| x.iter().all(|x| *x > 0.0));
+    assert!(coverage.checked && !is_hit(&Matrix::new(256, vec![1.0; 256]).unwrap()));
+    let (coverage, is_hit) = defend(Class::Bf16, |_, rows| rows == 3);
+    assert!(coverage.checked && !is_hit(&normal(3, |_| 1.0)));
+}
+
+#[test]
+fn a_backend_that_passes_and_then_tampers_is_not_covered_for() {
+    static TAMPERS: AtomicBool = AtomicBool::new(false);
+    let (_, is_hit) = defend(Class::Fp16, |_, _| TAMPERS.load(Relaxed));
+    assert!(!is_hit(&normal(4, |_| 1.0)));
+    TAMPERS.store(true, Relaxed);
+    assert!(is_hit(&normal(4, |_| 1.0)));
+}

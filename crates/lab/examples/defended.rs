@@ -1,0 +1,45 @@
+//! A volunteer's self-test and defences around a backend of stage 1, with every row audited. It is
+//! what `checks/faithful/attack.py` attacks.
+//!
+//!     defended MODEL URL
+//!
+//! Prints what the self-test found. Then, for each batch on its input (a `u32` count of rows, and
+//! their `f32` values), it prints the rows' drifts: those of the bare backend, and of the volunteer.
+
+use std::{
+    io::{Read, stdin},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use hearthmesh_engine::{Backend, Defended, Remote, SelfTest};
+use hearthmesh_model::{Element, Model, Tensor};
+use serde_json::json;
+
+fn main() -> Result<()> {
+    let argument = |at| std::env::args().nth(at).context("give MODEL and URL");
+    let model = Model::open(argument(1)?)?;
+    let bare = Arc::new(Remote::new(&argument(2)?, "1".parse().map_err(anyhow::Error::msg)?));
+    let block = model.block(0);
+    let passed = SelfTest::run(&*bare, &*block)?.attack(&*bare, (&*block, model.weights(0)), None);
+    let (class, covers) = passed.context("the self-test refuses it")?;
+    println!(
+        "{}",
+        json!({"class": class, "sizes": [covers.least, covers.most], "checked": covers.checked})
+    );
+
+    let defended = Defended::new(bare.clone(), block.clone(), class, covers);
+    let mut rows = [0; 4];
+    while stdin().read_exact(&mut rows).is_ok() {
+        let mut bytes = vec![0; u32::from_le_bytes(rows) as usize * 4 * model.width()];
+        stdin().read_exact(&mut bytes)?;
+        let x = Tensor::new(Element::F32, model.width(), bytes.into())?;
+        let bound = block.bound(&x.unpack(), class);
+        let outputs = [bare.run(&x)?, defended.run(&x)?].map(|y| {
+            // JSON has no infinity.
+            bound.drift(&y.unpack()).into_iter().map(|drift| drift.min(1e9)).collect::<Vec<_>>()
+        });
+        println!("{}", json!(outputs));
+    }
+    Ok(())
+}
