@@ -6,7 +6,7 @@
 //! - Nothing here is logged. A new leader knows nothing, so it gives out no mark until every
 //!   gateway has reported or has been silent for long enough to have lost its lease.
 
-use hearthmesh_protocol::{Marks, Moments, Progress, RosterUpdate, Settled, Stamp};
+use hearthmesh_protocol::{Marks, Progress, RosterUpdate, Settled, Stamp};
 
 use crate::settlement::LEASE_MS;
 
@@ -59,11 +59,9 @@ impl Clock {
 
         let live = self.gateways.iter().filter(|heard| now_ms < heard.at_ms + GIVE_UP_MS);
         let live = live.map(|heard| &heard.progress);
-        let sent = earliest(live.clone().map(|progress| &progress.marks.sent))?;
-        let landed = earliest(live.clone().map(|progress| &progress.marks.landed))?;
         Some(Settled {
             stamp: self.now,
-            marks: Marks { sent, landed },
+            marks: earliest(live.clone().map(|progress| &progress.marks))?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             roster,
@@ -72,11 +70,11 @@ impl Clock {
 }
 
 /// For each volunteer, the earliest of all gateways' marks.
-fn earliest<'a>(all: impl Iterator<Item = &'a Moments> + Clone) -> Option<Moments> {
-    let rest = all.clone().map(|moments| moments.rest).min()?;
-    let laggards = all.flat_map(|moments| &moments.laggards);
+fn earliest<'a>(all: impl Iterator<Item = &'a Marks> + Clone) -> Option<Marks> {
+    let rest = all.clone().map(|marks| marks.rest).min()?;
+    let laggards = all.flat_map(|marks| &marks.laggards);
     let mut laggards: Vec<_> = laggards.copied().filter(|(_, mark)| *mark < rest).collect();
     laggards.sort_unstable();
     laggards.dedup_by_key(|(volunteer, _)| *volunteer);
-    Some(Moments { rest, laggards })
+    Some(Marks { rest, laggards })
 }

@@ -1,4 +1,4 @@
-//! What a gateway decides: routes, draws, canaries and settlement, without I/O.
+//! What a gateway decides: sessions, routes, draws, canaries and settlement, without I/O.
 
 pub mod canary;
 
@@ -8,15 +8,18 @@ mod gathering;
 mod outbox;
 mod quarrels;
 mod router;
+mod session;
 mod settlement;
 mod steering;
+mod timeouts;
 mod trips;
 mod volunteers;
 mod waivers;
 
 pub use clock::{Clock, MAJORITY_LEASE_MS};
-pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Release};
+pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Ending, Release};
 pub use gathering::{Ask, Gathering};
 pub use router::NoRoute;
+pub use session::{Action, Event, Session, SessionError, Steps};
 pub use settlement::{Asked, LEASE_MS};
 pub use trips::Cargo;

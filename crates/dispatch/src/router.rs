@@ -225,7 +225,7 @@ fn draw_pipeline(
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {
-    wish.quota.is_none_or(|quota| !volunteer.has_unsettled(quota, id, wish.settlement))
+    volunteer.has_room(id, wish.quota.map(|quota| (quota, wish.settlement)), !wish.avoid.is_empty())
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {

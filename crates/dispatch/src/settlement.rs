@@ -1,23 +1,17 @@
-//! A gateway's side of settlement: its lease, and which of its trips are settled.
+//! A gateway's side of settlement: its lease, and which of its attempts are settled.
 //!
-//! Trips are numbered twice: as they are sent, and as they land, by coming back or being given up.
-//! Each progress report cuts both orders: the trips before the cut were sent, or had landed, before
-//! the stamp that the leader gives the report.
+//! Attempts are numbered as they end, which is the order of the draws and the one that promise 2
+//! counts in. One that is still open, however slow or long, holds nobody up. Each progress report cuts
+//! that order: the attempts before the cut had ended before the stamp that the leader gives the report.
 //!
-//! Promise 2 is proved in the order of landing, which is that of the draws: a volunteer can hold jobs
-//! back, and spoil them once it has seen a later one drawn. The order of sending keeps a trip that is
-//! slow to come back from being overtaken without limit.
-//!
-//! Invariant: in either order, a trip counts as settled for a volunteer only if it lies before a cut
-//! whose stamp is no later than that volunteer's mark. So every trip through the volunteer that comes
-//! before it, at any gateway, is finished.
+//! Invariant: an attempt counts as settled for a volunteer only if it lies before a cut whose stamp is
+//! no later than that volunteer's mark. So every attempt through the volunteer that ended before it, at
+//! any gateway, is finished.
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{Moments, Settled, Stamp, VolunteerId};
+use hearthmesh_protocol::{Marks, Settled, Stamp, VolunteerId};
 use rustc_hash::FxHashMap;
-
-use crate::trips::Cut;
 
 /// How long an answer from the leader is good for, counted from when it was asked for.
 pub const LEASE_MS: u64 = 1_200;
@@ -33,15 +27,14 @@ const CUTS_MAX: usize = 4_096;
 #[derive(Clone, Copy, Debug)]
 pub struct Asked {
     at_ms: u64,
-    cut: Cut,
+    cut: u64,
 }
 
 #[derive(Debug)]
 pub(crate) struct Settlement {
     lease_until_ms: u64,
     latest: Stamp,
-    pub(crate) sent: Frontier,
-    pub(crate) landed: Frontier,
+    pub(crate) frontier: Frontier,
     asked_at_ms: Option<u64>,
     own_pace_ms: u32,
     pool_pace_ms: u32,
@@ -52,8 +45,7 @@ impl Settlement {
         Self {
             lease_until_ms: 0,
             latest: Stamp::default(),
-            sent: Frontier::default(),
-            landed: Frontier::default(),
+            frontier: Frontier::default(),
             asked_at_ms: None,
             own_pace_ms: SLOWEST_PACE_MS,
             pool_pace_ms: SLOWEST_PACE_MS,
@@ -64,13 +56,9 @@ impl Settlement {
         now_ms < self.lease_until_ms
     }
 
-    /// A stamp from before any trip that is sent, or lands, from now on.
+    /// A stamp from before any attempt that ends from now on.
     pub(crate) fn latest(&self) -> Stamp {
         self.latest
-    }
-
-    pub(crate) fn is_hurried(&self) -> bool {
-        self.own_pace_ms.min(self.pool_pace_ms) < SLOWEST_PACE_MS
     }
 
     pub(crate) fn next_report_ms(&self) -> u64 {
@@ -80,7 +68,7 @@ impl Settlement {
 
     /// Starts a report, and gives the pace to ask for: quicker if a volunteer was `pressed` for
     /// room since the last one, and easing off otherwise.
-    pub(crate) fn ask(&mut self, now_ms: u64, cut: Cut, pressed: bool) -> (Asked, u32) {
+    pub(crate) fn ask(&mut self, now_ms: u64, cut: u64, pressed: bool) -> (Asked, u32) {
         let pace_ms = if pressed { self.own_pace_ms / 2 } else { self.own_pace_ms * 9 / 8 };
         self.own_pace_ms = pace_ms.clamp(QUICKEST_PACE_MS, SLOWEST_PACE_MS);
         self.asked_at_ms = Some(now_ms);
@@ -96,25 +84,22 @@ impl Settlement {
         // A deposed leader may have stamped after its successor began, so its stamps do not
         // compare. The new cut covers the trips of the dropped ones.
         if settled.stamp.term != self.latest.term {
-            self.sent.cuts.clear();
-            self.landed.cuts.clear();
+            self.frontier.cuts.clear();
         }
         self.latest = settled.stamp;
         self.lease_until_ms = asked.at_ms + LEASE_MS;
         self.pool_pace_ms = settled.pace_ms.max(QUICKEST_PACE_MS);
-        self.sent.advance((settled.stamp, asked.cut.sent), &settled.marks.sent);
-        self.landed.advance((settled.stamp, asked.cut.landed), &settled.marks.landed);
+        self.frontier.advance((settled.stamp, asked.cut), &settled.marks);
         true
     }
 
     /// The trips before `cut` were given up as unverified, and need no settling.
-    pub(crate) fn write_off(&mut self, cut: Cut) {
-        self.sent.skip_to(cut.sent);
-        self.landed.skip_to(cut.landed);
+    pub(crate) fn write_off(&mut self, cut: u64) {
+        self.frontier.skip_to(cut);
     }
 }
 
-/// How far trips are settled in one order.
+/// How far trips are settled.
 #[derive(Debug, Default)]
 pub(crate) struct Frontier {
     /// The cuts that some volunteer has yet to pass, oldest first, each with its report's stamp.
@@ -137,7 +122,7 @@ impl Frontier {
         self.all_below
     }
 
-    fn advance(&mut self, cut: (Stamp, u64), marks: &Moments) {
+    fn advance(&mut self, cut: (Stamp, u64), marks: &Marks) {
         if self.cuts.len() == CUTS_MAX {
             self.cuts.pop_front();
         }

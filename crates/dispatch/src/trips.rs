@@ -1,12 +1,10 @@
-//! A gateway's recent trips, numbered in the order of sending.
+//! A gateway's recent trips: attempts that have ended, numbered in that order.
 //!
 //! Invariant: a trip is forgotten only after it and all before it are finished and settled.
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{
-    Marks, Moments, PROBE_ROWS, RequestId, Route, Stage, StageSet, Stamp, VolunteerId,
-};
+use hearthmesh_protocol::{Marks, PROBE_ROWS, RequestId, Route, StageSet, Stamp, VolunteerId};
 use rustc_hash::FxHashMap;
 
 /// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
@@ -16,7 +14,7 @@ const LAGGARDS_MAX: usize = 256;
 /// What a trip carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cargo {
-    /// Those of its input.
+    /// Those of its prompt.
     pub rows: u32,
     /// An injected canary, not a user's request.
     pub canary: bool,
@@ -38,14 +36,12 @@ pub(crate) struct Trip {
     pub(crate) request: RequestId,
     pub(crate) route: Route,
     pub(crate) cargo: Cargo,
-    /// A stamp from before it was sent.
-    pub(crate) sent_after: Stamp,
+    /// A stamp from before it ended.
+    pub(crate) ended_after: Stamp,
     /// Whether it counts for promise 2. Once false, never true again.
     pub(crate) audited: bool,
-    /// None while it is in flight.
-    pub(crate) landing: Option<Landing>,
-    /// The stage of the suspect that this canary was steered to.
-    pub(crate) steered_to: Option<Stage>,
+    /// It did not end with its answer's last token.
+    pub(crate) is_broken_off: bool,
     /// The stages at which it is a probe.
     pub(crate) probes: StageSet,
     /// The hops that came back signed.
@@ -60,31 +56,11 @@ pub(crate) struct Trip {
     pub(crate) reported_in: u64,
 }
 
-/// When a trip came back, or was given up.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Landing {
-    /// One more than the last at this gateway.
-    pub(crate) number: u64,
-    /// A stamp from before.
-    after: Stamp,
-}
-
-/// A place in both orders: the numbers of the next trip to be sent, and of the next to land.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Cut {
-    pub(crate) sent: u64,
-    pub(crate) landed: u64,
-}
-
 impl Trip {
-    pub(crate) fn landed_below(&self, number: u64) -> bool {
-        self.landing.is_some_and(|landing| landing.number < number)
-    }
-
     /// `acted_on` is the last batch that every gateway has acted on.
     fn is_finished(&self, acted_on: u64) -> bool {
         let is_acted_on = !self.audited || self.reported_in <= acted_on;
-        self.landing.is_some() && self.open_audits == 0 && is_acted_on
+        self.open_audits == 0 && is_acted_on
     }
 }
 
@@ -92,7 +68,6 @@ impl Trip {
 pub(crate) struct Trips {
     first: u64,
     kept: VecDeque<Trip>,
-    landings: u64,
 }
 
 impl Trips {
@@ -102,19 +77,6 @@ impl Trips {
 
     pub(crate) fn next_serial(&self) -> u64 {
         self.first + self.kept.len() as u64
-    }
-
-    pub(crate) fn cut(&self) -> Cut {
-        Cut { sent: self.next_serial(), landed: self.landings }
-    }
-
-    /// Ends a trip's flight, and gives its number in that order. None if it was not in flight.
-    pub(crate) fn land(&mut self, serial: u64, after: Stamp) -> Option<(u64, &Trip)> {
-        let number = self.landings;
-        self.get_mut(serial).filter(|trip| trip.landing.is_none())?.landing =
-            Some(Landing { number, after });
-        self.landings += 1;
-        Some((number, self.get(serial)?))
     }
 
     pub(crate) fn push(&mut self, trip: Trip) {
@@ -138,18 +100,14 @@ impl Trips {
     /// How far the audited trips from `serial` on are finished. All later ones follow `latest`.
     pub(crate) fn marks(&self, serial: u64, latest: Stamp, acted_on: u64) -> Marks {
         let trips = self.since(serial).map(|(_, trip)| trip);
-        let open: Vec<_> = trips.filter(|it| it.audited && !it.is_finished(acted_on)).collect();
-        let sent = open.iter().map(|trip| (trip.sent_after, trip.route));
-        let landed = open.iter().filter_map(|trip| Some((trip.landing?.after, trip.route)));
-        Marks { sent: moments(sent, latest), landed: moments(landed, latest) }
+        let open = trips.filter(|it| it.audited && !it.is_finished(acted_on));
+        earliest(open.map(|trip| (trip.ended_after, trip.route)), latest)
     }
 
-    /// The first trip from `from` on that is unfinished, or in either order not before `settled`.
-    pub(crate) fn first_open(&self, from: u64, settled: Cut, acted_on: u64) -> u64 {
-        let mut trips = self.since(from).take_while(|(serial, _)| *serial < settled.sent);
-        let open =
-            trips.find(|(_, it)| !it.is_finished(acted_on) || !it.landed_below(settled.landed));
-        open.map_or(settled.sent, |(serial, _)| serial)
+    /// The first trip from `from` on that is unfinished, or not below `settled_below`.
+    pub(crate) fn first_open(&self, from: u64, settled_below: u64, acted_on: u64) -> u64 {
+        let mut trips = self.since(from).take_while(|(serial, _)| *serial < settled_below);
+        trips.find(|(_, it)| !it.is_finished(acted_on)).map_or(settled_below, |(serial, _)| serial)
     }
 
     /// Forgets the oldest trips below `serial`, as long as more than `keep` are left.
@@ -162,7 +120,7 @@ impl Trips {
 }
 
 /// For each volunteer, the earliest stamp of an `unfinished` trip through it, or else `latest`.
-fn moments(unfinished: impl Iterator<Item = (Stamp, Route)>, latest: Stamp) -> Moments {
+fn earliest(unfinished: impl Iterator<Item = (Stamp, Route)>, latest: Stamp) -> Marks {
     let mut unfinished: Vec<_> = unfinished.filter(|(stamp, _)| *stamp < latest).collect();
     unfinished.sort_by_key(|(stamp, _)| *stamp);
     let mut laggards = FxHashMap::<VolunteerId, Stamp>::default();
@@ -178,5 +136,5 @@ fn moments(unfinished: impl Iterator<Item = (Stamp, Route)>, latest: Stamp) -> M
     }
     let mut laggards: Vec<_> = laggards.into_iter().filter(|(_, mark)| *mark < rest).collect();
     laggards.sort_unstable();
-    Moments { rest, laggards }
+    Marks { rest, laggards }
 }

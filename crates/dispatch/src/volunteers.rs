@@ -33,14 +33,16 @@ pub(crate) struct Volunteer {
     heading: Option<Box<Heading>>,
     /// The last of those pointed the same way.
     has_just_pushed: bool,
-    /// Its audited trips, by their numbers in the order of sending.
-    pub(crate) sent: Unsettled,
-    /// Those that have landed, by their numbers in that order.
-    pub(crate) landed: Unsettled,
-    /// Its trips that have not landed, audited or not.
+    /// Its audited trips.
+    pub(crate) unsettled: Unsettled,
+    /// Its attempts that have not ended.
     pub(crate) in_flight: u32,
-    /// The serial of its latest trip.
+    /// How many of those it has room for, if it keeps KV caches.
+    pub(crate) sessions_max: Option<u32>,
+    /// How many attempts the gateway had started at its latest.
     pub(crate) last_trip: u64,
+    /// The trips through it are all numbered below this.
+    pub(crate) ended_below: u64,
 }
 
 impl Volunteer {
@@ -48,11 +50,28 @@ impl Volunteer {
         self.serving && self.reachable
     }
 
-    /// Whether so many of its trips are unsettled, in either order.
+    /// Whether so many of its trips are unsettled.
     pub(crate) fn has_unsettled(&self, trips: usize, id: VolunteerId, all: &Settlement) -> bool {
-        let landed = trips.saturating_sub(self.in_flight as usize);
-        self.sent.has(trips, || all.sent.below(id))
-            || self.landed.has(landed, || all.landed.below(id))
+        self.unsettled.has(trips, || all.frontier.below(id))
+    }
+
+    /// Whether it can begin one more attempt. Up to half of its `quota` is kept for those in flight,
+    /// so that they seldom wait to end, and a quarter of its sessions for those that lose a volunteer.
+    pub(crate) fn has_room(
+        &self,
+        id: VolunteerId,
+        quota: Option<(usize, &Settlement)>,
+        is_retry: bool,
+    ) -> bool {
+        let in_flight = self.in_flight as usize;
+        let in_flight_max = match self.sessions_max {
+            Some(most) => Some((if is_retry { most } else { most - most / 4 }) as usize),
+            None => quota.map(|(quota, _)| quota),
+        };
+        in_flight_max.is_none_or(|most| in_flight < most)
+            && quota.is_none_or(|(quota, all)| {
+                !self.has_unsettled(quota - in_flight.min(quota / 2), id, all)
+            })
     }
 
     /// Whether the ledger has any use for a further hit, which then goes into the next batch.
@@ -196,8 +215,7 @@ impl Volunteers {
         let volunteer = self.each.entry(id).or_default();
         volunteer.serving = serving.is_some();
         if !volunteer.serving {
-            volunteer.sent.numbers.shrink_to_fit();
-            volunteer.landed.numbers.shrink_to_fit();
+            volunteer.unsettled.numbers.shrink_to_fit();
         }
         let before = std::mem::replace(&mut volunteer.orders, member.orders);
         member.orders.look_backs > before.look_backs

@@ -50,6 +50,8 @@ fn trail() -> Trail {
         request: REQUEST,
         gateway: 0,
         issued_ms: 1,
+        position: 0,
+        is_only_step: true,
         rows: 2,
         width: WIDTH as u32,
         input: Some(digest),
@@ -85,7 +87,7 @@ pub fn to_volunteer() -> Vec<Bytes> {
         receipts,
         input: tensor(Element::F16),
     };
-    let open = Open { request: REQUEST, input: true, output: false };
+    let open = Open { request: REQUEST, rows: 1, input: true, output: false };
     encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
 }
 
@@ -94,6 +96,7 @@ pub fn to_gateway() -> Vec<Bytes> {
     let (invitation, address, receipts) = (invitation(), address(), trail().receipts);
     encode_each(&[
         ToGateway::Hello(Hello {
+            sessions_max: 8,
             invitation,
             class: Class::Fp32,
             address,

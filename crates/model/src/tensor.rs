@@ -144,6 +144,26 @@ impl Tensor {
         Self { element, width: matrix.width() as u32, bytes }
     }
 
+    /// Some `rows` of `parts`, which follow one another. None unless the parts that hold them are alike.
+    pub fn join(parts: &[Self], rows: Range<usize>) -> Option<Self> {
+        let (mut pieces, mut start) = (Vec::new(), 0);
+        let Self { element, width, .. } = *parts.first()?;
+        let row_bytes = width as usize * element.size();
+        for part in parts {
+            let own = rows.start.max(start)..rows.end.min(start + part.rows());
+            if !own.is_empty() {
+                ((part.element, part.width) == (element, width)).then_some(())?;
+                pieces.push(
+                    part.bytes
+                        .slice((own.start - start) * row_bytes..(own.end - start) * row_bytes),
+                );
+            }
+            start += part.rows();
+        }
+        let bytes = if pieces.len() == 1 { pieces.pop()? } else { pieces.concat().into() };
+        Self::new(element, width as usize, bytes).ok().filter(|joined| joined.rows() == rows.len())
+    }
+
     /// The values, exactly.
     pub fn unpack(&self) -> Matrix {
         Matrix { width: self.width(), values: decode(&self.bytes, self.element) }

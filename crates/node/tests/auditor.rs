@@ -131,6 +131,8 @@ impl Rig {
             request: RequestId(rand::random()),
             gateway: 0,
             issued_ms: 0,
+            position: 0,
+            is_only_step: true,
             rows: 1,
             width: WIDTH as u32,
             input: Some(Digest::of(&tensors[0])),

@@ -26,11 +26,12 @@ pub use invitation::{BadInvitation, Invitation, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolSecret, Relay, SignedPool};
 pub use receipt::{
-    CheckedReceipt, Digest, Hop, Receipt, SealKey, SealedTicket, Ticket, Trail, Waypoint,
+    CheckedReceipt, Digest, Hop, Receipt, RunningDigest, STEP_ROWS_MAX, SealKey, SealedTicket,
+    Ticket, Trail, Waypoint,
 };
 pub use report::{Batch, BatchId, Enrolment, Report};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
-pub use settlement::{Marks, Moments, Progress, Settled, Stamp};
+pub use settlement::{Marks, Progress, Settled, Stamp};
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};

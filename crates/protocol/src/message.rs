@@ -19,11 +19,14 @@ pub enum ToVolunteer {
     Ping,
     /// A call from an auditor; the reply is an [`Opening`].
     Open(Open),
-    /// A call from a gateway whose trip is late; the reply says whether it was passed on.
-    Trace(RequestId),
+    /// A call from a gateway whose step is late; the reply says whether the step that ends at this
+    /// row was passed on.
+    Trace(RequestId, u32),
+    /// From the attempt's gateway: it has no more steps.
+    Close(RequestId),
 }
 
-/// One hop's work.
+/// One step of one hop.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
     /// The gateway's order.
@@ -39,6 +42,8 @@ pub struct Job {
 pub struct Open {
     /// The trip.
     pub request: RequestId,
+    /// How many of its first rows. A step ends there.
+    pub rows: u32,
     /// Whether the input is wanted.
     pub input: bool,
     /// Whether the output is wanted.
@@ -61,7 +66,7 @@ pub enum ToGateway {
     /// `Result<Welcome, Refusal>`.
     Hello(Hello),
     /// From the last stage, or from any that was given a tensor which matches its receipt but is
-    /// not finite: that one sends back what it was given.
+    /// not finite: that one sends back all that it was given, from the session's first row.
     Return(Return),
     /// The trip ends here. This is only the sender's word, so it is never blame.
     Failure(RequestId, Failure),
@@ -103,6 +108,8 @@ pub struct Hello {
     pub model: [u8; 32],
     /// What it seals its receipts with.
     pub seal_key: SealKey,
+    /// How many sessions it can keep open, for all gateways together.
+    pub sessions_max: u32,
 }
 
 /// The volunteer is enrolled.
@@ -137,7 +144,7 @@ pub enum Refusal {
     Flagged(Name),
 }
 
-/// The end of a trip.
+/// A step that has come back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Return {
     /// The trip.

@@ -3,11 +3,15 @@
 //! Invariant: a receipt does not repeat its input's digest. That is taken from the receipt before
 //! it, or from the ticket, so a trail whose signatures hold has no gap between its hops.
 //!
+//! A session goes through a route in steps, each with a ticket of its own. Digests run over all rows
+//! so far, so the last step's receipts cover the whole session, and a KV cache needs no commitment.
+//!
 //! A receipt is made out twice. Its signature convinces anyone, and costs 30 µs to check: the next
-//! stage checks it, and an auditor when the hop becomes evidence. Its seal convinces only gateways,
-//! costs 1 µs, and is checked on every trip. A seal also covers the signature before it, so a trail
-//! whose seals hold can have a bad signature only where two neighbours both broke the rules, and
-//! those two could as well withhold the tensor between them.
+//! stage checks it, and an auditor when the hop becomes evidence. Its seal, a MAC, convinces only
+//! gateways, costs 1 µs, and is checked at every step. A seal also covers every receipt before it. So
+//! whoever spoils an earlier one is next to the last seal that fails, and a trail whose seals hold can
+//! have a bad signature only where two neighbours both broke the rules; those two could as well
+//! withhold the tensor between them.
 
 use std::{fmt, sync::Arc};
 
@@ -35,6 +39,26 @@ impl Digest {
     }
 }
 
+/// The [`Digest`] of all the rows of a session so far.
+#[derive(Clone, Debug, Default)]
+pub struct RunningDigest {
+    element: Option<Element>,
+    hasher: blake3::Hasher,
+}
+
+impl RunningDigest {
+    /// Adds a step's rows. None if they are not stored like the earlier ones.
+    pub fn add(&mut self, step: &Tensor) -> Option<Digest> {
+        let element = *self.element.get_or_insert(step.element());
+        let is_alike = element == step.element();
+        is_alike
+            .then(|| Digest { element, hash: self.hasher.update(step.bytes()).finalize().into() })
+    }
+}
+
+/// The most rows in one step of a language model's session. A longer prompt goes in chunks.
+pub const STEP_ROWS_MAX: u32 = 128;
+
 /// One volunteer of a route, as the others need to know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waypoint {
@@ -46,28 +70,38 @@ pub struct Waypoint {
     pub address: Address,
 }
 
-/// A gateway's order to run one input through one route. A canary's looks like any other.
+/// A gateway's order to run one step through one route. A canary's looks like any other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
-    /// This trip's name.
+    /// The attempt's name, the same at each of its steps.
     pub request: RequestId,
     /// The gateway's index in the pool file; the answer goes back there.
     pub gateway: u16,
     /// By the gateway's clock. Volunteers compare it only with that gateway's other tickets, to
     /// refuse old ones, so their own clocks do not matter.
     pub issued_ms: u64,
-    /// The rows of every tensor on this trip.
+    /// The rows of the steps before this one.
+    pub position: u32,
+    /// The rows so far, this step's among them.
     pub rows: u32,
+    /// Whether no step comes before or after, so that there is no KV cache to keep.
+    pub is_only_step: bool,
     /// The values in each row.
     pub width: u32,
-    /// What the first stage is given; none when verification is off.
+    /// What the first stage has been given so far; none when verification is off.
     pub input: Option<Digest>,
     /// Who serves each stage.
     pub route: Vec<Arc<Waypoint>>,
 }
 
 impl Ticket {
-    /// Whether `tensor` has this trip's shape.
+    /// Whether `tensor` has the shape of this step.
+    pub fn fits_step(&self, tensor: &Tensor) -> bool {
+        let rows = self.position as usize + tensor.rows();
+        rows == self.rows as usize && tensor.width() == self.width as usize
+    }
+
+    /// Whether `tensor` has the shape of all steps so far.
     pub fn fits(&self, tensor: &Tensor) -> bool {
         tensor.rows() == self.rows as usize && tensor.width() == self.width as usize
     }
@@ -127,7 +161,8 @@ impl Ticket {
     }
 
     /// Checks a trail as a gateway does: every seal, and the last signature, which no stage has
-    /// checked. Fails with the first stage whose receipt does not hold.
+    /// checked. Fails with the last stage whose receipt does not hold: the next one sealed what it saw,
+    /// so one of those two is at fault.
     pub fn check_seals(
         &self,
         model: [u8; 32],
@@ -135,9 +170,9 @@ impl Ticket {
         receipts: &[Receipt],
     ) -> Result<(), Stage> {
         let ran = receipts.len().min(keys.len());
-        for (stage, key) in Stage::all(ran).zip(keys) {
+        for stage in Stage::all(ran).rev() {
             let (hop, receipt) = self.claim(model, stage, receipts).ok_or(stage)?;
-            let seal = key.seal(&hop, &receipt, &receipts[..stage.position()]);
+            let seal = keys[stage.position()].seal(&hop, &receipt, &receipts[..stage.position()]);
             verify_slices_are_equal(&seal, &receipt.seal).map_err(|_| stage)?;
             if stage.position() + 1 == ran {
                 hop.check(receipt.signature).map_err(|_| stage)?;
@@ -235,9 +270,14 @@ impl SealKey {
 
     /// The seal for `receipt`, which is about `hop` and follows `earlier` receipts.
     pub fn seal(&self, hop: &Hop, receipt: &Receipt, earlier: &[Receipt]) -> [u8; 16] {
-        let before = earlier.last().map(|before| before.signature).unwrap_or_default();
-        let ([r, s], [r_before, s_before]) = (receipt.signature.0, before.0);
-        self.tag([hop.digest(), r, s, r_before, s_before].as_flattened())
+        let mut sealed = Vec::with_capacity((earlier.len() + 1) * size_of::<Receipt>());
+        sealed.extend(hop.digest());
+        sealed.extend(receipt.signature.0.as_flattened());
+        for Receipt { output, signature, seal } in earlier {
+            sealed.push(output.element as u8);
+            sealed.extend(output.hash.iter().chain(signature.0.as_flattened()).chain(seal));
+        }
+        self.tag(&sealed)
     }
 
     /// Cannot pass for a receipt's seal, since the two kinds of digest have different contexts.
@@ -279,18 +319,80 @@ pub struct Trail {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_spoiled_seal_fails_at_every_stage_up_to_its_own() {
+    fn ticket() -> (Ticket, [Identity; 8], [SealKey; 8]) {
         let volunteers: [_; 8] = std::array::from_fn(|_| Identity::generate());
-        let keys = volunteers.each_ref().map(SealKey::of);
-        let route = volunteers.map(|it| {
+        let route = volunteers.each_ref().map(|it| {
             let address = Address::Tcp(String::new());
             Arc::new(Waypoint { key: it.public_key(), class: Class::Bf16, address })
         });
-        let route = route.into();
-        let request = RequestId([1; _]);
-        let ticket =
-            Ticket { request, gateway: 0, issued_ms: 0, rows: 1, width: 1, input: None, route };
+        let ticket = Ticket {
+            request: RequestId([1; _]),
+            gateway: 0,
+            issued_ms: 0,
+            position: 0,
+            rows: 1,
+            is_only_step: true,
+            width: 1,
+            input: Some(Digest { element: Element::F32, hash: [0; _] }),
+            route: route.into(),
+        };
+        let keys = volunteers.each_ref().map(SealKey::of);
+        (ticket, volunteers, keys)
+    }
+
+    /// The gateway parts the stage that fails from the next, so the culprit has to be one of those.
+    #[test]
+    fn whoever_spoils_an_earlier_receipt_is_one_of_the_pair_that_fails() {
+        let (ticket, volunteers, keys) = ticket();
+        let spoilers: [fn(&mut Receipt); 4] = [
+            |it| it.seal[0] ^= 1,
+            |it| it.signature.0[1][0] ^= 1,
+            |it| it.output.hash[0] ^= 1,
+            |it| it.output.element = Element::F16,
+        ];
+        for (culprit, victim) in (1..8).flat_map(|late| (0..late).map(move |early| (late, early))) {
+            for (spoil, before_sealing) in spoilers.iter().flat_map(|it| [(it, true), (it, false)])
+            {
+                let mut receipts = Vec::new();
+                for (at, stage) in Stage::all(8).enumerate() {
+                    if at == culprit && before_sealing {
+                        spoil(&mut receipts[victim]);
+                    }
+                    let output = Digest { element: Element::F32, hash: [at as u8; _] };
+                    let hop = ticket.hop([0; _], stage, &receipts, output).unwrap();
+                    let receipt = hop.sign(&volunteers[at]);
+                    receipts.push(Receipt {
+                        seal: keys[at].seal(&hop, &receipt, &receipts),
+                        ..receipt
+                    });
+                    if at == culprit && !before_sealing {
+                        spoil(&mut receipts[victim]);
+                    }
+                }
+                let failed = ticket.check_seals([0; _], &keys, &receipts).unwrap_err().position();
+                assert!(
+                    [failed, failed + 1].contains(&culprit),
+                    "{culprit} spoilt {victim}: {failed}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_running_digest_is_that_of_all_rows_so_far() {
+        let rows = |values: &[f32], element| {
+            Tensor::round(&hearthmesh_model::Matrix::new(2, values.into()).unwrap(), element)
+        };
+        let (values, mut running) = ([1.0, 2.0, 3.0, 4.0, 5.0, 6.0], RunningDigest::default());
+        running.add(&rows(&values[..4], Element::F32));
+        let digest = running.add(&rows(&values[4..], Element::F32));
+        assert_eq!(digest, Some(Digest::of(&rows(&values, Element::F32))));
+        assert_eq!(running.add(&rows(&values, Element::F16)), None);
+    }
+
+    #[test]
+    fn a_spoiled_seal_fails_at_every_stage_up_to_its_own() {
+        let (ticket, _, keys) = ticket();
         let holds_at = |sealed: &SealedTicket| {
             let holds = |stage: &Stage| sealed.verify(*stage, &keys[stage.position()]).is_ok();
             Stage::all(8).filter(holds).map(|stage| stage.position()).collect::<Vec<_>>()

@@ -13,18 +13,9 @@ pub struct Stamp {
     pub tick: u64,
 }
 
-/// How far the work through each volunteer is finished, in two orders.
+/// How far the work through each volunteer is finished: all attempts that ended before a moment are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    /// All trips that were sent before these moments are finished.
-    pub sent: Moments,
-    /// So are all that came back, or were given up, before these.
-    pub landed: Moments,
-}
-
-/// A moment for each volunteer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Moments {
     /// For every volunteer that is not listed.
     pub rest: Stamp,
     /// Those that are further behind.

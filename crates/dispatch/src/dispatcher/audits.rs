@@ -10,12 +10,11 @@
 use std::collections::VecDeque;
 
 use hearthmesh_protocol::{
-    Audit, Cause, Findings, Outcome, Report, Stage, StageSet, VolunteerId, message::Scope,
+    Audit, Cause, Findings, Outcome, Report, Route, Stage, StageSet, VolunteerId, message::Scope,
 };
 use rand::Rng;
 
-use super::Dispatcher;
-use crate::trips::Trip;
+use super::{Departure, Dispatcher, Ending};
 
 /// With this many audits waiting, audited trips wait too.
 const WAITING_MAX: usize = 1_024;
@@ -89,49 +88,68 @@ impl Queue {
 }
 
 impl Dispatcher {
-    /// A trip came back with good receipts from its first `ran` stages. It is `whole` if all stages
-    /// ran and the output is finite.
-    pub fn handle_return(&mut self, now_ms: u64, serial: u64, ran: usize, whole: bool) -> Release {
-        self.is_auditing(now_ms);
-        let landed = self.land(serial);
-        let Some(trip) = self.trips.get_mut(serial).filter(|_| landed) else {
-            return Release::Never;
-        };
-        trip.ran = StageSet::first(ran);
-        let route = trip.route;
-        let (canary, steered_to, audited) = (trip.cargo.canary, trip.steered_to, trip.audited);
-        // A verdict that came while the trip was out would only taint its answer.
-        let usable = whole && ran == route.len() && !route.iter().any(|id| self.is_flagged(*id));
-        if usable {
-            self.router.handle_success(route);
+    /// Orders whatever audit a trip is due. True if its answer, being `usable`, has to wait for that.
+    pub(super) fn draw(
+        &mut self,
+        serial: u64,
+        attempt: &Departure,
+        ending: Ending,
+        usable: bool,
+    ) -> bool {
+        let Departure { route, cargo, steered_to, .. } = *attempt;
+        let trip = self.trips.get(serial).expect("it has just ended");
+        if !self.config.verification
+            || !self.has_auditor
+            || (!trip.audited && self.audits.is_full())
+        {
+            return false;
         }
-        let plain = if usable { Release::Now } else { Release::Never };
-        if !self.config.verification || !self.has_auditor || (!audited && self.audits.is_full()) {
-            return plain;
-        }
-
-        let ran = StageSet::first(ran);
-        let is_held = |id| self.in_escrow(id) || self.volunteers.screened.contains(&id);
-        let escrowed: StageSet = ran.iter().filter(|s| is_held(route[s.position()])).collect();
+        let (ran, escrowed) = (trip.ran, self.quarantined(&route).intersection(trip.ran));
         // Such a trip is opened as a canary is, or its openings would show what its repeat carries.
         let pushing = escrowed.iter().find(|s| self.volunteers.is_pushing(route[s.position()]));
         let drawn = self.rng.random_bool(self.audits.coverage);
-        let (cause, hops) = match (canary, drawn) {
+        let (cause, hops) = match (cargo.canary, drawn) {
             (true, _) => (Cause::Injected, ran),
             (_, true) => (Cause::Drawn, ran),
-            _ if !whole || pushing.is_some() => (Cause::Escrow, ran),
+            _ if matches!(ending, Ending::NotFinite { .. }) || pushing.is_some() => {
+                (Cause::Escrow, ran)
+            }
             _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
-            _ => return plain,
+            _ => return false,
         };
-        let unaware: StageSet =
-            escrowed.iter().filter(|s| self.is_kept_unaware(route[s.position()])).collect();
-        let every_other = self.draw_every_other(hops, pushing.or(steered_to));
-        let others = if hops == ran { every_other } else { neighbours(unaware, route.len()) };
-        let openers = escrowed.without(unaware).union(others);
+        let openers = match hops == ran {
+            true => {
+                let aware = escrowed.without(self.unaware(&route, escrowed));
+                aware.union(self.draw_every_other(hops, pushing.or(steered_to)))
+            }
+            false => self.scope_of_check(&route).openers,
+        };
         let gate = if usable { escrowed } else { StageSet::NONE };
-        let scope = Scope::new(hops, openers, true);
-        self.order(AuditOrder { serial, scope, cause, gate });
-        if gate.is_empty() { plain } else { Release::AfterAudit }
+        self.order(AuditOrder { serial, scope: Scope::new(hops, openers, true), cause, gate });
+        !gate.is_empty()
+    }
+
+    /// The hops of `route` that have to be recomputed before what comes of them is released. None
+    /// without an auditor: inference goes on.
+    pub(crate) fn quarantined(&self, route: &Route) -> StageSet {
+        let is_held = |id| self.in_escrow(id) || self.volunteers.screened.contains(&id);
+        let stages = Stage::all(route.len()).filter(|_| self.has_auditor);
+        stages.filter(|stage| is_held(route[stage.position()])).collect()
+    }
+
+    /// How to recompute those hops alone.
+    pub(crate) fn scope_of_check(&self, route: &Route) -> Scope {
+        let hops = self.quarantined(route);
+        let unaware = self.unaware(route, hops);
+        Scope::new(hops, hops.without(unaware).union(neighbours(unaware, route.len())), false)
+    }
+
+    fn unaware(&self, route: &Route, hops: StageSet) -> StageSet {
+        hops.iter().filter(|stage| self.is_kept_unaware(route[stage.position()])).collect()
+    }
+
+    pub(crate) fn has_flagged(&self, route: &Route) -> bool {
+        route.iter().any(|id| self.is_flagged(*id))
     }
 
     /// The odd or the even stages of `hops`, which hold all the tensors between them.
@@ -164,22 +182,17 @@ impl Dispatcher {
     pub(super) fn look_back(&mut self, volunteer: VolunteerId) {
         let Some(member) = self.roster().members.get(&volunteer) else { return };
         let (stage, hops) = (member.name.stage, StageSet::only(member.name.stage));
-        let (sent, landed) = (&self.settlement.sent, &self.settlement.landed);
-        let is_unsettled = |serial, trip: &Trip| {
-            serial >= sent.below(volunteer) || !trip.landed_below(landed.below(volunteer))
-        };
+        let is_unsettled = |serial| serial >= self.settlement.frontier.below(volunteer);
         let own = self.trips.since(0).rev().filter(|(_, t)| t.route[stage.position()] == volunteer);
         let orders: Vec<_> = own
             .enumerate()
             .take_while(|(count, (serial, _))| {
                 *count < LOOK_BACK_HOPS || *serial >= self.finished_below
             })
-            .filter(|(count, (serial, trip))| {
-                *count < LOOK_BACK_HOPS || is_unsettled(*serial, trip)
-            })
+            .filter(|(count, (serial, _))| *count < LOOK_BACK_HOPS || is_unsettled(*serial))
             .filter(|(_, (_, trip))| trip.ran.without(trip.claimed).contains(stage))
             .map(|(_, (serial, trip))| {
-                let due = trip.audited && is_unsettled(serial, trip);
+                let due = trip.audited && is_unsettled(serial);
                 let scope = Scope::new(hops, neighbours(hops, trip.route.len()), due);
                 AuditOrder { serial, scope, cause: Cause::LookBack, gate: StageSet::NONE }
             })
@@ -255,6 +268,14 @@ impl Dispatcher {
         let is_excused = due && !self.is_audited(now_ms, order.serial);
         if let Some(findings) = findings.as_mut().filter(|_| is_excused) {
             (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
+        }
+        // Sessions break off when a volunteer crashes, which is no cause for quarantine as long as its
+        // neighbours show its tensors.
+        let is_broken_off = self.trips.get(order.serial).is_some_and(|trip| trip.is_broken_off);
+        let is_all_seen =
+            |it: &&mut Findings| it.hops.iter().all(|hop| hop.outcome != Outcome::Unseen);
+        if let Some(findings) = findings.as_mut().filter(|it| is_broken_off && is_all_seen(it)) {
+            findings.unopened = StageSet::NONE;
         }
         let pending = findings.as_ref().is_some_and(|findings| self.recheck(order, findings));
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };

@@ -3,14 +3,14 @@
 //!
 //! Invariants:
 //! - Through each volunteer, at most this gateway's share of [`UNSETTLED_MAX`] audited trips are
-//!   unsettled, in the order of sending and in that of landing.
-//! - A trip stays audited only while the gateway has had a lease and an auditor ever since it was
-//!   sent, or until it is settled.
+//!   unsettled. An attempt that would be one more waits to end.
+//! - A trip stays audited only while the gateway has had a lease and an auditor ever since it
+//!   ended, or until it is settled.
 
 mod audits;
 mod rechecks;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use audits::{AuditOrder, Conclusion, Release};
 use hearthmesh_judge::UNSETTLED_MAX;
@@ -24,7 +24,8 @@ use crate::{
     outbox::Outbox,
     router::{self, NoRoute, Router, Wish},
     settlement::{Asked, Settlement},
-    trips::{Cargo, Cut, Trip, Trips},
+    timeouts::Timeouts,
+    trips::{Cargo, Trip, Trips},
     volunteers::Volunteers,
 };
 
@@ -52,17 +53,33 @@ pub struct Config {
     pub seed: [u8; 32],
 }
 
-/// A trip that is to be sent.
+/// An attempt that has begun.
 #[derive(Clone, Copy, Debug)]
 pub struct Departure {
-    /// Its number at this gateway: one more than the last. Volunteers never see it.
-    pub serial: u64,
     /// Its name on the wire.
     pub request: RequestId,
     /// Who serves it.
     pub route: Route,
     /// Whether it may convict a suspect by direction, so that its input has to be fresh.
     pub is_probe: bool,
+    cargo: Cargo,
+    /// The stage of the suspect that this canary was steered to.
+    steered_to: Option<Stage>,
+    probes: StageSet,
+}
+
+/// How an attempt ends that has something to audit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// With its answer's last token.
+    Complete,
+    /// It failed, was replaced or was cancelled. Its steps up to then came back signed.
+    BrokenOff,
+    /// With values that are not finite.
+    NotFinite {
+        /// The stages that signed for its last step.
+        ran: usize,
+    },
 }
 
 /// One gateway's decisions.
@@ -72,6 +89,8 @@ pub struct Dispatcher {
     rng: StdRng,
     volunteers: Volunteers,
     router: Router,
+    pub(crate) timeouts: Timeouts,
+    attempts_started: u64,
     trips: Trips,
     settlement: Settlement,
     outbox: Outbox,
@@ -80,7 +99,7 @@ pub struct Dispatcher {
     has_auditor: bool,
     /// What `is_auditing` last gave, so that the loss of it is noticed once.
     auditing: bool,
-    /// Whether a volunteer has used over half of its quota since the last progress report.
+    /// Whether a volunteer has used a quarter of its quota since the last progress report.
     pressed: bool,
     finished_below: u64,
     written_off: Vec<u64>,
@@ -95,6 +114,8 @@ impl Dispatcher {
             rng: StdRng::from_seed(config.seed),
             volunteers,
             router: Router::new(config.stages),
+            timeouts: Timeouts::default(),
+            attempts_started: 0,
             trips: Trips::default(),
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
@@ -109,8 +130,8 @@ impl Dispatcher {
         }
     }
 
-    /// Starts a trip, without those in `avoid` if possible. Every trip has to end in
-    /// [`handle_return`](Self::handle_return) or [`abandon`](Self::abandon).
+    /// Starts an attempt, without those in `avoid` if possible. Each has to come to
+    /// [`end`](Self::end) or [`abandon`](Self::abandon).
     ///
     /// From then on the `cargo` is a repeat: whoever sees this trip can choose to fail it, so a later
     /// one is no fresh evidence.
@@ -124,7 +145,7 @@ impl Dispatcher {
         if audited && self.audits.is_full() {
             return Err(NoRoute::Congested);
         }
-        let quota = UNSETTLED_MAX as usize / self.config.gateways;
+        let quota = self.quota();
         let fresh_canary = cargo.canary && !cargo.repeat;
         let settlement = &self.settlement;
         let wish = Wish {
@@ -140,15 +161,11 @@ impl Dispatcher {
         let router::Choice { route, steered_to } = choice?;
 
         self.router.steering.handle_trip(cargo.probed_rows());
-        let serial = self.trips.next_serial();
+        self.attempts_started += 1;
         for id in &route {
             let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
-            volunteer.in_flight += 1;
-            volunteer.last_trip = serial;
-            if audited {
-                volunteer.sent.push(serial, settlement.sent.below(*id));
-                self.pressed |= volunteer.has_unsettled(quota / 2 + 1, *id, settlement);
-            }
+            (volunteer.in_flight, volunteer.last_trip) =
+                (volunteer.in_flight + 1, self.attempts_started);
         }
         let mut probes = StageSet::NONE;
         for suspect in &self.volunteers.suspects {
@@ -159,34 +176,79 @@ impl Dispatcher {
                 }
             }
         }
-        let request = RequestId(self.rng.random());
+        let (request, is_probe) = (RequestId(self.rng.random()), !probes.is_empty());
+        let departure = Departure { request, route, is_probe, cargo: *cargo, steered_to, probes };
+        cargo.repeat = true;
+        Ok(departure)
+    }
+
+    /// Gives up an attempt. Nothing that comes of it may reach a user.
+    pub fn abandon(&mut self, now_ms: u64, attempt: &Departure) {
+        self.land(&attempt.route);
+        self.router.handle_failure(attempt.route);
+        self.report_lost(now_ms, attempt.route, attempt.probes, attempt.cargo);
+    }
+
+    /// Ends an attempt and draws it. Gives its serial, one more than the last, which volunteers never
+    /// see. None while a volunteer of its route has its fill of unsettled trips.
+    pub fn end(
+        &mut self,
+        now_ms: u64,
+        attempt: &Departure,
+        ending: Ending,
+    ) -> Option<(u64, Release)> {
+        let (audited, quota) = (self.is_auditing(now_ms), self.quota());
+        let Departure { request, route, cargo, probes, .. } = *attempt;
+        let has_unsettled = |trips, id: &VolunteerId| {
+            self.volunteers
+                .each
+                .get(id)
+                .is_some_and(|it| it.has_unsettled(trips, *id, &self.settlement))
+        };
+        if audited && route.iter().any(|id| has_unsettled(quota / 4, id)) {
+            self.pressed = true;
+            if route.iter().any(|id| has_unsettled(quota, id)) {
+                return None;
+            }
+        }
+
+        self.land(&route);
+        let serial = self.trips.next_serial();
+        for id in &route {
+            let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
+            volunteer.ended_below = serial + 1;
+            if audited {
+                volunteer.unsettled.push(serial, self.settlement.frontier.below(*id));
+            }
+        }
+        let ran = if let Ending::NotFinite { ran } = ending { ran } else { route.len() };
         self.trips.push(Trip {
             request,
             route,
-            cargo: *cargo,
-            sent_after: settlement.latest(),
+            cargo,
+            ended_after: self.settlement.latest(),
             audited,
-            landing: None,
-            steered_to,
+            is_broken_off: ending == Ending::BrokenOff,
             probes,
-            ran: StageSet::NONE,
+            ran: StageSet::first(ran),
             claimed: StageSet::NONE,
             cleared: StageSet::NONE,
             open_audits: 0,
             reported_in: 0,
         });
-        cargo.repeat = true;
-        Ok(Departure { serial, request, route, is_probe: !probes.is_empty() })
+        // A verdict that came while it was out would only taint its answer.
+        let usable = ending == Ending::Complete && !self.has_flagged(&route);
+        if usable {
+            self.router.handle_success(route);
+        }
+        let is_gated = self.draw(serial, attempt, ending, usable);
+        let plain = if usable { Release::Now } else { Release::Never };
+        Some((serial, if is_gated { Release::AfterAudit } else { plain }))
     }
 
-    /// Gives up a trip. Nothing that comes of it may reach a user.
-    pub fn abandon(&mut self, now_ms: u64, serial: u64) {
-        if self.land(serial)
-            && let Some(trip) = self.trips.get(serial)
-        {
-            self.router.handle_failure(trip.route);
-            self.report_lost(now_ms, trip.route, trip.probes, trip.cargo);
-        }
+    /// This gateway's share of the trips through one volunteer that may be unsettled.
+    fn quota(&self) -> usize {
+        UNSETTLED_MAX as usize / self.config.gateways
     }
 
     fn report_lost(&mut self, now_ms: u64, route: Route, probes: StageSet, cargo: Cargo) {
@@ -195,20 +257,30 @@ impl Dispatcher {
         }
     }
 
-    /// False if the trip was not in flight.
-    fn land(&mut self, serial: u64) -> bool {
-        let Some((number, trip)) = self.trips.land(serial, self.settlement.latest()) else {
-            return false;
-        };
-        for id in &trip.route {
+    fn land(&mut self, route: &Route) {
+        for id in route {
             if let Some(volunteer) = self.volunteers.each.get_mut(id) {
                 volunteer.in_flight = volunteer.in_flight.saturating_sub(1);
-                if trip.audited {
-                    volunteer.landed.push(number, self.settlement.landed.below(*id));
-                }
             }
         }
-        true
+    }
+
+    /// A step has come all the way back, waited for or not. It was sent at `sent_ms`.
+    pub fn handle_passage(&mut self, now_ms: u64, sent_ms: u64) {
+        self.timeouts.note_return(sent_ms, Duration::from_millis(now_ms - sent_ms));
+    }
+
+    /// A volunteer has KV caches for so many sessions, of all gateways together.
+    pub fn handle_sessions_max(&mut self, volunteer: VolunteerId, sessions_max: Option<u32>) {
+        if let Some(volunteer) = self.volunteers.each.get_mut(&volunteer) {
+            volunteer.sessions_max =
+                sessions_max.map(|all| (all / self.config.gateways as u32).max(1));
+        }
+    }
+
+    /// Whether somebody on `route` is no longer serving, and should be rid of its sessions.
+    pub(crate) fn has_left(&self, route: &Route) -> bool {
+        !route.iter().all(|id| self.volunteers.each.get(id).is_some_and(|it| it.serving))
     }
 
     /// Whether this gateway can get work to a member of its roster.
@@ -228,11 +300,9 @@ impl Dispatcher {
         }
     }
 
-    /// A trip is late, and these stages say that they `passed_on` their part. Any of them may lie, but
+    /// A step is still late, and these stages say that they `passed_on` their part. Any of them may lie, but
     /// wherever a yes is followed by a no, one of those two has failed.
-    pub fn handle_trace(&mut self, now_ms: u64, serial: u64, passed_on: StageSet) {
-        let Some(trip) = self.trips.get(serial).filter(|trip| trip.ran.is_empty()) else { return };
-        let route = trip.route;
+    pub fn handle_trace(&mut self, now_ms: u64, route: Route, passed_on: StageSet) {
         let stops = passed_on
             .iter()
             .filter(|it| !it.next(route.len()).is_some_and(|n| passed_on.contains(n)));
@@ -252,7 +322,7 @@ impl Dispatcher {
         self.is_auditing(now_ms);
     }
 
-    /// Whether a trip that starts now is audited. Notices a lease that has run out.
+    /// Whether an attempt that ends now is audited. Notices a lease that has run out.
     pub fn is_auditing(&mut self, now_ms: u64) -> bool {
         let auditing = self.config.verification && self.has_auditor && self.has_lease(now_ms);
         if self.auditing && !auditing {
@@ -273,30 +343,24 @@ impl Dispatcher {
         self.trips.get(serial).is_some_and(|trip| trip.audited)
     }
 
-    /// Promise 2 can no longer be kept for the trips that are unsettled in the order of landing. All
+    /// Promise 2 can no longer be kept for the trips that are unsettled. All
     /// of them become unverified, drawn or not: dropping only the drawn ones would let a cheater's
     /// other answers stand.
     fn write_off(&mut self) {
         for serial in self.finished_below..self.trips.next_serial() {
             let Some(trip) = self.trips.get_mut(serial) else { continue };
-            let settled =
-                trip.route.iter().all(|id| trip.landed_below(self.settlement.landed.below(*id)));
+            let settled = trip.route.iter().all(|id| serial < self.settlement.frontier.below(*id));
             if trip.audited && !settled {
                 trip.audited = false;
                 self.written_off.push(serial);
             }
         }
-        self.settlement.write_off(self.trips.cut());
+        self.settlement.write_off(self.trips.next_serial());
     }
 
     /// The trips that were audited, and have since become unverified.
     pub fn poll_written_off(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.written_off)
-    }
-
-    /// Whether, at any gateway, a volunteer has lately used over half of its quota.
-    pub fn is_short_of_room(&self) -> bool {
-        self.pressed || self.settlement.is_hurried()
     }
 
     /// When the next progress report is due.
@@ -308,10 +372,9 @@ impl Dispatcher {
     /// [`handle_settled`](Self::handle_settled) before another is made, or not at all.
     pub fn progress(&mut self, now_ms: u64) -> (Asked, Progress) {
         if !self.is_auditing(now_ms) {
-            self.settlement.write_off(self.trips.cut());
+            self.settlement.write_off(self.trips.next_serial());
         }
-        let Settlement { sent, landed, .. } = &self.settlement;
-        let settled = Cut { sent: sent.all_below(), landed: landed.all_below() };
+        let settled = self.settlement.frontier.all_below();
         let acted_on = self.outbox.acted_on();
         self.finished_below = self.trips.first_open(self.finished_below, settled, acted_on);
         let kept = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN) * TRIPS_KEPT_PER_PIPELINE
@@ -321,7 +384,7 @@ impl Dispatcher {
 
         let marks = self.trips.marks(self.finished_below, self.settlement.latest(), acted_on);
         let pressed = std::mem::take(&mut self.pressed);
-        let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.cut(), pressed);
+        let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.next_serial(), pressed);
         let (gateway, roster_version) = (self.config.gateway, self.roster().version);
         (asked, Progress { gateway, roster_version, marks, pace_ms })
     }
@@ -384,7 +447,7 @@ impl Dispatcher {
     /// Whether any trip through `volunteer` may still need it.
     pub fn is_needed(&self, volunteer: VolunteerId) -> bool {
         let volunteer = self.volunteers.each.get(&volunteer);
-        volunteer.is_some_and(|v| v.in_flight > 0 || v.last_trip >= self.finished_below.max(1))
+        volunteer.is_some_and(|v| v.in_flight > 0 || v.ended_below > self.finished_below)
     }
 
     /// Whether any volunteer has an open direction case.

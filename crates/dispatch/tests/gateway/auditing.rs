@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{AuditOrder, Cargo, Gathering, Release};
+use hearthmesh_dispatch::{AuditOrder, Cargo, Ending, Gathering, Release};
 use hearthmesh_judge::{HITS_NEEDED, coverage};
 use hearthmesh_protocol::{Cause, Findings, Outcome, Report, StageSet};
 
-use crate::pool::{CANARY, Pool, REAL, clean, hit, seat, stage};
+use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
 
 #[test]
 fn real_trips_are_drawn_at_the_coverage_and_opened_as_canaries_are() {
@@ -28,7 +28,7 @@ fn an_answer_through_escrow_waits_and_is_dropped_if_the_hop_is_not_shown() {
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
     let trip = gateway.start(0, &mut { REAL }, &[]).unwrap();
-    assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
+    assert_eq!(gateway.come_back(0, &trip), Release::AfterAudit);
     let order = gateway.poll_audit().unwrap();
     assert_eq!(order.gate, StageSet::only(stage(5)));
     assert!(gateway.handle_findings(0, &order, Some(Findings::default())).tainted);
@@ -142,7 +142,7 @@ fn a_trip_that_ends_in_values_that_are_not_finite_is_always_audited() {
     for _ in 0..20 {
         let gateway = &mut pool.gateways[0];
         let trip = gateway.start(0, &mut { REAL }, &[]).unwrap();
-        assert_eq!(gateway.handle_return(0, trip.serial, 3, false), Release::Never);
+        assert_eq!(gateway.end(0, &trip, Ending::NotFinite { ran: 3 }).unwrap().1, Release::Never);
         assert_eq!(gateway.poll_audit().unwrap().scope.hops, StageSet::first(3));
     }
 }
@@ -154,14 +154,14 @@ fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
     let [failed, hidden, read] =
-        [(); 3].map(|()| gateway.start(0, &mut Cargo { rows: 3, ..CANARY }, &[]).unwrap().serial);
-    gateway.abandon(0, failed);
-    for serial in [hidden, read] {
-        gateway.handle_return(0, serial, 8, true);
+        [(); 3].map(|()| gateway.start(0, &mut Cargo { rows: 3, ..CANARY }, &[]).unwrap());
+    gateway.abandon(0, &failed);
+    for trip in [hidden, read] {
+        gateway.come_back(0, &trip);
         let order = gateway.poll_audit().unwrap();
-        let findings = if serial == read { clean(&order) } else { Findings::default() };
+        let findings =
+            if trip.request == read.request { clean(&order) } else { Findings::default() };
         gateway.handle_findings(0, &order, Some(findings));
-        gateway.abandon(0, serial);
     }
     let reports = gateway.poll_batch(0, 0).unwrap().reports;
     assert_eq!(reports.iter().filter(|it| **it == Report::LostProbe(seat(1, 0), 3)).count(), 2);
@@ -175,7 +175,7 @@ fn a_canary_that_is_sent_again_is_no_probe() {
     let (gateway, mut cargo) = (&mut pool.gateways[0], CANARY);
     let probes = [(); 2].map(|()| {
         let trip = gateway.start(0, &mut cargo, &[]).unwrap();
-        gateway.handle_return(0, trip.serial, 8, true);
+        gateway.come_back(0, &trip);
         gateway.poll_audit().unwrap().scope.probes
     });
     assert_eq!(probes, [StageSet::only(stage(1)), StageSet::NONE]);

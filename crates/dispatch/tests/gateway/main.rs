@@ -6,6 +6,7 @@ mod overtaking;
 mod pool;
 mod routing;
 mod screening;
+mod sessions;
 mod settling;
 mod starving;
 mod withholding;

@@ -1,6 +1,6 @@
 //! A volunteer that holds jobs back, and spoils them once it has seen a later one drawn.
 
-use hearthmesh_dispatch::{Departure, LEASE_MS};
+use hearthmesh_dispatch::{Departure, Ending, LEASE_MS};
 use hearthmesh_judge::UNSETTLED_MAX;
 use hearthmesh_protocol::Cause;
 
@@ -16,13 +16,12 @@ fn overtaken(gateways: usize, other: usize) -> (Pool, Vec<u64>, impl FnOnce(&mut
     (0..3).for_each(|_| pool.sync_all());
     pool.trip(other, CANARY).unwrap();
     let order = pool.gateways[other].poll_audit().unwrap();
-    for trip in &held {
-        pool.gateways[0].handle_return(0, trip.serial, 8, true);
-    }
+    let end = |trip| pool.gateways[0].end(0, trip, Ending::Complete).unwrap().0;
+    let held: Vec<u64> = held.iter().map(end).collect();
     let drawn = pool.clear_audits(0);
     (0..3).for_each(|_| pool.sync_all());
 
-    let undrawn = held.iter().map(|trip| trip.serial);
+    let undrawn = held.into_iter();
     let undrawn = undrawn.filter(|serial| drawn.iter().all(|order| order.serial != *serial));
     let find_hit = move |pool: &mut Pool| {
         let mut findings = clean(&order);
@@ -72,5 +71,7 @@ fn an_outage_spares_what_came_back_while_an_earlier_trip_was_still_out() {
     (0..20).for_each(|_| drop(pool.smooth_trip(REAL)));
     pool.sync_all();
     assert!(!pool.gateways[0].is_auditing(LEASE_MS));
-    assert_eq!(pool.gateways[0].poll_written_off(), [lost.serial]);
+    assert!(pool.gateways[0].poll_written_off().is_empty());
+    let (serial, _) = pool.gateways[0].end(LEASE_MS, &lost, Ending::Complete).unwrap();
+    assert!(!pool.gateways[0].is_audited(LEASE_MS, serial));
 }

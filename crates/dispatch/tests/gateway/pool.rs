@@ -1,10 +1,13 @@
 //! A pool in which nothing happens unless a test makes it.
 
-use hearthmesh_dispatch::{AuditOrder, Cargo, Clock, Config, Departure, Dispatcher, NoRoute};
+use hearthmesh_dispatch::{
+    AuditOrder, Cargo, Clock, Config, Departure, Dispatcher, Ending, NoRoute, Release,
+};
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_protocol::{
     Address, Change, Digest, Exhibit, Finding, Findings, Hop, Identity, Member, Name, Orders,
-    Outcome, PublicKey, Reading, RequestId, Roster, RosterUpdate, Stage, Standing, VolunteerId,
+    Outcome, PublicKey, Reading, RequestId, Roster, RosterUpdate, Route, Stage, Standing,
+    VolunteerId,
 };
 
 pub const REAL: Cargo = Cargo { rows: 1, canary: false, repeat: false, turned_back: false };
@@ -15,6 +18,25 @@ pub struct Pool {
     pub roster: Roster,
     pub clock: Clock,
     pub gateways: Vec<Dispatcher>,
+}
+
+/// An attempt that has ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Trip {
+    pub serial: u64,
+    pub route: Route,
+    pub is_probe: bool,
+}
+
+pub trait ComeBack {
+    /// Ends an attempt with its whole answer.
+    fn come_back(&mut self, now_ms: u64, attempt: &Departure) -> Release;
+}
+
+impl ComeBack for Dispatcher {
+    fn come_back(&mut self, now_ms: u64, attempt: &Departure) -> Release {
+        self.end(now_ms, attempt, Ending::Complete).expect("there is room").1
+    }
 }
 
 /// The volunteer that starts in this seat; `stage` counts from 1.
@@ -104,10 +126,12 @@ impl Pool {
     }
 
     /// Sends a trip and brings it back.
-    pub fn trip(&mut self, gateway: usize, cargo: Cargo) -> Result<Departure, NoRoute> {
-        let trip = self.gateways[gateway].start(self.now_ms, &mut { cargo }, &[])?;
-        self.gateways[gateway].handle_return(self.now_ms, trip.serial, 8, true);
-        Ok(trip)
+    pub fn trip(&mut self, gateway: usize, cargo: Cargo) -> Result<Trip, NoRoute> {
+        let gateway = &mut self.gateways[gateway];
+        let attempt = gateway.start(self.now_ms, &mut { cargo }, &[])?;
+        let (serial, _) =
+            gateway.end(self.now_ms, &attempt, Ending::Complete).expect("it had room");
+        Ok(Trip { serial, route: attempt.route, is_probe: attempt.is_probe })
     }
 
     /// Clears every audit that waits, and gives their orders.
@@ -123,7 +147,7 @@ impl Pool {
     }
 
     /// A trip that is audited and soon settled.
-    pub fn smooth_trip(&mut self, cargo: Cargo) -> (Departure, Vec<AuditOrder>) {
+    pub fn smooth_trip(&mut self, cargo: Cargo) -> (Trip, Vec<AuditOrder>) {
         let (trip, orders) = (self.trip(0, cargo).unwrap(), self.clear_audits(0));
         self.sync_all();
         (trip, orders)

@@ -6,7 +6,7 @@ use hearthmesh_dispatch::{Departure, NoRoute};
 use hearthmesh_protocol::{Change, Route, Stage, Standing, VolunteerId};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::pool::{CANARY, Pool, REAL, seat, stage};
+use crate::pool::{CANARY, ComeBack, Pool, REAL, seat, stage};
 
 const TRIPS: usize = 20_000;
 
@@ -66,7 +66,7 @@ fn failing_a_trip_does_not_bring_a_separated_pair_together() {
         pool.sync_all();
         let gateway = &mut pool.gateways[0];
         let retry = gateway.start(0, &mut { REAL }, &failed).unwrap();
-        gateway.abandon(0, retry.serial);
+        gateway.abandon(0, &retry);
         assert_ne!(retry.route[2..4], pair);
     }
 }
@@ -144,7 +144,7 @@ fn a_request_that_failed_twice_follows_a_route_that_worked() {
     let (now_ms, gateway, mut failed) = (pool.now_ms, &mut pool.gateways[0], Vec::new());
     for _ in 0..2 {
         let trip = gateway.start(now_ms, &mut { REAL }, &failed).unwrap();
-        gateway.abandon(now_ms, trip.serial);
+        gateway.abandon(now_ms, &trip);
         failed.extend(trip.route);
     }
     assert_eq!(gateway.start(now_ms, &mut { REAL }, &failed).unwrap().route, worked);
@@ -167,11 +167,11 @@ fn volunteers_that_fail_trips_starve_nobody() {
             let spoiler = spoilers.iter().find(|(own, _)| trip.route.contains(&seat(*own, 0)));
             if let Some((_, refused)) = spoiler.filter(|_| rng.random_ratio(1, one_in)) {
                 gateway.handle_falling_out(now_ms, trip.route, stage(*refused));
-                gateway.abandon(now_ms, trip.serial);
+                gateway.abandon(now_ms, &trip);
                 failed.extend(trip.route);
                 failures += 1;
             } else {
-                gateway.handle_return(now_ms, trip.serial, 8, true);
+                gateway.come_back(now_ms, &trip);
                 pool.clear_audits(0);
                 answered.push(trip.route);
                 failed.clear();
@@ -200,7 +200,7 @@ fn after_its_rest_a_volunteer_has_one_trip_at_a_time_until_one_comes_back() {
         let gateway = &mut pool.gateways[0];
         let trips: Vec<_> =
             (0..30).map(|_| gateway.start(now_ms, &mut { REAL }, &[]).unwrap()).collect();
-        trips.iter().for_each(|trip| _ = gateway.handle_return(now_ms, trip.serial, 8, true));
+        trips.iter().for_each(|trip| _ = gateway.come_back(now_ms, trip));
         trips.iter().filter(|trip| trip.route.contains(&stuck)).count()
     };
     assert_eq!([given(1_000), given(5_000)], [0, 1]);
@@ -219,23 +219,22 @@ fn volunteers_that_stall_and_lie_about_it_are_routed_round_and_starve_nobody() {
             pool.now_ms += 10;
             pool.sync_all();
             let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
-            while let Some((_, serial, said)) = late.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms) {
-                gateway.handle_trace(now_ms, serial, said);
-                gateway.abandon(now_ms, serial);
+            while let Some((_, trip, said)) = late.pop_front_if(|(at_ms, ..)| *at_ms <= now_ms) {
+                gateway.abandon(now_ms, &trip);
+                gateway.handle_trace(now_ms, trip.route, said);
             }
-            let Departure { serial, route, .. } =
-                gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
+            let trip @ Departure { route, .. } = gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
             let is_staller = |stage: &Stage| stallers.contains(&route[stage.position()]);
             let Some(stop) = Stage::all(8).filter(is_staller).find(|_| rng.random_ratio(1, one_in))
             else {
-                gateway.handle_return(now_ms, serial, 8, true);
+                gateway.come_back(now_ms, &trip);
                 pool.clear_audits(0);
                 answered.push(route);
                 continue;
             };
             let says_yes =
                 |it: &Stage| *it < stop || is_staller(it) && rng.random_ratio(lies_in_two, 2);
-            late.push_back((now_ms + LATE_MS, serial, Stage::all(8).filter(says_yes).collect()));
+            late.push_back((now_ms + LATE_MS, trip, Stage::all(8).filter(says_yes).collect()));
             stalls += 1;
             assert!(stalls < TRIPS / 20, "with one in {one_in}, and {lies_in_two} lies in two");
         }
@@ -271,20 +270,19 @@ fn neighbours_that_stall_only_one_volunteers_trips_do_not_starve_it() {
             pool.now_ms += 400 / u64::from(pipelines);
             pool.sync_all();
             let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
-            while let Some((_, serial, route, refused)) = late.pop_front_if(|it| it.0 <= now_ms) {
+            while let Some((_, trip, route, refused)) = late.pop_front_if(|it| it.0 <= now_ms) {
                 gateway.handle_falling_out(now_ms, route, stage(refused));
-                gateway.abandon(now_ms, serial);
+                gateway.abandon(now_ms, &trip);
             }
-            let Departure { serial, route, .. } =
-                gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
+            let trip @ Departure { route, .. } = gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
             let chances = [(3, route[2] < seat(3, before)), (4, route[4] < seat(5, after))];
             let chances =
                 chances.into_iter().filter(|(_, is_hostile)| *is_hostile && route[3] == victim);
             if let Some((refused, _)) = chances.min_by_key(|(it, _)| *it == last_refused) {
-                late.push_back((now_ms + late_ms, serial, route, refused));
+                late.push_back((now_ms + late_ms, trip, route, refused));
                 last_refused = refused;
             } else {
-                gateway.handle_return(now_ms, serial, 8, true);
+                gateway.come_back(now_ms, &trip);
                 pool.clear_audits(0);
                 answered.push(route);
             }

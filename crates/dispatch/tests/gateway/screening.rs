@@ -4,7 +4,7 @@ use hearthmesh_dispatch::{Cargo, Conclusion, Release};
 use hearthmesh_protocol::{Outcome, Reading, SKETCH_LEN, StageSet, VolunteerId, message::Scope};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
+use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, seat, stage};
 
 const PUSH: [i8; SKETCH_LEN] = [100; SKETCH_LEN];
 const TURNED_BACK: Cargo = Cargo { repeat: true, turned_back: true, ..REAL };
@@ -22,7 +22,7 @@ fn screened(pool: &mut Pool, cargo: Cargo, sketch: [i8; SKETCH_LEN]) -> (Conclus
     pool.sync_all();
     let gateway = &mut pool.gateways[0];
     let trip = gateway.start(0, &mut { cargo }, &[]).unwrap();
-    assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
+    assert_eq!(gateway.come_back(0, &trip), Release::AfterAudit);
     let order = gateway.poll_audit().unwrap();
     let mut findings = clean(&order);
     let own = findings.hops.iter_mut().find(|hop| hop.stage == stage(4)).unwrap();

@@ -86,7 +86,7 @@ struct Sent {
 }
 
 /// Gateways, audits and leaders all run at random speeds. The check keeps its own books, in the
-/// true order of sending.
+/// true order of ending.
 #[test]
 fn no_schedule_lets_a_volunteer_run_ahead_of_an_unfinished_trip() {
     let mut most_ahead = 0;

@@ -13,7 +13,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use crate::pool::{Pool, REAL, seat, stage};
+use crate::pool::{ComeBack, Pool, REAL, seat, stage};
 
 /// As in drills.
 const LEAST_OF_DUE: f64 = 0.25;
@@ -31,10 +31,10 @@ impl Pool {
             let trip = gateway.start(now_ms, &mut { REAL }, &[]).expect("each stage is served");
             if let Some(stuck) = stuck.filter(|stuck| trip.route.contains(stuck)) {
                 gateway.handle_desertion(now_ms, stuck);
-                gateway.abandon(now_ms, trip.serial);
+                gateway.abandon(now_ms, &trip);
                 return None;
             }
-            gateway.handle_return(now_ms, trip.serial, 8, true);
+            gateway.come_back(now_ms, &trip);
             self.clear_audits(0);
             Some(trip.route)
         };

@@ -3,7 +3,7 @@
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Release};
 use hearthmesh_protocol::{Findings, Outcome, Report, StageSet};
 
-use crate::pool::{Pool, REAL, clean, hit, stage};
+use crate::pool::{ComeBack, Pool, REAL, clean, hit, stage};
 
 /// One pipeline, and the audit of an answer that is out.
 fn drawn() -> (Pool, AuditOrder) {
@@ -83,7 +83,7 @@ fn a_pair_is_in_escrow_while_its_recheck_is_open_and_a_held_answer_gets_none() {
     gateway.handle_findings(0, &order, Some(withheld(&order)));
     gateway.poll_audit().unwrap();
     let trip = gateway.start(0, &mut { REAL }, &[]).unwrap();
-    assert_eq!(gateway.handle_return(0, trip.serial, 8, true), Release::AfterAudit);
+    assert_eq!(gateway.come_back(0, &trip), Release::AfterAudit);
     let held = gateway.poll_audit().unwrap();
     assert!(gateway.handle_findings(0, &held, Some(withheld(&held))).tainted);
     assert!(gateway.poll_audit().is_none());

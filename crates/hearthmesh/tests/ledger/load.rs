@@ -11,7 +11,7 @@ use std::{
 };
 
 use hearthmesh_protocol::{
-    Marks, Moments, Progress, Report, Roster, RosterUpdate, Settled, Stamp, VolunteerId, encode,
+    Marks, Progress, Report, Roster, RosterUpdate, Settled, Stamp, VolunteerId, encode,
     message::ToVerifier,
 };
 use tokio::{runtime::Runtime, task::JoinSet, time::interval};
@@ -162,8 +162,7 @@ async fn report_progress(
     let end = Instant::now() + Duration::from_secs(seconds.into());
     while Instant::now() < end {
         let laggard = |_| (VolunteerId(rand::random_range(0..volunteers)), Stamp::default());
-        let moments = || Moments { rest: latest, laggards: (0..LAGGARDS).map(laggard).collect() };
-        let marks = Marks { sent: moments(), landed: moments() };
+        let marks = Marks { rest: latest, laggards: (0..LAGGARDS).map(laggard).collect() };
         let (roster_version, began) = (roster.version, Instant::now());
         let progress = Progress { gateway, roster_version, marks, pace_ms: 250 };
         let (settled, _): (Settled, u16) = feeder.call(&ToVerifier::Progress(progress)).await;

@@ -75,7 +75,14 @@ impl Intruder {
         let invitation = Invitation::issue(&secret.authority(), terms);
         let address = this.endpoint.address().unwrap();
         let seal_key = SealKey::of(&this.identity);
-        let hello = Hello { invitation, class: Class::Fp32, address, model: pool.model, seal_key };
+        let hello = Hello {
+            invitation,
+            class: Class::Fp32,
+            address,
+            model: pool.model,
+            seal_key,
+            sessions_max: u32::MAX,
+        };
         for (index, gateway) in pool.gateways.into_iter().enumerate() {
             let hello = encode(&ToGateway::Hello(hello.clone()));
             tokio::spawn(this.clone().keep_link(gateway, hello, Some(index)));
@@ -272,7 +279,14 @@ fn a_link_that_shows_a_foreign_invitation_is_told_so_and_gets_no_second_try() {
     let terms = Terms { serial: 1, stage: Stage::FIRST, index: None, escorts: None };
     let invitation = Invitation::issue(&stranger, terms);
     let (address, seal_key) = (Address::Tcp(String::new()), SealKey::of(&stranger));
-    let hello = Hello { invitation, class: Class::Fp32, address, model: pool.model, seal_key };
+    let hello = Hello {
+        invitation,
+        class: Class::Fp32,
+        address,
+        model: pool.model,
+        seal_key,
+        sessions_max: u32::MAX,
+    };
     let hellos = [
         (&pool.gateways[0], encode(&ToGateway::Hello(hello))),
         (&pool.auditors[0], encode(&ToAuditor::Hello(invitation))),

@@ -39,6 +39,12 @@ impl<E> Agenda<E> {
         self.now_us / MS
     }
 
+    /// One that was never given before.
+    pub fn fresh_number(&mut self) -> u64 {
+        self.planned += 1;
+        self.planned
+    }
+
     /// Plans `event`; for now, if `at_us` has passed.
     pub fn at(&mut self, at_us: u64, event: E) {
         let place = self.free.pop().unwrap_or_else(|| {

@@ -1,6 +1,6 @@
 //! Auditors: they gather a trip's tensors by the production rule, and score each hop.
 
-use hearthmesh_dispatch::{Ask, AuditOrder, Gathering};
+use hearthmesh_dispatch::{Ask, AuditOrder, Event, Gathering};
 use hearthmesh_protocol::{Findings, StageSet, message::AuditReply};
 
 use super::{
@@ -74,11 +74,9 @@ impl World<'_> {
         if let Some(trip) = gateway.trips.get_mut(order.serial).filter(|_| conclusion.tainted) {
             trip.alterations.iter().for_each(|it| self.careers[it.career].handle_taint(trip));
         }
-        match (order.gate.is_empty(), conclusion.tainted) {
-            (true, _) => {}
-            (false, true) => self.retry(index, order.serial),
-            (false, false) if conclusion.turned_back => self.turn_back(index, order.serial),
-            (false, false) => self.answer(index, order.serial),
+        let held = gateway.trips.get_mut(order.serial).filter(|_| !order.gate.is_empty());
+        if let Some(number) = held.map(|trip| trip.number) {
+            self.drive(index, number, Event::Audited(order.serial, conclusion));
         }
     }
 }

@@ -1,17 +1,18 @@
 //! The shell around each gateway's [`Dispatcher`]: users' requests, canaries and chores.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_dispatch::{
     Cargo, Config, Dispatcher,
     canary::{Content, Plan, RecentInputs, Schedule},
 };
-use hearthmesh_protocol::{Batch, PoolSecret, Roster, VolunteerId, digest_of};
+use hearthmesh_protocol::{Batch, PoolSecret, RequestId, Roster, digest_of};
 use rand::Rng;
+use rustc_hash::FxHashMap;
 
 use super::{
     Scores,
-    trips::{Job, Trips},
+    trips::{Job, Request, Trip, Trips},
     world::{Chore, Event, GatewayId, World},
 };
 use crate::{
@@ -22,9 +23,15 @@ use crate::{
 pub struct Gateway {
     pub id: GatewayId,
     pub dispatcher: Dispatcher,
+    /// Those under way, by their numbers.
+    pub requests: FxHashMap<u64, Request>,
+    /// Those that have yet to get a route, oldest first.
+    pub line: VecDeque<u64>,
+    /// Any others that wait for room.
+    pub wanting_room: BTreeSet<u64>,
+    /// Attempts that have not ended.
+    pub open: FxHashMap<RequestId, Trip>,
     pub trips: Trips,
-    /// Requests for which there is no route yet, each with whom to avoid.
-    pub waiting: VecDeque<(Job, Vec<VolunteerId>)>,
     /// Batches that are not saved yet, oldest first. They are on its disk.
     pub spool: VecDeque<Batch>,
     pub is_saving: bool,
@@ -62,7 +69,10 @@ impl Gateway {
             id,
             dispatcher: Dispatcher::new(config, roster),
             trips: Trips::default(),
-            waiting: VecDeque::new(),
+            requests: FxHashMap::default(),
+            line: VecDeque::new(),
+            wanting_room: BTreeSet::new(),
+            open: FxHashMap::default(),
             spool: VecDeque::new(),
             is_saving: false,
             seal_at_ms: u64::MAX,
@@ -120,7 +130,7 @@ impl World<'_> {
                 self.inject_canary(index, plan);
             }
         }
-        self.start_trip(index, job, Vec::new());
+        self.start_request(index, job);
     }
 
     pub fn handle_chore(&mut self, id: GatewayId, chore: Chore) {
@@ -133,7 +143,8 @@ impl World<'_> {
             return gateway.deferred.push(chore);
         }
         match chore {
-            Chore::End(serial, ending) => self.end_trip(index, serial, ending),
+            Chore::Hear(request, news) => self.hear(index, request, news),
+            Chore::Alarm(number) => self.ring(index, number),
             Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
             Chore::Canary => {
                 if let Some(plan) = self.gateways[index].schedule.poll(self.agenda.now_us()) {
@@ -163,7 +174,6 @@ impl World<'_> {
             input: InputPlan { kind, rows, output: 1, seed: self.bench.secret_number(), hot: None },
             made: None,
             cargo: Cargo { canary: true, ..Cargo::default() },
-            tries: 0,
         };
         if self.settings.scores == Scores::Real {
             let canary = gateway.content.make(plan, gateway.dispatcher.wants_probes());
@@ -172,6 +182,6 @@ impl World<'_> {
             job.made = Some(canary.for_probe.unwrap_or(canary.input).unpack().into());
         }
         self.scorecard.requests.canaries += 1;
-        self.start_trip(index, job, Vec::new());
+        self.start_request(index, job);
     }
 }

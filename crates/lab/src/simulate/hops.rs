@@ -2,19 +2,16 @@
 //!
 //! Honest volunteers that no fault can hit are passed in one step, so most trips cost one event.
 
-use hearthmesh_protocol::Route;
+use hearthmesh_dispatch::Event as News;
+use hearthmesh_protocol::{Route, Stage};
 
 use super::{
-    agenda::SECOND,
     career::Visit,
     scores::Made,
-    trips::{Ending, TripId},
+    trips::TripId,
     world::{Chore, Event, World},
 };
 use crate::{cheater::Move, scenario::Attack};
-
-/// A gateway waits this long for a trip of which it hears nothing. A real one learns how long.
-const OVERDUE_US: u64 = SECOND;
 
 impl World<'_> {
     /// Sends a new trip to its first stage.
@@ -30,18 +27,19 @@ impl World<'_> {
     /// The trip has just reached the stage at `position`.
     pub fn travel(&mut self, id: TripId, position: usize) {
         let gateway = &mut self.gateways[usize::from(id.gateway.index)];
-        let trip = gateway.trips.get_mut(id.serial).filter(|_| gateway.id == id.gateway);
+        let trip = gateway.open.get_mut(&id.request).filter(|_| gateway.id == id.gateway);
         let Some(trip) = trip else { return };
-        let (volunteer, overdue_us) =
-            (&self.volunteers[trip.route[position]], trip.sent_us + OVERDUE_US);
+        let volunteer = &self.volunteers[trip.route[position]];
         // The sender can tell that a process is dead, but not that it is frozen or cut off.
         if volunteer.is_dead() {
-            return self.end_at(id, 0, Ending::FellOut(position.saturating_sub(1) as u8));
+            return self.end_at(
+                id,
+                0,
+                News::Failed(id.request, Stage::at(position.saturating_sub(1))),
+            );
         }
         if !volunteer.answers() {
-            // The gateway pings an overdue trip's volunteers.
-            self.agenda.at(overdue_us, Event::Notice(trip.route[position]));
-            return self.end_at(id, overdue_us, Ending::Overdue);
+            return self.lose(id, position);
         }
         let Some(index) = volunteer.career else {
             return self.pass_on(id, position, self.agenda.now_us());
@@ -50,7 +48,7 @@ impl World<'_> {
         trip.hop_numbers[position] = volunteer.served;
         let now_us = self.agenda.now_us();
         let counts = gateway.counted_from_us <= now_us
-            && gateway.dispatcher.is_audited(self.agenda.now_ms(), id.serial);
+            && gateway.dispatcher.is_auditing(self.agenda.now_ms());
         let career = &mut self.careers[index];
         let partner = career.plan().partner.map(|name| name.stage.position());
         let partner = partner
@@ -68,7 +66,7 @@ impl World<'_> {
             Move::Behave => {}
             Move::Drop => {
                 self.volunteers[trip.route[position]].served += 1;
-                return self.end_at(id, overdue_us, Ending::Overdue);
+                return self.lose(id, position);
             }
             Move::Alter(strength) => {
                 let hands = self.volunteers.hands(trip);
@@ -78,10 +76,8 @@ impl World<'_> {
                 career.handle_altered(beyond);
                 // The next stage refuses a bad receipt, and sends back what is not finite.
                 let ending = match career.plan().attack {
-                    Attack::BadReceipt => Some(Ending::FellOut(position as u8)),
-                    _ if !finite => {
-                        Some(Ending::Returned { ran: position as u8 + 1, whole: false })
-                    }
+                    Attack::BadReceipt => Some(News::Failed(id.request, Stage::at(position))),
+                    _ if !finite => Some(News::NotFinite(id.request, position + 1)),
                     _ => None,
                 };
                 if let Some(ending) = ending {
@@ -99,7 +95,7 @@ impl World<'_> {
     /// Lets the stage at `from` serve the trip, and then all who need no event of their own.
     fn pass_on(&mut self, id: TripId, from: usize, mut at_us: u64) {
         let gateway = &mut self.gateways[usize::from(id.gateway.index)];
-        let trip = gateway.trips.get_mut(id.serial).expect("it is under way");
+        let trip = gateway.open.get_mut(&id.request).expect("it is under way");
         let stages = trip.route.len();
         for position in from..stages {
             let volunteer = &mut self.volunteers[trip.route[position]];
@@ -112,10 +108,20 @@ impl World<'_> {
             trip.hop_numbers[position] = volunteer.served;
             at_us = volunteer.serve(at_us, trip.job.input.rows);
         }
-        self.end_at(id, at_us, Ending::Returned { ran: stages as u8, whole: true });
+        self.end_at(id, at_us, News::Returned(id.request));
     }
 
-    fn end_at(&mut self, id: TripId, at_us: u64, ending: Ending) {
-        self.agenda.at(at_us, Event::Gateway(id.gateway, Chore::End(id.serial, ending)));
+    /// Nothing more comes of the trip. Its gateway finds that out by its timeouts.
+    fn lose(&mut self, id: TripId, position: usize) {
+        let gateway = &mut self.gateways[usize::from(id.gateway.index)];
+        let trip = gateway.open.get_mut(&id.request).expect("it is under way");
+        trip.lost_at = Some(position as u8);
+        if !gateway.requests.contains_key(&trip.number) {
+            gateway.open.remove(&id.request);
+        }
+    }
+
+    fn end_at(&mut self, id: TripId, at_us: u64, news: News) {
+        self.agenda.at(at_us, Event::Gateway(id.gateway, Chore::Hear(id.request, news)));
     }
 }

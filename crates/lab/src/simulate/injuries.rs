@@ -1,5 +1,6 @@
 //! A scenario's faults, and how the rest of the pool comes to notice them.
 
+use hearthmesh_dispatch::Event as News;
 use hearthmesh_protocol::{Report, VolunteerId};
 use rand::seq::IteratorRandom;
 
@@ -7,8 +8,9 @@ use super::{
     agenda::{MS, SECOND},
     career,
     gateways::Gateway,
+    trips::Trip,
     verifiers::ELECTION_US,
-    world::{Event, GatewayId, World},
+    world::{Chore, Event, GatewayId, World},
 };
 use crate::{
     limits::RECOVERY_S,
@@ -108,6 +110,11 @@ impl World<'_> {
         let volunteer = &self.volunteers[id];
         for gateway in &mut self.gateways {
             gateway.dispatcher.handle_reachable(id, volunteer.answers() && !volunteer.is_leaving);
+            let through = gateway.open.values().filter(|trip| trip.route.contains(&id));
+            for Trip { request, .. } in through.filter(|_| !volunteer.answers()) {
+                let stranded = Chore::Hear(*request, News::Stranded(*request));
+                self.agenda.after(0, Event::Gateway(gateway.id, stranded));
+            }
         }
     }
 
@@ -198,11 +205,16 @@ impl World<'_> {
     fn harm_gateway(&mut self, index: usize, harm: Harm) {
         let gateway = &mut self.gateways[index];
         gateway.harms += 1;
-        let mut jobs: Vec<_> = gateway.waiting.drain(..).map(|(job, _)| job).collect();
-        for trip in gateway.trips.since(gateway.dispatcher.finished_below()) {
-            jobs.extend(std::mem::take(&mut trip.is_awaited).then(|| trip.job.clone()));
+        let unfinished = gateway.trips.since(gateway.dispatcher.finished_below());
+        for trip in unfinished.chain(gateway.open.values_mut()) {
             career::write_off(&mut self.careers, &self.volunteers, trip);
         }
+        let mut numbers: Vec<_> = gateway.requests.keys().copied().collect();
+        numbers.sort_unstable();
+        for request in gateway.requests.values_mut() {
+            request.session.abandon(self.agenda.now_ms(), &mut gateway.dispatcher);
+        }
+        let jobs: Vec<_> = numbers.into_iter().map(|number| gateway.forget(number)).collect();
         for job in jobs.into_iter().filter(|job| !job.cargo.canary) {
             self.agenda.after(if harm.kills() { 0 } else { SILENCE_US }, Event::Resend(job.into()));
         }

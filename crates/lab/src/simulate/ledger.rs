@@ -101,7 +101,7 @@ impl World<'_> {
             self.meet_volunteers(index);
         }
         self.start_escorts(index);
-        self.start_waiting(index);
+        self.offer_room(index);
     }
 
     /// Tries the links to the members that are new to a gateway.

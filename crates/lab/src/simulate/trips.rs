@@ -1,27 +1,21 @@
-//! A request's trips, as its gateway sees them: from the choice of a route to the answer.
+//! A gateway's requests: each is a [`Session`], driven as a real gateway drives it.
 //!
-//! Invariant: every request ends in exactly one call of [`World::answer`] or [`World::fail`].
+//! Invariant: every user's request is answered, fails or is sent again, exactly once.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use hearthmesh_dispatch::{Cargo, NoRoute, Release};
+use hearthmesh_dispatch::{Action, Cargo, Departure, Event as News, Session, Steps};
 use hearthmesh_model::{Matrix, STAGES_MAX};
-use hearthmesh_protocol::{RequestId, Route, VolunteerId};
+use hearthmesh_protocol::{RequestId, Route, StageSet};
 
 use super::{
-    agenda::SECOND,
+    agenda::MS,
+    career,
+    gateways::Gateway,
     scores::Alteration,
-    world::{GatewayId, World},
+    world::{Chore, Event, GatewayId, World},
 };
 use crate::arrivals::{Arrival, InputPlan};
-
-/// How long a request waits for audits to catch up, before it is refused.
-const CONGESTION_US: u64 = 6 * SECOND;
-/// How long it waits for a stage that nobody serves.
-const UNSERVED_US: u64 = 5 * SECOND;
-/// After this long, or this many trips, a request fails.
-const GIVE_UP_US: u64 = 30 * SECOND;
-const TRIES_MAX: u8 = 12;
 
 /// A user's request, or a canary.
 #[derive(Clone, Debug)]
@@ -31,39 +25,43 @@ pub struct Job {
     /// The values of a canary that its gateway really made.
     pub made: Option<Arc<Matrix>>,
     pub cargo: Cargo,
-    pub tries: u8,
+}
+
+/// A job at its gateway.
+pub struct Request {
+    pub job: Job,
+    pub session: Session,
+    attempts: Vec<RequestId>,
+    /// The serial of its latest attempt to end.
+    serial: u64,
+    /// When a tick is planned.
+    alarm_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TripId {
     pub gateway: GatewayId,
-    pub serial: u64,
+    pub request: RequestId,
 }
 
+/// One attempt.
 pub struct Trip {
     pub job: Job,
     pub request: RequestId,
     pub route: Route,
+    /// The number of its [`Request`] at the gateway.
+    pub number: u64,
     pub sent_us: u64,
     /// For each stage that ran: how many hops its volunteer had served before.
     pub hop_numbers: [u32; STAGES_MAX],
     /// How many stages came back signed.
     pub ran: u8,
-    /// Whether its request still waits for this trip.
-    pub is_awaited: bool,
+    /// The position of the stage that it will never get past.
+    pub lost_at: Option<u8>,
+    /// Whether the gateway will yet hear of it.
+    is_out: bool,
     /// In order of stage.
     pub alterations: Vec<Alteration>,
-}
-
-/// How a gateway learns that a trip is over.
-#[derive(Clone, Copy, Debug)]
-pub enum Ending {
-    /// So many stages ran; whole if all did and the output is finite.
-    Returned { ran: u8, whole: bool },
-    /// The hop after the stage at this position was refused, or could not be delivered.
-    FellOut(u8),
-    /// Nothing came of it in time.
-    Overdue,
 }
 
 /// The trips that a gateway remembers, by serial.
@@ -75,7 +73,7 @@ pub struct Trips {
 
 impl Job {
     pub fn of(arrival: &Arrival, due_us: u64) -> Self {
-        Self { due_us, input: arrival.input, made: None, cargo: Cargo::default(), tries: 0 }
+        Self { due_us, input: arrival.input, made: None, cargo: Cargo::default() }
     }
 }
 
@@ -95,110 +93,167 @@ impl Trips {
     }
 }
 
+impl Gateway {
+    /// Drops a request, and those of its attempts of which nothing more will be heard.
+    pub fn forget(&mut self, number: u64) -> Job {
+        let request = self.requests.remove(&number).expect("a request is forgotten once");
+        for name in request.attempts {
+            if self.open.get(&name).is_some_and(|trip| !trip.is_out || trip.lost_at.is_some()) {
+                self.open.remove(&name);
+            }
+        }
+        request.job
+    }
+}
+
 impl World<'_> {
-    pub fn start_trip(&mut self, index: usize, job: Job, avoid: Vec<VolunteerId>) {
-        if let Err(unstarted) = self.try_trip(index, job, avoid) {
-            self.gateways[index].waiting.push_back(unstarted);
+    /// Puts a job in line, behind those that wait for their first route.
+    pub fn start_request(&mut self, index: usize, job: Job) {
+        let (gateway, number) = (&mut self.gateways[index], self.agenda.fresh_number());
+        let cargo = Cargo { rows: job.input.rows as u32, ..job.cargo };
+        let session = Session::new(self.agenda.now_ms(), &gateway.dispatcher, cargo, Steps::One);
+        let request = Request { job, session, attempts: Vec::new(), serial: 0, alarm_ms: None };
+        gateway.requests.insert(number, request);
+        gateway.line.push_back(number);
+        if gateway.line.len() == 1 {
+            self.move_line(index);
         }
     }
 
-    /// Starts the requests that wait, as far as there is room now.
-    pub fn start_waiting(&mut self, index: usize) {
-        while let Some((job, avoid)) = self.gateways[index].waiting.pop_front() {
-            if let Err(unstarted) = self.try_trip(index, job, avoid) {
-                return self.gateways[index].waiting.push_front(unstarted);
+    /// Some volunteer may have room.
+    pub fn offer_room(&mut self, index: usize) {
+        for number in std::mem::take(&mut self.gateways[index].wanting_room) {
+            self.drive(index, number, News::Tick);
+        }
+        self.move_line(index);
+    }
+
+    fn move_line(&mut self, index: usize) {
+        while let Some(&number) = self.gateways[index].line.front() {
+            self.drive(index, number, News::Tick);
+            let gateway = &mut self.gateways[index];
+            if gateway.requests.get(&number).is_some_and(|request| request.attempts.is_empty()) {
+                return;
             }
+            gateway.line.pop_front();
         }
     }
 
-    fn try_trip(
-        &mut self,
-        index: usize,
-        mut job: Job,
-        avoid: Vec<VolunteerId>,
-    ) -> Result<(), (Job, Vec<VolunteerId>)> {
-        let (now_us, now_ms) = (self.agenda.now_us(), self.agenda.now_ms());
-        let (gateway, waited_us) = (&mut self.gateways[index], now_us - job.due_us);
-        if waited_us > GIVE_UP_US || job.tries == TRIES_MAX {
-            self.fail(&job);
-            return Ok(());
+    /// A tick that was planned for now.
+    pub fn ring(&mut self, index: usize, number: u64) {
+        let (request, now_ms) =
+            (self.gateways[index].requests.get_mut(&number), self.agenda.now_ms());
+        if request.is_some_and(|it| it.alarm_ms.take_if(|at_ms| *at_ms <= now_ms).is_some()) {
+            self.drive(index, number, News::Tick);
         }
-        job.cargo.rows = job.input.rows as u32;
-        let departure = match gateway.dispatcher.start(now_ms, &mut job.cargo, &avoid) {
-            Err(NoRoute::Congested) if waited_us > CONGESTION_US => {
-                self.fail(&job);
-                return Ok(());
+    }
+
+    /// Volunteers' word of an attempt reaches its gateway.
+    pub fn hear(&mut self, index: usize, request: RequestId, news: News) {
+        let gateway = &mut self.gateways[index];
+        let Some(trip) = gateway.open.get_mut(&request) else { return };
+        (trip.is_out, trip.ran) = match news {
+            News::Returned(_) => {
+                gateway.dispatcher.handle_passage(self.agenda.now_ms(), trip.sent_us / MS);
+                (false, trip.route.len() as u8)
             }
-            Err(NoRoute::Unserved(_)) if waited_us > UNSERVED_US => {
-                self.fail(&job);
-                return Ok(());
-            }
-            departure => departure,
+            News::NotFinite(_, ran) => (false, ran as u8),
+            _ => (trip.is_out && matches!(news, News::Stranded(_)), trip.ran),
         };
-        let Ok(departure) = departure else { return Err((job, avoid)) };
-        job.tries += 1;
-        gateway.trips.kept.push_back(Trip {
-            job,
-            request: departure.request,
-            route: departure.route,
-            sent_us: now_us,
-            hop_numbers: [u32::MAX; STAGES_MAX],
-            ran: 0,
-            is_awaited: true,
-            alterations: Vec::new(),
-        });
-        self.scorecard.trips += 1;
-        let trip = TripId { gateway: gateway.id, serial: departure.serial };
-        self.set_out(trip, departure.route);
-        Ok(())
+        let number = trip.number;
+        if !trip.is_out && !gateway.requests.contains_key(&number) {
+            gateway.open.remove(&request);
+        }
+        self.drive(index, number, news);
     }
 
-    pub fn end_trip(&mut self, index: usize, serial: u64, ending: Ending) {
+    /// Gives a session an event, and does all that follows from it.
+    pub fn drive(&mut self, index: usize, number: u64, news: News) {
         let (gateway, now_ms) = (&mut self.gateways[index], self.agenda.now_ms());
-        let Some(trip) = gateway.trips.get_mut(serial) else { return };
-        let (dispatcher, route) = (&mut gateway.dispatcher, trip.route);
-        let Ending::Returned { ran, whole } = ending else {
-            if let Ending::FellOut(position) = ending
-                && let Some(stage) = hearthmesh_protocol::Stage::at(position.into())
-            {
-                dispatcher.handle_falling_out(now_ms, route, stage);
+        let Some(request) = gateway.requests.get_mut(&number) else { return };
+        request.session.handle(now_ms, &mut gateway.dispatcher, news);
+        while let Some(request) = self.gateways[index].requests.get_mut(&number) {
+            if let Some(action) = request.session.poll() {
+                self.act(index, number, action);
+                continue;
             }
-            dispatcher.abandon(now_ms, serial);
-            return self.retry(index, serial);
-        };
-        trip.ran = ran;
-        match dispatcher.handle_return(now_ms, serial, ran.into(), whole) {
-            Release::Now => self.answer(index, serial),
-            Release::AfterAudit => {}
-            Release::Never => self.retry(index, serial),
+            let waits = request.session.wants_room() && !request.attempts.is_empty();
+            let alarm_ms = request.session.next_alarm_ms();
+            if let Some(at_ms) = alarm_ms.filter(|at| request.alarm_ms.is_none_or(|it| *at < it)) {
+                request.alarm_ms = Some(at_ms);
+                self.plan(index, at_ms * MS, Chore::Alarm(number));
+            }
+            return self.gateways[index].wanting_room.extend(waits.then_some(number));
         }
     }
 
-    pub fn retry(&mut self, index: usize, serial: u64) {
-        let trip = self.gateways[index].trips.get_mut(serial).filter(|trip| trip.is_awaited);
-        let Some(trip) = trip else { return };
-        trip.is_awaited = false;
-        let (job, avoid) = (trip.job.clone(), trip.route.to_vec());
-        self.start_trip(index, job, avoid);
-    }
-
-    /// Nobody on the route has failed, so the next trip avoids only those who are screened.
-    pub fn turn_back(&mut self, index: usize, serial: u64) {
-        let Some(trip) = self.gateways[index].trips.get_mut(serial) else { return };
-        if std::mem::take(&mut trip.is_awaited) {
-            let cargo = Cargo { turned_back: true, ..trip.job.cargo };
-            let job = Job { cargo, ..trip.job.clone() };
-            self.start_trip(index, job, Vec::new());
+    fn act(&mut self, index: usize, number: u64, action: Action) {
+        let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
+        let request = gateway.requests.get_mut(&number).expect("it has just been polled");
+        match action {
+            Action::Open(Departure { request: name, route, .. }) => {
+                request.attempts.push(name);
+                let trip = Trip {
+                    job: request.job.clone(),
+                    request: name,
+                    route,
+                    number,
+                    sent_us: now_us,
+                    hop_numbers: [u32::MAX; STAGES_MAX],
+                    ran: 0,
+                    lost_at: None,
+                    is_out: true,
+                    alterations: Vec::new(),
+                };
+                gateway.open.insert(name, trip);
+                self.scorecard.trips += 1;
+            }
+            Action::Send(request, _) => {
+                let (id, route) =
+                    (TripId { gateway: gateway.id, request }, gateway.open[&request].route);
+                self.set_out(id, route);
+            }
+            Action::Ping(route, limit) => {
+                for id in route.into_iter().filter(|id| !self.volunteers[*id].answers()) {
+                    self.agenda.after(limit.as_micros() as u64, Event::Notice(id));
+                }
+            }
+            // One that is only slow is still on its way, and no stage is held to account for it.
+            Action::Trace(Departure { request, route, .. }, ..) => {
+                if let Some(lost_at) = gateway.open[&request].lost_at {
+                    let passed_on = StageSet::first(lost_at.into());
+                    gateway.dispatcher.handle_trace(now_us / MS, route, passed_on);
+                }
+            }
+            Action::Pick(_) => {
+                let picked = News::Picked { is_last: true };
+                request.session.handle(now_us / MS, &mut gateway.dispatcher, picked);
+            }
+            Action::Ended(name, serial) => {
+                let trip = gateway.open.remove(&name).expect("an attempt ends once");
+                if !gateway.dispatcher.is_audited(now_us / MS, serial) {
+                    career::write_off(&mut self.careers, &self.volunteers, &trip);
+                }
+                gateway.trips.kept.push_back(trip);
+                request.serial = serial;
+            }
+            Action::Release(..) => {
+                let serial = request.serial;
+                self.answer(index, serial);
+            }
+            Action::Done(result) => {
+                let job = gateway.forget(number);
+                result.unwrap_or_else(|_| self.fail(&job));
+            }
+            Action::Check(..) | Action::Rewind(_) | Action::Close(_) => {}
         }
     }
 
     /// Gives a trip's output to its user.
-    pub fn answer(&mut self, index: usize, serial: u64) {
+    fn answer(&mut self, index: usize, serial: u64) {
         let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
-        let Some(trip) = gateway.trips.get_mut(serial) else { return };
-        if !std::mem::take(&mut trip.is_awaited) || trip.job.cargo.canary {
-            return;
-        }
+        let trip = gateway.trips.get_mut(serial).filter(|trip| !trip.job.cargo.canary);
+        let Some(trip) = trip else { return };
         let audited = gateway.dispatcher.is_audited(self.agenda.now_ms(), serial);
         let calm = gateway.calm_from_us <= trip.job.due_us;
         self.scorecard.handle_answer(now_us, trip.job.due_us, audited, calm);

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hearthmesh_dispatch::AuditOrder;
-use hearthmesh_protocol::{Name, PoolSecret, VolunteerId, digest_of, message::AuditReply};
+use hearthmesh_dispatch::{AuditOrder, Event as News};
+use hearthmesh_protocol::{
+    Name, PoolSecret, RequestId, VolunteerId, digest_of, message::AuditReply,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -15,7 +17,7 @@ use super::{
     injuries::Injury,
     scorecard::Scorecard,
     scores::Bench,
-    trips::{Ending, Job, TripId},
+    trips::{Job, TripId},
     verifiers::Verifiers,
     volunteers::Volunteers,
 };
@@ -63,8 +65,10 @@ pub struct GatewayId {
 }
 
 pub enum Chore {
-    /// The trip with this serial is over.
-    End(u64, Ending),
+    /// Word of an attempt has come.
+    Hear(RequestId, News),
+    /// The request with this number may be due a tick.
+    Alarm(u64),
     /// A canary may be due.
     Canary,
     /// An audit has ended.

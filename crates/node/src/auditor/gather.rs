@@ -124,7 +124,8 @@ fn keep(trail: &Trail, tensors: &mut [Option<Tensor>], at: usize, shown: Option<
 
 /// Waits for the volunteer's link if need be, and asks again if that link fails.
 async fn open(openers: &Openers, ticket: &Ticket, ask: Ask) -> Opening {
-    let open = Open { request: ticket.request, input: ask.input, output: ask.output };
+    let open =
+        Open { request: ticket.request, rows: ticket.rows, input: ask.input, output: ask.output };
     loop {
         let link = openers.wait_for(ticket.route[ask.stage.position()].key).await;
         match link.call(encode(&ToVolunteer::Open(open)), Duration::MAX).await {

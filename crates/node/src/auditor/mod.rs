@@ -78,6 +78,8 @@ impl Auditor {
         let hops = job.scope.hops;
         let Ticket { rows, width, .. } = job.trail.ticket;
         let work = hops.iter().count() as u64 * u64::from(rows) * u64::from(width).pow(2);
+        // Even one row of a language model's stage reads all of its weights.
+        let work = if self.node.model.language().is_some() { u64::MAX } else { work };
         let this = self.clone();
         self.cores.run(work, move || this.examine(&job, hops, &gathered)).await
     }

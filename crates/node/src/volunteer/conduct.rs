@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Hop, Identity, PublicKey, Receipt,
+    Hop, Identity, PublicKey, Receipt, RequestId,
     message::{Job, Open, Opening},
 };
 
@@ -23,7 +23,7 @@ pub struct Arrival {
 /// Each method's default is what an honest volunteer does.
 pub trait Conduct: Send + Sync + 'static {
     /// What to pass on, sign for and keep, given what the backend computed. With none the trip
-    /// ends in silence. Called on the compute thread, hop after hop.
+    /// ends in silence. Called on the compute thread, step after step.
     fn output(&self, _arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
         Some(computed)
     }
@@ -32,6 +32,9 @@ pub trait Conduct: Send + Sync + 'static {
     fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
         Some(hop.sign(identity))
     }
+
+    /// The attempt has no more steps. Called on the compute thread.
+    fn closed(&self, _request: RequestId) {}
 
     /// What to tell a gateway that asks whether a late trip was passed on.
     fn passed_on(&self, truth: bool) -> bool {

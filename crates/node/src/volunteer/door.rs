@@ -18,14 +18,12 @@ use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use super::{
     Arrival, Node,
     gate::{self, Unwanted},
-    worker::Queue,
 };
 
 pub struct Door {
     node: Arc<Node>,
     own_key: PublicKey,
     seal_key: SealKey,
-    queue: Queue,
 }
 
 impl Handler for Door {
@@ -52,9 +50,16 @@ impl Handler for Door {
             (Ok(ToVolunteer::Ping), Some(reply)) if self.is_trusted(peer) => {
                 reply.send(Bytes::new());
             }
-            (Ok(ToVolunteer::Trace(request)), Some(reply)) if self.is_trusted(peer) => {
-                let passed_on = self.node.passed_on.lock().contains(&request);
+            (Ok(ToVolunteer::Trace(request, rows)), Some(reply)) if self.is_trusted(peer) => {
+                let passed_on = self.node.passed_on.lock().contains(&(request, rows));
                 reply.send(encode(&self.node.config.conduct.passed_on(passed_on)));
+            }
+            (Ok(ToVolunteer::Close(request)), None) => {
+                let gateways = &self.node.config.pool.gateways;
+                let Some(gateway) = Peer::index_in(gateways, peer) else { return link.close() };
+                // Its first step may still be on its way, through the stages before.
+                self.node.membership.refuse(gateway, request);
+                self.node.close(request);
             }
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
@@ -65,12 +70,11 @@ impl Handler for Door {
 }
 
 impl Door {
-    pub fn new(node: Arc<Node>, queue: Queue) -> Self {
+    pub fn new(node: Arc<Node>) -> Self {
         Self {
             own_key: node.config.identity.public_key(),
             seal_key: SealKey::of(&node.config.identity),
             node,
-            queue,
         }
     }
 
@@ -83,24 +87,29 @@ impl Door {
     }
 
     fn take(&self, link: &Link, job: Job, at: Instant) -> Result<(), Unwanted> {
-        let Node { config, membership, endpoint, .. } = &*self.node;
+        let Node { config, membership, endpoint, sessions, queue, .. } = &*self.node;
         let (pool, stage, from) = (&*config.pool, config.stage(), link.peer());
         gate::check_ticket(pool, (self.own_key, &self.seal_key, stage), from, &job.ticket)?;
-        membership.note_trip(&job.ticket.ticket)?;
+        if job.ticket.ticket.position == 0 {
+            membership.note_trip(&job.ticket.ticket)?;
+        }
         link.accept(pool.max_message_bytes(1));
 
         let arrival = Arc::new(Arrival { job, from, at });
         let (job, ticket) = (&arrival.job, &arrival.job.ticket.ticket);
         let vouched = Arc::new(OnceLock::new());
-        if !gate::is_well_formed(pool, stage, job) {
-            membership.report(ticket, Failure::BadReceipt);
-            return Ok(());
-        }
+        let fail = |failure| {
+            membership.report(ticket, failure);
+            self.node.close(ticket.request);
+            Ok(())
+        };
+        // A step out of turn was repeated or skipped by the stage before, or this volunteer restarted.
+        let session = sessions.take_step(ticket).filter(|_| gate::is_well_formed(pool, stage, job));
+        let Some(session) = session else { return fail(Failure::BadReceipt) };
         // Signing as another class than it computes in would get an honest volunteer flagged.
         let able = ticket.route[stage.position()].class == config.class;
-        if !(able && self.queue.push(arrival.clone(), vouched.clone())) {
-            membership.report(ticket, Failure::Unable);
-            return Ok(());
+        if !(able && queue.push(arrival.clone(), session.clone(), vouched.clone())) {
+            return fail(Failure::Unable);
         }
 
         // What follows overlaps with the arithmetic, and so adds nothing to the hop's time.
@@ -110,14 +119,15 @@ impl Door {
         {
             drop(endpoint.connect(next.key, &next.address));
         }
-        vouched.get_or_init(|| !pool.verification || gate::is_vouched_for(pool, stage, job));
+        let is_vouched_for = || gate::is_vouched_for(pool, stage, job, &mut session.input.lock());
+        vouched.get_or_init(|| !pool.verification || is_vouched_for());
         Ok(())
     }
 
     fn open(&self, open: Open, reply: Reply) {
         let conduct = self.node.config.conduct.clone();
-        self.node.store.find(open.request, move |kept| {
-            let (input, output) = kept.map(|hop| (hop.input, hop.output)).unzip();
+        self.node.store.find(open.request, open.rows, move |kept| {
+            let (input, output) = kept.map(|[input, output]| (input, output)).unzip();
             let kept = Opening {
                 input: input.filter(|_| open.input),
                 output: output.filter(|_| open.output),

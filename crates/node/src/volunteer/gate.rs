@@ -9,7 +9,7 @@
 use std::collections::{HashSet, VecDeque};
 
 use hearthmesh_protocol::{
-    Digest, Pool, PublicKey, RequestId, SealKey, SealedTicket, Stage, Ticket, message::Job,
+    Pool, PublicKey, RequestId, RunningDigest, SealKey, SealedTicket, Stage, Ticket, message::Job,
 };
 
 /// Far longer than any gateway waits for a trip.
@@ -54,15 +54,15 @@ pub fn check_ticket(
 /// Whether the input has the ticket's shape, and there is one receipt for each earlier stage.
 pub fn is_well_formed(pool: &Pool, stage: Stage, job: &Job) -> bool {
     let receipts = if pool.verification { stage.position() } else { 0 };
-    job.ticket.ticket.fits(&job.input)
+    job.ticket.ticket.fits_step(&job.input)
         && job.input.width() == pool.width
         && job.receipts.len() == receipts
 }
 
-/// Whether the input is the one that the stage before signed for, or that the ticket names.
-pub fn is_vouched_for(pool: &Pool, stage: Stage, job: &Job) -> bool {
+/// Whether the input, after the `earlier` steps, is the one that the stage before signed for, or that the ticket names.
+pub fn is_vouched_for(pool: &Pool, stage: Stage, job: &Job, earlier: &mut RunningDigest) -> bool {
     let Job { ticket: SealedTicket { ticket, .. }, receipts, input } = job;
-    ticket.input_of(stage, receipts) == Some(Digest::of(input))
+    earlier.add(input).is_some_and(|digest| ticket.input_of(stage, receipts) == Some(digest))
         && stage.previous().is_none_or(|before| ticket.check(pool.model, before, receipts).is_ok())
 }
 
@@ -90,6 +90,11 @@ impl SeenTrips {
         }
         self.in_order.push_back((request, issued_ms));
         Ok(())
+    }
+
+    /// Refuses `request` from now on, as if it had come.
+    pub fn refuse(&mut self, request: RequestId) {
+        _ = self.note(request, self.horizon_ms);
     }
 
     /// Forgets the times but not the trips: a gateway that restarted may have set its clock back.

@@ -12,9 +12,10 @@ use std::{
 };
 
 use futures::future::join_all;
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Peer, Pool, Ticket, decode, encode,
-    message::{Failure, Hello, Refusal, ToAuditor, ToGateway, Welcome},
+    Peer, Pool, Receipt, RequestId, Ticket, decode, encode,
+    message::{Failure, Hello, Refusal, Return, ToAuditor, ToGateway, Welcome},
 };
 use hearthmesh_transport::Link;
 use parking_lot::Mutex;
@@ -89,8 +90,19 @@ impl Membership {
         self.tell_gateway(ticket, &ToGateway::Failure(ticket.request, failure));
     }
 
+    /// Refuses the first step of an attempt that its gateway has closed.
+    pub fn refuse(&self, gateway: usize, request: RequestId) {
+        self.gateways[gateway].lock().seen.refuse(request);
+    }
+
+    /// Returns a step to the gateway of its checked ticket.
+    pub fn give_back(&self, ticket: &Ticket, receipts: Vec<Receipt>, output: Tensor) {
+        let returned = Return { request: ticket.request, receipts, output };
+        self.tell_gateway(ticket, &ToGateway::Return(returned));
+    }
+
     /// Sends to the gateway of a checked ticket. With no link, the gateway's timeout has to do.
-    pub fn tell_gateway(&self, ticket: &Ticket, message: &ToGateway) {
+    fn tell_gateway(&self, ticket: &Ticket, message: &ToGateway) {
         let link = self.gateways[usize::from(ticket.gateway)].lock().link.clone();
         if let Some(link) = link {
             let _ = link.send(encode(message));
@@ -155,6 +167,8 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
                     !refused && answer.replace(Ok(welcome)).is_none()
                 });
                 retry.hold(&link).await;
+                // The gateway has moved those sessions elsewhere, or has died with them.
+                node.queue.free(node.sessions.close_from(index as u16));
             }
             Some(Err(refusal)) => {
                 membership.answer.send_replace(Some(Err(refusal)));

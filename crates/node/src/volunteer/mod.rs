@@ -9,6 +9,7 @@ mod gate;
 mod home;
 mod membership;
 mod segments;
+mod sessions;
 mod store;
 mod worker;
 
@@ -34,7 +35,7 @@ pub use home::Home;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use self::{door::Door, membership::Membership, store::Store};
+use self::{door::Door, membership::Membership, sessions::Sessions, store::Store, worker::Queue};
 
 /// Only the few stages before this one have a reason to dial it.
 const LOBBY_SEATS: usize = 32;
@@ -99,7 +100,7 @@ impl Config {
 /// A running volunteer. Dropping it stops it at once; see [`Volunteer::leave`].
 pub struct Volunteer {
     node: Arc<Node>,
-    _links: JoinSet<()>,
+    _tasks: JoinSet<()>,
 }
 
 /// What a volunteer's tasks and threads share.
@@ -108,9 +109,25 @@ struct Node {
     endpoint: Endpoint,
     membership: Membership,
     store: Store,
+    sessions: Sessions,
+    queue: Queue,
     hops_served: AtomicU64,
-    /// The latest trips that it passed on.
-    passed_on: Mutex<VecDeque<RequestId>>,
+    /// The latest steps that it passed on, each by the row at which it ends.
+    passed_on: Mutex<VecDeque<(RequestId, u32)>>,
+}
+
+impl Node {
+    /// Ends a session, if it is open, and frees its KV cache.
+    fn close(&self, request: RequestId) {
+        self.queue.free(self.sessions.close(request));
+    }
+
+    async fn close_idle_sessions(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(sessions::IDLE_MAX / 4).await;
+            self.queue.free(self.sessions.close_idle());
+        }
+    }
 }
 
 impl Volunteer {
@@ -133,17 +150,24 @@ impl Volunteer {
             address: address.ok_or_else(|| io::Error::other("a volunteer must listen"))?,
             model: config.pool.model,
             seal_key: SealKey::of(&config.identity),
+            sessions_max: config.backend.sessions_max(),
         };
+        let (queue, inbox) = Queue::new(&config.pool);
         let node = Arc::new(Node {
             membership: Membership::new(hello, &config.pool),
             store: Store::open(config.hops_dir.clone(), config.kept_bytes)?,
+            sessions: Sessions::default(),
+            queue,
             hops_served: AtomicU64::new(0),
             passed_on: Mutex::default(),
             endpoint,
             config,
         });
-        node.endpoint.serve(Arc::new(Door::new(node.clone(), worker::spawn(node.clone())?)));
-        Ok(Self { _links: membership::keep_links(&node), node })
+        inbox.serve(Arc::downgrade(&node))?;
+        node.endpoint.serve(Arc::new(Door::new(node.clone())));
+        let mut tasks = membership::keep_links(&node);
+        tasks.spawn(node.clone().close_idle_sessions());
+        Ok(Self { _tasks: tasks, node })
     }
 
     /// Waits for the first gateway's final answer.
@@ -159,6 +183,11 @@ impl Volunteer {
     /// How many hops it has passed on since it started.
     pub fn hops_served(&self) -> u64 {
         self.node.hops_served.load(Relaxed)
+    }
+
+    /// How many sessions it has a KV cache for now.
+    pub fn open_sessions(&self) -> usize {
+        self.node.sessions.count()
     }
 
     /// Asks for no more work, and serves until its last hop is audited. False if some gateway did
@@ -177,7 +206,7 @@ impl Volunteer {
 
 impl Drop for Volunteer {
     fn drop(&mut self) {
-        // That drops the door, whose queue's end stops the worker, whose node's end stops the disk.
+        // That drops the door, and with it the node, whose end stops the worker and the disk.
         self.node.endpoint.shut_down();
     }
 }

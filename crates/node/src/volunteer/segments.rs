@@ -1,14 +1,16 @@
-//! Hops on disk: numbered files that are only appended to, and deleted oldest first.
+//! Hops on disk: numbered files of steps that are only appended to, and deleted whole.
 //!
-//! A record is its request (16 bytes), the length of the rest (4, little-endian), then the hop.
+//! A record is its request (16 bytes), its position and the length of the rest (4 each,
+//! little-endian), then the step. A long session's steps lie in many files.
 //!
 //! Invariants:
-//! - The files hold at most [`HOPS_MAX`], and no more than the byte limit or one hop.
+//! - A file stays until [`HOPS_KEPT`] hops have begun since any session in it last took a step, as
+//!   far as the byte limit allows.
 //! - Nothing is synced, so any file may be torn or gone. A hop is given out only if it matches its
 //!   digests, and a file that was found at start is never appended to.
 
 use std::{
-    collections::VecDeque,
+    collections::HashMap,
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::{DirBuilderExt, FileExt},
@@ -17,34 +19,37 @@ use std::{
 
 use hearthmesh_protocol::{Digest, RequestId, decode, encode};
 
-use super::store::KeptHop;
+use super::store::{KeptStep, Tensors};
 
+/// What a look-back counts on.
+const HOPS_KEPT: usize = 512;
+/// The hops that may begin in one file.
 const SEGMENT_HOPS: usize = 32;
-/// The 512 that a look-back counts on, and one segment more, since a segment is deleted whole.
-pub const HOPS_MAX: usize = 512 + SEGMENT_HOPS;
-const HEAD_BYTES: usize = 20;
+/// One file's more, since a file is deleted whole.
+pub const HOPS_MAX: usize = HOPS_KEPT + SEGMENT_HOPS;
+const HEAD_BYTES: usize = 24;
 const EXTENSION: &str = "hops";
 
 pub struct Segments {
     dir: PathBuf,
     limit_bytes: u64,
     /// Oldest first.
-    segments: VecDeque<Segment>,
+    segments: Vec<Segment>,
     next_number: u64,
+    /// The clock by which files age.
+    hops_begun: usize,
 }
 
 struct Segment {
     path: PathBuf,
-    records: Vec<Record>,
+    /// The offset and length of each step of a hop, in order.
+    steps: HashMap<RequestId, Vec<(u64, u32)>>,
     bytes: u64,
+    hops_begun: usize,
+    /// When a session in it last took a step.
+    used_at: usize,
     /// Nothing more is appended to it.
     closed: bool,
-}
-
-struct Record {
-    request: RequestId,
-    offset: u64,
-    length: u32,
 }
 
 impl Segments {
@@ -58,64 +63,82 @@ impl Segments {
         let mut files: Vec<_> = entries.filter_map(|entry| numbered(entry.path())).collect();
         files.sort_unstable();
         let next_number = files.last().map_or(0, |(number, _)| number + 1);
-        let segments = files.iter().filter_map(|(_, path)| Segment::scan(path).ok()).collect();
-        Self { dir, limit_bytes, segments, next_number }
+        let mut all = Self { dir, limit_bytes, segments: Vec::new(), next_number, hops_begun: 0 };
+        for segment in files.iter().filter_map(|(_, path)| Segment::scan(path).ok()) {
+            all.hops_begun += segment.hops_begun;
+            segment.steps.keys().for_each(|request| all.note_use(*request));
+            all.segments.push(Segment { used_at: all.hops_begun, ..segment });
+        }
+        all
     }
 
-    pub fn append(&mut self, hop: &KeptHop) -> io::Result<()> {
-        let body = encode(hop);
+    pub fn append(&mut self, step: &KeptStep) -> io::Result<()> {
+        let body = encode(step);
+        self.hops_begun += usize::from(step.position == 0);
+        self.note_use(step.request);
         self.make_room((HEAD_BYTES + body.len()) as u64);
         // A second try, in a new file, outlives the loss of the folder.
-        self.append_to_last(hop.request, &body).or_else(|error| {
+        let written = self.append_to_last(step, &body).or_else(|error| {
             if error.kind() == io::ErrorKind::StorageFull {
-                self.delete_oldest();
+                self.delete_stalest();
             }
-            self.append_to_last(hop.request, &body)
-        })
+            self.append_to_last(step, &body)
+        });
+        self.note_use(step.request);
+        written
     }
 
-    pub fn find(&self, request: RequestId) -> Option<KeptHop> {
-        let (segment, record) = self.segments.iter().find_map(|segment| {
-            Some((segment, segment.records.iter().find(|record| record.request == request)?))
-        })?;
-        let mut body = vec![0; record.length as usize];
-        File::open(&segment.path).ok()?.read_exact_at(&mut body, record.offset).ok()?;
-        let hop: KeptHop = decode(&body).ok()?;
-        let intact = hop.digests == [&hop.input, &hop.output].map(Digest::of);
-        (intact && hop.request == request).then_some(hop)
+    /// The first `rows` of a hop.
+    pub fn find(&self, request: RequestId, rows: u32) -> Option<Tensors> {
+        let mut steps = Vec::<KeptStep>::new();
+        for segment in &self.segments {
+            let Some(places) = segment.steps.get(&request) else { continue };
+            let file = File::open(&segment.path).ok()?;
+            steps.extend(places.iter().map_while(|(offset, length)| {
+                let mut body = vec![0; *length as usize];
+                file.read_exact_at(&mut body, *offset).ok()?;
+                decode::<KeptStep>(&body).ok().filter(|step| step.request == request)
+            }));
+        }
+        let (tensors, digests) = KeptStep::join(steps.iter(), rows)?;
+        (digests == tensors.each_ref().map(Digest::of)).then_some(tensors)
+    }
+
+    fn note_use(&mut self, request: RequestId) {
+        let holders = self.segments.iter_mut().filter(|it| it.steps.contains_key(&request));
+        holders.for_each(|segment| segment.used_at = self.hops_begun);
     }
 
     fn make_room(&mut self, for_bytes: u64) {
-        while !self.segments.is_empty() {
-            let hops: usize = self.segments.iter().map(|segment| segment.records.len()).sum();
+        while let Some(used_at) = self.segments.iter().map(|segment| segment.used_at).min() {
             let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
-            if hops < HOPS_MAX && bytes + for_bytes <= self.limit_bytes {
+            if self.hops_begun - used_at <= HOPS_KEPT && bytes + for_bytes <= self.limit_bytes {
                 return;
             }
-            self.delete_oldest();
+            self.delete_stalest();
         }
     }
 
-    fn delete_oldest(&mut self) {
-        if let Some(oldest) = self.segments.pop_front() {
-            let _ = fs::remove_file(oldest.path);
+    fn delete_stalest(&mut self) {
+        if let Some(at) = (0..self.segments.len()).min_by_key(|at| self.segments[*at].used_at) {
+            let _ = fs::remove_file(self.segments.remove(at).path);
         }
     }
 
-    fn append_to_last(&mut self, request: RequestId, body: &[u8]) -> io::Result<()> {
-        let mut segment = match self.segments.pop_back_if(|last| !last.closed) {
+    fn append_to_last(&mut self, step: &KeptStep, body: &[u8]) -> io::Result<()> {
+        let mut segment = match self.segments.pop_if(|last| !last.closed) {
             Some(last) => last,
             None => self.create()?,
         };
-        let written = segment.append(request, body);
+        let written = segment.append(step, body);
         // Small files, so that making room never costs more than a sliver of the record.
         let share = segment.bytes * (HOPS_MAX / SEGMENT_HOPS) as u64;
         segment.closed =
-            written.is_err() || segment.records.len() >= SEGMENT_HOPS || share >= self.limit_bytes;
-        if segment.records.is_empty() {
+            written.is_err() || segment.hops_begun >= SEGMENT_HOPS || share >= self.limit_bytes;
+        if segment.steps.is_empty() {
             let _ = fs::remove_file(&segment.path);
         } else {
-            self.segments.push_back(segment);
+            self.segments.push(segment);
         }
         written
     }
@@ -126,36 +149,45 @@ impl Segments {
         let path = self.dir.join(format!("{:08}.{EXTENSION}", self.next_number));
         File::create(&path)?;
         self.next_number += 1;
-        Ok(Segment { path, records: Vec::new(), bytes: 0, closed: false })
+        Ok(Segment::empty(path))
     }
 }
 
 impl Segment {
+    fn empty(path: PathBuf) -> Self {
+        Self { path, steps: HashMap::new(), bytes: 0, hops_begun: 0, used_at: 0, closed: false }
+    }
+
     /// Indexes a file, up to the first record that it does not hold whole.
     fn scan(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        let bytes = file.metadata()?.len();
-        let (mut records, mut start) = (Vec::new(), 0);
-        let mut head = [0; HEAD_BYTES];
-        while records.len() < SEGMENT_HOPS && file.read_exact_at(&mut head, start).is_ok() {
-            let [request @ .., a, b, c, d] = head;
-            let (offset, length) = (start + HEAD_BYTES as u64, u32::from_le_bytes([a, b, c, d]));
-            start = offset + u64::from(length);
-            if start <= bytes {
-                records.push(Record { request: RequestId(request), offset, length });
+        let (file, mut segment) = (File::open(path)?, Self::empty(path.into()));
+        let (bytes, mut head) = (file.metadata()?.len(), [0; HEAD_BYTES]);
+        while file.read_exact_at(&mut head, segment.bytes).is_ok() {
+            let [request @ .., a, b, c, d, e, f, g, h] = head;
+            let [position, length] = [[a, b, c, d], [e, f, g, h]].map(u32::from_le_bytes);
+            if length == 0 || segment.bytes + HEAD_BYTES as u64 + u64::from(length) > bytes {
+                break;
             }
+            segment.index(RequestId(request), position, length);
         }
-        Ok(Self { path: path.into(), records, bytes, closed: true })
+        Ok(Self { bytes, closed: true, ..segment })
     }
 
     /// Opens the file anew each time: a handle would go on writing to one that was deleted.
-    fn append(&mut self, request: RequestId, body: &[u8]) -> io::Result<()> {
+    fn append(&mut self, step: &KeptStep, body: &[u8]) -> io::Result<()> {
         let length = u32::try_from(body.len()).map_err(io::Error::other)?;
+        let [position_bytes, length_bytes] = [step.position, length].map(u32::to_le_bytes);
         let mut file = File::options().append(true).open(&self.path)?;
-        file.write_all(&[&request.0[..], &length.to_le_bytes(), body].concat())?;
-        let offset = self.bytes + HEAD_BYTES as u64;
-        self.records.push(Record { request, offset, length });
-        self.bytes = offset + u64::from(length);
+        file.write_all(&[&step.request.0[..], &position_bytes, &length_bytes, body].concat())?;
+        self.index(step.request, step.position, length);
         Ok(())
+    }
+
+    /// Takes note of the record that follows all those noted.
+    fn index(&mut self, request: RequestId, position: u32, length: u32) {
+        let offset = self.bytes + HEAD_BYTES as u64;
+        self.steps.entry(request).or_default().push((offset, length));
+        self.hops_begun += usize::from(position == 0);
+        self.bytes = offset + u64::from(length);
     }
 }

@@ -1,8 +1,8 @@
-//! A volunteer's recent hops: the very latest in memory, a few hundred on disk.
+//! A volunteer's recent hops, step by step: the very latest in memory, a few hundred on disk.
 //!
 //! Invariants:
-//! - A hop can be found from the moment `remember` returns: in memory at first, and by the time it
-//!   leaves memory, in the disk thread's queue ahead of any later search.
+//! - A step can be found from the moment `keep` returns: it is in memory, and in the disk thread's
+//!   queue ahead of any later search.
 //! - No caller waits for the disk. A disk that is full, gone or too slow loses hops and nothing
 //!   else; each tensor has a second holder.
 
@@ -17,45 +17,72 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{Digest, RequestId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::segments::{HOPS_MAX, Segments};
 
-/// Most openings come within moments of the hop, and this much answers them from memory.
+/// Most openings of short hops come within moments, and this much answers them from memory.
 const RECENT_BYTES: u64 = 1 << 20;
-/// Writes and searches that may wait for the disk.
-const DISK_QUEUE: usize = 256;
+/// What may wait for the disk, in KiB. A search counts as one.
+const DISK_QUEUE_KIB: usize = 64 << 10;
 
-/// Both tensors of a hop.
+/// Both tensors of one step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct KeptHop {
+pub struct KeptStep {
     pub request: RequestId,
-    /// Of the input and the output, to notice a disk that returns other bytes.
+    pub position: u32,
+    /// Of the hop's input and output so far, to notice a disk that returns other bytes.
     pub digests: [Digest; 2],
     pub input: Tensor,
     pub output: Tensor,
 }
 
-impl KeptHop {
+/// A hop's input and output.
+pub type Tensors = [Tensor; 2];
+
+impl KeptStep {
     fn size_bytes(&self) -> u64 {
         (self.input.bytes().len() + self.output.bytes().len()) as u64
+    }
+
+    /// The first `rows` of a hop, if a step ends there and `steps` has all up to it, in order. With
+    /// them come the digests that they should have.
+    pub fn join<'a>(
+        steps: impl Iterator<Item = &'a Self>,
+        rows: u32,
+    ) -> Option<(Tensors, [Digest; 2])> {
+        let (mut parts, mut end) = ([Vec::new(), Vec::new()], 0);
+        for step in steps {
+            (step.position == end).then_some(())?;
+            end += step.input.rows() as u32;
+            parts[0].push(step.input.clone());
+            parts[1].push(step.output.clone());
+            if end == rows {
+                let [input, output] = parts.map(|parts| Tensor::join(&parts, 0..rows as usize));
+                return Some(([input?, output?], step.digests));
+            }
+        }
+        None
     }
 }
 
 pub struct Store {
     recent: Mutex<Recent>,
-    disk: Option<mpsc::SyncSender<DiskWork>>,
+    disk: Option<mpsc::Sender<(DiskWork, Option<OwnedSemaphorePermit>)>>,
+    disk_queue: Arc<Semaphore>,
 }
 
 struct Recent {
-    hops: VecDeque<Arc<KeptHop>>,
+    steps: VecDeque<Arc<KeptStep>>,
+    /// The first steps among them.
+    hops: usize,
     bytes: u64,
     limit_bytes: u64,
 }
 
 enum DiskWork {
-    Write(Arc<KeptHop>),
-    Find(RequestId, Box<dyn FnOnce(Option<KeptHop>) + Send>),
+    Write(Arc<KeptStep>),
+    Find(RequestId, u32, Box<dyn FnOnce(Option<Tensors>) + Send>),
     Flush(oneshot::Sender<()>),
 }
 
@@ -64,69 +91,73 @@ impl Store {
     pub fn open(dir: Option<PathBuf>, kept_bytes: u64) -> io::Result<Self> {
         let disk = dir.map(|dir| spawn_disk(dir, kept_bytes)).transpose()?;
         let limit_bytes = if disk.is_some() { RECENT_BYTES } else { kept_bytes };
-        Ok(Self {
-            recent: Mutex::new(Recent { hops: VecDeque::new(), bytes: 0, limit_bytes }),
-            disk,
-        })
+        let recent = Recent { steps: VecDeque::new(), hops: 0, bytes: 0, limit_bytes };
+        Ok(Self { recent: recent.into(), disk, disk_queue: Semaphore::new(DISK_QUEUE_KIB).into() })
     }
 
-    /// Makes `hop` findable. Pass the result to [`Self::write`] once the hop has been passed on.
-    pub fn remember(&self, hop: KeptHop) -> Arc<KeptHop> {
-        let hop = Arc::new(hop);
-        let recent = &mut *self.recent.lock();
-        while (recent.bytes + hop.size_bytes() > recent.limit_bytes
-            || recent.hops.len() >= HOPS_MAX)
-            && let Some(oldest) = recent.hops.pop_front()
+    pub fn keep(&self, step: KeptStep) {
+        let (step, recent) = (Arc::new(step), &mut *self.recent.lock());
+        while (recent.bytes + step.size_bytes() > recent.limit_bytes || recent.hops >= HOPS_MAX)
+            && let Some(oldest) = recent.steps.pop_front()
         {
             recent.bytes -= oldest.size_bytes();
+            recent.hops -= usize::from(oldest.position == 0);
         }
-        recent.bytes += hop.size_bytes();
-        recent.hops.push_back(hop.clone());
-        hop
-    }
-
-    pub fn write(&self, hop: Arc<KeptHop>) {
-        if let Some(disk) = &self.disk {
-            let _ = disk.try_send(DiskWork::Write(hop));
+        recent.bytes += step.size_bytes();
+        recent.hops += usize::from(step.position == 0);
+        recent.steps.push_back(step.clone());
+        if let Some((disk, room)) = self.disk.as_ref().zip(self.room(step.size_bytes())) {
+            _ = disk.send((DiskWork::Write(step), Some(room)));
         }
     }
 
-    /// Calls `found`, now or on the disk thread.
-    pub fn find(&self, request: RequestId, found: impl FnOnce(Option<KeptHop>) + Send + 'static) {
-        let recent = self.recent.lock().hops.iter().rfind(|hop| hop.request == request).cloned();
-        match (recent, &self.disk) {
-            (None, Some(disk)) => {
-                use mpsc::TrySendError::{Disconnected, Full};
-                let queued = disk.try_send(DiskWork::Find(request, Box::new(found)));
-                if let Err(Full(work) | Disconnected(work)) = queued
-                    && let DiskWork::Find(_, found) = work
-                {
-                    found(None);
-                }
+    /// Calls `found` with the first `rows` of a hop, now or on the disk thread.
+    pub fn find(
+        &self,
+        request: RequestId,
+        rows: u32,
+        found: impl FnOnce(Option<Tensors>) + Send + 'static,
+    ) {
+        let recent = {
+            let recent = self.recent.lock();
+            let steps = recent.steps.iter().filter(|step| step.request == request);
+            KeptStep::join(steps.map(|step| &**step), rows)
+        };
+        match (recent, self.disk.as_ref().zip(self.room(0))) {
+            (None, Some((disk, room))) => {
+                _ = disk.send((DiskWork::Find(request, rows, Box::new(found)), Some(room)));
             }
-            (recent, _) => found(recent.map(Arc::unwrap_or_clone)),
+            (recent, _) => found(recent.map(|(tensors, _)| tensors)),
         }
     }
 
     /// Waits until all earlier writes have reached the operating system.
     pub async fn flush(&self) {
         let (done, flushed) = oneshot::channel();
-        if let Some(disk) = self.disk.clone() {
-            tokio::task::spawn_blocking(move || disk.send(DiskWork::Flush(done)).is_ok());
-            let _ = flushed.await;
+        if let Some(disk) = &self.disk {
+            _ = disk.send((DiskWork::Flush(done), None));
+            _ = flushed.await;
         }
+    }
+
+    fn room(&self, bytes: u64) -> Option<OwnedSemaphorePermit> {
+        let kib = (1 + bytes / 1024).min(DISK_QUEUE_KIB as u64 / 2);
+        self.disk_queue.clone().try_acquire_many_owned(kib as u32).ok()
     }
 }
 
-fn spawn_disk(dir: PathBuf, kept_bytes: u64) -> io::Result<mpsc::SyncSender<DiskWork>> {
-    let (sender, queue) = mpsc::sync_channel(DISK_QUEUE);
+fn spawn_disk<Room: Send + 'static>(
+    dir: PathBuf,
+    kept_bytes: u64,
+) -> io::Result<mpsc::Sender<(DiskWork, Room)>> {
+    let (sender, queue) = mpsc::channel();
     std::thread::Builder::new().name("disk".into()).spawn(move || {
         let mut segments = Segments::open(dir, kept_bytes);
         let mut failing = false;
-        for work in queue {
+        for (work, _room) in queue {
             match work {
-                DiskWork::Write(hop) => {
-                    let written = segments.append(&hop);
+                DiskWork::Write(step) => {
+                    let written = segments.append(&step);
                     if let (Err(error), false) = (&written, failing) {
                         tracing::warn!(
                             "cannot keep hops on disk, so audits may slow work: {error}"
@@ -134,7 +165,7 @@ fn spawn_disk(dir: PathBuf, kept_bytes: u64) -> io::Result<mpsc::SyncSender<Disk
                     }
                     failing = written.is_err();
                 }
-                DiskWork::Find(request, found) => found(segments.find(request)),
+                DiskWork::Find(request, rows, found) => found(segments.find(request, rows)),
                 DiskWork::Flush(done) => drop(done.send(())),
             }
         }

@@ -14,7 +14,7 @@ async fn serve(rig: &mut Rig, member: &Member, count: usize) -> Vec<Hop> {
     for _ in 0..count {
         hops.push(rig.hop(member, ROWS).await);
         // A search for no hop waits for the disk, which is otherwise free to fall behind and drop.
-        member.open(RequestId::default()).await;
+        member.open(RequestId::default(), 1).await;
     }
     hops
 }
@@ -23,7 +23,7 @@ async fn serve(rig: &mut Rig, member: &Member, count: usize) -> Vec<Hop> {
 async fn opened(member: &Member, hops: &[Hop]) -> Vec<bool> {
     let mut opened = Vec::new();
     for (request, input, output) in hops {
-        let opening = member.open(*request).await;
+        let opening = member.open(*request, input.rows()).await;
         let shown = opening.input.zip(opening.output);
         assert!(shown.as_ref().is_none_or(|shown| (&shown.0, &shown.1) == (input, output)));
         opened.push(shown.is_some());
@@ -96,7 +96,7 @@ async fn it_serves_through_a_lost_and_an_unwritable_disk_and_keeps_hops_again_af
     let (mut rig, config) = with_disk(&dir).await;
     let member = rig.join(config).await;
     let lost = serve(&mut rig, &member, 10).await;
-    member.open(RequestId::default()).await;
+    member.open(RequestId::default(), 1).await;
 
     // The last hop is written only after it was passed on, which may make the folder once more.
     let block = || fs::remove_dir_all(&dir).and_then(|()| fs::write(&dir, "in the way"));

@@ -78,7 +78,7 @@ async fn an_input_that_its_receipt_does_not_cover_is_refused_and_reported() {
         spoil(&scene, &mut job);
         deliver(&link, &job);
         assert_eq!(scene.rig.failure().await, Failure::BadReceipt);
-        assert!(scene.victim.open(job.ticket.ticket.request).await.output.is_none());
+        assert!(scene.victim.open(job.ticket.ticket.request, 4).await.output.is_none());
     }
     scene.assert_nothing_was_served(&link).await;
 }
@@ -118,7 +118,7 @@ async fn a_trip_is_served_once_however_it_is_replayed() {
     let held_back = scene.job(Ticket { issued_ms: ticket.issued_ms - 60_000, ..scene.ticket() });
     [&first, &second_face, &held_back].into_iter().for_each(|job| deliver(&link, job));
     scene.assert_nothing_was_served(&link).await;
-    assert_eq!(scene.victim.open(ticket.request).await.input, Some(first.input));
+    assert_eq!(scene.victim.open(ticket.request, 4).await.input, Some(first.input));
 }
 
 #[tokio::test]
@@ -142,9 +142,9 @@ async fn only_an_auditor_gets_an_opening() {
     let request = job.ticket.ticket.request;
     let stranger = Puppet::new().await.dial(&scene.victim.waypoint).await;
     for link in [&neighbour, &stranger, &scene.victim.gateway] {
-        assert!(link.call(ask_to_open(request), LONG).await.is_err());
+        assert!(link.call(ask_to_open(request, 4), LONG).await.is_err());
     }
-    assert!(scene.victim.open(request).await.input.is_some());
+    assert!(scene.victim.open(request, 4).await.input.is_some());
 }
 
 #[tokio::test]

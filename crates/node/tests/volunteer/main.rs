@@ -4,6 +4,7 @@ mod backends;
 mod disk;
 mod hostile;
 mod serving;
+mod sessions;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -108,13 +109,13 @@ fn deliver(link: &Link, job: &Job) {
     link.send(encode(&ToVolunteer::Job(Box::new(job.clone())))).unwrap();
 }
 
-fn ask_to_open(request: RequestId) -> Bytes {
-    encode(&ToVolunteer::Open(Open { request, input: true, output: true }))
+fn ask_to_open(request: RequestId, rows: usize) -> Bytes {
+    encode(&ToVolunteer::Open(Open { request, rows: rows as u32, input: true, output: true }))
 }
 
 impl Member {
-    async fn open(&self, request: RequestId) -> Opening {
-        decode(&self.auditor.call(ask_to_open(request), LONG).await.unwrap()).unwrap()
+    async fn open(&self, request: RequestId, rows: usize) -> Opening {
+        decode(&self.auditor.call(ask_to_open(request, rows), LONG).await.unwrap()).unwrap()
     }
 }
 
@@ -173,6 +174,8 @@ impl Rig {
             request: RequestId(rand::random()),
             gateway: 0,
             issued_ms: 1_000_000,
+            position: 0,
+            is_only_step: true,
             rows: input.rows() as u32,
             width: WIDTH as u32,
             input: self.pool.verification.then(|| Digest::of(input)),

@@ -37,7 +37,7 @@ async fn a_pipeline_signs_each_hop_and_opens_what_it_signed() {
     let ticket = &job.ticket.ticket;
     for (stage, member) in Stage::all(8).zip(&members) {
         ticket.check(rig.pool.model, stage, &trip.receipts).unwrap();
-        let opening = member.open(ticket.request).await;
+        let opening = member.open(ticket.request, 9).await;
         assert_eq!(opening.input.as_ref().map(Digest::of), ticket.input_of(stage, &trip.receipts));
         assert_eq!(Digest::of(&opening.output.unwrap()), trip.receipts[stage.position()].output);
     }
@@ -49,7 +49,7 @@ async fn without_verification_nothing_is_signed_or_kept() {
     let members = pipeline(&mut rig).await;
     let (_, trip) = run_through(&mut rig, &members).await;
     assert!(trip.receipts.is_empty());
-    assert!(members[3].open(trip.request).await.output.is_none());
+    assert!(members[3].open(trip.request, 9).await.output.is_none());
 }
 
 #[tokio::test]
@@ -96,7 +96,7 @@ async fn a_stuck_backend_blocks_neither_pings_nor_openings_and_its_queue_is_boun
     }
     assert_eq!(rig.failure().await, Failure::Unable);
     member.gateway.call(encode(&ToVolunteer::Ping), LONG).await.unwrap();
-    assert!(member.open(request).await.output.is_some());
+    assert!(member.open(request, 1).await.output.is_some());
 }
 
 #[tokio::test]
@@ -131,7 +131,7 @@ async fn leaving_serves_on_until_the_gateway_lets_it_go() {
         let (_, body, reply) = rig.gateway.hear().await;
         assert!(matches!(decode(&body), Ok(ToGateway::Leave)));
         let (request, ..) = rig.hop(&member, 1).await;
-        assert!(member.open(request).await.output.is_some());
+        assert!(member.open(request, 1).await.output.is_some());
         reply.unwrap().send(Bytes::new());
     };
     assert!(tokio::join!(member.volunteer.leave(), gateway).0);

@@ -4,14 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use hearthmesh_dispatch::SessionError as InferError;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Report, Roster,
+    Name, Report, Roster,
     message::{Page, Unavailable},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{gateway::answers::Entry, operator::UserId};
+use crate::{
+    gateway::{answers::Entry, generator::Generator},
+    operator::UserId,
+};
 
 /// The gateway's core. Any of these futures is dropped if its client goes away.
 #[async_trait]
@@ -19,6 +23,16 @@ pub trait Core: Send + Sync + 'static {
     /// Sends `input` through the pool. It is F32, of the pool's width, with at most its rows, and
     /// within the range of every class.
     async fn infer(&self, user: UserId, input: Tensor) -> Result<Answer, InferError>;
+
+    /// Runs a language model's session from the rows of its `prompt` until `generator` ends it, and
+    /// replaces volunteers that are lost on the way. An answer that is cancelled after its first token
+    /// is served as far as it got. Unlike the others, this future is to be run to its end.
+    async fn generate(
+        &self,
+        user: UserId,
+        prompt: Tensor,
+        generator: &mut dyn Generator,
+    ) -> Result<Served, InferError>;
 
     /// Starts to recompute every hop of the answer with this serial, which this incarnation gave.
     /// The outcome is a mark in the answer book.
@@ -48,24 +62,19 @@ pub trait Core: Send + Sync + 'static {
 pub struct Answer {
     /// The last stage's output, finite, in any element.
     pub output: Tensor,
-    /// Its line in the answer book.
-    pub entry: Entry,
-    /// Whether it came back under live sampling.
-    pub audited: bool,
+    /// Who made it, and how far to trust it.
+    pub served: Served,
 }
 
-/// Why a request has no answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InferError {
-    /// Too many requests are waiting.
-    #[error("the pool is overloaded; try again shortly")]
-    Overloaded,
-    /// Some stage has nobody to serve it.
-    #[error("some stage has no volunteer at present; try again shortly")]
-    NoRoute,
-    /// Every trip failed or was overdue.
-    #[error("the request failed on every route that was tried; try again")]
-    Failed,
+/// How an answer was made.
+#[derive(Clone, Debug)]
+pub struct Served {
+    /// Its line in the answer book.
+    pub entry: Entry,
+    /// All who served any of it, in the order in which they began to.
+    pub route: Vec<Name>,
+    /// Whether all of it came back under live sampling.
+    pub audited: bool,
 }
 
 /// Why an answer cannot be checked in full.

@@ -26,7 +26,7 @@ use hearthmesh_protocol::Pool;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError};
+pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError, Served};
 pub use self::inference::request as inference_request;
 pub use self::peers::{CheckRefusal, Question, View};
 use super::answers::AnswerBook;

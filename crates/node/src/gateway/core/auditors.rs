@@ -16,7 +16,7 @@ use hearthmesh_protocol::{
 };
 use tokio::{sync::watch, time::sleep};
 
-use super::{Gateway, State, callee::Callee, records::News};
+use super::{Gateway, State, callee::Callee};
 use crate::gateway::answers::Mark;
 
 /// Together, well within the 2 s in which results have to be marked.
@@ -114,9 +114,16 @@ impl Gateway {
                 records.mark(order.serial, mark, &self.book);
             }
             if !order.gate.is_empty() {
-                records.tell(order.serial, News::Audited(conclusion));
+                records.tell(order.serial, conclusion);
             }
         });
+    }
+
+    /// Whether every hop of `job` is inside its bound so far. The audit of its end is what counts.
+    pub(super) async fn passes(&self, job: Option<AuditJob>) -> bool {
+        let Some(job) = job else { return false };
+        let (hops, start) = (job.scope.hops, job.trail.ticket.request.0[0].into());
+        self.findings(start, job).await.is_some_and(|findings| findings.cleared() == hops)
     }
 
     /// None once no auditor is left to try.

@@ -11,7 +11,7 @@ use std::{
 
 use futures::{FutureExt, future::join_all};
 use hearthmesh_dispatch::{
-    Cargo,
+    Cargo, Steps,
     canary::{Canary, Injection, Injector, Plan, Schedule},
 };
 use hearthmesh_model::Tensor;
@@ -22,7 +22,12 @@ use hearthmesh_protocol::{
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, time::sleep};
 
-use super::{Gateway, alarm::Alarm, start_now};
+use super::{
+    Gateway,
+    alarm::Alarm,
+    driver::{Output, Request},
+    start_now,
+};
 
 /// The gateway stays awake this long for a canary that joins a clump. If it rested, then on a busy
 /// machine it would lose its core, and the canary would come well after the clump.
@@ -126,8 +131,8 @@ impl Gateway {
         let Canary { input, for_probe, .. } = canary;
         let Ok(_admitted) = self.admit(&input) else { return };
         self.state.lock().counters.canaries += u64::from(!is_decoy);
-        let for_probe = for_probe.as_ref().map(|input| (input, Digest::of(input)));
-        _ = self.carry(&input, Some(Digest::of(&input)), cargo, for_probe).await;
+        let request = Request { user: None, cargo, steps: Steps::One, prompt: input, for_probe };
+        _ = self.carry(request, &mut Output::default()).await;
     }
 
     fn now_us(&self) -> u64 {

@@ -7,14 +7,14 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Enrolment, Peer, PublicKey, Report, RequestId, SealKey, Stage, decode, encode,
+    Enrolment, Peer, PublicKey, Report, VolunteerId, decode, encode,
     message::{Hello, Refusal, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::{Gateway, records::News};
+use super::{Gateway, State};
 use crate::gateway::api::Api;
 
 /// Enough for a hello with many addresses; tickets repeat those, so this bounds them too.
@@ -48,10 +48,14 @@ impl Handler for Door {
             || Peer::index_in(&self.gateway.node.pool.gateways, link.peer()).is_some();
         match (decode(&body), reply) {
             (Ok(ToGateway::Return(returned)), None) => {
-                self.end_trip(link, returned.request, |stage| News::Returned(stage, returned));
+                self.hear(link, |State { dispatcher, flights, .. }, by| {
+                    if let Some(sent_ms) = flights.hand_in(by, returned) {
+                        dispatcher.handle_passage(self.gateway.now_ms(), sent_ms);
+                    }
+                });
             }
-            (Ok(ToGateway::Failure(request, failure)), None) => {
-                self.end_trip(link, request, |stage| News::Failed(stage, failure));
+            (Ok(ToGateway::Failure(request, why)), None) => {
+                self.hear(link, |state, by| _ = state.flights.fail(by, request, why));
             }
             (Ok(ToGateway::Hello(hello)), Some(reply)) if body.len() <= HELLO_BYTES_MAX => {
                 self.greet(link, hello, reply);
@@ -79,12 +83,12 @@ impl Door {
         Self { gateway, api, next_enrolment: Mutex::default() }
     }
 
-    fn end_trip(&self, link: &Link, request: RequestId, news: impl FnOnce(Stage) -> News) {
+    /// Takes a volunteer's word of an attempt.
+    fn hear(&self, link: &Link, take: impl FnOnce(&mut State, VolunteerId)) {
         let mut state = self.gateway.state.lock();
-        let Some(volunteer) = state.presences.id_of(&link.peer()) else { return link.close() };
-        if let Some(issued_ms) = state.records.end(request, volunteer, news) {
-            let took_ms = self.gateway.started_ms + self.gateway.now_ms() - issued_ms;
-            state.patience.note_return(issued_ms, Duration::from_millis(took_ms));
+        match state.presences.id_of(&link.peer()) {
+            Some(volunteer) => take(&mut state, volunteer),
+            None => link.close(),
         }
     }
 
@@ -99,11 +103,11 @@ impl Door {
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return refuse(reply, Refusal::OtherModel);
         }
-        let Hello { class, address, seal_key, .. } = hello;
+        let (class, address) = (hello.class, hello.address.clone());
         let enrolment = Enrolment { terms, key: link.peer(), class, address };
         let known = self.gateway.state.lock().answer(&enrolment);
         if !matches!(known, Err(Refusal::NotYet)) {
-            return self.gateway.conclude_greeting(link, (enrolment, seal_key), known, reply);
+            return self.gateway.conclude_greeting(link, (enrolment, hello), known, reply);
         }
         let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
         let next = next_enrolment.entry(terms.serial).or_insert(now);
@@ -125,7 +129,7 @@ impl Door {
                 answer => answer,
             };
             drop(state);
-            gateway.conclude_greeting(&link, (enrolment, seal_key), answer, reply);
+            gateway.conclude_greeting(&link, (enrolment, hello), answer, reply);
         });
     }
 
@@ -153,7 +157,7 @@ impl Gateway {
     fn conclude_greeting(
         &self,
         link: &Link,
-        (enrolment, seal_key): (Enrolment, SealKey),
+        (enrolment, hello): (Enrolment, Hello),
         answer: Result<Welcome, Refusal>,
         reply: Reply,
     ) {
@@ -162,7 +166,7 @@ impl Gateway {
         // Checked under the lock, since `on_close` may have come and gone.
         if answer.is_ok() && !link.is_closed() {
             link.accept(self.node.pool.max_message_bytes(1));
-            state.arrive(link.clone(), enrolment, seal_key);
+            state.arrive(link.clone(), enrolment, &hello);
             self.room.notify_waiters();
         }
     }

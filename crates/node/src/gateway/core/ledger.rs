@@ -71,8 +71,9 @@ impl Gateway {
         loop {
             let (asked, progress) = self.decide(|state, now_ms| state.dispatcher.progress(now_ms));
             // Progress may have written trips off, and the book must know before they are tidied.
-            self.decide(|State { dispatcher, records, .. }, _| {
-                records.tidy(dispatcher, &self.book)
+            self.decide(|State { dispatcher, records, flights, .. }, now_ms| {
+                records.tidy(dispatcher, &self.book);
+                flights.tidy(now_ms);
             });
             let behind = progress.roster_version == 0 && failures > self.verifiers.len();
             let limit = if behind { PROGRESS_TIMEOUT_MAX } else { PROGRESS_TIMEOUT };

@@ -4,17 +4,19 @@
 //! Whoever changes the dispatcher does so through [`Gateway::decide`], so that the audits, batches
 //! and marks that follow from the change are acted on.
 
+mod admission;
 mod alarm;
+mod attempt;
 mod auditors;
 mod callee;
 mod canaries;
 mod door;
+mod driver;
+mod flights;
 mod ledger;
 mod liaison;
-mod patience;
 mod presence;
 mod records;
-mod request;
 mod spool;
 
 use std::{
@@ -26,7 +28,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use hearthmesh_dispatch::{Cargo, Config, Dispatcher};
+use hearthmesh_dispatch::{Cargo, Config, Dispatcher, Steps};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Report, Roster, encode,
@@ -41,13 +43,21 @@ use tokio::{
 
 pub(super) use self::door::Door;
 use self::{
-    auditors::Auditors, callee::Callee, canaries::Canaries, ledger::Ledger, patience::Patience,
-    presence::Presences, records::Records, request::Admission,
+    admission::Admission,
+    auditors::Auditors,
+    callee::Callee,
+    canaries::Canaries,
+    driver::{Output, Request},
+    flights::Flights,
+    ledger::Ledger,
+    presence::Presences,
+    records::Records,
 };
 use super::{
     answers::{AnswerBook, Mark},
-    api::{Answer, CheckError, Core, Counters, Health, InferError},
+    api::{Answer, CheckError, Core, Counters, Health, InferError, Served},
     date_ms,
+    generator::Generator,
 };
 use crate::{Trusted, operator::UserId};
 
@@ -78,7 +88,7 @@ struct State {
     dispatcher: Dispatcher,
     presences: Presences,
     records: Records,
-    patience: Patience,
+    flights: Flights,
     counters: Counters,
 }
 
@@ -102,7 +112,7 @@ impl Gateway {
             presences: Presences::new(&roster),
             dispatcher: Dispatcher::new(config, roster),
             records: Records::default(),
-            patience: Patience::default(),
+            flights: Flights::default(),
             counters: Counters::default(),
         };
         let canaries = Canaries::new(node.pool.width)?;
@@ -194,16 +204,32 @@ impl Core for Gateway {
         let digest = self.node.pool.verification.then(|| Digest::of(&input));
         let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
         let cargo = Cargo { repeat, ..Cargo::default() };
-        let (serial, output) = self.carry(&input, digest, cargo, None).await?;
-        let (entry, audited) = self.decide(|State { dispatcher, records, .. }, now_ms| {
-            let audited = dispatcher.is_audited(now_ms, serial);
-            (records.enter(serial, user, audited, dispatcher.roster(), &self.book), audited)
-        });
-        Ok(Answer { output, entry: entry.ok_or(InferError::Failed)?, audited })
+        let (user, mut output) = (Some(user), Output::default());
+        let request = Request { user, cargo, steps: Steps::One, prompt: input, for_probe: None };
+        let served = self.carry(request, &mut output).await?;
+        output
+            .0
+            .zip(served)
+            .map(|(output, served)| Answer { output, served })
+            .ok_or(InferError::Failed)
+    }
+
+    async fn generate(
+        &self,
+        user: UserId,
+        prompt: Tensor,
+        generator: &mut dyn Generator,
+    ) -> Result<Served, InferError> {
+        let _admitted = self.admit(&prompt)?;
+        let (user, cargo) = (Some(user), Cargo::default());
+        let request = Request { user, cargo, steps: Steps::Many, prompt, for_probe: None };
+        self.carry(request, generator).await?.ok_or(InferError::Failed)
     }
 
     async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
-        let serial = self.state.lock().records.trip_of(answer).ok_or(CheckError::TooOld)?;
+        let serials = self.state.lock().records.attempts_of(answer).map(<[_]>::to_vec);
+        let serials = serials.ok_or(CheckError::TooOld)?;
+        let serial = serials.iter().copied().max().ok_or(CheckError::TooOld)?;
         let finished = async {
             while self.state.lock().dispatcher.finished_below() <= serial {
                 sleep(Duration::from_millis(50)).await;
@@ -212,7 +238,9 @@ impl Core for Gateway {
         if timeout(FINISH_TIMEOUT, finished).await.is_err() || self.auditors.ready() == 0 {
             return Err(CheckError::Unable);
         }
-        let accepted = self.decide(|state, _| state.dispatcher.check_in_full(serial));
+        let accepted = self.decide(|state, _| {
+            serials.iter().all(|serial| state.dispatcher.check_in_full(*serial))
+        });
         if accepted { Ok(()) } else { Err(CheckError::Unable) }
     }
 
@@ -235,8 +263,8 @@ impl Core for Gateway {
 
     fn health(&self) -> Health {
         let state = self.state.lock();
-        let oldest_ms = state.records.issued_ms(state.dispatcher.finished_below());
-        let lag_ms = oldest_ms.map_or(0, |at| (self.started_ms + self.now_ms()).saturating_sub(at));
+        let oldest_ms = state.records.ended_ms(state.dispatcher.finished_below());
+        let lag_ms = oldest_ms.map_or(0, |at| self.now_ms() - at);
         Health {
             lease: state.dispatcher.has_lease(self.now_ms()),
             auditors: self.auditors.ready(),

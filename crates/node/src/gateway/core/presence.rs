@@ -7,10 +7,11 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
+use hearthmesh_dispatch::Departure;
 use hearthmesh_protocol::{
-    Enrolment, PublicKey, Report, RequestId, Roster, Route, SealKey, Stage, Standing, VolunteerId,
-    Waypoint, decode, encode,
-    message::{Refusal, ToVolunteer, Welcome},
+    Enrolment, PublicKey, Report, Roster, Route, SealKey, Stage, Standing, VolunteerId, Waypoint,
+    decode, encode,
+    message::{Hello, Refusal, ToVolunteer, Welcome},
 };
 use hearthmesh_transport::Link;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -39,6 +40,8 @@ pub(super) struct Contact {
 pub(super) struct Presence {
     contact: Contact,
     enrolment: Enrolment,
+    /// None if it keeps no KV caches.
+    sessions_max: Option<u32>,
     pinged: bool,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every trip.
     round_trip: Duration,
@@ -67,8 +70,8 @@ impl Presences {
     }
 
     /// For a route that the dispatcher has just given.
-    pub(super) fn contacts(&self, route: &Route) -> Vec<&Contact> {
-        route.iter().map(|id| &self.reachable[id]).collect()
+    pub(super) fn contacts(&self, route: &Route) -> Vec<Contact> {
+        route.iter().map(|id| self.reachable[id].clone()).collect()
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
@@ -86,12 +89,14 @@ impl Presences {
 }
 
 impl State {
-    pub(super) fn arrive(&mut self, link: Link, enrolment: Enrolment, seal_key: SealKey) {
+    pub(super) fn arrive(&mut self, link: Link, enrolment: Enrolment, hello: &Hello) {
+        let Hello { seal_key, sessions_max, .. } = *hello;
         let Enrolment { key, class, .. } = enrolment;
         let waypoint = Arc::new(Waypoint { key, class, address: enrolment.address.clone() });
         let presence = Presence {
             contact: Contact { link: link.clone(), waypoint, seal_key },
             enrolment,
+            sessions_max: Some(sessions_max).filter(|most| *most < u32::MAX),
             pinged: false,
             round_trip: Duration::ZERO,
             silent: false,
@@ -118,7 +123,7 @@ impl State {
     /// The volunteer has hung up or fallen silent.
     fn lose(&mut self, key: PublicKey, now_ms: u64) {
         self.review(key);
-        if let Some(id) = self.presences.id_of(&key).filter(|id| self.records.strand(*id)) {
+        if let Some(id) = self.presences.id_of(&key).filter(|id| self.flights.strand(*id)) {
             self.dispatcher.handle_desertion(now_ms, id);
         }
     }
@@ -205,6 +210,7 @@ impl State {
         let fit = self.presences.present.get(&key).filter(|presence| {
             !presence.silent && !presence.leaving && self.answer(&presence.enrolment).is_ok()
         });
+        self.dispatcher.handle_sessions_max(id, fit.and_then(|presence| presence.sessions_max));
         let fit = fit.map(|presence| presence.contact.clone());
         self.dispatcher.handle_reachable(id, fit.is_some());
         match fit {
@@ -242,19 +248,24 @@ impl Gateway {
     /// Finds where a late trip stopped: a volunteer may answer pings and yet sit on its work.
     pub(super) async fn trace(
         self: Arc<Self>,
-        (serial, request): (u64, RequestId),
-        route: Route,
+        Departure { request, route, .. }: Departure,
+        rows: u32,
         limit: Duration,
     ) {
+        let steps_back = self.state.lock().flights.steps_back(request);
         let ask = async |stage: Stage| {
             let id = route[stage.position()];
             let link = self.state.lock().presences.reachable.get(&id)?.link.clone();
-            let reply = link.call(encode(&ToVolunteer::Trace(request)), limit).await.ok()?;
+            let reply = link.call(encode(&ToVolunteer::Trace(request, rows)), limit).await.ok()?;
             decode::<bool>(&reply).ok()?.then_some(stage)
         };
         let passed_on =
             join_all(Stage::all(route.len()).map(ask)).await.into_iter().flatten().collect();
-        self.decide(|state, now_ms| state.dispatcher.handle_trace(now_ms, serial, passed_on));
+        self.decide(|State { dispatcher, flights, .. }, now_ms| {
+            if steps_back.is_some() && flights.steps_back(request) == steps_back {
+                dispatcher.handle_trace(now_ms, route, passed_on);
+            }
+        });
     }
 
     async fn await_pong(self: Arc<Self>, link: Link, patience: Duration) {

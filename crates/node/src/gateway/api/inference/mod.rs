@@ -65,7 +65,7 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
 
     let started = Instant::now();
     let answer = keep_open(api.core.infer(user, input)).await.map_err(Problem::unavailable)?;
-    api.tally.answered(answer.audited, started.elapsed());
+    api.tally.answered(answer.served.audited, started.elapsed());
     Ok(response::encode(&answer, &form))
 }
 

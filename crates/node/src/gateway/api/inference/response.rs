@@ -9,14 +9,15 @@ use axum::{
 };
 
 use super::{JSON_LENGTH, MODEL, VERSION, numbers, request::Form};
-use crate::gateway::api::Answer;
+use crate::gateway::api::{Answer, Served};
 
 const ENVELOPE_BYTES: usize = 512;
 /// As in `-0.012345678,`; the buffer grows if that is too few.
 const BYTES_A_NUMBER: usize = 13;
 
 /// Written by hand, since only the client's id can need escaping.
-pub fn encode(Answer { output, entry, audited }: &Answer, form: &Form) -> Response {
+pub fn encode(Answer { output, served }: &Answer, form: &Form) -> Response {
+    let Served { entry, route, audited } = served;
     let output = output.unpack();
     let (rows, width, values) = (output.rows(), output.width(), output.values());
     let bytes_each = if form.binary { size_of::<f32>() } else { BYTES_A_NUMBER };
@@ -28,7 +29,7 @@ pub fn encode(Answer { output, entry, audited }: &Answer, form: &Form) -> Respon
     }
     let integrity = if *audited { "audited" } else { "unverified" };
     _ = write!(body, r#""parameters":{{"integrity":"{integrity}","route":""#);
-    for name in entry.stub.route() {
+    for name in route.iter() {
         _ = write!(body, "{name},");
     }
     body.pop();

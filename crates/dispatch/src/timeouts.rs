@@ -1,4 +1,4 @@
-//! How long to wait for a trip, learned as TCP learns its retransmission timeout (RFC 6298), but
+//! How long to wait for a step, learned as TCP learns its retransmission timeout (RFC 6298), but
 //! for each size of request apart: time may go to arithmetic or to links, in any proportion.
 //!
 //! Invariant: a pool that is merely slow is waited for. Trips that were given up teach nothing about
@@ -7,6 +7,8 @@
 //! was overtaken counts for little, or a volunteer could save such trips up and hand them in together.
 
 use std::time::Duration;
+
+use crate::Steps;
 
 /// Until any trip has come back; and the most that is added for a size that is new.
 const UNKNOWN: Duration = Duration::from_secs(1);
@@ -17,6 +19,11 @@ const SHORTEST_FOR_PING: Duration = Duration::from_millis(25);
 /// A hedge doubles the work of a pool that may only be busy. By now TCP has sent one lost packet
 /// again, after 200 ms, and its next try is twice as far off.
 const SHORTEST_FOR_HEDGE: Duration = Duration::from_millis(250);
+/// The same three for a session of many steps, where a wrong guess costs a replay of all its rows,
+/// and a token may well wait behind a chunk of another's prompt at each stage. A volunteer that is
+/// paused is still replaced within 2 s.
+const SHORTEST_IN_SESSION: [Duration; 3] =
+    [Duration::from_millis(400), Duration::from_millis(800), Duration::from_secs(3)];
 /// Each trip moves the median by this factor: a hundredfold in 50 trips.
 const MEDIAN_STEP: f32 = 1.1;
 /// A trip counts as at most this many times as slow as a later one that is back already.
@@ -26,15 +33,15 @@ const SLOWER_THAN_OVERTAKER_MAX: u32 = 4;
 const DEADLINE: Duration = Duration::from_secs(24);
 const DEADLINE_IN_TRIPS: u32 = 24;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Estimate {
     mean_s: f32,
     deviation_s: f32,
     quickest: Duration,
 }
 
-#[derive(Default)]
-pub(super) struct Patience {
+#[derive(Debug, Default)]
+pub(crate) struct Timeouts {
     /// One for each power of two of rows.
     estimates: [Option<Estimate>; u32::BITS as usize],
     /// Of the latest trips that came back, waited for or not.
@@ -44,28 +51,28 @@ pub(super) struct Patience {
 }
 
 /// What to wait for, counted from a trip's start.
-#[derive(Clone, Copy)]
-pub(super) struct Waits {
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Waits {
     /// Then its volunteers are pinged.
-    pub(super) overdue: Duration,
+    pub(crate) overdue: Duration,
     /// One that takes this long to answer is taken for gone.
-    pub(super) ping: Duration,
+    pub(crate) ping: Duration,
     /// Then another trip starts, though all have answered.
-    pub(super) hedge: Duration,
+    pub(crate) hedge: Duration,
     /// Then the request fails. An overload does not put this off.
-    pub(super) deadline: Duration,
+    pub(crate) deadline: Duration,
 }
 
 impl Waits {
     /// How long a late trip's volunteers have to say whether they passed it on.
-    pub(super) fn trace(&self) -> Duration {
+    pub(crate) fn trace(&self) -> Duration {
         SHORTEST_FOR_HEDGE.max(self.hedge / 2)
     }
 }
 
-impl Patience {
+impl Timeouts {
     /// Any trip has come back.
-    pub(super) fn note_return(&mut self, sent_ms: u64, took: Duration) {
+    pub(crate) fn note_return(&mut self, sent_ms: u64, took: Duration) {
         if sent_ms >= self.newest.0 {
             self.newest = (sent_ms, took);
         }
@@ -75,7 +82,7 @@ impl Patience {
     }
 
     /// A trip that was waited for has come back in good order.
-    pub(super) fn learn(&mut self, rows: u32, took: Duration) {
+    pub(crate) fn learn(&mut self, rows: u32, took: Duration) {
         let took_s = took.as_secs_f32();
         let first = Estimate { mean_s: took_s, deviation_s: took_s / 2.0, quickest: took };
         let estimate = self.estimates[rows.ilog2() as usize].get_or_insert(first);
@@ -84,13 +91,17 @@ impl Patience {
         estimate.quickest = estimate.quickest.min(took);
     }
 
-    pub(super) fn waits(&self, rows: u32) -> Waits {
+    pub(crate) fn waits(&self, rows: u32, steps: Steps) -> Waits {
+        let [least_overdue, least_ping, least_hedge] = match steps {
+            Steps::One => [SHORTEST, SHORTEST_FOR_PING, SHORTEST_FOR_HEDGE],
+            Steps::Many => SHORTEST_IN_SESSION,
+        };
         let longest_usual =
             |it: Estimate| Duration::from_secs_f32(it.mean_s + 4.0 * it.deviation_s);
-        let overdue = self.time_for(rows, longest_usual).max(2 * self.median).max(SHORTEST);
+        let overdue = self.time_for(rows, longest_usual).max(2 * self.median).max(least_overdue);
         // A trip crosses nine links and a ping two, of which one volunteer's may be the slowest.
-        let ping = (overdue / 2).max(SHORTEST_FOR_PING);
-        let hedge = SHORTEST_FOR_HEDGE.max(2 * (overdue + ping));
+        let ping = (overdue / 2).max(least_ping);
+        let hedge = least_hedge.max(2 * (overdue + ping));
         let deadline = DEADLINE.max(DEADLINE_IN_TRIPS * self.time_for(rows, |it| it.quickest));
         Waits { overdue, ping, hedge, deadline }
     }
@@ -112,54 +123,54 @@ mod tests {
     const QUICK: Duration = Duration::from_millis(5);
     const SLOW: Duration = Duration::from_secs(8);
 
-    fn used_to_quick_trips() -> Patience {
-        let mut patience = Patience::default();
+    fn used_to_quick_trips() -> Timeouts {
+        let mut timeouts = Timeouts::default();
         for sent_ms in 0..100 {
-            patience.note_return(sent_ms, QUICK);
-            patience.learn(1, QUICK);
+            timeouts.note_return(sent_ms, QUICK);
+            timeouts.learn(1, QUICK);
         }
-        patience
+        timeouts
     }
 
     #[test]
     fn a_pool_that_slows_down_at_once_is_soon_waited_for_but_the_deadline_stays() {
-        let mut patience = used_to_quick_trips();
-        (100..200).for_each(|sent_ms| patience.note_return(sent_ms, SLOW));
-        assert!(patience.waits(1).overdue > SLOW);
-        (0..100).for_each(|_| patience.learn(1, SLOW));
-        assert_eq!(patience.waits(1).deadline, DEADLINE);
+        let mut timeouts = used_to_quick_trips();
+        (100..200).for_each(|sent_ms| timeouts.note_return(sent_ms, SLOW));
+        assert!(timeouts.waits(1, Steps::One).overdue > SLOW);
+        (0..100).for_each(|_| timeouts.learn(1, SLOW));
+        assert_eq!(timeouts.waits(1, Steps::One).deadline, DEADLINE);
     }
 
     #[test]
     fn holding_back_a_third_of_all_trips_buys_no_patience() {
-        let mut patience = used_to_quick_trips();
+        let mut timeouts = used_to_quick_trips();
         for (took, sent_ms) in [SLOW, QUICK, QUICK].repeat(1_000).into_iter().zip(100..) {
-            patience.note_return(sent_ms, took);
-            assert_eq!(patience.waits(1).hedge, SHORTEST_FOR_HEDGE);
+            timeouts.note_return(sent_ms, took);
+            assert_eq!(timeouts.waits(1, Steps::One).hedge, SHORTEST_FOR_HEDGE);
         }
     }
 
     #[test]
     fn nor_does_saving_trips_up_and_handing_them_in_together() {
-        let mut patience = used_to_quick_trips();
-        (0..99).for_each(|sent_ms| patience.note_return(sent_ms, SLOW));
-        assert_eq!(patience.waits(1).hedge, SHORTEST_FOR_HEDGE);
+        let mut timeouts = used_to_quick_trips();
+        (0..99).for_each(|sent_ms| timeouts.note_return(sent_ms, SLOW));
+        assert_eq!(timeouts.waits(1, Steps::One).hedge, SHORTEST_FOR_HEDGE);
     }
 
     #[test]
     fn a_pool_that_has_slowed_down_is_waited_for_though_its_trips_overtake_each_other() {
-        let mut patience = used_to_quick_trips();
+        let mut timeouts = used_to_quick_trips();
         for turn in 1..100 {
-            patience.note_return(100 * turn + 50, SLOW / 3);
-            (0..2).for_each(|step| patience.note_return(100 * turn + step, SLOW));
+            timeouts.note_return(100 * turn + 50, SLOW / 3);
+            (0..2).for_each(|step| timeouts.note_return(100 * turn + step, SLOW));
         }
-        assert!(patience.waits(1).overdue > SLOW);
+        assert!(timeouts.waits(1, Steps::One).overdue > SLOW);
     }
 
     #[test]
     fn a_slow_model_has_time_for_several_trips() {
-        let mut patience = Patience::default();
-        (0..100).for_each(|_| patience.learn(1, SLOW));
-        assert!(patience.waits(1).deadline > 4 * patience.waits(1).hedge);
+        let mut timeouts = Timeouts::default();
+        (0..100).for_each(|_| timeouts.learn(1, SLOW));
+        assert!(timeouts.waits(1, Steps::One).deadline > 4 * timeouts.waits(1, Steps::One).hedge);
     }
 }

@@ -1,0 +1,634 @@
+//! One request, from its first step to its end, over as many attempts as it takes. No I/O.
+//!
+//! A session's input is its prompt, and then one row for each token picked. An *attempt* runs that
+//! input through one route, in steps. When a route fails, the next attempt replays the input so far
+//! on another. The stand-in's request is a session of one step. Users' requests and canaries are
+//! treated alike, and only counts of rows are seen here, so the simulator drives this code too.
+//!
+//! Invariants:
+//! - A token is picked only from a step that came back signed, and none that was released is rewound.
+//! - An attempt from which any token was released ends at the dispatcher, and so is drawn, however
+//!   it ends. Otherwise a cheater could tamper and then hang up.
+//! - Tokens that wait for a volunteer in quarantine all come from one attempt, and go with it.
+//! - The last token is released only once its attempt has ended, so requests end in the order of
+//!   the draws.
+
+use std::{collections::VecDeque, ops::Range, time::Duration};
+
+use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, VolunteerId, message::Scope};
+
+use crate::{Cargo, Conclusion, Departure, Dispatcher, Ending, NoRoute, Release, timeouts::Waits};
+
+/// Attempts in a row that may fail to get a token to the user.
+const ATTEMPTS_MAX: usize = 12;
+/// One more takes the place of the oldest, which a volunteer has most likely dropped.
+const ATTEMPTS_OUT_MAX: usize = 3;
+/// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
+/// congested after it is overloaded. Serving it unverified would only add to the load.
+const CONGESTION_WAIT_MS: u64 = 6_000;
+/// Long enough for volunteers to dial a gateway that has just started.
+const ROUTE_WAIT_MS: u64 = 5_000;
+/// Each check recomputes a hop from its first row, so they come after 1, 4, 16 and 64 tokens, and
+/// then this far apart.
+const CHECK_GAP_MAX: u32 = 64;
+
+/// How a session's input is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Steps {
+    /// All at once, for one output.
+    One,
+    /// The prompt in chunks, and then a row for each token.
+    Many,
+}
+
+/// What happens to a session. Attempts are named by their request ids.
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    /// The session is new, its alarm is due, or some volunteer may have room.
+    Tick,
+    /// The attempt's oldest step came back, finite and signed by every stage.
+    Returned(RequestId),
+    /// It came back with values that are not finite, signed by so many stages.
+    NotFinite(RequestId, usize),
+    /// It failed; with a stage, what that one passed on was not taken.
+    Failed(RequestId, Option<Stage>),
+    /// A volunteer on its route can no longer be reached. The step may be past it already.
+    Stranded(RequestId),
+    /// Answers [`Action::Pick`], and must come before any other event.
+    Picked {
+        /// Whether the token ends the answer.
+        is_last: bool,
+    },
+    /// Answers [`Action::Check`]: whether every hop passed.
+    Checked(RequestId, bool),
+    /// The audit that the attempt with this serial was held for has ended.
+    Audited(u64, Conclusion),
+    /// The user has hung up.
+    Cancelled,
+}
+
+/// What a session's driver has to do, in order.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// A new attempt begins.
+    Open(Departure),
+    /// Send these rows of the input as the attempt's next step.
+    Send(RequestId, Range<u32>),
+    /// Ping these volunteers. One that takes longer is taken for gone.
+    Ping(Route, Duration),
+    /// Ask the attempt's volunteers whether they passed on so many rows, for
+    /// [`Dispatcher::handle_trace`], and wait this long for their word.
+    Trace(Departure, u32, Duration),
+    /// Pick a token from the attempt's latest output.
+    Pick(RequestId),
+    /// Have the hops in quarantine recomputed as far as they have come back. The judge is not told.
+    Check(RequestId, Scope),
+    /// So many tokens may go to the user; the newest came of this attempt.
+    Release(RequestId, u32),
+    /// Forget all tokens but so many, and their rows of the input.
+    Rewind(u32),
+    /// The attempt has no more steps, and nothing more of it is heard.
+    Close(RequestId),
+    /// A closed attempt has ended at the dispatcher, under this serial. Audits may now ask for it.
+    Ended(RequestId, u64),
+    /// The session is over, and nothing follows.
+    Done(Result<(), SessionError>),
+}
+
+/// Why a request has no answer, or only a part of one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SessionError {
+    /// Too many requests are waiting.
+    #[error("the pool is overloaded; try again shortly")]
+    Overloaded,
+    /// Some stage has nobody to serve it.
+    #[error("some stage has no volunteer at present; try again shortly")]
+    NoRoute,
+    /// Every attempt failed or was overdue.
+    #[error("the request failed on every route that was tried; try again")]
+    Failed,
+    /// The user hung up.
+    #[error("the request was cancelled")]
+    Cancelled,
+}
+
+/// One request.
+#[derive(Debug)]
+pub struct Session {
+    cargo: Cargo,
+    steps: Steps,
+    state: State,
+    picked: u32,
+    released: u32,
+    /// Those that are not over.
+    attempts: Vec<Attempt>,
+    /// Attempts begun since a token was last released.
+    tries: usize,
+    /// Attempts found late since a token was last picked.
+    hedges: u32,
+    /// The routes that failed it, end to end.
+    avoid: Vec<VolunteerId>,
+    /// When it began, or a step last came back.
+    moved_ms: u64,
+    /// Since when it has lacked a route, and why.
+    unrouted: Option<(u64, NoRoute)>,
+    waits: Waits,
+    is_covered: bool,
+    actions: VecDeque<Action>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    /// The output for the whole input is wanted.
+    Running,
+    /// The last token is picked, and waits for its attempt to end.
+    Finishing,
+    /// Nothing more reaches the user, but attempts may have yet to end.
+    Stopped(Result<(), SessionError>),
+    Done,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    departure: Departure,
+    phase: Phase,
+    sent_rows: u32,
+    back_rows: u32,
+    /// When it began to wait for its oldest step.
+    since_ms: u64,
+    has_given: bool,
+    has_released: bool,
+    /// The tokens that the check under way covers.
+    checking: Option<u32>,
+    next_check: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    Out,
+    /// Out, and its volunteers have been pinged.
+    Overdue,
+    /// Out, but no longer waited for. It may still win.
+    Late,
+    /// Likewise, through a volunteer that is gone.
+    Stranded,
+    /// Closed, and waiting for its volunteers to have room for one more unsettled attempt.
+    Ending(Ending),
+    /// Ended under this serial, with its tokens held until a hop in quarantine has passed.
+    Held(u64),
+    Over,
+}
+
+impl Phase {
+    fn is_awaited(self) -> bool {
+        matches!(self, Self::Out | Self::Overdue)
+    }
+
+    fn is_open(self) -> bool {
+        matches!(self, Self::Out | Self::Overdue | Self::Late | Self::Stranded)
+    }
+}
+
+impl Session {
+    /// A session whose prompt has the rows of `cargo`. It begins with its first [`Event::Tick`].
+    pub fn new(now_ms: u64, dispatcher: &Dispatcher, cargo: Cargo, steps: Steps) -> Self {
+        Self {
+            cargo,
+            steps,
+            state: State::Running,
+            picked: 0,
+            released: 0,
+            attempts: Vec::new(),
+            tries: 0,
+            hedges: 0,
+            avoid: Vec::new(),
+            moved_ms: now_ms,
+            unrouted: Some((now_ms, NoRoute::Congested)),
+            waits: dispatcher.timeouts.waits(steps.next(0, cargo.rows), steps),
+            is_covered: true,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Takes an event. What follows from it comes from [`poll`](Self::poll).
+    pub fn handle(&mut self, now_ms: u64, dispatcher: &mut Dispatcher, event: Event) {
+        let mut turn = Turn { session: self, dispatcher, now_ms };
+        turn.handle(event);
+        // Nothing moves while a token is being picked.
+        if !matches!(turn.session.actions.back(), Some(Action::Pick(_))) {
+            turn.advance();
+        }
+        self.attempts.retain(|attempt| attempt.phase != Phase::Over);
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When it next needs a tick, whatever else happens.
+    pub fn next_alarm_ms(&self) -> Option<u64> {
+        let worries = self.attempts.iter().filter_map(|attempt| self.worry_at_ms(attempt));
+        worries.chain(self.deadline_ms()).min()
+    }
+
+    /// Whether it needs a tick when some volunteer may have room.
+    pub fn wants_room(&self) -> bool {
+        self.unrouted.is_some()
+            || self.attempts.iter().any(|attempt| matches!(attempt.phase, Phase::Ending(_)))
+    }
+
+    /// How long a volunteer may take to answer a ping.
+    pub fn ping_timeout(&self) -> Duration {
+        self.waits.ping
+    }
+
+    /// False if some released token escaped the draw, or the count of promise 2. The answer is then
+    /// unverified, whatever the dispatcher says of its attempts.
+    pub fn is_covered(&self) -> bool {
+        self.is_covered
+    }
+
+    /// Gives up every attempt at once, for a driver that cannot go on. No answer may stand on them.
+    pub fn abandon(&mut self, now_ms: u64, dispatcher: &mut Dispatcher) {
+        for attempt in self.attempts.drain(..).filter(|it| !matches!(it.phase, Phase::Held(_))) {
+            dispatcher.abandon(now_ms, &attempt.departure);
+        }
+        self.state = State::Done;
+    }
+
+    fn rows(&self) -> u32 {
+        self.cargo.rows + self.picked
+    }
+
+    fn worry_at_ms(&self, attempt: &Attempt) -> Option<u64> {
+        let wait = match attempt.phase {
+            Phase::Out => self.waits.overdue,
+            // Each hedge waits longer, so that hedging cannot feed an overload.
+            Phase::Overdue => self.waits.hedge * (self.hedges + 1),
+            _ => return None,
+        };
+        Some(attempt.since_ms + wait.as_millis() as u64)
+    }
+
+    /// A request that has shown its user nothing is refused sooner than a stream is broken.
+    fn deadline_ms(&self) -> Option<u64> {
+        let deadline_ms = self.moved_ms + self.waits.deadline.as_millis() as u64;
+        let may_refuse =
+            self.released == 0 && self.attempts.iter().all(|it| it.phase != Phase::Late);
+        match (self.state, self.unrouted.filter(|_| may_refuse)) {
+            (State::Running, Some((since_ms, NoRoute::Unserved(_)))) => {
+                Some(deadline_ms.min(since_ms + ROUTE_WAIT_MS))
+            }
+            (State::Running, Some((since_ms, _))) if self.steps == Steps::One => {
+                Some(deadline_ms.min(since_ms + CONGESTION_WAIT_MS))
+            }
+            (State::Running, _) => Some(deadline_ms),
+            // Audits always end, and a stream that is whole but for its last token waits for them.
+            (State::Finishing, _) => (self.released == 0).then_some(deadline_ms),
+            (State::Stopped(_) | State::Done, _) => None,
+        }
+    }
+}
+
+impl Steps {
+    /// Where the step ends that starts at `position`, in an input of so many `rows`.
+    fn next(self, position: u32, rows: u32) -> u32 {
+        match self {
+            Self::One => rows,
+            Self::Many => rows.min(position + STEP_ROWS_MAX),
+        }
+    }
+}
+
+/// A session with all that it needs to take one event.
+struct Turn<'a> {
+    session: &'a mut Session,
+    dispatcher: &'a mut Dispatcher,
+    now_ms: u64,
+}
+
+impl Turn<'_> {
+    fn handle(&mut self, event: Event) {
+        let attempts = &self.session.attempts;
+        let open = |request| {
+            attempts.iter().position(|it| it.departure.request == request && it.phase.is_open())
+        };
+        match event {
+            Event::Tick => (0..attempts.len()).for_each(|at| self.worry(at)),
+            Event::Returned(request) => _ = open(request).map(|at| self.take_return(at)),
+            Event::NotFinite(request, ran) => {
+                _ = open(request).map(|at| self.fail(at, Ending::NotFinite { ran }));
+            }
+            Event::Failed(request, stage) => {
+                let Some(at) = open(request) else { return };
+                if let Some(stage) = stage {
+                    let route = attempts[at].departure.route;
+                    self.dispatcher.handle_falling_out(self.now_ms, route, stage);
+                }
+                self.fail(at, Ending::BrokenOff);
+            }
+            Event::Stranded(request) => {
+                _ = open(request).map(|at| self.stop_awaiting(at, Phase::Stranded));
+            }
+            Event::Picked { is_last } => {
+                let giver = attempts.iter().position(|attempt| attempt.phase.is_open());
+                self.take_token(giver.expect("a pick follows a return at once"), is_last);
+            }
+            Event::Checked(request, passed) => {
+                let Some(at) = open(request) else { return };
+                match self.session.attempts[at].checking.take() {
+                    Some(count) if passed => self.release(at, count),
+                    // The audit of its ending tells the judge what there is to tell.
+                    _ => self.fail(at, Ending::BrokenOff),
+                }
+            }
+            Event::Audited(serial, Conclusion { tainted, turned_back, .. }) => {
+                let held = attempts.iter().position(|it| it.phase == Phase::Held(serial));
+                let Some(at) = held else { return };
+                self.session.cargo.turned_back |= turned_back && !tainted;
+                match (tainted, turned_back) {
+                    (false, false) => self.finish(at),
+                    _ => self.discard(at, tainted),
+                }
+            }
+            Event::Cancelled if self.session.state == State::Running => {
+                self.stop(SessionError::Cancelled);
+            }
+            Event::Cancelled => {}
+        }
+    }
+
+    /// Does all that needs no further event.
+    fn advance(&mut self) {
+        (0..self.session.attempts.len()).for_each(|at| self.end(at));
+        if self.session.state == State::Running {
+            self.start_attempt();
+        }
+        let session = &*self.session;
+        if session.deadline_ms().is_some_and(|deadline_ms| deadline_ms <= self.now_ms) {
+            self.stop(match (session.state, session.unrouted) {
+                (_, Some((_, NoRoute::Unserved(_)))) => SessionError::NoRoute,
+                (State::Finishing, _) | (_, Some(_)) => SessionError::Overloaded,
+                _ => SessionError::Failed,
+            });
+        }
+        (0..self.session.attempts.len()).for_each(|at| self.send(at));
+        if let State::Stopped(result) = self.session.state
+            && self.session.attempts.iter().all(|attempt| attempt.phase == Phase::Over)
+        {
+            self.session.state = State::Done;
+            self.session.actions.push_back(Action::Done(result));
+        }
+    }
+
+    /// Starts one, if none is waited for.
+    fn start_attempt(&mut self) {
+        let session = &mut *self.session;
+        if session.attempts.iter().any(|attempt| attempt.phase.is_awaited()) {
+            session.unrouted = None;
+            return;
+        }
+        // Tokens that are still held must not become another attempt's input.
+        let lingering = if session.picked > session.released { 0 } else { ATTEMPTS_OUT_MAX - 1 };
+        self.close_all_but(lingering);
+        let session = &mut *self.session;
+        if session.tries == ATTEMPTS_MAX {
+            if session.attempts.iter().all(|attempt| attempt.phase != Phase::Late) {
+                self.stop(SessionError::Failed);
+            }
+            return;
+        }
+        match self.dispatcher.start(self.now_ms, &mut session.cargo, &session.avoid) {
+            Ok(departure) => {
+                if session.steps == Steps::Many && session.tries == 0 {
+                    session.moved_ms = self.now_ms;
+                }
+                (session.tries, session.unrouted) = (session.tries + 1, None);
+                session.actions.push_back(Action::Open(departure));
+                session.attempts.push(Attempt {
+                    departure,
+                    phase: Phase::Out,
+                    sent_rows: 0,
+                    back_rows: 0,
+                    since_ms: self.now_ms,
+                    has_given: false,
+                    has_released: false,
+                    checking: None,
+                    next_check: 0,
+                });
+            }
+            Err(why) => {
+                let since_ms = session.unrouted.map_or(self.now_ms, |(since_ms, _)| since_ms);
+                session.unrouted = Some((since_ms, why));
+            }
+        }
+    }
+
+    /// Sends what an attempt lacks of the input, up to a chunk for each stage, so that all work at once.
+    fn send(&mut self, at: usize) {
+        let (rows, session) = (self.session.rows(), &mut *self.session);
+        let attempt = &mut session.attempts[at];
+        let window_end = attempt.back_rows + attempt.departure.route.len() as u32 * STEP_ROWS_MAX;
+        while attempt.phase.is_open() && attempt.sent_rows < rows.min(window_end) {
+            let step = attempt.sent_rows..session.steps.next(attempt.sent_rows, rows);
+            if attempt.sent_rows == attempt.back_rows {
+                attempt.since_ms = self.now_ms;
+                session.waits = self.dispatcher.timeouts.waits(step.len() as u32, session.steps);
+            }
+            attempt.sent_rows = step.end;
+            session.actions.push_back(Action::Send(attempt.departure.request, step));
+        }
+    }
+
+    fn worry(&mut self, at: usize) {
+        let session = &mut *self.session;
+        if session.worry_at_ms(&session.attempts[at]).is_none_or(|at_ms| at_ms > self.now_ms) {
+            return;
+        }
+        let attempt = &mut session.attempts[at];
+        if attempt.phase == Phase::Out {
+            attempt.phase = Phase::Overdue;
+            session.actions.push_back(Action::Ping(attempt.departure.route, session.waits.ping));
+        } else {
+            let rows = session.steps.next(attempt.back_rows, attempt.sent_rows);
+            let trace = Action::Trace(attempt.departure, rows, session.waits.trace());
+            session.actions.push_back(trace);
+            session.hedges += 1;
+            self.stop_awaiting(at, Phase::Late);
+        }
+    }
+
+    fn take_return(&mut self, at: usize) {
+        let (rows, session) = (self.session.rows(), &mut *self.session);
+        let attempt = &mut session.attempts[at];
+        let back_rows = session.steps.next(attempt.back_rows, attempt.sent_rows);
+        // A chunk that follows another through the pipeline tells nothing of a whole passage.
+        if attempt.back_rows == 0 || attempt.has_given {
+            let took = Duration::from_millis(self.now_ms - attempt.since_ms);
+            self.dispatcher.timeouts.learn(back_rows - attempt.back_rows, took);
+        }
+        (attempt.back_rows, attempt.since_ms, session.moved_ms) =
+            (back_rows, self.now_ms, self.now_ms);
+        if attempt.phase != Phase::Stranded {
+            attempt.phase = Phase::Out;
+        }
+        if self.dispatcher.has_flagged(&attempt.departure.route) {
+            return self.fail(at, Ending::BrokenOff);
+        }
+        if back_rows == rows {
+            attempt.has_given = true;
+            let request = attempt.departure.request;
+            for other in (0..session.attempts.len()).filter(|other| *other != at) {
+                self.close(other, Ending::BrokenOff);
+            }
+            self.session.actions.push_back(Action::Pick(request));
+        }
+    }
+
+    fn take_token(&mut self, at: usize, is_last: bool) {
+        let session = &mut *self.session;
+        (session.picked, session.hedges, session.unrouted) = (session.picked + 1, 0, None);
+        if is_last {
+            session.state = State::Finishing;
+            return self.close(at, Ending::Complete);
+        }
+        let (attempt, picked) = (&mut session.attempts[at], session.picked);
+        let Departure { request, route, .. } = attempt.departure;
+        if self.dispatcher.quarantined(&route).is_empty() {
+            self.release(at, picked);
+        } else if attempt.checking.is_none() && picked >= attempt.next_check {
+            attempt.checking = Some(picked);
+            attempt.next_check = picked + CHECK_GAP_MAX.min(3 * picked);
+            session
+                .actions
+                .push_back(Action::Check(request, self.dispatcher.scope_of_check(&route)));
+        }
+        if self.dispatcher.has_left(&route) {
+            self.close(at, Ending::BrokenOff);
+        } else {
+            // A volunteer that was taken for gone has just shown that it is not.
+            self.session.attempts[at].phase = Phase::Out;
+        }
+    }
+
+    fn release(&mut self, at: usize, count: u32) {
+        let session = &mut *self.session;
+        if count > session.released {
+            let attempt = &mut session.attempts[at];
+            (session.released, session.tries, attempt.has_released) = (count, 0, true);
+            session.actions.push_back(Action::Release(attempt.departure.request, count));
+        }
+    }
+
+    fn rewind(&mut self) {
+        let session = &mut *self.session;
+        if session.picked > session.released {
+            session.picked = session.released;
+            session.actions.push_back(Action::Rewind(session.released));
+        }
+    }
+
+    fn stop_awaiting(&mut self, at: usize, phase: Phase) {
+        self.session.attempts[at].phase = phase;
+        self.avoid(at);
+    }
+
+    fn avoid(&mut self, at: usize) {
+        let Session { attempts, avoid, .. } = &mut *self.session;
+        let route = attempts[at].departure.route;
+        if avoid.len() == ATTEMPTS_MAX * route.len() {
+            avoid.drain(..route.len());
+        }
+        avoid.extend_from_slice(&route);
+    }
+
+    fn fail(&mut self, at: usize, ending: Ending) {
+        self.avoid(at);
+        self.close(at, ending);
+    }
+
+    fn close_all_but(&mut self, newest: usize) {
+        let attempts = &self.session.attempts;
+        let open = (0..attempts.len()).rev().filter(|at| attempts[*at].phase.is_open());
+        for at in open.skip(newest).collect::<Vec<_>>() {
+            self.close(at, Ending::BrokenOff);
+        }
+    }
+
+    /// An attempt that gave nothing has nothing to audit, unless it broke the numbers.
+    fn close(&mut self, at: usize, ending: Ending) {
+        let session = &mut *self.session;
+        let attempt = &mut session.attempts[at];
+        if !attempt.phase.is_open() {
+            return;
+        }
+        session.actions.push_back(Action::Close(attempt.departure.request));
+        if !attempt.has_given && ending == Ending::BrokenOff {
+            attempt.phase = Phase::Over;
+            return self.dispatcher.abandon(self.now_ms, &attempt.departure);
+        }
+        attempt.phase = Phase::Ending(ending);
+        // The stages after the one that broke the numbers are no longer part of its trail.
+        let stages = attempt.departure.route.len();
+        let is_cut = matches!(ending, Ending::NotFinite { ran } if ran < stages);
+        session.is_covered &= !(attempt.has_released && is_cut);
+        if attempt.has_given && ending != Ending::Complete {
+            self.rewind();
+        }
+    }
+
+    /// Ends a closed attempt at the dispatcher, if there is room.
+    fn end(&mut self, at: usize) {
+        let attempt = &mut self.session.attempts[at];
+        let Phase::Ending(ending) = attempt.phase else { return };
+        let ended = self.dispatcher.end(self.now_ms, &attempt.departure, ending);
+        let Some((serial, release)) = ended else { return };
+        self.session.actions.push_back(Action::Ended(attempt.departure.request, serial));
+        match release {
+            _ if ending != Ending::Complete => attempt.phase = Phase::Over,
+            Release::Now => self.finish(at),
+            Release::AfterAudit => attempt.phase = Phase::Held(serial),
+            Release::Never => self.discard(at, true),
+        }
+    }
+
+    fn finish(&mut self, at: usize) {
+        self.release(at, self.session.picked);
+        self.session.attempts[at].phase = Phase::Over;
+        self.session.state = State::Stopped(Ok(()));
+    }
+
+    /// Drops the held tokens of an attempt that ended whole, and goes on from those released.
+    fn discard(&mut self, at: usize, is_at_fault: bool) {
+        if is_at_fault {
+            self.avoid(at);
+        }
+        self.session.attempts[at].phase = Phase::Over;
+        (self.session.state, self.session.moved_ms) = (State::Running, self.now_ms);
+        self.rewind();
+    }
+
+    fn stop(&mut self, why: SessionError) {
+        self.close_all_but(0);
+        self.rewind();
+        (self.session.state, self.session.unrouted) = (State::Stopped(Err(why)), None);
+        for at in 0..self.session.attempts.len() {
+            let attempt = &mut self.session.attempts[at];
+            if attempt.phase == Phase::Ending(Ending::Complete) {
+                attempt.phase = Phase::Ending(Ending::BrokenOff);
+            }
+            self.end(at);
+            let attempt = &mut self.session.attempts[at];
+            match attempt.phase {
+                // For its user the request has ended already, ahead of its place in the order.
+                Phase::Ending(_) if attempt.has_released => self.session.is_covered = false,
+                Phase::Ending(_) => {
+                    attempt.phase = Phase::Over;
+                    self.dispatcher.abandon(self.now_ms, &attempt.departure);
+                }
+                _ => attempt.phase = Phase::Over,
+            }
+        }
+    }
+}

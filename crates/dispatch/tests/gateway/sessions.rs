@@ -1,0 +1,311 @@
+//! Sessions of many steps, through routes that fail, stall and fall under suspicion.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hearthmesh_dispatch::{Action, Cargo, Conclusion, Event, Session, SessionError, Steps};
+use hearthmesh_judge::UNSETTLED_MAX;
+use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Standing};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
+
+use crate::pool::{CANARY, Pool, REAL, seat};
+
+/// Drives a session as a gateway would, and holds it to its invariants as it goes.
+struct User {
+    session: Session,
+    prompt_rows: u32,
+    tokens_wanted: usize,
+    /// The attempt that each token came of.
+    tokens: Vec<RequestId>,
+    released: usize,
+    attempts: BTreeMap<RequestId, Attempt>,
+    checks: Vec<RequestId>,
+    result: Option<Result<(), SessionError>>,
+}
+
+#[derive(Default)]
+struct Attempt {
+    route: Route,
+    sent_rows: u32,
+    back_rows: u32,
+    out: VecDeque<u32>,
+    is_closed: bool,
+    serial: Option<u64>,
+}
+
+impl User {
+    fn new(pool: &mut Pool, prompt_rows: u32, tokens_wanted: usize) -> Self {
+        let cargo = Cargo { rows: prompt_rows, ..REAL };
+        let session = Session::new(pool.now_ms, &pool.gateways[0], cargo, Steps::Many);
+        let (tokens, released, attempts, checks, result) = Default::default();
+        let mut user = Self {
+            session,
+            prompt_rows,
+            tokens_wanted,
+            tokens,
+            released,
+            attempts,
+            checks,
+            result,
+        };
+        user.tell(pool, Event::Tick);
+        user
+    }
+
+    fn tell(&mut self, pool: &mut Pool, event: Event) {
+        self.session.handle(pool.now_ms, &mut pool.gateways[0], event);
+        while let Some(action) = self.session.poll() {
+            assert!(self.result.is_none(), "{action:?} came after the end");
+            let rows = self.prompt_rows + self.tokens.len() as u32;
+            match action {
+                Action::Open(it) => {
+                    assert_eq!(self.tokens.len(), self.released, "held tokens are replayed");
+                    self.attempts
+                        .insert(it.request, Attempt { route: it.route, ..Attempt::default() });
+                }
+                Action::Send(request, step) => {
+                    let attempt = self.attempts.get_mut(&request).unwrap();
+                    assert!(
+                        !attempt.is_closed && step.start == attempt.sent_rows && step.end <= rows
+                    );
+                    assert!((1..=STEP_ROWS_MAX).contains(&(step.end - step.start)));
+                    attempt.sent_rows = step.end;
+                    attempt.out.push_back(step.end);
+                }
+                Action::Pick(request) => {
+                    assert_eq!(self.attempts[&request].back_rows, rows);
+                    self.tokens.push(request);
+                    let is_last = self.tokens.len() == self.tokens_wanted;
+                    self.session.handle(
+                        pool.now_ms,
+                        &mut pool.gateways[0],
+                        Event::Picked { is_last },
+                    );
+                }
+                Action::Release(request, count) => {
+                    let new = &self.tokens[self.released..count as usize];
+                    assert!(!new.is_empty() && new.iter().all(|source| *source == request));
+                    self.released = count as usize;
+                    assert!(
+                        self.released < self.tokens_wanted
+                            || self.attempts[&request].serial.is_some()
+                    );
+                }
+                Action::Rewind(count) => {
+                    assert_eq!(count as usize, self.released);
+                    self.tokens.truncate(self.released);
+                }
+                Action::Check(request, _) => self.checks.push(request),
+                Action::Close(request) => self.attempts.get_mut(&request).unwrap().is_closed = true,
+                Action::Ended(request, serial) => {
+                    assert!(
+                        self.attempts.get_mut(&request).unwrap().serial.replace(serial).is_none()
+                    );
+                }
+                Action::Done(result) => {
+                    assert!(self.attempts.values().all(|attempt| attempt.is_closed));
+                    let is_drawn = |source| self.attempts[source].serial.is_some();
+                    assert!(self.tokens[..self.released].iter().all(is_drawn));
+                    assert_eq!(result.is_ok(), self.released == self.tokens_wanted);
+                    self.result = Some(result);
+                }
+                Action::Ping(..) | Action::Trace(..) => {}
+            }
+        }
+    }
+
+    fn open(&self) -> impl Iterator<Item = RequestId> {
+        self.attempts.iter().filter(|(_, it)| !it.is_closed).map(|(request, _)| *request)
+    }
+
+    fn current(&self) -> RequestId {
+        self.open().next().expect("an attempt is open")
+    }
+
+    fn bring_back(&mut self, pool: &mut Pool, request: RequestId) {
+        let attempt = self.attempts.get_mut(&request).unwrap();
+        attempt.back_rows = attempt.out.pop_front().expect("a step is out");
+        self.tell(pool, Event::Returned(request));
+    }
+
+    fn steps(&mut self, pool: &mut Pool, count: usize) {
+        (0..count).for_each(|_| self.bring_back(pool, self.current()));
+    }
+}
+
+/// One pipeline, whose volunteers have room for any number of sessions.
+fn roomy_pool() -> Pool {
+    let mut pool = Pool::new(1, 1, 1);
+    (1..=8).for_each(|stage| pool.gateways[0].handle_sessions_max(seat(stage, 0), Some(1_000)));
+    pool
+}
+
+#[test]
+fn a_lost_volunteer_costs_one_replay_and_no_token() {
+    let mut pool = Pool::new(2, 1, 1);
+    let mut user = User::new(&mut pool, 300, 20);
+    assert_eq!(user.attempts[&user.current()].out, [128, 256, 300]);
+    user.steps(&mut pool, 3 + 9);
+    let (first, lost) = (user.current(), user.attempts[&user.current()].route[4]);
+    pool.gateways[0].handle_reachable(lost, false);
+    user.tell(&mut pool, Event::Stranded(first));
+    let second = user.open().find(|request| *request != first).unwrap();
+    assert!(!user.attempts[&second].route.contains(&lost));
+    assert_eq!((user.released, &user.attempts[&second].out), (10, &[128, 256, 310].into()));
+    (0..3 + 9).for_each(|_| user.bring_back(&mut pool, second));
+    assert_eq!((user.result, user.attempts.len()), (Some(Ok(())), 2));
+}
+
+#[test]
+fn broken_and_cancelled_sessions_are_drawn_as_often_as_whole_ones() {
+    for ending in 0..3 {
+        let (mut pool, mut drawn) = (Pool::new(2, 1, ending), 0);
+        for _ in 0..3_000 {
+            let mut user = User::new(&mut pool, 4, 3);
+            user.steps(&mut pool, 2);
+            match ending {
+                0 => user.steps(&mut pool, 1),
+                1 => user.tell(&mut pool, Event::Failed(user.current(), None)),
+                _ => {}
+            }
+            user.tell(&mut pool, Event::Cancelled);
+            drawn += pool.clear_audits(0).len();
+            pool.sync_all();
+        }
+        let share = drawn as f64 / 3_000.0 / hearthmesh_judge::coverage();
+        assert!((0.85..1.15).contains(&share), "{ending}: {share}");
+    }
+}
+
+#[test]
+fn tokens_through_a_volunteer_in_quarantine_wait_for_a_check() {
+    let mut pool = roomy_pool();
+    let mut user = User::new(&mut pool, 4, 30);
+    user.steps(&mut pool, 2);
+    pool.amend(seat(3, 0), |it| it.orders.escrow = true);
+    pool.sync_all();
+    user.steps(&mut pool, 5);
+    assert_eq!((user.released, user.checks.len()), (2, 1));
+    user.tell(&mut pool, Event::Checked(user.current(), true));
+    assert_eq!(user.released, 3, "only what the check covered");
+
+    user.steps(&mut pool, 10);
+    let failed = user.current();
+    user.tell(&mut pool, Event::Checked(failed, false));
+    assert_eq!((user.released, user.tokens.len()), (3, 3));
+    let order = pool.gateways[0].poll_audit().expect("the judge is told");
+    assert_eq!(Some(order.serial), user.attempts[&failed].serial);
+
+    user.steps(&mut pool, 27);
+    assert_eq!((user.released, user.result), (3, None));
+    let gate = pool.gateways[0].poll_audit().unwrap();
+    user.tell(&mut pool, Event::Audited(gate.serial, Conclusion::default()));
+    assert_eq!(user.result, Some(Ok(())));
+}
+
+#[test]
+fn a_volunteer_that_is_flagged_in_mid_answer_gives_no_more_tokens() {
+    let mut pool = Pool::new(2, 1, 1);
+    let mut user = User::new(&mut pool, 4, 30);
+    user.steps(&mut pool, 5);
+    let cheater = user.attempts[&user.current()].route[2];
+    pool.amend(cheater, |it| it.standing = Standing::Flagged);
+    pool.sync_all();
+    user.steps(&mut pool, 1);
+    assert!(user.released == 5 && !user.attempts[&user.current()].route.contains(&cheater));
+}
+
+#[test]
+fn streams_that_all_end_at_once_wait_their_turn_behind_an_undecided_one() {
+    let mut pool = roomy_pool();
+    let mut users: Vec<_> = (0..400).map(|_| User::new(&mut pool, 4, 2)).collect();
+    users.iter_mut().for_each(|user| user.steps(&mut pool, 1));
+    pool.trip(0, CANARY).unwrap();
+    let stalled = pool.gateways[0].poll_audit().unwrap();
+    users.iter_mut().for_each(|user| user.steps(&mut pool, 1));
+    let mut ended_after_a_while = |pool: &mut Pool| {
+        for _ in 0..10 {
+            pool.clear_audits(0);
+            pool.sync_all();
+            users.iter_mut().for_each(|user| user.tell(pool, Event::Tick));
+        }
+        users.iter().filter(|user| user.result == Some(Ok(()))).count()
+    };
+    assert_eq!(ended_after_a_while(&mut pool), UNSETTLED_MAX as usize - 1);
+    pool.gateways[0].handle_findings(0, &stalled, Some(crate::pool::clean(&stalled)));
+    assert_eq!(ended_after_a_while(&mut pool), 400);
+}
+
+#[test]
+fn a_prolonged_stream_holds_nobody_up_and_is_looked_at_when_it_ends() {
+    let mut pool = roomy_pool();
+    let mut user = User::new(&mut pool, 4, 2);
+    user.steps(&mut pool, 1);
+    (0..3_000).for_each(|_| drop(pool.smooth_trip(REAL)));
+    assert!(pool.gateways[0].finished_below() > 2_900);
+    pool.amend(seat(3, 0), |it| it.orders.escrow = true);
+    pool.sync_all();
+    user.steps(&mut pool, 1);
+    assert!(user.result.is_none() && !pool.gateways[0].poll_audit().unwrap().gate.is_empty());
+}
+
+#[test]
+fn new_sessions_leave_room_for_those_that_lose_a_volunteer() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.gateways[0].handle_sessions_max(seat(5, 0), Some(8));
+    let mut users: Vec<_> = (0..7).map(|_| User::new(&mut pool, 4, 9)).collect();
+    assert!(users[6].attempts.is_empty() && users[6].session.wants_room());
+    let first = users[0].current();
+    users[0].tell(&mut pool, Event::Stranded(first));
+    assert_eq!(users[0].open().count(), 2);
+}
+
+/// [`User`] checks the invariants. This adds that every session ends, and leaves nothing behind.
+#[test]
+fn no_schedule_loses_a_token_or_leaves_an_attempt_open() {
+    let mut results = BTreeMap::new();
+    for seed in 0..1_500 {
+        let (mut rng, mut pool) = (StdRng::seed_from_u64(seed), Pool::new(3, 1, seed as u8));
+        let (prompt_rows, tokens) = (rng.random_range(1..1_500), rng.random_range(1..40));
+        let mut user = User::new(&mut pool, prompt_rows, tokens);
+        let faults = rng.random_range(1..400);
+        for turn in 0.. {
+            assert!(turn < 100_000, "seed {seed} never ends");
+            let request = user.open().choose(&mut rng);
+            match (rng.random_ratio(faults, 1_000).then(|| rng.random_range(0..40)), request) {
+                _ if user.result.is_some() => break,
+                (Some(0), _) if rng.random() => user.tell(&mut pool, Event::Cancelled),
+                (Some(1..6), Some(request)) => user.tell(&mut pool, Event::Failed(request, None)),
+                (Some(6..12), Some(request)) => user.tell(&mut pool, Event::Stranded(request)),
+                (Some(12..14), Some(request)) => user.tell(&mut pool, Event::NotFinite(request, 3)),
+                (Some(14..20), _) => {
+                    let id = seat(rng.random_range(1..=8), rng.random_range(0..3));
+                    pool.amend(id, |it| it.orders.escrow = !it.orders.escrow);
+                }
+                (None, Some(request)) => user.bring_back(&mut pool, request),
+                _ => {
+                    let alarm_ms = user.session.next_alarm_ms().filter(|_| request.is_some());
+                    pool.now_ms = pool.now_ms.max(alarm_ms.unwrap_or_default());
+                    pool.sync_all();
+                    user.tell(&mut pool, Event::Tick);
+                }
+            }
+            if let Some(request) = user.checks.pop_if(|_| rng.random_ratio(1, 4)) {
+                user.tell(&mut pool, Event::Checked(request, rng.random_ratio(3, 4)));
+            }
+            for order in pool.clear_audits(0).into_iter().filter(|order| !order.gate.is_empty()) {
+                let conclusion =
+                    Conclusion { tainted: rng.random_ratio(1, 3), ..Conclusion::default() };
+                user.tell(&mut pool, Event::Audited(order.serial, conclusion));
+            }
+            pool.sync_all();
+        }
+        pool.clear_audits(0);
+        (0..4).for_each(|_| pool.sync_all());
+        assert!(
+            !pool.roster.members.keys().any(|id| pool.gateways[0].is_needed(*id)),
+            "seed {seed}"
+        );
+        *results.entry(format!("{:?}", user.result.unwrap())).or_insert(0) += 1;
+    }
+    assert!(results.len() >= 3 && results["Ok(())"] > 500, "{results:?}");
+}
