@@ -45,6 +45,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [slow-or-withheld](slow-or-withheld.md) | A late tensor is asked for again before its answer is tainted. |
 | [slowest-requests](slowest-requests.md) | How soon a frozen volunteer is given up, and why a lost gateway still holds up a small pool. |
 | [overload](overload.md) | Requests begin a few at a time, refusals are rationed, and a pool that is slow as a whole is waited for. |
+| [sharing-a-thread](sharing-a-thread.md) | Each connection's time is charged to its user or to the public, so a flood slows only its sender. |
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |
 
 ## Cost

@@ -7,9 +7,11 @@
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
     io,
     net::SocketAddr,
     sync::{Arc, Weak},
+    task::Poll,
     time::Duration,
 };
 
@@ -29,7 +31,7 @@ use tokio::{
 };
 
 use crate::{
-    Admission, Config, DialError, Handler, Link, Listen, Reply, Traffic,
+    Admission, Config, DialError, Handler, Lane, Link, Listen, Reply, Traffic,
     keys::Keys,
     link::Counters,
     lobby::{Lobby, Seat},
@@ -41,6 +43,9 @@ use crate::{
 const LINKS_PER_KEY: usize = 4;
 /// Links from `connect` that carry nothing for one to two of these are closed.
 const IDLE: Duration = Duration::from_secs(120);
+/// A handshake or two for each round of the node's other tasks.
+const STRANGERS_SLICE: Duration = Duration::from_micros(500);
+const ACCEPTED_PER_TURN: usize = 64;
 
 /// The handler until there is another: enough for a node that only makes calls.
 struct Deaf;
@@ -65,6 +70,9 @@ struct Inner {
     address: Option<Address>,
     counters: Arc<Counters>,
     lobby: Arc<Lobby>,
+    /// Where handshakes and strangers' links run. All are one party, so that new connections are
+    /// taken no faster than earlier ones are served.
+    strangers: Lane,
     state: Mutex<State>,
 }
 
@@ -117,8 +125,9 @@ impl Endpoint {
         };
         let lobby = Lobby::new(config.lobby_seats);
         let (counters, quic) = (Arc::default(), OnceCell::new_with(quic));
+        let (strangers, state) = (Lane::new(STRANGERS_SLICE), state.into());
         let inner =
-            Arc::new(Inner { config, keys, quic, address, counters, lobby, state: state.into() });
+            Arc::new(Inner { config, keys, quic, address, counters, lobby, strangers, state });
         let sweeper = tokio::spawn(close_idle_links(Arc::downgrade(&inner)));
         inner.state.lock().tasks.push(sweeper.abort_handle());
         Ok(Self(inner))
@@ -277,7 +286,10 @@ impl Endpoint {
     }
 
     async fn answer_tcp(self, listener: TcpListener) {
-        loop {
+        for count in 1.. {
+            if count % ACCEPTED_PER_TURN == 0 {
+                self.0.strangers.place(0).spawn(async {}).await;
+            }
             let (socket, from) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -288,7 +300,7 @@ impl Endpoint {
                 }
             };
             let (this, mut seat) = (self.clone(), self.0.lobby.enter(Some(from.ip())));
-            tokio::spawn(async move {
+            self.spawn_for_stranger(async move {
                 let handshake = tcp::answer(&this.0.keys, socket);
                 let Some((peer, stream)) = seat.wait_for(handshake).await else { return };
                 let reader = tcp::Reader::new(stream.clone());
@@ -300,12 +312,16 @@ impl Endpoint {
     async fn answer_quic(self, carrier: Arc<quic::Carrier>) {
         while let Some((incoming, from)) = carrier.incoming().await {
             let (this, mut seat) = (self.clone(), self.0.lobby.enter(from));
-            tokio::spawn(async move {
+            self.spawn_for_stranger(async move {
                 if let Some((peer, (source, sink))) = seat.wait_for(quic::answer(incoming)).await {
                     this.keep_answered(peer, None, seat, source, sink);
                 }
             });
         }
+    }
+
+    fn spawn_for_stranger(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.0.strangers.place(0).spawn(work).detach();
     }
 
     fn keep_answered(
@@ -336,14 +352,26 @@ impl Endpoint {
         if links.len() > LINKS_PER_KEY {
             links.remove(0).close();
         }
-        let this = self.clone();
-        tokio::spawn(async move {
+        let (this, watched) = (self.clone(), link.clone());
+        let mut serve = Box::pin(async move {
             pump::run(&link, source, sink, handler).await;
             let answered = &mut this.0.state.lock().answered;
             let links = answered.entry(peer).or_default();
             links.retain(|other| *other != link);
             if links.is_empty() {
                 answered.remove(&peer);
+            }
+        });
+        if !watched.is_stranger() {
+            return drop(tokio::spawn(serve));
+        }
+        self.spawn_for_stranger(async move {
+            let has_ended = poll_fn(|cx| match watched.is_stranger() {
+                true => serve.as_mut().poll(cx).map(|()| true),
+                false => Poll::Ready(false),
+            });
+            if !has_ended.await {
+                tokio::spawn(serve);
             }
         });
     }

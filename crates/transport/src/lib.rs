@@ -5,13 +5,14 @@
 //! with no gap for as long as the link lives.
 //!
 //! Everything that a peer can make a node hold is bounded: frames in size and in time, queues in
-//! bytes, and connections from unknown keys in number and in age.
+//! bytes, and connections from unknown keys in number, in age and in the time that they take.
 
 mod config;
 mod endpoint;
 mod error;
 pub mod frame;
 mod keys;
+mod lane;
 mod link;
 mod lobby;
 mod pump;
@@ -20,9 +21,11 @@ mod relay;
 mod tcp;
 mod wire;
 
+pub use async_task::Task;
 pub use config::{Admission, Config, Handler, Listen};
 pub use endpoint::Endpoint;
 pub use error::{Closed, DialError, LinkError, PeerMisbehaved};
+pub use lane::{Lane, Party, Place};
 pub use link::{Link, Reply, Traffic};
 pub use quic::local_ip_towards;
 pub use relay::{RelayPass, RelayServer};

@@ -2,6 +2,7 @@
 
 mod drills;
 mod evidence;
+mod floods;
 mod hostile;
 mod secrets;
 mod simulator;

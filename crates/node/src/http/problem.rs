@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::operator::{Grant, Rights, TokenKey};
 
 /// A status, and a sentence that says what is wrong.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
     /// A 4xx or a 5xx.
     pub status: StatusCode,

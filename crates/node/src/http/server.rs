@@ -1,16 +1,15 @@
 //! An HTTP/1.1 server for clients that may be hostile.
 //!
-//! Invariant: at most [`MAX_CONNECTIONS`] are open. When that many are, those that have gone
-//! longest without a request are closed, so that idle sockets cannot keep a real client out. One
-//! that waits in [`keep_open`] is not idle: closing those would waste all work under an overload.
+//! Everything that a connection costs, from its handshake to its last byte, is run in a [`Lane`] and
+//! charged to whoever it works for. Which lane depends on what is known of it, see [`Lanes`].
+//!
+//! Invariant: no request is refused for another party's flood. Only one that has itself waited
+//! [`WAIT_MAX`] for its turn is marked as [`Excess`].
 
 use std::{
-    collections::HashMap,
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
     time::Duration,
 };
 
@@ -20,31 +19,63 @@ use axum::{
     http::{Method, Request, StatusCode, Uri},
     response::Response,
 };
+use hearthmesh_transport::{Lane, Party, Place};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
-    task::{AbortHandle, Id, JoinSet, yield_now},
     time::{Instant, sleep, timeout},
 };
 use tower_service::Service;
 
-use super::{Certificate, Problem, line::Line, stall::Impatient};
-use crate::Trusted;
+use super::{
+    Certificate, Problem, bearer,
+    crowd::{Activity, CONNECTIONS_MAX, Crowd},
+    stall::Impatient,
+};
+use crate::{Trusted, operator::TokenKey};
 
-const MAX_CONNECTIONS: usize = 8192;
 /// How many may wait in [`keep_open`] at once, so that others are left to be closed.
-pub const KEPT_OPEN_MAX: usize = MAX_CONNECTIONS / 4 * 3;
+pub const KEPT_OPEN_MAX: usize = CONNECTIONS_MAX / 4 * 3;
 /// For a handshake, and for a request's head; so also how long an idle connection is kept.
 const MAX_HEAD_WAIT: Duration = Duration::from_secs(30);
-/// Bounds a request's head, and what is read at once.
+/// Each connection may hold a head of this size, and some proxies add long ones.
+const MAX_HEAD_BYTES: usize = 32 << 10;
+/// What is read at once.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const MAX_LINGER: Duration = Duration::from_secs(2);
-/// New connections are taken this many at a time, between the runtime's other tasks.
-const ACCEPTED_PER_ROUND: usize = 32;
-/// Soon each will cost another client its connection, and that one will only dial again.
-const ACCEPTED_PER_CROWDED_ROUND: usize = 4;
+/// New connections are taken this many at a time, and then wait until those have been read.
+const ACCEPTED_PER_TURN: usize = 64;
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// Of those that have waited too long. The rest are served, or refusals could take all the time.
+const REFUSED_SHARE: f64 = 0.75;
+
+/// Marks a request for which there is no time. A handler that would bring much work refuses it;
+/// others answer as ever, so that an overloaded node can still be watched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Excess;
+
+/// The slices say how a thread with too much to do is shared.
+struct Lanes {
+    /// Connections before their first request, in the order of arrival.
+    new: Lane,
+    /// Requests with no token. Each address is a party.
+    public: Lane,
+    /// Users' requests, until they wait for the pool. Each user is a party.
+    requests: Lane,
+    /// The same from then on. Finishing work goes before beginning more.
+    answers: Lane,
+}
+
+impl Lanes {
+    fn start() -> Self {
+        let [new, public, requests, answers] =
+            [1_000, 250, 2_000, 8_000].map(|us| Lane::new(Duration::from_micros(us)));
+        Self { new, public, requests, answers }
+    }
+}
 
 /// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
 pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
@@ -52,7 +83,7 @@ pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
         let socket = if node.http.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(node.http)?;
-        socket.listen(MAX_CONNECTIONS as u32)
+        socket.listen(CONNECTIONS_MAX as u32)
     };
     let listener = listen().with_context(|| {
         format!("cannot serve HTTP at {}; free that port, or give --http another", node.http)
@@ -62,12 +93,10 @@ pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
     // Giving the state now builds each route once, not for each request.
     let router = router.fallback(no_such_path).method_not_allowed_fallback(no_such_method);
     let (router, certificate) = (router.with_state(()), node.certificate.clone());
-    let site = Arc::new(Site { router, certificate, line: Line::default() });
-    // As tasks they take turns with all others. A runtime's main future would go ahead of those.
-    let mut tasks = JoinSet::new();
-    tasks.spawn(accept(listener, site.clone()));
-    tasks.spawn(async move { site.line.keep_moving().await });
-    tasks.join_all().await;
+    let (tokens, lanes) = (TokenKey::new(&node.secret), Lanes::start());
+    let site = Arc::new(Site { router, certificate, tokens, lanes });
+    let place = site.lanes.new.place(0);
+    place.clone().spawn(accept(listener, site, place)).await;
     Ok(())
 }
 
@@ -75,18 +104,36 @@ pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
 struct Site {
     router: Router,
     certificate: Option<Certificate>,
-    line: Line,
+    tokens: TokenKey,
+    lanes: Lanes,
 }
 
-async fn accept(listener: TcpListener, site: Arc<Site>) {
-    let (mut crowd, started) = (Crowd::default(), Instant::now());
+#[derive(Clone)]
+struct Connection {
+    site: Arc<Site>,
+    place: Place,
+    address: Party,
+    activity: Arc<Mutex<Activity>>,
+}
+
+async fn accept(listener: TcpListener, site: Arc<Site>, own_place: Place) {
+    let (mut crowd, hasher) = (Crowd::default(), RandomState::new());
     loop {
-        let is_crowded = crowd.open.len() > KEPT_OPEN_MAX;
-        for _ in 0..if is_crowded { ACCEPTED_PER_CROWDED_ROUND } else { ACCEPTED_PER_ROUND } {
+        for _ in 0..ACCEPTED_PER_TURN {
             match listener.accept().await {
-                Ok((stream, _)) => {
-                    let activity = Activity::new(started);
-                    crowd.admit(activity.clone(), greet(stream, site.clone(), activity));
+                Ok((stream, from)) => {
+                    let activity =
+                        Activity { user: None, waits_for_pool: false, at: Instant::now() };
+                    let (activity, place) =
+                        (Arc::new(Mutex::new(activity)), site.lanes.new.place(0));
+                    let connection = Connection {
+                        site: site.clone(),
+                        place: place.clone(),
+                        address: hasher.hash_one(from.ip()),
+                        activity: activity.clone(),
+                    };
+                    let serve = CONNECTION.scope(connection.clone(), connection.greet(stream));
+                    crowd.admit(activity, place.spawn(serve));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -95,7 +142,7 @@ async fn accept(listener: TcpListener, site: Arc<Site>) {
                 }
             }
         }
-        yield_now().await;
+        own_place.queue_in(&site.lanes.new, 0).await;
     }
 }
 
@@ -109,112 +156,69 @@ async fn no_such_method(method: Method, uri: Uri) -> Problem {
 }
 
 tokio::task_local! {
-    static CONNECTION: Activity;
+    static CONNECTION: Connection;
 }
 
-/// Does a handler's `work`, during which its connection is the last to be closed for room.
+/// Waits for the pool to do a user's `work`. Meanwhile the connection is the last to be closed for
+/// room, and until its next request it goes ahead of work that has not begun.
 pub async fn keep_open<T>(work: impl Future<Output = T>) -> T {
-    _ = CONNECTION.try_with(|activity| activity.last_ms.store(u64::MAX, Relaxed));
+    let note = |waits_for_pool| {
+        _ = CONNECTION.try_with(|Connection { site, place, activity, .. }| {
+            let mut activity = activity.lock();
+            *activity = Activity { waits_for_pool, at: Instant::now(), ..*activity };
+            activity.user.inspect(|user| place.change(&site.lanes.answers, user.0));
+        });
+    };
+    note(true);
     let outcome = work.await;
-    _ = CONNECTION.try_with(Activity::note);
+    note(false);
     outcome
 }
 
-/// When a connection last began a request, or ended its wait in [`keep_open`].
-#[derive(Clone)]
-struct Activity {
-    since: Instant,
-    last_ms: Arc<AtomicU64>,
-}
-
-impl Activity {
-    fn new(since: Instant) -> Self {
-        let activity = Self { since, last_ms: Arc::default() };
-        activity.note();
-        activity
-    }
-
-    fn note(&self) {
-        self.last_ms.store(self.since.elapsed().as_millis() as u64, Relaxed);
-    }
-}
-
-/// The open connections.
-#[derive(Default)]
-struct Crowd {
-    tasks: JoinSet<()>,
-    open: HashMap<Id, (Activity, AbortHandle)>,
-}
-
-impl Crowd {
-    fn admit(&mut self, activity: Activity, task: impl Future<Output = ()> + Send + 'static) {
-        self.forget_ended();
-        if self.open.len() >= MAX_CONNECTIONS {
-            self.thin();
-        }
-        let task = self.tasks.spawn(CONNECTION.scope(activity.clone(), task));
-        self.open.insert(task.id(), (activity, task));
-    }
-
-    fn forget_ended(&mut self) {
-        while let Some(ended) = self.tasks.try_join_next_with_id() {
-            self.open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+impl Connection {
+    async fn greet(self, stream: TcpStream) {
+        _ = stream.set_nodelay(true);
+        let stream = Impatient::new(stream);
+        let Some(Certificate(acceptor)) = &self.site.certificate else {
+            return self.converse(stream).await;
+        };
+        if let Ok(Ok(stream)) = timeout(MAX_HEAD_WAIT, acceptor.accept(stream)).await {
+            self.converse(stream).await;
         }
     }
 
-    /// Closes the idlest sixteenth, so that one sort pays for many arrivals.
-    fn thin(&mut self) {
-        self.forget_ended();
-        let ages =
-            self.open.iter().map(|(id, (activity, _))| (activity.last_ms.load(Relaxed), *id));
-        let mut ages: Vec<_> = ages.collect();
-        ages.sort_unstable_by_key(|(last_ms, _)| *last_ms);
-        for (_, id) in &ages[..ages.len() / 16] {
-            self.open.remove(id).inspect(|(_, task)| task.abort());
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(MAX_HEAD_WAIT)
+            .max_header_size(MAX_HEAD_BYTES)
+            .max_buf_size(MAX_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service_fn(|request| self.respond(request)));
+        let Ok(parts) = connection.without_shutdown().await else { return };
+
+        // Closing with a refused body unread would reset the connection, and a client that is still
+        // sending would never see why it was refused.
+        let mut stream = parts.io.into_inner();
+        let linger = async {
+            stream.shutdown().await?;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        _ = timeout(MAX_LINGER, linger).await;
+    }
+
+    async fn respond(&self, mut request: Request<Incoming>) -> Result<Response, Infallible> {
+        let Site { router, tokens, lanes, .. } = &*self.site;
+        // A revoked token is its handler's to refuse. Here it only says whom to charge.
+        let user = bearer(request.headers(), tokens, |_| false).ok().map(|grant| grant.user_id());
+        let at = Instant::now();
+        *self.activity.lock() = Activity { user, waits_for_pool: false, at };
+        match user {
+            Some(user) => self.place.queue_in(&lanes.requests, user.0).await,
+            None => self.place.queue_in(&lanes.public, self.address).await,
         }
+        if at.elapsed() > WAIT_MAX && rand::random_bool(REFUSED_SHARE) {
+            request.extensions_mut().insert(Excess);
+        }
+        router.clone().call(request).await
     }
-}
-
-async fn greet(stream: TcpStream, site: Arc<Site>, activity: Activity) {
-    _ = stream.set_nodelay(true);
-    let stream = Impatient::new(stream);
-    let Some(Certificate(acceptor)) = &site.certificate else {
-        return converse(stream, site, activity).await;
-    };
-    if let Ok(Ok(stream)) = timeout(MAX_HEAD_WAIT, acceptor.accept(stream)).await {
-        converse(stream, site, activity).await;
-    }
-}
-
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    site: Arc<Site>,
-    activity: Activity,
-) {
-    let service = service_fn(move |request| {
-        activity.note();
-        respond(request, site.clone())
-    });
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(MAX_HEAD_WAIT)
-        .max_buf_size(MAX_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service);
-    let Ok(parts) = connection.without_shutdown().await else { return };
-
-    // Closing with a refused body unread would reset the connection, and a client that is still
-    // sending would never see why it was refused.
-    let mut stream = parts.io.into_inner();
-    let linger = async {
-        stream.shutdown().await?;
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-    };
-    _ = timeout(MAX_LINGER, linger).await;
-}
-
-async fn respond(mut request: Request<Incoming>, site: Arc<Site>) -> Result<Response, Infallible> {
-    if let Err(excess) = site.line.turn().await {
-        request.extensions_mut().insert(excess);
-    }
-    site.router.clone().call(request).await
 }

@@ -23,7 +23,7 @@ use serde_json::{Value, json};
 use super::{Checkpoint, Court, Listing, Verdict};
 use crate::{
     Trusted,
-    http::{Problem, bearer, operator_only},
+    http::{Problem, SharedReads, bearer, operator_only},
     operator::TokenKey,
 };
 
@@ -32,6 +32,16 @@ struct Api {
     pool: Arc<Pool>,
     identity: Identity,
     tokens: TokenKey,
+    records: SharedReads<(), Result<Arc<[Record]>, Refusal>>,
+    evidence: SharedReads<u64, Result<Option<Bytes>, Refusal>>,
+}
+
+impl Api {
+    /// Every saved verdict.
+    async fn records(&self) -> Result<Arc<[Record]>, Refusal> {
+        let ledger = self.ledger.clone();
+        self.records.share((), async move { ledger.read(|_, all| all.into()).await }).await
+    }
 }
 
 pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
@@ -42,7 +52,14 @@ pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
         .route("/v1/checkpoint", get(checkpoint))
         .route("/v1/replica", get(replica))
         .route("/v1/backup", get(backup))
-        .with_state(Arc::new(Api { ledger, pool, identity, tokens: TokenKey::new(&node.secret) }))
+        .with_state(Arc::new(Api {
+            ledger,
+            pool,
+            identity,
+            tokens: TokenKey::new(&node.secret),
+            records: SharedReads::default(),
+            evidence: SharedReads::default(),
+        }))
 }
 
 /// Served over gateways' links only; a gateway shows it to operators.
@@ -72,8 +89,8 @@ async fn verdicts(
 ) -> Result<Json<Listing>, Problem> {
     let advice = "`after` is the index of the last verdict that you have, or 0";
     let Query(After { after }) = query.map_err(|_| Problem::bad_request(advice))?;
-    let records = api.ledger.read(|_, all| all.get(after..).unwrap_or_default().to_vec()).await?;
-    Ok(Json(Listing { verdicts: records.iter().map(Verdict::of).collect() }))
+    let records = api.records().await?;
+    Ok(Json(Listing { verdicts: records.iter().skip(after).map(Verdict::of).collect() }))
 }
 
 async fn evidence(
@@ -81,12 +98,16 @@ async fn evidence(
     path: Result<Path<u64>, PathRejection>,
 ) -> Result<Bytes, Problem> {
     let Path(index) = path.map_err(|_| Problem::bad_request("a verdict's index is a number"))?;
-    let evidence = api.ledger.evidence(index).await?;
+    let ledger = api.ledger.clone();
+    let evidence = match index <= api.records().await?.len() as u64 {
+        true => api.evidence.share(index, async move { ledger.evidence(index).await }).await?,
+        false => None,
+    };
     evidence.ok_or_else(|| Problem::not_found(format_args!("there is no verdict {index}")))
 }
 
 async fn checkpoint(State(api): State<Arc<Api>>) -> Result<Json<Checkpoint>, Problem> {
-    let head = api.ledger.read(|_, all| all.last().map(Record::head).unwrap_or_default()).await?;
+    let head = api.records().await?.last().map(Record::head).unwrap_or_default();
     Ok(Json(Checkpoint::sign(head, &api.pool, &api.identity)))
 }
 
@@ -107,6 +128,8 @@ async fn replica(State(api): State<Arc<Api>>) -> Json<Value> {
 }
 
 async fn backup(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<Body, Problem> {
+    // Before the read, which is not for strangers to queue at.
+    operator_only(bearer(&headers, &api.tokens, |_| false)?)?;
     let revoked = api.ledger.read(|court, _| court.judge.roster().revoked_tokens.clone()).await?;
     operator_only(bearer(&headers, &api.tokens, |serial| revoked.contains(&serial))?)?;
     Ok(Body::from_stream(api.ledger.backup().await?))

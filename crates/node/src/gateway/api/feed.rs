@@ -6,15 +6,21 @@
 //! Invariant: once `catch_up(since)` has succeeded, the copy and the answer book know of every
 //! verdict that any reader could have seen at `since`.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use hearthmesh_judge::VerdictKind;
 use hearthmesh_protocol::Standing;
-use parking_lot::RwLock;
-use tokio::{sync::Mutex, time::timeout};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::timeout;
 
 use super::Api;
-use crate::verifier::{Listing, Verdict};
+use crate::{
+    http::SharedReads,
+    verifier::{Listing, Verdict},
+};
 
 /// After this the roster has to do, and a receipt says that it is not current.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
@@ -23,11 +29,17 @@ const MAX_WAIT: Duration = Duration::from_millis(1500);
 pub struct Feed {
     /// Verdict `n` is at `n - 1`.
     verdicts: RwLock<Vec<Verdict>>,
-    /// When the last read began, and whether it succeeded. All who wait for one share the next.
+    /// When the last read began, and whether it succeeded.
     last_read: Mutex<Option<(Instant, bool)>>,
+    reads: SharedReads<(), bool>,
 }
 
 impl Feed {
+    /// The verdicts after this index, as far as the copy goes.
+    pub fn after(&self, index: usize) -> Vec<Verdict> {
+        self.verdicts.read().get(index..).unwrap_or_default().to_vec()
+    }
+
     /// The verdict with this index, as far as the copy goes.
     pub fn verdict(&self, index: u64) -> Option<Verdict> {
         self.verdicts.read().get(usize::try_from(index.checked_sub(1)?).ok()?).cloned()
@@ -36,11 +48,15 @@ impl Feed {
 
 impl Api {
     /// Whether the copy could be brought up to `since`.
-    pub(super) async fn catch_up(&self, since: Instant) -> bool {
-        let mut last_read = self.feed.last_read.lock().await;
-        if let Some((_, succeeded)) = last_read.filter(|(began, _)| *began >= since) {
-            return succeeded;
+    pub(super) async fn catch_up(self: &Arc<Self>, since: Instant) -> bool {
+        let last_read = *self.feed.last_read.lock();
+        match last_read.filter(|(began, _)| *began >= since) {
+            Some((_, succeeded)) => succeeded,
+            None => self.feed.reads.share((), self.clone().refresh_feed()).await,
         }
+    }
+
+    async fn refresh_feed(self: Arc<Self>) -> bool {
         let began = Instant::now();
         let succeeded = self.core.health().lease
             && timeout(MAX_WAIT, self.read_new_verdicts()).await == Ok(Some(()));
@@ -49,7 +65,7 @@ impl Api {
             let flagged = roster.members.values().filter(|m| m.standing == Standing::Flagged);
             self.book.flag(flagged.map(|member| member.name));
         }
-        *last_read = Some((began, succeeded));
+        *self.feed.last_read.lock() = Some((began, succeeded));
         succeeded
     }
 

@@ -14,6 +14,7 @@ mod peers;
 mod pool;
 mod receipts;
 mod verdicts;
+mod window;
 
 use std::sync::Arc;
 
@@ -24,7 +25,6 @@ use axum::{
 };
 use hearthmesh_protocol::Pool;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 
 pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError, Served};
 pub use self::inference::request as inference_request;
@@ -36,11 +36,6 @@ use crate::{
     operator::{Grant, TokenKey},
 };
 
-/// Reads of the ledger that anyone may have in progress at once.
-const MAX_PUBLIC_READS: usize = 256;
-/// Streams of verdicts, which take no token either.
-const MAX_STREAMS: usize = 2048;
-
 /// What every call shares.
 pub struct Api {
     node: Trusted,
@@ -48,11 +43,11 @@ pub struct Api {
     book: Arc<AnswerBook>,
     tokens: TokenKey,
     limits: limits::Limits,
+    windows: window::Windows,
     tally: metrics::Tally,
     feed: feed::Feed,
     map: pool::CachedMap,
-    public_reads: Semaphore,
-    streams: Arc<Semaphore>,
+    public_reads: verdicts::PublicReads,
     /// One scan of the answer book at a time.
     scan: Arc<tokio::sync::Mutex<()>>,
 }
@@ -68,11 +63,11 @@ impl Api {
             book,
             tokens: TokenKey::new(&node.secret),
             limits: limits::Limits::default(),
+            windows: window::Windows::default(),
             tally: metrics::Tally::default(),
             feed: feed::Feed::default(),
             map: pool::CachedMap::default(),
-            public_reads: Semaphore::new(MAX_PUBLIC_READS),
-            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
+            public_reads: verdicts::PublicReads::default(),
             scan: Arc::default(),
         })
     }

@@ -34,7 +34,7 @@ pub fn routes() -> Router<Arc<Api>> {
 
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {
     operator_only(api.caller(&headers)?)?;
-    api.read("/v1/cases".into()).await.map(relay)
+    api.0.read("/v1/cases".into()).await.map(relay)
 }
 
 async fn revoke(

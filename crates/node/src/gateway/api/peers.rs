@@ -1,6 +1,9 @@
 //! What gateways ask each other about answers, since a user may turn to any of them.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -63,7 +66,7 @@ pub enum CheckRefusal {
 
 impl Api {
     /// The reply to another gateway's question; empty if it is not one.
-    pub async fn reply(&self, question: Bytes) -> Bytes {
+    pub async fn reply(self: &Arc<Self>, question: Bytes) -> Bytes {
         let book = self.book.clone();
         let reply = match decode(&question) {
             Ok(Question::Status(stub)) => {
@@ -99,7 +102,11 @@ impl Api {
     }
 
     /// Asks one gateway, which may be this one.
-    pub(super) async fn ask<T: DeserializeOwned>(&self, gateway: u16, what: Question) -> Option<T> {
+    pub(super) async fn ask<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        gateway: u16,
+        what: Question,
+    ) -> Option<T> {
         let reply = if gateway == self.book.gateway() {
             self.reply(encode(&what)).await
         } else {
@@ -109,14 +116,17 @@ impl Api {
     }
 
     /// Each gateway's reply, in the order of the pool file.
-    pub(super) async fn ask_all<T: DeserializeOwned>(&self, what: Question) -> Vec<Option<T>> {
+    pub(super) async fn ask_all<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        what: Question,
+    ) -> Vec<Option<T>> {
         join_all((0..self.pool().gateways.len() as u16).map(|index| self.ask(index, what.clone())))
             .await
     }
 
     /// What the pool knows of an answer. None if only the gateway that gave it could say, and that
     /// one is silent.
-    pub(super) async fn status(&self, stub: Stub) -> Option<View<Known>> {
+    pub(super) async fn status(self: &Arc<Self>, stub: Stub) -> Option<View<Known>> {
         let ask = |gateway| self.ask::<View<Known>>(gateway, Question::Status(stub));
         let here = ask(self.book.gateway()).await?;
         let is_tainted = here.value.status == Status::Tainted;

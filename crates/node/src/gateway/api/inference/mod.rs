@@ -64,6 +64,9 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     drop(head);
 
     let started = Instant::now();
+    let (share, pipelines) =
+        (input.rows() as f64 / shape.max_rows as f64, api.core.roster().pipelines());
+    let _claim = api.windows.claim(user, share, pipelines).await.map_err(Problem::unavailable)?;
     let answer = keep_open(api.core.infer(user, input)).await.map_err(Problem::unavailable)?;
     api.tally.answered(answer.served.audited, started.elapsed());
     Ok(response::encode(&answer, &form))
