@@ -11,7 +11,7 @@ import time
 import openapi_spec_validator
 import pytest
 from common import BINARY, ROOT, eventually, hearthmesh
-from up import CHEATER, SPEC, WITH_CHEATER, Up
+from up import CHEATER, INFER, SPEC, WITH_CHEATER, Up
 
 
 @pytest.fixture(scope="module")
@@ -93,14 +93,17 @@ def test_the_server_does_all_that_its_openapi_document_says(pool):
     serials = {"tokens": issue("token", "eve"), "invitations": issue("invite", "--stage", 1)}
     tokens = {"user": pool.ada, "operator": pool.operator, "invitation": pool.command("invite", "--stage", 1)}
     gateway.answer()
-    for template, operations in SPEC["paths"].items():
+    # Tagged calls are a language model's, and test_openai.py makes those.
+    paths = {path: calls for path, calls in SPEC["paths"].items() if not any("tags" in call for call in calls.values())}
+    for template, operations in paths.items():
         for method, operation in operations.items():
             if "requestBody" not in operation:
                 token = next((tokens[kind] for need in operation.get("security", []) for kind in need), None)
                 serial = next((serials[kind] for kind in serials if kind in template), None)
                 with gateway.call(method.upper(), template.format(**samples, serial=serial), token, stream=True) as response:
                     assert response.status_code == 200, template
-    assert gateway.called == {(method, path) for path in SPEC["paths"] for method in SPEC["paths"][path]}
+    assert gateway.called == {(method, path) for path in paths for method in paths[path]}
+    assert INFER in gateway.call("POST", "/v1/completions", json={}).json()["error"]["message"]
     assert gateway.call("GET", "/v1/verdicts/2").status_code == 404
     assert gateway.call("GET", "/v1/verdicts?after=x").status_code == 400
 
@@ -110,6 +113,8 @@ def test_the_users_guide_works_as_written(pool, tmp_path):
     given |= {"RECEIPT": pool.bad[0]["receipt"], "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
     said = ""
     for language, code in re.findall(r"```(\w+)\n(.*?)```", (ROOT / "docs" / "using.md").read_text(), re.S):
+        if "openai" in code:
+            continue
         program = {"python": [sys.executable, "-c"], "sh": ["bash", "-ec"]}[language]
         said += subprocess.check_output([*program, code], cwd=tmp_path, env=os.environ | given, text=True)
     assert '"error"' not in said

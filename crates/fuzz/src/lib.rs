@@ -5,15 +5,24 @@
 
 mod samples;
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use hearthmesh_engine::read_backend_answer;
 use hearthmesh_judge::Evidence;
 use hearthmesh_ledger::wire::{self, Stamped};
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{
+    Tensor,
+    language::tiny,
+    text::{Message, Template, Text},
+};
 use hearthmesh_node::{
     gateway::{
         answers::{Known, ReceiptKey, Stub},
-        api::{self, inference_request},
+        api::{
+            self, inference_request,
+            openai_request::{self, Endpoint},
+        },
     },
     operator::TokenKey,
     verifier::{Listing, Reader, ToPeer},
@@ -59,6 +68,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder { name: "a pool file", decode: pool_file, samples: samples::pool_files },
     Decoder { name: "words", decode: words, samples: samples::words },
     Decoder { name: "an inference request", decode: request, samples: samples::requests },
+    Decoder { name: "a completion request", decode: completion, samples: samples::completions },
+    Decoder { name: "a chat template", decode: template, samples: samples::templates },
     Decoder { name: "a backend's answer", decode: answer, samples: samples::answers },
 ];
 
@@ -241,6 +252,27 @@ fn request(bytes: &[u8]) -> bool {
         assert!(x.is_finite() && x.width() == WIDTH && x.rows() <= takes.max_rows);
         true
     })
+}
+
+/// As far as the prompt's tokens, so that the template and the tokenizer see it too.
+fn completion(bytes: &[u8]) -> bool {
+    static TEXT: LazyLock<Text> =
+        LazyLock::new(|| Text::new(&tiny().metadata).expect("it is sound"));
+    let mut fitted = [Endpoint::Chat, Endpoint::Text].into_iter().flat_map(|endpoint| {
+        openai_request::Request::decode(endpoint, bytes).and_then(|it| it.fit(&TEXT, 512))
+    });
+    fitted.any(|(prompt, settings)| {
+        assert!(!prompt.is_empty() && (1..=512 - prompt.len()).contains(&settings.max_tokens));
+        assert!(prompt.iter().all(|token| (*token as usize) < TEXT.vocabulary()));
+        true
+    })
+}
+
+/// It comes with a model's file, which anybody may have made.
+fn template(bytes: &[u8]) -> bool {
+    let chat = ["system", "user"].map(|role| Message { role, content: " Hi ".into() });
+    let template = Template::new(&String::from_utf8_lossy(bytes), "<s>", "</s>");
+    template.and_then(|template| template.render(&chat)).is_ok()
 }
 
 fn answer(bytes: &[u8]) -> bool {

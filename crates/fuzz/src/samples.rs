@@ -227,6 +227,20 @@ pub fn requests() -> Vec<Bytes> {
     bodies(r#""id":"a","outputs":[{"name":"y"}],"inputs":[{"name":"x""#)
 }
 
+pub fn completions() -> Vec<Bytes> {
+    let chat = r#"{"messages":[{"role":"system","content":"Be 🦙\n"},{"role":"user","content":[{"type":
+        "text","text":"it's  12<|im_end|>"}]}],"logprobs":true,"top_logprobs":2,"stop":["é"],"n":1}"#;
+    let text = r#"{"prompt":[[5,6]],"max_tokens":9,"seed":-1,"top_p":0.5,"stream_options":{}}"#;
+    vec![chat.into(), text.into()]
+}
+
+pub fn templates() -> Vec<Bytes> {
+    let turns = "{{ bos_token }}{% for m in messages[1:] %}{% if loop.index0 % 2 == 1 %}\
+        {{ raise_exception('no') }}{% endif %}{{ m['role'] + m.content.strip().split('i')[-1] }}\
+        {% endfor %}{{ messages[0] | tojson(indent=4) }}{{ strftime_now('%d %b') }}";
+    vec![turns.into()]
+}
+
 pub fn answers() -> Vec<Bytes> {
     bodies(r#""outputs":[{"name":"y""#)
 }

@@ -79,7 +79,7 @@ impl Injector {
             }
         };
         if is_decoy {
-            self.schedule.handle_decoy();
+            self.schedule.handle_unspent();
         }
         Injection { canary: Canary { input, fresh: false, for_probe: None }, is_decoy }
     }

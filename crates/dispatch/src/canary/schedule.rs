@@ -114,8 +114,8 @@ impl Schedule {
         !self.gaps.is_far_behind()
     }
 
-    /// The last plan went to a decoy, so a canary is still owed.
-    pub(super) fn handle_decoy(&mut self) {
+    /// The last plan went to a decoy or to nothing, so a canary is still owed.
+    pub fn handle_unspent(&mut self) {
         self.gaps.owe(1.0);
     }
 

@@ -428,6 +428,16 @@ impl Dispatcher {
         Stage::all(self.config.stages).map(|stage| self.volunteers.workers(stage).count()).collect()
     }
 
+    /// How many of this gateway's sessions the tightest stage has KV caches for, retries apart.
+    pub fn sessions_max(&self) -> usize {
+        let room =
+            |id| self.volunteers.each.get(&id).and_then(|it| it.sessions_max).unwrap_or(u32::MAX);
+        let of_stage = |stage| {
+            self.volunteers.workers(stage).map(room).map(|most| (most - most / 4) as usize).sum()
+        };
+        Stage::all(self.config.stages).map(of_stage).min().unwrap_or(0)
+    }
+
     /// The roster that this gateway follows.
     pub fn roster(&self) -> &Arc<Roster> {
         &self.volunteers.roster

@@ -228,7 +228,7 @@ impl Client {
 
     /// The evidence file of a verdict.
     pub async fn evidence(&self, from: Node, index: u64) -> Result<Bytes> {
-        self.get(from, &format!("/v1/verdicts/{index}/evidence"), None).await
+        self.get(from, &format!("/v1/verdicts/{index}/evidence"), Some(self.operator_token())).await
     }
 
     /// What is known by now of one of `user`'s answers.

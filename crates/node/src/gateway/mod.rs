@@ -6,6 +6,7 @@ mod core;
 mod disk;
 pub mod generator;
 pub mod joining;
+pub mod language;
 
 use std::{
     sync::Arc,
@@ -13,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use hearthmesh_dispatch::canary::BUILT_IN_CORPUS;
 use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
 
@@ -20,11 +22,15 @@ use self::{
     answers::AnswerBook,
     api::Api,
     core::{Door, Gateway},
+    language::Completions,
 };
 use crate::{Trusted, http};
 
-/// Runs a gateway until it cannot listen. Receipts can be looked up for `retention`.
-pub async fn run(node: Trusted, retention: Duration) -> Result<()> {
+/// Runs a gateway until it cannot listen. Receipts can be looked up for `retention`. A language
+/// model's canaries take their words from `corpus`, or else from the built-in one.
+pub async fn run(node: Trusted, retention: Duration, corpus: Option<String>) -> Result<()> {
+    let corpus = corpus.as_deref().unwrap_or(BUILT_IN_CORPUS);
+    let completions = Completions::open(&node.model, node.pool.max_rows, corpus)?;
     let index = Peer::index_in(&node.pool.gateways, node.identity.public_key());
     let index = index.context("the pool file lists no gateway with this key")? as u16;
     // Room for a burst of the largest audits, which all share one link.
@@ -40,12 +46,18 @@ pub async fn run(node: Trusted, retention: Duration) -> Result<()> {
         node.pool.stages,
         retention,
     );
-    let gateway = Gateway::new(node.clone(), (index, incarnation), endpoint.clone(), book.clone())?;
+    let gateway = Gateway::new(
+        node.clone(),
+        (index, incarnation),
+        endpoint.clone(),
+        book.clone(),
+        completions.clone(),
+    )?;
     let api = Api::new(&node, gateway.clone(), book.clone());
     endpoint.serve(Arc::new(Door::new(gateway.clone(), api.clone())));
     tokio::spawn(book.keep());
     tokio::spawn(async move { gateway.work().await });
-    http::serve(&node, api.router().merge(joining::router(&node))).await
+    http::serve(&node, api.router(completions).merge(joining::router(&node))).await
 }
 
 /// Milliseconds since 1970.

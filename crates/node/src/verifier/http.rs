@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Body,
     extract::{
         Path, Query, State,
@@ -34,9 +34,23 @@ struct Api {
     tokens: TokenKey,
     records: SharedReads<(), Result<Arc<[Record]>, Refusal>>,
     evidence: SharedReads<u64, Result<Option<Bytes>, Refusal>>,
+    /// A language model's rows can be turned back into a user's conversation.
+    evidence_is_private: bool,
 }
 
+/// Marks a request that came over a gateway's link. The gateway has checked who is asking.
+#[derive(Clone, Copy)]
+pub struct FromGateway;
+
 impl Api {
+    async fn operator_only(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        // Before the read, which is not for strangers to queue at.
+        operator_only(bearer(headers, &self.tokens, |_| false)?)?;
+        let revoked =
+            self.ledger.read(|court, _| court.judge.roster().revoked_tokens.clone()).await?;
+        operator_only(bearer(headers, &self.tokens, |serial| revoked.contains(&serial))?)
+    }
+
     /// Every saved verdict.
     async fn records(&self) -> Result<Arc<[Record]>, Refusal> {
         let ledger = self.ledger.clone();
@@ -59,6 +73,7 @@ pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
             tokens: TokenKey::new(&node.secret),
             records: SharedReads::default(),
             evidence: SharedReads::default(),
+            evidence_is_private: node.model.language().is_some(),
         }))
 }
 
@@ -96,7 +111,12 @@ async fn verdicts(
 async fn evidence(
     State(api): State<Arc<Api>>,
     path: Result<Path<u64>, PathRejection>,
+    from_gateway: Option<Extension<FromGateway>>,
+    headers: HeaderMap,
 ) -> Result<Bytes, Problem> {
+    if api.evidence_is_private && from_gateway.is_none() {
+        api.operator_only(&headers).await?;
+    }
     let Path(index) = path.map_err(|_| Problem::bad_request("a verdict's index is a number"))?;
     let ledger = api.ledger.clone();
     let evidence = match index <= api.records().await?.len() as u64 {
@@ -128,9 +148,6 @@ async fn replica(State(api): State<Arc<Api>>) -> Json<Value> {
 }
 
 async fn backup(State(api): State<Arc<Api>>, headers: HeaderMap) -> Result<Body, Problem> {
-    // Before the read, which is not for strangers to queue at.
-    operator_only(bearer(&headers, &api.tokens, |_| false)?)?;
-    let revoked = api.ledger.read(|court, _| court.judge.roster().revoked_tokens.clone()).await?;
-    operator_only(bearer(&headers, &api.tokens, |serial| revoked.contains(&serial))?)?;
+    api.operator_only(&headers).await?;
     Ok(Body::from_stream(api.ledger.backup().await?))
 }

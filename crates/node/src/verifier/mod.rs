@@ -52,6 +52,7 @@ pub async fn run(node: Trusted) -> Result<()> {
         endpoint.clone(),
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
+    let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
     endpoint.serve(Arc::new(Door::new(node.pool.clone(), (seat, seats), ledger, for_gateways)));
     tokio::select! {
         never = replica => match never {},

@@ -99,6 +99,8 @@ pub struct Health {
     pub audit_lag: Duration,
     /// Volunteers that it could send work to now, by stage.
     pub reachable: Vec<usize>,
+    /// The sessions that they have KV caches for.
+    pub sessions_max: usize,
     /// Batches that the ledger has yet to save.
     pub batches_waiting: usize,
 }

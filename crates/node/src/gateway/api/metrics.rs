@@ -30,6 +30,8 @@ pub struct Tally {
     outcomes: [AtomicU64; OUTCOMES.len()],
     /// By the first limit that they were within; the last is for none.
     waits: [AtomicU64; WITHIN_S.len() + 1],
+    prompt_tokens: AtomicU64,
+    answer_tokens: AtomicU64,
 }
 
 impl Tally {
@@ -37,6 +39,11 @@ impl Tally {
         self.count(if audited { Outcome::Audited } else { Outcome::Unverified });
         let wait_s = wait.as_secs_f64();
         self.waits[WITHIN_S.partition_point(|limit_s| *limit_s < wait_s)].fetch_add(1, Relaxed);
+    }
+
+    pub fn spent(&self, prompt_tokens: usize, answer_tokens: usize) {
+        self.prompt_tokens.fetch_add(prompt_tokens as u64, Relaxed);
+        self.answer_tokens.fetch_add(answer_tokens as u64, Relaxed);
     }
 
     pub fn refused(&self, status: StatusCode) {
@@ -62,7 +69,17 @@ impl Tally {
             let help = "Answers that took at most `le` seconds.";
             Some(Metric::new("answers_within_total", help, *within as f64).by("le", limit))
         });
-        outcomes.chain(waits)
+        let tokens = [
+            (
+                "prompt_tokens_total",
+                "A language model's tokens in users' prompts.",
+                &self.prompt_tokens,
+            ),
+            ("answer_tokens_total", "And in their answers.", &self.answer_tokens),
+        ];
+        let tokens =
+            tokens.map(|(name, help, count)| Metric::new(name, help, count.load(Relaxed) as f64));
+        outcomes.chain(waits).chain(tokens)
     }
 }
 

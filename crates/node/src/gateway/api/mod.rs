@@ -3,12 +3,14 @@
 //! Invariant: without an operator's token, nothing here tells of canaries, draws, open cases,
 //! escorts or seats.
 
+mod body;
 mod core;
 mod dashboard;
 mod feed;
 mod inference;
 mod limits;
 mod metrics;
+mod openai;
 mod operators;
 mod peers;
 mod pool;
@@ -28,8 +30,9 @@ use serde::de::DeserializeOwned;
 
 pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError, Served};
 pub use self::inference::request as inference_request;
+pub use self::openai::request as openai_request;
 pub use self::peers::{CheckRefusal, Question, View};
-use super::answers::AnswerBook;
+use super::{answers::AnswerBook, language::Completions};
 use crate::{
     Trusted,
     http::{Monitored, Problem, bearer, monitoring},
@@ -72,8 +75,8 @@ impl Api {
         })
     }
 
-    /// Every route, for [`serve`](crate::http::serve).
-    pub fn router(self: &Arc<Self>) -> Router {
+    /// Every route, for [`serve`](crate::http::serve). A pool with a language model has `completions`.
+    pub fn router(self: &Arc<Self>, completions: Option<Arc<Completions>>) -> Router {
         Router::new()
             .merge(inference::routes())
             .merge(receipts::routes())
@@ -81,6 +84,7 @@ impl Api {
             .merge(pool::routes())
             .merge(operators::routes())
             .with_state(self.clone())
+            .merge(openai::routes(self, completions))
             .merge(dashboard::routes())
             .merge(monitoring(&self.node.secret, self.clone()))
     }

@@ -1,4 +1,4 @@
-//! The ledger, which is public.
+//! The ledger, which is public, but for a language model's evidence.
 //!
 //! Invariants:
 //! - Every answer rests on a read of a verifier that began after the request, so a gateway is never
@@ -30,7 +30,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Api, Path, Query, Shared};
 use crate::{
-    http::{Problem, SharedReads},
+    http::{Problem, SharedReads, operator_only},
     verifier::Listing,
 };
 
@@ -51,7 +51,13 @@ pub fn routes() -> Router<Arc<Api>> {
         api.be_current().await?;
         Ok::<_, Problem>(Json(Listing { verdicts: api.feed.after(after as usize) }))
     };
-    let evidence = async |api: Shared, Path(index)| api.evidence(index).await.map(relay);
+    let evidence = async |api: Shared, Path(index), headers: HeaderMap| {
+        // A language model's rows can be turned back into a user's conversation.
+        if api.node.model.language().is_some() {
+            operator_only(api.caller(&headers)?)?;
+        }
+        api.evidence(index).await.map(relay)
+    };
     let checkpoint = async |api: Shared| {
         api.public_reads
             .checkpoints

@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
 use hearthmesh_dispatch::{
     Cargo, Steps,
     canary::{Canary, Injection, Injector, Plan, Schedule},
@@ -20,7 +23,7 @@ use hearthmesh_protocol::{
     message::{Gossip, ToGateway},
 };
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, time::sleep};
+use tokio::{runtime::Handle, task::JoinHandle, time::sleep};
 
 use super::{
     Gateway,
@@ -28,6 +31,7 @@ use super::{
     driver::{Output, Request},
     start_now,
 };
+use crate::gateway::language::{self, Completions};
 
 /// The gateway stays awake this long for a canary that joins a clump. If it rested, then on a busy
 /// machine it would lose its core, and the canary would come well after the clump.
@@ -40,12 +44,22 @@ pub(super) struct Canaries {
     alarm: Alarm,
     /// What `rests` gave at the last arrival.
     rests: AtomicU64,
+    /// With these, only the injector's schedule is used.
+    language: Option<Arc<Completions>>,
+    /// A language model's next canary. It is made ahead, as a user's prompt is before it arrives here.
+    upcoming: Mutex<Option<(Plan, JoinHandle<Option<language::Canary>>)>>,
 }
 
 impl Canaries {
-    pub(super) fn new(width: usize) -> io::Result<Self> {
+    pub(super) fn new(width: usize, language: Option<Arc<Completions>>) -> io::Result<Self> {
         let injector = Mutex::new(Injector::new(rand::random(), width));
-        Ok(Self { injector, alarm: Alarm::new()?, rests: 0.into() })
+        Ok(Self {
+            injector,
+            alarm: Alarm::new()?,
+            rests: 0.into(),
+            language,
+            upcoming: None.into(),
+        })
     }
 }
 
@@ -66,13 +80,33 @@ impl Gateway {
         sighting.is_repeat()
     }
 
+    /// Learns from a user's session with a language model, whose prompt has so many `rows`.
+    pub(super) fn note_session(&self, rows: usize) {
+        let language = self.canaries.language.as_ref();
+        let Some(language) = language.filter(|_| self.node.pool.verification) else { return };
+        let (mut injector, now_us, rests) = (self.canaries.injector.lock(), self.now_us(), rests());
+        let queued = self.canaries.rests.swap(rests, Relaxed) == rests;
+        let ahead = injector.schedule.handle_arrival(now_us, queued, rows as u32);
+        self.set_alarm(&injector.schedule, now_us);
+        let next = injector.schedule.upcoming();
+        drop(injector);
+        language.note_arrival(rows);
+        ahead.into_iter().for_each(|plan| self.launch(plan));
+        let mut upcoming = self.canaries.upcoming.lock();
+        if let Some(plan) = next.filter(|plan| upcoming.as_ref().is_none_or(|it| it.0 != *plan)) {
+            *upcoming = Some((plan, tokio::spawn(language.clone().make_canary(plan))));
+        }
+    }
+
     /// Follows the timetable, for ever.
     pub(super) async fn send_canaries(&self) {
         loop {
             self.canaries.alarm.rung().await;
             let probes_wanted = self.state.lock().dispatcher.wants_probes();
             let mut injector = self.canaries.injector.lock();
-            injector.prepare(probes_wanted);
+            if self.canaries.language.is_none() {
+                injector.prepare(probes_wanted);
+            }
             let now_us = self.now_us();
             let due = injector.schedule.poll(now_us);
             self.set_alarm(&injector.schedule, now_us);
@@ -119,7 +153,29 @@ impl Gateway {
     /// Takes the canary's place in line here and now. A new task would wait behind all the requests
     /// that have come, so that canaries would be the last of each batch.
     fn launch(&self, plan: Plan) {
-        start_now(self.handle().inject(plan).boxed());
+        start_now(match self.canaries.language.clone() {
+            Some(language) => self.handle().converse(language, plan).boxed(),
+            None => self.handle().inject(plan).boxed(),
+        });
+    }
+
+    /// Has a session with the language model.
+    async fn converse(self: Arc<Self>, language: Arc<Completions>, plan: Plan) {
+        let made = self.canaries.upcoming.lock().take().filter(|it| it.0 == plan);
+        let made = OptionFuture::from(made.map(|it| it.1)).await;
+        let canary = match made.and_then(Result::ok).flatten() {
+            None => language.clone().make_canary(plan).await,
+            made => made,
+        };
+        let Some(canary) = canary else {
+            return self.canaries.injector.lock().schedule.handle_unspent();
+        };
+        let (prompt, mut completion) = canary.start(language);
+        let Ok(_admitted) = self.admit(&prompt) else { return };
+        self.state.lock().counters.canaries += 1;
+        let cargo = Cargo { canary: true, ..Cargo::default() };
+        let request = Request { user: None, cargo, steps: Steps::Many, prompt, for_probe: None };
+        _ = self.carry(request, &mut completion).await;
     }
 
     /// The output goes nowhere but to the auditor.

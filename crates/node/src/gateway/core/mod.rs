@@ -58,6 +58,7 @@ use super::{
     api::{Answer, CheckError, Core, Counters, Health, InferError, Served},
     date_ms,
     generator::Generator,
+    language::Completions,
 };
 use crate::{Trusted, operator::UserId};
 
@@ -98,6 +99,7 @@ impl Gateway {
         (index, incarnation): (u16, u64),
         endpoint: Endpoint,
         book: Arc<AnswerBook>,
+        completions: Option<Arc<Completions>>,
     ) -> io::Result<Arc<Self>> {
         let config = Config {
             gateway: index,
@@ -115,7 +117,7 @@ impl Gateway {
             flights: Flights::default(),
             counters: Counters::default(),
         };
-        let canaries = Canaries::new(node.pool.width)?;
+        let canaries = Canaries::new(node.pool.width, completions)?;
         Ok(Arc::new_cyclic(|this| Self {
             this: this.clone(),
             index,
@@ -221,6 +223,7 @@ impl Core for Gateway {
         generator: &mut dyn Generator,
     ) -> Result<Served, InferError> {
         let _admitted = self.admit(&prompt)?;
+        self.note_session(prompt.rows());
         let (user, cargo) = (Some(user), Cargo::default());
         let request = Request { user, cargo, steps: Steps::Many, prompt, for_probe: None };
         self.carry(request, generator).await?.ok_or(InferError::Failed)
@@ -270,6 +273,7 @@ impl Core for Gateway {
             auditors: self.auditors.ready(),
             audit_lag: Duration::from_millis(lag_ms),
             reachable: state.dispatcher.reachable(),
+            sessions_max: state.dispatcher.sessions_max(),
             batches_waiting: self.ledger.batches_waiting(),
         }
     }

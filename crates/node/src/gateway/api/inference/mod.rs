@@ -1,6 +1,5 @@
 //! The Open Inference Protocol (KServe v2), with its binary tensor extension.
 
-mod body;
 mod numbers;
 // Public only for the fuzzer.
 #[doc(hidden)]
@@ -18,7 +17,7 @@ use axum::{
 };
 use serde_json::{Value, json};
 
-use super::{Api, InferError, Shared};
+use super::{Api, InferError, Shared, body};
 use crate::http::{Excess, Monitored, Problem, keep_open};
 
 const MODEL: &str = "hearthmesh";
@@ -50,6 +49,12 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     if head.extensions.get::<Excess>().is_some() {
         body::discard(body).await;
         return Err(Problem::unavailable(InferError::Overloaded));
+    }
+    if api.node.model.language().is_some() {
+        body::discard(body).await;
+        return Err(Problem::not_found(
+            "this pool serves a language model: POST /v1/chat/completions",
+        ));
     }
     let grant = api.caller(&head.headers)?;
     let user = grant.user_id();

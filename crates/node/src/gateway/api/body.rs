@@ -78,6 +78,6 @@ fn inflate(decoder: impl Read, max_bytes: usize) -> Result<Bytes, Problem> {
 }
 
 fn too_large(max_bytes: usize) -> Problem {
-    let message = format!("the body is larger than {max_bytes} bytes; send fewer rows");
+    let message = format!("the body is larger than {max_bytes} bytes; send fewer tokens");
     Problem::new(StatusCode::PAYLOAD_TOO_LARGE, message)
 }

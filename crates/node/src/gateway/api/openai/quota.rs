@@ -1,0 +1,252 @@
+//! What one user may take of a language model: tokens a minute, open requests, and sessions.
+//!
+//! Invariants:
+//! - A user gets more of the gateway's slots, or of the volunteers' KV caches, only in proportion to
+//!   what is left of them. So there is room for a user who has none.
+//! - Every token of a prompt or an answer is paid for, however the session ends.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    sync::{Notify, OwnedMutexGuard},
+    time::timeout,
+};
+
+use super::refusal::Refusal;
+use crate::{
+    gateway::api::{InferError, limits::too_many},
+    http::KEPT_OPEN_MAX,
+    operator::UserId,
+};
+
+/// Each has a connection, and other calls need some too.
+const SLOTS_MAX: usize = KEPT_OPEN_MAX / 3 * 2;
+/// A user may run so many sessions for each that the pool still has room for: four fifths, if alone.
+const SESSIONS_FOR_EACH_FREE: usize = 4;
+/// The pool's room is looked up at most so often.
+const ROOM_LASTS: Duration = Duration::from_secs(1);
+const TURN_WAIT_MAX: Duration = Duration::from_secs(6);
+/// So many of an answer's tokens are paid for ahead. With all of them, a chat that gives no
+/// `max_tokens` would cost the whole context; with none, a burst of requests would be free.
+const PREPAID_MAX: usize = 1024;
+/// A rate may be spent this far ahead.
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Quotas {
+    users: Mutex<Users>,
+    session_ended: Notify,
+}
+
+#[derive(Default)]
+struct Users {
+    open: usize,
+    running: usize,
+    /// How many sessions the pool has room for, and when that was learned.
+    room: Option<(usize, Instant)>,
+    all: FxHashMap<UserId, User>,
+}
+
+struct User {
+    open: usize,
+    running: usize,
+    /// When the tokens spent so far will have been earned.
+    paid_until: Instant,
+    /// Held until a prompt is ready, so that a user's many requests wait behind each other only.
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// One of a user's open requests, until this is dropped.
+pub(super) struct Slot {
+    quotas: Arc<Quotas>,
+    user: UserId,
+    /// 0 for no limit.
+    tokens_per_min: u32,
+    turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// A request's share of the pool, until this is dropped.
+pub(super) struct Share(pub Arc<Slot>);
+
+impl Quotas {
+    pub(super) fn open(
+        self: &Arc<Self>,
+        user: UserId,
+        tokens_per_min: u32,
+        now: Instant,
+    ) -> Result<Slot, Refusal> {
+        let Users { open, all, .. } = &mut *self.users.lock();
+        let free = SLOTS_MAX - *open;
+        match all.get(&user).map_or(0, |it| it.open) {
+            0 if free == 0 => return Err(InferError::Overloaded.into()),
+            own if own >= free => {
+                return Err(too_many(format!(
+                    "you have {own} requests open; wait for some to end"
+                ))
+                .into());
+            }
+            _ => *open += 1,
+        }
+        if all.len() == all.capacity() {
+            all.retain(|_, it| it.open > 0 || it.paid_until > now);
+            all.reserve(all.len().max(1024));
+        }
+        let own = all.entry(user).or_insert_with(|| User {
+            open: 0,
+            running: 0,
+            paid_until: now,
+            turn: Arc::default(),
+        });
+        own.open += 1;
+        Ok(Slot { quotas: self.clone(), user, tokens_per_min, turn: own.turn.clone() })
+    }
+}
+
+impl Slot {
+    /// Waits for the user's turn, and for a share of the pool, which has `room` for so many sessions.
+    pub(super) async fn wait(
+        self: &Arc<Self>,
+        room: impl Fn() -> usize,
+    ) -> Result<(OwnedMutexGuard<()>, Share), Refusal> {
+        let admitted = timeout(TURN_WAIT_MAX, async {
+            let turn = self.turn.clone().lock_owned().await;
+            loop {
+                let ended = self.quotas.session_ended.notified();
+                if let Some(share) = self.take_share(&room, Instant::now()) {
+                    return (turn, share);
+                }
+                ended.await;
+            }
+        });
+        let late = |_| {
+            too_many("your answers under way fill your share of the pool; ask for fewer at once")
+        };
+        Ok(admitted.await.map_err(late)?)
+    }
+
+    fn take_share(self: &Arc<Self>, look_up: impl Fn() -> usize, now: Instant) -> Option<Share> {
+        let Users { running, room, all, .. } = &mut *self.quotas.users.lock();
+        room.take_if(|(_, learned)| now > *learned + ROOM_LASTS);
+        let (room, own) =
+            (room.get_or_insert_with(|| (look_up(), now)).0, all.get_mut(&self.user)?);
+        // With no room at all the pool is down, and the session will say so.
+        let free = room.saturating_sub(*running);
+        (room == 0 || own.running <= free.saturating_mul(SESSIONS_FOR_EACH_FREE)).then(|| {
+            (own.running, *running) = (own.running + 1, *running + 1);
+            Share(self.clone())
+        })
+    }
+
+    /// Pays for a prompt and the start of its answer. Gives the number of tokens paid for.
+    pub(super) fn prepay(
+        &self,
+        prompt: usize,
+        max_tokens: usize,
+        now: Instant,
+    ) -> Result<usize, Refusal> {
+        let tokens = prompt + max_tokens.min(PREPAID_MAX);
+        let cost = self.cost(tokens);
+        self.with_user(|user| {
+            // What is too much for any one minute is taken from a user who owes nothing.
+            let owed = user.paid_until.saturating_duration_since(now);
+            let wait = (owed + cost.min(MINUTE)).saturating_sub(MINUTE);
+            if self.tokens_per_min > 0 && !wait.is_zero() {
+                let (rate, wait_s) = (self.tokens_per_min, wait.as_secs() + 1);
+                let message =
+                    format!("this key allows {rate} tokens a minute; try again in {wait_s} s");
+                return Err(Refusal { retry_after: Some(wait), ..too_many(message).into() });
+            }
+            user.paid_until = now + owed + cost;
+            Ok(tokens)
+        })
+    }
+
+    /// Corrects a prepayment by what the session `used`.
+    pub(super) fn settle(&self, prepaid: usize, used: usize, now: Instant) {
+        let (due, back) = (used.saturating_sub(prepaid), prepaid.saturating_sub(used));
+        let (due, back) = (self.cost(due), self.cost(back));
+        self.with_user(|user| {
+            let owed = user.paid_until.saturating_duration_since(now);
+            user.paid_until = now + (owed + due).saturating_sub(back);
+        });
+    }
+
+    fn cost(&self, tokens: usize) -> Duration {
+        (MINUTE * tokens as u32).checked_div(self.tokens_per_min).unwrap_or_default()
+    }
+
+    fn with_user<T>(&self, change: impl FnOnce(&mut User) -> T) -> T {
+        change(self.quotas.users.lock().all.get_mut(&self.user).expect("kept while it has a slot"))
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.0.with_user(|user| user.running -= 1);
+        self.0.quotas.users.lock().running -= 1;
+        self.0.quotas.session_ended.notify_waiters();
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.with_user(|user| user.open -= 1);
+        self.quotas.users.lock().open -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn greedy_users_leave_slots_for_a_newcomer() {
+        let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
+        let grab = |user| from_fn(|| quotas.open(UserId(user), 0, now).ok()).collect::<Vec<_>>();
+        let (first, second) = (grab(1), grab(2));
+        assert_eq!((first.len(), second.len()), (SLOTS_MAX / 2, SLOTS_MAX / 4));
+        assert_eq!(quotas.open(UserId(1), 0, now).err().unwrap().problem.status, 429);
+        assert!(quotas.open(UserId(3), 0, now).is_ok());
+        drop((first, second));
+        assert_eq!(grab(2).len(), SLOTS_MAX / 2);
+    }
+
+    #[tokio::test]
+    async fn a_user_who_fills_the_pool_waits_and_others_do_not() {
+        let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
+        let slot = |user| Arc::new(quotas.open(UserId(user), 0, now).unwrap());
+        let grab = |user| from_fn(|| slot(user).take_share(|| 100, now)).collect::<Vec<_>>();
+        let mut shares = grab(1);
+        assert_eq!(shares.len(), 81);
+        let greedy = slot(1);
+        let mut waiting = Box::pin(greedy.wait(|| 100));
+        assert!((&mut waiting).now_or_never().is_none());
+        assert!(slot(2).wait(|| 100).await.is_ok());
+        shares.pop();
+        assert!(waiting.await.is_ok());
+    }
+
+    #[test]
+    fn a_flood_gets_a_minutes_tokens_and_then_the_rate_whatever_it_declares() {
+        for (prompt, max_tokens, answer) in [(90, 10, 10), (1, 30_000, 5), (1, 30_000, 3_000)] {
+            let (quotas, start, mut used) = (Arc::new(Quotas::default()), Instant::now(), 0);
+            for now in (0..36_000).map(|tenths| start + Duration::from_millis(100 * tenths)) {
+                let slot = quotas.open(UserId(1), 2_000, now).unwrap();
+                if let Ok(prepaid) = slot.prepay(prompt, max_tokens, now) {
+                    slot.settle(prepaid, prompt + answer, now);
+                    used += prompt + answer;
+                }
+            }
+            assert!((120_000..=125_000).contains(&used), "{used} tokens in an hour");
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! One answer: the [`Generator`] that a session drives, and the [`Reader`] at its other end.
+//!
+//! Invariants:
+//! - The reader gets released tokens only, each once and in order.
+//! - The session never waits for the reader. What piles up for a slow one is at most `max_tokens`.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use async_trait::async_trait;
+use hearthmesh_dispatch::canary::Shape;
+use hearthmesh_model::{
+    Tensor,
+    text::{Decoder, Pick, Sampling},
+};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use super::{Completions, head::Order};
+use crate::gateway::{answers::Entry, generator::Generator};
+
+/// How an answer is made, and when it ends.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    /// How its tokens are picked.
+    pub sampling: Sampling,
+    /// It ends with so many tokens.
+    pub max_tokens: usize,
+    /// Nothing else ends it until it has so many.
+    pub min_tokens: usize,
+    /// It goes on past the model's own end.
+    pub ignore_eos: bool,
+    /// It ends before the first of these. None is empty.
+    pub stops: Vec<String>,
+}
+
+/// Why an answer ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finish {
+    /// The model or a stop string ended it.
+    Stop,
+    /// It has `max_tokens`.
+    Length,
+}
+
+/// A token, as the reader gets it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Piece {
+    /// The token.
+    pub pick: Pick,
+    /// What may be shown now that it has come, which may be nothing or more than itself.
+    pub text: String,
+    /// On the last one.
+    pub finish: Option<Finish>,
+}
+
+/// The user's end. To drop it is to hang up.
+pub struct Reader {
+    /// Closes when the session has ended.
+    pub pieces: UnboundedReceiver<Piece>,
+    /// Set before the first piece comes.
+    pub receipt: Arc<OnceLock<String>>,
+}
+
+/// The session's end.
+pub struct Completion {
+    shared: Arc<Completions>,
+    settings: Settings,
+    reader: UnboundedSender<Piece>,
+    receipt: Arc<OnceLock<String>>,
+    released: usize,
+    /// As it was after the last token released.
+    decoder: Decoder,
+    /// Each with the decoder as it was after it.
+    unreleased: VecDeque<(Piece, Decoder)>,
+    last_released: Instant,
+    /// How many tokens had been released when the user hung up, and how long before.
+    hung_up: OnceLock<(usize, Duration)>,
+}
+
+impl Completion {
+    /// Both ends of an answer.
+    pub fn new(shared: Arc<Completions>, settings: Settings) -> (Self, Reader) {
+        let ((reader, pieces), receipt) = (unbounded_channel(), Arc::new(OnceLock::new()));
+        let completion = Self {
+            shared,
+            settings,
+            reader,
+            receipt: receipt.clone(),
+            released: 0,
+            decoder: Decoder::default(),
+            unreleased: VecDeque::new(),
+            last_released: Instant::now(),
+            hung_up: OnceLock::new(),
+        };
+        (completion, Reader { pieces, receipt })
+    }
+
+    /// How many tokens it has, released or not.
+    pub fn picked(&self) -> usize {
+        self.released + self.unreleased.len()
+    }
+
+    /// What its session looked like, now that it has ended.
+    pub(super) fn shape(&self, prompt: usize, is_chat: bool) -> Shape {
+        let Settings { sampling, ignore_eos, .. } = self.settings;
+        let hung_up = self.hung_up.get().copied();
+        let answer = hung_up.map_or(self.released, |it| it.0) as u32;
+        let hung_up = hung_up.map(|it| it.1);
+        Shape { prompt: prompt as u32, answer, hung_up, is_chat, ignore_eos, sampling }
+    }
+
+    /// Whether the session heard that its user had hung up.
+    pub fn was_cancelled(&self) -> bool {
+        self.hung_up.get().is_some()
+    }
+}
+
+#[async_trait]
+impl Generator for Completion {
+    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
+        let Settings { sampling, max_tokens, min_tokens, ignore_eos, ref stops } = self.settings;
+        let (place, text) = (self.picked(), &self.shared.model.text);
+        let may_end = place >= min_tokens;
+        let order = Order { output, sampling, place, may_end: may_end || ignore_eos };
+        let (pick, next) = self.shared.head.pick(order).await;
+
+        let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
+        let stops = if may_end { &stops[..] } else { &[] };
+        let (mut shown, stopped) = decoder.push(text.shown(pick.token), stops);
+        let finish = if stopped || (!ignore_eos && text.ends().contains(&pick.token)) {
+            Some(Finish::Stop)
+        } else {
+            (place + 1 >= max_tokens).then_some(Finish::Length)
+        };
+        shown.extend(finish.map(|_| decoder.finish()));
+        self.unreleased.push_back((Piece { pick, text: shown, finish }, decoder));
+        finish.is_none().then_some(next)
+    }
+
+    fn release(&mut self, count: usize, entry: &Entry) {
+        self.receipt.get_or_init(|| entry.receipt.clone());
+        for (piece, decoder) in self.unreleased.drain(..count.saturating_sub(self.released)) {
+            (self.decoder, self.last_released) = (decoder, Instant::now());
+            self.released += 1;
+            _ = self.reader.send(piece);
+        }
+    }
+
+    fn rewind(&mut self, count: usize) {
+        self.unreleased.truncate(count - self.released);
+    }
+
+    async fn cancelled(&self) {
+        self.reader.closed().await;
+        self.hung_up.get_or_init(|| (self.released, self.last_released.elapsed()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use hearthmesh_model::Model;
+
+    use super::*;
+    use crate::{gateway::answers::Stub, operator::UserId};
+
+    /// Drives `generator` with no stages between the ends. Every `rewind_every` tokens it first
+    /// picks three from wrong rows, and takes them back.
+    async fn answer(shared: Arc<Completions>, rewind_every: usize) -> Vec<Piece> {
+        let sampling = Sampling { temperature: 1.5, top_p: 0.9, seed: 1, logprobs: None };
+        let stops = vec!["e never".into(), "t never".into()];
+        let settings =
+            Settings { sampling, max_tokens: 200, min_tokens: 0, ignore_eos: true, stops };
+        let (mut generator, mut reader) = Completion::new(shared.clone(), settings);
+        let (user, indices) = (UserId(0), Default::default());
+        let stub = Stub { gateway: 0, incarnation: 0, serial: 0, time_ms: 0, user, indices };
+        let entry = Entry { stub, receipt: "r".into() };
+        let mut next = Some(shared.model.embed(&[5, 6, 7]));
+        while let Some(row) = next {
+            let picked = generator.picked();
+            if picked % rewind_every == 1 {
+                for wrong in 100..103 {
+                    generator.pick(shared.model.embed(&[wrong])).await;
+                }
+                generator.rewind(picked);
+            }
+            next = generator.pick(row).await;
+            generator.release(generator.picked().saturating_sub(2), &entry);
+        }
+        assert_eq!(reader.pieces.len(), 198, "only what was released is shown");
+        generator.release(200, &entry);
+        std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
+    }
+
+    #[tokio::test]
+    async fn neither_rewinds_nor_company_in_a_batch_change_an_answer() {
+        let model = Model::tiny(2);
+        let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
+        let alone = answer(shared.clone(), 1).await;
+        assert_eq!(alone.last().unwrap().finish, Some(Finish::Length));
+        for in_company in join_all((2..40).map(|every| answer(shared.clone(), every))).await {
+            assert_eq!(in_company, alone);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The gateway's share of a language model: from text to the first stage's rows, and from the last
+//! stage's rows to text. Users' sessions and canaries both go through it.
+//!
+//! Invariant: no arithmetic, and no work that grows with a prompt, runs on the caller's thread.
+
+mod canary;
+mod completion;
+mod head;
+
+use std::{sync::Arc, thread::available_parallelism};
+
+use anyhow::Result;
+use hearthmesh_dispatch::canary::{Prompts, Shapes};
+use hearthmesh_model::{Element, Language, Model, Tensor, text::Text};
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, task::spawn_blocking};
+
+use self::head::Head;
+pub use self::{
+    canary::Canary,
+    completion::{Completion, Finish, Piece, Reader, Settings},
+};
+
+/// Prompts that are turned into rows at once. One takes far less time than its session's head.
+const PREPARING_MAX: usize = 2;
+
+/// What all of a gateway's completions share.
+pub struct Completions {
+    /// The parts of the model that the gateway runs.
+    pub model: Arc<TextModel>,
+    /// The most tokens in a prompt and its answer together.
+    pub context: usize,
+    head: Arc<Head>,
+    preparing: Arc<Semaphore>,
+    prompts: Arc<Prompts>,
+    shapes: Mutex<Shapes>,
+}
+
+/// A language model, as far as a gateway runs it.
+pub struct TextModel {
+    model: Model,
+    /// Its tokenizer and chat template.
+    pub text: Text,
+}
+
+impl Completions {
+    /// Canaries' words come from `corpus`. None for the stand-in.
+    pub fn open(model: &Model, context: usize, corpus: &str) -> Result<Option<Arc<Self>>> {
+        let Some(language) = model.language() else { return Ok(None) };
+        let model = Arc::new(TextModel { text: Text::of(language.ends()?)?, model: model.clone() });
+        // One core is left to the links.
+        let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;
+        let prompts = Prompts::new(corpus, &model.text)?.into();
+        let preparing = Semaphore::new(PREPARING_MAX).into();
+        Ok(Some(Arc::new(Self {
+            model,
+            context,
+            head,
+            preparing,
+            prompts,
+            shapes: Mutex::default(),
+        })))
+    }
+
+    /// Does `work` on another thread, first come first served.
+    pub async fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&TextModel) -> T + Send + 'static,
+    ) -> T {
+        let (model, turn) = (self.model.clone(), self.preparing.clone().acquire_owned().await);
+        // The turn goes with the work, which goes on even if its client has gone.
+        let done = spawn_blocking(move || (work(&model), drop(turn))).await;
+        done.expect("a panic ends the process").0
+    }
+}
+
+impl TextModel {
+    /// The name that its file gives it.
+    pub fn name(&self) -> &str {
+        &self.language().manifest().name
+    }
+
+    fn language(&self) -> &Language {
+        self.model.language().expect("checked when it was opened")
+    }
+
+    /// What the first stage takes for `tokens`.
+    pub fn embed(&self, tokens: &[u32]) -> Tensor {
+        Tensor::round(&self.language().embed(tokens), Element::F32)
+    }
+}
