@@ -1,6 +1,6 @@
 // One verdict: what the volunteer did, how sure the pool is, and how to check.
 import { badge, banner, card, count, h, isInfinite, note, number, p, powerOfTen, table, when } from "./dom.js";
-import { call, stageOf } from "./gateway.js";
+import { call, pool, stageOf } from "./gateway.js";
 import { plot } from "./plot.js";
 
 const REQUESTS_SHOWN = 8;
@@ -94,6 +94,12 @@ function hopsAround(summary) {
 function recheck(index, summary) {
   const file = `verdict-${index}.evidence`;
   const users = summary.steps.filter((step) => !step.is_canary).length;
+  if (pool.status?.language_model) {
+    return card("Checking it",
+      p("A language model's evidence can show a user's conversation, so only an operator can fetch it:"),
+      h("pre", {}, `curl -H "Authorization: Bearer $OPERATOR_TOKEN" -o ${file} ${new URL(`v1/verdicts/${index}/evidence`, location)}\n` +
+        `hearthmesh evidence check ${file} --model model --pool pool.toml`));
+  }
   return card("Check it yourself",
     p("Download ", h("a", { href: `v1/verdicts/${index}/evidence`, download: file }, "the evidence"), " and ",
       h("a", { href: "v1/pool.toml", download: "pool.toml" }, "the pool's public keys"), ". With the model, and no network:"),

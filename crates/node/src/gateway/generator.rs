@@ -14,8 +14,8 @@ pub trait Generator: Send + Sync {
     async fn pick(&mut self, output: Tensor) -> Option<Tensor>;
 
     /// The first `count` tokens picked may go to the user. `entry` is the same at every call, and
-    /// holds the answer's receipt. Must not wait for the user.
-    fn release(&mut self, count: usize, entry: &Entry);
+    /// holds the answer's receipt; a canary has none. Must not wait for the user.
+    fn release(&mut self, count: usize, entry: Option<&Entry>);
 
     /// Forgets every token picked after the first `count`. None of those was released.
     fn rewind(&mut self, count: usize);

@@ -37,6 +37,7 @@ async fn status(api: Shared) -> Json<Value> {
         "reachable": health.reachable,
         "gateway": api.book.gateway(),
         "stages": pool.stages,
+        "language_model": api.node.model.language().map(|it| &it.manifest().name),
         "width": pool.width,
         "max_rows": pool.max_rows,
         "retention_s": api.book.retention().as_secs(),

@@ -49,7 +49,7 @@ impl Generator for Output {
         None
     }
 
-    fn release(&mut self, _: usize, _: &Entry) {}
+    fn release(&mut self, _: usize, _: Option<&Entry>) {}
 
     fn rewind(&mut self, _: usize) {}
 
@@ -80,7 +80,7 @@ impl Gateway {
                 match action {
                     Action::Pick(request) => output = driver.attempt(request).output(),
                     Action::Release(_, count) => {
-                        driver.entry.iter().for_each(|it| generator.release(count as usize, it));
+                        generator.release(count as usize, driver.entry.as_ref());
                     }
                     Action::Rewind(count) => {
                         driver.input.truncate(1 + count as usize);

@@ -140,8 +140,10 @@ impl Generator for Completion {
         finish.is_none().then_some(next)
     }
 
-    fn release(&mut self, count: usize, entry: &Entry) {
-        self.receipt.get_or_init(|| entry.receipt.clone());
+    fn release(&mut self, count: usize, entry: Option<&Entry>) {
+        if let Some(entry) = entry {
+            self.receipt.get_or_init(|| entry.receipt.clone());
+        }
         for (piece, decoder) in self.unreleased.drain(..count.saturating_sub(self.released)) {
             (self.decoder, self.last_released) = (decoder, Instant::now());
             self.released += 1;
@@ -165,7 +167,6 @@ mod tests {
     use hearthmesh_model::Model;
 
     use super::*;
-    use crate::{gateway::answers::Stub, operator::UserId};
 
     /// Drives `generator` with no stages between the ends. Every `rewind_every` tokens it first
     /// picks three from wrong rows, and takes them back.
@@ -175,9 +176,6 @@ mod tests {
         let settings =
             Settings { sampling, max_tokens: 200, min_tokens: 0, ignore_eos: true, stops };
         let (mut generator, mut reader) = Completion::new(shared.clone(), settings);
-        let (user, indices) = (UserId(0), Default::default());
-        let stub = Stub { gateway: 0, incarnation: 0, serial: 0, time_ms: 0, user, indices };
-        let entry = Entry { stub, receipt: "r".into() };
         let mut next = Some(shared.model.embed(&[5, 6, 7]));
         while let Some(row) = next {
             let picked = generator.picked();
@@ -188,10 +186,10 @@ mod tests {
                 generator.rewind(picked);
             }
             next = generator.pick(row).await;
-            generator.release(generator.picked().saturating_sub(2), &entry);
+            generator.release(generator.picked().saturating_sub(2), None);
         }
         assert_eq!(reader.pieces.len(), 198, "only what was released is shown");
-        generator.release(200, &entry);
+        generator.release(200, None);
         std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect()
     }
 

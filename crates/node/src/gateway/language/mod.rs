@@ -67,10 +67,13 @@ impl Completions {
         &self,
         work: impl FnOnce(&TextModel) -> T + Send + 'static,
     ) -> T {
-        let (model, turn) = (self.model.clone(), self.preparing.clone().acquire_owned().await);
-        // The turn goes with the work, which goes on even if its client has gone.
-        let done = spawn_blocking(move || (work(&model), drop(turn))).await;
-        done.expect("a panic ends the process").0
+        let (model, turns) = (self.model.clone(), self.preparing.clone());
+        // In a task of its own, since the caller may be slow to be polled while others wait.
+        let done = tokio::spawn(async move {
+            let _turn = turns.acquire().await;
+            spawn_blocking(move || work(&model)).await
+        });
+        done.await.flatten().expect("a panic ends the process")
     }
 }
 
