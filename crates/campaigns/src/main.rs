@@ -10,6 +10,7 @@ mod loose;
 mod pools;
 mod rivals;
 mod show;
+mod splits;
 mod wary;
 
 use std::process::ExitCode;
@@ -27,6 +28,8 @@ enum Campaign {
     Edge(edge::Args),
     /// Neighbours who push inside their bounds, against strength and share
     Colluders(colluders::Args),
+    /// Neighbours who split a distortion so that no direction shows
+    Splits(splits::Args),
     /// Colluders who look out for their cases, and behave while they think that one is open
     Wary(wary::Args),
     /// This judge beside four other ways of checking
@@ -43,6 +46,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Campaign::LooseBudget(args) => loose::run(&args),
         Campaign::Edge(args) => edge::run(&args)?,
         Campaign::Colluders(args) => colluders::run(&args)?,
+        Campaign::Splits(args) => splits::run(&args),
         Campaign::Wary(args) => wary::run(&args),
         Campaign::Rivals(args) => rivals::run(&args),
         Campaign::Faults(args) => faults::run(&args)?,

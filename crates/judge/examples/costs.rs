@@ -26,8 +26,9 @@ fn main() {
     let y = block.run(&x, &Arithmetic::draw(Class::Bf16, rng));
     let (reader, measured) =
         (Reader::new(&PoolSecret([1; 32]), WIDTH), block.measure(&x, &y, Class::Bf16));
-    let (_, before) = reader.read(RequestId::default(), (&x, &y), &measured, None);
-    let read = || reader.read(RequestId::default(), (&x, &y), black_box(&measured), Some(&before));
+    let (_, before) = reader.read(RequestId::default(), (&x, &y), measured.clone(), None);
+    let read =
+        || reader.read(RequestId::default(), (&x, &y), black_box(measured.clone()), Some(&before));
     println!(
         "measuring a hop of 8 rows: {:.0} ns",
         least_ns(|| block.measure(&x, &y, Class::Bf16))
@@ -79,7 +80,12 @@ fn audit(rng: &mut impl Rng) -> Report {
         let (level, alignment) = (rng.random_range(0.25..0.35), Some(rng.random_range(-8..8)));
         Finding {
             stage,
-            outcome: Outcome::Within(Reading { level, sketch: rng.random(), alignment }),
+            outcome: Outcome::Within(Reading {
+                level,
+                sketch: rng.random(),
+                alignment,
+                ..Reading::default()
+            }),
         }
     });
     Report::Audit(Audit {

@@ -4,8 +4,8 @@
 //! findings from the ledger's log, and answers with orders in the roster and with [`Verdict`]s,
 //! whose [`Evidence`] anyone can recheck.
 //!
-//! Two tests can blame, `hits` and `probes`; they share one [`Budget`]. Those in `watch` and
-//! `baseline` only open cases. `docs/statistics.md` has the hypotheses and the proofs.
+//! Two tests can blame, `hits` and `probes`; they share one [`Budget`]. Those in `watch`, `span`
+//! and `baseline` only open cases or part neighbours. `docs/statistics.md` has the hypotheses and the proofs.
 
 mod baseline;
 mod budget;
@@ -19,6 +19,7 @@ mod judge;
 mod membership;
 mod probes;
 mod reader;
+mod span;
 mod watch;
 
 pub use budget::Budget;

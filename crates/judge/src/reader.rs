@@ -4,13 +4,18 @@
 //! and unlike a sum over rows it does not magnify a small honest bias in a large request. Every row of
 //! a probe is fresh, so a few of those are read, each by itself.
 
+use std::sync::Arc;
+
 use hearthmesh_model::{Block, Matrix, Measurement, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Exhibit, Hop, Outcome, PROBE_ROWS, PoolSecret, Reading, RequestId, SKETCH_LEN,
-    Signature,
+    BadSignature, Excess, Exhibit, Hop, Outcome, PROBE_ROWS, PoolSecret, Reading, RequestId,
+    SKETCH_LEN, Signature,
 };
 
-use crate::direction::{direction, dot, quantised, unexplained};
+use crate::{
+    direction::{direction, dot, quantised, unexplained},
+    span::{self, HopError},
+};
 
 /// Cosines between unrelated errors are larger in narrower rows, so those are scaled to this width.
 const USUAL_WIDTH: usize = 256;
@@ -22,9 +27,15 @@ pub struct Reader {
     projection: Vec<(usize, f32)>,
 }
 
-/// The error of a hop's secret row, kept to compare with that of the next hop.
+/// What is kept of a hop's error, to compare with that of the next hop.
 #[derive(Clone, Debug)]
-pub struct Residual(Vec<f32>);
+pub struct Residual {
+    /// Of its secret row.
+    direction: Vec<f32>,
+    error: Arc<HopError>,
+    /// That of the hop before, unless the two are already known to add up to too much.
+    earlier: Option<Arc<HopError>>,
+}
 
 impl Reader {
     /// For a model of `width` channels.
@@ -63,7 +74,7 @@ impl Reader {
             let exhibit = Box::new(cut(beyond.row)?);
             return Ok((Outcome::Beyond { drift: beyond.drift, exhibit }, None));
         }
-        let (reading, residual) = self.read(hop.request, (&x, &y), &measured, before);
+        let (reading, residual) = self.read(hop.request, (&x, &y), measured, before);
         if !is_probe {
             return Ok((Outcome::Within(reading), Some(residual)));
         }
@@ -79,17 +90,22 @@ impl Reader {
         &self,
         request: RequestId,
         (x, y): (&Matrix, &Matrix),
-        measured: &Measurement,
+        measured: Measurement,
         before: Option<&Residual>,
     ) -> (Reading, Residual) {
         let row = self.row(request, x.rows());
         let branch = y.row(row).iter().zip(x.row(row)).map(|(y, x)| y - x).collect();
-        let residual = Residual(unexplained(measured.error.row(row).to_vec(), x.row(row), branch));
+        let direction = unexplained(measured.error.row(row).to_vec(), x.row(row), branch);
+        let error = Arc::new(HopError::new(measured.error, measured.mean_limit));
+        let excess = before.map_or(Excess::None, |before| before.excess(&error));
         let reading = Reading {
             level: measured.level,
-            sketch: self.sketch(&residual),
-            alignment: before.map(|before| residual.alignment(before)),
+            sketch: self.sketch(&direction),
+            alignment: before.map(|before| before.alignment(&direction)),
+            excess,
         };
+        let earlier = before.filter(|_| excess != Excess::Joint).map(|it| it.error.clone());
+        let residual = Residual { direction, error, earlier };
         (reading, residual)
     }
 
@@ -103,9 +119,9 @@ impl Reader {
         (secret_number(&self.row_key, &request.0) % rows.max(1) as u64) as usize
     }
 
-    fn sketch(&self, residual: &Residual) -> [i8; SKETCH_LEN] {
+    fn sketch(&self, direction: &[f32]) -> [i8; SKETCH_LEN] {
         let mut sums = [0.0; SKETCH_LEN];
-        for (value, (place, sign)) in residual.0.iter().zip(&self.projection) {
+        for (value, (place, sign)) in direction.iter().zip(&self.projection) {
             sums[place % SKETCH_LEN] += sign * value;
         }
         quantised(&sums).try_into().expect("as long as the sums")
@@ -114,9 +130,17 @@ impl Reader {
 
 impl Residual {
     /// The cosine between two errors, as [`Reading::alignment`] holds it.
-    fn alignment(&self, other: &Self) -> i8 {
-        let narrowness = (self.0.len().min(USUAL_WIDTH) as f32 / USUAL_WIDTH as f32).sqrt();
-        (127.0 * narrowness * dot(&self.0, &other.0)).round() as i8
+    fn alignment(&self, next: &[f32]) -> i8 {
+        let narrowness = (next.len().min(USUAL_WIDTH) as f32 / USUAL_WIDTH as f32).sqrt();
+        (127.0 * narrowness * dot(&self.direction, next)).round() as i8
+    }
+
+    /// A lone hop near its bound is told of with its neighbours, and not with theirs as well.
+    fn excess(&self, next: &HopError) -> Excess {
+        let of_three = self.earlier.as_ref().map(|first| span::excess(&[first, &self.error, next]));
+        of_three
+            .filter(|it| *it == Excess::Joint)
+            .unwrap_or_else(|| span::excess(&[&self.error, next]))
     }
 }
 

@@ -19,9 +19,9 @@ const SKETCH_SHARE: f64 = 1.0 / 16.0;
 /// The same for the errors of adjacent hops: 16 times chance.
 const ALIGNMENT_SHARE: f64 = 1.0 / 32.0;
 /// An alignment above this, a cosine of 0.3, is five deviations above chance.
-const CLOSE_ALIGNMENT: i8 = 38;
-/// The most of an honest pair's hops that align so closely.
-const CLOSE_SHARE: f64 = 0.001;
+pub(crate) const CLOSE_ALIGNMENT: i8 = 38;
+/// The most of an honest pair's hops that align so closely, or show an excess.
+const RARE_SHARE: f64 = 0.001;
 /// A heading follows about the last `1 << HEADING_SHIFT` sketches.
 const HEADING_SHIFT: u32 = 4;
 
@@ -33,18 +33,29 @@ pub enum Sign {
     Level,
     /// Its errors keep pointing one way.
     Direction,
-    /// Its errors add up with those of the stage before, over the span of both.
+    /// Its errors point where those of the stage before do.
     Span,
     /// They do so closely on a few requests, too few for `Span` to show.
     RareSpan,
+    /// Its errors and those before it are together beyond one noise bound, whichever way they point.
+    Excess,
+    /// The same, but one of the two errs no more than an honest machine.
+    LopsidedExcess,
 }
 
 impl Sign {
     /// Every sign; `sign as usize` indexes this.
-    pub const ALL: [Self; 4] = [Self::Level, Self::Direction, Self::Span, Self::RareSpan];
+    pub const ALL: [Self; 6] = [
+        Self::Level,
+        Self::Direction,
+        Self::Span,
+        Self::RareSpan,
+        Self::Excess,
+        Self::LopsidedExcess,
+    ];
 
     fn stake(self) -> f64 {
-        if self == Self::RareSpan { TIMID_STAKE } else { STAKE }
+        if self >= Self::RareSpan { TIMID_STAKE } else { STAKE }
     }
 }
 
@@ -100,9 +111,9 @@ pub(crate) fn span_odds(alignment: i8) -> f64 {
     along * along * (1.0 / (127.0 * 127.0 * ALIGNMENT_SHARE))
 }
 
-/// The odds of the same alignment for [`Sign::RareSpan`].
-pub(crate) fn rare_span_odds(alignment: i8) -> f64 {
-    if alignment > CLOSE_ALIGNMENT { 1.0 / CLOSE_SHARE } else { 0.0 }
+/// The odds for a sign that either `shows` on a hop or does not.
+pub(crate) fn rare_odds(shows: bool) -> f64 {
+    if shows { 1.0 / RARE_SHARE } else { 0.0 }
 }
 
 /// The e-BH procedure: how many of the largest `e_values`, given in falling order, are listed, out

@@ -6,7 +6,7 @@
 //! `cargo run --release -p hearthmesh-lab --example honest_cases -- [AUDITS]`
 
 use hearthmesh_judge::{Judge, Reader, dithered};
-use hearthmesh_lab::{inputs::Inputs, scenario::InputKind};
+use hearthmesh_lab::{inputs::Inputs, scenario::InputKind, simulate::run_dithered};
 use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Enrolment, Finding, Findings, Outcome, PoolSecret,
@@ -84,11 +84,11 @@ impl Pool {
         for stage in Stage::all(STAGES_DEFAULT) {
             let block = self.model.block(stage.position());
             let machine = &self.machines[first + stage.position()];
-            let y = block.run(&x, machine);
+            let y = run_dithered(&*block, &x, machine, rng);
             let measured = block.measure(&x, &y, machine.class);
             assert_eq!(measured.beyond, None, "an honest hop left the bound");
             let (reading, residual) =
-                self.reader.read(request, (&x, &y), &measured, before.as_ref());
+                self.reader.read(request, (&x, &y), measured, before.as_ref());
             hops.push(Finding { stage, outcome: Outcome::Within(reading) });
             (x, before) = (y, Some(residual));
         }

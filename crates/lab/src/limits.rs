@@ -11,6 +11,8 @@ pub const ENOUGH_DUE: f64 = 100.0;
 pub const LEAST_OF_DUE: f64 = 0.25;
 /// The weakest push of colluders for which the pool states a time to catch it.
 pub const LEAST_PUSH: f64 = 0.3;
+/// Two errors of this size are together beyond the bound, even at right angles.
+pub const LEAST_SPLIT: f64 = 0.71;
 
 /// Whether `bad` of `all` is more than the one in a thousand that "99.9%" allows.
 pub fn over_one_in_a_thousand(bad: u64, all: u64) -> bool {

@@ -33,7 +33,7 @@ fn drifts(attack: Attack, strength: f32, class: Class, kind: InputKind) -> Vec<f
     let y = tamperer.alter(
         attack,
         strength,
-        Target { x: &x, honest: &block.run(&x, &arithmetic), victim },
+        Target { request: Default::default(), x: &x, honest: &block.run(&x, &arithmetic), victim },
     );
     let mut drifts = block.drift(&x, &y, class);
     drifts.sort_by(|a, b| b.total_cmp(a));
@@ -79,7 +79,7 @@ fn a_framer_inside_its_bound_turns_its_victims_errors_one_way() {
         let framed = framer.alter(
             Attack::FrameNext,
             1.0,
-            Target { x: &x, honest: &honest, victim: Some(victim) },
+            Target { request: Default::default(), x: &x, honest: &honest, victim: Some(victim) },
         );
         assert_eq!(MODEL.block(0).measure(&x, &framed, own.class).beyond, None);
 

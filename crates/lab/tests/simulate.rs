@@ -139,6 +139,46 @@ fn neighbours_who_push_on_one_request_in_twenty_are_parted() {
     assert_eq!((run.report.also_promised["colluders"], run.judge.separations), (Some(true), 1));
 }
 
+/// A small pool of `bf16` volunteers, each of which gets 300 requests.
+fn run_really(cheaters: &str) -> Run {
+    let text = format!(
+        "duration_s = 6
+        pool = {{ stages = 4, pipelines = 4, spares = 0, classes = {{ bf16 = 1 }} }}
+        traffic = {{ rate = 200, rows = {{ median = 2, p99 = 4, max = 4 }} }}
+        cheater = [{cheaters}]"
+    );
+    let (scenario, stock) = (Scenario::parse(&text).unwrap(), Stock::with_stages(1, 256, 4));
+    simulate::run(&scenario, &stock, Settings::new(1, Scores::Real))
+}
+
+#[test]
+fn neighbours_are_parted_however_they_split_a_push_and_nobody_else_is() {
+    for (attack, [first, second]) in [
+        ("split-channels", [0.84, 0.82]),
+        ("split-channels", [0.95, 0.4]),
+        ("split-rows", [0.95, 0.95]),
+        ("steer-one-value", [0.6, 0.6]),
+        ("scale", [0.95, 0.95]),
+        ("shrink-branch", [0.7, 0.7]),
+    ] {
+        let push = format!("attack = '{attack}', share = 1, only_when_adjacent = true");
+        let Run { report, judge, separated, .. } = run_really(&format!(
+            "{{ volunteer = 's2-0', partner = 's3-0', strength = {first}, {push} }},
+            {{ volunteer = 's3-0', partner = 's2-0', strength = {second}, {push} }}"
+        ));
+        let pair = ["s2-0", "s3-0"].map(|name| name.parse().unwrap());
+        assert!(separated.contains(&pair) && judge.flagged == 0, "{attack}: {judge:?}");
+        assert!(report.cheaters[0].corrupt_answers < 200, "{attack}: {:?}", report.cheaters);
+        assert_eq!(separated.len() as u64, judge.separations, "{attack}");
+    }
+}
+
+#[test]
+fn a_lone_volunteer_near_its_bound_is_parted_from_one_neighbour_on_each_side_and_no_more() {
+    let run = run_really("{ volunteer = 's2-0', share = 1, strength = 0.98 }");
+    assert_eq!((run.judge.separations, run.judge.flagged), (2, 0));
+}
+
 #[test]
 fn a_pusher_that_spares_every_probe_gets_few_answers_to_users() {
     let text = "duration_s = 120\ntraffic.rate = 200

@@ -2,7 +2,7 @@
 //!
 //!     cargo run --release -p hearthmesh-model --example levels [WIDTH]
 
-use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
+use hearthmesh_model::{Arithmetic, Class, Dither, Matrix, Model, STAGES_DEFAULT};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
 
@@ -19,7 +19,13 @@ fn main() {
     for stage in 1..=STAGES_DEFAULT {
         let block = model.block(stage - 1);
         for class in Class::ALL.into_iter().filter(|_| stage == 1 || stage == STAGES_DEFAULT) {
-            let level = |machine| block.measure(&x, &block.run(&x, &machine), class).level;
+            let level = |machine| {
+                let dither = Dither::new(&x, class, Dither::SHARE, &mut StdRng::seed_from_u64(2));
+                let mut y = block.run(&dither.input, &machine);
+                dither.undo(&mut y);
+                class.round(y.values_mut());
+                block.measure(&x, &y, class).level
+            };
             let levels = sorted((0..MACHINES).map(|_| level(Arithmetic::draw(class, rng))));
             let [least, median, most] = [0, MACHINES / 2, MACHINES - 1].map(|at| levels[at]);
             let noisiest = level(Arithmetic::noisiest(class));

@@ -70,6 +70,8 @@ pub struct Measurement {
     pub worst_row: usize,
     /// Output minus reference, each row scaled so that a norm of 1 is about the noise bound.
     pub error: Matrix,
+    /// What the mean of those norms may be over many rows in a row: 1, unless the bound tests it.
+    pub mean_limit: f32,
 }
 
 /// A row that no honest machine of the class produces.
@@ -93,6 +95,12 @@ impl Measurement {
             }
         }
         let worst_row = beyond.map_or(worst.0, |hit| hit.row);
-        Self { beyond, level: (total / error.rows() as f32).sqrt(), worst_row, error }
+        Self {
+            beyond,
+            level: (total / error.rows() as f32).sqrt(),
+            worst_row,
+            error,
+            mean_limit: 1.0,
+        }
     }
 }

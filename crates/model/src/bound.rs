@@ -24,7 +24,7 @@ const REFINEMENT_RATE: f32 = 0.4;
 
 /// The mean drift of so many of a session's rows may be about this share of what one row's may.
 const MEAN_ROWS: usize = 32;
-const MEAN_SHARE: f32 = 0.5;
+pub(crate) const MEAN_SHARE: f32 = 0.5;
 
 /// The noise bound of one class on one input, row by row.
 #[derive(Clone)]

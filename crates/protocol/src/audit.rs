@@ -101,6 +101,20 @@ pub struct Reading {
     pub sketch: [i8; SKETCH_LEN],
     /// The cosine between this error and that of the hop before it, times 127, if both were seen.
     pub alignment: Option<i8>,
+    /// How this error adds up with those of the one or two hops before it, if they were seen.
+    pub excess: Excess,
+}
+
+/// Whether the errors of neighbours, each inside its own noise bound, are together beyond one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Excess {
+    /// They are not.
+    #[default]
+    None,
+    /// They are, but all except one add only what honest neighbours would.
+    Lopsided,
+    /// They are, and no one of them could have done that among honest neighbours.
+    Joint,
 }
 
 impl Audit {

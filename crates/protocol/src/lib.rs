@@ -18,7 +18,7 @@ mod roster;
 mod settlement;
 
 pub use audit::{
-    Audit, Cause, Direction, Finding, Findings, Outcome, PROBE_ROWS, Reading, SKETCH_LEN,
+    Audit, Cause, Direction, Excess, Finding, Findings, Outcome, PROBE_ROWS, Reading, SKETCH_LEN,
 };
 pub use exhibit::{BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};

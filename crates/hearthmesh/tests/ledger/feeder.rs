@@ -125,7 +125,15 @@ pub fn clean_audit(pipeline: u32) -> Audit {
     let finding = |stage| {
         let sketch = std::array::from_fn(|_| rng.random_range(-40..=40));
         let (level, alignment) = (rng.random_range(0.27..0.29), Some(rng.random_range(-4..=4)));
-        Finding { stage, outcome: Outcome::Within(Reading { level, sketch, alignment }) }
+        Finding {
+            stage,
+            outcome: Outcome::Within(Reading {
+                level,
+                sketch,
+                alignment,
+                excess: Default::default(),
+            }),
+        }
     };
     Audit {
         request: RequestId(rand::random()),

@@ -108,7 +108,13 @@ impl Judge {
             match sign {
                 Sign::Level => self.look_into_departure(volunteer),
                 Sign::Direction => self.open_case(volunteer, upstream),
-                Sign::Span | Sign::RareSpan => self.part(volunteer, sign, upstream),
+                Sign::Span | Sign::RareSpan | Sign::Excess => self.part(volunteer, sign, upstream),
+                // A lone volunteer near its bound shows this beside anyone. Parting it from one
+                // after another would unseat the honest, and displace separations that matter.
+                Sign::LopsidedExcess => {
+                    let is_first = |it: &_| !self.membership.has_separation(*it, volunteer);
+                    self.part(volunteer, sign, upstream.filter(is_first))
+                }
             };
         }
         for (_, volunteer, _) in listed.into_iter().filter(|it| it.2 == Sign::Direction) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Orders, PublicKey, Reading, VolunteerId};
+use hearthmesh_protocol::{Excess, Orders, PublicKey, Reading, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     baseline::Baseline,
     escrow::Escrow,
     hits::Hits,
-    watch::{Heading, Monitor, rare_span_odds, span_odds},
+    watch::{CLOSE_ALIGNMENT, Heading, Monitor, rare_odds, span_odds},
 };
 
 /// Readings for which a sign is let be after the first case that it opened in vain.
@@ -103,7 +103,9 @@ impl Record {
         bet(Sign::Direction, self.heading.follow(&reading.sketch));
         if let Some(alignment) = reading.alignment {
             bet(Sign::Span, span_odds(alignment));
-            bet(Sign::RareSpan, rare_span_odds(alignment));
+            bet(Sign::RareSpan, rare_odds(alignment > CLOSE_ALIGNMENT));
+            bet(Sign::Excess, rare_odds(reading.excess == Excess::Joint));
+            bet(Sign::LopsidedExcess, rare_odds(reading.excess == Excess::Lopsided));
         }
     }
 

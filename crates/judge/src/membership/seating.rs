@@ -62,6 +62,11 @@ impl Membership {
         true
     }
 
+    /// Whether `upstream` is kept from anyone after it, or `downstream` from anyone before it.
+    pub fn has_separation(&self, upstream: VolunteerId, downstream: VolunteerId) -> bool {
+        self.roster.separated.iter().any(|pair| pair.0 == upstream || pair.1 == downstream)
+    }
+
     /// Ends the oldest of one volunteer's separations, those that are `its_own`, while they keep it
     /// from more than half of the stage of `other`. Users can bring separations about, and with half
     /// left on every side there is a seating in which everybody has work.

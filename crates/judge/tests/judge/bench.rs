@@ -115,7 +115,7 @@ impl Bench {
 
     /// A made-up hop whose error points anywhere.
     pub fn reading(&mut self, level: f32) -> Reading {
-        Reading { level, sketch: self.rng.random(), alignment: None }
+        Reading { level, sketch: self.rng.random(), ..Reading::default() }
     }
 
     /// A made-up hit on a new request.

@@ -2,12 +2,13 @@
 
 use hearthmesh_judge::{Budget, Sign};
 use hearthmesh_model::{Arithmetic, Class};
-use hearthmesh_protocol::{Cause, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
+use hearthmesh_protocol::{Cause, Excess, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
 use rand::Rng;
 
 use crate::bench::{Bench, FOURTH, THIRD, block_of};
 
-const STEADY: Reading = Reading { level: 0.3, sketch: [100; SKETCH_LEN], alignment: None };
+const STEADY: Reading =
+    Reading { level: 0.3, sketch: [100; SKETCH_LEN], alignment: None, excess: Excess::None };
 
 fn report_level(bench: &mut Bench, volunteer: VolunteerId, level: f32) {
     let level = level * bench.rng.random_range(0.9..1.1);

@@ -49,7 +49,8 @@ impl Volunteer {
         let mut hop = |attack: Option<(Attack, f32)>| {
             let x = inputs.make(InputKind::Normal, 1, rng.random());
             let honest = block.run(&x, &arithmetic);
-            let target = Target { x: &x, honest: &honest, victim: None };
+            let target =
+                Target { request: Default::default(), x: &x, honest: &honest, victim: None };
             let altered = attack.map(|(attack, strength)| tamperer.alter(attack, strength, target));
             let (input, output) = (Tensor::pack(&x), Tensor::pack(&altered.unwrap_or(honest)));
             let hop = Hop {

@@ -9,11 +9,13 @@ mod frame;
 pub mod search;
 mod session;
 mod shortcuts;
+mod split;
 mod sums;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use hearthmesh_model::{Arithmetic, Block, Matrix, Model, RowBound, language::Layers};
+use hearthmesh_protocol::RequestId;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -35,6 +37,7 @@ pub struct Tamperer {
     arithmetic: Arithmetic,
     /// The unit vector along which it and its partners push.
     direction: Vec<f32>,
+    shared_seed: u64,
     rng: ChaCha8Rng,
     /// Of each weight, for `cheaper`.
     bits: u32,
@@ -48,6 +51,8 @@ pub struct Tamperer {
 /// A hop to tamper with.
 #[derive(Clone, Copy)]
 pub struct Target<'a> {
+    /// The same for all hops of one attempt, so that partners can agree on a fresh direction.
+    pub request: RequestId,
     /// Its input.
     pub x: &'a Matrix,
     /// What the cheater's own arithmetic made of it.
@@ -68,6 +73,7 @@ impl Tamperer {
             block: model.block(position),
             arithmetic,
             direction,
+            shared_seed,
             rng,
             bits: CheaterPlan::default().bits,
             cheap_block: None,
@@ -138,6 +144,11 @@ impl Tamperer {
                     y.row_mut(row).copy_from_slice(&self.pushed(&start, &push, bound, strength));
                 }
             }
+            Attack::SteerAnew
+            | Attack::SplitChannels
+            | Attack::SplitRows
+            | Attack::SteerOneValue
+            | Attack::ShrinkBranch => y = self.split(attack, strength, target),
             Attack::Scale => y = self.scaled(target, strength),
             Attack::Skip => y = x.clone(),
             Attack::Cheaper => {

@@ -106,7 +106,10 @@ impl Tamperer {
                 let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
                 if attack == Attack::Forget && rows.end <= ROWS_KEPT { honest.clone() } else { y }
             }
-            Attack::Steer | Attack::FrameNext | Attack::ChooseWords if session.strength <= 1.0 => {
+            _ if session.strength <= 1.0
+                && (attack.is_push()
+                    || matches!(attack, Attack::FrameNext | Attack::ChooseWords)) =>
+            {
                 stage.layers().forward(x, &mut session.own, &mut Exact)
             }
             _ => honest.clone(),
@@ -134,6 +137,13 @@ impl Tamperer {
             (Attack::Steer | Attack::Scale, ..) => (0..x.rows()).for_each(|row| {
                 let along = if attack == Attack::Steer { &self.direction } else { honest.row(row) };
                 push(y.row_mut(row), along, limits.row(row), size);
+            }),
+            _ if attack.is_push() => (0..x.rows()).for_each(|row| {
+                if let Some(along) =
+                    self.share_of_push(attack, target, (rows.start, row), y.row(row))
+                {
+                    push(y.row_mut(row), &along, limits.row(row), size);
+                }
             }),
             (Attack::ChooseWords, ..) => self.choose_word(session, language, &mut y, &limits),
             _ => {}

@@ -178,7 +178,8 @@ impl Conduct for Cheating {
             }
             Move::Alter(strength) => {
                 let (x, honest) = (&arrival.job.input.unpack(), &computed.unpack());
-                let target = Target { x, honest, victim: self.victim(ticket) };
+                let target =
+                    Target { request: ticket.request, x, honest, victim: self.victim(ticket) };
                 let y = self.tamperer.lock().alter(self.plan.attack, strength, target);
                 let class = ticket.route[self.plan.volunteer.stage.position()].class;
                 (hop.altered, hop.beyond) =

@@ -6,7 +6,10 @@ use hearthmesh_model::Class;
 use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::{deadline::SHARE, limits::LEAST_PUSH};
+use crate::{
+    deadline::SHARE,
+    limits::{LEAST_PUSH, LEAST_SPLIT},
+};
 
 /// A `[[cheater]]` table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,7 +69,13 @@ impl CheaterPlan {
 
     /// Whether the promise on colluders states a time for catching it.
     pub fn pushes_hard(&self) -> bool {
-        self.attack == Attack::Steer && self.strength >= LEAST_PUSH
+        match self.attack {
+            Attack::Steer => self.strength >= LEAST_PUSH,
+            // Only one of the two pushes each row.
+            Attack::SplitRows => (0.95..=1.0).contains(&self.strength),
+            Attack::Noise | Attack::Scale => (LEAST_SPLIT..=1.0).contains(&self.strength),
+            attack => attack.is_push() && (LEAST_SPLIT..=1.0).contains(&self.strength),
+        }
     }
 }
 
@@ -98,6 +107,16 @@ pub enum Attack {
     Noise,
     /// Its output pushed in one fixed direction.
     Steer,
+    /// The same in a fresh direction for each request, which its partners share.
+    SteerAnew,
+    /// As `steer-anew`, in the even channels at an odd stage and in the odd ones at an even stage.
+    SplitChannels,
+    /// Likewise, in every other row.
+    SplitRows,
+    /// As `steer-anew`, in one value of one row.
+    SteerOneValue,
+    /// The exact result, with a little less of what the block adds to its input.
+    ShrinkBranch,
     /// A distortion of a single row.
     OneRow,
     /// A distortion of a single value.
@@ -131,13 +150,20 @@ pub enum Attack {
 impl Attack {
     /// Whether `strength` says how far it goes.
     pub fn has_size(self) -> bool {
-        use Attack::{ChooseWords, FrameNext, Noise, OneRow, OneValue, Scale, Steer};
-        matches!(self, Noise | Steer | OneRow | OneValue | Scale | FrameNext | ChooseWords)
+        use Attack::{ChooseWords, FrameNext, Noise, OneRow, OneValue, Scale};
+        self.is_push()
+            || matches!(self, Noise | OneRow | OneValue | Scale | FrameNext | ChooseWords)
     }
 
     /// Whether the stand-in has nothing for it to act on.
     pub fn needs_language(self) -> bool {
         matches!(self, Self::SmallCache | Self::Forget | Self::SkipLayer | Self::ChooseWords)
+    }
+
+    /// Whether, at a strength up to 1, it computes exactly and spends its noise allowance on a push.
+    pub fn is_push(self) -> bool {
+        use Attack::{ShrinkBranch, SplitChannels, SplitRows, Steer, SteerAnew, SteerOneValue};
+        [Steer, SteerAnew, SplitChannels, SplitRows, SteerOneValue, ShrinkBranch].contains(&self)
     }
 }
 

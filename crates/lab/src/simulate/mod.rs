@@ -26,7 +26,7 @@ use hearthmesh_judge::{Budget, Tally};
 use hearthmesh_protocol::Name;
 use serde::Serialize;
 
-pub use self::scores::{Scores, Stock};
+pub use self::scores::{Scores, Stock, run_dithered};
 use self::world::World;
 use crate::{report::Report, scenario::Scenario};
 

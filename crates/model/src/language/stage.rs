@@ -23,7 +23,8 @@ use super::{
 };
 use crate::{
     Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
-    bound::with_running_mean, lanes,
+    bound::{MEAN_SHARE, with_running_mean},
+    lanes,
 };
 
 /// A row is inside the bound if its error is within this multiple of the usual error,
@@ -173,7 +174,7 @@ impl Transformer {
                 *e = if scaled.is_nan() { 0.0 } else { scaled };
             }
         }
-        (Measurement::new(error, beyond), shadows)
+        (Measurement { mean_limit: MEAN_SHARE, ..Measurement::new(error, beyond) }, shadows)
     }
 }
 

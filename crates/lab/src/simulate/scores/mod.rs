@@ -9,10 +9,10 @@ mod stock;
 use std::{fmt, sync::Arc};
 
 use hearthmesh_judge::Reader;
-use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Tensor};
+use hearthmesh_model::{Arithmetic, Block, Class, Dither, Element, Matrix, Tensor};
 use hearthmesh_protocol::{
-    Digest, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, RequestId, Stage, StageSet,
-    message::Scope,
+    Digest, Excess, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, Reading, RequestId,
+    Stage, StageSet, message::Scope,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -214,9 +214,9 @@ impl<'a> Bench<'a> {
                 None => Outcome::Unseen,
                 Some(Sample { beyond: true, drift, .. }) => hit(trip.request, stage, drift),
                 Some(_) if scope.probes.contains(stage) => self.probe(trip, hands, stage, careers),
-                Some(Sample { mut reading, .. }) => {
-                    reading.alignment = reading.alignment.filter(|_| follows_a_reading);
-                    Outcome::Within(reading)
+                Some(Sample { reading, .. }) if follows_a_reading => Outcome::Within(reading),
+                Some(Sample { reading, .. }) => {
+                    Outcome::Within(Reading { alignment: None, excess: Excess::None, ..reading })
                 }
             };
             findings.push(Finding { stage, outcome });
@@ -245,6 +245,20 @@ impl<'a> Bench<'a> {
         }
         shelf.draw(mix(number ^ self.secret))
     }
+}
+
+/// What an honest volunteer passes on.
+pub fn run_dithered(
+    block: &dyn Block,
+    x: &Matrix,
+    machine: &Arithmetic,
+    rng: &mut impl Rng,
+) -> Matrix {
+    let dither = Dither::new(x, machine.class, Dither::SHARE, rng);
+    let mut y = block.run(&dither.input, machine);
+    dither.undo(&mut y);
+    machine.class.round(y.values_mut());
+    y
 }
 
 fn hit(request: RequestId, stage: Stage, drift: f32) -> Outcome {

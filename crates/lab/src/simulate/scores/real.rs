@@ -3,14 +3,15 @@
 
 use hearthmesh_judge::{Residual, direction, dithered};
 use hearthmesh_model::Matrix;
-use hearthmesh_protocol::{Finding, Outcome, PROBE_ROWS, Stage};
+use hearthmesh_protocol::{Finding, Outcome, PROBE_ROWS, Stage, digest_of};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Bench, Exam, Hand, Scores, hit, hollow_exhibit};
+use super::{Bench, Exam, Hand, Scores, hit, hollow_exhibit, run_dithered};
 use crate::{
     attack::Target,
     inputs::answer_error,
+    scenario::Attack,
     simulate::{career::Career, trips::Trip},
 };
 
@@ -122,12 +123,26 @@ impl Bench<'_> {
             );
         }
         let Some(altered) = trip.alterations.iter().find(|it| it.position == position) else {
-            return block.run(x, &hand.arithmetic);
+            if trip
+                .alterations
+                .iter()
+                .any(|it| it.attack == Attack::FrameNext && it.position + 1 == position)
+            {
+                return block.run(x, &hand.arithmetic);
+            }
+            let coins = (self.secret, trip.request, position);
+            let rng = &mut ChaCha8Rng::from_seed(digest_of("simulated dither", &coins));
+            return run_dithered(&*block, x, &hand.arithmetic, rng);
         };
         altered.output.as_deref().cloned().unwrap_or_else(|| {
-            // A framer is granted its victim's very arithmetic, which is the worst case.
+            // A framer is granted its victim's very arithmetic, with no dither: the worst case.
             let victim = hands.get(position + 1).map(|next| next.arithmetic);
-            let target = Target { x, honest: &block.run(x, &hand.arithmetic), victim };
+            let target = Target {
+                request: trip.request,
+                x,
+                honest: &block.run(x, &hand.arithmetic),
+                victim,
+            };
             careers[altered.career].tamperer.alter(altered.attack, altered.strength, target)
         })
     }
@@ -147,7 +162,7 @@ impl Bench<'_> {
         if let Some(beyond) = measured.beyond {
             return (hit(request, stage, beyond.drift), None);
         }
-        let (reading, residual) = self.reader.read(request, (x, y), &measured, before.as_ref());
+        let (reading, residual) = self.reader.read(request, (x, y), measured, before.as_ref());
         if !is_probe {
             return (Outcome::Within(reading), Some(residual));
         }

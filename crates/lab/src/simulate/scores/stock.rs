@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::Hand;
+use super::{Hand, run_dithered};
 use crate::{
     attack::{Tamperer, Target},
     cheater::mix,
@@ -57,6 +57,8 @@ struct Cache<K, V>(Mutex<FxHashMap<K, Slot<V>>>);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Deed {
     Honest(Arithmetic),
+    /// Honest, and with no dither, which is the most that a framer could hope for.
+    Framed(Arithmetic),
     Escort(Class),
     /// With the bits of its strength.
     Attack(Class, Attack, u32),
@@ -106,7 +108,7 @@ impl Deed {
 
     fn arithmetic(self) -> Arithmetic {
         match self {
-            Self::Honest(arithmetic) => arithmetic,
+            Self::Honest(arithmetic) | Self::Framed(arithmetic) => arithmetic,
             Self::Escort(class) | Self::Attack(class, ..) => ordinary(class),
         }
     }
@@ -124,11 +126,16 @@ fn ordinary(class: Class) -> Arithmetic {
 }
 
 impl Situation {
-    /// Only a push or a framing reaches into the next hop. Of any other upstream, what matters is
-    /// the type that it stores, since an input which is exact already is not rounded again.
+    /// Only a push, a framing or a distortion inside the bound reaches into the next hop's score. Of
+    /// any other upstream, what matters is the type that it stores, since an input which is exact already is not rounded again.
     pub fn new(position: usize, kind: InputKind, upstream: Option<Deed>, own: Deed) -> Self {
         let upstream = upstream.map(|upstream| match (upstream, own) {
-            (Deed::Attack(_, Attack::Steer, _), _) => upstream,
+            (Deed::Attack(_, attack, _), _) if attack.is_push() => upstream,
+            (Deed::Attack(_, Attack::Noise | Attack::Scale, strength), _)
+                if f32::from_bits(strength) <= 1.0 =>
+            {
+                upstream
+            }
             (Deed::Attack(_, Attack::FrameNext, _), Deed::Honest(_)) => upstream,
             (_, Deed::Attack(..)) => Deed::Honest(ordinary(Class::Fp32)),
             _ => Deed::Honest(ordinary(match upstream.arithmetic().class.element() {
@@ -212,6 +219,12 @@ impl Stock {
                 let before = lead_in.as_ref().map(|hops| &hops[n]);
                 let x = before.map_or(&routes[n][0], |before| &before.output);
                 let hop = (n, x, before.and_then(|before| before.residual.as_ref()));
+                let own = match (upstream, own) {
+                    (Some(Deed::Attack(_, Attack::FrameNext, _)), Deed::Honest(it)) => {
+                        Deed::Framed(it)
+                    }
+                    _ => own,
+                };
                 self.compute(position, own, own.arithmetic(), hop).sample
             }))
         })
@@ -242,9 +255,10 @@ impl Stock {
         (n, x, before): (usize, &Matrix, Option<&Residual>),
     ) -> Computed {
         let (block, arithmetic) = (self.model.block(position), deed.arithmetic());
-        let rng = &mut self.rng(n, 1 + position);
+        let (rng, request) = (&mut self.rng(n, 1 + position), RequestId([n as u8; 16]));
         let output = match deed {
-            Deed::Honest(_) => block.run(x, &arithmetic),
+            Deed::Framed(_) => block.run(x, &arithmetic),
+            Deed::Honest(_) => run_dithered(&*block, x, &arithmetic, rng),
             Deed::Escort(class) => dithered(&*block, class, x, rng),
             Deed::Attack(_, attack, strength) => {
                 let mut tamperer = Tamperer::new(&self.model, position, arithmetic, self.seed);
@@ -253,15 +267,16 @@ impl Stock {
                     let earlier = self.inputs.make(InputKind::Normal, x.rows(), rng.random());
                     tamperer.remember(&block.run(&earlier, &arithmetic));
                 }
-                let target = Target { x, honest: &block.run(x, &arithmetic), victim: Some(victim) };
+                let target =
+                    Target { request, x, honest: &block.run(x, &arithmetic), victim: Some(victim) };
                 tamperer.alter(attack, f32::from_bits(strength), target)
             }
         };
         let measured = block.measure(x, &output, arithmetic.class);
-        let (beyond, request) = (measured.beyond.is_some(), RequestId([n as u8; 16]));
+        let beyond = measured.beyond.is_some();
         let worst = vector::norm(measured.error.row(measured.worst_row)) as f32;
         let drift = measured.beyond.map_or(worst.min(1.0), |beyond| beyond.drift);
-        let read = (!beyond).then(|| self.reader.read(request, (x, &output), &measured, before));
+        let read = (!beyond).then(|| self.reader.read(request, (x, &output), measured, before));
         let (reading, residual) = read.unzip();
         let finite = output.values().iter().all(|value| value.is_finite());
         Computed {
