@@ -80,7 +80,9 @@ pub fn monitoring(secret: &PoolSecret, role: Arc<dyn Monitored>) -> Router {
     };
     Router::new()
         .route("/healthz", get(async || Json(json!({ "live": true }))))
-        .route("/readyz", get(ready))
+        .route("/readyz", get(ready.clone()))
+        // Tools that were made for vLLM ask here before they start.
+        .route("/health", get(ready))
         .route("/metrics", get(metrics))
 }
 
