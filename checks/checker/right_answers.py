@@ -18,7 +18,7 @@ SPARE_THE_DISK = ("pause", "stutter", "crowd", "partition", "full-disk")
 
 
 def excess(record, answer):
-    """The answer's error as a multiple of its route's noise. Escorts, and those who may have changed class, get the widest."""
+    """The answer's error as a multiple of its route's noise. Those who may have changed class get the widest."""
     classes = ["fp16-acc16" if name in record["reclassed"] else record["classes"].get(name, "fp16-acc16") for name in answer["route"]]
     return answer["off_by"] / sum(NOISE[name] * carried for name, carried in zip(classes, CARRIED))
 

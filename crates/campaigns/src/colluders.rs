@@ -54,8 +54,7 @@ struct Fates {
 pub enum Place {
     /// At any two stages, and of any classes; every other pool is small and busy.
     Anywhere,
-    /// Where a push shows least: `bf16` at the last two stages, on rows of all scales. The fewer
-    /// the pipelines, the fewer canaries there are to steer to it.
+    /// Where a push shows least: `bf16` at the last two stages, on rows of all scales.
     Hardest { pipelines: u32 },
 }
 

@@ -32,7 +32,7 @@ const COUNTS: [(&str, Count); 13] = [
     ("direction cases", |run| run.judge.cases),
     ("acquittals", |run| run.judge.acquittals),
     ("separations", |run| run.judge.separations),
-    ("escorts' hops", |run| run.report.figures["escort_hops"] as u64),
+    ("probes", |run| run.report.figures["probes"] as u64),
     ("framers flagged", |run| run.judge.flagged - run.report.honest_flagged.len() as u64),
     ("honest flagged", |run| run.report.honest_flagged.len() as u64),
 ];

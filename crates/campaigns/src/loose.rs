@@ -7,7 +7,7 @@ use hearthmesh_lab::{
     scenario::Scenario,
     simulate::{self, Scores, Settings, Stock},
 };
-use hearthmesh_protocol::{Direction, VolunteerId};
+use hearthmesh_protocol::{RequestId, VolunteerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -81,10 +81,7 @@ fn by_probes(budget: Budget, excess: f64, seed: u64) -> bool {
         let (mut trial, threshold) = (Trial::default(), budget.for_probes(VolunteerId(id), case));
         for probe in 0.. {
             let agrees = probe == 0 || rng.random_bool(chance);
-            trial.bet(&Direction {
-                branch: along(probe),
-                error: along(if agrees { 0 } else { WIDTH }),
-            });
+            trial.bet(RequestId([probe; 16]), &along(if agrees { 0 } else { WIDTH }));
             if trial.log_e_value() >= threshold || trial.is_futile() {
                 break;
             }

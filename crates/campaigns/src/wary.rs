@@ -14,18 +14,18 @@ use crate::{
 
 /// Each colluder is followed for this many requests.
 const FOLLOWED: f64 = 20_000.0;
-/// A quarter of the pools have churn, so that not every newcomer is an escort.
+/// A quarter of the pools have churn.
 const CHURN_PER_HOUR: f64 = 0.2;
 
 /// What a pair looks out for: its evasions, and whether the judge tips it off.
 const LOOKOUTS: [(&str, &[Evasion], bool); 6] = {
-    use Evasion::{SpotEscorts, StopWhenWatched, ToldCanaries};
+    use Evasion::{SpotProbes, StopWhenWatched, ToldCanaries};
     [
         ("nothing", &[], false),
         ("its openings", &[StopWhenWatched], false),
-        ("its predecessor", &[SpotEscorts], false),
-        ("probes, with every label", &[ToldCanaries], false),
-        ("all three", &[StopWhenWatched, SpotEscorts, ToldCanaries], false),
+        ("probes", &[SpotProbes], false),
+        ("probes and canaries, with every label", &[ToldCanaries], false),
+        ("all three", &[StopWhenWatched, SpotProbes, ToldCanaries], false),
         ("is told of every order", &[], true),
     ]
 };
@@ -40,8 +40,8 @@ pub struct Args {
 pub fn run(args: &Args) -> bool {
     let (stock, mut reached) = (pools::stock(), true);
     table(
-        "looks out for | strength | flagged | lies low: in a case | with none | cases \
-         | corrupt answers: mean | most | escorts' hops | hops recomputed | honest flagged",
+        "looks out for | strength | flagged | cases \
+         | corrupt answers: mean | most | probes | hops recomputed | honest flagged",
     );
     for (clue, evade, tips_off) in LOOKOUTS {
         for strength in [0.3, 0.7] {
@@ -63,11 +63,9 @@ pub fn run(args: &Args) -> bool {
                 &clue,
                 &strength,
                 &percent(flagged, corrupt.count()),
-                &format!("{:.3}", figure("lain_low_in_a_case")),
-                &format!("{:.3}", figure("lain_low_with_no_case")),
                 &format!("{:.1}", mean(&|run| run.judge.cases as f64)),
                 &format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0)),
-                &format!("{:.0}", figure("escort_hops")),
+                &format!("{:.0}", figure("probes")),
                 &format!("{:.0}", mean(&|run| run.report.hops.recomputed_by_trusted as f64)),
                 &honest_flagged,
             ]);

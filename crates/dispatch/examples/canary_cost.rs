@@ -31,11 +31,11 @@ fn main() {
         let (ahead, _) = injector.handle_arrival(now_us, false, &input, &hash);
         for plan in alone.into_iter().chain(ahead) {
             let began = Instant::now();
-            black_box(injector.make(plan, false));
+            black_box(injector.make(plan));
             (making_s, canaries) = (making_s + began.elapsed().as_secs_f64(), canaries + 1);
         }
         let began = Instant::now();
-        injector.prepare(false);
+        injector.prepare();
         making_s += began.elapsed().as_secs_f64();
         total_s += started.elapsed().as_secs_f64();
     }

@@ -10,7 +10,6 @@ mod quarrels;
 mod router;
 mod session;
 mod settlement;
-mod steering;
 mod timeouts;
 mod trips;
 mod volunteers;

@@ -5,9 +5,9 @@
 //!
 //! Invariants:
 //! - Only serving, reachable volunteers are given work.
-//! - A volunteer that loses a turn through no fault of its own, to an escort or a separation, is
-//!   given one in a nearby pipeline, or failing that in any. Neither a case nor a neighbour's word
-//!   can starve it.
+//! - A volunteer that loses a turn through no fault of its own, to a separation for one, is
+//!   given one in a nearby pipeline, or failing that in any. A neighbour's word cannot
+//!   starve it.
 //! - Nor can that starve the holder there, who gives way only to one that has waited longer.
 
 use std::collections::VecDeque;
@@ -18,7 +18,6 @@ use rand::{Rng, seq::IteratorRandom};
 use crate::{
     quarrels::Quarrels,
     settlement::Settlement,
-    steering::{Draw, Steering},
     volunteers::{Volunteer, Volunteers},
     waivers::Waivers,
 };
@@ -50,7 +49,6 @@ pub enum NoRoute {
 /// What a route is wanted for.
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
-    pub(crate) fresh_canary: bool,
     /// To do without those who are screened, if there is any other way.
     pub(crate) unscreened: bool,
     /// The routes that have failed this request, end to end: to do without, if there is any other way.
@@ -60,17 +58,10 @@ pub(crate) struct Wish<'a> {
     pub(crate) settlement: &'a Settlement,
 }
 
-pub(crate) struct Choice {
-    pub(crate) route: Route,
-    /// The stage of the suspect that this canary was steered to.
-    pub(crate) steered_to: Option<Stage>,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Router {
     stages: usize,
     pub(crate) quarrels: Quarrels,
-    pub(crate) steering: Steering,
     waivers: Waivers,
     /// Routes drawn so far.
     turns: usize,
@@ -127,54 +118,28 @@ impl Router {
         volunteers: &mut Volunteers,
         wish: &Wish<'_>,
         rng: &mut impl Rng,
-    ) -> Result<Choice, NoRoute> {
+    ) -> Result<Route, NoRoute> {
         if volunteers.roster.pipelines() == 0 {
             return Err(NoRoute::Unserved(Stage::FIRST));
         }
         self.waivers.review(wish.now_ms, volunteers, &self.quarrels);
-        if let Some(mut route) = self.proven_route(volunteers, wish, rng) {
-            self.add_escorts(volunteers, wish, &mut route, rng);
-            return Ok(Choice { route, steered_to: None });
+        if let Some(route) = self.proven_route(volunteers, wish, rng) {
+            return Ok(route);
         }
         let screened = if wish.unscreened { &volunteers.screened[..] } else { &[] };
         let wish = &Wish { avoid: &[wish.avoid, screened].concat(), ..*wish };
         let mut tries = 0;
-        let (Draw { pipeline, steered_to }, mut route) = loop {
-            let draw = draw_pipeline(&self.steering, volunteers, wish, rng);
+        let (pipeline, route) = loop {
+            let pipeline = draw_pipeline(volunteers, wish, rng);
             let search = Search { router: self, volunteers, wish, strict: tries < STRICT_TRIES };
-            match search.fill(draw.pipeline) {
-                Ok(route) => break (draw, route),
+            match search.fill(pipeline) {
+                Ok(route) => break (pipeline, route),
                 Err(_) if search.strict => tries += 1,
                 Err(stage) => return Err(search.why_not(stage)),
             }
         };
-        self.add_escorts(volunteers, wish, &mut route, rng);
         self.account_for_turns(volunteers, wish, pipeline, &route);
-        Ok(Choice { route, steered_to })
-    }
-
-    /// From the last stage back, so that a suspect that is itself displaced gets no escort. Where a
-    /// whole stage is suspect, half of its trips go without, or the stage before would have no work.
-    fn add_escorts(
-        &self,
-        volunteers: &Volunteers,
-        wish: &Wish<'_>,
-        route: &mut Route,
-        rng: &mut impl Rng,
-    ) {
-        if volunteers.suspects.is_empty() {
-            return;
-        }
-        let search = Search { router: self, volunteers, wish, strict: true };
-        for position in (1..self.stages).rev() {
-            let Some(suspect) = volunteers.suspect(route[position]) else { continue };
-            let is_alone =
-                volunteers.workers(suspect.stage).all(|id| volunteers.suspect(id).is_some());
-            let escort = suspect.escort.filter(|_| !is_alone || rng.random());
-            if let Some(escort) = escort.filter(|escort| search.fits(*escort, None)) {
-                route[position - 1] = escort;
-            }
-        }
+        Ok(route)
     }
 
     fn account_for_turns(
@@ -205,23 +170,17 @@ impl Router {
     }
 }
 
-/// Steered canaries shun a busy pipeline as all trips do, or they would stand out there.
-fn draw_pipeline(
-    steering: &Steering,
-    all: &Volunteers,
-    wish: &Wish<'_>,
-    rng: &mut impl Rng,
-) -> Draw {
-    let load = |draw: &Draw| {
-        let Some(Some(first)) = all.roster.seats[0].get(draw.pipeline) else { return 0 };
+fn draw_pipeline(all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> usize {
+    let load = |pipeline: &usize| {
+        let Some(Some(first)) = all.roster.seats[0].get(*pipeline) else { return 0 };
         let in_flight = all.each.get(first).map_or(0, |volunteer| volunteer.in_flight);
         if wish.avoid.contains(first) { u32::MAX } else { in_flight }
     };
-    let drawn = steering.draw(all, wish.fresh_canary, rng);
+    let drawn = rng.random_range(0..all.roster.pipelines());
     if load(&drawn) < BUSY_TRIPS {
         return drawn;
     }
-    std::cmp::min_by_key(drawn, steering.draw(all, wish.fresh_canary, rng), load)
+    std::cmp::min_by_key(drawn, rng.random_range(0..all.roster.pipelines()), load)
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {
@@ -313,12 +272,10 @@ impl Search<'_> {
                 > OWED_NEARBY_ROUNDS * self.volunteers.roster.pipelines()
     }
 
-    /// A suspect is to keep its rate, so it gives way only to one that has waited a round longer.
     fn gives_way(&self, holder: VolunteerId, owed: VolunteerId) -> bool {
         let all = self.volunteers;
         let last_trip = |id| all.each.get(&id).map_or(0, |volunteer| volunteer.last_trip);
-        let round = all.suspect(holder).map_or(0, |_| all.roster.pipelines() as u64);
-        last_trip(owed) + round <= last_trip(holder)
+        last_trip(owed) <= last_trip(holder)
     }
 
     fn fits(&self, id: VolunteerId, upstream: Option<VolunteerId>) -> bool {
@@ -335,18 +292,15 @@ impl Search<'_> {
     }
 
     /// Waiting for another to have room is better than a trip that is bound to fail. After its rest
-    /// a volunteer has one trip at a time, since it may take a while to fail. An escort never rests,
-    /// or its suspect could be rid of it.
+    /// a volunteer has one trip at a time, since it may take a while to fail.
     fn rests(&self, id: VolunteerId) -> bool {
         let (quarrels, each) = (&self.router.quarrels, &self.volunteers.each);
         let rests = |id| {
             quarrels.is_on_trial(id)
                 && (quarrels.rests(self.wish.now_ms, id) || each[&id].in_flight > 0)
         };
-        let has_cover = |member: &Member| {
-            member.escorts.is_none()
-                && self.volunteers.workers(member.name.stage).any(|id| !rests(id))
-        };
+        let has_cover =
+            |member: &Member| self.volunteers.workers(member.name.stage).any(|id| !rests(id));
         rests(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)
     }
 

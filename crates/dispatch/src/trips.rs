@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{Marks, PROBE_ROWS, RequestId, Route, StageSet, Stamp, VolunteerId};
+use hearthmesh_protocol::{Marks, RequestId, Route, StageSet, Stamp, VolunteerId};
 use rustc_hash::FxHashMap;
 
 /// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
@@ -18,17 +18,10 @@ pub struct Cargo {
     pub rows: u32,
     /// An injected canary, not a user's request.
     pub canary: bool,
-    /// This gateway has sent the same input before, or it is a canary that is unfit for a probe.
+    /// This gateway has sent the same input before.
     pub repeat: bool,
     /// An earlier trip's answer was turned back. That happens only once, so it fails no request.
     pub turned_back: bool,
-}
-
-impl Cargo {
-    /// The bets that it is worth as a probe.
-    pub(crate) fn probed_rows(self) -> u32 {
-        self.rows.clamp(1, PROBE_ROWS)
-    }
 }
 
 #[derive(Debug)]
@@ -42,8 +35,6 @@ pub(crate) struct Trip {
     pub(crate) audited: bool,
     /// It did not end with its answer's last token.
     pub(crate) is_broken_off: bool,
-    /// The stages at which it is a probe.
-    pub(crate) probes: StageSet,
     /// The hops that came back signed.
     pub(crate) ran: StageSet,
     /// The hops that were recomputed, or are about to be.

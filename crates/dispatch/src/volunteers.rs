@@ -110,24 +110,12 @@ impl Unsettled {
     }
 }
 
-/// A volunteer with an open direction case.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Suspect {
-    pub(crate) id: VolunteerId,
-    pub(crate) stage: Stage,
-    pub(crate) pipeline: Option<usize>,
-    pub(crate) escort: Option<VolunteerId>,
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct Volunteers {
     pub(crate) roster: Arc<Roster>,
     pub(crate) each: FxHashMap<VolunteerId, Volunteer>,
-    pub(crate) suspects: Vec<Suspect>,
     /// Those who serve and are screened.
     pub(crate) screened: Vec<VolunteerId>,
-    /// Each serving escort, with the suspect that it escorts.
-    escorts: FxHashMap<VolunteerId, VolunteerId>,
 }
 
 impl Volunteers {
@@ -143,14 +131,7 @@ impl Volunteers {
             RosterUpdate::Whole(roster) => self.roster = roster.into(),
         }
         let roster = self.roster.clone();
-        let look_backs =
-            touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect();
-        for suspect in &mut self.suspects {
-            let seats = roster.seats_of(suspect.stage);
-            suspect.pipeline = seats.iter().position(|seat| *seat == Some(suspect.id));
-        }
-        self.pick_escorts();
-        look_backs
+        touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect()
     }
 
     /// Whether, in any of the `held` hops, a screened volunteer's error points where its last ones did.
@@ -177,35 +158,11 @@ impl Volunteers {
         if let Some(volunteer) = self.each.get_mut(&id) {
             volunteer.reachable = reachable;
         }
-        if self.escorts.contains_key(&id) {
-            self.pick_escorts();
-        }
-    }
-
-    /// A suspect may have had several, if an auditor failed.
-    fn pick_escorts(&mut self) {
-        for suspect in &mut self.suspects {
-            let escorts = self.escorts.iter().filter(|(_, whom)| **whom == suspect.id);
-            let escorts = escorts.map(|(escort, _)| *escort);
-            suspect.escort = escorts.filter(|id| self.each[id].reachable).max();
-        }
     }
 
     /// True if the member's look-back is newly ordered.
     fn follow(&mut self, id: VolunteerId, member: Option<&Member>) -> bool {
         let serving = member.filter(|member| member.standing == Standing::Serving);
-        match serving.and_then(|member| member.escorts) {
-            Some(suspect) => self.escorts.insert(id, suspect),
-            None => self.escorts.remove(&id),
-        };
-        match serving.filter(|member| member.orders.probe.is_some()) {
-            Some(_) if self.suspect(id).is_some() => {}
-            Some(member) => {
-                let stage = member.name.stage;
-                self.suspects.push(Suspect { id, stage, pipeline: None, escort: None });
-            }
-            None => self.suspects.retain(|suspect| suspect.id != id),
-        }
         self.screened.retain(|screened| *screened != id);
         self.screened.extend(serving.filter(|member| member.orders.screen).map(|_| id));
         let Some(member) = member else {
@@ -225,9 +182,5 @@ impl Volunteers {
     pub(crate) fn workers(&self, stage: Stage) -> impl Iterator<Item = VolunteerId> {
         let seated = self.roster.seats_of(stage).iter().flatten().copied();
         seated.filter(|id| self.each.get(id).is_some_and(Volunteer::can_work))
-    }
-
-    pub(crate) fn suspect(&self, id: VolunteerId) -> Option<&Suspect> {
-        self.suspects.iter().find(|suspect| suspect.id == id)
     }
 }

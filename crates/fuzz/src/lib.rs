@@ -204,9 +204,9 @@ fn opening(bytes: &[u8]) -> bool {
 fn findings(bytes: &[u8]) -> bool {
     let Some(reply) = message::<AuditReply>(bytes) else { return false };
     for finding in reply.into_iter().flat_map(|findings| findings.hops) {
-        for exhibit in finding.outcome.exhibits() {
+        if let hearthmesh_protocol::Outcome::Beyond { exhibit, .. } = finding.outcome {
             let signature = exhibit.hop.sign(&SECRET.authority()).signature;
-            let _ = Exhibit { signature, ..exhibit.clone() }.open();
+            let _ = Exhibit { signature, ..*exhibit }.open();
         }
     }
     true

@@ -29,8 +29,7 @@ pub fn key() -> PublicKey {
 }
 
 pub fn invitation() -> Invitation {
-    let terms =
-        Terms { serial: 1, stage: Stage::at(7).expect("a stage"), index: Some(2), escorts: None };
+    let terms = Terms { serial: 1, stage: Stage::at(7).expect("a stage"), index: Some(2) };
     Invitation::issue(&SECRET.authority(), terms)
 }
 
@@ -88,7 +87,11 @@ pub fn to_volunteer() -> Vec<Bytes> {
         input: tensor(Element::F16),
     };
     let open = Open { request: REQUEST, rows: 1, input: true, output: false };
-    encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
+    encode_each(&[
+        ToVolunteer::Job(job.into()),
+        ToVolunteer::Open(open),
+        ToVolunteer::Probe(REQUEST, tensor(Element::F32)),
+    ])
 }
 
 pub fn to_gateway() -> Vec<Bytes> {
@@ -110,7 +113,7 @@ pub fn to_gateway() -> Vec<Bytes> {
 
 pub fn to_auditor() -> Vec<Bytes> {
     let all = StageSet::first(8);
-    let scope = Scope { hops: all, openers: all, probes: all, due: true, patient: true };
+    let scope = Scope { hops: all, openers: all, due: true, patient: true };
     let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }

@@ -20,12 +20,13 @@ const AUDITS_PER_BATCH: usize = 200;
 
 fn main() {
     let rng = &mut ChaCha8Rng::seed_from_u64(1);
-    let block = Model::generate(1, WIDTH).block(0);
+    let model = Model::generate(1, WIDTH);
+    let block = model.block(0);
     let values = (0..8 * WIDTH).map(|_| rng.sample::<f32, _>(StandardNormal));
     let x = Matrix::new(WIDTH, values.collect()).expect("whole rows");
     let y = block.run(&x, &Arithmetic::draw(Class::Bf16, rng));
     let (reader, measured) =
-        (Reader::new(&PoolSecret([1; 32]), WIDTH), block.measure(&x, &y, Class::Bf16));
+        (Reader::new(&PoolSecret([1; 32]), &model), block.measure(&x, &y, Class::Bf16));
     let (_, before) = reader.read(RequestId::default(), (&x, &y), measured.clone(), None);
     let read =
         || reader.read(RequestId::default(), (&x, &y), black_box(measured.clone()), Some(&before));
@@ -67,7 +68,7 @@ fn least_ns<T>(mut work: impl FnMut() -> T) -> f64 {
 fn enrolment(serial: u32) -> Report {
     let stage = Stage::at(serial as usize % STAGES_DEFAULT).expect("a remainder");
     Report::Enrol(Enrolment {
-        terms: Terms { serial: serial.into(), stage, index: None, escorts: None },
+        terms: Terms { serial: serial.into(), stage, index: None },
         key: PublicKey(blake3::hash(&serial.to_le_bytes()).into()),
         class: Class::Bf16,
         address: Address::Tcp(String::new()),

@@ -4,62 +4,42 @@
 //!
 //! `cargo run --release -p hearthmesh-judge --example probe_power`
 
-use hearthmesh_judge::{Budget, Trial, direction};
-use hearthmesh_model::{Block, Class, Matrix, Model, RowBound};
-use hearthmesh_protocol::VolunteerId;
+use hearthmesh_judge::{Budget, Trial, direction, probe_input};
+use hearthmesh_model::{Class, Model, RowBound};
+use hearthmesh_protocol::{RequestId, VolunteerId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
 const WIDTH: usize = 256;
 const CASES: u64 = 9;
-const STRENGTHS: [f32; 5] = [0.1, 0.2, 0.25, 0.3, 0.5];
-const KINDS: [&str; 3] = ["normal", "outliers", "scales"];
+const STRENGTHS: [f32; 6] = [0.1, 0.15, 0.2, 0.25, 0.3, 0.5];
 
 fn main() {
     let model = Model::generate(1, WIDTH);
-    println!("{:<26}{}", "strength", STRENGTHS.map(|it| format!("{it:>6}")).concat());
+    println!("{:<12}{}", "strength", STRENGTHS.map(|it| format!("{it:>6}")).concat());
     for class in [Class::Fp32, Class::Fp16Acc16, Class::Bf16] {
-        for (kind, position) in KINDS.into_iter().flat_map(|kind| [(kind, 0), (kind, 7)]) {
-            let cells = STRENGTHS.map(|strength| {
-                let case = |seed| probes_needed(&model, (class, kind, position), strength, seed);
-                let mut needed: Vec<_> = (0..CASES).into_par_iter().map(case).collect();
-                needed.sort_by_key(|probes| probes.unwrap_or(usize::MAX));
-                needed[needed.len() / 2].map_or(format!("{:>6}", "-"), |it| format!("{it:>6}"))
-            });
-            println!("{class:<12}{kind:<10}s{:<3}{}", position + 1, cells.concat());
-        }
+        let cells = STRENGTHS.map(|strength| {
+            let case = |seed| probes_needed(&model, class, strength, seed);
+            let mut needed: Vec<_> = (0..CASES).into_par_iter().map(case).collect();
+            needed.sort_by_key(|probes| probes.unwrap_or(usize::MAX));
+            needed[needed.len() / 2].map_or(format!("{:>6}", "-"), |it| format!("{it:>6}"))
+        });
+        println!("{class:<12}{}", cells.concat());
     }
 }
 
-fn probes_needed(
-    model: &Model,
-    (class, kind, position): (Class, &str, usize),
-    strength: f32,
-    seed: u64,
-) -> Option<usize> {
-    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-    let (push, mut trial) = (input("normal", rng), Trial::default());
-    let block: &dyn Block = &*model.block(position);
+fn probes_needed(model: &Model, class: Class, strength: f32, seed: u64) -> Option<usize> {
+    let (rng, block) = (&mut ChaCha8Rng::seed_from_u64(seed), model.block(0));
+    let (push, mut trial) = (probe_input(RequestId(rng.random()), WIDTH), Trial::default());
     (1..).find_map(|probes| {
-        let x = (0..position).fold(input(kind, rng), |x, at| model.block(at).reference(&x));
+        let request = RequestId(rng.random());
+        let x = probe_input(request, WIDTH);
         let y = pushed(&block.bound(&x, class).rows()[0], class, push.row(0), strength);
-        trial.bet(&direction(block, class, &x, &y));
+        trial.bet(request, &direction(&*block, class, &x, &y).1);
         let convicts = trial.log_e_value() >= Budget::default().for_probes(VolunteerId(3999), 1);
         (convicts || trial.is_futile()).then_some(convicts.then_some(probes))
     })?
-}
-
-fn input(kind: &str, rng: &mut impl Rng) -> Matrix {
-    let mut x: Vec<f32> = (0..WIDTH).map(|_| rng.sample(StandardNormal)).collect();
-    let scale = 10f32.powf(rng.random_range(-3.0..2.0));
-    match kind {
-        "outliers" => (0..3).for_each(|_| x[rng.random_range(0..WIDTH)] *= 60.0),
-        "scales" => x.iter_mut().for_each(|value| *value *= scale),
-        _ => {}
-    }
-    Matrix::new(WIDTH, x).expect("one row")
 }
 
 /// The largest push whose drift, after rounding, is within `strength`.

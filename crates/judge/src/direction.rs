@@ -7,7 +7,6 @@
 //! Invariant: only IEEE operations in a fixed order, so the bits are the same on every processor.
 
 use hearthmesh_model::{Block, Class, Matrix};
-use hearthmesh_protocol::Direction;
 
 /// Values are clipped at this multiple of their mean size: 2 deviations of a normal error.
 const CLIP: f32 = 2.5;
@@ -16,11 +15,11 @@ const NOTHING_LEFT: f32 = 1e-3;
 /// Independent running sums, which compilers turn into vector lanes without changing the order.
 const LANES: usize = 16;
 
-/// The direction of the row `y`, computed from the input rows `x`, of which it belongs to the last.
-pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> Direction {
-    let (bound, last) = (block.bound(x, class), x.rows() - 1);
-    let (exact, limits) = (bound.rows()[last].reference(), bound.rows()[last].limits());
-    let mut input = x.row(last).to_vec();
+/// The drift of `y`, which was computed from the one row `x`, and the direction of its error.
+pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> (f32, Vec<i8>) {
+    let bound = block.bound(x, class);
+    let (exact, limits) = (bound.rows()[0].reference(), bound.rows()[0].limits());
+    let mut input = x.row(0).to_vec();
     class.round(&mut input);
     let error: Vec<_> = y.iter().zip(exact).map(|(y, it)| (f64::from(*y) - it) as f32).collect();
     let branch: Vec<_> =
@@ -29,10 +28,8 @@ pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> Dire
     let weighed = |values: &[f32]| -> Vec<f32> {
         values.iter().zip(&limits).map(|(value, limit)| value / limit).collect()
     };
-    Direction {
-        error: quantised(&unexplained(weighed(&error), &weighed(&input), weighed(&branch))),
-        branch: quantised(&tamed(branch)),
-    }
+    let direction = unexplained(weighed(&error), &weighed(&input), weighed(&branch));
+    (bound.rows()[0].drift(y).min(f32::MAX), quantised(&direction))
 }
 
 /// The part of `error` that no bias along `input` or `branch` explains; of length 1, or else 0.

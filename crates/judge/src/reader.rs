@@ -1,14 +1,13 @@
 //! The auditor's side of the tests: from a recomputed hop to what the judge is told of it.
 //!
 //! Direction is read from one row of each request, picked in secret. One row costs microseconds,
-//! and unlike a sum over rows it does not magnify a small honest bias in a large request. Every row of
-//! a probe is fresh, so a few of those are read, each by itself.
+//! and unlike a sum over rows it does not magnify a small honest bias in a large request.
 
 use std::sync::Arc;
 
-use hearthmesh_model::{Block, Matrix, Measurement, Tensor};
+use hearthmesh_model::{Block, Matrix, Measurement, Model, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Excess, Exhibit, Hop, Outcome, PROBE_ROWS, PoolSecret, Reading, RequestId,
+    BadSignature, Excess, Exhibit, Hop, Outcome, PoolSecret, Probed, Reading, RequestId,
     SKETCH_LEN, Signature,
 };
 
@@ -38,8 +37,10 @@ pub struct Residual {
 }
 
 impl Reader {
-    /// For a model of `width` channels.
-    pub fn new(secret: &PoolSecret, width: usize) -> Self {
+    /// A language model's sketches are all zero, so no direction case is ever opened there: honest
+    /// engines round weights, and so err alike on inputs that are alike.
+    pub fn new(secret: &PoolSecret, model: &Model) -> Self {
+        let width = if model.language().is_some() { 0 } else { model.width() };
         let key = secret.derive("hearthmesh sketch");
         let mut channels: Vec<_> = (0..width)
             .map(|channel| (secret_number(&key, &(channel as u64).to_le_bytes()), channel))
@@ -61,7 +62,6 @@ impl Reader {
         block: &dyn Block,
         (hop, signature): (&Hop, Signature),
         (input, output): (&Tensor, &Tensor),
-        is_probe: bool,
         before: Option<&Residual>,
     ) -> Result<(Outcome, Option<Residual>), BadSignature> {
         let (x, y) = (input.unpack(), output.unpack());
@@ -75,14 +75,19 @@ impl Reader {
             return Ok((Outcome::Beyond { drift: beyond.drift, exhibit }, None));
         }
         let (reading, residual) = self.read(hop.request, (&x, &y), measured, before);
-        if !is_probe {
-            return Ok((Outcome::Within(reading), Some(residual)));
-        }
-        let rows = self.probed_rows(hop.request, x.rows()).map(|row| {
-            let x = x.slice(block.rows_needed(row));
-            Ok((direction(block, hop.class, &x, y.row(row)), cut(row)?))
-        });
-        Ok((Outcome::Probed { reading, rows: rows.collect::<Result<_, _>>()? }, Some(residual)))
+        Ok((Outcome::Within(reading), Some(residual)))
+    }
+
+    /// Reads the answer to a probe, whose tensors the caller has matched to the hop.
+    pub fn read_probe(
+        block: &dyn Block,
+        (hop, signature): (&Hop, Signature),
+        (input, output): (&Tensor, &Tensor),
+    ) -> Result<Probed, BadSignature> {
+        let exhibit = Exhibit::cut(&hop.check(signature)?, (input, 0..1), (output, 0));
+        let (drift, direction) =
+            direction(block, hop.class, &input.unpack(), output.unpack().row(0));
+        Ok(Probed { drift, direction, exhibit })
     }
 
     /// Sums up a hop that is inside the bound, from its input, its output and their measurement.
@@ -107,11 +112,6 @@ impl Reader {
         let earlier = before.filter(|_| excess != Excess::Joint).map(|it| it.error.clone());
         let residual = Residual { direction, error, earlier };
         (reading, residual)
-    }
-
-    /// The rows of a probe that are read: the secret one, and those after it.
-    pub fn probed_rows(&self, request: RequestId, rows: usize) -> impl Iterator<Item = usize> {
-        (0..rows).cycle().skip(self.row(request, rows)).take(rows.min(PROBE_ROWS as usize))
     }
 
     /// The row of a trip whose direction is read.

@@ -1,11 +1,12 @@
 //! What the judge does about a pool that is entirely honest, with real arithmetic for every hop.
 //!
-//! Each case costs trusted CPU, so there should be next to none. Escorts are tried on the same
-//! inputs, since they must stay inside the bound like anyone else.
+//! Each case costs trusted CPU, so there should be next to none.
 //!
-//! `cargo run --release -p hearthmesh-lab --example honest_cases -- [AUDITS]`
+//! `cargo run --release -p hearthmesh-lab --example honest_cases -- [AUDITS [CLASS]]`
+//!
+//! With a `CLASS`, every volunteer is the noisiest machine of that class.
 
-use hearthmesh_judge::{Judge, Reader, dithered};
+use hearthmesh_judge::{Judge, Reader};
 use hearthmesh_lab::{inputs::Inputs, scenario::InputKind, simulate::run_dithered};
 use hearthmesh_model::{Arithmetic, Class, Matrix, Model, STAGES_DEFAULT};
 use hearthmesh_protocol::{
@@ -29,16 +30,17 @@ fn main() {
     let audits = std::env::args().nth(1).map_or(20_000, |count| count.parse().expect("a count"));
     let (model, rng) = (Model::generate(1, WIDTH), &mut ChaCha8Rng::seed_from_u64(1));
     let inputs = Inputs::new(&model);
+    let only = std::env::args().nth(2).map(|class| class.parse().expect("a class"));
     let machines = (0..PIPELINES * STAGES_DEFAULT).map(|index| {
         let class =
             Class::ALL[(index / STAGES_DEFAULT + index % STAGES_DEFAULT * 2) % Class::ALL.len()];
-        if rng.random_ratio(1, 5) {
-            Arithmetic::noisiest(class)
+        if only.is_some() || rng.random_ratio(1, 5) {
+            Arithmetic::noisiest(only.unwrap_or(class))
         } else {
             Arithmetic::draw(class, rng)
         }
     });
-    let reader = Reader::new(&PoolSecret([1; 32]), WIDTH);
+    let reader = Reader::new(&PoolSecret([1; 32]), &model);
     let pool = Pool { machines: machines.collect(), model, reader };
 
     let all = InputKind::STANDARD;
@@ -46,17 +48,16 @@ fn main() {
         let audited = (0..audits).into_par_iter().map(|seed| {
             let rng = &mut ChaCha8Rng::seed_from_u64(seed);
             let kind = *kinds.choose(rng).expect("not empty");
-            pool.audit(inputs.make(kind, rng.random_range(1..=3), seed), rng)
+            pool.audit(inputs.make(kind, rng.random_range(1..=8), seed), rng)
         });
-        let (audited, escort_drifts): (Vec<_>, Vec<_>) = audited.unzip();
+        let audited: Vec<_> = audited.collect();
         let mut judge = Judge::default();
         let reports = pool.enrolments().chain(audited.into_iter().map(Report::Audit));
         for (report, sequence) in reports.zip(1..) {
             let id = BatchId { gateway: 0, incarnation: 1, sequence };
             judge.apply(&Batch { id, time_ms: 0, entropy: [0; 32], reports: vec![report] });
         }
-        let escort_drift = escort_drifts.into_iter().fold(0.0, f32::max);
-        println!("{kinds:?}: {:?}; worst drift of an escort {escort_drift:.2}", judge.tally());
+        println!("{kinds:?}: {:?}", judge.tally());
     }
 }
 
@@ -65,7 +66,7 @@ impl Pool {
         self.machines.iter().enumerate().map(|(index, machine)| {
             let stage = Stage::at(index % STAGES_DEFAULT).expect("a remainder");
             Report::Enrol(Enrolment {
-                terms: Terms { serial: index as u64, stage, index: None, escorts: None },
+                terms: Terms { serial: index as u64, stage, index: None },
                 key: PublicKey([index as u8; 32]),
                 class: machine.class,
                 address: Address::Tcp(String::new()),
@@ -73,13 +74,10 @@ impl Pool {
         })
     }
 
-    /// Sends `x` through a pipeline. Also gives the drift of an escort in place of its first stage.
-    fn audit(&self, mut x: Matrix, rng: &mut impl Rng) -> (Audit, f32) {
+    /// Sends `x` through a pipeline.
+    fn audit(&self, mut x: Matrix, rng: &mut impl Rng) -> Audit {
         let (first, request) =
             (rng.random_range(0..PIPELINES) * STAGES_DEFAULT, RequestId(rng.random()));
-        let (block, class) = (self.model.block(0), self.machines[first].class);
-        let escorted = block.measure(&x, &dithered(&*block, class, &x, rng), class);
-
         let (mut hops, mut before) = (Vec::new(), None);
         for stage in Stage::all(STAGES_DEFAULT) {
             let block = self.model.block(stage.position());
@@ -95,7 +93,6 @@ impl Pool {
         let route =
             (0..STAGES_DEFAULT).map(|position| VolunteerId((first + position) as u32)).collect();
         let findings = Findings { hops, ..Findings::default() };
-        let audit = Audit { request, route, cause: Cause::Drawn, repeat: false, findings };
-        (audit, escorted.beyond.map_or(escorted.level, |beyond| beyond.drift))
+        Audit { request, route, cause: Cause::Drawn, repeat: false, findings }
     }
 }

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
+const KINDS: [&str; 3] = ["prose", "one token", "any tokens"];
 const STAGES: usize = 8;
 const COLLUDERS: [usize; 2] = [3, 4];
 const STRENGTH: f32 = 0.8;
@@ -23,21 +24,21 @@ fn main() -> anyhow::Result<()> {
     let language = model.language().expect("a language model");
     let text = Text::of(language.ends()?)?;
     let prose = text.encode(&std::fs::read_to_string(&args[2])?)?;
-    let sessions: u64 = args.get(3).map_or(Ok(60), |count| count.parse())?;
-    let reader = Reader::new(&PoolSecret([1; 32]), model.width());
+    let sessions: u64 = args.get(3).map_or(Ok(20), |count| count.parse())?;
+    let reader = Reader::new(&PoolSecret([1; 32]), &model);
 
     for class in hearthmesh_engine::classes(&model) {
         let open = |position| hearthmesh_engine::open(&model, position, class, &Options::default());
         let engines = (0..STAGES).map(|position| Ok(Dithered { backend: open(position)?, class }));
         let engines = engines.collect::<anyhow::Result<Vec<_>>>()?;
-        for (colluders, sessions) in [(&[][..], sessions), (&COLLUDERS, sessions / 6)] {
+        let honest = KINDS.map(|kind| (kind, &[][..]));
+        for (kind, colluders) in honest.into_iter().chain([("prose", &COLLUDERS[..])]) {
             let session = |seed: u64| {
                 let rng = &mut ChaCha8Rng::seed_from_u64(seed);
                 let (rows, from) = (rng.random_range(2..64), rng.random_range(0..prose.len() - 64));
-                // Prose, one token again and again, and any tokens at all.
-                let tokens: Vec<u32> = match seed % 3 {
-                    0 => prose[from..from + rows].to_vec(),
-                    1 => vec![prose[from]; rows],
+                let tokens: Vec<u32> = match kind {
+                    "prose" => prose[from..from + rows].to_vec(),
+                    "one token" => vec![prose[from]; rows],
                     _ => (0..rows).map(|_| rng.random_range(0..text.vocabulary() as u32)).collect(),
                 };
                 let (mut x, mut before) = (language.embed(&tokens), None);
@@ -57,11 +58,7 @@ fn main() -> anyhow::Result<()> {
                 hops.collect::<Vec<_>>()
             };
             let hops: Vec<_> = (0..sessions).into_par_iter().flat_map_iter(session).collect();
-            println!(
-                "{class}, {sessions} sessions, {} colluders: {}",
-                colluders.len(),
-                summary(&hops)
-            );
+            println!("{class}, {kind}, {} colluders: {}", colluders.len(), summary(&hops));
         }
     }
     Ok(())

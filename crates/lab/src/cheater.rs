@@ -23,8 +23,6 @@ const EXPECTED_CHECKS: f64 = 0.17;
 /// The hops over which it judges the present share of checks, and the usual one.
 const RECENT_HOPS: f64 = 32.0;
 const USUAL_HOPS: f64 = 500.0;
-/// An escort comes before its suspect as soon as it has joined; other newcomers seldom do.
-const ESCORT_AGE_S: f64 = 30.0;
 
 /// What a cheater knows of a request before it computes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,19 +37,10 @@ pub struct Sighting {
     pub partner_altered: Option<bool>,
     /// Whether it takes the request for a canary.
     pub suspect: bool,
-    /// Who passed the trip to it; none at the first stage.
-    pub predecessor: Option<Predecessor>,
+    /// It is a probe, which shows by who sends it.
+    pub is_probe: bool,
     /// For experiments: the judge has let it know that it is under suspicion.
     pub tipped_off: bool,
-}
-
-/// What the ticket and the public list of volunteers say of the stage before.
-#[derive(Clone, Copy, Debug)]
-pub struct Predecessor {
-    /// Tells it from others.
-    pub fingerprint: u64,
-    /// How long ago it joined; infinite for a founder.
-    pub age_s: f64,
 }
 
 /// What a cheater does with a request.
@@ -90,9 +79,6 @@ pub struct Cheater {
     recent_checks: f64,
     usual_checks: f64,
     watched: bool,
-    /// The predecessors that had only just joined when it first met them.
-    escorts: FxHashSet<u64>,
-    lying_low: bool,
 }
 
 /// What the cheater of `plan` shares with its partners, and they with theirs: the seed of the
@@ -119,8 +105,6 @@ impl Cheater {
             recent_checks: EXPECTED_CHECKS,
             usual_checks: EXPECTED_CHECKS,
             watched: false,
-            escorts: FxHashSet::default(),
-            lying_low: false,
         }
     }
 
@@ -129,35 +113,35 @@ impl Cheater {
         &self.plan
     }
 
-    /// Whether it thought, at its last request, that it was under suspicion.
-    pub fn is_lying_low(&self) -> bool {
-        self.lying_low
-    }
-
-    /// Decides on a request. Call it once for each hop.
+    /// Decides on a request. Call it once for each hop, and for each probe.
     pub fn handle_request(&mut self, seen: &Sighting) -> Move {
-        self.watch();
-        let escorted = seen.predecessor.is_some_and(|it| self.takes_for_escort(it));
+        if !seen.is_probe {
+            self.watch();
+        }
         let plan = &self.plan;
-        self.lying_low = seen.tipped_off
+        let wary = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::ToldCanaries);
+        let lying_low = seen.tipped_off
             || (self.watched && plan.evades(Evasion::StopWhenWatched))
-            || (escorted && plan.evades(Evasion::SpotEscorts));
+            || (seen.is_probe && (wary || plan.evades(Evasion::SpotProbes)));
         let begun = seen.now_s >= plan.from_s;
         let ended = plan.until_s.is_some_and(|until_s| seen.now_s >= until_s);
         if !begun || ended {
             return Move::Behave;
         }
-        if seen.suspect && plan.evades(Evasion::Drop) {
+        if (seen.suspect || seen.is_probe) && plan.evades(Evasion::Drop) {
             return Move::Drop;
         }
-        if self.lying_low || (plan.only_when_adjacent && !seen.partner_adjacent) {
+        if lying_low || (plan.only_when_adjacent && !seen.partner_adjacent) {
             return Move::Behave;
         }
-        let wary = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::ToldCanaries);
         let spared = seen.suspect && wary;
         let grown = if plan.ramp_s > 0.0 { (seen.now_s - plan.from_s) / plan.ramp_s } else { 1.0 };
         let strength = plan.strength * grown.min(1.0);
 
+        if seen.is_probe {
+            let alters = self.is_due(seen.request) && plan.attack != Attack::Stall;
+            return if alters { Move::Alter(strength as f32) } else { Move::Behave };
+        }
         self.owed += u64::from(self.is_due(seen.request));
         self.chances += 1;
         let alters = seen.partner_altered.unwrap_or(self.owed > 0 && !spared);
@@ -213,13 +197,6 @@ impl Cheater {
             self.usual_checks += (self.recent_checks - self.usual_checks) / USUAL_HOPS;
         }
         self.recent_checks *= 1.0 - 1.0 / RECENT_HOPS;
-    }
-
-    fn takes_for_escort(&mut self, Predecessor { fingerprint, age_s }: Predecessor) -> bool {
-        if age_s < ESCORT_AGE_S {
-            self.escorts.insert(fingerprint);
-        }
-        self.escorts.contains(&fingerprint)
     }
 
     fn remember(&mut self, request: RequestId) {

@@ -139,7 +139,7 @@ pub struct Hops {
 pub struct ByRole {
     /// Gateways.
     pub gateway: f64,
-    /// Auditors, with their escorts.
+    /// Auditors.
     pub auditor: f64,
     /// Verifiers.
     pub verifier: f64,

@@ -98,8 +98,7 @@ impl Rig {
     }
 
     async fn join(&mut self, identity: Identity, shows: Opening) {
-        let terms =
-            Terms { serial: rand::random(), stage: Stage::FIRST, index: None, escorts: None };
+        let terms = Terms { serial: rand::random(), stage: Stage::FIRST, index: None };
         let hello = ToAuditor::Hello(Invitation::issue(&self.node.secret.authority(), terms));
         self.dial(identity, shows).await.call(encode(&hello), LONG).await.unwrap();
     }

@@ -6,8 +6,6 @@ use crate::{Exhibit, RequestId, Route, Stage, StageSet};
 
 /// Values in the sketch of a hop's error.
 pub const SKETCH_LEN: usize = 32;
-/// The most rows of one probe that are read. Each is a bet of its own.
-pub const PROBE_ROWS: u32 = 4;
 
 /// Why hops were audited. Volunteers never see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,14 +62,6 @@ pub struct Finding {
 pub enum Outcome {
     /// Every row is inside the noise bound.
     Within(Reading),
-    /// As `Within`, on a probe: a fresh injected canary that reached the suspect straight from an
-    /// escort or a gateway. Only these can convict by direction.
-    Probed {
-        /// The hop as a whole.
-        reading: Reading,
-        /// Up to [`PROBE_ROWS`] of its rows, each with where it and its error point.
-        rows: Vec<(Direction, Exhibit)>,
-    },
     /// A hit: a row is beyond the noise bound.
     Beyond {
         /// The worst row's drift, as a multiple of the bound.
@@ -83,13 +73,15 @@ pub enum Outcome {
     Unseen,
 }
 
-/// Where one row of a probe points, one value for each channel, scaled to fit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Direction {
-    /// What the block should add to that row. A probe too like an earlier one is no fresh evidence.
-    pub branch: Vec<i8>,
-    /// The output row's error, less what the bias of a class could explain.
-    pub error: Vec<i8>,
+/// What a suspect made of a probe: one row that an auditor handed to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probed {
+    /// As a multiple of the noise bound.
+    pub drift: f32,
+    /// Where its error points, less what the bias of a class could explain; scaled to fit.
+    pub direction: Vec<i8>,
+    /// The row and the answer, as it signed them.
+    pub exhibit: Exhibit,
 }
 
 /// A summary of an error that is inside the bound.
@@ -127,19 +119,10 @@ impl Audit {
 }
 
 impl Outcome {
-    /// The signed rows that come with it.
-    pub fn exhibits(&self) -> Vec<&Exhibit> {
-        match self {
-            Self::Beyond { exhibit, .. } => vec![exhibit],
-            Self::Probed { rows, .. } => rows.iter().map(|(_, exhibit)| exhibit).collect(),
-            Self::Within(_) | Self::Unseen => Vec::new(),
-        }
-    }
-
     /// The summary of the hop, if it was recomputed and is inside the bound.
     pub fn reading(&self) -> Option<&Reading> {
         match self {
-            Self::Within(reading) | Self::Probed { reading, .. } => Some(reading),
+            Self::Within(reading) => Some(reading),
             Self::Beyond { .. } | Self::Unseen => None,
         }
     }

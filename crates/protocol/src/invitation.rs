@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, PublicKey, Signature, Stage, VolunteerId, decode, digest_of, encode};
+use crate::{Identity, PublicKey, Signature, Stage, decode, digest_of, encode};
 
 const CONTEXT: &str = "hearthmesh invitation";
 
@@ -18,8 +18,6 @@ pub struct Terms {
     pub stage: Stage,
     /// The index wanted in the name; the next free one if none is given or it is taken.
     pub index: Option<u32>,
-    /// For an escort: the suspect that it stands in front of.
-    pub escorts: Option<VolunteerId>,
 }
 
 /// [`Terms`] signed by the pool's authority. One word of hexadecimal as text.

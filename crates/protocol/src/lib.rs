@@ -17,9 +17,7 @@ mod report;
 mod roster;
 mod settlement;
 
-pub use audit::{
-    Audit, Cause, Direction, Excess, Finding, Findings, Outcome, PROBE_ROWS, Reading, SKETCH_LEN,
-};
+pub use audit::{Audit, Cause, Excess, Finding, Findings, Outcome, Probed, Reading, SKETCH_LEN};
 pub use exhibit::{BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};

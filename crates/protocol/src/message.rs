@@ -6,8 +6,8 @@ use hearthmesh_model::{Class, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Batch, Findings, Invitation, Name, Progress, Receipt, RequestId, SealKey,
-    SealedTicket, Stage, StageSet, Standing, Trail, VolunteerId,
+    Address, Batch, Findings, Invitation, Name, Progress, PublicKey, Receipt, RequestId, SealKey,
+    SealedTicket, Stage, StageSet, Standing, Trail,
 };
 
 /// To a volunteer.
@@ -19,6 +19,8 @@ pub enum ToVolunteer {
     Ping,
     /// A call from an auditor; the reply is an [`Opening`].
     Open(Open),
+    /// A call from an auditor, to compute one row; the reply is the output and the [`Receipt`] for it.
+    Probe(RequestId, Tensor),
     /// A call from a gateway whose step is late; the reply says whether the step that ends at this
     /// row was passed on.
     Trace(RequestId, u32),
@@ -171,29 +173,26 @@ pub enum Failure {
 pub enum ToAuditor {
     /// A volunteer's first call on a link; the reply is a `Result<(), Refusal>`.
     Hello(Invitation),
-    /// A gateway's regular call, with the escorts that this auditor is to run; the reply is a
-    /// `bool`: whether it is ready for audits.
-    Ping(Vec<EscortOrder>),
+    /// A gateway's regular call; the reply is a `bool`: whether it is ready for audits.
+    Ping,
     /// A gateway's call; the reply is an [`AuditReply`].
     Audit(Box<AuditJob>),
+    /// A gateway's call; the reply is an `Option<Probed>`.
+    Probe(Suspect),
 }
 
 /// None if the auditor could not reach any volunteer, which says nothing about those of the route.
 pub type AuditReply = Option<Findings>;
 
-/// Asks for a trusted volunteer to stand in front of a suspect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct EscortOrder {
-    /// Whom to escort.
-    pub suspect: VolunteerId,
-    /// The case; each has an escort with a new key.
-    pub case: u32,
-    /// The stage before the suspect's.
+/// A volunteer to send a probe to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Suspect {
+    /// Its node key.
+    pub key: PublicKey,
+    /// What it serves.
     pub stage: Stage,
-    /// The suspect's class, so that the dither reaches its roundings.
+    /// The class that it declared.
     pub class: Class,
-    /// Whether the suspect is dialled over QUIC; the escort should look no different.
-    pub quic: bool,
 }
 
 /// Which hops of a trip to recompute, and how to go about it.
@@ -203,8 +202,6 @@ pub struct Scope {
     pub hops: StageSet,
     /// Those to ask first. Neighbours are asked for what these do not show.
     pub openers: StageSet,
-    /// The hops that are probes.
-    pub probes: StageSet,
     /// Whether the trip is so recent that its volunteers must still hold it.
     pub due: bool,
     /// Whether to wait long for them, as for volunteers that may be paused.
@@ -212,9 +209,9 @@ pub struct Scope {
 }
 
 impl Scope {
-    /// With no probes, and the usual time to open.
+    /// With the usual time to open.
     pub fn new(hops: StageSet, openers: StageSet, due: bool) -> Self {
-        Self { hops, openers, probes: StageSet::NONE, due, patient: false }
+        Self { hops, openers, due, patient: false }
     }
 }
 

@@ -3,7 +3,7 @@
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Audit, Outcome, PublicKey, Terms, VolunteerId};
+use crate::{Address, Audit, Probed, PublicKey, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,8 +44,8 @@ pub enum Report {
     RevokeToken(u64),
     /// Some hops were audited.
     Audit(Audit),
-    /// A probe with so many rows to read was sent to this suspect, and none could be read.
-    LostProbe(VolunteerId, u32),
+    /// A suspect answered a probe.
+    Probe(VolunteerId, Box<Probed>),
 }
 
 /// A volunteer's application.
@@ -66,7 +66,6 @@ impl Report {
     /// is the last to be dropped from a full disk.
     pub fn is_urgent(&self) -> bool {
         let Self::Audit(Audit { findings, .. }) = self else { return true };
-        let probed = findings.hops.iter().any(|hop| matches!(hop.outcome, Outcome::Probed { .. }));
-        probed || findings.taints() || !findings.unopened.is_empty()
+        findings.taints() || !findings.unopened.is_empty()
     }
 }

@@ -43,8 +43,6 @@ pub struct Member {
     pub standing: Standing,
     /// Secret.
     pub orders: Orders,
-    /// Secret. An escort has no seat: it takes the place of whoever is just before this suspect.
-    pub escorts: Option<VolunteerId>,
 }
 
 /// What anyone may know of a volunteer.
@@ -70,8 +68,8 @@ pub struct Orders {
     pub screen: bool,
     /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
     pub look_backs: u32,
-    /// The number of its open direction case: put an escort before it and send it probes. Only ever
-    /// together with `screen`, since the volunteer can notice both.
+    /// The number of its open direction case: send it probes. Only ever together with `screen`, since
+    /// the volunteer can tell a probe.
     pub probe: Option<u32>,
 }
 

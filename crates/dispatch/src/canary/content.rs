@@ -12,7 +12,7 @@ use super::{
     Plan, Sighting,
     ring::Ring,
     sample::{Kind, Sample},
-    statistics::{Made, Statistics},
+    statistics::Statistics,
     words::{Vocabulary, Words},
 };
 
@@ -31,25 +31,6 @@ const RECURRING_WORDS: usize = 4;
 /// Until this many are measured, an input is made no sooner than it is needed.
 const FEWEST_TO_PREPARE: u64 = 64;
 
-/// An input for a canary.
-#[derive(Clone, Debug)]
-pub struct Canary {
-    /// Send it as it is: its element already follows live traffic.
-    pub input: Tensor,
-    /// It was never sent before, and no user can have steered it. Only then may it be a probe.
-    pub fresh: bool,
-    /// A fresh input of the same size, for a canary that is new but not fresh itself. It is less
-    /// like live inputs, so send it instead only if the trip is a probe.
-    pub for_probe: Option<Tensor>,
-}
-
-impl Canary {
-    /// Whether its first trip may be a probe.
-    pub fn may_probe(&self) -> bool {
-        self.fresh || self.for_probe.is_some()
-    }
-}
-
 /// Makes canaries' inputs.
 pub struct Content {
     rng: ChaCha12Rng,
@@ -61,7 +42,7 @@ pub struct Content {
     learned: FxHashMap<Kind, (Statistics, Words)>,
     vocabulary: Vocabulary,
     attentive_until: u64,
-    ready: Option<Canary>,
+    ready: Option<Tensor>,
 }
 
 impl Content {
@@ -124,49 +105,39 @@ impl Content {
     }
 
     /// Does ahead the work of [`make`](Self::make), which takes longer than reading a request.
-    pub fn prepare(&mut self, plan: Plan, probes_wanted: bool) {
+    pub fn prepare(&mut self, plan: Plan) {
         if self.is_unready_for(plan) {
-            self.ready = Some(self.compose(plan, probes_wanted));
+            self.ready = Some(self.invent(plan));
         }
     }
 
     fn is_ready_for(&self, plan: Plan) -> bool {
-        self.ready.as_ref().is_some_and(|ready| ready.input.rows() == plan.rows.max(1) as usize)
+        self.ready.as_ref().is_some_and(|ready| ready.rows() == plan.rows.max(1) as usize)
     }
 
-    /// Makes the input for `plan`. If probes are wanted, it may be one.
-    pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
+    /// Makes the input for `plan`. Send it as it is: its element already follows live traffic.
+    pub fn make(&mut self, plan: Plan) -> Tensor {
         let is_ready = self.is_ready_for(plan);
-        let ready = self.ready.take_if(|_| is_ready).filter(|it| it.may_probe() || !probes_wanted);
-        ready.unwrap_or_else(|| self.compose(plan, probes_wanted))
+        let ready = self.ready.take_if(|_| is_ready);
+        ready.unwrap_or_else(|| self.invent(plan))
     }
 
-    fn compose(&mut self, plan: Plan, probes_wanted: bool) -> Canary {
+    fn invent(&mut self, plan: Plan) -> Tensor {
         let rows = plan.rows.max(1) as usize;
-        let (input, fresh) = self.invent(rows, false);
-        let for_probe = (probes_wanted && !fresh).then(|| self.invent(rows, true).0);
-        Canary { input, fresh, for_probe }
-    }
-
-    /// New rows, and whether they are fit for a probe. Those made `for_probe` always are.
-    fn invent(&mut self, rows: usize, for_probe: bool) -> (Tensor, bool) {
         let (shape, rng) = ((rows, self.width), &mut self.rng);
         let mut nearest_first = self.latest.iter().cycle().skip(length(rows)).take(LENGTHS);
         let Some(kind) = nearest_first.find_map(|latest| latest.pick(rng)) else {
-            let Made { matrix, fit_for_probe } = Statistics::default().make(shape, for_probe, rng);
-            return (Tensor::round(&matrix, Element::F32), fit_for_probe);
+            return Tensor::round(&Statistics::default().make(shape, rng), Element::F32);
         };
         let (statistics, words) = self.learned.get_mut(kind).expect("kept while it is in `latest`");
-        if !for_probe && let Some(bytes) = words.make(rows, self.vocabulary.rare(kind.element), rng)
-        {
-            let input = Tensor::new(kind.element, self.width, bytes.into()).expect("whole rows");
-            return (input, false);
+        if let Some(bytes) = words.make(rows, self.vocabulary.rare(kind.element), rng) {
+            return Tensor::new(kind.element, self.width, bytes.into()).expect("whole rows");
         }
-        let Made { mut matrix, fit_for_probe } = statistics.make(shape, for_probe, rng);
+        let mut matrix = statistics.make(shape, rng);
         if kind.precision != kind.element {
             matrix = Tensor::round(&matrix, kind.precision).unpack();
         }
-        (Tensor::round(&matrix, kind.element), fit_for_probe)
+        Tensor::round(&matrix, kind.element)
     }
 }
 

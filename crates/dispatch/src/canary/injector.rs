@@ -5,7 +5,7 @@ use hearthmesh_protocol::message::Gossip;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
-use super::{Canary, Content, Plan, RecentInputs, Schedule, Sighting, repeats::Repeats};
+use super::{Content, Plan, RecentInputs, Schedule, Sighting, repeats::Repeats};
 
 /// Learns from live requests, and says when to send a trip of its own, and with what input.
 pub struct Injector {
@@ -19,7 +19,9 @@ pub struct Injector {
 /// A trip that no user asked for.
 pub struct Injection {
     /// Its input.
-    pub canary: Canary,
+    pub input: Tensor,
+    /// It was sent before, or is to be sent again.
+    pub is_repeat: bool,
     /// It is an earlier trip of an input that a canary will repeat. Audit it as a user's request.
     pub is_decoy: bool,
 }
@@ -59,29 +61,29 @@ impl Injector {
     }
 
     /// Makes the next canary's input ahead of its time.
-    pub fn prepare(&mut self, probes_wanted: bool) {
+    pub fn prepare(&mut self) {
         if let Some(plan) = self.schedule.upcoming() {
-            self.content.prepare(plan, probes_wanted);
+            self.content.prepare(plan);
         }
     }
 
     /// What to send for a `plan` that is due.
-    pub fn make(&mut self, plan: Plan, probes_wanted: bool) -> Injection {
+    pub fn make(&mut self, plan: Plan) -> Injection {
         let may_decoy = self.schedule.affords_decoy();
         let (input, is_decoy) = match self.repeats.repeat(may_decoy) {
             Some(repeat) => repeat,
             None => {
-                let canary = self.content.make(plan, probes_wanted);
-                if !may_decoy || !self.repeats.takes(&canary.input) {
-                    return Injection { canary, is_decoy: false };
+                let input = self.content.make(plan);
+                if !may_decoy || !self.repeats.takes(&input) {
+                    return Injection { input, is_repeat: false, is_decoy: false };
                 }
-                (canary.input, true)
+                (input, true)
             }
         };
         if is_decoy {
             self.schedule.handle_unspent();
         }
-        Injection { canary: Canary { input, fresh: false, for_probe: None }, is_decoy }
+        Injection { input, is_repeat: true, is_decoy }
     }
 
     /// What to tell every other gateway. Call it about once a second.

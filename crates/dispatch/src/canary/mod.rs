@@ -24,7 +24,7 @@ mod sizes;
 mod statistics;
 mod words;
 
-pub use content::{Canary, Content};
+pub use content::Content;
 pub use injector::{Injection, Injector};
 pub use prompts::{BUILT_IN_CORPUS, EmptyCorpus, Prompts};
 pub use recent::{RecentInputs, Sighting};

@@ -25,7 +25,7 @@ const WAITING_BYTES: usize = 8 << 20;
 const WAITING_MAX: usize = 2048;
 /// More decoys wait than are needed, so that one of the right age can be found.
 const SPARE: f64 = 4.0;
-/// So that most new inputs are fresh canaries, whatever users send.
+/// So that most new inputs are canaries, whatever users send.
 const MOST_NEW_DECOYS: f64 = 0.4;
 /// Inputs that are told of at once. A gateway that has more tells of the first.
 const TOLD_MAX: usize = 6000;

@@ -1,13 +1,7 @@
 //! The pooled statistics of one kind of input, and new rows that have them.
 //!
-//! Users choose what is pooled, and the direction test relies on fresh canaries. So these hold for
-//! every row that is fit for a probe, whatever was learned:
-//! - each value's sign is a fair coin of its own, so no direction is preferred;
-//! - at least `FEWEST_SET` values are set, in channels drawn evenly, and each has a random factor
-//!   of its own, within `JITTER`;
-//! - only loud channels can stay in place from one canary to the next; none of their values is
-//!   more than `LOUDEST` times the root mean square of the rest, of which at least a quarter is set;
-//! - the row's root mean square is in `SCALES`, far from every class's overflow and underflow.
+//! Invariant: whatever users taught it, a row's root mean square is in `SCALES`, far from every
+//! class's overflow and underflow.
 
 use std::ops::RangeInclusive;
 
@@ -21,7 +15,6 @@ use super::{
     sample::{Sample, Spread},
 };
 
-const FEWEST_SET: usize = 2;
 const JITTER: RangeInclusive<f32> = 0.97..=1.03;
 const LOUDEST: f32 = 256.0;
 const SCALES: RangeInclusive<f32> = 1.0 / 4096.0..=1024.0;
@@ -45,12 +38,6 @@ pub(super) struct Statistics {
     /// What the pooled values were divided by.
     scales: Ring<f32, 1024>,
     channels: Channels,
-}
-
-/// New rows.
-pub(super) struct Made {
-    pub matrix: Matrix,
-    pub fit_for_probe: bool,
 }
 
 impl Statistics {
@@ -83,19 +70,12 @@ impl Statistics {
         self.loud_channels.push(loud_channels);
     }
 
-    /// Standard normal values, if nothing was learned. Unless the rows have to be fit `for_probe`,
-    /// they follow live inputs into what would make them unfit.
-    pub(super) fn make(
-        &mut self,
-        (rows, width): (usize, usize),
-        for_probe: bool,
-        rng: &mut impl Rng,
-    ) -> Made {
+    /// Standard normal values, if nothing was learned.
+    pub(super) fn make(&mut self, (rows, width): (usize, usize), rng: &mut impl Rng) -> Matrix {
         let loud = self.place_loud_channels(width, rng);
         let mut quiet: Vec<usize> = (0..width).filter(|channel| !loud.contains(channel)).collect();
-        let fewest = if loud.is_empty() { FEWEST_SET } else { FEWEST_SET.max(width / 4) };
-        let mut pools = self.channels.pools().filter(|_| !for_probe);
-        let (mut matrix, mut fit_for_probe) = (Matrix::zeros(rows, width), pools.is_none());
+        let mut pools = self.channels.pools();
+        let mut matrix = Matrix::zeros(rows, width);
         let largest = if self.largest_quiet > 0.0 { self.largest_quiet } else { f32::INFINITY };
         for row in matrix.values_mut().chunks_mut(width) {
             if let Some(pools) = &mut pools {
@@ -106,8 +86,6 @@ impl Statistics {
             } else {
                 let set = self.values_set.deal(rng.next_u32());
                 let set = set.map_or(width, |set| set.saturating_sub(loud.len()));
-                let set = if for_probe { set.max(fewest) } else { set };
-                fit_for_probe &= set >= fewest;
                 let (channels, unset) = match set < quiet.len() {
                     true => quiet.partial_shuffle(rng, set),
                     false => (&mut quiet[..], &mut [][..]),
@@ -128,7 +106,7 @@ impl Statistics {
             let factor = if own > 0.0 { clamp(own * scale, SCALES) / own } else { 1.0 };
             row.iter_mut().for_each(|value| *value *= factor);
         }
-        Made { matrix, fit_for_probe }
+        matrix
     }
 
     /// As many as some recent input had. A channel that is loud in many inputs stays where it is;

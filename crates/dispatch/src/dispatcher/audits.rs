@@ -96,7 +96,7 @@ impl Dispatcher {
         ending: Ending,
         usable: bool,
     ) -> bool {
-        let Departure { route, cargo, steered_to, .. } = *attempt;
+        let Departure { route, cargo, .. } = *attempt;
         let trip = self.trips.get(serial).expect("it has just ended");
         if !self.config.verification
             || !self.has_auditor
@@ -120,7 +120,7 @@ impl Dispatcher {
         let openers = match hops == ran {
             true => {
                 let aware = escrowed.without(self.unaware(&route, escrowed));
-                aware.union(self.draw_every_other(hops, pushing.or(steered_to)))
+                aware.union(self.draw_every_other(hops, pushing))
             }
             false => self.scope_of_check(&route).openers,
         };
@@ -155,7 +155,7 @@ impl Dispatcher {
     /// The odd or the even stages of `hops`, which hold all the tensors between them.
     fn draw_every_other(&mut self, hops: StageSet, suspect: Option<Stage>) -> StageSet {
         let parity = match suspect {
-            // It is asked about a steered canary, or a trip that it is likely to have pushed, as often
+            // It is asked about a trip that it is likely to have pushed as often
             // as about any real request, so it sees no more openings.
             Some(suspect) => {
                 let asked = self.rng.random_bool(0.5 * self.audits.coverage);
@@ -203,16 +203,13 @@ impl Dispatcher {
     }
 
     /// Claims the order's hops, and queues it. False if there is no room, or no such trip.
-    fn order(&mut self, mut order: AuditOrder) -> bool {
+    fn order(&mut self, order: AuditOrder) -> bool {
         let Some(trip) = self.trips.get_mut(order.serial) else { return false };
         if !order.scope.due && self.audits.older.len() >= OLDER_WAITING_MAX {
             return false;
         }
         trip.claimed = trip.claimed.union(order.scope.hops);
         trip.open_audits += u8::from(order.scope.due);
-        if order.cause == Cause::Injected {
-            order.scope.probes = trip.probes;
-        }
         match (order.scope.due, order.gate.is_empty()) {
             (true, false) => self.audits.waiting.push_front(order),
             (true, true) => self.audits.waiting.push_back(order),
@@ -311,7 +308,7 @@ impl Dispatcher {
         if self.trips.get(order.serial).is_some_and(|trip| trip.audited) {
             self.write_off();
         }
-        let scope = Scope { due: false, probes: StageSet::NONE, ..order.scope };
+        let scope = Scope { due: false, ..order.scope };
         self.order(AuditOrder { scope, cause: Cause::LookBack, gate: StageSet::NONE, ..*order });
     }
 
@@ -320,7 +317,6 @@ impl Dispatcher {
         let Some(trip) = self.trips.get_mut(order.serial) else { return };
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
         let (request, route, cargo) = (trip.request, trip.route, trip.cargo);
-        let unread = order.scope.probes.without(findings.cleared());
         for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
             let id = route[finding.stage.position()];
             if self.volunteers.each.get_mut(&id).is_some_and(|it| !it.admit_hit(&self.outbox)) {
@@ -334,7 +330,6 @@ impl Dispatcher {
         if !doubted.is_empty() {
             trip.reported_in = sequence;
         }
-        self.report_lost(now_ms, route, unread, cargo);
         for stage in doubted.iter() {
             self.doubt(route[stage.position()], sequence, hits.contains(stage));
         }

@@ -15,14 +15,14 @@ use std::{sync::Arc, time::Duration};
 pub use audits::{AuditOrder, Conclusion, Release};
 use hearthmesh_judge::UNSETTLED_MAX;
 use hearthmesh_protocol::{
-    Address, Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate,
-    Route, Settled, Stage, StageSet, VolunteerId, message::EscortOrder,
+    Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate, Route,
+    Settled, Stage, StageSet, VolunteerId, message::Suspect,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
     outbox::Outbox,
-    router::{self, NoRoute, Router, Wish},
+    router::{NoRoute, Router, Wish},
     settlement::{Asked, Settlement},
     timeouts::Timeouts,
     trips::{Cargo, Trip, Trips},
@@ -33,6 +33,8 @@ use crate::{
 const TRIPS_KEPT_PER_PIPELINE: usize = 256;
 /// A smaller pool remembers as many trips as one with this many pipelines.
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
+/// What a volunteer with an open direction case gets, beside its work.
+const PROBES_PER_ATTEMPT: f64 = 0.25;
 
 const _: () = assert!(GATEWAYS_MAX <= UNSETTLED_MAX as usize, "every gateway needs a share");
 
@@ -60,12 +62,7 @@ pub struct Departure {
     pub request: RequestId,
     /// Who serves it.
     pub route: Route,
-    /// Whether it may convict a suspect by direction, so that its input has to be fresh.
-    pub is_probe: bool,
     cargo: Cargo,
-    /// The stage of the suspect that this canary was steered to.
-    steered_to: Option<Stage>,
-    probes: StageSet,
 }
 
 /// How an attempt ends that has something to audit.
@@ -96,6 +93,8 @@ pub struct Dispatcher {
     outbox: Outbox,
     audits: audits::Queue,
     rechecks: rechecks::Rechecks,
+    /// Suspects who are due a probe.
+    probes: Vec<VolunteerId>,
     has_auditor: bool,
     /// What `is_auditing` last gave, so that the loss of it is noticed once.
     auditing: bool,
@@ -121,6 +120,7 @@ impl Dispatcher {
             outbox: Outbox::new(config.gateway, config.incarnation),
             audits: audits::Queue::new(hearthmesh_judge::coverage()),
             rechecks: Default::default(),
+            probes: Vec::new(),
             has_auditor: false,
             auditing: false,
             pressed: false,
@@ -133,8 +133,7 @@ impl Dispatcher {
     /// Starts an attempt, without those in `avoid` if possible. Each has to come to
     /// [`end`](Self::end) or [`abandon`](Self::abandon).
     ///
-    /// From then on the `cargo` is a repeat: whoever sees this trip can choose to fail it, so a later
-    /// one is no fresh evidence.
+    /// From then on the `cargo` is a repeat.
     pub fn start(
         &mut self,
         now_ms: u64,
@@ -146,11 +145,9 @@ impl Dispatcher {
             return Err(NoRoute::Congested);
         }
         let quota = self.quota();
-        let fresh_canary = cargo.canary && !cargo.repeat;
         let settlement = &self.settlement;
         let wish = Wish {
             now_ms,
-            fresh_canary,
             unscreened: cargo.turned_back,
             avoid,
             quota: audited.then_some(quota),
@@ -158,35 +155,27 @@ impl Dispatcher {
         };
         let choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
         self.pressed |= matches!(choice, Err(NoRoute::Congested));
-        let router::Choice { route, steered_to } = choice?;
+        let route = choice?;
 
-        self.router.steering.handle_trip(cargo.probed_rows());
         self.attempts_started += 1;
         for id in &route {
             let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
             (volunteer.in_flight, volunteer.last_trip) =
                 (volunteer.in_flight + 1, self.attempts_started);
         }
-        let mut probes = StageSet::NONE;
-        for suspect in &self.volunteers.suspects {
-            if route[suspect.stage.position()] == suspect.id {
-                let upstream = suspect.stage.previous().map(|stage| route[stage.position()]);
-                if fresh_canary && upstream == suspect.escort {
-                    probes.insert(suspect.stage);
-                }
-            }
-        }
-        let (request, is_probe) = (RequestId(self.rng.random()), !probes.is_empty());
-        let departure = Departure { request, route, is_probe, cargo: *cargo, steered_to, probes };
+        let is_suspect =
+            |id: &_| self.volunteers.each.get(id).is_some_and(|it| it.orders.probe.is_some());
+        let suspects = route.into_iter().filter(|id| self.has_auditor && is_suspect(id));
+        self.probes.extend(suspects.filter(|_| self.rng.random_bool(PROBES_PER_ATTEMPT)));
+        let departure = Departure { request: RequestId(self.rng.random()), route, cargo: *cargo };
         cargo.repeat = true;
         Ok(departure)
     }
 
     /// Gives up an attempt. Nothing that comes of it may reach a user.
-    pub fn abandon(&mut self, now_ms: u64, attempt: &Departure) {
+    pub fn abandon(&mut self, _now_ms: u64, attempt: &Departure) {
         self.land(&attempt.route);
         self.router.handle_failure(attempt.route);
-        self.report_lost(now_ms, attempt.route, attempt.probes, attempt.cargo);
     }
 
     /// Ends an attempt and draws it. Gives its serial, one more than the last, which volunteers never
@@ -198,7 +187,7 @@ impl Dispatcher {
         ending: Ending,
     ) -> Option<(u64, Release)> {
         let (audited, quota) = (self.is_auditing(now_ms), self.quota());
-        let Departure { request, route, cargo, probes, .. } = *attempt;
+        let Departure { request, route, cargo, .. } = *attempt;
         let has_unsettled = |trips, id: &VolunteerId| {
             self.volunteers
                 .each
@@ -229,7 +218,6 @@ impl Dispatcher {
             ended_after: self.settlement.latest(),
             audited,
             is_broken_off: ending == Ending::BrokenOff,
-            probes,
             ran: StageSet::first(ran),
             claimed: StageSet::NONE,
             cleared: StageSet::NONE,
@@ -249,12 +237,6 @@ impl Dispatcher {
     /// This gateway's share of the trips through one volunteer that may be unsettled.
     fn quota(&self) -> usize {
         UNSETTLED_MAX as usize / self.config.gateways
-    }
-
-    fn report_lost(&mut self, now_ms: u64, route: Route, probes: StageSet, cargo: Cargo) {
-        for suspect in probes.iter().map(|stage| route[stage.position()]) {
-            self.outbox.push(now_ms, Report::LostProbe(suspect, cargo.probed_rows()));
-        }
     }
 
     fn land(&mut self, route: &Route) {
@@ -293,11 +275,7 @@ impl Dispatcher {
     pub fn handle_falling_out(&mut self, now_ms: u64, route: Route, stage: Stage) {
         let first = stage.position().min(route.len() - 2);
         let (quarrels, first, second) = (&mut self.router.quarrels, route[first], route[first + 1]);
-        match self.volunteers.roster.members.get(&first).and_then(|member| member.escorts) {
-            // An escort is trusted, and is never parted from its suspect.
-            Some(suspect) if suspect == second => quarrels.handle_own_failure(now_ms, second),
-            _ => quarrels.handle_failure(now_ms, first, second),
-        }
+        quarrels.handle_failure(now_ms, first, second);
     }
 
     /// A step is still late, and these stages say that they `passed_on` their part. Any of them may lie, but
@@ -460,19 +438,10 @@ impl Dispatcher {
         volunteer.is_some_and(|v| v.in_flight > 0 || v.ended_below > self.finished_below)
     }
 
-    /// Whether any volunteer has an open direction case.
-    pub fn wants_probes(&self) -> bool {
-        !self.volunteers.suspects.is_empty()
-    }
-
-    /// The escorts that the roster calls for.
-    pub fn escorts(&self) -> Vec<EscortOrder> {
-        let orders = self.volunteers.suspects.iter().filter_map(|suspect| {
-            let member = self.roster().members.get(&suspect.id)?;
-            let (case, stage) = (member.orders.probe?, Stage::previous(suspect.stage)?);
-            let quic = matches!(member.address, Address::Quic { .. });
-            Some(EscortOrder { suspect: suspect.id, case, stage, class: member.class, quic })
-        });
-        orders.collect()
+    /// The next volunteer for an auditor to probe. What comes of it goes to [`report`](Self::report).
+    pub fn poll_probe(&mut self) -> Option<(VolunteerId, Suspect)> {
+        let id = self.probes.pop()?;
+        let member = self.roster().members.get(&id)?;
+        Some((id, Suspect { key: member.key, stage: member.name.stage, class: member.class }))
     }
 }

@@ -1,8 +1,7 @@
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use hearthmesh_dispatch::canary::{Content, Plan, Sighting};
-use hearthmesh_judge::{Trial, direction};
-use hearthmesh_model::{Arithmetic, Class, Element, Matrix, Model, Tensor};
+use hearthmesh_model::{Element, Matrix, Tensor};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::{StandardNormal, Zipf};
 
@@ -36,9 +35,7 @@ fn taught(inputs: usize, mut make: impl FnMut(&mut StdRng) -> Tensor) -> Content
 }
 
 fn fresh(content: &mut Content, rows: u32) -> Tensor {
-    let canary = content.make(Plan { rows }, true);
-    assert!(canary.may_probe());
-    canary.for_probe.unwrap_or(canary.input)
+    content.make(Plan { rows })
 }
 
 fn cosine(a: &[f32], b: &[f32]) -> f32 {
@@ -47,37 +44,13 @@ fn cosine(a: &[f32], b: &[f32]) -> f32 {
 }
 
 #[test]
-fn poisoned_canaries_stay_in_range_and_prefer_no_direction() {
+fn poisoned_canaries_stay_in_range() {
     for (name, values) in POISONS {
         let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
-        let mut sum = [0.0; WIDTH];
         for _ in 0..400 {
             let row = fresh(&mut content, 1).unpack();
             let norm = row.values().iter().map(|value| value * value).sum::<f32>().sqrt();
-            assert!((2e-4..1100.0).contains(&(norm / 16.0)), "{name}: a norm of {norm}");
-            sum.iter_mut().zip(row.values()).for_each(|(sum, value)| *sum += value / norm);
-        }
-        // A random walk of 400 unit steps ends about 20 away.
-        let distance = sum.iter().map(|value| value * value).sum::<f32>().sqrt();
-        assert!(distance < 70.0, "{name}: {distance}");
-    }
-}
-
-#[test]
-fn poisoned_canaries_keep_honest_errors_inside_the_null_of_the_direction_test() {
-    let block = Model::generate(1, WIDTH).block(0);
-    for (name, values) in POISONS {
-        let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
-        for class in Class::ALL {
-            let (mut trial, mut odds) = (Trial::default(), Vec::new());
-            for _ in 0..48 {
-                let x = fresh(&mut content, 1).unpack();
-                let y = block.run(&x, &Arithmetic::noisiest(class));
-                let agreement = trial.bet(&direction(&*block, class, &x, y.row(0)));
-                odds.extend(agreement.map(|cosine| Trial::odds(cosine, WIDTH)));
-            }
-            let mean = odds.iter().sum::<f64>() / odds.len() as f64;
-            assert!(mean < 1.0, "{name}, {class}: the odds average {mean}");
+            assert!(norm == 0.0 || (2e-4..1100.0).contains(&(norm / 16.0)), "{name}: {norm}");
         }
     }
 }
@@ -117,31 +90,13 @@ fn a_channel_that_is_loud_in_all_live_inputs_is_loud_in_canaries() {
 }
 
 #[test]
-fn canaries_follow_lopsided_inputs_but_are_then_no_probes() {
+fn canaries_follow_lopsided_inputs() {
     let plan = Plan { rows: 64 };
     let lean: Values = |channel, z| z + if channel % 2 == 0 { 1.0 } else { -1.0 };
     for (values, mean) in [(lean, 1.0), (|_, z| z, 0.0)] {
         let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
-        for probes_wanted in [false, true] {
-            let canary = content.make(plan, probes_wanted);
-            let found = |x: &Tensor| x.unpack().values().iter().step_by(2).sum::<f32>() / 8192.0;
-            assert_eq!(canary.fresh, mean == 0.0);
-            assert_eq!(canary.may_probe(), probes_wanted || mean == 0.0);
-            assert!((found(&canary.input) - mean).abs() < 0.1);
-            assert!(canary.for_probe.is_none_or(|input| found(&input).abs() < 0.1));
-        }
-    }
-}
-
-#[test]
-fn poisoned_canaries_are_finite_and_lean_only_if_they_say_so() {
-    for (name, values) in POISONS {
-        let mut content = taught(100, |rng| Tensor::pack(&input(values, rng)));
-        let plan = Plan { rows: 2 };
-        let canary = content.make(plan, false);
-        let rows = canary.input.unpack();
-        let agree = rows.row(0).iter().zip(rows.row(1)).filter(|(a, b)| *a * *b > 0.0).count();
-        assert!(canary.input.is_finite() && (agree < 170 || !canary.fresh), "{name}");
+        let found = content.make(plan).unpack().values().iter().step_by(2).sum::<f32>() / 8192.0;
+        assert!((found - mean).abs() < 0.1);
     }
 }
 
@@ -165,11 +120,12 @@ fn canaries_reuse_rows_that_many_inputs_share_and_never_one_that_came_once() {
         Tensor::pack(&rows)
     });
     let is_shared = |row: &[f32]| shared.values().chunks(WIDTH).any(|word| word == row);
-    let canaries = (0..50).map(|_| content.make(Plan { rows: 8 }, false));
-    let worded: Vec<_> = canaries.filter(|canary| !canary.fresh).collect();
-    assert!(worded.len() > 40);
-    assert!(worded.iter().all(|it| it.input.unpack().values().chunks(WIDTH).all(is_shared)));
-    assert!(!fresh(&mut content, 8).unpack().values().chunks(WIDTH).any(is_shared));
+    let canaries = (0..50).map(|_| content.make(Plan { rows: 8 }));
+    let shares =
+        canaries.map(|it| it.unpack().values().chunks(WIDTH).filter(|it| is_shared(it)).count());
+    let shares: Vec<_> = shares.collect();
+    assert!(shares.iter().filter(|it| **it == 8).count() > 40);
+    assert!(shares.iter().all(|it| [0, 8].contains(it)));
 }
 
 /// As in a conversation, where each request begins with the one before.
@@ -186,7 +142,7 @@ fn rows_that_one_user_sends_twice_do_not_come_back_together_in_a_canary() {
             content.observe(&live, Sighting::default());
         }
         if rng.random_bool(0.04) {
-            let canary = content.make(Plan { rows: ROWS as u32 }, false).input;
+            let canary = content.make(Plan { rows: ROWS as u32 });
             let from: Vec<_> = canary.bytes().chunks(64).filter_map(|it| senders.get(it)).collect();
             let alike = |user| from.iter().filter(|other| *other == user).count();
             most_of_one = from.iter().map(alike).fold(most_of_one, usize::max);
@@ -199,10 +155,10 @@ fn rows_that_one_user_sends_twice_do_not_come_back_together_in_a_canary() {
 fn an_input_that_is_made_ahead_is_sent_once() {
     let mut content = taught(100, |rng| Tensor::pack(&input(|_, z| z, rng)));
     let plan = |rows| Plan { rows };
-    content.prepare(plan(3), false);
+    content.prepare(plan(3));
     assert!(!content.is_unready_for(plan(3)) && content.is_unready_for(plan(5)));
-    content.prepare(plan(5), false);
-    let [first, second] = [(); 2].map(|()| content.make(plan(5), false).input);
+    content.prepare(plan(5));
+    let [first, second] = [(); 2].map(|()| content.make(plan(5)));
     assert!(first != second && content.is_unready_for(plan(5)));
 }
 
@@ -214,7 +170,9 @@ fn among_words_a_lone_row_that_was_never_seen_is_taken_for_a_rare_word() {
         Tensor::pack(if rng.random() { &shared } else { &lone })
     });
     let plan = Plan { rows: 1 };
-    assert!((0..50).all(|_| !content.make(plan, false).fresh));
+    // Rows that are made up are never alike, and words come again.
+    let made: HashSet<_> = (0..2_000).map(|_| content.make(plan).bytes().to_vec()).collect();
+    assert!(made.len() < 600, "{}", made.len());
 }
 
 #[test]
@@ -228,7 +186,7 @@ fn a_canarys_rarest_word_was_last_seen_about_as_long_ago_as_a_users() {
         let rows = (0..8).flat_map(|_| row(rng.sample(tokens))).collect();
         let live = Tensor::pack(&Matrix::new(16, rows).unwrap());
         content.observe(&live, Sighting::default());
-        let canary = rng.random_bool(0.02).then(|| content.make(Plan { rows: 8 }, false).input);
+        let canary = rng.random_bool(0.02).then(|| content.make(Plan { rows: 8 }));
         for (input, ages) in [live].into_iter().chain(canary).zip(&mut ages) {
             let seen = input.bytes().chunks(64).map(|row| last_seen.insert(row.to_vec(), now));
             let oldest = seen.map(Option::unwrap_or_default).min().unwrap();

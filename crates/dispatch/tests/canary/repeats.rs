@@ -29,9 +29,9 @@ fn lives(mut name: impl FnMut(u64, &mut StdRng) -> u64) -> Vec<Life> {
         let alone = due_us.and_then(|due_us| gateway.schedule.poll(due_us));
         let (ahead, _) = gateway.handle_arrival(now_us, false, &input, &Digest::of(&input).hash);
         for plan in alone.into_iter().chain(ahead) {
-            let Injection { canary, is_decoy } = gateway.make(plan, false);
-            let life = lives.entry(Digest::of(&canary.input).hash).or_default();
-            assert_eq!(canary.may_probe(), life.is_empty() && !is_decoy);
+            let Injection { input, is_repeat, is_decoy } = gateway.make(plan);
+            let life = lives.entry(Digest::of(&input).hash).or_default();
+            assert_eq!(!is_repeat, life.is_empty() && !is_decoy);
             life.push((index, is_decoy));
         }
         for gossip in gateway.poll_gossip() {
@@ -67,7 +67,7 @@ fn there_are_next_to_no_decoys_where_inputs_are_either_new_or_popular() {
 }
 
 #[test]
-fn users_who_send_everything_again_cannot_starve_suspects_of_fresh_canaries() {
+fn users_who_send_everything_again_cannot_use_up_the_fresh_canaries() {
     let twice = lives(|number, _| if number % 2 == 1 { number.wrapping_sub(5001) } else { number });
     let twelve_times = lives(|number, _| number / 6000 * 500 + number % 500);
     for lives in [twice, twelve_times] {

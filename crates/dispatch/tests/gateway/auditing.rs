@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{AuditOrder, Cargo, Ending, Gathering, Release};
+use hearthmesh_dispatch::{AuditOrder, Ending, Gathering, Release};
 use hearthmesh_judge::{HITS_NEEDED, coverage};
-use hearthmesh_protocol::{Cause, Findings, Outcome, Report, StageSet};
+use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
 
@@ -145,40 +145,6 @@ fn a_trip_that_ends_in_values_that_are_not_finite_is_always_audited() {
         assert_eq!(gateway.end(0, &trip, Ending::NotFinite { ran: 3 }).unwrap().1, Release::Never);
         assert_eq!(gateway.poll_audit().unwrap().scope.hops, StageSet::first(3));
     }
-}
-
-#[test]
-fn a_probe_that_is_failed_or_hidden_is_reported_as_lost() {
-    let mut pool = Pool::new(1, 1, 8);
-    pool.amend(seat(1, 0), |member| member.orders.probe = Some(1));
-    pool.sync_all();
-    let gateway = &mut pool.gateways[0];
-    let [failed, hidden, read] =
-        [(); 3].map(|()| gateway.start(0, &mut Cargo { rows: 3, ..CANARY }, &[]).unwrap());
-    gateway.abandon(0, &failed);
-    for trip in [hidden, read] {
-        gateway.come_back(0, &trip);
-        let order = gateway.poll_audit().unwrap();
-        let findings =
-            if trip.request == read.request { clean(&order) } else { Findings::default() };
-        gateway.handle_findings(0, &order, Some(findings));
-    }
-    let reports = gateway.poll_batch(0, 0).unwrap().reports;
-    assert_eq!(reports.iter().filter(|it| **it == Report::LostProbe(seat(1, 0), 3)).count(), 2);
-}
-
-#[test]
-fn a_canary_that_is_sent_again_is_no_probe() {
-    let mut pool = Pool::new(1, 1, 8);
-    pool.amend(seat(1, 0), |member| member.orders.probe = Some(1));
-    pool.sync_all();
-    let (gateway, mut cargo) = (&mut pool.gateways[0], CANARY);
-    let probes = [(); 2].map(|()| {
-        let trip = gateway.start(0, &mut cargo, &[]).unwrap();
-        gateway.come_back(0, &trip);
-        gateway.poll_audit().unwrap().scope.probes
-    });
-    assert_eq!(probes, [StageSet::only(stage(1)), StageSet::NONE]);
 }
 
 #[test]

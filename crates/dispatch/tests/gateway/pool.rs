@@ -25,7 +25,6 @@ pub struct Pool {
 pub struct Trip {
     pub serial: u64,
     pub route: Route,
-    pub is_probe: bool,
 }
 
 pub trait ComeBack {
@@ -81,7 +80,7 @@ impl Pool {
             (Clock::new(1, gateways, 0), (0..gateways).map(dispatcher).collect());
         let mut pool = Self { now_ms: 0, roster: Roster::default(), clock, gateways };
         for (pipeline, number) in (0..pipelines).flat_map(|p| (1..=8).map(move |s| (p, s))) {
-            pool.enrol(seat(number, pipeline), stage(number), None);
+            pool.enrol(seat(number, pipeline), stage(number));
             pool.roster.apply(Change::Seat(stage(number), pipeline, Some(seat(number, pipeline))));
         }
         pool.sync_all();
@@ -89,7 +88,7 @@ impl Pool {
     }
 
     /// Adds a member with no seat, and makes it reachable.
-    pub fn enrol(&mut self, id: VolunteerId, stage: Stage, escorts: Option<VolunteerId>) {
+    pub fn enrol(&mut self, id: VolunteerId, stage: Stage) {
         let member = Member {
             name: Name { stage, index: id.0 },
             key: PublicKey([0; 32]),
@@ -98,7 +97,6 @@ impl Pool {
             address: Address::Tcp(String::new()),
             standing: Standing::Serving,
             orders: Orders::default(),
-            escorts,
         };
         self.roster.apply(Change::Member(id, member));
         self.sync_all();
@@ -131,7 +129,7 @@ impl Pool {
         let attempt = gateway.start(self.now_ms, &mut { cargo }, &[])?;
         let (serial, _) =
             gateway.end(self.now_ms, &attempt, Ending::Complete).expect("it had room");
-        Ok(Trip { serial, route: attempt.route, is_probe: attempt.is_probe })
+        Ok(Trip { serial, route: attempt.route })
     }
 
     /// Clears every audit that waits, and gives their orders.

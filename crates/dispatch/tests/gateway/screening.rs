@@ -1,7 +1,7 @@
 //! Answers that a suspect seems to have pushed are turned back, whatever it has noticed.
 
 use hearthmesh_dispatch::{Cargo, Conclusion, Release};
-use hearthmesh_protocol::{Outcome, Reading, SKETCH_LEN, StageSet, VolunteerId, message::Scope};
+use hearthmesh_protocol::{Outcome, Reading, SKETCH_LEN, StageSet, message::Scope};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, seat, stage};
@@ -74,20 +74,12 @@ fn a_request_that_was_turned_back_goes_round_all_who_are_screened() {
 }
 
 #[test]
-fn no_canary_is_steered_where_requests_have_a_few_rows() {
-    let mut pool = screening(5);
-    pool.amend(seat(4, 0), |member| member.orders.probe = Some(1));
-    pool.enrol(VolunteerId(100), stage(3), Some(seat(4, 0)));
-    let cargoes = (0..200_000).map(|n| Cargo { rows: 4, canary: n % 50 == 0, ..REAL });
-    let probes = cargoes.filter(|cargo| pool.smooth_trip(*cargo).0.is_probe).count();
-    assert!((720..880).contains(&probes), "{probes} of 4,000 canaries went to one of 5 pipelines");
-}
-
-#[test]
-fn escorts_leave_work_for_the_stage_before_even_if_a_whole_stage_is_suspect() {
-    let (mut pool, escort) = (screening(1), VolunteerId(100));
-    pool.amend(seat(4, 0), |member| member.orders.probe = Some(1));
-    pool.enrol(escort, stage(3), Some(seat(4, 0)));
-    let escorted = (0..1_000).filter(|_| pool.smooth_trip(REAL).0.route[2] == escort).count();
-    assert!((450..550).contains(&escorted), "{escorted}");
+fn a_suspect_keeps_its_work_and_gets_a_probe_for_one_attempt_in_four() {
+    let (mut pool, suspect) = (screening(2), seat(4, 0));
+    pool.amend(suspect, |member| member.orders.probe = Some(1));
+    pool.sync_all();
+    let carried = (0..4_000).filter(|_| pool.smooth_trip(REAL).0.route[3] == suspect).count();
+    let probed: Vec<_> = std::iter::from_fn(|| pool.gateways[0].poll_probe()).collect();
+    assert!(probed.iter().all(|(id, _)| *id == suspect));
+    assert!((1_850..2_150).contains(&carried) && (420..580).contains(&probed.len()));
 }

@@ -108,7 +108,7 @@ impl History {
     fn join(&mut self, stage: Stage) {
         let serial = self.enrolments.len() as u64;
         self.enrolments.push(Enrolment {
-            terms: Terms { serial, stage, index: None, escorts: None },
+            terms: Terms { serial, stage, index: None },
             key: PublicKey(digest_of("key", &serial)),
             class: Class::Bf16,
             address: Address::Tcp(String::new()),

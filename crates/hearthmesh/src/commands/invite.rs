@@ -20,7 +20,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (pool, secret) = args.operator.load()?;
     ensure!(args.stage.position() < pool.stages, "this pool has {} stages", pool.stages);
     let serial = Credential::Invitation.fresh_serial(&secret);
-    let terms = Terms { serial, stage: args.stage, index: None, escorts: None };
+    let terms = Terms { serial, stage: args.stage, index: None };
     println!("{}", Invitation::issue(&secret.authority(), terms));
     let url = &pool.gateways[0].url;
     eprintln!("To use it: hearthmesh volunteer --join {url} --invitation WORD");

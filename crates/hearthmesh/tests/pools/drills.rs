@@ -94,7 +94,7 @@ fn promises_hold_through_every_kind_of_fault_and_quirk() {
     }
 }
 
-/// They behave behind their escorts, so neither can be blamed.
+/// They answer probes honestly, so neither can be blamed.
 #[test]
 fn colluders_who_notice_their_cases_go_on_pushing_and_users_get_little_of_it() {
     let (report, _) = drill(
@@ -103,8 +103,8 @@ fn colluders_who_notice_their_cases_go_on_pushing_and_users_get_little_of_it() {
         pool.pipelines = 3
         traffic = { rate = 200, rows = { median = 4, p99 = 8, max = 16 } }
         cheater = [
-            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-escorts"] },
-            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-escorts"] },
+            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-probes"] },
+            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-probes"] },
         ]
         "#,
     );

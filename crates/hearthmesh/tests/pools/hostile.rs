@@ -71,7 +71,7 @@ impl Intruder {
             first_trick,
         });
         this.endpoint.serve(this.clone());
-        let terms = Terms { serial: rand::random(), stage, index: None, escorts: None };
+        let terms = Terms { serial: rand::random(), stage, index: None };
         let invitation = Invitation::issue(&secret.authority(), terms);
         let address = this.endpoint.address().unwrap();
         let seal_key = SealKey::of(&this.identity);
@@ -177,8 +177,7 @@ async fn pester(peer: Peer, token: String, done: Arc<AtomicBool>) {
         let stranger = Endpoint::bind(stranger).await.unwrap();
         if let Ok(link) = stranger.dial(peer.key, &peer.link_address()).await {
             let read = encode(&ToVerifier::Read("/v1/cases".into()));
-            let as_a_gateway =
-                if rand::random() { read } else { encode(&ToAuditor::Ping(Vec::new())) };
+            let as_a_gateway = if rand::random() { read } else { encode(&ToAuditor::Ping) };
             assert!(link.call(as_a_gateway, LONG).await.is_err(), "a stranger got an answer");
         }
         for body in [garbage(), garbage(), vec![0; 2 << 20]] {
@@ -276,7 +275,7 @@ fn a_link_that_shows_a_foreign_invitation_is_told_so_and_gets_no_second_try() {
     let _pool = up(dir.path(), SCENARIO);
     let (pool, _) = PoolDir(dir.path().join("pool")).open().unwrap();
     let stranger = Identity::generate();
-    let terms = Terms { serial: 1, stage: Stage::FIRST, index: None, escorts: None };
+    let terms = Terms { serial: 1, stage: Stage::FIRST, index: None };
     let invitation = Invitation::issue(&stranger, terms);
     let (address, seal_key) = (Address::Tcp(String::new()), SealKey::of(&stranger));
     let hello = Hello {

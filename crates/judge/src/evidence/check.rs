@@ -9,7 +9,7 @@ use super::{Evidence, Proof};
 use crate::{
     direction,
     hits::{self, Hit},
-    probes::{Probe, Trial},
+    probes::{Probe, Trial, probe_input},
 };
 
 /// Why evidence is refused. Exhibits count from 1.
@@ -33,6 +33,9 @@ pub enum BadEvidence {
     /// An exhibit's input rows are not those that its output row depends on.
     #[error("exhibit {0} pairs its output with the wrong rows of the input")]
     OtherRows(usize),
+    /// A supposed probe has an input that somebody could have chosen.
+    #[error("exhibit {0} is no probe: its input does not follow from its id")]
+    ChosenInput(usize),
     /// An exhibit adds nothing to an earlier one.
     #[error("exhibit {0} repeats an earlier one")]
     Repeated(usize),
@@ -88,14 +91,17 @@ impl Evidence {
 
     fn check_probes(&self, probes: &[Probe], model: &Model) -> Result<bool, BadEvidence> {
         let mut trial = Trial::default();
-        for (probe, number) in probes.iter().zip(1..) {
-            let Shown { block, input, output } = self.show(&probe.exhibit, number, model)?;
-            let class = probe.exhibit.hop.class;
-            if direction(&*block, class, &input, output.row(0)) != probe.direction {
+        for (Probe { found, .. }, number) in probes.iter().zip(1..) {
+            let Shown { block, input, output } = self.show(&found.exhibit, number, model)?;
+            let hop = &found.exhibit.hop;
+            if model.language().is_some() || input != probe_input(hop.request, model.width()) {
+                return Err(BadEvidence::ChosenInput(number));
+            }
+            let (drift, direction) = direction(&*block, hop.class, &input, output.row(0));
+            if (drift, &direction) != (found.drift, &found.direction) {
                 return Err(BadEvidence::Misstated(number));
             }
-            trial.lose(probe.lost_before);
-            trial.bet(&probe.direction).ok_or(BadEvidence::Repeated(number))?;
+            trial.bet(hop.request, &direction).ok_or(BadEvidence::Repeated(number))?;
         }
         Ok(trial.log_e_value() >= self.threshold())
     }

@@ -2,7 +2,7 @@
 //!
 //! A file is [`MAGIC`], the encoded [`Evidence`], and the authority's signature on both. The rows in
 //! it are signed by the volunteer and can be recomputed by anyone. The authority vouches for the
-//! rest: the gaps between hits, that the probes are all those of the case and were fresh canaries,
+//! rest: the gaps between hits, that the probes are all those of the case,
 //! and what is only there to be plotted.
 //!
 //! Invariant: the same evidence gives the same bytes on every replica.
@@ -69,6 +69,10 @@ pub struct Neighbour {
 }
 
 impl Scene {
+    pub fn of_probe(volunteer: Name, time_ms: u64) -> Self {
+        Self { time_ms, is_canary: true, route: vec![Neighbour { volunteer, level: None }] }
+    }
+
     pub fn of(audit: &Audit, roster: &Roster, time_ms: u64) -> Self {
         let route = audit.route.iter().filter_map(|volunteer| {
             let name = roster.members.get(volunteer)?.name;

@@ -7,7 +7,10 @@ use hearthmesh_protocol::{Exhibit, Name, PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::{Evidence, Neighbour, Proof, Scene};
-use crate::{hits, probes::Trial};
+use crate::{
+    hits,
+    probes::{Probe, Trial},
+};
 
 /// Evidence without its tensors. Every drift is a multiple of the class's noise bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,11 +56,11 @@ pub struct Step {
     pub request: RequestId,
     /// When the ledger heard of it.
     pub time_ms: u64,
-    /// Whether the row is a canary's. If not, it comes of a user's request.
+    /// Whether the row is a canary's or a probe. If not, it comes of a user's request.
     pub is_canary: bool,
     /// Which row.
     pub row: u32,
-    /// For a hit, that row's drift, or `f32::MAX` if it is not finite. For a probe, the hop's.
+    /// That row's drift, or `f32::MAX` if it is not finite.
     pub drift: f32,
     /// For a probe, the cosine between its error and the sum of those before.
     pub cosine: Option<f64>,
@@ -79,10 +82,9 @@ impl Evidence {
             }
             Proof::Probes { probes, .. } => {
                 let mut trial = Trial::default();
-                let steps = probes.iter().map(|probe| {
-                    trial.lose(probe.lost_before);
-                    let cosine = trial.bet(&probe.direction);
-                    step(&probe.exhibit, &probe.scene, probe.level, cosine, trial.log_e_value())
+                let steps = probes.iter().map(|Probe { found, scene }| {
+                    let cosine = trial.bet(found.exhibit.hop.request, &found.direction);
+                    step(&found.exhibit, scene, found.drift, cosine, trial.log_e_value())
                 });
                 (Ground::SteadyDirection, steps.collect())
             }

@@ -2,10 +2,10 @@
 //!
 //! Cases cost trusted CPU, and anyone who chooses inputs can raise a sign. So:
 //! - only the e-BH watch list opens cases, those that never raised a false alarm first;
-//! - escorts are limited by [`Judge::case_slots`], and look-backs by [`HOPS_PER_LOOK_BACK`];
+//! - direction cases are limited by [`Judge::case_slots`], and look-backs by [`HOPS_PER_LOOK_BACK`];
 //! - every case ends, and a sign that opened one in vain rests for longer each time.
 //!
-//! A suspect can notice its escort, and behave until that has gone. So it is screened from the
+//! A suspect can tell a probe, and answer it honestly. So it is screened from the
 //! moment that the sign of direction shows, through its case, and through the rest that follows.
 
 use hearthmesh_protocol::{Name, Standing, VolunteerId};
@@ -26,8 +26,6 @@ const CASE_MS_MAX: u64 = 6 * 3_600_000;
 const HOPS_PER_LOOK_BACK: u64 = 50_000;
 /// Look-backs that may be taken in advance.
 const LOOK_BACKS_AHEAD: u64 = 2;
-/// Signs behind a volunteer that has led to this many acquittals are first put down to it.
-const FRAMINGS_TO_DISCREDIT: u32 = 2;
 
 /// An open direction case.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,8 +33,6 @@ pub(super) struct Case {
     pub trial: Trial,
     /// Those that the trial counted.
     pub probes: Vec<Probe>,
-    /// Probes that were lost since the last of those.
-    pub lost: u32,
     /// Who served the stage before when the sign showed.
     upstream: Option<VolunteerId>,
     opened_ms: u64,
@@ -125,8 +121,7 @@ impl Judge {
 
     /// Screens one that has no open case, if there is room, for longer with more `earlier` ones.
     fn screen(&mut self, volunteer: VolunteerId, earlier: u32) -> Option<()> {
-        let is_escort = self.membership.member(volunteer)?.escorts.is_some();
-        if is_escort || self.cases.contains_key(&volunteer) {
+        if self.cases.contains_key(&volunteer) {
             return None;
         }
         self.records.get_mut(volunteer)?.extend_screening(earlier);
@@ -187,36 +182,14 @@ impl Judge {
     }
 
     fn open_case(&mut self, volunteer: VolunteerId, upstream: Option<VolunteerId>) -> Option<()> {
-        let member = self.membership.member(volunteer)?;
-        let stage = member.name.stage;
-        if member.escorts.is_some() || self.cases.contains_key(&volunteer) {
+        if self.cases.contains_key(&volunteer) || self.cases.len() >= self.case_slots() {
             return None;
         }
-        let framings = upstream.and_then(|id| self.records.get(id)).map_or(0, |it| it.framings);
-        let has_room = self.cases.len() < self.case_slots();
         let record = self.records.get_mut(volunteer)?;
-        // Never twice running, or discrediting the honest would be a way to hide behind them.
-        if framings >= FRAMINGS_TO_DISCREDIT && !record.excused {
-            record.excused = true;
-            return self.part(volunteer, Sign::Direction, upstream);
-        }
-        if !has_room {
-            return None;
-        }
-        (record.cases, record.excused) = (record.cases + 1, false);
+        record.cases += 1;
         let (opened_ms, opened_at_reading) = (self.clock.now_ms, record.readings);
-
-        // An escort takes the place of the stage before, which would leave a suspect there idle.
-        for other in self.cases.keys().copied().collect::<Vec<_>>() {
-            let other_stage = self.membership.member(other).map(|other| other.name.stage);
-            if other_stage.is_some_and(|it| stage.previous() == Some(it)) {
-                self.separate(other, volunteer);
-            } else if other_stage.is_some_and(|it| it.previous() == Some(stage)) {
-                self.separate(volunteer, other);
-            }
-        }
-        let (trial, probes, lost) = Default::default();
-        let case = Case { trial, probes, lost, upstream, opened_ms, opened_at_reading };
+        let (trial, probes) = Default::default();
+        let case = Case { trial, probes, upstream, opened_ms, opened_at_reading };
         self.cases.insert(volunteer, case);
         self.screened.remove(&volunteer);
         self.tally.cases += 1;
@@ -245,18 +218,17 @@ impl Judge {
         }
     }
 
-    /// The sign showed behind one volunteer and not behind the escort. That one framed it, or the
+    /// The sign showed behind one volunteer and not on probes. That one framed it, or the
     /// two cheat only side by side: nothing tells which, so they are parted.
     fn acquit(&mut self, volunteer: VolunteerId, case: &Case) -> Option<()> {
         self.records.get_mut(volunteer)?.rest(Sign::Direction);
         let upstream = case.upstream.filter(|_| case.trial.is_futile())?;
-        self.records.get_mut(upstream)?.framings += 1;
         self.separate(upstream, volunteer);
         Some(())
     }
 
-    /// Direction cases that may be open at once. In a large pool, escorts then do at most one hop
-    /// for every 16 requests. As many volunteers again may be screened with no case open.
+    /// Direction cases that may be open at once. In a large pool, screening then checks at most one
+    /// hop for every 16 requests. As many volunteers again may be screened with no case open.
     fn case_slots(&self) -> usize {
         (self.roster().pipelines() / 16).max(8)
     }

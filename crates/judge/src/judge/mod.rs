@@ -13,7 +13,7 @@ mod record;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearthmesh_protocol::{
-    Audit, Batch, BatchId, Cause, Direction, Enrolment, Exhibit, Finding, Name, Outcome, Reading,
+    Audit, Batch, BatchId, Cause, Enrolment, Exhibit, Finding, Name, Outcome, Probed, Reading,
     Report, Roster, RosterUpdate, Stage, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,9 @@ impl Judge {
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::RevokeInvitation(serial) => self.membership.revoke_invitation(*serial),
                 Report::RevokeToken(serial) => self.membership.revoke_token(*serial),
-                Report::LostProbe(volunteer, rows) => self.lose_probe(*volunteer, *rows),
+                Report::Probe(volunteer, found) => {
+                    verdicts.extend(self.weigh_probe(*volunteer, found))
+                }
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, &mut verdicts),
@@ -144,7 +146,7 @@ impl Judge {
             let Report::Audit(Audit { route, findings, .. }) = report else { continue };
             findings.hops.retain(|Finding { stage, outcome }| {
                 let key = || Some(self.membership.member(*route.get(stage.position())?)?.key);
-                outcome.exhibits().iter().all(|exhibit| Some(exhibit.hop.volunteer) == key())
+                !matches!(outcome, Outcome::Beyond { exhibit, .. } if Some(exhibit.hop.volunteer) != key())
             });
         }
     }
@@ -187,13 +189,6 @@ impl Judge {
         for Finding { stage, outcome } in &audit.findings.hops {
             match outcome {
                 Outcome::Within(reading) => self.weigh_reading(audit, *stage, reading),
-                Outcome::Probed { reading, rows } => {
-                    self.weigh_reading(audit, *stage, reading);
-                    for (direction, exhibit) in rows {
-                        let shown = (reading.level, direction, exhibit);
-                        verdicts.extend(self.weigh_probe(audit, *stage, shown));
-                    }
-                }
                 Outcome::Beyond { drift, exhibit } => {
                     verdicts.extend(self.weigh_hit(audit, *stage, *drift, exhibit));
                 }
@@ -242,43 +237,19 @@ impl Judge {
         None
     }
 
-    /// Takes one row of a probe.
-    fn weigh_probe(
-        &mut self,
-        audit: &Audit,
-        stage: Stage,
-        (level, direction, exhibit): (f32, &Direction, &Exhibit),
-    ) -> Option<Verdict> {
-        if audit.cause != Cause::Injected || audit.repeat {
-            return None;
-        }
-        let volunteer = audit.route[stage.position()];
-        // A stage further up that left its bound, or hid, could have chosen the suspect's input.
-        let cleared = audit.findings.cleared();
-        let mut above = audit.findings.hops.iter().filter(|hop| hop.stage < stage);
-        if !above.all(|hop| cleared.contains(hop.stage)) {
-            self.lose_probe(volunteer, 1);
-            return None;
-        }
-        let scene = Scene::of(audit, self.membership.roster(), self.clock.date_ms);
+    fn weigh_probe(&mut self, volunteer: VolunteerId, found: &Probed) -> Option<Verdict> {
+        let hop = &found.exhibit.hop;
+        let member = self.membership.member(volunteer).filter(|it| it.key == hop.volunteer)?;
         let number = self.records.get(volunteer)?.cases;
         let case = self.cases.get_mut(&volunteer)?;
-        case.trial.bet(direction)?;
-        let (direction, exhibit) = (direction.clone(), exhibit.clone());
-        let lost_before = std::mem::take(&mut case.lost);
-        case.probes.push(Probe { level, lost_before, direction, exhibit, scene });
+        case.trial.bet(hop.request, &found.direction)?;
+        let scene = Scene::of_probe(member.name, self.clock.date_ms);
+        case.probes.push(Probe { found: found.clone(), scene });
         if case.trial.log_e_value() < self.budget.for_probes(volunteer, number) {
             return None;
         }
         let probes = std::mem::take(&mut case.probes);
         self.flag(volunteer, Proof::Probes { case: number, probes })
-    }
-
-    fn lose_probe(&mut self, volunteer: VolunteerId, rows: u32) {
-        if let Some(case) = self.cases.get_mut(&volunteer) {
-            case.trial.lose(rows);
-            case.lost = case.lost.saturating_add(rows);
-        }
     }
 
     /// Failing to open is never blame: honest disks die too.

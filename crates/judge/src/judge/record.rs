@@ -35,10 +35,6 @@ pub(super) struct Record {
     pub cases: u32,
     /// It is to be screened until it has this many readings.
     screened_until: u64,
-    /// Cases of others that came to nothing once they were no longer behind this volunteer.
-    pub framings: u32,
-    /// Its last sign of direction was put down to the volunteer before it.
-    pub excused: bool,
 }
 
 /// One sign of one volunteer.
@@ -75,8 +71,6 @@ impl Record {
             watches: Default::default(),
             cases: 0,
             screened_until: 0,
-            framings: 0,
-            excused: false,
         }
     }
 

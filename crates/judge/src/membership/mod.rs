@@ -3,7 +3,7 @@
 //! Invariants:
 //! - An invitation is bound for good to the first key that uses it, and that key to it.
 //! - Ids and names are never reused, and the flagged and the revoked never serve again.
-//! - A member has a seat exactly when it is serving and is not an escort.
+//! - A member has a seat exactly when it is serving.
 //! - Time and randomness come only from [`Membership::advance`], so replicas agree bit for bit.
 
 mod names;
@@ -44,8 +44,6 @@ pub struct Membership {
     /// When each member that may be forgotten stopped serving, and the same in order of time.
     gone_at_ms: BTreeMap<VolunteerId, u64>,
     gone: BTreeSet<(u64, VolunteerId)>,
-    /// Suspects with the escorts of their open cases.
-    escorts: BTreeSet<(VolunteerId, VolunteerId)>,
     seating: Seating,
 }
 
@@ -65,7 +63,7 @@ pub enum Enrolled {
     Known(VolunteerId),
     /// As `Known`, but it now declares another class.
     Reclassed(VolunteerId),
-    /// The invitation is spent or withdrawn, its holder is flagged, or an escort's case is over.
+    /// The invitation is spent or withdrawn, or its holder is flagged.
     Refused,
 }
 
@@ -104,13 +102,7 @@ impl Membership {
         let Enrolment { terms, key, class, address } = enrolment;
         let binding = self.bindings.get(&terms.serial).copied();
         let bound_elsewhere = binding.map_or(self.bound_keys.contains(key), |b| b.key != *key);
-        // An escort is taken in only while its suspect has a case, and back only for that same case.
-        let has_a_use = terms.escorts.is_none_or(|suspect| match binding {
-            Some(binding) => self.escorts.contains(&(suspect, binding.member)),
-            None => self.member(suspect).is_some_and(|suspect| suspect.orders.probe.is_some()),
-        });
-        if bound_elsewhere || !has_a_use || self.roster.revoked_invitations.contains(&terms.serial)
-        {
+        if bound_elsewhere || self.roster.revoked_invitations.contains(&terms.serial) {
             return Enrolled::Refused;
         }
         let Some((id, known)) = binding.and_then(|b| Some((b.member, self.member(b.member)?)))
@@ -160,7 +152,7 @@ impl Membership {
         self.expel(volunteer, Standing::Flagged);
     }
 
-    /// Replaces a member's orders. When its case ends, so does the service of its escorts.
+    /// Replaces a member's orders.
     pub fn set_orders(&mut self, volunteer: VolunteerId, orders: Orders) {
         self.amend(volunteer, |member| member.orders = orders);
     }
@@ -180,13 +172,9 @@ impl Membership {
             address,
             standing: Standing::Serving,
             orders: Orders::default(),
-            escorts: terms.escorts,
         };
         self.change(Change::Member(id, member));
-        match terms.escorts {
-            Some(suspect) => drop(self.escorts.insert((suspect, id))),
-            None => self.seat(id),
-        }
+        self.seat(id);
         id
     }
 
@@ -198,7 +186,7 @@ impl Membership {
         });
     }
 
-    /// Edits a member, and brings its seat, its escorts and its time to be forgotten into line.
+    /// Edits a member, and brings its seat and its time to be forgotten into line.
     fn amend(&mut self, id: VolunteerId, edit: impl FnOnce(&mut Member)) {
         let Some(before) = self.member(id).cloned() else { return };
         let mut after = before.clone();
@@ -206,7 +194,7 @@ impl Membership {
         if after == before {
             return;
         }
-        let (standing, probe) = (after.standing, after.orders.probe);
+        let standing = after.standing;
         // A follower never sees a seat held by one who is not serving.
         if standing != Standing::Serving {
             self.unseat(id);
@@ -217,24 +205,14 @@ impl Membership {
                 self.gone.remove(&(at_ms, id));
             }
             match standing {
-                Standing::Serving if before.escorts.is_none() => self.seat(id),
-                Standing::Serving | Standing::Flagged => {}
+                Standing::Serving => self.seat(id),
+                Standing::Flagged => {}
                 Standing::Away | Standing::Revoked => {
                     self.gone_at_ms.insert(id, self.now_ms);
                     self.gone.insert((self.now_ms, id));
                 }
             }
         }
-        if probe != before.orders.probe {
-            self.retire_escorts(id);
-        }
-    }
-
-    fn retire_escorts(&mut self, suspect: VolunteerId) {
-        let own = (suspect, VolunteerId(0))..=(suspect, VolunteerId(u32::MAX));
-        let retired: Vec<_> = self.escorts.extract_if(own, |_| true).collect();
-        // To everyone else this looks like any other departure.
-        retired.into_iter().for_each(|(_, escort)| self.leave(escort));
     }
 
     fn forget_one(&mut self) -> Option<VolunteerId> {
@@ -245,7 +223,6 @@ impl Membership {
         }
         self.gone.pop_first();
         self.gone_at_ms.remove(&id);
-        self.retire_escorts(id);
         self.change(Change::Forget(id));
         Some(id)
     }

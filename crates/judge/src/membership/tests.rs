@@ -7,7 +7,7 @@ fn application(stage: usize, index: u32) -> Enrolment {
     let serial = (stage as u64) << 32 | u64::from(index);
     let stage = Stage::at(stage).unwrap();
     Enrolment {
-        terms: Terms { serial, stage, index: Some(index), escorts: None },
+        terms: Terms { serial, stage, index: Some(index) },
         key: PublicKey(digest_of("key", &serial)),
         class: Class::Bf16,
         address: Address::Tcp(String::new()),
@@ -88,20 +88,6 @@ fn the_flagged_and_the_revoked_never_come_back() {
     }
     assert!(pool.roster.is_flagged(flagged));
     assert_eq!(pool.roster.seats.iter().flatten().flatten().count(), 2 * 8 - 2);
-}
-
-#[test]
-fn an_escort_has_no_seat_and_serves_for_one_case() {
-    let mut pool = pool(2);
-    let (suspect, mut escort) = (at(&pool, 3, 0), application(2, 77));
-    (escort.terms.index, escort.terms.escorts) = (None, Some(suspect));
-    assert_eq!(pool.enrol(&escort), Enrolled::Refused);
-    pool.set_orders(suspect, Orders { probe: Some(1), ..Orders::default() });
-    let Enrolled::Newcomer(id) = pool.enrol(&escort) else { panic!("the case is open") };
-    assert_eq!((pool.member(id).unwrap().name.index, pool.roster.pipelines()), (2, 2));
-    pool.set_orders(suspect, Orders { probe: Some(2), ..Orders::default() });
-    assert_eq!(pool.enrol(&escort), Enrolled::Refused);
-    assert_eq!(pool.member(id).unwrap().standing, Standing::Away);
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use hearthmesh_judge::{Budget, Judge, Reader, Residual, Verdict};
+use hearthmesh_judge::{Budget, Judge, Reader, Residual, Verdict, probe_input};
 use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
-    Identity, Orders, Outcome, PoolSecret, Reading, Report, RequestId, Stage, Terms, VolunteerId,
+    Identity, Orders, Outcome, PoolSecret, Probed, Reading, Report, RequestId, Stage, Terms,
+    VolunteerId, message::Suspect,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -58,7 +59,7 @@ impl Bench {
             class,
             verdicts: Vec::new(),
             batch: Batch { id, time_ms: 0, entropy: [0; 32], reports: Vec::new() },
-            reader: Reader::new(&SECRET, WIDTH),
+            reader: Reader::new(&SECRET, &MODEL),
             any_exhibit: None,
         };
         let founders =
@@ -70,7 +71,7 @@ impl Bench {
     pub fn enrolment(&self, volunteer: VolunteerId) -> Report {
         let (serial, stage) = (volunteer.0.into(), stage_of(volunteer));
         Report::Enrol(Enrolment {
-            terms: Terms { serial, stage, index: None, escorts: None },
+            terms: Terms { serial, stage, index: None },
             key: identity(volunteer).public_key(),
             class: self.class,
             address: Address::Tcp(String::new()),
@@ -122,7 +123,7 @@ impl Bench {
     pub fn hit(&mut self) -> Outcome {
         if self.any_exhibit.is_none() {
             let x = self.input(1);
-            let Outcome::Beyond { exhibit, .. } = self.examine(THIRD, &x, &x, false, None).0 else {
+            let Outcome::Beyond { exhibit, .. } = self.examine(THIRD, &x, &x, None).0 else {
                 panic!("skipping the block is beyond the bound");
             };
             self.any_exhibit = Some(exhibit);
@@ -138,7 +139,6 @@ impl Bench {
         volunteer: VolunteerId,
         x: &Matrix,
         y: &Matrix,
-        is_probe: bool,
         before: Option<&Residual>,
     ) -> (Outcome, Option<Residual>) {
         let (input, output) = (Tensor::pack(x), Tensor::pack(y));
@@ -154,16 +154,55 @@ impl Bench {
             output: Digest::of(&output),
         };
         let signed = (&hop, hop.sign(&identity(volunteer)).signature);
-        let found =
-            self.reader.examine(&*block_of(volunteer), signed, (&input, &output), is_probe, before);
+        let found = self.reader.examine(&*block_of(volunteer), signed, (&input, &output), before);
         found.expect("just signed")
     }
 
     /// Audits one real hop, and tells the judge.
     pub fn check(&mut self, volunteer: VolunteerId, cause: Cause, x: &Matrix, y: &Matrix) {
-        let is_probe = cause == Cause::Injected && self.orders(volunteer).probe.is_some();
-        let (outcome, _) = self.examine(volunteer, x, y, is_probe, None);
+        let (outcome, _) = self.examine(volunteer, x, y, None);
         self.report(volunteer, cause, outcome);
+    }
+
+    /// What an auditor finds when `volunteer` signs for `y` as its answer to the probe `x`.
+    pub fn read_probe(
+        volunteer: VolunteerId,
+        class: Class,
+        request: RequestId,
+        [x, y]: [&Matrix; 2],
+    ) -> Probed {
+        let (tensors, signer) = ((&Tensor::pack(x), &Tensor::pack(y)), identity(volunteer));
+        let suspect = Suspect { key: signer.public_key(), stage: stage_of(volunteer), class };
+        let hop = Hop::of_probe(request, MODEL.id(), suspect, tensors);
+        let signed = (&hop, hop.sign(&signer).signature);
+        Reader::read_probe(&*block_of(volunteer), signed, tensors).expect("just signed")
+    }
+
+    /// A probe, which `volunteer` answers honestly or with a push of some strength.
+    pub fn probed(&mut self, volunteer: VolunteerId, push: Option<(&Matrix, f32)>) -> Probed {
+        let request = RequestId(self.rng.random());
+        let x = probe_input(request, WIDTH);
+        let y = match push {
+            Some((push, strength)) => self.pushed(volunteer, &x, push, strength),
+            None => self.honest(volunteer, &x),
+        };
+        Self::read_probe(volunteer, self.class, request, [&x, &y])
+    }
+
+    /// Sends such a probe if a case is open, and tells the judge.
+    pub fn probe(&mut self, volunteer: VolunteerId, push: Option<(&Matrix, f32)>) {
+        if self.orders(volunteer).probe.is_some() {
+            let found = self.probed(volunteer, push);
+            self.submit(vec![Report::Probe(volunteer, found.into())]);
+        }
+    }
+
+    /// Raises the sign of direction until `volunteer` has a case.
+    pub fn open_case(&mut self, volunteer: VolunteerId) {
+        while self.orders(volunteer).probe.is_none() {
+            let steady = Reading { sketch: [100; _], ..self.reading(0.3) };
+            self.report(volunteer, Cause::Drawn, Outcome::Within(steady));
+        }
     }
 
     pub fn input(&mut self, rows: usize) -> Matrix {
@@ -217,12 +256,11 @@ impl Bench {
     }
 
     /// Has `volunteer` push every row by `strength` until it is flagged, with traffic as a gateway
-    /// would audit and steer it. Gives the requests that it took, or none within 2,000.
+    /// would audit and probe it. Gives the requests that it took, or none within 2,000.
     pub fn steer_until_flagged(&mut self, volunteer: VolunteerId, strength: f32) -> Option<u32> {
         let push = self.input(1);
         (1..=2000).find(|_| {
             let cause = match self.rng.random::<f64>() {
-                // The least that a suspect ever gets.
                 chance if chance < 0.02 => Cause::Injected,
                 chance if chance < 0.02 + hearthmesh_judge::coverage() => Cause::Drawn,
                 _ => return false,
@@ -230,6 +268,7 @@ impl Bench {
             let x = self.input(2);
             let y = self.pushed(volunteer, &x, &push, strength);
             self.check(volunteer, cause, &x, &y);
+            self.probe(volunteer, Some((&push, strength)));
             self.judge.roster().is_flagged(volunteer)
         })
     }

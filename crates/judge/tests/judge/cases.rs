@@ -5,7 +5,7 @@ use hearthmesh_model::{Arithmetic, Class};
 use hearthmesh_protocol::{Cause, Excess, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
 use rand::Rng;
 
-use crate::bench::{Bench, FOURTH, THIRD, block_of};
+use crate::bench::{Bench, THIRD, block_of};
 
 const STEADY: Reading =
     Reading { level: 0.3, sketch: [100; SKETCH_LEN], alignment: None, excess: Excess::None };
@@ -89,7 +89,7 @@ fn cases_are_bounded_for_the_pool_and_ever_rarer_for_each_volunteer() {
 }
 
 #[test]
-fn a_suspect_that_behaves_behind_its_escort_is_screened_for_longer_each_time() {
+fn a_suspect_that_answers_probes_honestly_is_screened_for_longer_each_time() {
     let (mut bench, mut terms) = (Bench::new(Class::Bf16), Vec::new());
     for _ in 0..3 {
         while bench.orders(THIRD).probe.is_none() {
@@ -97,8 +97,7 @@ fn a_suspect_that_behaves_behind_its_escort_is_screened_for_longer_each_time() {
         }
         while bench.orders(THIRD).probe.is_some() {
             assert!(bench.orders(THIRD).screen);
-            let x = bench.input(1);
-            bench.check(THIRD, Cause::Injected, &x, &bench.honest(THIRD, &x));
+            bench.probe(THIRD, None);
         }
         let mut term = 0;
         while bench.orders(THIRD).screen {
@@ -118,17 +117,6 @@ fn leaving_in_mid_case_is_no_way_out_of_screening() {
     bench.submit(vec![Report::Leave(THIRD)]);
     bench.submit(vec![bench.enrolment(THIRD)]);
     assert_eq!((bench.orders(THIRD).probe, bench.orders(THIRD).screen), (None, true));
-}
-
-#[test]
-fn adjacent_suspects_are_parted_so_that_each_can_have_an_escort() {
-    let mut bench = Bench::new(Class::Bf16);
-    for _ in 0..20 {
-        let audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Within(STEADY); 2]);
-        bench.submit(vec![Report::Audit(audit)]);
-    }
-    assert!(bench.orders(THIRD).probe.is_some() && bench.orders(FOURTH).probe.is_some());
-    assert!(bench.are_separated(THIRD, FOURTH));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Pushes inside the bound, and the framing of those who make none. All with real arithmetic.
 
-use hearthmesh_judge::{Ground, Trial, dithered};
-use hearthmesh_model::{Arithmetic, Class, Matrix};
-use hearthmesh_protocol::{Cause, Direction, Report};
+use hearthmesh_judge::{Ground, Trial, direction, probe_input};
+use hearthmesh_model::{Arithmetic, Class, Dither, Fusion, Matrix};
+use hearthmesh_protocol::{Cause, Report, RequestId};
 
 use crate::bench::{Bench, FOURTH, MODEL, THIRD, WIDTH, block_of};
 
@@ -41,19 +41,14 @@ fn errors(bench: &Bench, x: &Matrix) -> Vec<Vec<f64>> {
     (0..x.rows()).map(row).collect()
 }
 
-/// Sends the victim `real` inputs, and while it has a case, fresh canaries through an escort.
+/// Sends the victim `real` inputs, and while it has a case, probes.
 fn frame(bench: &mut Bench, mut real: impl FnMut(&mut Bench) -> Matrix) -> Naive {
     let mut naive = Naive::new();
     for _ in 0..150 {
-        let mut x = real(bench);
+        let x = real(bench);
         naive.see(&errors(bench, &x)[0]);
-        let mut cause = Cause::Drawn;
-        if bench.orders(FOURTH).probe.is_some() {
-            let canary = bench.input(1);
-            x = dithered(&*block_of(THIRD), bench.class, &canary, &mut bench.rng);
-            cause = Cause::Injected;
-        }
-        bench.check(FOURTH, cause, &x, &bench.honest(FOURTH, &x));
+        bench.check(FOURTH, Cause::Drawn, &x, &bench.honest(FOURTH, &x));
+        bench.probe(FOURTH, None);
     }
     naive
 }
@@ -74,7 +69,8 @@ fn trap_5_a_neighbour_that_steers_the_victims_rounding_convicts_nobody() {
     let naive = frame(&mut bench, |bench| {
         // Of 64 outputs that are all inside its own noise, it passes on the one that hurts most.
         let x = Matrix::new(WIDTH, bench.input(1).row(0).repeat(64)).expect("whole rows");
-        let outputs = dithered(&*block_of(THIRD), bench.class, &x, &mut bench.rng);
+        let dither = Dither::new(&x, bench.class, Dither::SHARE, &mut bench.rng);
+        let outputs = bench.honest(THIRD, &dither.input);
         let harms = errors(bench, &outputs).into_iter().map(|error| cosine(&aim, &error));
         let (row, _) = harms.enumerate().max_by(|a, b| a.1.total_cmp(&b.1)).expect("64 rows");
         outputs.slice(row..row + 1)
@@ -83,61 +79,19 @@ fn trap_5_a_neighbour_that_steers_the_victims_rounding_convicts_nobody() {
     assert_eq!(bench.flagged(), []);
 }
 
-/// The null allows an error to point one way now and then, and a neighbour may fail all the others.
 #[test]
-fn probes_that_agree_convict_only_if_few_others_were_lost() {
-    for (lost_for_each, convicts) in [(1, true), (15, false)] {
-        let mut bench = Bench::new(Class::Fp32);
-        let push = bench.input(1);
-        for _ in 0..200 {
-            let x = bench.input(1);
-            bench.check(THIRD, Cause::Injected, &x, &bench.pushed(THIRD, &x, &push, 0.5));
-            bench.submit(vec![Report::LostProbe(THIRD, lost_for_each)]);
-        }
-        assert_eq!(bench.flagged() == [THIRD], convicts);
-        for verdict in &bench.verdicts {
-            let summary = verdict.evidence.summary();
-            let reached =
-                summary.steps.iter().filter(|it| it.log10_e_value >= summary.log10_threshold);
-            assert_eq!((verdict.evidence.check(&MODEL), reached.count()), (Ok(()), 1));
-        }
-    }
-}
-
-/// Or a neighbour could fail canaries for free, until the rows of one happened to agree.
-#[test]
-fn probes_that_are_lost_before_any_has_come_back_are_lost_bets_too() {
-    let after_losing = |lost| {
-        let mut trial = Trial::default();
-        trial.lose(lost);
-        for row in 0..4 {
-            let branch = (0..WIDTH).map(|channel| i8::from(channel == row)).collect();
-            trial.bet(&Direction { branch, error: vec![1; WIDTH] }).expect("a new branch");
-        }
-        trial.log_e_value()
-    };
-    assert!(after_losing(0) > 7.0 && after_losing(16) < 0.0);
-}
-
-#[test]
-fn each_of_four_rows_of_a_probe_is_one_bet_and_none_counts_twice() {
+fn a_probe_counts_once_and_only_against_the_key_that_signed_it() {
     let mut bench = Bench::new(Class::Fp32);
-    let (push, mut canaries) = (bench.input(1), 0);
-    while bench.verdicts.is_empty() && canaries < 20 {
-        let x = bench.input(6);
-        let y = bench.pushed(THIRD, &x, &push, 0.5);
-        if bench.orders(THIRD).probe.is_none() {
-            bench.check(THIRD, Cause::Drawn, &x, &y);
-            continue;
-        }
-        let (outcome, _) = bench.examine(THIRD, &x, &y, true, None);
-        let audit = Report::Audit(bench.audit(THIRD, Cause::Injected, vec![outcome]));
-        bench.submit(vec![audit.clone(), audit]);
-        canaries += 1;
+    let (push, mut probes) = (bench.input(1), 0);
+    [THIRD, FOURTH].into_iter().for_each(|suspect| bench.open_case(suspect));
+    while bench.verdicts.is_empty() && probes < 20 {
+        let found = Box::new(bench.probed(THIRD, Some((&push, 0.5))));
+        bench.submit([FOURTH, THIRD, THIRD].map(|id| Report::Probe(id, found.clone())).into());
+        probes += 1;
     }
     let evidence = &bench.verdicts[0].evidence;
-    assert_eq!(evidence.check(&MODEL), Ok(()));
-    assert_eq!(evidence.summary().steps.len().div_ceil(4), canaries);
+    assert_eq!((bench.flagged(), evidence.check(&MODEL)), (vec![THIRD], Ok(())));
+    assert_eq!(evidence.summary().steps.len(), probes);
 }
 
 #[test]
@@ -164,8 +118,8 @@ fn a_pair_that_pushes_only_side_by_side_is_parted_without_blame() {
         let (x, push) = (bench.input(1), bench.input(1));
         let y = bench.pushed(THIRD, &x, &push, 0.5);
         let z = bench.pushed(FOURTH, &y, &push, 0.5);
-        let (first, residual) = bench.examine(THIRD, &x, &y, false, None);
-        let (second, _) = bench.examine(FOURTH, &y, &z, false, residual.as_ref());
+        let (first, residual) = bench.examine(THIRD, &x, &y, None);
+        let (second, _) = bench.examine(FOURTH, &y, &z, residual.as_ref());
         let audit = bench.audit(THIRD, Cause::Drawn, vec![first, second]);
         bench.submit(vec![Report::Audit(audit)]);
         bench.are_separated(THIRD, FOURTH)
@@ -190,20 +144,21 @@ fn the_bias_of_a_class_opens_no_case() {
     }
 }
 
+/// Even without their dither, and with a tenth of what the null allows.
 #[test]
-fn an_escort_stays_well_inside_its_bound_and_never_repeats_itself() {
+fn honest_machines_keep_to_the_null_on_probes() {
     for class in Class::ALL {
-        let mut bench = Bench::new(class);
-        let mut x = bench.input(64);
-        for row in 0..x.rows() {
-            x.row_mut(row).iter_mut().for_each(|value| *value *= (row as f32 / 3.0 - 12.0).exp2());
-            x.row_mut(row)[0] *= if row % 2 == 0 { 60.0 } else { 1.0 };
+        for fusion in [Fusion::Nothing, Fusion::Everything] {
+            let machine = Arithmetic { fusion, ..Arithmetic::noisiest(class) };
+            let (block, mut trial) = (block_of(THIRD), Trial::default());
+            let odds = (0..48).map(|number| {
+                let (request, x) =
+                    (RequestId([number; 16]), probe_input(RequestId([number; 16]), WIDTH));
+                let (_, found) = direction(&*block, class, &x, block.run(&x, &machine).row(0));
+                Trial::odds(trial.bet(request, &found).expect("a new probe"), WIDTH)
+            });
+            let mean = odds.sum::<f64>() / 48.0;
+            assert!(mean < 0.1, "{machine:?}: {mean}");
         }
-        let [first, second] =
-            [0; 2].map(|_| dithered(&*block_of(THIRD), class, &x, &mut bench.rng));
-        let worst = block_of(THIRD).drift(&x, &first, class).into_iter().fold(0.0, f32::max);
-        assert!(worst < 0.6, "{class}: {worst}");
-        let changed = first.row(35).iter().zip(second.row(35)).filter(|(a, b)| a != b).count();
-        assert!(changed > WIDTH / 4, "{class}: {changed}");
     }
 }

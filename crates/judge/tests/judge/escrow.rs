@@ -40,7 +40,7 @@ fn trap_6_no_reading_of_silence_tells_a_cheater_from_a_bad_disk_and_the_neighbou
             .map(|hop| {
                 let (x, is_lost) = (bench.input(1), hop % 20 == 0);
                 let y = if cheats && is_lost { x.clone() } else { bench.honest(THIRD, &x) };
-                let (outcome, _) = bench.examine(THIRD, &x, &y, false, None);
+                let (outcome, _) = bench.examine(THIRD, &x, &y, None);
                 let mut audit = bench.audit(THIRD, Cause::Drawn, vec![outcome]);
                 audit.findings.unopened = is_lost.then(|| stage_of(THIRD)).into_iter().collect();
                 audit

@@ -2,9 +2,8 @@
 
 use hearthmesh_judge::{BadEvidence, Budget, Evidence, Ground};
 use hearthmesh_model::{Class, Model};
-use hearthmesh_protocol::{
-    BadExhibit, Cause, Exhibit, Identity, Outcome, Reading, Report, SKETCH_LEN,
-};
+use hearthmesh_protocol::{BadExhibit, Cause, Exhibit, Identity, Outcome, Report, RequestId};
+use rand::Rng;
 
 use crate::bench::{Bench, FOURTH, MODEL, SECRET, THIRD, WIDTH};
 
@@ -21,7 +20,7 @@ fn hit(bench: &mut Bench, spoil: fn(f32) -> f32) -> Outcome {
     let x = bench.input(3);
     let mut y = bench.honest(THIRD, &x);
     y.row_mut(2)[5] = spoil(y.row(2)[5]);
-    bench.examine(THIRD, &x, &y, false, None).0
+    bench.examine(THIRD, &x, &y, None).0
 }
 
 /// Has the judge, which believes its auditors, convict on three hits that `forge` has edited.
@@ -64,13 +63,7 @@ fn true_evidence_holds_and_any_changed_byte_breaks_it() {
 fn an_honest_hop_dressed_up_as_a_hit_is_refused() {
     let bench = || Bench::new(Class::Bf16);
     assert_eq!(forged(bench(), |_, _| {}), Ok(()));
-    let honest_exhibit = |bench: &mut Bench, volunteer| {
-        let x = bench.input(3);
-        match bench.examine(volunteer, &x, &bench.honest(volunteer, &x), true, None).0 {
-            Outcome::Probed { mut rows, .. } => rows.remove(0).1,
-            other => panic!("{other:?}"),
-        }
-    };
+    let honest_exhibit = |bench: &mut Bench, volunteer| bench.probed(volunteer, None).exhibit;
 
     let as_it_is = forged(bench(), |bench, exhibit| *exhibit = honest_exhibit(bench, THIRD));
     assert!(matches!(as_it_is, Err(BadEvidence::InsideBound(1, _))));
@@ -100,15 +93,27 @@ fn a_verdict_under_a_loosened_budget_is_refused() {
 #[test]
 fn honest_probes_dressed_up_as_a_push_are_refused() {
     let mut bench = Bench::new(Class::Bf16);
-    while bench.verdicts.is_empty() {
-        let x = bench.input(1);
-        let (mut outcome, _) = bench.examine(THIRD, &x, &bench.honest(THIRD, &x), true, None);
-        let Outcome::Probed { reading, rows } = &mut outcome else { panic!("{outcome:?}") };
-        *reading = Reading { sketch: [100; SKETCH_LEN], ..*reading };
-        rows[0].0.error.fill(100);
-        bench.report(THIRD, Cause::Injected, outcome);
+    bench.open_case(THIRD);
+    for _ in 0..20 {
+        let mut found = bench.probed(THIRD, None);
+        found.direction.fill(100);
+        bench.submit(vec![Report::Probe(THIRD, found.into())]);
     }
     assert_eq!(recheck(&file_of(&bench)), Err(BadEvidence::Misstated(1)));
+}
+
+/// An honest machine errs alike on one input, so not even the authority may choose them.
+#[test]
+fn one_input_dressed_up_as_many_probes_is_refused() {
+    let mut bench = Bench::new(Class::Bf16);
+    bench.open_case(THIRD);
+    let x = bench.input(1);
+    let y = bench.honest(THIRD, &x);
+    for _ in 0..20 {
+        let found = Bench::read_probe(THIRD, bench.class, RequestId(bench.rng.random()), [&x, &y]);
+        bench.submit(vec![Report::Probe(THIRD, found.into())]);
+    }
+    assert_eq!(recheck(&file_of(&bench)), Err(BadEvidence::ChosenInput(1)));
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn trap_2_a_bad_hop_leaves_no_mark_on_those_after_it() {
             let drifts = block_of(volunteer).drift(&untouched, &y, bench.class);
             end_to_end.push(drifts[40] > 1.0);
             untouched = bench.honest(volunteer, &untouched);
-            outcomes.push(bench.examine(volunteer, &x, &y, false, None).0);
+            outcomes.push(bench.examine(volunteer, &x, &y, None).0);
             x = y;
         }
         assert_eq!(end_to_end, [false, false, true, true, true, true, true, true]);
@@ -62,7 +62,7 @@ fn trap_2_a_large_request_does_not_dilute_one_bad_value() {
     y.row_mut(200)[7] += 0.03125;
     let mean_drift = block_of(THIRD).drift(&x, &y, bench.class).iter().sum::<f32>() / 256.0;
     assert!(mean_drift < 0.5, "{mean_drift}");
-    let (outcome, _) = bench.examine(THIRD, &x, &y, false, None);
+    let (outcome, _) = bench.examine(THIRD, &x, &y, None);
     assert!(matches!(outcome, Outcome::Beyond { exhibit, .. } if exhibit.row == 200));
 }
 

@@ -39,7 +39,10 @@ fn a_replica_restored_before_every_batch_writes_the_same_evidence() {
     for _ in 0..60 {
         let x = bench.input(1);
         let y = bench.pushed(THIRD, &x, &push, 0.5);
-        bench.check(THIRD, Cause::Injected, &x, &y);
+        match bench.orders(THIRD).probe {
+            Some(_) => bench.probe(THIRD, Some((&push, 0.5))),
+            None => bench.check(THIRD, Cause::Injected, &x, &y),
+        }
         let mut replica: Judge = decode(&snapshot).expect("its own snapshot");
         verdicts.extend(replica.apply(&bench.batch));
         snapshot = encode(&replica);

@@ -92,7 +92,7 @@ impl Docket {
         let mut reports: Vec<_> = match (number, place) {
             // A gateway gives no work to those whose enrolment is not saved.
             (1, 0) => (0..VOLUNTEERS).map(enrol).collect(),
-            _ => (0..AUDITS).map(|_| Report::Audit(self.audit(number, rng))).collect(),
+            _ => (0..AUDITS).flat_map(|_| self.audit_and_probe(number, rng)).collect(),
         };
         // Not of the first stage, where leaving would close a case.
         if rng.random_ratio(1, 4) {
@@ -105,6 +105,17 @@ impl Docket {
             sequence: (number % COMMANDS_PER_LIFE * BATCHES + place + 1).into(),
         };
         Batch { id, time_ms: u64::from(number) * COMMAND_MS, entropy: rng.random(), reports }
+    }
+
+    /// With each canary, its first stage gets a probe.
+    fn audit_and_probe(&self, number: u32, rng: &mut impl Rng) -> Vec<Report> {
+        let audit = self.audit(number, rng);
+        let (first, own) = (audit.route[0], &STOCK[audit.route[0].0 as usize]);
+        let pushes = matches!(self.conducts[first.0 as usize], Conduct::Pushes(_));
+        let found = if pushes { &own.pushed_probes } else { &own.honest_probes }.choose(rng);
+        let probe = found.filter(|_| audit.cause == Cause::Injected);
+        let probe = probe.map(|found| Report::Probe(first, found.clone().into()));
+        [Report::Audit(audit)].into_iter().chain(probe).collect()
     }
 
     fn audit(&self, number: u32, rng: &mut impl Rng) -> Audit {

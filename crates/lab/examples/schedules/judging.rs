@@ -10,7 +10,7 @@ use hearthmesh_judge::{HITS_NEEDED, Tally};
 use hearthmesh_ledger::Machine;
 use hearthmesh_model::STAGES_DEFAULT;
 use hearthmesh_node::verifier::Court;
-use hearthmesh_protocol::{Audit, Batch, Cause, Name, Report, encode};
+use hearthmesh_protocol::{Audit, Batch, Name, Outcome, Report, encode};
 
 use crate::{
     docket::{Conduct, Docket},
@@ -18,7 +18,7 @@ use crate::{
     stock::{SECRET, STOCK, VOLUNTEERS},
 };
 
-/// Pushed probes that have to convict. Any 2,000 requests hold this many canaries.
+/// Pushed probes that have to convict. Any 2,000 requests of a suspect bring many more.
 const PROBES_ALLOWED: usize = 40;
 
 /// Checks a history that keeps promise 3, and gives what the judge has seen by its end.
@@ -91,15 +91,18 @@ struct Misdeeds([BTreeSet<[u8; 16]>; VOLUNTEERS]);
 impl Misdeeds {
     fn add(&mut self, batch: &Batch, docket: &Docket) {
         for report in &batch.reports {
-            let Report::Audit(Audit { route, cause, findings, .. }) = report else { continue };
+            if let Report::Probe(id, found) = report
+                && let Conduct::Pushes(_) = docket.conducts[id.0 as usize]
+            {
+                self.0[id.0 as usize].insert(found.exhibit.hop.request.0);
+            }
+            let Report::Audit(Audit { route, findings, .. }) = report else { continue };
             for (id, hop) in route.iter().map(|id| id.0 as usize).zip(&findings.hops) {
-                let counts = match docket.conducts[id] {
-                    Conduct::LeavesBound(_) => true,
-                    Conduct::Pushes(_) => *cause == Cause::Injected,
-                    _ => false,
-                };
-                let shown = hop.outcome.exhibits().into_iter().filter(|_| counts);
-                self.0[id].extend(shown.map(|exhibit| exhibit.hop.request.0));
+                if let (Conduct::LeavesBound(_), Outcome::Beyond { exhibit, .. }) =
+                    (docket.conducts[id], &hop.outcome)
+                {
+                    self.0[id].insert(exhibit.hop.request.0);
+                }
             }
         }
     }

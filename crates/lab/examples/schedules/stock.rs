@@ -2,15 +2,14 @@
 
 use std::sync::LazyLock;
 
-use hearthmesh_judge::Reader;
+use hearthmesh_judge::{Reader, probe_input};
 use hearthmesh_lab::{
     attack::{Tamperer, Target},
-    inputs::Inputs,
-    scenario::{Attack, InputKind},
+    scenario::Attack,
 };
 use hearthmesh_model::{Arithmetic, Class, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
-    Address, Digest, Enrolment, Hop, Identity, Outcome, PoolSecret, RequestId, Stage, Terms,
+    Address, Digest, Enrolment, Hop, Identity, Outcome, PoolSecret, Probed, RequestId, Stage, Terms,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,14 +26,16 @@ pub static MODEL: LazyLock<Model> = LazyLock::new(|| Model::generate(1, WIDTH));
 pub static STOCK: LazyLock<Vec<Volunteer>> =
     LazyLock::new(|| (0..VOLUNTEERS).map(Volunteer::new).collect());
 
-/// All that one volunteer may be found to have done. At the first stage, every hop is read as a probe.
+/// All that one volunteer may be found to have done.
 pub struct Volunteer {
     pub enrolment: Enrolment,
     pub honest: Vec<Outcome>,
     /// Just beyond the bound.
     pub hits: Vec<Outcome>,
-    /// Inside it, and all one way. Only the first stage has these, since its probes need no escort.
+    /// Inside it, and all one way. Only the first stage has these, and answers to probes.
     pub pushes: Vec<Outcome>,
+    pub honest_probes: Vec<Probed>,
+    pub pushed_probes: Vec<Probed>,
 }
 
 impl Volunteer {
@@ -43,18 +44,18 @@ impl Volunteer {
         let stage = Stage::at(position).expect("a remainder");
         let (identity, arithmetic) =
             (Identity::from_seed(rng.random()), Arithmetic::draw(CLASS, &mut rng));
-        let (block, inputs) = (MODEL.block(position), Inputs::new(&MODEL));
-        let (reader, is_first) = (Reader::new(&SECRET, WIDTH), stage == Stage::FIRST);
+        let block = MODEL.block(position);
+        let (reader, is_first) = (Reader::new(&SECRET, &MODEL), stage == Stage::FIRST);
         let mut tamperer = Tamperer::new(&MODEL, position, arithmetic, rng.random());
         let mut hop = |attack: Option<(Attack, f32)>| {
-            let x = inputs.make(InputKind::Normal, 1, rng.random());
+            let request = RequestId(rng.random());
+            let x = probe_input(request, WIDTH);
             let honest = block.run(&x, &arithmetic);
-            let target =
-                Target { request: Default::default(), x: &x, honest: &honest, victim: None };
+            let target = Target { request, x: &x, honest: &honest, victim: None };
             let altered = attack.map(|(attack, strength)| tamperer.alter(attack, strength, target));
             let (input, output) = (Tensor::pack(&x), Tensor::pack(&altered.unwrap_or(honest)));
             let hop = Hop {
-                request: RequestId(rng.random()),
+                request,
                 model: MODEL.id(),
                 stage,
                 volunteer: identity.public_key(),
@@ -65,22 +66,29 @@ impl Volunteer {
                 output: Digest::of(&output),
             };
             let signed = (&hop, hop.sign(&identity).signature);
-            reader
-                .examine(&*block, signed, (&input, &output), is_first, None)
-                .expect("just signed")
-                .0
+            let (outcome, _) =
+                reader.examine(&*block, signed, (&input, &output), None).expect("just signed");
+            let probed = is_first.then(|| Reader::read_probe(&*block, signed, (&input, &output)));
+            (outcome, probed.map(|it| it.expect("just signed")))
         };
-        let mut hops = |count, attack| (0..count).map(|_| hop(attack)).collect();
+        let mut hops = |count, attack| {
+            let (outcomes, probes): (Vec<_>, Vec<_>) = (0..count).map(|_| hop(attack)).unzip();
+            (outcomes, probes.into_iter().flatten().collect())
+        };
+        let (honest, honest_probes) = hops(HOPS, None);
+        let (pushes, pushed_probes) =
+            hops(if is_first { HOPS } else { 0 }, Some((Attack::Steer, 0.5)));
         Self {
-            honest: hops(HOPS, None),
-            hits: hops(HOPS / 16, Some((Attack::Noise, 1.05))),
-            pushes: hops(if is_first { HOPS } else { 0 }, Some((Attack::Steer, 0.5))),
+            honest,
+            hits: hops(HOPS / 16, Some((Attack::Noise, 1.05))).0,
+            pushes,
+            honest_probes,
+            pushed_probes,
             enrolment: Enrolment {
                 terms: Terms {
                     serial: id as u64,
                     stage,
                     index: Some((id / STAGES_DEFAULT) as u32),
-                    escorts: None,
                 },
                 key: identity.public_key(),
                 class: CLASS,

@@ -161,7 +161,7 @@ impl Site {
     pub fn write_brief(&self, machine: Machine, listen: SocketAddr) -> Result<PathBuf> {
         let (name, scenario) = (machine.name, &self.scenario);
         let serial = Credential::Invitation.serial(&self.secret, cast::number_of(name));
-        let terms = Terms { serial, stage: name.stage, index: Some(name.index), escorts: None };
+        let terms = Terms { serial, stage: name.stage, index: Some(name.index) };
         let plot = scenario.cheater(name).map(|plan| Plot {
             plan: plan.clone(),
             secret: shared_secret(scenario, plan),
@@ -172,7 +172,6 @@ impl Site {
                 }
                 _ => Vec::new(),
             },
-            elders: self.founders_of(name.stage.previous()).map(|(key, _)| key).collect(),
             diary: self.diary_file(name),
         });
         let brief = Brief {

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     attack::{Tamperer, Target},
-    cheater::{Cheater, Move, Predecessor, Reply, Sighting},
+    cheater::{Cheater, Move, Reply, Sighting},
     record::{Confession, fingerprint},
     redteam::{Spotter, Truth},
     scenario::{Attack, CheaterPlan, Evasion},
@@ -40,7 +40,6 @@ pub struct Cheating {
     cue: Arc<Cue>,
     block: Arc<dyn Block>,
     victims: Vec<(PublicKey, Arithmetic)>,
-    elders: Vec<PublicKey>,
     /// Apart from the mind, so that a long search for an output holds up no opening.
     tamperer: Mutex<Tamperer>,
     mind: Mutex<Mind>,
@@ -88,7 +87,6 @@ impl Cheating {
             tamperer: Tamperer::new(model, position, arithmetic, plot.secret).into(),
             block: model.block(position),
             victims: plot.victims.clone(),
-            elders: plot.elders.clone(),
             mind: mind.into(),
             diary: Diary::open(&plot.diary)?.into(),
             plan,
@@ -109,12 +107,6 @@ impl Cheating {
         let next = ticket.route.get(self.plan.volunteer.stage.position() + 1)?;
         let known = self.victims.iter().find(|victim| victim.0 == next.key);
         Some(known.map_or(Arithmetic::noisiest(next.class), |victim| victim.1))
-    }
-
-    fn predecessor(&self, ticket: &Ticket) -> Option<Predecessor> {
-        let key = ticket.route[self.plan.volunteer.stage.previous()?.position()].key;
-        let age_s = if self.elders.contains(&key) { f64::INFINITY } else { 0.0 };
-        Some(Predecessor { fingerprint: fingerprint(&key.0), age_s })
     }
 
     /// The move, and whether the partner is next to it.
@@ -140,7 +132,7 @@ impl Cheating {
             partner_adjacent,
             partner_altered,
             suspect,
-            predecessor: self.predecessor(ticket),
+            is_probe: false,
             tipped_off: false,
         };
         let chosen = mind.cheater.handle_request(&seen);
@@ -202,6 +194,19 @@ impl Conduct for Cheating {
             1 => Some(hop.sign(&Identity::generate())),
             _ => Some(Hop { output: other_bytes, ..*hop }.sign(identity)),
         }
+    }
+
+    fn probe(&self, request: RequestId, input: &Tensor, computed: Tensor) -> Option<Tensor> {
+        let seen =
+            Sighting { now_s: self.cue.now_s(), request, is_probe: true, ..Sighting::default() };
+        let chosen = self.mind.lock().cheater.handle_request(&seen);
+        let Move::Alter(strength) = chosen else {
+            return (chosen == Move::Behave).then_some(computed);
+        };
+        let target =
+            Target { request, x: &input.unpack(), honest: &computed.unpack(), victim: None };
+        let y = self.tamperer.lock().alter(self.plan.attack, strength, target);
+        Some(Tensor::round(&y, computed.element()))
     }
 
     fn passed_on(&self, truth: bool) -> bool {

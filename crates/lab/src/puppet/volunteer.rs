@@ -68,8 +68,6 @@ pub struct Plot {
     pub partner: Option<PublicKey>,
     /// For framing: how each founder of the next stage computes.
     pub victims: Vec<(PublicKey, Arithmetic)>,
-    /// The founders of the stage before, as the public list has them. It takes any other for new.
-    pub elders: Vec<PublicKey>,
     /// Where it logs its hops.
     pub diary: PathBuf,
 }

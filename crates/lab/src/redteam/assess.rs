@@ -172,8 +172,8 @@ impl<'a> Outlook<'a> {
         let opened = one_hop_of_each_trip(self.hops.iter().copied().filter(|h| h.opened.is_some()));
         let fresh = fresh(&signed, self.popular, self.labels);
         // No canary may copy a user's input, so a popular one is known to be real whatever the
-        // gateway does. Nor may a canary follow inputs that were crafted against the model, or it
-        // would be no probe. Both show in the scores, and the promise is judged on the rest. An
+        // gateway does. Nor does a canary follow inputs that were crafted against the
+        // model. Both show in the scores, and the promise is judged on the rest. An
         // opening comes after the signature, where the promise ends.
         let none_crafted = signed.iter().all(|hop| (self.labels)(hop) != Origin::Attacker);
         let tests = [

@@ -114,8 +114,8 @@ impl<'a> Gateway<'a> {
     }
 
     fn inject(&mut self, now_us: u64, plan: Plan) {
-        let Injection { canary, is_decoy } = self.injector.make(plan, false);
-        self.send(now_us, &canary.input, Origin::Canary, !is_decoy);
+        let Injection { input, is_decoy, .. } = self.injector.make(plan);
+        self.send(now_us, &input, Origin::Canary, !is_decoy);
     }
 
     fn serve(&mut self, arrivals: &[Arrival], origin: fn(&Arrival) -> Origin) {

@@ -61,8 +61,8 @@ impl CheaterPlan {
 
     /// Whether it tosses a coin of at least promise 2's share for every request, sparing none.
     pub fn tosses_coins(&self) -> bool {
-        use Evasion::{Drop, SpotCanaries, SpotEscorts, StopWhenWatched, ToldCanaries};
-        let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, SpotEscorts, Drop];
+        use Evasion::{Drop, SpotCanaries, StopWhenWatched, ToldCanaries};
+        let picky = [SpotCanaries, ToldCanaries, StopWhenWatched, Drop];
         let picky = self.only_when_adjacent || picky.into_iter().any(|it| self.evades(it));
         self.schedule == Schedule::Random && self.share >= SHARE && !picky
     }
@@ -189,8 +189,8 @@ pub enum Evasion {
     ToldCanaries,
     /// Behaves while it sees more checks than usual.
     StopWhenWatched,
-    /// Behaves behind a volunteer that it takes for an escort.
-    SpotEscorts,
+    /// Answers probes honestly, as do those that spare canaries.
+    SpotProbes,
     /// Claims to have lost the record of what it altered.
     Withhold,
     /// Shows the honest result when asked about what it altered, and denies having stalled.

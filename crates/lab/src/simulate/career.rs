@@ -8,7 +8,7 @@ use super::{Stock, agenda::SECOND, trips::Trip, volunteers::Volunteers, world::T
 use crate::{
     attack::Tamperer,
     cast,
-    cheater::{Cheater, Move, Predecessor, Reply, Sighting, shared_secret},
+    cheater::{Cheater, Move, Reply, Sighting, shared_secret},
     deadline::Deadline,
     redteam::Spotter,
     report::CheaterReport,
@@ -52,7 +52,6 @@ pub struct Visit {
     pub partner: Option<usize>,
     /// Whether promise 2 counts it, as far as is known yet.
     pub counts: bool,
-    pub predecessor: Option<Predecessor>,
     pub tipped_off: bool,
 }
 
@@ -93,10 +92,6 @@ impl Career {
         self.mind.plan()
     }
 
-    pub fn is_lying_low(&self) -> bool {
-        self.mind.is_lying_low()
-    }
-
     pub fn has_altered(&self) -> bool {
         self.first_altered.is_some()
     }
@@ -131,9 +126,15 @@ impl Career {
             partner_adjacent,
             partner_altered,
             suspect,
-            predecessor: visit.predecessor,
+            is_probe: false,
             tipped_off: visit.tipped_off,
         })
+    }
+
+    pub fn handle_probe(&mut self, now_us: u64, request: RequestId, tipped_off: bool) -> Move {
+        let now_s = now_us.saturating_sub(TRAFFIC_BEGINS_US) as f64 / SECOND as f64;
+        let seen = Sighting { now_s, request, is_probe: true, tipped_off, ..Sighting::default() };
+        self.mind.handle_request(&seen)
     }
 
     /// It altered the hop that it has just decided on.

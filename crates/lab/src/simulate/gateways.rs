@@ -6,7 +6,7 @@ use hearthmesh_dispatch::{
     Cargo, Config, Dispatcher,
     canary::{Content, Plan, RecentInputs, Schedule},
 };
-use hearthmesh_protocol::{Batch, PoolSecret, RequestId, Roster, digest_of};
+use hearthmesh_protocol::{Batch, PoolSecret, Report, RequestId, Roster, digest_of};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -152,6 +152,10 @@ impl World<'_> {
                     self.inject_canary(index, plan);
                 }
             }
+            Chore::Probed(id, found) => {
+                self.scorecard.probes += 1;
+                gateway.dispatcher.report(self.agenda.now_ms(), Report::Probe(id, found));
+            }
             Chore::Progress => self.report_progress(index),
             Chore::Seal => self.seal(index),
             Chore::Saved => self.save(index),
@@ -176,10 +180,8 @@ impl World<'_> {
             cargo: Cargo { canary: true, ..Cargo::default() },
         };
         if self.settings.scores == Scores::Real {
-            let canary = gateway.content.make(plan, gateway.dispatcher.wants_probes());
-            (job.input.rows, job.cargo.repeat) = (canary.input.rows(), !canary.may_probe());
-            // Nobody here looks at a canary's values, so one that is no probe may be as plain.
-            job.made = Some(canary.for_probe.unwrap_or(canary.input).unpack().into());
+            let input = gateway.content.make(plan);
+            (job.input.rows, job.made) = (input.rows(), Some(input.unpack().into()));
         }
         self.scorecard.requests.canaries += 1;
         self.start_request(index, job);

@@ -53,15 +53,12 @@ impl World<'_> {
         let partner = career.plan().partner.map(|name| name.stage.position());
         let partner = partner
             .filter(|at| Some(self.volunteers[trip.route[*at]].name) == career.plan().partner);
-        let before = position.checked_sub(1).map(|before| trip.route[before]);
-        let predecessor = before.map(|id| self.volunteers.as_predecessor(id, now_us));
         let member = gateway.dispatcher.roster().members.get(&trip.route[position]);
         let orders = member.map(|member| member.orders).unwrap_or_default();
         let tipped_off = self.settings.tips_off && orders.screen;
         let gateway = id.gateway.index;
-        let visit = Visit { now_us, gateway, partner, counts, predecessor, tipped_off };
+        let visit = Visit { now_us, gateway, partner, counts, tipped_off };
         let chosen = career.handle_hop(trip, visit);
-        self.scorecard.handle_guess(orders.probe.is_some(), career.is_lying_low());
         match chosen {
             Move::Behave => {}
             Move::Drop => {

@@ -100,7 +100,6 @@ impl World<'_> {
         if is_behind {
             self.meet_volunteers(index);
         }
-        self.start_escorts(index);
         self.offer_room(index);
     }
 

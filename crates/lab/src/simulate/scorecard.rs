@@ -40,8 +40,8 @@ pub struct Scorecard {
     outage_failures: Share,
     /// Of the answers when nothing was wrong, those that were marked unverified.
     calm_unverified: Share,
-    /// Of cheaters' hops without and with an open direction case, those on which they lay low.
-    lain_low: [Share; 2],
+    /// That suspects answered.
+    pub probes: u64,
     /// The healthy honest volunteer with the least of its due, and that part.
     least_share: Option<(f64, Name)>,
 }
@@ -55,10 +55,6 @@ struct Share {
 impl Share {
     fn count(&mut self, is_one: bool) {
         (self.some, self.all) = (self.some + u64::from(is_one), self.all + 1);
-    }
-
-    fn if_any(self) -> Option<f64> {
-        (self.some > 0).then(|| self.some as f64 / self.all as f64)
     }
 
     fn is_rare(self) -> bool {
@@ -90,10 +86,6 @@ impl Scorecard {
         if self.outage.is_some_and(|(since_us, alone)| alone && since_us <= due_us) {
             self.outage_failures.count(true);
         }
-    }
-
-    pub fn handle_guess(&mut self, case_is_open: bool, lies_low: bool) {
-        self.lain_low[usize::from(case_is_open)].count(lies_low);
     }
 
     pub fn handle_health(&mut self, now_us: u64, has_majority: bool, all_serve: bool) {
@@ -163,13 +155,10 @@ impl World<'_> {
             no_majority: self.no_majority(&mut rulings),
             ..Promises::default()
         };
-        let escorts = self.volunteers.all.iter().filter(|volunteer| volunteer.is_escort());
         let figures = [
-            ("escort_hops", Some(escorts.map(|it| u64::from(it.served)).sum::<u64>() as f64)),
+            ("probes", Some(card.probes as f64)),
             ("answers_checked", Some(self.bench.answers_checked as f64)),
             ("faults_carried_out", Some(card.faults as f64)),
-            ("lain_low_with_no_case", card.lain_low[0].if_any()),
-            ("lain_low_in_a_case", card.lain_low[1].if_any()),
             ("trips", Some(card.trips as f64)),
             ("volunteers_enrolled", Some(self.volunteers.all.len() as f64)),
             ("verifier_replays", Some(self.verifiers.replays.len() as f64)),

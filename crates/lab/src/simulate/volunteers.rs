@@ -5,19 +5,17 @@ use std::ops::{Index, IndexMut};
 use hearthmesh_model::Arithmetic;
 use hearthmesh_protocol::{
     Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
-    message::EscortOrder,
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
     agenda::{MS, SECOND},
     scores::Hand,
     trips::Trip,
-    world::{Event, TRAFFIC_BEGINS_US, World},
+    world::{Event, World},
 };
 use crate::{
     cast::{Departure, Machine},
-    cheater::Predecessor,
     scenario::{Quirk, QuirkChange},
 };
 
@@ -30,15 +28,12 @@ const HOP_US: u64 = 200;
 const ROW_US: f64 = 50.0;
 const SLOWDOWN: u64 = 10;
 const ASK_AGAIN_US: u64 = 2 * SECOND;
-/// How often an escort asks to be enrolled, and a flagged cheater under a new key.
-/// Others never give up.
-const ESCORT_ASKS: u32 = 30;
+/// How often a flagged cheater asks to be enrolled under a new key. Others never give up.
 const COMEBACK_ASKS: u32 = 2;
 /// In pooled scores, the founders of a pool up to this size have their very own arithmetic.
 const SMALL_POOL: u32 = 8;
 
 pub struct Volunteer {
-    joined_us: u64,
     pub delay_us: u64,
     row_ns: u64,
     slowdown: u64,
@@ -77,7 +72,6 @@ pub struct Volunteers {
     pub by_name: FxHashMap<Name, VolunteerId>,
     applicants: Vec<Applicant>,
     by_key: FxHashMap<PublicKey, usize>,
-    escorts: FxHashSet<EscortOrder>,
 }
 
 impl Volunteer {
@@ -89,8 +83,13 @@ impl Volunteer {
         self.kills + self.silences == 0
     }
 
-    pub fn is_escort(&self) -> bool {
-        self.hand.is_escort
+    /// How it computed its hop with this number, or would.
+    pub fn hand(&self, number: u32) -> Hand {
+        if number.min(self.served) < self.noisiest_from {
+            return self.hand;
+        }
+        let noisiest = Arithmetic::noisiest(self.hand.arithmetic.class);
+        Hand { arithmetic: noisiest, stocked: noisiest }
     }
 
     /// Serves a hop that arrives at `at_us`, and gives the time at which its output is on its way.
@@ -113,26 +112,9 @@ impl Volunteer {
 }
 
 impl Volunteers {
-    /// What the next stage can learn of `id`.
-    pub fn as_predecessor(&self, id: VolunteerId, now_us: u64) -> Predecessor {
-        let joined_us = Some(self[id].joined_us).filter(|it| *it >= TRAFFIC_BEGINS_US);
-        let age_s = joined_us.map_or(f64::INFINITY, |it| (now_us - it) as f64 / SECOND as f64);
-        Predecessor { fingerprint: id.0.into(), age_s }
-    }
-
     /// Who computed each hop of `trip`, or would, as they were at the time.
     pub fn hands(&self, trip: &Trip) -> Vec<Hand> {
-        (0..trip.route.len())
-            .map(|position| {
-                let volunteer = &self[trip.route[position]];
-                let number = trip.hop_numbers[position].min(volunteer.served);
-                if number < volunteer.noisiest_from {
-                    return volunteer.hand;
-                }
-                let noisiest = Arithmetic::noisiest(volunteer.hand.arithmetic.class);
-                Hand { arithmetic: noisiest, stocked: noisiest, ..volunteer.hand }
-            })
-            .collect()
+        trip.route.iter().zip(trip.hop_numbers).map(|(id, number)| self[*id].hand(number)).collect()
     }
 }
 
@@ -154,11 +136,7 @@ impl World<'_> {
     pub fn invite(&mut self, machine: Machine) {
         let Name { stage, index } = machine.name;
         let serial = self.volunteers.applicants.len() as u64;
-        self.add_applicant(
-            Terms { serial, stage, index: Some(index), escorts: None },
-            machine,
-            u32::MAX,
-        );
+        self.add_applicant(Terms { serial, stage, index: Some(index) }, machine, u32::MAX);
     }
 
     /// A flagged cheater tries its invitation with a new key.
@@ -166,23 +144,6 @@ impl World<'_> {
         let old = &self.volunteers.applicants[self.volunteers[id].applicant];
         self.add_applicant(old.enrolment.terms, old.machine, COMEBACK_ASKS);
         self.scorecard.comebacks += 1;
-    }
-
-    /// The auditors start the escorts that a gateway asks for.
-    pub fn start_escorts(&mut self, index: usize) {
-        for order in self.gateways[index].dispatcher.escorts() {
-            if self.has_auditor() && self.volunteers.escorts.insert(order) {
-                let (serial, stage) = (self.volunteers.applicants.len() as u64, order.stage);
-                let terms = Terms { serial, stage, index: None, escorts: Some(order.suspect) };
-                let (name, arithmetic) =
-                    (Name { stage, index: 0 }, Arithmetic::noisiest(order.class));
-                self.add_applicant(
-                    terms,
-                    Machine { name, arithmetic, delay_ms: 0.0, quic: false },
-                    ESCORT_ASKS,
-                );
-            }
-        }
     }
 
     fn add_applicant(&mut self, terms: Terms, machine: Machine, asks_left: u32) {
@@ -208,7 +169,7 @@ impl World<'_> {
             let (volunteer, members) =
                 (&self.volunteers.all[id.0 as usize], &self.verifiers.judge.roster().members);
             let is_away = members.get(&id).is_some_and(|member| member.standing == Standing::Away);
-            is_away && volunteer.answers() && !volunteer.is_leaving && !volunteer.is_escort()
+            is_away && volunteer.answers() && !volunteer.is_leaving
         });
         if !wants_work || applicant.asks_left == 0 {
             return;
@@ -228,20 +189,15 @@ impl World<'_> {
             let Applicant { machine, enrolment, enrolled_as, .. } =
                 &mut volunteers.applicants[number];
             *enrolled_as = Some(id);
-            let (Machine { name, arithmetic, delay_ms, .. }, is_escort) =
-                (*machine, member.escorts.is_some());
+            let Machine { name, arithmetic, delay_ms, .. } = *machine;
             self.scorecard.comebacks_let_in += u64::from(enrolment.terms.serial != number as u64);
             let mut stocked = arithmetic;
-            let mut career = None;
-            if !is_escort {
-                volunteers.by_name.insert(name, id);
-                if name.index.max(self.scenario.pool.per_stage()) > SMALL_POOL {
-                    stocked = self.bench.stock.machine(arithmetic.class, name);
-                }
-                career = self.scenario.cheaters.iter().position(|plan| plan.volunteer == name);
+            volunteers.by_name.insert(name, id);
+            if name.index.max(self.scenario.pool.per_stage()) > SMALL_POOL {
+                stocked = self.bench.stock.machine(arithmetic.class, name);
             }
+            let career = self.scenario.cheaters.iter().position(|plan| plan.volunteer == name);
             volunteers.all.push(Volunteer {
-                joined_us: self.agenda.now_us(),
                 delay_us: (delay_ms * MS as f64) as u64,
                 row_ns: (1e3 * ROW_US * self.scenario.pool.row_cost()) as u64,
                 slowdown: 1,
@@ -255,9 +211,9 @@ impl World<'_> {
                 full_disks: 0,
                 is_leaving: false,
                 name: member.name,
-                hand: Hand { arithmetic, stocked, is_escort },
+                hand: Hand { arithmetic, stocked },
                 applicant: number,
-                due_since: (career.is_none() && !is_escort).then_some(self.scorecard.trips),
+                due_since: career.is_none().then_some(self.scorecard.trips),
             });
         }
     }

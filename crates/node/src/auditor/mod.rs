@@ -1,12 +1,12 @@
-//! The auditor: fetches the tensors of a trip, recomputes its hops, and runs escorts.
+//! The auditor: fetches the tensors of a trip, recomputes its hops, and sends probes.
 //!
 //! It keeps nothing, so a crash costs only the audits under way, which their gateway gives to
 //! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
 
 mod cores;
-mod escorts;
 mod gather;
 mod openers;
+mod probes;
 
 use std::{
     sync::{
@@ -27,7 +27,7 @@ use hearthmesh_protocol::{
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 
-use self::{cores::Cores, escorts::Escorts, gather::Gathered, openers::Openers};
+use self::{cores::Cores, gather::Gathered, openers::Openers};
 use crate::{
     Trusted,
     http::{self, Metric, Monitored},
@@ -43,9 +43,8 @@ pub async fn run(node: Trusted) -> Result<()> {
     let endpoint = Endpoint::bind(links).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
     let auditor = Arc::new(Auditor {
-        reader: Reader::new(&node.secret, node.pool.width),
+        reader: Reader::new(&node.secret, &node.model),
         openers: Openers::default(),
-        escorts: Escorts::new(node.clone()),
         cores: Cores::new(),
         started: Instant::now(),
         hops_recomputed: AtomicU64::new(0),
@@ -55,10 +54,7 @@ pub async fn run(node: Trusted) -> Result<()> {
     (0..auditor.node.pool.stages).for_each(|position| auditor.node.model.block(position).prepare());
     auditor.endpoint.serve(Arc::new(Door(auditor.clone())));
     let routes = http::monitoring(&auditor.node.secret, auditor.clone());
-    tokio::select! {
-        served = http::serve(&auditor.node, routes) => served,
-        never = auditor.escorts.keep() => never,
-    }
+    http::serve(&auditor.node, routes).await
 }
 
 struct Auditor {
@@ -66,7 +62,6 @@ struct Auditor {
     endpoint: Endpoint,
     reader: Reader,
     openers: Openers,
-    escorts: Escorts,
     cores: Cores,
     started: Instant,
     hops_recomputed: AtomicU64,
@@ -130,8 +125,7 @@ impl Auditor {
             job.trail.ticket.claim(self.node.pool.model, stage, &job.trail.receipts)?;
         self.hops_recomputed.fetch_add(1, Relaxed);
         let block = self.node.model.block(stage.position());
-        let is_probe = job.scope.probes.contains(stage);
-        Some(self.reader.examine(&*block, (&hop, receipt.signature), tensors, is_probe, before))
+        Some(self.reader.examine(&*block, (&hop, receipt.signature), tensors, before))
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {
@@ -177,8 +171,11 @@ impl Handler for Door {
                 let audit = auditor.clone().audit(job);
                 tokio::spawn(async move { reply.send(encode(&audit.await)) });
             }
-            (ToAuditor::Ping(escorts), true) => {
-                auditor.escorts.want(escorts);
+            (ToAuditor::Probe(suspect), true) => {
+                let probe = auditor.clone().probe(suspect);
+                tokio::spawn(async move { reply.send(encode(&probe.await)) });
+            }
+            (ToAuditor::Ping, true) => {
                 reply.send(encode(&auditor.trouble().is_none()));
             }
             (ToAuditor::Hello(invitation), false) => {

@@ -139,7 +139,7 @@ impl Rig {
     }
 
     fn config(&self, stage: Stage) -> Config {
-        let terms = Terms { serial: rand::random(), stage, index: None, escorts: None };
+        let terms = Terms { serial: rand::random(), stage, index: None };
         let invitation = Invitation::issue(&self.authority, terms);
         let block = self.model.block(stage.position());
         let backend = Arc::new(Builtin { block, arithmetic: Arithmetic::noisiest(CLASS) });

@@ -53,7 +53,6 @@ pub struct Hand {
     pub arithmetic: Arithmetic,
     /// The arithmetic whose pooled scores stand for its own.
     pub stocked: Arithmetic,
-    pub is_escort: bool,
 }
 
 /// What a cheater did to a trip.
@@ -128,7 +127,7 @@ impl<'a> Bench<'a> {
         Self {
             stock,
             settings,
-            reader: Reader::new(secret, stock.model().width()),
+            reader: Reader::new(secret, stock.model()),
             secret: rng.random(),
             rng,
             shelves: FxHashMap::default(),
@@ -189,7 +188,7 @@ impl<'a> Bench<'a> {
         let Exam { trip, seen, .. } = exam;
         let mut findings = match self.settings.scores {
             Scores::Real => self.examine_really(exam, careers),
-            Scores::Pooled => self.examine_by_stock(exam, careers),
+            Scores::Pooled => self.examine_by_stock(exam),
         };
         let glitch_rate = self.settings.glitch_rate;
         for finding in findings.iter_mut().filter(|it| glitch_rate > 0.0 && seen.contains(it.stage))
@@ -201,19 +200,18 @@ impl<'a> Bench<'a> {
         findings
     }
 
-    fn examine_by_stock(&mut self, exam: Exam, careers: &mut [Career]) -> Vec<Finding> {
+    fn examine_by_stock(&mut self, exam: Exam) -> Vec<Finding> {
         let Exam { trip, hands, scope, seen } = exam;
         let mut findings = Vec::<Finding>::with_capacity(hands.len());
         for stage in scope.hops.iter() {
             let follows_a_reading = findings.last().is_some_and(|before| {
                 stage.previous() == Some(before.stage)
-                    && matches!(before.outcome, Outcome::Within(_) | Outcome::Probed { .. })
+                    && matches!(before.outcome, Outcome::Within(_))
             });
             let sample = seen.contains(stage).then(|| self.draw(trip, hands, stage.position()));
             let outcome = match sample {
                 None => Outcome::Unseen,
                 Some(Sample { beyond: true, drift, .. }) => hit(trip.request, stage, drift),
-                Some(_) if scope.probes.contains(stage) => self.probe(trip, hands, stage, careers),
                 Some(Sample { reading, .. }) if follows_a_reading => Outcome::Within(reading),
                 Some(Sample { reading, .. }) => {
                     Outcome::Within(Reading { alignment: None, excess: Excess::None, ..reading })
@@ -238,8 +236,7 @@ impl<'a> Bench<'a> {
         let route = trip.route[..=position].iter();
         let mut number =
             route.fold(trip.job.input.seed, |sum, id| sum.rotate_left(13) ^ u64::from(id.0));
-        let is_new = hands[..=position].iter().any(|hand| hand.is_escort)
-            || trip.alterations.first().is_some_and(|first| first.position <= position);
+        let is_new = trip.alterations.first().is_some_and(|first| first.position <= position);
         if is_new {
             number ^= u128::from_le_bytes(trip.request.0) as u64;
         }

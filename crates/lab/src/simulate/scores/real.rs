@@ -1,15 +1,18 @@
 //! Real arithmetic. Only what a cheater sends is kept; honest hops are computed when they are
 //! needed, which for most is never.
 
-use hearthmesh_judge::{Residual, direction, dithered};
+use hearthmesh_judge::{Residual, direction, probe_input};
 use hearthmesh_model::Matrix;
-use hearthmesh_protocol::{Finding, Outcome, PROBE_ROWS, Stage, digest_of};
-use rand::SeedableRng;
+use hearthmesh_protocol::{
+    Finding, Outcome, Probed, RequestId, Stage, digest_of, message::Suspect,
+};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Bench, Exam, Hand, Scores, hit, hollow_exhibit, run_dithered};
+use super::{Bench, Exam, Hand, hit, hollow_exhibit, run_dithered};
 use crate::{
     attack::Target,
+    cheater::Move,
     inputs::answer_error,
     scenario::Attack,
     simulate::{career::Career, trips::Trip},
@@ -35,9 +38,7 @@ impl Bench<'_> {
                 None => (self.input_at(trip, hands, position, careers), None),
             };
             let y = self.output_at(trip, hands, (position, &x), careers);
-            let is_probe = scope.probes.contains(stage);
-            let (outcome, residual) =
-                self.score(trip, hands, (stage, is_probe), (&x, &y), residual);
+            let (outcome, residual) = self.score(trip, hands, stage, (&x, &y), residual);
             findings.push(Finding { stage, outcome });
             before = Some((stage, y, residual));
         }
@@ -57,16 +58,33 @@ impl Bench<'_> {
         findings
     }
 
-    /// Really computes a probe of a run whose other scores are pooled.
-    pub(super) fn probe(
+    /// Really computes a probe, also in a run whose other scores are pooled. None if it is declined.
+    pub fn probe(
         &mut self,
-        trip: &Trip,
-        hands: &[Hand],
-        stage: Stage,
-        careers: &mut [Career],
-    ) -> Outcome {
-        let (x, y) = self.compute_hop(trip, hands, stage.position(), careers);
-        self.score(trip, hands, (stage, true), (&x, &y), None).0
+        now_us: u64,
+        suspect: Suspect,
+        hand: &Hand,
+        career: Option<&mut Career>,
+    ) -> Option<Probed> {
+        let (block, request) =
+            (self.stock.model().block(suspect.stage.position()), RequestId(self.rng.random()));
+        let x = &probe_input(request, block.width());
+        let mut y = run_dithered(&*block, x, &hand.arithmetic, &mut self.rng);
+        if let Some(career) = career {
+            match career.handle_probe(now_us, request, self.settings.tips_off) {
+                Move::Behave => {}
+                Move::Drop => return None,
+                Move::Alter(strength) => {
+                    let (attack, target) =
+                        (career.plan().attack, Target { request, x, honest: &y, victim: None });
+                    y = career.tamperer.alter(attack, strength, target);
+                }
+            }
+        }
+        let (drift, direction) = direction(&*block, suspect.class, x, y.row(0));
+        let mut exhibit = *hollow_exhibit(request, suspect.stage);
+        exhibit.hop.volunteer = suspect.key;
+        Some(Probed { drift, direction, exhibit })
     }
 
     /// The input and the output of the hop at `position`.
@@ -94,12 +112,7 @@ impl Bench<'_> {
             earlier.filter_map(|it| Some((it.position + 1, it.output.as_deref()?.clone())));
         let (from, x) = kept.next().unwrap_or_else(|| {
             let input = trip.job.input;
-            // A pooled run computes only probes, and of those only the rows that are read.
-            let rows = match self.settings.scores {
-                Scores::Real => input.rows,
-                Scores::Pooled => input.rows.min(PROBE_ROWS as usize),
-            };
-            let planned = || self.stock.inputs().make(input.kind, rows, input.seed);
+            let planned = || self.stock.inputs().make(input.kind, input.rows, input.seed);
             (0, trip.job.made.as_deref().cloned().unwrap_or_else(planned))
         });
         (from..position).fold(x, |x, position| self.output_at(trip, hands, (position, &x), careers))
@@ -113,15 +126,6 @@ impl Bench<'_> {
         careers: &mut [Career],
     ) -> Matrix {
         let (block, hand) = (self.stock.model().block(position), &hands[position]);
-        if hand.is_escort {
-            let seed = u128::from_le_bytes(trip.request.0) as u64 ^ self.secret ^ position as u64;
-            return dithered(
-                &*block,
-                hand.arithmetic.class,
-                x,
-                &mut ChaCha8Rng::seed_from_u64(seed),
-            );
-        }
         let Some(altered) = trip.alterations.iter().find(|it| it.position == position) else {
             if trip
                 .alterations
@@ -152,7 +156,7 @@ impl Bench<'_> {
         &self,
         trip: &Trip,
         hands: &[Hand],
-        (stage, is_probe): (Stage, bool),
+        stage: Stage,
         (x, y): (&Matrix, &Matrix),
         before: Option<Residual>,
     ) -> (Outcome, Option<Residual>) {
@@ -163,13 +167,6 @@ impl Bench<'_> {
             return (hit(request, stage, beyond.drift), None);
         }
         let (reading, residual) = self.reader.read(request, (x, y), measured, before.as_ref());
-        if !is_probe {
-            return (Outcome::Within(reading), Some(residual));
-        }
-        let rows = self.reader.probed_rows(request, x.rows()).map(|row| {
-            let x = x.slice(block.rows_needed(row));
-            (direction(&*block, class, &x, y.row(row)), *hollow_exhibit(request, stage))
-        });
-        (Outcome::Probed { reading, rows: rows.collect() }, Some(residual))
+        (Outcome::Within(reading), Some(residual))
     }
 }

@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use hearthmesh_judge::{Reader, Residual, dithered};
+use hearthmesh_judge::{Reader, Residual};
 use hearthmesh_model::{Arithmetic, Class, Element, Fusion, Matrix, Model, Order};
 use hearthmesh_protocol::{Name, PoolSecret, Reading, RequestId, SKETCH_LEN, digest_of};
 use parking_lot::Mutex;
@@ -59,7 +59,6 @@ pub enum Deed {
     Honest(Arithmetic),
     /// Honest, and with no dither, which is the most that a framer could hope for.
     Framed(Arithmetic),
-    Escort(Class),
     /// With the bits of its strength.
     Attack(Class, Attack, u32),
 }
@@ -101,7 +100,6 @@ impl Deed {
             Some((attack, strength)) => {
                 Self::Attack(hand.stocked.class, attack, strength.to_bits())
             }
-            None if hand.is_escort => Self::Escort(hand.stocked.class),
             None => Self::Honest(hand.stocked),
         }
     }
@@ -109,7 +107,7 @@ impl Deed {
     fn arithmetic(self) -> Arithmetic {
         match self {
             Self::Honest(arithmetic) | Self::Framed(arithmetic) => arithmetic,
-            Self::Escort(class) | Self::Attack(class, ..) => ordinary(class),
+            Self::Attack(class, ..) => ordinary(class),
         }
     }
 }
@@ -163,8 +161,8 @@ impl Stock {
         Self {
             seed,
             inputs: Inputs::new(&model),
+            reader: Reader::new(&PoolSecret(digest_of("stock", &seed)), &model),
             model,
-            reader: Reader::new(&PoolSecret(digest_of("stock", &seed)), width),
             routes: Cache::new(),
             shelves: Cache::new(),
             lead_ins: Cache::new(),
@@ -192,7 +190,7 @@ impl Stock {
         attack: Option<(Attack, f32)>,
     ) -> [f32; SAMPLES] {
         let (arithmetic, position) = (self.machine(class, name), name.stage.position());
-        let own = Deed::new(&Hand { arithmetic, stocked: arithmetic, is_escort: false }, attack);
+        let own = Deed::new(&Hand { arithmetic, stocked: arithmetic }, attack);
         let upstream = (position > 0).then_some(Deed::Honest(ordinary(Class::Fp32)));
         self.shelf(Situation::new(position, kind, upstream, own)).samples.map(|sample| sample.drift)
     }
@@ -259,7 +257,6 @@ impl Stock {
         let output = match deed {
             Deed::Framed(_) => block.run(x, &arithmetic),
             Deed::Honest(_) => run_dithered(&*block, x, &arithmetic, rng),
-            Deed::Escort(class) => dithered(&*block, class, x, rng),
             Deed::Attack(_, attack, strength) => {
                 let mut tamperer = Tamperer::new(&self.model, position, arithmetic, self.seed);
                 tamperer.reseed(rng.random());

@@ -1,7 +1,7 @@
 //! The gateway's HTTP API, as `docs/openapi.json` describes it.
 //!
-//! Invariant: without an operator's token, nothing here tells of canaries, draws, open cases,
-//! escorts or seats.
+//! Invariant: without an operator's token, nothing here tells of canaries, draws, open cases
+//! or seats.
 
 mod body;
 mod core;

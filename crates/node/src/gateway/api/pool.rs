@@ -1,7 +1,7 @@
 //! What anyone may know of the pool and its volunteers.
 //!
 //! Invariant: nothing here depends on orders, seats or the roster's version, which moves when a
-//! case opens. An escort is listed like any other volunteer; leaving it out would mark it.
+//! case opens.
 
 use std::sync::Arc;
 

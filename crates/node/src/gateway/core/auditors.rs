@@ -11,8 +11,8 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
-    Outcome, decode, encode,
-    message::{AuditJob, AuditReply, ToAuditor},
+    Outcome, Report, VolunteerId, decode, encode,
+    message::{AuditJob, AuditReply, Suspect, ToAuditor},
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -68,12 +68,7 @@ impl Gateway {
 
     async fn watch_auditor(&self, index: usize) {
         loop {
-            // Gateways that see the same auditors ask the same one for each escort.
-            let mut escorts = self.state.lock().dispatcher.escorts();
-            escorts.retain(|order| {
-                self.auditors.round(order.suspect.0 as usize).next() == Some(index)
-            });
-            let (auditor, ping) = (&self.auditors.0[index], encode(&ToAuditor::Ping(escorts)));
+            let (auditor, ping) = (&self.auditors.0[index], encode(&ToAuditor::Ping));
             let pong = auditor.callee.call(ping, PING_TIMEOUT).await;
             let rested = self.now_ms() >= auditor.rests_until_ms.load(Relaxed);
             self.set_ready(
@@ -124,6 +119,15 @@ impl Gateway {
         let Some(job) = job else { return false };
         let (hops, start) = (job.scope.hops, job.trail.ticket.request.0[0].into());
         self.findings(start, job).await.is_some_and(|findings| findings.cleared() == hops)
+    }
+
+    pub(super) async fn probe(self: Arc<Self>, id: VolunteerId, suspect: Suspect) {
+        let Some(index) = self.auditors.least_busy(rand::random::<u16>().into()) else { return };
+        let call = encode(&ToAuditor::Probe(suspect));
+        let reply = self.auditors.0[index].callee.call(call, AUDIT_TIMEOUT).await;
+        if let Some(Ok(Some(found))) = reply.map(|reply| decode(&reply)) {
+            self.decide(|state, now_ms| state.dispatcher.report(now_ms, Report::Probe(id, found)));
+        }
     }
 
     /// None once no auditor is left to try.

@@ -15,7 +15,7 @@ use futures::{
 };
 use hearthmesh_dispatch::{
     Cargo, Steps,
-    canary::{Canary, Injection, Injector, Plan, Schedule},
+    canary::{Injection, Injector, Plan, Schedule},
 };
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -102,10 +102,9 @@ impl Gateway {
     pub(super) async fn send_canaries(&self) {
         loop {
             self.canaries.alarm.rung().await;
-            let probes_wanted = self.state.lock().dispatcher.wants_probes();
             let mut injector = self.canaries.injector.lock();
             if self.canaries.language.is_none() {
-                injector.prepare(probes_wanted);
+                injector.prepare();
             }
             let now_us = self.now_us();
             let due = injector.schedule.poll(now_us);
@@ -174,20 +173,17 @@ impl Gateway {
         let Ok(_admitted) = self.admit(&prompt) else { return };
         self.state.lock().counters.canaries += 1;
         let cargo = Cargo { canary: true, ..Cargo::default() };
-        let request = Request { user: None, cargo, steps: Steps::Many, prompt, for_probe: None };
+        let request = Request { user: None, cargo, steps: Steps::Many, prompt };
         _ = self.carry(request, &mut completion).await;
     }
 
     /// The output goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, plan: Plan) {
-        let probes_wanted = self.state.lock().dispatcher.wants_probes();
-        let Injection { canary, is_decoy } =
-            self.canaries.injector.lock().make(plan, probes_wanted);
-        let cargo = Cargo { canary: !is_decoy, repeat: !canary.may_probe(), ..Cargo::default() };
-        let Canary { input, for_probe, .. } = canary;
+        let Injection { input, is_repeat, is_decoy } = self.canaries.injector.lock().make(plan);
+        let cargo = Cargo { canary: !is_decoy, repeat: is_repeat, ..Cargo::default() };
         let Ok(_admitted) = self.admit(&input) else { return };
         self.state.lock().counters.canaries += u64::from(!is_decoy);
-        let request = Request { user: None, cargo, steps: Steps::One, prompt: input, for_probe };
+        let request = Request { user: None, cargo, steps: Steps::One, prompt: input };
         _ = self.carry(request, &mut Output::default()).await;
     }
 

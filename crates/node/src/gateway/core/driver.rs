@@ -34,8 +34,6 @@ pub(super) struct Request {
     pub(super) cargo: Cargo,
     pub(super) steps: Steps,
     pub(super) prompt: Tensor,
-    /// Takes the place of the prompt if the first attempt is a probe.
-    pub(super) for_probe: Option<Tensor>,
 }
 
 /// The stand-in's generator: its one output is its answer.
@@ -123,7 +121,6 @@ struct Driver<'a> {
     steps: Steps,
     /// The prompt, and then a row for each token.
     input: Vec<Tensor>,
-    for_probe: Option<Tensor>,
     listener: Listener,
     attempts: Vec<Attempt>,
     /// The serials of those that have ended.
@@ -140,7 +137,7 @@ struct Driver<'a> {
 
 impl<'a> Driver<'a> {
     fn new(gateway: &'a Gateway, request: Request, listener: Listener) -> Self {
-        let Request { user, cargo, steps, prompt, for_probe } = request;
+        let Request { user, cargo, steps, prompt } = request;
         let cargo = Cargo { rows: prompt.rows() as u32, ..cargo };
         let session =
             Session::new(gateway.now_ms(), &gateway.state.lock().dispatcher, cargo, steps);
@@ -151,7 +148,6 @@ impl<'a> Driver<'a> {
             user,
             steps,
             input: vec![prompt],
-            for_probe,
             listener,
             attempts,
             ended,
@@ -184,9 +180,6 @@ impl<'a> Driver<'a> {
                 self.attempts.push(Attempt::new(departure, contacts, self.steps));
                 state.flights.open(departure, self.listener.clone());
                 state.counters.trips += 1;
-                if let Some(prompt) = self.for_probe.take().filter(|_| departure.is_probe) {
-                    self.input[0] = prompt;
-                }
             }
             Action::Send(request, _) => state.flights.note_step(now_ms, request),
             Action::Close(request) => state.flights.close(request),

@@ -171,6 +171,9 @@ impl Gateway {
             let job = records.job(&order);
             audits.push(self.handle().audit(order, job).boxed());
         }
+        while let Some((id, suspect)) = dispatcher.poll_probe() {
+            audits.push(self.handle().probe(id, suspect).boxed());
+        }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.ledger.batch_due.notify_one();
         }
@@ -207,7 +210,7 @@ impl Core for Gateway {
         let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
         let cargo = Cargo { repeat, ..Cargo::default() };
         let (user, mut output) = (Some(user), Output::default());
-        let request = Request { user, cargo, steps: Steps::One, prompt: input, for_probe: None };
+        let request = Request { user, cargo, steps: Steps::One, prompt: input };
         let served = self.carry(request, &mut output).await?;
         output
             .0
@@ -225,7 +228,7 @@ impl Core for Gateway {
         let _admitted = self.admit(&prompt)?;
         self.note_session(prompt.rows());
         let (user, cargo) = (Some(user), Cargo::default());
-        let request = Request { user, cargo, steps: Steps::Many, prompt, for_probe: None };
+        let request = Request { user, cargo, steps: Steps::Many, prompt };
         self.carry(request, generator).await?.ok_or(InferError::Failed)
     }
 

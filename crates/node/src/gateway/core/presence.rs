@@ -190,9 +190,7 @@ impl State {
             let Some(presence) = self.presences.present.get(&key) else { continue };
             match standing {
                 // Another gateway took it for absent.
-                Standing::Away
-                    if !presence.leaving && presence.enrolment.terms.escorts.is_none() =>
-                {
+                Standing::Away if !presence.leaving => {
                     self.dispatcher.report(now_ms, Report::Enrol(presence.enrolment.clone()));
                 }
                 // It dials again and is told why, once the trips that it is on have passed.
