@@ -1,4 +1,4 @@
-"""Serves the model's stages with PyTorch, over the Open Inference Protocol.
+"""Serves the stand-in's stages with PyTorch, over the Open Inference Protocol.
 
     pip install torch safetensors numpy
     python examples/torch_backend.py model.safetensors --dtype bf16
@@ -55,10 +55,14 @@ def server(stages, port):
             if stage is None:
                 return self.answer(404, {"error": f"the models are {sorted(stages)}"})
             cut = int(self.headers.get(JSON_LENGTH, len(body)))
-            [given], raw = json.loads(body[:cut])["inputs"], body[cut:]
+            request, raw = json.loads(body[:cut]), body[cut:]
+            [given], parameters = request["inputs"], request.get("parameters", {})
             x = np.frombuffer(raw, "<f4") if raw else np.array(given["data"], "<f4")
-            with torch.inference_mode():
-                y = stage(torch.tensor(x).reshape(given["shape"])).float().cpu().numpy()
+            try:
+                with torch.inference_mode():
+                    y = stage(torch.tensor(x).reshape(given["shape"]), **parameters).float().cpu().numpy()
+            except (ValueError, torch.OutOfMemoryError) as error:
+                return self.answer(400, {"error": str(error)})
             output = {"name": "y", "datatype": "FP32", "shape": y.shape}
             if raw:
                 output["parameters"] = {"binary_data_size": y.nbytes}
@@ -74,7 +78,10 @@ def server(stages, port):
             self.end_headers()
             self.wfile.write(head + raw)
 
-    return ThreadingHTTPServer(("127.0.0.1", port), Handler)
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 128  # the steps of a batch come all at once
+
+    return Server(("127.0.0.1", port), Handler)
 
 
 if __name__ == "__main__":

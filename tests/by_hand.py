@@ -20,12 +20,12 @@ def own_loopback_address():
 class Pool(contextlib.ExitStack):
     """The trusted nodes, all on `host`: by default a loopback address of their own."""
 
-    def __init__(self, folder, host=None, relay=False):
+    def __init__(self, folder, host=None, relay=False, options=()):
         super().__init__()
         host = host or own_loopback_address()
         self.folder, self.files, self.url = folder, folder / "pool", f"http://{host}:8100"
         hosts = ["--gateways", host, "--auditors", host, "--verifiers", ",".join([host] * 3)]
-        hearthmesh("init", self.files, *hosts, *(["--relay", f"{host}:{RELAY_PORT}"] if relay else []))
+        hearthmesh("init", self.files, *hosts, *options, *(["--relay", f"{host}:{RELAY_PORT}"] if relay else []))
         self.pool_file = ["--pool", self.files / "pool.toml"]
         self.token = hearthmesh("token", "ada", "--rate", 0, *self.pool_file).stdout.strip()
         for key in (self.files / "keys").iterdir():

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearthmesh_model::{Arithmetic, Class, Model, ModelError};
+use hearthmesh_model::{Arithmetic, Class, Model, ModelError, language::Calibration};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{Backend, Builtin, transformer::Transformer};
@@ -51,9 +51,16 @@ pub enum OpenError {
 /// The classes in which the built-in engine can run every stage of `model`, the fastest first.
 pub fn classes(model: &Model) -> Vec<Class> {
     let Some(language) = model.language() else { return Class::ALL.into() };
-    let peak = language.manifest().calibration.iter().map(|it| it.peak).fold(0.0, f32::max);
+    let stages = &language.manifest().calibration;
     let classes = [Class::Q8, Class::Fp32, Class::Bf16, Class::Fp16].into_iter();
-    classes.filter(|class| *class != Class::Fp16 || peak < 65_504.0).collect()
+    classes.filter(|class| stages.iter().all(|stage| holds(*class, stage))).collect()
+}
+
+/// Whether the values that are usual in a stage are within the range of `class`.
+pub(crate) fn holds(class: Class, stage: &Calibration) -> bool {
+    let mut peak = [stage.peak];
+    class.round(&mut peak);
+    peak[0].is_finite()
 }
 
 /// The built-in engine for the stage at `position`, which counts from 0. It does not dither.

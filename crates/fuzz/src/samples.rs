@@ -211,7 +211,7 @@ pub fn pool() -> Pool {
 }
 
 pub fn pool_files() -> Vec<Bytes> {
-    vec![pool().to_toml().into(), encode(&SignedPool::new(&pool(), &SECRET.authority()))]
+    vec![pool().to_toml().into(), encode(&SignedPool::new(&pool(), None, &SECRET.authority()))]
 }
 
 pub fn words() -> Vec<Bytes> {

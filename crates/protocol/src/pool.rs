@@ -144,6 +144,8 @@ impl Pool {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedPool {
     text: String,
+    /// A language model's whole manifest: the pool file's hash leaves out its calibration.
+    manifest: Option<Vec<u8>>,
     signature: Signature,
 }
 
@@ -151,17 +153,19 @@ impl SignedPool {
     const CONTEXT: &str = "hearthmesh pool file";
 
     /// Signs `pool` as its authority.
-    pub fn new(pool: &Pool, authority: &Identity) -> Self {
+    pub fn new(pool: &Pool, manifest: Option<Vec<u8>>, authority: &Identity) -> Self {
         let text = pool.to_toml();
-        Self { signature: authority.sign(&digest_of(Self::CONTEXT, &text)), text }
+        let signature = authority.sign(&digest_of(Self::CONTEXT, &(&text, &manifest)));
+        Self { text, manifest, signature }
     }
 
-    /// The pool, if one key signed both it and `invitation`.
-    pub fn check(&self, invitation: &Invitation) -> Result<Pool, PoolError> {
+    /// The pool and its manifest, if one key signed both them and `invitation`.
+    pub fn check(&self, invitation: &Invitation) -> Result<(Pool, Option<Vec<u8>>), PoolError> {
         let pool = Pool::from_toml(&self.text)?;
-        let signed = pool.authority.verify(&digest_of(Self::CONTEXT, &self.text), &self.signature);
+        let digest = digest_of(Self::CONTEXT, &(&self.text, &self.manifest));
+        let signed = pool.authority.verify(&digest, &self.signature);
         let ours = signed.is_ok() && invitation.check(pool.authority).is_ok();
-        ours.then_some(pool).ok_or(PoolError::Foreign)
+        ours.then(|| (pool, self.manifest.clone())).ok_or(PoolError::Foreign)
     }
 }
 

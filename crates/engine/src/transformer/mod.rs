@@ -21,7 +21,7 @@ use self::{
     pass::{Part, Piece},
     weights::Layer,
 };
-use crate::{Backend, BackendError, OpenError, Options, Step};
+use crate::{Backend, BackendError, OpenError, Options, Step, guarded::finite};
 
 /// Attention's scratch memory grows with a piece's rows, and all other with a pass's.
 const PIECE_ROWS_MAX: usize = 128;
@@ -88,9 +88,10 @@ impl Transformer {
         let layers = model.layers.len();
         let on_gpu =
             options.gpu_layers.unwrap_or(if gpu.is_some() { layers } else { 0 }).min(layers);
+        gpu.iter()
+            .for_each(|gpu| tracing::info!("{on_gpu} of {layers} layers run on {}", gpu.name()));
         let part = |device: Option<Device>, layers: Range<usize>| {
             let device = device.ok_or(OpenError::NoGpu)?;
-            tracing::info!("{} layers run on {}", layers.len(), device.name());
             let layers = layers.map(|index| Layer::load(&device, &file, &model, index, class));
             let layers = layers.collect::<Result<_, _>>()?;
             Ok::<_, OpenError>(Part { device, layers, rough_gelu: class != Class::Fp32 })
@@ -185,9 +186,7 @@ impl Transformer {
             let output = rest.as_mut().map_err(|error| (*error).clone()).and_then(|rest| {
                 let own = rest.split_off(..step.input.rows() * self.model.width);
                 let own = Matrix::new(self.model.width, own.unwrap_or_default().to_vec());
-                let output = Tensor::round(&own.expect("each step has its rows"), self.output);
-                let finite = output.is_finite();
-                finite.then_some(output).ok_or(BackendError::Declined("its output overflows"))
+                finite(Tensor::round(&own.expect("each step has its rows"), self.output))
             });
             output.inspect_err(|_| _ = state.sessions.remove(&step.session))
         };

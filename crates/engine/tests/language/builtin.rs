@@ -119,3 +119,14 @@ fn a_session_that_overflows_is_declined_and_harms_no_other_in_its_batch() {
     assert_eq!(model.block(0).measure(&x, &y.unpack(), Class::Fp16).beyond, None);
     assert!(matches!(run(backend, step(1, &x, 4..5)), Err(BackendError::MissingRows)));
 }
+
+#[test]
+fn every_family_matches_the_reference() {
+    for family in ["llama", "qwen2", "qwen3", "gemma3"] {
+        let data = Path::new(env!("CARGO_MANIFEST_DIR")).join("../model/tests/language/data");
+        let model = Model::open_or_split(&data.join(family).with_extension("gguf"), 2).unwrap();
+        let longest = model.language().unwrap().manifest().context_length.min(200);
+        (0..2)
+            .for_each(|position| every_class_is_inside_its_bound(&model, position, &[9, longest]));
+    }
+}

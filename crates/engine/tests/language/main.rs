@@ -1,6 +1,8 @@
 //! Backends for language models, against the reference.
 
 mod builtin;
+mod self_test;
+mod sequences;
 
 use std::{path::Path, process::Command};
 

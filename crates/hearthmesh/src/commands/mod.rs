@@ -4,6 +4,7 @@ mod auditor;
 mod backup;
 mod demo;
 mod drill;
+mod engine;
 mod evidence;
 mod gateway;
 mod init;

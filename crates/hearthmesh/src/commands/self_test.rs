@@ -3,16 +3,15 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Builtin, Coverage, Remote, SelfTest};
-use hearthmesh_model::{Arithmetic, Class, Model};
+use hearthmesh_engine::{Backend, Coverage, Options, Remote, SelfTest};
+use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
-use rand::{SeedableRng, rngs::StdRng};
 
-use super::Outcome;
+use super::{Outcome, engine};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The pool's model file
+    /// The pool's model: its folder `model`, a whole GGUF file, or the stand-in's file
     #[arg(
         long,
         env = "HEARTHMESH_MODEL",
@@ -23,6 +22,9 @@ pub struct Args {
     /// The stage to try, counted from 1
     #[arg(long, default_value = "1")]
     stage: Stage,
+    /// Into how many stages to split a whole GGUF file
+    #[arg(long, default_value = "8", value_name = "N")]
+    stages: usize,
     #[command(flatten)]
     compute: ComputeArgs,
 }
@@ -34,23 +36,30 @@ pub struct ComputeArgs {
     /// http://HOST:PORT/v2/models/NAME [default: the built-in kernels]
     #[arg(long, env = "HEARTHMESH_BACKEND", value_name = "URL")]
     pub backend: Option<String>,
-    /// The hardware class: fp32, tf32, fp16, fp16-acc16 or bf16 [default: what the self-test finds]
+    /// The hardware class: fp32, fp16 or bf16; q8 for a language model; tf32 or fp16-acc16 for the
+    /// stand-in [default: what the self-test finds]
     #[arg(long, env = "HEARTHMESH_CLASS")]
     pub class: Option<Class>,
+    #[command(flatten)]
+    pub engine: engine::EngineArgs,
 }
 
 impl ComputeArgs {
+    pub fn remote(&self, stage: Stage) -> Result<Option<Remote>> {
+        let Some(url) = &self.backend else { return Ok(None) };
+        let http = url.starts_with("http://") || url.starts_with("https://");
+        ensure!(http, "give --backend a whole URL, such as http://{url}");
+        Ok(Some(Remote::new(url, stage)))
+    }
+
+    /// For the stand-in.
     pub fn backend(&self, model: &Model, stage: Stage) -> Result<Arc<dyn Backend>> {
         ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
-        if let Some(url) = &self.backend {
-            let http = url.starts_with("http://") || url.starts_with("https://");
-            ensure!(http, "give --backend a whole URL, such as http://{url}");
-            return Ok(Arc::new(Remote::new(url, stage)));
+        if let Some(remote) = self.remote(stage)? {
+            return Ok(Arc::new(remote));
         }
-        // The same kernel after every restart, so that its baseline stays true.
         let class = self.class.unwrap_or(Class::Fp32);
-        let arithmetic = Arithmetic::draw(class, &mut StdRng::seed_from_u64(0));
-        Ok(Arc::new(Builtin { block: model.block(stage.position()), arithmetic }))
+        Ok(hearthmesh_engine::open(model, stage.position(), class, &Options::default())?)
     }
 
     /// Tests `backend`, prints what was found, and gives its class and the rows that it can take.
@@ -96,10 +105,13 @@ impl ComputeArgs {
     }
 }
 
-pub fn run(Args { model, stage, compute }: Args) -> Result<Outcome> {
-    let model = Model::open(&model).with_context(|| {
+pub fn run(Args { model, stage, stages, compute }: Args) -> Result<Outcome> {
+    let model = Model::open_or_split(&model, stages).with_context(|| {
         format!("cannot use {}; give --model the pool's model file", model.display())
     })?;
+    if model.language().is_some() {
+        return Ok(Outcome::of(engine::ready(&compute, &model, stage, false)?.is_some()));
+    }
     let class = compute.test(&*compute.backend(&model, stage)?, &model, stage)?;
     Ok(Outcome::of(class.is_some()))
 }

@@ -8,16 +8,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Coverage, Defended};
+use hearthmesh_engine::{Backend, Coverage, Defended};
+use hearthmesh_model::Class;
 use hearthmesh_node::{
     operator::{read_secret, write_secret},
     volunteer::{Config, Home, Volunteer},
 };
-use hearthmesh_protocol::{Address, Identity, Invitation, Pool};
+use hearthmesh_protocol::{Address, Identity, Invitation, Pool, Stage};
 use hearthmesh_transport::{Listen, local_ip_towards};
 use tokio::runtime::Builder;
 
-use super::{Outcome, self_test::ComputeArgs, stop_signal};
+use super::{Outcome, engine, self_test::ComputeArgs, stop_signal};
 use crate::settings::{HomeArgs, PoolArgs};
 
 #[derive(clap::Args)]
@@ -30,7 +31,7 @@ pub struct Args {
     join: Option<String>,
     #[command(flatten)]
     pool: PoolArgs,
-    /// The model file [default: model.safetensors, beside the pool file]
+    /// The model's folder or file [default: model or model.safetensors, beside the pool file]
     #[arg(long, env = "HEARTHMESH_MODEL", value_name = "FILE")]
     model: Option<PathBuf>,
     /// This node's key file; made if missing. The invitation is bound to it, so keep it
@@ -38,8 +39,6 @@ pub struct Args {
     key: PathBuf,
     #[command(flatten)]
     home: HomeArgs,
-    #[command(flatten)]
-    compute: ComputeArgs,
     /// Join with --class, whatever a self-test would say
     #[arg(long, requires = "class")]
     skip_self_test: bool,
@@ -52,6 +51,8 @@ pub struct Args {
     /// How others reach that port, if a router forwards it
     #[arg(long, env = "HEARTHMESH_ADVERTISE", requires = "listen", value_name = "HOST:PORT")]
     advertise: Option<String>,
+    #[command(flatten)]
+    compute: ComputeArgs,
 }
 
 pub fn run(mut args: Args) -> Result<Outcome> {
@@ -61,15 +62,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     }
     let pool = Arc::new(args.pool.load()?);
     let stage = invitation.check(pool.authority)?.stage;
-    let model = args.pool.model(&pool, args.model.as_ref())?;
-    let backend = args.compute.backend(&model, stage)?;
-    let passed = match args.skip_self_test {
-        true => args.compute.class.map(|class| (class, Coverage::ASSUMED)),
-        false => args.compute.test(&*backend, &model, stage)?,
-    };
-    let Some((class, mut coverage)) = passed else { return Ok(Outcome::Failed) };
-    coverage.checked |= args.check_hops;
-    let backend = Arc::new(Defended::new(backend, model.block(stage.position()), class, coverage));
+    let Some((class, backend)) = ready(&args, &pool, stage)? else { return Ok(Outcome::Failed) };
 
     let config = Config::new(load_key(&args.key)?, pool.clone(), invitation, class, backend);
     Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -84,6 +77,23 @@ pub fn run(mut args: Args) -> Result<Outcome> {
         volunteer.close().await;
         outcome
     })
+}
+
+/// The model is dropped at the end, and with it the weights that the self-test's reference unpacked.
+fn ready(args: &Args, pool: &Pool, stage: Stage) -> Result<Option<(Class, Arc<dyn Backend>)>> {
+    let model = args.pool.model(pool, args.model.as_ref())?;
+    if model.language().is_some() {
+        return engine::ready(&args.compute, &model, stage, args.skip_self_test);
+    }
+    let backend = args.compute.backend(&model, stage)?;
+    let passed = match args.skip_self_test {
+        true => args.compute.class.map(|class| (class, Coverage::ASSUMED)),
+        false => args.compute.test(&*backend, &model, stage)?,
+    };
+    let Some((class, mut coverage)) = passed else { return Ok(None) };
+    coverage.checked |= args.check_hops;
+    let block = model.block(stage.position());
+    Ok(Some((class, Arc::new(Defended::new(backend, block, class, coverage)))))
 }
 
 fn load_key(path: &Path) -> Result<Identity> {

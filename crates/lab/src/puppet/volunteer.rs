@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Dithered, Options};
+use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Guarded, Options};
 use hearthmesh_model::{Arithmetic, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
@@ -152,7 +152,8 @@ fn backends(model: &Model, machine: &Machine) -> Result<[Arc<dyn Backend>; 2]> {
         true => hearthmesh_engine::open(model, position, class, &Options::default())?,
         false => emulated(),
     };
-    Ok([usual, emulated()].map(|backend| Arc::new(Dithered { backend, class }) as _))
+    let guarded = |backend| Arc::new(Guarded::new(backend, class, Guarded::ASSUMED_SIZES)) as _;
+    Ok([usual, emulated()].map(guarded))
 }
 
 impl Cue {

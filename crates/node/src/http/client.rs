@@ -5,28 +5,36 @@ use std::{env, fs, time::Duration};
 use anyhow::{Context, Result, anyhow, ensure};
 use ureq::{
     Agent, Body,
-    http::{Method, Request},
+    http::{Method, Request, StatusCode},
     tls::{PemItem, RootCerts, TlsConfig, parse_pem},
 };
 
 /// Longer than a gateway waits for the ledger, so that its own words come through.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+const RANGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The body of a successful `GET`, sent with `bearer` as its token.
 pub fn get(url: &str, bearer: Option<&str>) -> Result<Body> {
-    call(Method::GET, url, bearer)
+    call(Method::GET, url, bearer, None)
+}
+
+/// The same for a file's bytes from `start` on. Reading fails after a while, stalled or not; then
+/// ask for the rest.
+pub fn get_from(url: &str, bearer: Option<&str>, start: u64) -> Result<Body> {
+    call(Method::GET, url, bearer, Some(start))
 }
 
 /// The same for a `PUT` of nothing.
 pub fn put(url: &str, bearer: Option<&str>) -> Result<Body> {
-    call(Method::PUT, url, bearer)
+    call(Method::PUT, url, bearer, None)
 }
 
-fn call(method: Method, url: &str, bearer: Option<&str>) -> Result<Body> {
+fn call(method: Method, url: &str, bearer: Option<&str>, start: Option<u64>) -> Result<Body> {
     let has_scheme = ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
     ensure!(has_scheme, "a gateway's address starts with https:// or http://");
     let timeout = Some(ANSWER_TIMEOUT);
     let config = Agent::config_builder().timeout_connect(timeout).timeout_recv_response(timeout);
+    let config = config.timeout_recv_body(start.map(|_| RANGE_TIMEOUT));
     let roots = if url.starts_with("https:") { roots()? } else { RootCerts::WebPki };
     let config = config.tls_config(TlsConfig::builder().root_certs(roots).build());
     let agent = config.proxy(None).http_status_as_error(false).build().new_agent();
@@ -34,10 +42,15 @@ fn call(method: Method, url: &str, bearer: Option<&str>) -> Result<Body> {
     if let Some(bearer) = bearer {
         request = request.header("Authorization", format!("Bearer {bearer}"));
     }
+    if let Some(start) = start {
+        request = request.header("Range", format!("bytes={start}-"));
+    }
     let (head, mut body) = agent.run(request.body(())?)?.into_parts();
     if !head.status.is_success() {
         return Err(anyhow!("{}: {:.300}", head.status, body.read_to_string()?));
     }
+    let ranged = start.unwrap_or(0) == 0 || head.status == StatusCode::PARTIAL_CONTENT;
+    ensure!(ranged, "the server, or a proxy before it, does not take `Range` requests");
     Ok(body)
 }
 

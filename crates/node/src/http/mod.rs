@@ -9,7 +9,7 @@ mod shared_reads;
 mod stall;
 mod tls;
 
-pub use client::{get, put};
+pub use client::{get, get_from, put};
 pub use monitor::{Metric, Monitored, monitoring};
 pub use problem::{Problem, bearer, operator_only};
 pub use server::{Excess, KEPT_OPEN_MAX, keep_open, serve};

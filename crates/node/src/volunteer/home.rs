@@ -1,15 +1,20 @@
 //! A volunteer's folder, and what it fetches from a gateway's public API.
 //!
 //! Invariant: nothing that is fetched is believed for where it came from. The invitation pins the
-//! authority's key, the authority signs the pool file, and that holds the model's hash.
+//! authority's key, the authority signs the pool file, and that holds the model's hash. A
+//! language model's manifest is signed with it, and holds each stage's hash.
 
-use std::{fs, io, path::PathBuf};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, anyhow};
-use hearthmesh_model::{Model, STAGES_MAX};
+use hearthmesh_model::{Model, STAGES_MAX, language::Manifest};
 use hearthmesh_protocol::{Invitation, Name, Pool, SignedPool, Standing, decode};
 use serde::{Deserialize, Serialize};
 
+use super::download;
 use crate::{http::get, operator::PoolDir};
 
 /// A stand-in stage has three matrices, each of the width by twice that.
@@ -35,7 +40,7 @@ impl Home {
     /// path of the former. If that fails, earlier copies will do.
     pub fn fetch(&self, url: &str, invitation: &Invitation) -> Result<PathBuf> {
         let dir = PoolDir(self.0.clone());
-        if let Err(error) = download(&dir, url.trim_end_matches('/'), invitation) {
+        if let Err(error) = update(&dir, url.trim_end_matches('/'), invitation) {
             let error = error.context(format!("cannot join through {url}"));
             if !dir.pool_file().exists() {
                 return Err(error);
@@ -81,21 +86,34 @@ impl Home {
     }
 }
 
-/// The model is not checked here, but against the pool file by whoever loads the two.
-fn download(dir: &PoolDir, url: &str, invitation: &Invitation) -> Result<()> {
+/// The stand-in is not checked here, but against the pool file by whoever loads the two.
+fn update(dir: &PoolDir, url: &str, invitation: &Invitation) -> Result<()> {
     let word = invitation.to_string();
     let signed = get(&format!("{url}/v1/join/pool"), Some(&word))?.read_to_vec()?;
-    let pool = decode::<SignedPool>(&signed)?.check(invitation)?;
+    let (pool, manifest) = decode::<SignedPool>(&signed)?.check(invitation)?;
+    let model_url = format!("{url}/v1/join/model");
     fs::create_dir_all(&dir.0)?;
-    if !Model::open(dir.model_file()).is_ok_and(|model| model.id() == pool.model) {
+    if let Some(manifest) = manifest {
+        let (folder, stage) = (dir.model_folder(), invitation.check(pool.authority)?.stage);
+        let stages = Manifest::parse(&manifest)?.stages;
+        let part =
+            stages.get(stage.position()).context("the invitation's stage is not the pool's")?;
+        fs::create_dir_all(&folder)?;
+        download::stage(&model_url, &word, part, &folder)?;
+        replace(&folder.join(Manifest::FILE), &manifest)?;
+    } else if !Model::open(dir.model_file()).is_ok_and(|model| model.id() == pool.model) {
         let partial = dir.model_file().with_extension("partial");
         let weights_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2);
         let limit_bytes = 2 * weights_bytes + MODEL_HEADER_BYTES_MAX;
-        let body = get(&format!("{url}/v1/join/model"), Some(&word))?.into_with_config();
+        let body = get(&model_url, Some(&word))?.into_with_config();
         io::copy(&mut body.limit(limit_bytes).reader(), &mut fs::File::create(&partial)?)?;
         fs::rename(partial, dir.model_file())?;
     }
-    let partial = dir.pool_file().with_extension("partial");
-    fs::write(&partial, pool.to_toml())?;
-    Ok(fs::rename(partial, dir.pool_file())?)
+    Ok(replace(&dir.pool_file(), pool.to_toml().as_bytes())?)
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let partial = path.with_extension("partial");
+    fs::write(&partial, bytes)?;
+    fs::rename(partial, path)
 }

@@ -5,6 +5,7 @@
 
 mod conduct;
 mod door;
+mod download;
 mod gate;
 mod home;
 mod membership;

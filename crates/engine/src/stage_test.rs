@@ -1,0 +1,224 @@
+//! The self-test for a stage of a language model: drives a backend as the pool will, and audits it.
+//!
+//! Invariant: a class suits only if the auditors' own test passes every row with its error
+//! multiplied by [`MARGIN`].
+
+use std::ops::{Range, RangeInclusive};
+
+use hearthmesh_model::{Block, Class, Element, Matrix, Tensor, language::Transformer};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    Backend, BackendError, Step,
+    guarded::{finite, size},
+};
+
+/// Room for the volunteer's dither, and for inputs that are less kind than these.
+const MARGIN: f32 = 1.5;
+/// The prompts of sessions that run side by side. Each size may pick another kernel. A further one
+/// is as long as the stage's window, or `LONG_ROWS`, and then some.
+const PROMPT_ROWS: [usize; 3] = [1, 9, 40];
+const LONG_ROWS: RangeInclusive<usize> = 256..=4096;
+const CHUNK_ROWS: usize = 128;
+const TOKENS: usize = 8;
+/// How many rows a session has whose rows grow, or shrink, one after another.
+const LADDER_ROWS: usize = 48;
+/// The pool's sessions count up from 1, or are random.
+const FIRST_SESSION: u64 = u64::MAX - 64;
+
+/// How a backend fares if it declares one class.
+#[derive(Clone, Debug)]
+pub struct Finding {
+    /// The class.
+    pub class: Class,
+    /// The median row's drift, as a multiple of the least that the noise bound allows.
+    pub drift: f32,
+    /// The sizes of rows on which it meets the class, for [`Guarded`](crate::Guarded), or why the
+    /// class does not suit.
+    pub sizes: Result<RangeInclusive<f32>, &'static str>,
+}
+
+struct Session {
+    x: Matrix,
+    y: Matrix,
+    exact: Matrix,
+}
+
+/// Tries `wanted`, or else each class, the tightest first. The findings end at the first that suits.
+pub fn test_stage(
+    backend: &dyn Backend,
+    stage: &Transformer,
+    wanted: Option<Class>,
+) -> Result<Vec<Finding>, BackendError> {
+    // Fixed, so that a machine gets the same result each time.
+    let rng = &mut StdRng::seed_from_u64(0);
+    let model = stage.layers().architecture();
+    let window = model.layers.clone().filter_map(|layer| model.attention(layer).window).max();
+    let long = window.unwrap_or(0).clamp(*LONG_ROWS.start(), *LONG_ROWS.end()) + CHUNK_ROWS / 2;
+    let lengths = PROMPT_ROWS.into_iter().chain([long]);
+    let inputs =
+        lengths.map(|rows| stage.typical_input(model.context_length.min(rows + TOKENS), rng));
+    let (inputs, mut sessions) = (inputs.collect::<Vec<_>>(), Vec::new());
+    let at_once = inputs.len().min(backend.sessions_max().max(1) as usize);
+    for (group, first) in inputs.chunks(at_once).zip((FIRST_SESSION + 3..).step_by(at_once)) {
+        let outputs = side_by_side(backend, group, first);
+        (first..).take(group.len()).for_each(|session| backend.close(session));
+        sessions.extend(group.iter().zip(outputs?).map(|(x, y)| Session::new(stage, x.clone(), y)));
+    }
+    knows_what_it_lacks(backend, &inputs[0])?;
+
+    let typical = stage.typical_input(LADDER_ROWS.min(model.context_length), rng);
+    let growing = ladder(backend, stage, &typical, 2f32.sqrt(), FIRST_SESSION + 1)?;
+    let shrinking = ladder(backend, stage, &typical, 0.5, FIRST_SESSION + 2)?;
+    let needed = size(typical.row(1)) / 8.0..=size(typical.values());
+    let judge = |class| {
+        if sessions.iter().any(|it| it.rows_inside(stage, class) < it.x.rows()) {
+            return Err("a row is beyond the noise bound, or too near it");
+        }
+        let inside = |it: &Session| {
+            (1..it.rows_inside(stage, class)).map(|row| size(it.x.row(row))).collect::<Vec<_>>()
+        };
+        let least = inside(&shrinking).into_iter().fold(f32::MAX, f32::min);
+        let most = inside(&growing).into_iter().fold(0.0, f32::max);
+        let covers = least <= *needed.start() && *needed.end() <= most;
+        covers.then_some(least..=most).ok_or("it errs on rows of sizes that this stage meets")
+    };
+
+    // A machine that keeps few bits errs in proportion to a value's size, which `q8` does not allow.
+    let classes = match Tensor::pack(&sessions[0].y).element() {
+        Element::F32 => &[Class::Fp32, Class::Fp16, Class::Q8, Class::Bf16][..],
+        Element::F16 => &[Class::Fp16, Class::Bf16],
+        Element::Bf16 => &[Class::Bf16],
+    };
+    let mut findings = Vec::new();
+    for &class in if wanted.is_some() { wanted.as_slice() } else { classes } {
+        let mut drifts: Vec<_> = sessions.iter().flat_map(|it| it.drifts(stage, class)).collect();
+        drifts.sort_by(f32::total_cmp);
+        let drift = drifts[drifts.len() / 2];
+        let sizes = if !crate::open::holds(class, stage.calibration()) {
+            Err("this stage's values overflow it")
+        } else if drift * MARGIN > 1.0 {
+            Err("most rows are beyond the noise bound, or too near it")
+        } else {
+            judge(class)
+        };
+        findings.push(Finding { class, drift, sizes });
+        if findings.last().is_some_and(|it| it.sizes.is_ok()) {
+            break;
+        }
+    }
+    Ok(findings)
+}
+
+/// Prompts in chunks, then single rows. One of those is first sent with other values, since a
+/// retry relies on the backend's forgetting them.
+fn side_by_side(
+    backend: &dyn Backend,
+    inputs: &[Matrix],
+    first_session: u64,
+) -> Result<Vec<Matrix>, BackendError> {
+    let mut outputs: Vec<_> = inputs.iter().map(|x| (0, x.clone())).collect();
+    loop {
+        let (mut steps, mut forgotten) = (Vec::new(), Vec::new());
+        for ((x, (at, _)), session) in inputs.iter().zip(&outputs).zip(first_session..) {
+            let end = (at + CHUNK_ROWS).min(x.rows().saturating_sub(TOKENS)).max(at + 1);
+            steps.extend((*at < x.rows()).then(|| step(session, x, *at..end)));
+            if at + TOKENS / 2 == x.rows() {
+                forgotten.push(Step { position: *at, ..step(session, x, 1..3) });
+            }
+        }
+        if steps.is_empty() {
+            return Ok(outputs.into_iter().map(|(_, y)| y).collect());
+        }
+        backend.run_steps(&forgotten).into_iter().try_for_each(|output| output.map(drop))?;
+        for (step, output) in steps.iter().zip(backend.run_steps(&steps)) {
+            let (at, y) = &mut outputs[(step.session - first_session) as usize];
+            *at += place(step, output, y)?;
+        }
+    }
+}
+
+/// Else a backend that restarts would go on without its caches, and be flagged.
+fn knows_what_it_lacks(backend: &dyn Backend, x: &Matrix) -> Result<(), BackendError> {
+    let answers = |rows| backend.run_steps(&[step(FIRST_SESSION, x, rows)])[0].is_ok();
+    let knows = !answers(1..2) && answers(0..1) && !answers(2..3);
+    backend.close(FIRST_SESSION);
+    knows
+        .then_some(())
+        .ok_or(BackendError::BadAnswer("it computes rows whose earlier rows it lacks"))
+}
+
+/// A session whose rows are each `factor` times the size of the last, as far as the backend gives
+/// finite answers. Shrinking rows end in zeros.
+fn ladder(
+    backend: &dyn Backend,
+    stage: &Transformer,
+    typical: &Matrix,
+    factor: f32,
+    session: u64,
+) -> Result<Session, BackendError> {
+    let (mut x, rows) = (typical.clone(), typical.rows());
+    for row in 2..rows {
+        let scale = factor.powi(row as i32 - 1) * size(typical.row(1)) / size(typical.row(row));
+        let scale = if factor < 1.0 && row + 1 == rows { 0.0 } else { scale };
+        x.row_mut(row).iter_mut().for_each(|value| *value *= scale);
+    }
+    let mut y = x.clone();
+    let mut steps = (0..rows).map(|row| step(session, &x, row..row + 1));
+    let failed = steps.position(|it| {
+        place(&it, backend.run_steps(std::slice::from_ref(&it)).remove(0), &mut y).is_err()
+    });
+    backend.close(session);
+    match failed.unwrap_or(rows) {
+        0 => Err(BackendError::BadAnswer("it no longer starts sessions")),
+        rows => Ok(Session::new(stage, x.slice(0..rows), y.slice(0..rows))),
+    }
+}
+
+fn step(session: u64, x: &Matrix, rows: Range<usize>) -> Step {
+    Step { session, position: rows.start, input: Tensor::round(&x.slice(rows), Element::F32) }
+}
+
+/// Copies a step's output to its rows of `y`, and says how many those are.
+fn place(
+    step: &Step,
+    output: Result<Tensor, BackendError>,
+    y: &mut Matrix,
+) -> Result<usize, BackendError> {
+    let output = finite(output?)?.unpack();
+    if output.shape() != (step.input.rows(), y.width()) {
+        return Err(BackendError::BadAnswer("`y` has another shape than `x`"));
+    }
+    let start = step.position * y.width();
+    y.values_mut()[start..][..output.values().len()].copy_from_slice(output.values());
+    Ok(output.rows())
+}
+
+impl Session {
+    fn new(stage: &Transformer, x: Matrix, y: Matrix) -> Self {
+        Self { exact: stage.reference(&x), x, y }
+    }
+
+    /// How many rows pass, with the margin, before one does not.
+    fn rows_inside(&self, stage: &Transformer, class: Class) -> usize {
+        let mut worse = self.y.clone();
+        // As the volunteer does before it signs.
+        class.round(worse.values_mut());
+        for (y, exact) in worse.values_mut().iter_mut().zip(self.exact.values()) {
+            *y = exact + (*y - exact) * MARGIN;
+        }
+        stage.measure(&self.x, &worse, class).beyond.map_or(self.x.rows(), |hit| hit.row)
+    }
+
+    /// Each row's drift without shadows, which cost nothing to leave out and only ever lower it.
+    fn drifts(&self, stage: &Transformer, class: Class) -> Vec<f32> {
+        let limits = stage.least_limits(&self.x, &self.exact, class);
+        let drift = |row| {
+            let values = self.y.row(row).iter().zip(self.exact.row(row)).zip(limits.row(row));
+            let squares: f32 =
+                values.map(|((y, exact), limit)| ((y - exact) / limit).powi(2)).sum();
+            (squares / self.x.width() as f32).sqrt()
+        };
+        (0..self.x.rows()).map(drift).collect()
+    }
+}

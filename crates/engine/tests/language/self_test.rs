@@ -1,0 +1,209 @@
+//! The self-test and the guard, with faithful backends and broken ones.
+
+use std::{collections::HashMap, sync::Arc};
+
+use hearthmesh_engine::{Guarded, Options, classes, open, test_stage};
+use hearthmesh_model::language::{Cache, Exact, Layers, Machine, Op, Shadow};
+use parking_lot::Mutex;
+
+use super::*;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    NoCache,
+    /// Every step's rows are rotated as if it began the session.
+    WrongPositions,
+    FinalNorm,
+    OneCacheForAll,
+    NeverForgets,
+    GoesOnWithoutRows,
+    KeepsOnly64Rows,
+    SkipsALayer,
+    FourBitWeights,
+    /// Above this mean square a norm gives zeros, as one does whose sum overflows.
+    NormOverflows(f64),
+}
+
+/// The reference as a backend: exact, or rounding as a class does; with a fault, or none.
+pub struct Emulated {
+    layers: Layers,
+    class: Class,
+    fault: Option<Fault>,
+    pub caches: Mutex<HashMap<u64, Cache>>,
+}
+
+struct Faulty {
+    machine: Box<dyn Machine>,
+    fault: Option<Fault>,
+    position: usize,
+}
+
+impl Machine for Faulty {
+    fn alter(&mut self, result: Op, values: &mut [f32]) {
+        if let (Some(Fault::KeepsOnly64Rows), Op::Scores { .. }) = (self.fault, result) {
+            values.iter_mut().rev().skip(64).for_each(|score| *score = f32::NEG_INFINITY);
+        }
+        self.machine.alter(result, values);
+    }
+
+    fn normaliser(&mut self, mean_square: f64, width: usize) -> f32 {
+        let overflows =
+            matches!(self.fault, Some(Fault::NormOverflows(above)) if mean_square > above);
+        if overflows { 0.0 } else { self.machine.normaliser(mean_square, width) }
+    }
+
+    fn angle(&mut self, position: usize, frequency: f64) -> f64 {
+        let lost = if self.fault == Some(Fault::WrongPositions) { self.position } else { 0 };
+        self.machine.angle(position - lost, frequency)
+    }
+
+    fn runs(&self, layer: usize) -> bool {
+        layer > 0 || self.fault != Some(Fault::SkipsALayer)
+    }
+}
+
+impl Emulated {
+    pub fn new(model: &Model, position: usize, class: Class, fault: Option<Fault>) -> Self {
+        let layers = model.language().unwrap().stage(position).unwrap().layers();
+        let cheap = fault == Some(Fault::FourBitWeights);
+        let layers = if cheap { layers.with_weight_bits(4) } else { layers.clone() };
+        Self { layers, class, fault, caches: Mutex::default() }
+    }
+
+    fn step(&self, Step { session, position, input }: &Step) -> Result<Tensor, BackendError> {
+        let (has, fault) = (|fault| self.fault == Some(fault), self.fault);
+        let mut caches = self.caches.lock();
+        let cache = caches.entry(*session).or_default();
+        if *position > cache.rows() && !has(Fault::GoesOnWithoutRows) {
+            return Err(BackendError::MissingRows);
+        }
+        if !has(Fault::NeverForgets) {
+            cache.truncate(*position);
+        }
+        let machine: Box<dyn Machine> = match self.class {
+            Class::Fp32 => Box::new(Exact),
+            class => Box::new(Shadow::engine(class, 0)),
+        };
+        let (x, machine) = (input.unpack(), &mut Faulty { machine, fault, position: *position });
+        let mut y = self.layers.forward(&x, cache, machine);
+        if has(Fault::NoCache) {
+            y = self.layers.forward(&x, &mut Cache::default(), machine);
+        } else if has(Fault::OneCacheForAll) {
+            let shared = caches.entry(0).or_default();
+            shared.truncate(*position);
+            y = self.layers.forward(&x, shared, machine);
+        } else if has(Fault::FinalNorm) {
+            for row in y.values_mut().chunks_mut(x.width()) {
+                let size = (row.iter().map(|it| it * it).sum::<f32>() / x.width() as f32).sqrt();
+                row.iter_mut().for_each(|value| *value /= size.max(1e-6));
+            }
+        }
+        Ok(Tensor::round(&y, self.class.element()))
+    }
+}
+
+impl Backend for Emulated {
+    fn run(&self, _: &Tensor) -> Result<Tensor, BackendError> {
+        unimplemented!("the pool sends steps")
+    }
+
+    fn run_steps(&self, steps: &[Step]) -> Vec<Result<Tensor, BackendError>> {
+        steps.iter().map(|step| self.step(step)).collect()
+    }
+
+    fn close(&self, session: u64) {
+        self.caches.lock().remove(&session);
+    }
+}
+
+type Passed = (Class, std::ops::RangeInclusive<f32>);
+
+pub fn passes(backend: &dyn Backend, model: &Model, position: usize) -> Option<Passed> {
+    let stage = model.language().unwrap().stage(position).unwrap();
+    let findings = test_stage(backend, stage, None).ok()?;
+    findings.into_iter().find_map(|it| Some((it.class, it.sizes.ok()?)))
+}
+
+fn finds_each_class(model: &Model, position: usize) {
+    for class in classes(model) {
+        let engine = open(model, position, class, &Options::default()).unwrap();
+        let (found, sizes) = passes(&*engine, model, position).expect("it passes");
+        assert_eq!((found, *sizes.start()), (class, 0.0), "stage {}", position + 1);
+    }
+}
+
+fn refuses_each_fault(model: &Model, position: usize, class: Class) {
+    use Fault::*;
+    let faithful = Emulated::new(model, position, class, None);
+    assert_eq!(passes(&faithful, model, position).map(|it| it.0), Some(class));
+    assert!(faithful.caches.lock().is_empty());
+    let faults = [NoCache, WrongPositions, FinalNorm, OneCacheForAll, NeverForgets];
+    let more = [GoesOnWithoutRows, KeepsOnly64Rows, SkipsALayer, FourBitWeights];
+    let passing = faults.into_iter().chain(more).filter_map(|fault| {
+        let broken = Emulated::new(model, position, class, Some(fault));
+        passes(&broken, model, position).map(|it| (fault, it.0))
+    });
+    assert_eq!(passing.collect::<Vec<_>>(), [], "stage {} in {class}", position + 1);
+}
+
+#[test]
+fn it_finds_the_class_of_the_built_in_engine() {
+    finds_each_class(&Model::tiny(8), 0);
+    finds_each_class(&Model::tiny(2), 1);
+}
+
+#[test]
+fn it_refuses_broken_backends() {
+    let model = Model::tiny(8);
+    Class::LANGUAGE.into_iter().for_each(|class| refuses_each_fault(&model, 2, class));
+}
+
+#[test]
+#[ignore = "takes ten minutes of CPU"]
+fn it_does_both_on_every_stage_of_the_real_models() {
+    std::thread::scope(|scope| {
+        for (name, half) in [("smol", 0..4), ("smol", 4..8), ("gemma", 0..4), ("gemma", 4..8)] {
+            scope.spawn(move || {
+                let model = real(name);
+                for position in half {
+                    finds_each_class(&model, position);
+                    refuses_each_fault(&model, position, Class::Fp32);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn rows_that_would_defeat_a_backend_are_declined_and_all_others_pass_its_audit() {
+    let model = Model::tiny(8);
+    let backend =
+        Arc::new(Emulated::new(&model, 1, Class::Fp32, Some(Fault::NormOverflows(65_504.0))));
+    let (class, sizes) = passes(&*backend, &model, 1).unwrap();
+    let guarded = Guarded::new(backend.clone(), class, sizes);
+    let x = input(&model, 1, 12, 5);
+    let scaled = |by: f32| Matrix::new(x.width(), x.values().iter().map(|it| it * by).collect());
+    let inputs = [1e4, 1.0, 0.0, 1e-9, 20.0].map(|by| scaled(by).unwrap());
+    let steps: Vec<_> =
+        inputs.iter().zip(1..).map(|(x, session)| step(session, x, 0..12)).collect();
+    let beyond = |x, y: &Tensor| model.block(1).measure(x, &y.unpack(), class).beyond.is_some();
+
+    assert!(beyond(&inputs[0], backend.run_steps(&steps)[0].as_ref().unwrap()));
+    let outputs = guarded.run_steps(&steps);
+    assert!(matches!(outputs[0], Err(BackendError::Declined(_))));
+    for (x, y) in inputs.iter().zip(&outputs).skip(1) {
+        assert!(!beyond(x, y.as_ref().unwrap()));
+    }
+    assert_ne!(guarded.run_steps(&steps)[1].as_ref().unwrap(), outputs[1].as_ref().unwrap());
+}
+
+#[test]
+fn an_output_that_is_not_finite_is_declined() {
+    let model = Model::tiny(8);
+    let backend = Arc::new(Emulated::new(&model, 0, Class::Fp16, None));
+    let mut x = input(&model, 0, 3, 6);
+    x.row_mut(1)[0] = 1e6;
+    assert!(!backend.run_steps(&[step(1, &x, 0..3)])[0].as_ref().unwrap().is_finite());
+    let guarded = Guarded::new(backend, Class::Fp16, Guarded::ASSUMED_SIZES);
+    assert!(matches!(run(&guarded, step(1, &x, 0..3)), Err(BackendError::Declined(_))));
+}

@@ -1,0 +1,86 @@
+//! What `volunteer` and `self-test` do to make a stage of a language model ready to serve.
+
+use std::{num::NonZero, sync::Arc, thread::available_parallelism};
+
+use anyhow::{Context, Result, ensure};
+use hearthmesh_engine::{Backend, Finding, Guarded, Options, Sequences, test_stage};
+use hearthmesh_model::{Class, Model};
+use hearthmesh_protocol::Stage;
+
+use super::self_test::ComputeArgs;
+
+/// More seldom help: a step waits for memory, and for its slowest thread.
+const DEFAULT_THREADS_MAX: usize = 8;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "For a language model")]
+pub struct EngineArgs {
+    /// The most threads for the built-in engine [default: half the processors, up to 8]
+    #[arg(long, env = "HEARTHMESH_THREADS", value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// The most memory for its KV caches, taken only as needed [default: 1024, or one whole context]
+    #[arg(long, env = "HEARTHMESH_CACHE_MIB", value_name = "MIB")]
+    cache_mib: Option<usize>,
+    /// How many of the stage's layers it puts on a GPU [default: all, if it finds one]
+    #[arg(long, env = "HEARTHMESH_GPU_LAYERS", value_name = "N")]
+    gpu_layers: Option<usize>,
+    /// How many sessions the server at --backend can keep open
+    #[arg(long, env = "HEARTHMESH_BACKEND_SESSIONS", default_value = "64", value_name = "N")]
+    backend_sessions: NonZero<u32>,
+}
+
+/// The class to declare and the backend to serve with, unless the self-test finds none. Prints why.
+pub fn ready(
+    compute: &ComputeArgs,
+    model: &Model,
+    stage: Stage,
+    skip_self_test: bool,
+) -> Result<Option<(Class, Arc<dyn Backend>)>> {
+    let language = model.language().context("this is no language model")?;
+    ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
+    if let Some(class) = compute.class {
+        ensure!(model.classes().contains(&class), "a language model has no class {class}");
+    }
+    let EngineArgs { threads, cache_mib, gpu_layers, backend_sessions } = compute.engine;
+    let (backend, wanted): (Arc<dyn Backend>, _) = if let Some(remote) = compute.remote(stage)? {
+        (Arc::new(Sequences::new(remote, model.width(), backend_sessions.get())), compute.class)
+    } else {
+        let half = available_parallelism().map_or(1, |all| all.get() / 2);
+        let threads = threads.map_or(half.clamp(1, DEFAULT_THREADS_MAX), NonZero::get);
+        let (options, class) = (Options { threads, cache_mib, gpu_layers }, compute.class);
+        let class = class.unwrap_or(Class::Q8);
+        let engine = hearthmesh_engine::open(model, stage.position(), class, &options);
+        (engine.context("cannot start the built-in engine")?, Some(class))
+    };
+    let passed = if skip_self_test {
+        wanted.map(|class| (class, Guarded::ASSUMED_SIZES))
+    } else {
+        let tested = test_stage(&*backend, language.stage(stage.position())?, wanted);
+        let findings = tested.context(match compute.backend {
+            Some(_) => "the self-test could not run; is the server at --backend up?",
+            None => "the self-test could not run; try another --class",
+        })?;
+        report(&findings, stage, backend.sessions_max());
+        findings.into_iter().find_map(|it| Some((it.class, it.sizes.ok()?)))
+    };
+    Ok(passed.map(|(class, sizes)| (class, Arc::new(Guarded::new(backend, class, sizes)) as _)))
+}
+
+fn report(findings: &[Finding], stage: Stage, sessions: u32) {
+    println!("Self-test of stage {stage}; the median drift is in multiples of the noise bound");
+    for Finding { class, drift, sizes } in findings {
+        println!("  {class:<6} {drift:>12.2}  {}", sizes.as_ref().err().unwrap_or(&"suits"));
+    }
+    if let Some(Finding { class, sizes: Ok(sizes), .. }) = findings.last() {
+        let (least, most) = (sizes.start(), sizes.end());
+        println!("This machine's class is {class}.");
+        println!(
+            "It takes {sessions} sessions at once, and rows of size {least:.0e} to {most:.0e}."
+        );
+    } else {
+        println!(
+            "This machine would be flagged. Check that the backend has stage {stage}'s weights as \
+             they are, keeps each session's rows at their positions, and applies no final norm."
+        );
+    }
+}

@@ -1,0 +1,77 @@
+"""Serves one stage of a language model with transformers, over the Open Inference Protocol.
+
+    pip install torch transformers accelerate gguf
+    python examples/transformers_backend.py volunteer-data/model/stage-3.gguf --dtype bf16
+    hearthmesh volunteer --join URL --invitation WORD --backend http://127.0.0.1:8000
+"""
+
+import argparse
+import threading
+import time
+from pathlib import Path
+
+import gguf
+import torch
+import transformers
+from torch_backend import DTYPES, server
+
+# A volunteer that crashes never ends its sequences.
+IDLE_S = 600
+
+
+class Stage:
+    """The layers in one stage's file, and a KV cache for each sequence."""
+
+    def __init__(self, path, dtype, device, attention="sdpa"):
+        folder, file = path.parent, gguf.GGUFReader(path)
+        config = transformers.AutoConfig.from_pretrained(folder, gguf_file=path.name)
+        # The file has no embedding, and its layers are numbered from 0.
+        config.vocab_size = 1
+        config.pad_token_id = config.bos_token_id = config.eos_token_id = None
+        if config.model_type == "gemma3_text":
+            first = file.fields["hearthmesh.first_layer"].contents()
+            layers = range(first, first + config.num_hidden_layers)
+            config.layer_types = ["full_attention" if n % 6 == 5 else "sliding_attention" for n in layers]
+        self.model = transformers.AutoModel.from_pretrained(
+            folder, gguf_file=path.name, config=config, dtype=DTYPES[dtype], attn_implementation=attention
+        ).to(device)
+        self.model.norm = torch.nn.Identity()
+        for tensor in file.tensors:
+            if tensor.name == "rope_freqs.weight":  # Llama 3's, which transformers does not read
+                self.model.rotary_emb.inv_freq /= torch.tensor(tensor.data, device=device)
+        self.sequences, self.lock = {}, threading.Lock()
+
+    def __call__(self, x, sequence_id, position, sequence_start=False, sequence_end=False):
+        with self.lock:
+            now = time.monotonic()
+            self.sequences = {key: it for key, it in self.sequences.items() if now - it[1] < IDLE_S}
+            # Taken out while in use, so that a step that fails leaves no half-written cache.
+            cache, _ = self.sequences.pop(sequence_id, (None, None))
+            if cache is None or sequence_start:
+                # Without a config it keeps rows beyond a layer's window, which rewinding needs.
+                cache = transformers.DynamicCache()
+            if len(x):
+                held = cache.get_seq_length()
+                if position > held:
+                    raise ValueError(f"sequence {sequence_id} has {held} rows, not {position}")
+                cache.crop(position - held)
+                x = x.to(self.model.device, self.model.dtype)[None]
+                x = self.model(inputs_embeds=x, cache=cache, use_cache=True).last_hidden_state[0]
+            if not sequence_end:
+                self.sequences[sequence_id] = cache, now
+            return x
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("stage", type=Path, help="a stage's file, such as model/stage-3.gguf")
+    parser.add_argument("--dtype", choices=DTYPES, default="fp32")
+    parser.add_argument("--device", default="cuda" if torch.cuda.is_available() else "cpu")
+    parser.add_argument("--attention", choices=["sdpa", "eager"], default="sdpa")
+    parser.add_argument("--port", type=int, default=8000)
+    args = parser.parse_args()
+    transformers.logging.set_verbosity_error()
+    stage = Stage(args.stage, args.dtype, args.device, args.attention)
+    with server({args.stage.stem.replace("-", ""): stage}, args.port) as http:
+        print(f"Serving {args.dtype} on {args.device} at http://127.0.0.1:{http.server_port}", flush=True)
+        http.serve_forever()

@@ -1,0 +1,116 @@
+"""A volunteer of a language model fetches its own stage, over a link that breaks or lies."""
+
+import contextlib
+import re
+import socket
+import threading
+import urllib.error
+import urllib.request
+
+import pytest
+from by_hand import Pool
+from common import BINARY, eventually, hearthmesh
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    with Pool(tmp_path_factory.mktemp("stages"), options=["--model", "tiny", "--stages", 2]) as pool:
+        yield pool
+
+
+@contextlib.contextmanager
+def link(pool, carry):
+    """A way to the gateway, and the bytes asked for on it. `carry(path, answer, socket)` sends each answer on."""
+    asked, host = [], re.search("//(.*):", pool.url)[1]
+
+    def serve(listener):
+        while True:
+            try:
+                client, _ = listener.accept()
+            except OSError:
+                return
+            with contextlib.suppress(OSError), client, socket.create_connection((host, 8100)) as gateway:
+                request = b""
+                while not request.endswith(b"\r\n\r\n") and (more := client.recv(4096)):
+                    request += more
+                asked.extend(int(start) for start in re.findall(rb"(?i)range: bytes=(\d+)-", request))
+                gateway.sendall(request[:-2] + b"Connection: close\r\n\r\n")
+                carry(request.split()[1].decode(), gateway.makefile("rb").read(), client)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, args=[listener], daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}", asked
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+def join(pool, name, url, *options):
+    return pool.run(name, BINARY, "volunteer", "--join", url, "--invitation", pool.invite(2), *options)
+
+
+def fetched(volunteer):
+    return {path.name: path.read_bytes() for path in (volunteer.folder / "volunteer-data/model").iterdir()}
+
+
+def wanted(pool):
+    return {name: (pool.files / "model" / name).read_bytes() for name in ("manifest.json", "stage-2.gguf")}
+
+
+def test_a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stage(pool):
+    cut = lambda path, answer, client: client.sendall(answer[:200_000] if path.endswith("model") else answer)
+    with link(pool, cut) as (url, asked):
+        volunteer = join(pool, "cut-off", url)
+        assert volunteer.says(r"class is (\w+)") == "q8"
+        volunteer.says("Joined as s2-")
+    assert fetched(volunteer) == wanted(pool)
+    assert len(asked) == len(wanted(pool)["stage-2.gguf"]) // 200_000 + 1
+    assert all(later - earlier > 199_000 for earlier, later in zip(asked, asked[1:]))
+
+    # With the link gone, what it has will do.
+    volunteer.stop()
+    volunteer.start()
+    volunteer.says("Joined as s2-")
+    model = volunteer.folder / "volunteer-data/model"
+    tested = hearthmesh("self-test", "--model", model, "--stage", 2, "--class", "fp32", "--cache-mib", 16)
+    assert "class is fp32" in tested.stdout and "2 sessions" in tested.stdout
+    assert "stage-1.gguf" in hearthmesh("self-test", "--model", model, "--stage", 1, expect=2).stderr
+
+
+@pytest.mark.parametrize("damaged", [False, True])
+def test_a_volunteer_that_is_killed_resumes_unless_what_it_had_is_damaged(pool, damaged):
+    def stall_once(path, answer, client):
+        stalls = path.endswith("model") and len(asked) == 1
+        client.sendall(answer[:300_000] if stalls else answer)
+        if stalls:
+            client.recv(1)
+
+    with link(pool, stall_once) as (url, asked):
+        volunteer = join(pool, f"killed-{damaged}", url)
+        partial = volunteer.folder / "volunteer-data/model/stage-2.partial"
+        eventually(lambda: partial.exists() and partial.stat().st_size > 250_000, "a part has come")
+        volunteer.stop()
+        had = partial.stat().st_size
+        if damaged:
+            partial.write_bytes(bytes(had))
+        volunteer.start()
+        volunteer.says("Joined as s2-")
+    assert asked == [0, had] + [0] * damaged
+    assert fetched(volunteer) == wanted(pool)
+
+
+@pytest.mark.parametrize("target, complaint", [("model", "manifest's hash"), ("pool", "is not the one that")])
+def test_a_changed_stage_or_calibration_is_refused(pool, target, complaint):
+    def change(path, answer, client):
+        at = answer.find(b'"deviation": "') + 14 if target == "pool" else len(answer) - 100
+        other = b"1" if answer[at] == ord("0") else b"0"
+        client.sendall(answer[:at] + other + answer[at + 1 :] if path.endswith(target) else answer)
+
+    with link(pool, change) as (url, _):
+        volunteer = join(pool, f"deceived-{target}", url)
+        volunteer.says(complaint)
+    assert volunteer.child.wait(timeout=30) == 2
+    assert not list(volunteer.folder.glob("volunteer-data/model/*"))
+
+
+def test_a_stage_is_given_only_for_an_invitation(pool):
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        urllib.request.urlopen(pool.url + "/v1/join/model")
