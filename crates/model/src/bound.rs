@@ -24,7 +24,7 @@ const REFINEMENT_RATE: f32 = 0.4;
 
 /// The mean drift of so many of a session's rows may be about this share of what one row's may.
 const MEAN_ROWS: usize = 32;
-pub(crate) const MEAN_SHARE: f32 = 0.5;
+pub(crate) const MEAN_SHARE: f32 = 0.55;
 
 /// The noise bound of one class on one input, row by row.
 #[derive(Clone)]
@@ -139,8 +139,14 @@ impl RowBound {
             return f32::INFINITY;
         }
         let drifts = self.envelopes.iter().map(|envelope| {
-            let all_overflowed = envelope.may_overflow && !y.iter().any(|y| y.is_finite());
-            if all_overflowed { 0.0 } else { drift(envelope, &envelope.scaled_errors(y)) }
+            // In a transformer, one infinity can make the rest of its row zero.
+            let lost = || y.iter().filter(|y| !y.is_finite()).count();
+            let enough = if envelope.reach.is_some() { y.len() } else { 1 };
+            if envelope.may_overflow && lost() >= enough {
+                0.0
+            } else {
+                drift(envelope, &envelope.scaled_errors(y))
+            }
         });
         drifts.fold(f32::INFINITY, f32::min)
     }

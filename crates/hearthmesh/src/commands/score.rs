@@ -12,7 +12,7 @@ use super::Outcome;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A safetensors file such as `scripts/record.py` or `scripts/record-sessions.py` writes
+    /// A safetensors file such as `scripts/record.py` or `scripts/sessions/record.py` writes
     file: PathBuf,
     /// The GGUF file of the language model that ran the session
     #[arg(long, value_name = "FILE")]

@@ -85,7 +85,7 @@ impl Calibration {
 }
 
 fn usual_error(layers: &Layers, x: &Matrix, exact: &Matrix, class: Class) -> Channels {
-    let mut errors = Shadow::run(layers, x, class, 0);
+    let mut errors = Shadow::run(layers, x, class, 0, 0);
     for row in 0..x.rows() {
         // What a value's own size explains is allowed for apart, row by row.
         let own = own_errors(x.row(row), exact.row(row), class);

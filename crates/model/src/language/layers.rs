@@ -228,8 +228,8 @@ impl<'a> Pass<'a> {
             let factor = self.machine.normaliser(mean + f64::from(self.model.epsilon), gains.len());
             row.iter_mut().for_each(|value| *value *= factor);
         }
-        self.machine.alter(Op::Elementwise, &mut x);
-        combine(&mut x, gains, |value, gain| value * gain);
+        self.machine.alter(Op::Normalised, &mut x);
+        combine(&mut x, self.machine.weights(gains).unwrap_or(gains), |value, gain| value * gain);
         self.machine.alter(Op::Elementwise, &mut x);
         x
     }
@@ -252,7 +252,7 @@ impl<'a> Pass<'a> {
             multiply(&mut y[first..], outputs, 1.0, View::rows_of(&x, inputs), tile.transposed());
         }
         if let Some(bias) = bias {
-            combine(&mut y, bias, |value, bias| value + bias);
+            combine(&mut y, self.machine.weights(bias).unwrap_or(bias), |value, bias| value + bias);
         }
         self.machine.alter(Op::Product, &mut y);
         y
@@ -262,8 +262,8 @@ impl<'a> Pass<'a> {
         if !self.turns.as_ref().is_some_and(|(latest, _)| std::ptr::eq(*latest, how)) {
             let mut turns = Vec::new();
             for position in self.positions.clone() {
-                for frequency in &how.frequencies {
-                    let (sine, cosine) = self.machine.angle(position, *frequency).sin_cos();
+                for angle in self.machine.angles(position, how) {
+                    let (sine, cosine) = angle.sin_cos();
                     turns.extend([sine as f32, cosine as f32]);
                 }
             }

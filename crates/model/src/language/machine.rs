@@ -1,6 +1,6 @@
 //! Where a forward pass can be made to depart from the reference.
 
-use super::gguf::Quantisation;
+use super::{family::Attention, gguf::Quantisation};
 
 /// A way of computing a stage. Every method's default is what the reference does.
 ///
@@ -9,7 +9,8 @@ pub trait Machine {
     /// Sees the result of each operator, and may change it. `values` are whole rows.
     fn alter(&mut self, _result: Op, _values: &mut [f32]) {}
 
-    /// The weights to use in place of `exact`, some whole rows of a matrix; or else `None`.
+    /// The weights to use in place of `exact`, which is a norm's gains, a bias or
+    /// some whole rows of a matrix; or else `None`.
     fn weights<'a>(&'a mut self, _exact: &[f32]) -> Option<&'a [f32]> {
         None
     }
@@ -19,9 +20,9 @@ pub trait Machine {
         mean_square.sqrt().recip() as f32
     }
 
-    /// The angle by which `position` turns a pair of that `frequency`.
-    fn angle(&mut self, position: usize, frequency: f64) -> f64 {
-        position as f64 * frequency
+    /// The angle by which `position` turns each pair.
+    fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
+        attention.frequencies.iter().map(|frequency| position as f64 * frequency).collect()
     }
 
     /// Whether it computes `layer`, which counts from the stage's first.
@@ -40,6 +41,8 @@ impl Machine for Exact {}
 pub enum Op {
     /// The stage's input.
     Input,
+    /// Inside a norm: the rows before its gains.
+    Normalised,
     /// The result of a norm, a rotation, an activation or a sum.
     Elementwise,
     /// The rows about to be multiplied by weights that are stored so.

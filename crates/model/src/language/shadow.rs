@@ -1,7 +1,8 @@
 //! Shadows: the reference, with every operator's result rounded as a class may round it.
 //!
-//! A shadow rounds on a grid of its own, shifted at random. So nobody can choose an input on which
-//! shadows are lucky, yet equal values err alike, as they do on a real machine.
+//! Half of them round on a grid of their own, shifted at random: nobody can choose an input on
+//! which those are lucky, yet equal values err alike, as they do on a real machine. The others keep
+//! the class's own grid: whoever lines up a volunteer's first roundings lines up theirs too.
 //!
 //! Invariant: a shadow's output is finite for every finite input.
 
@@ -10,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
+    family::Attention,
     gguf::Quantisation,
     layers::{Cache, Layers},
     machine::{Machine, Op},
@@ -19,38 +21,52 @@ use crate::{Class, Dither, Matrix, format::Format};
 
 /// `f32` has 24 significant bits, but a sum of a thousand terms is good to fewer.
 const F32_SUM_BITS: u32 = 22;
+const F16_BITS: u32 = 11;
+/// An error that is known in advance needs less of a margin than a random one.
+const STEPPING_SHARE: f64 = 0.8;
 
 /// An honest machine of some class, with roundings that no other has.
 pub struct Shadow {
     class: Class,
     /// From 1 to 2: values are divided by it, rounded, and multiplied again.
     shift: f32,
-    /// Whether it takes the corners that only some kernels take, such as overflow in a norm.
-    harsh: bool,
+    /// Whether a norm is one kernel, which rounds once and whose sum of squares can overflow.
+    fused_norm: bool,
+    /// Whether each pair's angle is made from the one before it, as in llama.cpp.
+    steps_angles: bool,
     seed: u64,
     weights: Vec<f32>,
 }
 
 impl Shadow {
+    /// One that stands for a volunteer's engine. [`Class::round`] its output before sending it.
     /// Panics unless a language model has `class`.
-    pub fn new(class: Class, seed: u64) -> Self {
-        assert!(Class::LANGUAGE.contains(&class), "a language model has no class {class}");
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let shift = rng.random_range(0.0..1.0f32).exp2();
-        Self { class, shift, harsh: seed % 2 == 1, seed, weights: Vec::new() }
-    }
-
-    /// One that stands for a volunteer's engine: its grid is the class's own.
-    /// [`Class::round`] its output before sending it.
     pub fn engine(class: Class, seed: u64) -> Self {
-        Self { harsh: false, shift: 1.0, ..Self::new(class, seed) }
+        assert!(Class::LANGUAGE.contains(&class), "a language model has no class {class}");
+        Self {
+            class,
+            shift: 1.0,
+            fused_norm: false,
+            steps_angles: false,
+            seed,
+            weights: Vec::new(),
+        }
     }
 
-    /// The output of shadow `seed` for a whole session. It dithers its input as a volunteer does.
-    pub(super) fn run(layers: &Layers, x: &Matrix, class: Class, seed: u64) -> Matrix {
-        let dither = Dither::new(x, class, Dither::SHARE, &mut ChaCha8Rng::seed_from_u64(!seed));
-        let mut y =
-            layers.forward(&dither.input, &mut Cache::default(), &mut Self::new(class, seed));
+    /// The output of shadow number `index` for a whole session, dithered as a volunteer's is.
+    pub(super) fn run(layers: &Layers, x: &Matrix, class: Class, seed: u64, index: u64) -> Matrix {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(index);
+        let shift = if index.is_multiple_of(2) { 1.0 } else { rng.random::<f32>().exp2() };
+        let fused_norm = matches!(index % 4, 1 | 2);
+        let mut shadow = Self {
+            shift,
+            fused_norm,
+            steps_angles: index % 4 == 2,
+            ..Self::engine(class, rng.random())
+        };
+        let dither = Dither::new(x, class, Dither::SHARE, &mut rng);
+        let mut y = layers.forward(&dither.input, &mut Cache::default(), &mut shadow);
         dither.undo(&mut y);
         y
     }
@@ -59,7 +75,7 @@ impl Shadow {
     fn bits(&self, result: Op) -> u32 {
         match (self.class, result) {
             (Class::Bf16, _) => 8,
-            (Class::Fp16, _) | (Class::Q8, Op::Queries | Op::Cached | Op::Attention) => 11,
+            (Class::Fp16, _) | (Class::Q8, Op::Queries | Op::Cached | Op::Attention) => F16_BITS,
             (_, Op::Product | Op::Scores { .. }) => F32_SUM_BITS,
             _ => 23,
         }
@@ -70,12 +86,13 @@ impl Machine for Shadow {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
         match (self.class, result) {
             (Class::Q8, Op::Operand(Quantisation::F32)) => {}
-            (Class::Q8, Op::Operand(Quantisation::F16)) => round(values, 11, self.shift),
+            (Class::Q8, Op::Operand(Quantisation::F16)) => round(values, F16_BITS, self.shift),
             (Class::Q8, Op::Operand(Quantisation::BF16)) => round(values, 8, self.shift),
             (Class::Q8, Op::Operand(weights)) => {
                 quantise(values, weights.block_size(), 127.0 / self.shift.powf(0.03));
             }
             (_, Op::Operand(_)) => {}
+            (_, Op::Normalised) if self.fused_norm => {}
             _ => round(values, self.bits(result), self.shift),
         }
     }
@@ -90,17 +107,26 @@ impl Machine for Shadow {
     }
 
     fn normaliser(&mut self, mean_square: f64, width: usize) -> f32 {
-        let overflows = self.harsh && mean_square * width as f64 > 0.9 * f64::from(f32::MAX);
+        let overflows = self.fused_norm && mean_square * width as f64 > 0.9 * f64::from(f32::MAX);
         let mut factor = [if overflows { 0.0 } else { mean_square.sqrt().recip() as f32 }];
         round(&mut factor, 23, self.shift);
         factor[0]
     }
 
-    fn angle(&mut self, position: usize, frequency: f64) -> f64 {
-        // Every class makes its angles in `f32`, from frequencies that are off by a last bit or so.
-        let hash = (frequency.to_bits() >> 32 ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let off = f64::from(f32::EPSILON) * ((hash >> 32) as i32 as f64 / f64::from(i32::MAX));
-        f64::from((position as f64 * frequency * (1.0 + off)) as f32)
+    /// Every class makes its angles in `f32`, from frequencies that are off by a last bit or so.
+    fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
+        let (mut stepped, mut exact) = (position.max(1) as f32, position.max(1) as f64);
+        let each = attention.frequencies.iter().map(|frequency| {
+            let off = if self.steps_angles {
+                STEPPING_SHARE * (f64::from(stepped) / exact - 1.0)
+            } else {
+                let hash = (frequency.to_bits() ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                f64::from(f32::EPSILON) * hash as i64 as f64 / i64::MAX as f64
+            };
+            (stepped, exact) = (stepped * attention.ratio as f32, exact * attention.ratio);
+            f64::from((position as f64 * frequency * (1.0 + off)) as f32)
+        });
+        each.collect()
     }
 }
 
@@ -108,10 +134,15 @@ impl Machine for Shadow {
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn round(values: &mut [f32], bits: u32, shift: f32) {
     let (dropped, inverse) = (24 - bits, shift.recip());
+    // Below this, `f16`'s steps stop shrinking. Adding the second rounds to them.
+    let denormal = if bits == F16_BITS { Format::F16.denormal_below() } else { 0.0 };
+    let shifter = 1.5 * denormal * (1 << dropped) as f32;
     for value in values {
-        let shifted = (*value * inverse).to_bits();
-        let nudge = (1 << (dropped - 1)) - 1 + ((shifted >> dropped) & 1);
-        let rounded = f32::from_bits(shifted.wrapping_add(nudge) >> dropped << dropped) * shift;
+        let shifted = *value * inverse;
+        let nudge = (1 << (dropped - 1)) - 1 + ((shifted.to_bits() >> dropped) & 1);
+        let normal = f32::from_bits(shifted.to_bits().wrapping_add(nudge) >> dropped << dropped);
+        let rounded =
+            shift * if shifted.abs() < denormal { shifted + shifter - shifter } else { normal };
         *value = if rounded.is_finite() { rounded } else { *value };
     }
 }

@@ -27,14 +27,13 @@ use crate::{
     lanes,
 };
 
-/// A row is inside the bound if its error is within this multiple of the usual error,
-const TIMES_USUAL: f32 = 6.0;
-/// or within this multiple of the error that any of the shadows has in that row.
-const TIMES_SHADOW: f32 = 6.0;
+/// A row is inside the bound if its error is within this multiple of the usual error, or of the
+/// error that any of the shadows has in that row.
+const TIMES: f32 = 4.5;
 const SHADOWS: u64 = 12;
 
-/// A value above this share of the largest finite one may overflow. Partial sums are not seen.
-const NEAR_OVERFLOW: f32 = 0.5;
+/// A value above this share of the largest finite one may overflow, since it has errors of its own.
+const NEAR_OVERFLOW: f32 = 0.8;
 /// A scaled error is reported as at most this, which keeps sums of them finite.
 const LARGEST_ERROR: f32 = 1e3;
 
@@ -52,9 +51,13 @@ pub(super) struct Peak(pub f32);
 
 impl Machine for Peak {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
-        if matches!(result, Op::Input | Op::Elementwise | Op::Product | Op::Scores { .. }) {
-            self.0 = self.0.max(lanes::largest_size(values));
-        }
+        let times = match result {
+            Op::Input | Op::Elementwise | Op::Product => 1.0,
+            // Some kernels store scores before scaling them, and no head is larger than 256.
+            Op::Scores { .. } => 16.0,
+            _ => return,
+        };
+        self.0 = self.0.max(times * lanes::largest_size(values));
     }
 }
 
@@ -98,7 +101,7 @@ impl Transformer {
     pub fn least_limits(&self, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
         let mut limits = self.weights(x, y, class);
         let root = (self.width() as f32).sqrt();
-        limits.values_mut().iter_mut().for_each(|it| *it = TIMES_USUAL / (*it * root));
+        limits.values_mut().iter_mut().for_each(|it| *it = TIMES / (*it * root));
         limits
     }
 
@@ -116,12 +119,18 @@ impl Transformer {
 
     fn allowance(&self, x: &Matrix, class: Class) -> Allowance {
         let mut peak = Peak::default();
-        let reference = self.layers.forward(x, &mut Cache::default(), &mut peak);
-        let finite = x.values().iter().all(|value| value.is_finite());
+        let mut reference = self.layers.forward(x, &mut Cache::default(), &mut peak);
+        let (mut weights, mut finite) = (self.weights(x, &reference, class), true);
+        // Where the input is not finite, nothing is wrong.
+        for (exact, weight) in reference.values_mut().iter_mut().zip(weights.values_mut()) {
+            if !exact.is_finite() {
+                (*exact, *weight, finite) = (0.0, 0.0, false);
+            }
+        }
         Allowance {
-            weights: self.weights(x, &reference, class),
             reference,
-            limits: vec![TIMES_USUAL; x.rows()],
+            weights,
+            limits: vec![TIMES; x.rows()],
             // One row's infinity reaches all others, the earlier too: masks multiply it by zero.
             may_overflow: !finite || peak.0 > NEAR_OVERFLOW * class.stored().largest(),
         }
@@ -129,11 +138,10 @@ impl Transformer {
 
     /// Lets shadow number `index` widen the bound of the rows of `x`.
     fn widen(&self, allowance: &mut Allowance, x: &Matrix, class: Class, index: u64) {
-        let seed = self.seed.wrapping_mul(SHADOWS).wrapping_add(index + 1);
-        let y = Shadow::run(&self.layers, x, class, seed);
+        let y = Shadow::run(&self.layers, x, class, self.seed, index);
         let sizes = norms(&allowance.errors(&y));
         for (limit, size) in allowance.limits.iter_mut().zip(sizes) {
-            *limit = limit.max(TIMES_SHADOW * size);
+            *limit = limit.max(TIMES * size);
         }
     }
 
@@ -182,11 +190,13 @@ impl Allowance {
     /// The weighed errors of the session's first rows.
     fn errors(&self, y: &Matrix) -> Matrix {
         let mut errors = y.clone();
-        let exact = self.reference.values().iter().zip(self.weights.values());
-        for (y, (exact, weight)) in errors.values_mut().iter_mut().zip(exact) {
-            let excused = !exact.is_finite() || self.may_overflow && !y.is_finite();
-            *y = if excused { 0.0 } else { (*y - exact) * weight };
-            *y = if y.is_nan() { f32::INFINITY } else { *y };
+        for row in 0..y.rows() {
+            let excused = self.may_overflow && y.row(row).iter().any(|y| !y.is_finite());
+            let exact = self.reference.row(row).iter().zip(self.weights.row(row));
+            for (y, (exact, weight)) in errors.row_mut(row).iter_mut().zip(exact) {
+                *y = if excused { 0.0 } else { (*y - exact) * weight };
+                *y = if y.is_nan() { f32::INFINITY } else { *y };
+            }
         }
         errors
     }

@@ -1,6 +1,6 @@
 //! Gemma 3: five layers that see a window, then one that sees all, and a norm after each branch.
 
-use super::{Activation, Architecture, Attention, Keys, MODEL_LAYERS_KEY, frequencies};
+use super::{Activation, Architecture, Attention, Keys, MODEL_LAYERS_KEY};
 use crate::ModelError;
 
 /// The 27B model, known by its depth, scales attention by another size than that of its heads.
@@ -15,10 +15,9 @@ pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelE
         model.attention_scale = ((model.width / model.heads) as f32).sqrt().recip();
     }
     if keys.number("attention.sliding_window") > Some(0.0) {
-        let local = Attention {
-            window: Some(keys.size("attention.sliding_window")?),
-            frequencies: frequencies(keys.positive_or("rope.freq_base_swa", 1e4)?, model.head_size),
-        };
+        let (window, base) =
+            (keys.size("attention.sliding_window")?, keys.positive_or("rope.freq_base_swa", 1e4)?);
+        let local = Attention::new(Some(window), base, model.head_size);
         model.local = Some((keys.size_or("attention.sliding_window_pattern", 6)?, local));
     }
     Ok(())

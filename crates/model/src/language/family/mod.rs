@@ -79,6 +79,19 @@ pub struct Attention {
     pub window: Option<usize>,
     /// For each pair, the angle by which one position turns it. Any scaling is included.
     pub frequencies: Vec<f64>,
+    /// The ratio between neighbouring frequencies, before any scaling.
+    pub(super) ratio: f64,
+}
+
+impl Attention {
+    fn new(window: Option<usize>, base: f64, head_size: usize) -> Self {
+        let ratio = base.powf(-2.0 / head_size as f64);
+        Self {
+            window,
+            frequencies: (0..head_size / 2).map(|pair| ratio.powf(pair as f64)).collect(),
+            ratio,
+        }
+    }
 }
 
 impl Architecture {
@@ -135,7 +148,8 @@ impl Architecture {
             return Err(ModelError::Unsupported(format!("it {why}")));
         }
 
-        let mut frequencies = frequencies(keys.positive_or("rope.freq_base", 1e4)?, head_size);
+        let mut global = Attention::new(None, keys.positive_or("rope.freq_base", 1e4)?, head_size);
+        let frequencies = &mut global.frequencies;
         let stretch =
             keys.number("rope.scaling.factor").filter(|it| scaling != "none" && *it > 0.0);
         frequencies.iter_mut().for_each(|frequency| *frequency /= stretch.unwrap_or(1.0));
@@ -159,14 +173,10 @@ impl Architecture {
             activation: Activation::Silu,
             pairing: Pairing::Halves,
             further_norms: &[],
-            global: Attention { window: None, frequencies },
+            global,
             local: None,
         })
     }
-}
-
-fn frequencies(base: f64, head_size: usize) -> Vec<f64> {
-    (0..head_size / 2).map(|pair| base.powf(-2.0 * pair as f64 / head_size as f64)).collect()
 }
 
 /// The metadata whose keys begin with the family's name.

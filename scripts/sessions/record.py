@@ -10,14 +10,17 @@ import argparse
 import contextlib
 import copy
 import random
+import re
+import warnings
 from pathlib import Path
 
 import torch
 from safetensors.torch import save_file
 from transformers import AutoModelForCausalLM, AutoTokenizer, DynamicCache
 
-ROOT = Path(__file__).resolve().parent.parent
-TYPES = {"fp32": torch.float32, "fp16": torch.float16, "bf16": torch.bfloat16}
+warnings.simplefilter("ignore", FutureWarning)
+ROOT = Path(__file__).resolve().parents[2]
+TYPES = {"fp32": torch.float32, "fp16": torch.float16, "bf16": torch.bfloat16, "q8": torch.float32}
 TEXTS = {"prose": "docs/*.md", "code": "crates/*/src/*.rs"}
 TOKEN_KINDS = [*TEXTS, "random", "one-token", "phrase"]
 
@@ -74,12 +77,16 @@ def run(stage, x, step=None):
     return torch.cat([it.last_hidden_state[0] for it in steps])
 
 
-def dithered(stage, x, dtype):
+def last_bit(x, dtype):
+    return torch.ldexp(torch.full_like(x, torch.finfo(dtype).eps / 2), x.frexp().exponent)
+
+
+def dithered(stage, x, name):
     """As a volunteer does it: an eighth of the values move by a last bit, which is taken back."""
-    x = x.to(dtype).float()
-    last_bit = torch.ldexp(torch.full_like(x, torch.finfo(dtype).eps / 2), x.frexp().exponent)
-    moves = last_bit * (x != 0) * (torch.rand_like(x) < 1 / 8) * torch.randn_like(x).sign()
-    return (run(stage, x + moves).float() - moves).to(dtype)
+    x = x.to(TYPES[name]).float()
+    coins = (x != 0) * (torch.rand_like(x) < 1 / 8) * torch.randn_like(x).sign()
+    moves = coins * last_bit(x, TYPES["bf16" if name == "q8" else name])
+    return (run(stage, x + moves).float() - moves).to(TYPES[name])
 
 
 def in_blocks(values, bits):
@@ -95,6 +102,25 @@ def matrices(stage):
 def as_q8(stage):
     for matrix in matrices(stage):
         matrix.register_forward_pre_hook(lambda _, rows: in_blocks(rows[0], 8))
+    return stage
+
+
+def stepping_angles(stage):
+    """As llama.cpp makes them: each pair's angle is the one before it, times a constant."""
+
+    def turns(rotary, arguments, named, _):
+        x, positions, *kind = (*arguments, *named.values())
+        frequencies = getattr(rotary, "_".join([*kind, "inv_freq"]))
+        parameters = rotary.config.rope_parameters
+        base = (parameters[kind[0]] if kind else parameters)["rope_theta"]
+        ratio = torch.tensor(base ** (-1 / len(frequencies)))
+        angles = [positions * frequencies[0]]
+        for _ in frequencies[1:]:
+            angles.append(angles[-1] * ratio)
+        angles = torch.stack(angles * 2, -1)
+        return angles.cos().to(x.dtype), angles.sin().to(x.dtype)
+
+    stage.rotary_emb.register_forward_hook(turns, with_kwargs=True)
     return stage
 
 
@@ -128,7 +154,7 @@ def small_cache():
 def ways(model, layers, cheats):
     """Each way's name, and how it computes an output."""
     found = {}
-    for name, dtype in [*TYPES.items(), ("q8", torch.float32)]:
+    for name, dtype in TYPES.items():
 
         def make(attention="eager", layers=layers, dtype=dtype, name=name):
             stage = stage_of(model, layers, dtype, attention)
@@ -136,11 +162,13 @@ def ways(model, layers, cheats):
 
         eager, fused = make(), make("sdpa")
         found[f"{name}.eager"] = lambda x, it=eager: run(it, x)
+        found[f"{name}.dithered"] = lambda x, it=fused, name=name: dithered(it, x, name)
         if name != "q8":
             found[f"{name}.sdpa"] = lambda x, it=fused: run(it, x)
             found[f"{name}.eager-steps"] = lambda x, it=eager: run(it, x, 1 + len(x) // 256)
             found[f"{name}.sdpa-steps"] = lambda x, it=fused: run(it, x, 1 + len(x) // 256)
-            found[f"{name}.dithered"] = lambda x, it=fused, dtype=dtype: dithered(it, x, dtype)
+        if name == "fp32":
+            found["fp32.stepping-angles"] = lambda x, it=stepping_angles(make("sdpa")): run(it, x)
         if cheats:
             stages = {f"{bits}-bit": cheaper(make(), bits) for bits in (4, 6, 8)}
             stages["forget"] = forgetting(make())
@@ -176,6 +204,7 @@ def main():
     parser.add_argument("--kinds", nargs="+", default=[*TOKEN_KINDS, *HOSTILE])
     parser.add_argument("--each", type=int, default=1, help="sessions of each kind")
     parser.add_argument("--cheats", action="store_true")
+    parser.add_argument("--ways", default="", help="a pattern for the `<class>.<way>` to record")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     random.seed(args.seed), torch.manual_seed(args.seed)
@@ -189,7 +218,8 @@ def main():
     firsts = [at * each + min(at, extra) for at in range(args.stages + 1)]
     for number, layers in enumerate(map(range, firsts, firsts[1:]), 1):
         if number in (args.only or [number]):
-            machines = ways(model, layers, args.cheats)
+            machines = ways(model, layers, args.cheats).items()
+            machines = {way: it for way, it in machines if re.search(args.ways, way)}
             for (kind, n), x in sessions.items():
                 x = HOSTILE.get(kind, lambda x: x)(x).contiguous()
                 tensors = {f"output.{way}": compute(x) for way, compute in machines.items()}
