@@ -22,6 +22,7 @@ const USUAL_WIDTH: usize = 256;
 /// Holds the secret projection. Every auditor of a pool has the same.
 pub struct Reader {
     row_key: [u8; 32],
+    shadow_key: [u8; 32],
     /// For each channel, the value of the sketch that it joins, and its sign there.
     projection: Vec<(usize, f32)>,
 }
@@ -50,7 +51,11 @@ impl Reader {
         for (rank, (number, channel)) in channels.into_iter().enumerate() {
             projection[channel] = (rank % SKETCH_LEN, if number & 1 == 0 { 1.0 } else { -1.0 });
         }
-        Self { row_key: secret.derive("hearthmesh row"), projection }
+        Self {
+            row_key: secret.derive("hearthmesh row"),
+            shadow_key: secret.derive("hearthmesh shadows"),
+            projection,
+        }
     }
 
     /// Recomputes the hop that was signed so, whose tensors the caller has matched to it. The
@@ -65,10 +70,14 @@ impl Reader {
         before: Option<&Residual>,
     ) -> Result<(Outcome, Option<Residual>), BadSignature> {
         let (x, y) = (input.unpack(), output.unpack());
-        let measured = block.measure(&x, &y, hop.class);
+        let seed = secret_number(&self.shadow_key, &hop.request.0);
+        let measured = block.seeded(seed).as_deref().unwrap_or(block).measure(&x, &y, hop.class);
         let cut = |row| {
             let receipt = hop.check(signature)?;
-            Ok(Exhibit::cut(&receipt, (input, block.rows_needed(row)), (output, row)))
+            Ok(Exhibit {
+                seed,
+                ..Exhibit::cut(&receipt, (input, block.rows_needed(row)), (output, row))
+            })
         };
         if let Some(beyond) = measured.beyond {
             let exhibit = Box::new(cut(beyond.row)?);

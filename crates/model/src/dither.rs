@@ -7,6 +7,7 @@
 //! - A value moves by at most one last bit of the class's operands, up as often as down.
 //! - However the coins fall, a row moves by no more than if `share` of its values, all of one size,
 //!   had moved. So the few values that dominate a row stay, and bad luck cannot leave the bound.
+//! - A row's moves do not depend on how many rows follow it.
 //! - No finite value becomes infinite, and a zero stays zero.
 
 use rand::Rng;
@@ -29,10 +30,10 @@ impl Dither {
     /// Moves `share` of the values of `x`, in steps of 1/128. `rng` must be secret.
     pub fn new(x: &Matrix, class: Class, share: f32, rng: &mut (impl Rng + ?Sized)) -> Self {
         let (mut input, mut moves) = (x.clone(), Vec::new());
-        let mut coins = vec![0u8; x.values().len()];
-        rng.fill_bytes(&mut coins);
+        let mut coins = vec![0u8; x.width()];
         let (stored, last_bit) = (class.stored(), 2.0 * class.roundoff());
-        for (row, coins) in coins.chunks(x.width()).enumerate() {
+        for row in 0..x.rows() {
+            rng.fill_bytes(&mut coins);
             let values = input.row_mut(row);
             let mut budget = f64::from(share * last_bit * last_bit) * lanes::squares(values);
             // From a random place, so that no column is the first to go without.

@@ -226,6 +226,11 @@ impl Model {
         }
     }
 
+    /// Says why [`Self::block`] would panic for want of a file, if it would.
+    pub fn load_stage(&self, position: usize) -> Result<(), ModelError> {
+        self.language().map_or(Ok(()), |language| language.stage(position).map(drop))
+    }
+
     /// The weights at `position`, for those who search them for hard inputs.
     pub fn weights(&self, position: usize) -> &Weights {
         self.stages[position].weights()

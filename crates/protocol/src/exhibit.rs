@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CheckedReceipt, Digest, Hop, Signature};
 
-/// A row of a hop's output, with the rows of its input that it depends on.
+/// A row of a hop's output, with the rows that its drift depends on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Exhibit {
     /// What the volunteer signed.
@@ -23,12 +23,14 @@ pub struct Exhibit {
     pub signature: Signature,
     /// The output row shown.
     pub row: u32,
-    /// The input rows shown.
+    /// The rows shown, of the input and of the output. The last is `row`.
     pub input_rows: Range<u32>,
     /// Those rows, with their path to the input's hash.
     pub input_proof: Bytes,
-    /// The output row, with its path to the output's hash.
+    /// The same of the output.
     pub output_proof: Bytes,
+    /// Of the shadows that made the row's bound, if it has any. Secret until now.
+    pub seed: u64,
 }
 
 /// Why an exhibit proves nothing.
@@ -46,7 +48,7 @@ pub enum BadExhibit {
 }
 
 impl Exhibit {
-    /// Cuts `row` of `output`, and `input_rows` of `input`, out of the hop that `receipt` signs.
+    /// Cuts `input_rows`, which end with `row`, out of both tensors of the hop that `receipt` signs.
     pub fn cut(
         receipt: &CheckedReceipt,
         (input, input_rows): (&Tensor, Range<usize>),
@@ -57,18 +59,18 @@ impl Exhibit {
             signature: receipt.signature,
             row: row as u32,
             input_rows: input_rows.start as u32..input_rows.end as u32,
-            input_proof: prove(input, input_rows),
-            output_proof: prove(output, row..row + 1),
+            input_proof: prove(input, input_rows.clone()),
+            output_proof: prove(output, input_rows),
+            seed: 0,
         }
     }
 
-    /// Checks the signature and both proofs, and gives the input rows and the output row.
+    /// Checks the signature and both proofs, and gives the rows of the input and of the output.
     pub fn open(&self) -> Result<(Matrix, Matrix), BadExhibit> {
         let hop = &self.hop;
         hop.check(self.signature).map_err(|_| BadExhibit::Unsigned)?;
         let input = read(hop, hop.input, self.input_rows.clone(), &self.input_proof)?;
-        let output_rows = self.row..self.row.saturating_add(1);
-        Ok((input, read(hop, hop.output, output_rows, &self.output_proof)?))
+        Ok((input, read(hop, hop.output, self.input_rows.clone(), &self.output_proof)?))
     }
 }
 

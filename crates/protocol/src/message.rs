@@ -144,6 +144,9 @@ pub enum Refusal {
     /// A verdict blames it.
     #[error("this volunteer was flagged as {0}; see that verdict's evidence")]
     Flagged(Name),
+    /// The model has no noise bound for its class.
+    #[error("this pool's model cannot be served in that class")]
+    OtherClass,
 }
 
 /// A step that has come back.

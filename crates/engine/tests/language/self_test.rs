@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use hearthmesh_engine::{Guarded, Options, classes, open, test_stage};
-use hearthmesh_model::language::{Cache, Exact, Layers, Machine, Op, Shadow};
+use hearthmesh_model::language::{Attention, Cache, Exact, Layers, Machine, Op, Shadow};
 use parking_lot::Mutex;
 
 use super::*;
@@ -52,9 +52,9 @@ impl Machine for Faulty {
         if overflows { 0.0 } else { self.machine.normaliser(mean_square, width) }
     }
 
-    fn angle(&mut self, position: usize, frequency: f64) -> f64 {
+    fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
         let lost = if self.fault == Some(Fault::WrongPositions) { self.position } else { 0 };
-        self.machine.angle(position - lost, frequency)
+        self.machine.angles(position - lost, attention)
     }
 
     fn runs(&self, layer: usize) -> bool {

@@ -1,6 +1,6 @@
 //! `hearthmesh auditor`: recomputes the hops that gateways pick.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hearthmesh_node::{Trusted, auditor, operator::Role};
 
 use super::{Outcome, run_node};
@@ -18,5 +18,8 @@ pub fn run(args: Args) -> Result<Outcome> {
 
 /// One thread serves the links; the arithmetic takes as many more as it needs.
 pub fn serve(node: Trusted) -> Result<Outcome> {
+    for position in 0..node.model.stages() {
+        node.model.load_stage(position).context("an auditor needs the file of every stage")?;
+    }
     run_node(1, auditor::run(node))
 }

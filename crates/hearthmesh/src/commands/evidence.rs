@@ -20,7 +20,7 @@ enum Action {
     Check {
         /// From `GET /v1/verdicts/{index}/evidence`
         file: PathBuf,
-        /// The model file [default: beside the pool file]
+        /// The model: its original GGUF file, its manifest or the stand-in's file [default: beside the pool file]
         #[arg(long, value_name = "FILE")]
         model: Option<PathBuf>,
         #[command(flatten)]
@@ -33,8 +33,13 @@ pub fn run(args: Args) -> Result<Outcome> {
     let pool = pool_args.load()?;
     let model = pool_args.model(&pool, model.as_ref())?;
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let checked = Evidence::open(&bytes, pool.authority)
-        .and_then(|evidence| evidence.check(&model).map(|()| evidence.summary()));
+    let evidence = Evidence::open(&bytes, pool.authority);
+    let stage =
+        evidence.as_ref().map(|evidence| evidence.summary().volunteer.stage.position()).ok();
+    if let Some(position) = stage.filter(|position| *position < model.stages()) {
+        model.load_stage(position).context("cannot read the accused's stage")?;
+    }
+    let checked = evidence.and_then(|evidence| evidence.check(&model).map(|()| evidence.summary()));
     match checked {
         Ok(summary) => {
             explain(&summary);

@@ -12,6 +12,10 @@ use crate::{
     probes::{Probe, Trial, probe_input},
 };
 
+/// A language model's shadows round differently on another processor, so a hit holds if its drift
+/// is found to be above this, which no honest row's came near. The stand-in's has the same bits everywhere.
+const SHADOWS_MARGIN: f32 = 0.6;
+
 /// Why evidence is refused. Exhibits count from 1.
 #[derive(Debug, thiserror::Error, PartialEq)]
 pub enum BadEvidence {
@@ -74,12 +78,14 @@ impl Evidence {
         let mut requests = BTreeSet::new();
         for (hit, number) in found.iter().zip(1..) {
             let Shown { block, input, output } = self.show(&hit.exhibit, number, model)?;
-            let bound = block.bound(&input, hit.exhibit.hop.class);
-            let drift = bound.rows()[input.rows() - 1].drift(output.row(0));
-            if drift <= 1.0 {
+            let drifts = block.drift(&input, &output, hit.exhibit.hop.class);
+            let drift = drifts[input.rows() - 1].min(f32::MAX);
+            let margin = if model.language().is_some() { SHADOWS_MARGIN } else { 1.0 };
+            if drift <= margin {
                 return Err(BadEvidence::InsideBound(number, drift));
             }
-            if drift.min(f32::MAX) != hit.drift {
+            let about = margin * margin * hit.drift..=hit.drift / margin / margin;
+            if hit.drift <= 1.0 || !about.contains(&drift) {
                 return Err(BadEvidence::Misstated(number));
             }
             if !requests.insert(hit.exhibit.hop.request) {
@@ -109,7 +115,9 @@ impl Evidence {
     fn show(&self, exhibit: &Exhibit, number: usize, model: &Model) -> Result<Shown, BadEvidence> {
         let hop = &exhibit.hop;
         let accused = (self.key, self.name.stage, model.id(), model.width());
-        if (hop.volunteer, hop.stage, hop.model, hop.width as usize) != accused {
+        if (hop.volunteer, hop.stage, hop.model, hop.width as usize) != accused
+            || !model.classes().contains(&hop.class)
+        {
             return Err(BadEvidence::OtherHop(number));
         }
         let block = model.block(hop.stage.position());
@@ -118,6 +126,6 @@ impl Evidence {
             return Err(BadEvidence::OtherRows(number));
         }
         let (input, output) = exhibit.open().map_err(|why| BadEvidence::Exhibit(number, why))?;
-        Ok(Shown { block, input, output })
+        Ok(Shown { block: block.seeded(exhibit.seed).unwrap_or(block), input, output })
     }
 }

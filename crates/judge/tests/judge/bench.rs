@@ -25,6 +25,8 @@ pub struct Bench {
     pub judge: Judge,
     pub rng: ChaCha8Rng,
     pub class: Class,
+    /// What [`Self::examine`] audits by.
+    pub model: Model,
     pub verdicts: Vec<Verdict>,
     /// The last batch applied.
     pub batch: Batch,
@@ -57,6 +59,7 @@ impl Bench {
             judge: Judge::new(budget),
             rng: ChaCha8Rng::seed_from_u64(seed),
             class,
+            model: MODEL.clone(),
             verdicts: Vec::new(),
             batch: Batch { id, time_ms: 0, entropy: [0; 32], reports: Vec::new() },
             reader: Reader::new(&SECRET, &MODEL),
@@ -144,17 +147,18 @@ impl Bench {
         let (input, output) = (Tensor::pack(x), Tensor::pack(y));
         let hop = Hop {
             request: RequestId(self.rng.random()),
-            model: MODEL.id(),
+            model: self.model.id(),
             stage: stage_of(volunteer),
             volunteer: identity(volunteer).public_key(),
             class: self.class,
             rows: x.rows() as u32,
-            width: WIDTH as u32,
+            width: x.width() as u32,
             input: Digest::of(&input),
             output: Digest::of(&output),
         };
         let signed = (&hop, hop.sign(&identity(volunteer)).signature);
-        let found = self.reader.examine(&*block_of(volunteer), signed, (&input, &output), before);
+        let block = self.model.block(hop.stage.position());
+        let found = self.reader.examine(&*block, signed, (&input, &output), before);
         found.expect("just signed")
     }
 

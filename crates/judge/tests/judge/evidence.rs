@@ -1,11 +1,13 @@
 //! Evidence holds by itself, and nothing else does: not even what the authority signs.
 
 use hearthmesh_judge::{BadEvidence, Budget, Evidence, Ground};
-use hearthmesh_model::{Class, Model};
-use hearthmesh_protocol::{BadExhibit, Cause, Exhibit, Identity, Outcome, Report, RequestId};
+use hearthmesh_model::{Arithmetic, Block, Class, Forecast, Model, Tensor};
+use hearthmesh_protocol::{
+    BadExhibit, Cause, Digest, Exhibit, Identity, Outcome, Report, RequestId,
+};
 use rand::Rng;
 
-use crate::bench::{Bench, FOURTH, MODEL, SECRET, THIRD, WIDTH};
+use crate::bench::{Bench, FOURTH, MODEL, SECRET, THIRD, WIDTH, identity};
 
 fn recheck(file: &[u8]) -> Result<(), BadEvidence> {
     Evidence::open(file, SECRET.authority().public_key())?.check(&MODEL)
@@ -127,4 +129,39 @@ fn evidence_publishes_canaries_rather_than_users() {
     bench.submit(reports);
     let steps = bench.verdicts[0].evidence.summary().steps;
     assert!(steps.len() == 3 && steps.iter().all(|step| step.is_canary));
+}
+
+#[test]
+fn a_sessions_evidence_holds_with_other_shadows_but_not_with_honest_rows() {
+    let model = Model::tiny(8);
+    let stage = model.language().unwrap().stage(2).unwrap();
+    let recheck_with = |forge: fn(&mut Exhibit, Exhibit)| {
+        let mut bench = Bench::new(Class::Bf16);
+        bench.model = model.clone();
+        while bench.verdicts.is_empty() {
+            // From row 20 on, a push that no row shows by itself.
+            let x = stage.typical_input(80, &mut bench.rng);
+            let Forecast { output: mut y, limits } = stage.forecast(&x, Class::Bf16);
+            let pushes = y.values_mut().iter_mut().zip(limits.values()).skip(20 * x.width());
+            pushes.for_each(|(y, limit)| *y += 0.9 * limit);
+            let Outcome::Beyond { drift, mut exhibit } = bench.examine(THIRD, &x, &y, None).0
+            else {
+                panic!("their mean is beyond the bound");
+            };
+            assert!(exhibit.row > 30 && exhibit.seed != 0);
+            let (input, mut honest) = (Tensor::pack(&x), exhibit.hop);
+            let output = Tensor::pack(&stage.run(&x, &Arithmetic::noisiest(Class::Bf16)));
+            honest.output = Digest::of(&output);
+            let signed = honest.check(honest.sign(&identity(THIRD)).signature).unwrap();
+            let row = exhibit.row as usize;
+            forge(&mut exhibit, Exhibit::cut(&signed, (&input, 0..row + 1), (&output, row)));
+            bench.report(THIRD, Cause::Drawn, Outcome::Beyond { drift, exhibit });
+        }
+        Evidence::open(&file_of(&bench), SECRET.authority().public_key())?.check(&model)
+    };
+    assert_eq!(recheck_with(|_, _| ()), Ok(()));
+    // Other shadows differ by more than another processor's do.
+    assert_eq!(recheck_with(|exhibit, _| exhibit.seed += 1), Ok(()));
+    let framed = recheck_with(|exhibit, honest| *exhibit = honest);
+    assert!(matches!(framed, Err(BadEvidence::InsideBound(1, _))), "{framed:?}");
 }

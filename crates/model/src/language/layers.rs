@@ -20,8 +20,8 @@ const CHUNK_ROWS: usize = 512;
 const QUERY_ROWS: usize = 64;
 /// Weights that are dequantised or altered at a time.
 const TILE_VALUES: usize = 1 << 18;
-/// Layers with more weights than this (1 GiB as `f32`) dequantise them anew for each product.
-const KEPT_VALUES_MAX: usize = 1 << 28;
+/// Layers with more weights than this (512 MiB as `f32`) dequantise them anew for each product.
+const KEPT_VALUES_MAX: usize = 1 << 27;
 
 /// Consecutive layers of a model.
 #[derive(Clone)]

@@ -30,7 +30,7 @@ use crate::{
 /// A row is inside the bound if its error is within this multiple of the usual error, or of the
 /// error that any of the shadows has in that row.
 const TIMES: f32 = 4.5;
-const SHADOWS: u64 = 12;
+const SHADOWS: usize = 12;
 
 /// A value above this share of the largest finite one may overflow, since it has errors of its own.
 const NEAR_OVERFLOW: f32 = 0.8;
@@ -137,8 +137,8 @@ impl Transformer {
     }
 
     /// Lets shadow number `index` widen the bound of the rows of `x`.
-    fn widen(&self, allowance: &mut Allowance, x: &Matrix, class: Class, index: u64) {
-        let y = Shadow::run(&self.layers, x, class, self.seed, index);
+    fn widen(&self, allowance: &mut Allowance, x: &Matrix, class: Class, index: usize) {
+        let y = Shadow::run(&self.layers, x, class, self.seed, index as u64);
         let sizes = norms(&allowance.errors(&y));
         for (limit, size) in allowance.limits.iter_mut().zip(sizes) {
             *limit = limit.max(TIMES * size);
@@ -146,7 +146,7 @@ impl Transformer {
     }
 
     /// [`Block::measure`], and how many shadows that took.
-    pub fn audit(&self, x: &Matrix, y: &Matrix, class: Class) -> (Measurement, u64) {
+    pub fn audit(&self, x: &Matrix, y: &Matrix, class: Class) -> (Measurement, usize) {
         if y.shape() != x.shape() {
             let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
             return (Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond), 0);
@@ -154,27 +154,22 @@ impl Transformer {
         let mut allowance = self.allowance(x, class);
         let mut error = allowance.errors(y);
         let sizes = norms(&error);
-        // `tried` shadows have run on the rows before `reach`.
-        let (mut reach, mut tried, mut shadows) = (0, 0, 0);
+        // For each shadow, the rows that it has run on.
+        let (mut covered, mut passes) = ([0; SHADOWS], 0);
         let beyond = loop {
             let drifts = sizes.iter().zip(&allowance.limits).map(|(size, limit)| size / limit);
             let drifts = with_running_mean(drifts.collect());
-            let Some(row) = drifts.iter().position(|drift| *drift > 1.0) else { break None };
-            if row >= reach {
-                tried = 0;
-            }
-            if tried == SHADOWS {
+            let mut doubtful = (0..x.rows()).filter(|row| drifts[*row] > 1.0);
+            let Some(row) = doubtful.next() else { break None };
+            let Some(index) = covered.iter().position(|rows| *rows <= row) else {
                 break Some(Hit { row, drift: drifts[row] });
-            }
-            // The first shadow takes all doubtful rows. The rest take a prefix that at least
-            // doubles each time, so a cheater's first rows settle its hop.
-            let last = drifts.iter().rposition(|drift| *drift > 1.0).expect("there is one");
-            if tried == 0 {
-                reach = (2 * row + 8).min(last + 1).max(2 * reach).min(x.rows());
-            }
-            let rows = if shadows == 0 { reach.max(last + 1) } else { reach };
-            self.widen(&mut allowance, &x.slice(0..rows), class, tried);
-            (tried, shadows) = (tried + 1, shadows + 1);
+            };
+            // One shadow clears most honest hops. A cheater's first rows settle its hop, so the
+            // others begin with those, and go twice as far each time.
+            let all = doubtful.next_back().unwrap_or(row) + 1;
+            covered[index] = if index == 0 { all } else { all.min(2 * row + 8) };
+            self.widen(&mut allowance, &x.slice(0..covered[index]), class, index);
+            passes += 1;
         };
         for (row, limit) in allowance.limits.iter().enumerate() {
             for e in error.row_mut(row) {
@@ -182,7 +177,7 @@ impl Transformer {
                 *e = if scaled.is_nan() { 0.0 } else { scaled };
             }
         }
-        (Measurement { mean_limit: MEAN_SHARE, ..Measurement::new(error, beyond) }, shadows)
+        (Measurement { mean_limit: MEAN_SHARE, ..Measurement::new(error, beyond) }, passes)
     }
 }
 

@@ -282,5 +282,6 @@ fn hollow_exhibit(request: RequestId, stage: Stage) -> Box<Exhibit> {
         input_rows: 0..0,
         input_proof: Default::default(),
         output_proof: Default::default(),
+        seed: 0,
     })
 }

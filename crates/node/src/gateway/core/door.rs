@@ -103,6 +103,9 @@ impl Door {
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return refuse(reply, Refusal::OtherModel);
         }
+        if !self.gateway.node.model.classes().contains(&hello.class) {
+            return refuse(reply, Refusal::OtherClass);
+        }
         let (class, address) = (hello.class, hello.address.clone());
         let enrolment = Enrolment { terms, key: link.peer(), class, address };
         let known = self.gateway.state.lock().answer(&enrolment);
