@@ -3,17 +3,18 @@
 use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Disk, Fault, Head, Machine, Network, Record, Seat,
+    Disk, Fault, Hash, Head, Machine, Network, Record, Seat,
     raft::{Command, LEASE, Runtime},
     rejoin::Incarnation,
     replica::Replica,
     storage::{Store, export},
+    wire::{Reply, Request},
 };
 
 /// How long a proposer waits. Its command may still commit afterwards.
@@ -61,6 +62,9 @@ pub enum Refusal {
     /// No majority answered in time. A proposal may yet take effect.
     #[error("no majority of verifiers is reachable")]
     NoMajority,
+    /// The command names an attachment that this replica was not given.
+    #[error("this verifier lacks an attachment")]
+    LacksAttachment,
     /// It has stopped on a fault, and keeps trying to start again.
     #[error("this verifier has stopped: {0}")]
     Failed(String),
@@ -140,7 +144,7 @@ impl<M: Machine> Ledger<M> {
     /// On the leader: once `command` is synced on a majority and applied here, shows the machine.
     pub async fn propose<T>(
         &self,
-        command: Bytes,
+        command: impl Into<Command>,
         look: impl FnOnce(&M) -> T,
     ) -> Result<T, Refusal> {
         let replica = self.replica()?;
@@ -148,10 +152,36 @@ impl<M: Machine> Ledger<M> {
         if !raft.is_leader() {
             return Err(Refusal::NotLeader(self.leader()));
         }
-        match timeout(PROPOSAL_TIMEOUT, raft.client_write(Command(command))).await {
+        let command = command.into();
+        if !replica.peers.store.contents().lacks(&command.attachments).is_empty() {
+            return Err(Refusal::LacksAttachment);
+        }
+        match timeout(PROPOSAL_TIMEOUT, raft.client_write(command)).await {
             Ok(Ok(_)) => Ok(look(&replica.applied.lock().machine)),
             _ => Err(Refusal::NoMajority),
         }
+    }
+
+    /// Those of `attachments` that this replica has yet to be given.
+    pub fn lacks(&self, attachments: &[Hash]) -> Result<Vec<Hash>, Refusal> {
+        Ok(self.replica()?.peers.store.contents().lacks(attachments))
+    }
+
+    /// Keeps an attachment, ahead of the command that names it. It goes to the others at once, so
+    /// that the command need not wait; whoever misses it is sent it again with the command.
+    pub async fn attach(&self, bytes: Bytes) -> Result<(), Refusal> {
+        let replica = self.replica()?;
+        let others = (0..replica.seats).filter(|seat| *seat != replica.peers.me);
+        let calls = others.map(|seat| replica.peers.call(seat, Request::Attach(bytes.clone())));
+        let kept = calls.collect::<FuturesUnordered<_>>();
+        let kept = kept.filter(|reply| ready(matches!(reply, Some((Reply::More, _)))));
+        let own = replica.peers.store.save_attachment(bytes.clone());
+        Ok(tokio::join!(own, kept.take(replica.seats / 2).count()).0?)
+    }
+
+    /// An attachment that this replica has synced. It has all that its verdicts name.
+    pub async fn attachment(&self, hash: Hash) -> Result<Bytes, Refusal> {
+        self.replica()?.peers.store.attachment(hash).await?.ok_or(Refusal::LacksAttachment)
     }
 
     /// On any replica: a linearizable look at the machine and at all saved verdicts.
@@ -187,6 +217,8 @@ impl<M: Machine> Ledger<M> {
         let raft = replica.ready()?;
         let snapshot = raft.with_state_machine(|applier| Box::pin(ready(applier.capture()))).await;
         let (meta, image) = snapshot.map_err(|_| Refusal::Rejoining)?;
+        // The snapshot names attachments that may still be on their way to the disk.
+        replica.peers.store.save_standing(|_| {}).await?;
         Ok(export(replica.peers.store.clone(), meta, image))
     }
 

@@ -4,6 +4,9 @@
 //! verdicts are hash-chained and kept on disk with their evidence. Raft alone trusts every disk.
 //! Here none is trusted after a start: see [`rejoin`], and `docs/ledger.md` for the argument.
 //!
+//! Tensors too large for the log are *attachments*: pieces that are kept by their hashes. A replica
+//! syncs them before the command or snapshot that names them, so they are as safe as the log is.
+//!
 //! The crate meets the world through [`Disk`] and [`Network`] only, so the simulator runs the same
 //! code as a real verifier.
 
@@ -20,6 +23,7 @@ pub mod wire;
 pub use chain::{Draft, Hash, Head, Record};
 pub use handle::{Ledger, Phase, Refusal, Settings, Status};
 pub use peers::{Network, call_timeout};
+pub use raft::Command;
 pub use storage::{BadBackup, Directory, Disk, Fault, Machine, check_backup};
 
 /// A verifier's place in the pool's list, from 0. It outlives disks, keys and machines.

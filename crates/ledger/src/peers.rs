@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use crate::{
-    Fault, Seat,
+    Fault, Hash, Seat,
     pacing::RoundTrips,
     raft::{LeaderId, LogId, QUIET, SnapshotMeta, Types, Vote},
     rejoin::{Incarnation, Incarnations, Promise, Ruling, Tally},
@@ -144,7 +144,11 @@ impl Link {
         }
         let (began, is_heartbeat) = (Instant::now(), request.entries.is_empty());
         self.told = Some((began, request.leader_commit));
-        let reply = self.peers.call(self.seat, Request::Append(request)).await;
+        let mut reply = self.peers.call(self.seat, Request::Append(request.clone())).await;
+        if let Some((Reply::Lacks(lacking), _)) = reply {
+            self.send_attachments(lacking).await.ok()?;
+            reply = self.peers.call(self.seat, Request::Append(request)).await;
+        }
         if is_heartbeat {
             let answered = matches!(reply, Some((Reply::Append(_), _)));
             let took = answered.then(|| began.elapsed());
@@ -198,11 +202,22 @@ impl Link {
         }
     }
 
+    async fn send_attachments(&self, hashes: Vec<Hash>) -> Result<(), Unreachable<Types>> {
+        for hash in hashes {
+            let bytes =
+                self.peers.store.attachment(hash).await.ok().flatten().ok_or_else(no_answer)?;
+            let (Reply::More, _) = self.call(Request::Attach(bytes)).await? else {
+                return Err(no_answer());
+            };
+        }
+        Ok(())
+    }
+
     async fn send_snapshot(
         &self,
         vote: Vote,
         meta: SnapshotMeta,
-        Image { head, state }: Image,
+        Image { head, state, attachments }: Image,
     ) -> Result<Vote, Unreachable<Types>> {
         self.peers.tally.lock().ask(vote, 0);
         self.send_verdicts(head.count).await?;
@@ -211,9 +226,12 @@ impl Link {
         loop {
             let end = state.len().min(offset + PIECE_BYTES);
             let (bytes, is_last) = (state.slice(offset..end), end == state.len());
-            let piece = Piece { vote, meta: meta.clone(), head, offset, bytes, is_last };
+            let attachments = if is_last { attachments.clone() } else { Vec::new() };
+            let piece =
+                Piece { vote, meta: meta.clone(), head, offset, bytes, is_last, attachments };
             match self.call(Request::Snapshot(piece)).await? {
                 (Reply::More, _) if !is_last => offset = end,
+                (Reply::Lacks(lacking), _) => self.send_attachments(lacking).await?,
                 (Reply::Installed(theirs), life) => {
                     let resignation = self.admit(vote, life, promise)?;
                     return Ok(resignation.unwrap_or(self.disown(vote.leader_id.term, theirs)));

@@ -8,6 +8,8 @@ use openraft::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Hash;
+
 /// The leader's pace when there is nothing to replicate. Heartbeats are all of an idle pool's CPU.
 const HEARTBEAT_MS: u64 = 200;
 
@@ -28,11 +30,22 @@ pub const LEASE: Duration = Duration::from_millis(LEASE_MS);
 
 /// One command for the machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Command(pub Bytes);
+pub struct Command {
+    /// What the machine is given.
+    pub bytes: Bytes,
+    /// The hashes of what is too large for the log. A replica takes the command only after those.
+    pub attachments: Vec<Hash>,
+}
+
+impl From<Bytes> for Command {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, attachments: Vec::new() }
+    }
+}
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} bytes", self.0.len())
+        write!(f, "{} bytes", self.bytes.len())
     }
 }
 

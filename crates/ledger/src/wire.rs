@@ -5,7 +5,7 @@ use openraft::raft::{AppendEntriesRequest, StreamAppendResult, VoteRequest, Vote
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Head, Record,
+    Hash, Head, Record,
     raft::{LeaderId, LogId, SnapshotMeta, Types, Vote},
     rejoin::{self, Incarnations},
 };
@@ -55,6 +55,8 @@ pub enum Request {
     Snapshot(Piece),
     /// To the leader: how much must I have applied for a read that has begun to be current?
     ReadPoint,
+    /// Keep this attachment.
+    Attach(Bytes),
 }
 
 /// Part of the machine's state.
@@ -72,6 +74,8 @@ pub struct Piece {
     pub bytes: Bytes,
     /// Whether the state ends here.
     pub is_last: bool,
+    /// With the last piece: the attachments that the snapshot names.
+    pub attachments: Vec<Hash>,
 }
 
 /// The answer to a [`Request`].
@@ -87,10 +91,12 @@ pub enum Reply {
     Append(StreamAppendResult<Types>),
     /// To `Verdicts`: how many verdicts are on this disk.
     Stored(u64),
-    /// To a piece of a snapshot other than the last.
+    /// To `Attach`, and to a piece of a snapshot other than the last.
     More,
     /// To the last piece: the replica's vote after installing the snapshot, or rejecting it.
     Installed(Vote),
     /// To `ReadPoint`: how many entries the leader had applied, and the chain that they made.
     ReadPoint(u64, Head),
+    /// To `Append`, or to the last piece: nothing was done, for want of these attachments.
+    Lacks(Vec<Hash>),
 }

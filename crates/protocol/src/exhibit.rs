@@ -5,6 +5,7 @@
 
 use std::{
     io::{self, Cursor, Read},
+    mem::take,
     ops::Range,
 };
 
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use hearthmesh_model::{Matrix, Tensor};
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckedReceipt, Digest, Hop, Signature};
+use crate::{CheckedReceipt, Digest, Hop, Signature, decode, encode};
 
 /// A row of a hop's output, with the rows that its drift depends on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,7 +32,23 @@ pub struct Exhibit {
     pub output_proof: Bytes,
     /// Of the shadows that made the row's bound, if it has any. Secret until now.
     pub seed: u64,
+    /// Where the two proofs are, if they were too large to stay here. They are then empty.
+    pub attachments: Vec<Attachment>,
 }
+
+/// Names one piece of a proof that is kept outside the ledger's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// Its BLAKE3 hash.
+    pub hash: [u8; 32],
+    /// Its length.
+    pub bytes: u32,
+}
+
+/// A language model's row depends on all rows before it, which can be many megabytes.
+const INLINE_BYTES_MAX: usize = 32 << 10;
+/// Small enough to hold up no lease on the link that carries it.
+const ATTACHMENT_BYTES_MAX: usize = 256 << 10;
 
 /// Why an exhibit proves nothing.
 #[derive(Debug, thiserror::Error, PartialEq, Eq)]
@@ -62,7 +79,34 @@ impl Exhibit {
             input_proof: prove(input, input_rows.clone()),
             output_proof: prove(output, input_rows),
             seed: 0,
+            attachments: Vec::new(),
         }
+    }
+
+    /// Takes large proofs out, and gives them as the pieces that [`Self::attachments`] then names.
+    pub fn detach(&mut self) -> Vec<Bytes> {
+        if self.input_proof.len() + self.output_proof.len() <= INLINE_BYTES_MAX {
+            return Vec::new();
+        }
+        let whole = encode(&(take(&mut self.input_proof), take(&mut self.output_proof)));
+        let pieces: Vec<_> =
+            whole.chunks(ATTACHMENT_BYTES_MAX).map(|it| whole.slice_ref(it)).collect();
+        let name =
+            |it: &Bytes| Attachment { hash: blake3::hash(it).into(), bytes: it.len() as u32 };
+        self.attachments = pieces.iter().map(name).collect();
+        pieces
+    }
+
+    /// Takes its pieces off the front of `rest`, and puts its proofs back. None if they are not there.
+    pub fn attach(&mut self, rest: &mut &[u8]) -> Option<()> {
+        let mut whole = Vec::new();
+        for Attachment { hash, bytes } in take(&mut self.attachments) {
+            whole.extend(rest.split_off(..bytes as usize).filter(|it| blake3::hash(it) == hash)?);
+        }
+        if !whole.is_empty() {
+            (self.input_proof, self.output_proof) = decode(&whole).ok()?;
+        }
+        Some(())
     }
 
     /// Checks the signature and both proofs, and gives the rows of the input and of the output.

@@ -18,7 +18,7 @@ mod roster;
 mod settlement;
 
 pub use audit::{Audit, Cause, Excess, Finding, Findings, Outcome, Probed, Reading, SKETCH_LEN};
-pub use exhibit::{BadExhibit, Exhibit};
+pub use exhibit::{Attachment, BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};

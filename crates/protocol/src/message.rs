@@ -239,6 +239,10 @@ pub enum ToVerifier {
     Progress(Progress),
     /// For the leader. Once the batches are saved, gives the roster's version after them, a `u64`.
     Submit(Vec<Batch>),
+    /// For the leader, ahead of batches that name these attachments. Gives those that it lacks.
+    Lacks(Vec<[u8; 32]>),
+    /// For the leader: one of those. Gives `()` once it is synced.
+    Attach(Bytes),
     /// For the leader. Gives its index, a `u16`, if it has a majority.
     Ping,
     /// For any replica: a linearizable read, as the path and query of its HTTP API. Gives a

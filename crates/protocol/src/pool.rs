@@ -133,6 +133,11 @@ impl Pool {
         toml::to_string(self).expect("a pool is plain TOML")
     }
 
+    /// The largest reply of an auditor: both tensors of every hop, and the hashes above them.
+    pub fn max_findings_bytes(&self) -> usize {
+        self.max_message_bytes(3 * self.stages)
+    }
+
     /// The largest honest message that carries `tensors` tensors.
     pub fn max_message_bytes(&self, tensors: usize) -> usize {
         const TICKET_AND_RECEIPTS_BYTES: usize = STAGES_MAX * (2 << 10);

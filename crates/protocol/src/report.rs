@@ -3,7 +3,7 @@
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Audit, Probed, PublicKey, Terms, VolunteerId};
+use crate::{Exhibit, Address, Audit, Probed, PublicKey, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +28,20 @@ pub struct Batch {
     pub entropy: [u8; 32],
     /// Applied in order.
     pub reports: Vec<Report>,
+}
+
+impl Batch {
+    /// The row proofs of its hits.
+    pub fn exhibits_mut(&mut self) -> impl Iterator<Item = &mut Exhibit> {
+        let hops = self.reports.iter_mut().flat_map(|report| match report {
+            Report::Audit(audit) => &mut audit.findings.hops[..],
+            _ => &mut [],
+        });
+        hops.filter_map(|hop| match &mut hop.outcome {
+            Outcome::Beyond { exhibit, .. } => Some(&mut **exhibit),
+            _ => None,
+        })
+    }
 }
 
 /// One thing that a gateway saw.

@@ -77,7 +77,10 @@ impl Feeder {
         let mut id = self.last_batch.lock().await;
         id.sequence += 1;
         let time_ms = date.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis() as u64;
-        let batch = Batch { id: *id, time_ms, entropy: rand::random(), reports };
+        let mut batch = Batch { id: *id, time_ms, entropy: rand::random(), reports };
+        for piece in batch.exhibits_mut().flat_map(Exhibit::detach).collect::<Vec<_>>() {
+            self.call::<()>(&ToVerifier::Attach(piece)).await;
+        }
         self.call::<u64>(&ToVerifier::Submit(vec![batch])).await;
     }
 
@@ -106,8 +109,13 @@ impl Feeder {
     /// Likewise, with hops that `signer` signed.
     pub async fn accuse(&self, volunteer: u32, signer: u32) {
         for _ in 0..hearthmesh_judge::HITS_NEEDED {
-            self.save(vec![hit(volunteer, &key_of(signer))]).await;
+            self.save(vec![hit(volunteer, &key_of(signer), 1)]).await;
         }
+    }
+
+    /// Saves one hit in the last row of a session, which depends on all its `rows`.
+    pub async fn save_long_hit(&self, volunteer: u32, rows: usize) {
+        self.save(vec![hit(volunteer, &key_of(volunteer), rows)]).await;
     }
 }
 
@@ -149,22 +157,23 @@ pub fn clean_audit(pipeline: u32) -> Audit {
     }
 }
 
-fn hit(volunteer: u32, key: &Identity) -> Report {
+fn hit(volunteer: u32, key: &Identity, rows: usize) -> Report {
     let (mut audit, stage) = (clean_audit(volunteer / STAGES_DEFAULT as u32), stage_of(volunteer));
-    let tensor = Tensor::pack(&Matrix::zeros(8, 256));
+    let values = (0..rows * 256).map(|_| rand::random()).collect();
+    let tensor = Tensor::pack(&Matrix::new(256, values).unwrap());
     let hop = Hop {
         request: audit.request,
         model: [0; 32],
         stage,
         volunteer: key.public_key(),
         class: CLASS,
-        rows: 8,
+        rows: rows as u32,
         width: 256,
         input: Digest::of(&tensor),
         output: Digest::of(&tensor),
     };
     let receipt = hop.check(hop.sign(key).signature).unwrap();
-    let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 0..1), (&tensor, 0)));
+    let exhibit = Box::new(Exhibit::cut(&receipt, (&tensor, 0..rows), (&tensor, rows - 1)));
     audit.findings.hops[stage.position()].outcome = Outcome::Beyond { drift: 1.5, exhibit };
     Report::Audit(audit)
 }

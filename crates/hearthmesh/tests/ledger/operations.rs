@@ -6,7 +6,9 @@ use std::{
     process::Stdio,
 };
 
+use hearthmesh_judge::Evidence;
 use hearthmesh_lab::cluster::Condition;
+use hearthmesh_node::http::get;
 use hearthmesh_protocol::{Identity, Marks, Pool, Progress, Report, Settled, message::ToVerifier};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -237,4 +239,45 @@ fn hops_that_another_key_signed_convict_nobody() {
     let first = ledger.expect(1, &[]);
     ledger.add_verdict();
     ledger.expect(2, &first);
+}
+
+/// The evidence is larger than any message that a verifier takes. Each replica in turn is left
+/// without it, so in the end only what was handed on remains.
+#[test]
+fn large_tensors_reach_replicas_that_were_down_or_wiped_and_go_into_backups() {
+    const ROWS: usize = 12_000;
+    let mut ledger = Ledger::start(3);
+    let hit = |ledger: &Ledger| ledger.runtime.block_on(ledger.feeder.save_long_hit(9, ROWS));
+    let file = |ledger: &Ledger, seat: usize| {
+        let url = format!("{}/v1/verdicts/2/evidence", ledger.pool.site.pool.verifiers[seat].url);
+        wait_for(|| get(&url, None).ok()?.into_with_config().limit(1 << 30).read_to_vec().ok())
+    };
+    // One hit is caught up on through a snapshot, while it is still short of a verdict.
+    let away = (ledger.pool.leader().0 + 1) % 3;
+    ledger.pool.kill(away);
+    hit(&ledger);
+    ledger.outgrow_the_log();
+    ledger.pool.run(away);
+    ledger.pool.verdicts(away);
+    // The rest through the log.
+    ledger.pool.kill(away);
+    (1..hearthmesh_judge::HITS_NEEDED).for_each(|_| hit(&ledger));
+    ledger.pool.run(away);
+    let whole = file(&ledger, away);
+    let evidence = Evidence::open(&whole, ledger.pool.site.pool.authority).unwrap();
+    assert!(whole.len() > evidence.summary().steps.len() * ROWS * 1024);
+    assert!(Evidence::open(&whole[..whole.len() - 1], ledger.pool.site.pool.authority).is_err());
+
+    for seat in 0..3 {
+        ledger.pool.wipe(seat);
+        ledger.pool.run(seat);
+        assert!(file(&ledger, seat) == whole);
+    }
+    ledger.pool.expect(0, "backup saved");
+    (0..3).for_each(|seat| ledger.pool.wipe(seat));
+    ledger
+        .pool
+        .expect(0, &format!("restore saved --data-dir {}", ledger.pool.data_dir(1).display()));
+    (0..3).for_each(|seat| ledger.pool.run(seat));
+    (0..3).for_each(|seat| assert!(file(&ledger, seat) == whole));
 }

@@ -5,16 +5,21 @@
 //! rest: the gaps between hits, that the probes are all those of the case,
 //! and what is only there to be plotted.
 //!
+//! A language model's rows are too large for that, and are named there by their hashes. The whole
+//! file is then [`WITH_ATTACHMENTS`], the length of the signed part, that part, and those attachments.
+//!
 //! Invariant: the same evidence gives the same bytes on every replica.
 
 mod check;
 mod summary;
 
+use std::mem::take;
+
 use bytes::Bytes;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Audit, Cause, Identity, Name, PublicKey, Roster, Signature, VolunteerId, decode, digest_of,
-    encode,
+    Attachment, Audit, Cause, Exhibit, Identity, Name, PublicKey, Roster, Signature, VolunteerId,
+    decode, digest_of, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +30,7 @@ pub use self::{
 use crate::{Budget, hits::Hit, probes::Probe};
 
 const MAGIC: &[u8] = b"hearthmesh evidence 1\n";
+const WITH_ATTACHMENTS: &[u8] = b"hearthmesh evidence with attachments 1\n";
 const CONTEXT: &str = "hearthmesh evidence";
 
 /// The grounds of one verdict.
@@ -92,8 +98,41 @@ impl Evidence {
         [&signed[..], &r, &s].concat().into()
     }
 
+    /// The start of the whole file whose `signed` part this is, and the attachments that follow it.
+    pub fn start_of_file(
+        signed: Bytes,
+        authority: PublicKey,
+    ) -> Result<(Bytes, Vec<Attachment>), BadEvidence> {
+        let mut evidence = Self::open(&signed, authority)?;
+        let attachments: Vec<_> =
+            evidence.exhibits_mut().flat_map(|it| take(&mut it.attachments)).collect();
+        let start = || [WITH_ATTACHMENTS, &(signed.len() as u64).to_le_bytes(), &signed].concat();
+        Ok((if attachments.is_empty() { signed } else { start().into() }, attachments))
+    }
+
+    fn exhibits_mut(&mut self) -> impl Iterator<Item = &mut Exhibit> {
+        let hits = if let Proof::Hits(hits) = &mut self.proof { &mut hits[..] } else { &mut [] };
+        hits.iter_mut().map(|hit| &mut hit.exhibit)
+    }
+
+    fn open_with_attachments(file: &[u8], authority: PublicKey) -> Result<Self, BadEvidence> {
+        let (length, mut rest) = file.split_first_chunk().ok_or(BadEvidence::NotEvidence)?;
+        let signed = rest.split_off(..u64::from_le_bytes(*length) as usize);
+        let mut evidence = Self::open_signed(signed.ok_or(BadEvidence::NotEvidence)?, authority)?;
+        let is_whole =
+            evidence.exhibits_mut().all(|it| it.attach(&mut rest).is_some()) && rest.is_empty();
+        is_whole.then_some(evidence).ok_or(BadEvidence::NotEvidence)
+    }
+
     /// Reads a file that `authority` signed. Only [`Evidence::check`] shows that it is true.
     pub fn open(file: &[u8], authority: PublicKey) -> Result<Self, BadEvidence> {
+        match file.strip_prefix(WITH_ATTACHMENTS) {
+            Some(file) => Self::open_with_attachments(file, authority),
+            None => Self::open_signed(file, authority),
+        }
+    }
+
+    fn open_signed(file: &[u8], authority: PublicKey) -> Result<Self, BadEvidence> {
         let (rest, s) = file.split_last_chunk().ok_or(BadEvidence::NotEvidence)?;
         let (signed, r) = rest.split_last_chunk().ok_or(BadEvidence::NotEvidence)?;
         let body = signed.strip_prefix(MAGIC).ok_or(BadEvidence::NotEvidence)?;

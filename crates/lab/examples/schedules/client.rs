@@ -31,7 +31,8 @@ impl Pool {
     async fn submit(&self, seat: Seat, command: Command, batches: Bytes) -> bool {
         let Some((ledger, process)) = self.running(seat) else { return false };
         let bytes = [encode(&command), batches].concat();
-        let saved = ledger.propose(bytes.into(), |_| ()).await.is_ok() && process.is_alive();
+        let saved =
+            ledger.propose(bytes::Bytes::from(bytes), |_| ()).await.is_ok() && process.is_alive();
         if saved {
             self.history.lock().push(Event::Saved(command));
         }

@@ -1,7 +1,7 @@
 //! Answering the other replicas.
 
 use bytes::Bytes;
-use openraft::Snapshot;
+use openraft::{EntryPayload, Snapshot};
 
 use super::Replica;
 use crate::{
@@ -44,9 +44,21 @@ impl<M: Machine> Replica<M> {
             Request::PreVote(ask) => Reply::Vote(raft?.pre_vote(ask).await.ok()?),
             Request::Vote(ask) => Reply::Vote(raft?.vote(ask).await.ok()?),
             Request::Append(entries) => {
+                let named = entries.entries.iter().flat_map(|entry| match &entry.payload {
+                    EntryPayload::Normal(command) => &command.attachments[..],
+                    _ => &[],
+                });
+                let lacking = self.peers.store.contents().lacks(named);
+                if !lacking.is_empty() {
+                    return Some(Reply::Lacks(lacking));
+                }
                 Reply::Append(raft?.append_entries(entries).await.ok()?.map_err(Into::into))
             }
             Request::Verdicts(verdicts) => Reply::Stored(self.receive_verdicts(verdicts).await?),
+            Request::Attach(bytes) => {
+                self.peers.store.save_attachment(bytes).await.ok()?;
+                Reply::More
+            }
             Request::Snapshot(piece) => self.receive_piece(piece).await?,
             Request::ReadPoint => {
                 let (entries, head) = self.read_point().await?;
@@ -82,7 +94,11 @@ impl<M: Machine> Replica<M> {
 
     async fn receive_piece(&self, piece: Piece) -> Option<Reply> {
         let raft = self.raft.get()?;
-        let Piece { vote, meta, head, offset, bytes, is_last } = piece;
+        let Piece { vote, meta, head, offset, bytes, is_last, attachments } = piece;
+        let lacking = self.peers.store.contents().lacks(&attachments);
+        if !lacking.is_empty() {
+            return Some(Reply::Lacks(lacking));
+        }
         let state = {
             let Arriving { snapshot, state } = &mut *self.arriving.lock();
             let this = (Some(vote), meta.last_log_id);
@@ -100,7 +116,7 @@ impl<M: Machine> Replica<M> {
         };
         // The verdicts may have gone to an earlier life of this replica.
         self.peers.store.contents().head_at(head.count)?;
-        let snapshot = Snapshot { meta, snapshot: Image { head, state } };
+        let snapshot = Snapshot { meta, snapshot: Image { head, state, attachments } };
         Some(Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?.vote))
     }
 }

@@ -1,7 +1,8 @@
 //! Backups: a snapshot and its verdicts, as one stream of bytes.
 //!
 //! After [`MAGIC`] come frames, each a length, a hash and that many bytes: first the snapshot, then
-//! verdicts with their evidence, until the chain has reached the snapshot's head.
+//! verdicts with their evidence, until the chain has reached the snapshot's head, and then each
+//! attachment that the snapshot names.
 
 use std::{
     io::{self, Read},
@@ -9,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use redb::Database;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -21,7 +22,7 @@ use crate::{
     wire::PIECE_BYTES,
 };
 
-const MAGIC: &[u8; 20] = b"hearthmesh backup 2\n";
+const MAGIC: &[u8; 20] = b"hearthmesh backup 3\n";
 
 /// Why a backup cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +45,11 @@ pub fn export(
     image: Image,
 ) -> impl Stream<Item = Result<Bytes, Fault>> + Send + 'static {
     let count = image.head.count;
+    let holder = store.clone();
+    let attachments = stream::iter(image.attachments.clone()).map(Ok).and_then(move |hash| {
+        let store = holder.clone();
+        async move { Ok(frame(&store.attachment(hash).await?.ok_or(Fault::Closed)?)) }
+    });
     let verdicts = stream::try_unfold((store, 0), move |(store, sent)| async move {
         if sent == count {
             return Ok(None);
@@ -51,7 +57,9 @@ pub fn export(
         let verdicts = store.evidence(sent + 1..=count, PIECE_BYTES).await?;
         Ok(Some((frame(&verdicts), (store, sent + verdicts.len() as u64))))
     });
-    stream::iter([Ok(Bytes::from_static(MAGIC)), Ok(frame(&(meta, image)))]).chain(verdicts)
+    stream::iter([Ok(Bytes::from_static(MAGIC)), Ok(frame(&(meta, image)))])
+        .chain(verdicts)
+        .chain(attachments)
 }
 
 /// Reads a whole backup, and returns the head of its chain.
@@ -69,7 +77,7 @@ impl Directory {
             return Err(BadBackup::Occupied);
         }
         self.replace(|database: &Database| {
-            let save = |verdicts| tables::commit(database, &[Change::Verdicts(verdicts)]);
+            let save = |change| tables::commit(database, &[change]);
             let (meta, image) = unpack(backup, save)?;
             let (last, head) = (meta.last_log_id.ok_or(BadBackup::Damaged)?, image.head);
             let known = Incarnations::new(meta.last_membership.voter_ids().count());
@@ -87,7 +95,7 @@ impl Directory {
 
 fn unpack(
     mut backup: impl Read,
-    mut keep: impl FnMut(Vec<(Record, Bytes)>) -> Result<(), Fault>,
+    mut keep: impl FnMut(Change) -> Result<(), Fault>,
 ) -> Result<(SnapshotMeta, Image), BadBackup> {
     if read_array(&mut backup).ok().as_ref() != Some(MAGIC) {
         return Err(BadBackup::Damaged);
@@ -102,7 +110,11 @@ fn unpack(
             }
             head = record.head();
         }
-        keep(verdicts)?;
+        keep(Change::Verdicts(verdicts))?;
+    }
+    for hash in &image.attachments {
+        let bytes = unframe(&mut backup).filter(|bytes: &Bytes| blake3::hash(bytes) == *hash);
+        keep(Change::Attachment(*hash, bytes.ok_or(BadBackup::Damaged)?))?;
     }
     Ok((meta, image))
 }

@@ -62,7 +62,7 @@ impl RaftLogReader<Types> for Log {
         let fits = |entry: &&Entry| {
             let had_room = bytes < PIECE_BYTES;
             if let EntryPayload::Normal(command) = &entry.payload {
-                bytes += command.0.len();
+                bytes += command.bytes.len();
             }
             had_room
         };

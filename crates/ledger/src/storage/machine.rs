@@ -84,10 +84,9 @@ impl<M: Machine> Applier<M> {
     /// A snapshot of the state. Whoever holds the applier is between two entries.
     pub fn capture(&self) -> (SnapshotMeta, Image) {
         let applied = self.applied.lock();
-        (
-            applied.meta.clone(),
-            Image { head: applied.head, state: applied.machine.snapshot().into() },
-        )
+        let (head, state) = (applied.head, applied.machine.snapshot().into());
+        let attachments = self.store.contents().attachments.iter().copied().collect();
+        (applied.meta.clone(), Image { head, state, attachments })
     }
 
     fn restore(&self, meta: SnapshotMeta, image: &Image) -> Result<(), Fault> {
@@ -135,7 +134,7 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
         while let Some((entry, proposer)) = entries.try_next().await? {
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(command) => self.apply_command(&command.0).await?,
+                EntryPayload::Normal(command) => self.apply_command(&command.bytes).await?,
                 EntryPayload::Membership(seats) => {
                     self.applied.lock().meta.last_membership =
                         StoredMembership::new(Some(entry.log_id), seats);

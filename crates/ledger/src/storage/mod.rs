@@ -14,7 +14,11 @@ mod machine;
 mod suite;
 mod tables;
 
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 pub use backup::{BadBackup, check_backup, export};
 use bytes::Bytes;
@@ -29,7 +33,7 @@ use tables::Change;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
-    Head, Record,
+    Hash, Head, Record,
     raft::{Entry, LogId, SnapshotMeta, Types, Vote},
     rejoin::{Condition, Incarnations},
 };
@@ -37,7 +41,7 @@ use crate::{
 /// Changes that may wait for the disk. Beyond this, Raft waits too.
 const WAITING_CHANGES: usize = 64;
 
-/// Everything on a replica's disk but the evidence.
+/// Everything on a replica's disk but the evidence and its attachments.
 #[derive(Default)]
 pub struct Contents {
     pub standing: Standing,
@@ -48,6 +52,8 @@ pub struct Contents {
     pub snapshot: Option<(SnapshotMeta, Image)>,
     /// Committed, but after a start or ahead of a snapshot, not all applied yet.
     pub verdicts: Vec<Record>,
+    /// Their hashes. None is ever deleted: a volunteer is flagged after a few.
+    pub attachments: BTreeSet<Hash>,
 }
 
 /// What rejoining has to remember.
@@ -62,6 +68,8 @@ pub struct Standing {
 pub struct Image {
     pub head: Head,
     pub state: Bytes,
+    /// All that the state or those verdicts may name.
+    pub attachments: Vec<Hash>,
 }
 
 impl Contents {
@@ -73,6 +81,11 @@ impl Contents {
     /// The last entry held in any form: a snapshot is acknowledged before the log is cut to it.
     pub fn last_held(&self) -> Option<LogId> {
         self.last_in_log().max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
+    }
+
+    /// Those of `attachments` that are not here.
+    pub fn lacks<'a>(&self, attachments: impl IntoIterator<Item = &'a Hash>) -> Vec<Hash> {
+        attachments.into_iter().filter(|hash| !self.attachments.contains(*hash)).copied().collect()
     }
 
     /// The head of the first `count` verdicts, if that many are here.
@@ -200,6 +213,22 @@ impl Store {
         let read = move || {
             tables::evidence(database.read().as_ref().ok_or(Fault::Closed)?, indices, enough_bytes)
         };
+        disk::run(&*self.disk, read).await.map_err(|fault| self.fail(fault))
+    }
+
+    /// Adds an attachment, and waits until it is on disk.
+    pub async fn save_attachment(&self, bytes: Bytes) -> Result<(), Fault> {
+        let hash = blake3::hash(&bytes).into();
+        self.write(|held| {
+            Ok(held.attachments.insert(hash).then_some(Change::Attachment(hash, bytes)))
+        })
+        .await
+    }
+
+    /// Reads an attachment back, checked against its hash. None if it has not reached the disk.
+    pub async fn attachment(&self, hash: Hash) -> Result<Option<Bytes>, Fault> {
+        let database = self.database.clone();
+        let read = move || tables::attachment(database.read().as_ref().ok_or(Fault::Closed)?, hash);
         disk::run(&*self.disk, read).await.map_err(|fault| self.fail(fault))
     }
 

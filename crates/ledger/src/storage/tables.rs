@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Contents, Disk, Fault, Image, Standing};
 use crate::{
-    Head, Record,
+    Hash, Head, Record,
     raft::{Entry, LogId, SnapshotMeta, Vote},
 };
 
@@ -19,6 +19,7 @@ const SNAPSHOT: TableDefinition<(), &[u8]> = TableDefinition::new("snapshot");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const VERDICTS: TableDefinition<u64, &[u8]> = TableDefinition::new("verdicts");
 const EVIDENCE: TableDefinition<u64, &[u8]> = TableDefinition::new("evidence");
+const ATTACHMENTS: TableDefinition<Hash, &[u8]> = TableDefinition::new("attachments");
 
 /// Only evidence is ever read back while running, so the cache need only hold the trees' spines.
 const CACHE_BYTES: usize = 4 << 20;
@@ -31,6 +32,7 @@ pub enum Change {
     Purge(LogId),
     Snapshot(SnapshotMeta, Image),
     Verdicts(Vec<(Record, Bytes)>),
+    Attachment(Hash, Bytes),
 }
 
 /// Opens the database and checks every page. A corrupt one is set aside for an empty one, which
@@ -79,6 +81,9 @@ pub fn commit(database: &Database, changes: &[Change]) -> Result<(), Fault> {
             Change::Snapshot(meta, image) => {
                 transaction.open_table(SNAPSHOT)?.insert((), &*encode(&(meta, image)))?;
             }
+            Change::Attachment(hash, bytes) => {
+                transaction.open_table(ATTACHMENTS)?.insert(hash, &**bytes)?;
+            }
             Change::Verdicts(verdicts) => {
                 for (record, evidence) in verdicts {
                     transaction.open_table(VERDICTS)?.insert(record.index, &*encode(record))?;
@@ -113,6 +118,18 @@ pub fn evidence(
     Ok(found)
 }
 
+pub fn attachment(database: &impl ReadableDatabase, hash: Hash) -> Result<Option<Bytes>, Fault> {
+    let Some(table) = existing(database.begin_read()?.open_table(ATTACHMENTS))? else {
+        return Ok(None);
+    };
+    match table.get(hash)?.map(|stored| Bytes::copy_from_slice(stored.value())) {
+        Some(bytes) if blake3::hash(&bytes) != hash => {
+            Err(Fault::Corrupt("an attachment is damaged".into()))
+        }
+        found => Ok(found),
+    }
+}
+
 fn load(database: &impl ReadableDatabase) -> Result<Contents, Fault> {
     let transaction = database.begin_read()?;
     let mut contents = Contents::default();
@@ -128,6 +145,11 @@ fn load(database: &impl ReadableDatabase) -> Result<Contents, Fault> {
     if let Some(log) = existing(transaction.open_table(LOG))? {
         for row in log.iter()? {
             contents.entries.push_back(decode(row?.1.value())?);
+        }
+    }
+    if let Some(attachments) = existing(transaction.open_table(ATTACHMENTS))? {
+        for row in attachments.iter()? {
+            contents.attachments.insert(row?.0.value());
         }
     }
     if let Some(verdicts) = existing(transaction.open_table(VERDICTS))? {

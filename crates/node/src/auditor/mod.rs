@@ -39,7 +39,9 @@ const WARM_UP: Duration = Duration::from_secs(1);
 
 /// Runs an auditor until it cannot listen.
 pub async fn run(node: Trusted) -> Result<()> {
-    let links = Config { frame_limit_bytes: node.pool.max_message_bytes(2), ..node.links() };
+    let queue_bytes = node.links().queue_bytes.max(2 * node.pool.max_findings_bytes());
+    let links =
+        Config { queue_bytes, frame_limit_bytes: node.pool.max_message_bytes(2), ..node.links() };
     let endpoint = Endpoint::bind(links).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
     let auditor = Arc::new(Auditor {

@@ -35,7 +35,9 @@ pub async fn run(node: Trusted, retention: Duration, corpus: Option<String>) -> 
     let index = index.context("the pool file lists no gateway with this key")? as u16;
     // Room for a burst of the largest audits, which all share one link.
     let queue_bytes = node.links().queue_bytes.max(256 * node.pool.max_message_bytes(2));
-    let endpoint = Endpoint::bind(Config { queue_bytes, ..node.links() }).await;
+    // An auditor's reply may hold the tensors of a hit at every stage.
+    let frame_limit_bytes = node.links().frame_limit_bytes.max(node.pool.max_findings_bytes());
+    let endpoint = Endpoint::bind(Config { queue_bytes, frame_limit_bytes, ..node.links() }).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
 
     let incarnation = rand::random();

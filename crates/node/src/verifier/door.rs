@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, body::Body, extract::Request, http::header::CONTENT_TYPE};
 use bytes::Bytes;
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
-use hearthmesh_ledger::{Ledger, Seat};
+use hearthmesh_ledger::{Command, Ledger, Seat};
 use hearthmesh_protocol::{
     Batch, Peer, Pool, Progress, PublicKey, Settled, decode, encode,
     message::{Page, ToVerifier, Unavailable},
@@ -89,12 +89,21 @@ impl Door {
             (Ok(ToVerifier::Progress(progress)), _) if progress.gateway == gateway => {
                 reply.send(told(self.settle(progress).map(|settled| (settled, self.seat as u16))));
             }
+            (Ok(ToVerifier::Lacks(attachments)), _) => {
+                reply.send(told(self.leading().and(self.ledger.lacks(&attachments).ok())));
+            }
+            (Ok(ToVerifier::Attach(bytes)), _) => {
+                let ledger = self.ledger.clone();
+                answer_later(&self.submissions, reply, async move {
+                    told(ledger.attach(bytes).await.ok())
+                });
+            }
             (Ok(ToVerifier::Submit(batches)), _)
                 if batches.iter().all(|b| b.id.gateway == gateway) =>
             {
                 let ledger = self.ledger.clone();
                 answer_later(&self.submissions, reply, async move {
-                    told(submit(&ledger, &batches).await)
+                    told(submit(&ledger, batches).await)
                 });
             }
             (Ok(_), _) => {
@@ -164,8 +173,11 @@ fn told(answer: Option<impl Serialize>) -> Bytes {
 }
 
 /// Saves batches, all or none. Returns a version of the roster that shows all that came of them.
-async fn submit(ledger: &Ledger<Court>, batches: &[Batch]) -> Option<u64> {
-    ledger.propose(encode(&batches), |court| court.judge.roster().version).await.ok()
+async fn submit(ledger: &Ledger<Court>, mut batches: Vec<Batch>) -> Option<u64> {
+    let named = batches.iter_mut().flat_map(Batch::exhibits_mut).flat_map(|it| &it.attachments);
+    let command =
+        Command { attachments: named.map(|it| it.hash).collect(), bytes: encode(&batches) };
+    ledger.propose(command, |court| court.judge.roster().version).await.ok()
 }
 
 /// `None` if this replica refuses, so that the gateway tries another.

@@ -11,12 +11,18 @@ use axum::{
         Path, Query, State,
         rejection::{PathRejection, QueryRejection},
     },
-    http::HeaderMap,
+    http::{
+        HeaderMap,
+        header::{CONTENT_LENGTH, CONTENT_TYPE},
+    },
+    response::{IntoResponse, Response},
     routing::get,
 };
 use bytes::Bytes;
-use hearthmesh_ledger::{Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Identity, Pool};
+use futures::{StreamExt, stream};
+use hearthmesh_judge::Evidence;
+use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
+use hearthmesh_protocol::{Identity, Pool, PublicKey};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -79,11 +85,16 @@ pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
 
 /// Served over gateways' links only; a gateway shows it to operators.
 pub fn secret_router(ledger: Ledger<Court>) -> Router {
+    let holder = ledger.clone();
+    let attachment = async move |Path(hash): Path<String>| {
+        let hash = hex::FromHex::from_hex(hash).map_err(Problem::bad_request)?;
+        Ok::<_, Problem>(holder.attachment(hash).await?)
+    };
     let cases = async move || {
         let cases = ledger.read(|court, _| court.judge.watch_list()).await?;
         Ok::<_, Problem>(Json(json!({ "cases": cases })))
     };
-    Router::new().route("/v1/cases", get(cases))
+    Router::new().route("/v1/cases", get(cases)).route("/v1/attachments/{hash}", get(attachment))
 }
 
 impl From<Refusal> for Problem {
@@ -113,7 +124,7 @@ async fn evidence(
     path: Result<Path<u64>, PathRejection>,
     from_gateway: Option<Extension<FromGateway>>,
     headers: HeaderMap,
-) -> Result<Bytes, Problem> {
+) -> Result<Response, Problem> {
     if api.evidence_is_private && from_gateway.is_none() {
         api.operator_only(&headers).await?;
     }
@@ -123,7 +134,32 @@ async fn evidence(
         true => api.evidence.share(index, async move { ledger.evidence(index).await }).await?,
         false => None,
     };
-    evidence.ok_or_else(|| Problem::not_found(format_args!("there is no verdict {index}")))
+    let signed =
+        evidence.ok_or_else(|| Problem::not_found(format_args!("there is no verdict {index}")))?;
+    // A gateway fetches the attachments one by one, since they share a link with its lease.
+    if from_gateway.is_some() {
+        return Ok(signed.into_response());
+    }
+    evidence_file(signed, api.pool.authority, move |hash| {
+        let api = api.clone();
+        async move { api.ledger.attachment(hash).await.ok() }
+    })
+}
+
+/// The whole evidence file whose `signed` part this is, sent as its attachments are fetched.
+pub fn evidence_file<F: Future<Output = Option<Bytes>> + Send + 'static>(
+    signed: Bytes,
+    authority: PublicKey,
+    mut fetch: impl FnMut(Hash) -> F + Send + 'static,
+) -> Result<Response, Problem> {
+    let (start, attachments) =
+        Evidence::start_of_file(signed, authority).map_err(Problem::unavailable)?;
+    let length = start.len() + attachments.iter().map(|it| it.bytes as usize).sum::<usize>();
+    let pieces = stream::iter(attachments).then(move |attachment| fetch(attachment.hash));
+    let pieces = pieces.map(|piece| piece.ok_or(Refusal::LacksAttachment));
+    let head =
+        [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, length.to_string())];
+    Ok((head, Body::from_stream(stream::iter([Ok(start)]).chain(pieces))).into_response())
 }
 
 async fn checkpoint(State(api): State<Arc<Api>>) -> Result<Json<Checkpoint>, Problem> {

@@ -18,6 +18,7 @@ pub use court::Court;
 use hearthmesh_ledger::{Directory, Ledger, Settings};
 use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
+pub(crate) use http::evidence_file;
 pub use published::{Checkpoint, Decision, Listing, Verdict};
 pub use reader::{Alarm, Reader};
 pub use seats::ToPeer;

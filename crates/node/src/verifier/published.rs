@@ -35,7 +35,7 @@ pub struct Verdict {
     /// What was decided.
     #[serde(flatten)]
     pub decision: Decision,
-    /// The BLAKE3 hash of its evidence file.
+    /// The BLAKE3 hash of its evidence file; where that has attachments, of the part that names them.
     #[serde(with = "hex")]
     pub evidence_hash: Hash,
     /// The hash of the chain up to and including it.

@@ -266,6 +266,7 @@ fn hit(request: RequestId, stage: Stage, drift: f32) -> Outcome {
 fn hollow_exhibit(request: RequestId, stage: Stage) -> Box<Exhibit> {
     let nothing = Digest { element: Element::F32, hash: [0; 32] };
     Box::new(Exhibit {
+        attachments: Vec::new(),
         hop: Hop {
             request,
             model: [0; 32],

@@ -31,7 +31,7 @@ use tokio::time::{sleep, timeout};
 use super::{Api, Path, Query, Shared};
 use crate::{
     http::{Problem, SharedReads, operator_only},
-    verifier::Listing,
+    verifier::{Listing, evidence_file},
 };
 
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
@@ -56,7 +56,14 @@ pub fn routes() -> Router<Arc<Api>> {
         if api.node.model.language().is_some() {
             operator_only(api.caller(&headers)?)?;
         }
-        api.evidence(index).await.map(relay)
+        let page = api.evidence(index).await?;
+        if page.status != StatusCode::OK {
+            return Ok(relay(page));
+        }
+        evidence_file(page.body, api.pool().authority, move |hash| {
+            let read = api.0.clone().read(format!("/v1/attachments/{}", hex::encode(hash)));
+            async { read.await.ok().filter(|it| it.status == StatusCode::OK).map(|it| it.body) }
+        })
     };
     let checkpoint = async |api: Shared| {
         api.public_reads

@@ -20,7 +20,7 @@ use tokio::{
 use super::{
     Gateway, State, date_ms,
     liaison::{Liaison, ask},
-    spool::{self, Spool},
+    spool::{self, Attached, Spool},
 };
 
 /// Two tries fit in a lease.
@@ -137,12 +137,12 @@ impl Gateway {
         let mut spool = Spool::open(self.node.data_dir.join("spool"));
         let mut failing_since = None;
         loop {
-            let due_ms = {
+            let (batch, due_ms) = {
                 let dispatcher = &mut self.state.lock().dispatcher;
-                spool.extend(dispatcher.poll_batch(self.now_ms(), date_ms()));
-                self.ledger.batches_waiting.store(spool.len(), Relaxed);
-                dispatcher.next_batch_ms()
+                (dispatcher.poll_batch(self.now_ms(), date_ms()), dispatcher.next_batch_ms())
             };
+            spool.extend(batch);
+            self.ledger.batches_waiting.store(spool.len(), Relaxed);
             let Some((message, count)) = spool.next_call() else {
                 let woken = self.ledger.batch_due.notified();
                 match due_ms {
@@ -152,9 +152,13 @@ impl Gateway {
                 continue;
             };
             let liaison = &self.ledger.liaison;
+            let submit = async {
+                self.hand_over(spool.attachments(count).cloned().collect()).await?;
+                liaison.call::<u64>(&self.verifiers, message, SUBMIT_TIMEOUT).await
+            };
             let version = tokio::select! {
                 biased;
-                version = liaison.call::<u64>(&self.verifiers, message, SUBMIT_TIMEOUT) => version,
+                version = submit => version,
                 () = liaison.replaced() => None,
             };
             let Some(version) = version else {
@@ -176,6 +180,24 @@ impl Gateway {
                 sleep(BATCH_GAP).await;
             }
         }
+    }
+
+    /// Gives the leader those of `attachments` that it lacks, so a second try goes on from the first.
+    async fn hand_over(&self, mut attachments: Vec<Attached>) -> Option<()> {
+        if attachments.is_empty() {
+            return Some(());
+        }
+        let (liaison, verifiers) = (&self.ledger.liaison, &self.verifiers);
+        let ask = encode(&ToVerifier::Lacks(attachments.iter().map(|(hash, _)| *hash).collect()));
+        let lacking: Vec<[u8; 32]> = liaison.call(verifiers, ask, SUBMIT_TIMEOUT).await?;
+        attachments.retain(|(hash, _)| lacking.contains(hash));
+        for (_, piece) in attachments {
+            liaison
+                .call::<()>(verifiers, encode(&ToVerifier::Attach(piece)), SUBMIT_TIMEOUT)
+                .await?;
+            self.ledger.stuck.store(false, Relaxed);
+        }
+        Some(())
     }
 
     /// Returns once `report` is saved and this gateway's roster shows what came of it.

@@ -23,8 +23,9 @@ const CLEAN_MAX: usize = 32;
 /// A call takes batches until it has this much. One to a call, a backlog would cost two wide-area
 /// round trips for each; much more, and a lossy link would not carry the call in time.
 const CALL_BYTES: usize = 64 << 10;
-/// Some 30,000 hits, where a verdict takes a handful. Past this the newest are given up.
-const BYTES_MAX: usize = 128 << 20;
+/// A few hits for each cheater wait here, and one in a long session takes many megabytes. Past this
+/// the newest are given up.
+const BYTES_MAX: usize = 2 << 30;
 
 pub(super) struct Spool {
     dir: PathBuf,
@@ -33,8 +34,13 @@ pub(super) struct Spool {
     disk_failing: bool,
 }
 
+pub(super) type Attached = ([u8; 32], Bytes);
+
 struct Waiting {
     batch: Batch,
+    /// What was taken out of it, each with its hash.
+    attachments: Vec<Attached>,
+    /// Of the batch alone.
     bytes: usize,
     urgent: bool,
     file: Option<PathBuf>,
@@ -50,12 +56,12 @@ impl Spool {
         numbered.sort();
         let next_file = numbered.last().map_or(0, |(last, _)| last + 1);
         let waiting = numbered.into_iter().filter_map(|(_, path)| {
-            let Some(batch) = read_checked(&path) else {
+            let Some((batch, attachments)) = read_checked(&path) else {
                 tracing::warn!(path = %path.display(), "dropping a damaged batch");
                 _ = fs::remove_file(path);
                 return None;
             };
-            Some(Waiting { file: Some(path), ..Waiting::new(batch) })
+            Some(Waiting { file: Some(path), attachments, ..Waiting::new(batch) })
         });
         Self { waiting: waiting.collect(), dir, next_file, disk_failing: false }
     }
@@ -66,7 +72,8 @@ impl Spool {
 
     pub(super) fn extend(&mut self, batch: Option<Batch>) {
         let Some(new) = batch.map(Waiting::new) else { return };
-        if self.waiting.iter().map(|old| old.bytes).sum::<usize>() > BYTES_MAX {
+        let attached = self.attachments(self.len()).map(|(_, piece)| piece.len());
+        if self.waiting.iter().map(|old| old.bytes).chain(attached).sum::<usize>() > BYTES_MAX {
             return tracing::error!(
                 "the spool is full; findings are lost until a majority is back"
             );
@@ -91,6 +98,11 @@ impl Spool {
         (count > 0).then(|| (encode(&ToVerifier::Submit(batches)), count))
     }
 
+    /// What the oldest `count` batches name, and the ledger must be given first.
+    pub(super) fn attachments(&self, count: usize) -> impl Iterator<Item = &Attached> {
+        self.waiting.iter().take(count).flat_map(|waiting| &waiting.attachments)
+    }
+
     /// The ledger has saved the oldest `count`. A file that outlives this is ignored as a repeat.
     pub(super) fn take_saved(&mut self, count: usize) -> Vec<BatchId> {
         let release = |Waiting { batch, file, .. }| {
@@ -103,7 +115,7 @@ impl Spool {
     pub(super) async fn keep_on_disk(&mut self) {
         for waiting in self.waiting.iter_mut().filter(|w| w.urgent && w.file.is_none()) {
             let path = self.dir.join(self.next_file.to_string());
-            let (target, bytes) = (path.clone(), encode(&waiting.batch));
+            let (target, bytes) = (path.clone(), encode(&(&waiting.batch, &waiting.attachments)));
             let written = spawn_blocking(move || write_checked(&target, &bytes)).await;
             if let Err(error) = written.unwrap_or_else(|error| Err(error.into())) {
                 if !std::mem::replace(&mut self.disk_failing, true) {
@@ -118,9 +130,14 @@ impl Spool {
 }
 
 impl Waiting {
-    fn new(batch: Batch) -> Self {
+    fn new(mut batch: Batch) -> Self {
+        let mut attachments = Vec::new();
+        for exhibit in batch.exhibits_mut() {
+            let pieces = exhibit.detach();
+            attachments.extend(exhibit.attachments.iter().map(|it| it.hash).zip(pieces));
+        }
         let (bytes, urgent) = (encode(&batch).len(), batch.reports.iter().any(Report::is_urgent));
-        Self { batch, bytes, urgent, file: None }
+        Self { batch, attachments, bytes, urgent, file: None }
     }
 }
 
