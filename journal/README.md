@@ -31,12 +31,14 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [ledger-storage](ledger-storage.md) | openraft, on one redb file, with the judge in memory. |
 | [rejoining](rejoining.md) | No start is trusted: a replica first takes a vote and a floor from its peers. |
 | [ledger-reads](ledger-reads.md) | Every read has a majority confirm the leader; only gateways' leases trust a clock. |
+| [large-evidence](large-evidence.md) | Large tensors stay out of the log, and a replica takes no entry before those that it names. |
 | [ledger-load](ledger-load.md) | Findings are logged in batches, and progress is not logged at all. |
 
 ## Serving
 
 | file | what it decided |
 | --- | --- |
+| [sessions](sessions.md) | Every request is a session of steps, numbered when it ends; a stream in quarantine is checked in bursts. |
 | [direct-or-relayed](direct-or-relayed.md) | Activations go straight from volunteer to volunteer. |
 | [links](links.md) | TLS over TCP to trusted nodes; that or QUIC between volunteers. |
 | [receipts](receipts.md) | An answer's receipt id holds its route, and a look-up reads the ledger first. |

@@ -3,7 +3,7 @@
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
-use crate::{Exhibit, Address, Audit, Probed, PublicKey, Terms, VolunteerId};
+use crate::{Address, Audit, Exhibit, Outcome, Probed, PublicKey, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

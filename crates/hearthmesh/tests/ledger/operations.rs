@@ -275,9 +275,9 @@ fn large_tensors_reach_replicas_that_were_down_or_wiped_and_go_into_backups() {
     }
     ledger.pool.expect(0, "backup saved");
     (0..3).for_each(|seat| ledger.pool.wipe(seat));
-    ledger
-        .pool
-        .expect(0, &format!("restore saved --data-dir {}", ledger.pool.data_dir(1).display()));
+    for seat in 0..3 {
+        ledger.pool.expect(0, &format!("restore saved --data-dir data/verifier-{seat}"));
+    }
     (0..3).for_each(|seat| ledger.pool.run(seat));
     (0..3).for_each(|seat| assert!(file(&ledger, seat) == whole));
 }
