@@ -10,8 +10,9 @@ use crate::{Backend, Builtin, transformer::Transformer};
 /// What the built-in engine may use of its machine. The stand-in needs none of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// The most threads at work at once. There are none between steps.
-    pub threads: usize,
+    /// The most threads at work at once; there are none between steps. With `None`, half as many as
+    /// there are idle processors at each step.
+    pub threads: Option<usize>,
     /// The most memory for all KV caches, taken as sessions need it. The default is 1 GiB, or what
     /// one session of the whole context needs if that is more.
     pub cache_mib: Option<usize>,
@@ -21,7 +22,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, cache_mib: None, gpu_layers: None }
+        Self { threads: Some(1), cache_mib: None, gpu_layers: None }
     }
 }
 

@@ -7,7 +7,7 @@ mod cache;
 mod pass;
 mod weights;
 
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, fs, ops::Range, thread::available_parallelism};
 
 use hearthmesh_ggml::{Device, Type};
 use hearthmesh_model::{
@@ -35,6 +35,8 @@ const SESSIONS_MAX: usize = 1024;
 const DEFAULT_CACHE_BYTES: usize = 1 << 30;
 /// Products that take a thread much longer than starting it does.
 const PRODUCTS_PER_THREAD: usize = 4 << 20;
+/// More seldom help: a step waits for memory, and for its slowest thread.
+const CHOSEN_THREADS_MAX: usize = 8;
 
 /// One stage, and its sessions.
 pub struct Transformer {
@@ -44,7 +46,8 @@ pub struct Transformer {
     /// The rows that all caches together may have room for.
     room_max: usize,
     sessions_max: usize,
-    threads: usize,
+    threads: Option<usize>,
+    processors: usize,
     products_per_row: usize,
     state: Mutex<State>,
 }
@@ -105,6 +108,7 @@ impl Transformer {
             room_max,
             sessions_max: (room_max / planned).min(SESSIONS_MAX),
             threads: options.threads,
+            processors: available_parallelism().map_or(1, usize::from),
             products_per_row: file.tensors.values().map(|it| it.rows() * it.width()).sum(),
             state: Mutex::new(State { parts, sessions: HashMap::new() }),
             model,
@@ -163,7 +167,7 @@ impl Transformer {
             let Some(x) = rest.split_off_mut(..rows * self.model.width).filter(|_| rows > 0) else {
                 break;
             };
-            let threads = self.threads.min(1 + rows * self.products_per_row / PRODUCTS_PER_THREAD);
+            let threads = self.threads_for(rows);
             for (index, part) in state.parts.iter_mut().enumerate() {
                 let pieces = pieces.iter().cloned();
                 let pieces: Vec<_> = pieces
@@ -174,6 +178,13 @@ impl Transformer {
             }
         }
         Ok(values)
+    }
+
+    /// ggml's threads spin while they wait for each other, so on a busy machine one is faster than many.
+    fn threads_for(&self, rows: usize) -> usize {
+        let useful = 1 + rows * self.products_per_row / PRODUCTS_PER_THREAD;
+        let idle = || self.processors.saturating_sub(others_running().unwrap_or(0));
+        useful.min(self.threads.unwrap_or_else(|| (idle() / 2).clamp(1, CHOSEN_THREADS_MAX)))
     }
 
     fn steps(&self, state: &mut State, steps: &[Step]) -> Vec<Result<Tensor, BackendError>> {
@@ -215,6 +226,12 @@ impl Backend for Transformer {
     fn sessions_max(&self) -> u32 {
         self.sessions_max as u32
     }
+}
+
+/// How many threads, besides this one, want a processor now. Only Linux says.
+fn others_running() -> Option<usize> {
+    let load = fs::read_to_string("/proc/loadavg").ok()?;
+    load.split([' ', '/']).nth(3)?.parse::<usize>().ok()?.checked_sub(1)
 }
 
 fn room_for(rows: usize) -> usize {

@@ -63,7 +63,7 @@ fn a_stage_of_gemma_matches_the_reference_beyond_its_window() {
 #[test]
 fn threads_and_whole_sessions_give_the_same_rows() {
     let model = Model::tiny(2);
-    let backend = open(&model, 1, Class::Fp32, &Options { threads: 2, ..Options::default() });
+    let backend = open(&model, 1, Class::Fp32, &Options { threads: Some(2), ..Options::default() });
     let x = input(&model, 1, 700, 0);
     let y = backend.unwrap().run(&Tensor::pack(&x)).unwrap().unpack();
     assert!(error(&y, &model.block(1).reference(&x)) < 5e-5);

@@ -1,6 +1,6 @@
 //! What `volunteer` and `self-test` do to make a stage of a language model ready to serve.
 
-use std::{num::NonZero, sync::Arc, thread::available_parallelism};
+use std::{num::NonZero, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::{Backend, Finding, Guarded, Options, Sequences, test_stage};
@@ -9,13 +9,10 @@ use hearthmesh_protocol::Stage;
 
 use super::self_test::ComputeArgs;
 
-/// More seldom help: a step waits for memory, and for its slowest thread.
-const DEFAULT_THREADS_MAX: usize = 8;
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "For a language model")]
 pub struct EngineArgs {
-    /// The most threads for the built-in engine [default: half the processors, up to 8]
+    /// The most threads for the built-in engine [default: half the idle processors, up to 8]
     #[arg(long, env = "HEARTHMESH_THREADS", value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// The most memory for its KV caches, taken only as needed [default: 1024, or one whole context]
@@ -45,10 +42,8 @@ pub fn ready(
     let (backend, wanted): (Arc<dyn Backend>, _) = if let Some(remote) = compute.remote(stage)? {
         (Arc::new(Sequences::new(remote, model.width(), backend_sessions.get())), compute.class)
     } else {
-        let half = available_parallelism().map_or(1, |all| all.get() / 2);
-        let threads = threads.map_or(half.clamp(1, DEFAULT_THREADS_MAX), NonZero::get);
-        let (options, class) = (Options { threads, cache_mib, gpu_layers }, compute.class);
-        let class = class.unwrap_or(Class::Q8);
+        let options = Options { threads: threads.map(NonZero::get), cache_mib, gpu_layers };
+        let class = compute.class.unwrap_or(Class::Q8);
         let engine = hearthmesh_engine::open(model, stage.position(), class, &options);
         (engine.context("cannot start the built-in engine")?, Some(class))
     };
