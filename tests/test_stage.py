@@ -4,10 +4,9 @@ import contextlib
 import re
 import socket
 import threading
-import urllib.error
-import urllib.request
 
 import pytest
+import requests
 from by_hand import Pool
 from common import BINARY, eventually, hearthmesh
 
@@ -112,5 +111,14 @@ def test_a_changed_stage_or_calibration_is_refused(pool, target, complaint):
 
 
 def test_a_stage_is_given_only_for_an_invitation(pool):
-    with pytest.raises(urllib.error.HTTPError, match="401"):
-        urllib.request.urlopen(pool.url + "/v1/join/model")
+    assert requests.get(pool.url + "/v1/join/model", timeout=10).status_code == 401
+
+
+def test_volunteers_who_brought_no_file_serve_a_completion(pool):
+    for stage, options in [(1, ["--class", "bf16"]), (2, [])]:
+        pool.volunteer(f"server-{stage}", pool.invite(stage), *options).says("Joined")
+    asked = {"model": "tiny", "prompt": "Once upon a time " * 30, "max_tokens": 12, "ignore_eos": True}
+    ask = lambda: requests.post(
+        pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, timeout=60
+    )
+    assert eventually(ask, "the gateway has heard of both").json()["usage"]["completion_tokens"] == 12

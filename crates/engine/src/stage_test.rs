@@ -142,11 +142,12 @@ fn side_by_side(
 /// forget count as lacking: a few too many may hide in the noise of a coarse class.
 fn knows_what_it_lacks(backend: &dyn Backend, x: &Matrix) -> Result<(), BackendError> {
     let answers = |rows| backend.run_steps(&[step(FIRST_SESSION, x, rows)])[0].is_ok();
-    let knows = !answers(1..2) && answers(0..4) && !answers(5..6) && answers(1..2) && !answers(3..4);
+    let knows =
+        !answers(1..2) && answers(0..4) && !answers(5..6) && answers(1..2) && !answers(3..4);
     backend.close(FIRST_SESSION);
-    knows
-        .then_some(())
-        .ok_or(BackendError::BadAnswer("it takes rows whose earlier rows it lacks or was to forget"))
+    knows.then_some(()).ok_or(BackendError::BadAnswer(
+        "it takes rows whose earlier rows it lacks or was to forget",
+    ))
 }
 
 /// A session whose rows are each `factor` times the size of the last, as far as the backend gives
