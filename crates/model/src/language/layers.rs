@@ -98,7 +98,7 @@ impl Layers {
         for Layer { query, key, value, output, gate, up, down, .. } in &mut cheaper.layers {
             for linear in [query, key, value, output, gate, up, down] {
                 let mut values = linear.stored.to_f32();
-                quantise(&mut values, 32, ((1 << (bits.clamp(2, 24) - 1)) - 1) as f32);
+                quantise(&mut values, 32, ((1 << (bits.clamp(2, 22) - 1)) - 1) as f32, |step| step);
                 linear.kept = Some(values.into());
             }
         }

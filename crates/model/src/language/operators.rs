@@ -70,12 +70,13 @@ pub(super) fn combine(values: &mut [f32], with: &[f32], how: impl Fn(f32, f32) -
 }
 
 /// Rounds each block to whole multiples of one `steps`th of its largest value, as ggml does.
-#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-pub(super) fn quantise(values: &mut [f32], block: usize, steps: f32) {
+/// The step is then kept as `stored` gives it.
+#[inline(always)]
+pub(super) fn quantise(values: &mut [f32], block: usize, steps: f32, stored: impl Fn(f32) -> f32) {
     for block in values.chunks_mut(block) {
         let step = (lanes::largest_size(block) / steps).max(f32::MIN_POSITIVE);
-        let inverse = step.recip();
-        block.iter_mut().for_each(|value| *value = (*value * inverse).round_ties_even() * step);
+        let (inverse, step) = (step.recip(), stored(step));
+        block.iter_mut().for_each(|value| *value = (*value * inverse + SHIFTER - SHIFTER) * step);
     }
 }
 

@@ -89,7 +89,7 @@ impl Machine for Shadow {
             (Class::Q8, Op::Operand(Quantisation::F16)) => round(values, F16_BITS, self.shift),
             (Class::Q8, Op::Operand(Quantisation::BF16)) => round(values, 8, self.shift),
             (Class::Q8, Op::Operand(weights)) => {
-                quantise(values, weights.block_size(), 127.0 / self.shift.powf(0.03));
+                round_blocks(values, weights.block_size(), self.shift);
             }
             (_, Op::Operand(_)) => {}
             (_, Op::Normalised) if self.fused_norm => {}
@@ -145,6 +145,23 @@ fn round(values: &mut [f32], bits: u32, shift: f32) {
             shift * if shifted.abs() < denormal { shifted + shifter - shifter } else { normal };
         *value = if rounded.is_finite() { rounded } else { *value };
     }
+}
+
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn round_blocks(values: &mut [f32], block: usize, shift: f32) {
+    // A block of 32 keeps its step in `f16`, which is coarse for tiny rows. Weights that have an
+    // offset magnify that error, either way.
+    let times = if block != 32 {
+        0.0
+    } else if shift == 1.0 {
+        2.5
+    } else {
+        -4.0
+    };
+    let steps = 127.0 / shift.powf(0.03);
+    quantise(values, block, steps, |step| {
+        step + times * (Format::F16.round(step.min(1.0)) - step.min(1.0))
+    });
 }
 
 /// Weights are the same on every machine of a class, so their grid is not shifted.
