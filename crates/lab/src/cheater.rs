@@ -113,7 +113,7 @@ impl Cheater {
         &self.plan
     }
 
-    /// Decides on a request. Call it once for each hop, and for each probe.
+    /// Decides on a request. Call it once for each hop, whatever its steps, and for each probe.
     pub fn handle_request(&mut self, seen: &Sighting) -> Move {
         if !seen.is_probe {
             self.watch();
@@ -157,6 +157,11 @@ impl Cheater {
         }
         self.remember(seen.request);
         Move::Alter(strength as f32)
+    }
+
+    /// A session that it meant to alter ended before the row that it had chosen.
+    pub fn handle_miss(&mut self) {
+        self.owed += 1;
     }
 
     /// Decides how to answer an auditor.

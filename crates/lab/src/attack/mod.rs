@@ -30,6 +30,7 @@ const REMEMBERED_VALUES: usize = 1 << 19;
 const NOT_FINITE: [f32; 3] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY];
 
 /// One cheater's tools. The same calls in the same order give the same outputs.
+#[derive(Clone)]
 pub struct Tamperer {
     model: Model,
     position: usize,
@@ -41,9 +42,9 @@ pub struct Tamperer {
     rng: ChaCha8Rng,
     /// Of each weight, for `cheaper`.
     bits: u32,
-    cheap_block: Option<Box<dyn Block>>,
-    cheap_layers: Option<Layers>,
-    sample: Option<session::Sample>,
+    cheap_block: Option<Arc<dyn Block>>,
+    cheap_layers: Option<Arc<Layers>>,
+    sample: Option<Arc<session::Sample>>,
     /// By number of rows.
     earlier: BTreeMap<usize, Matrix>,
 }
@@ -152,8 +153,9 @@ impl Tamperer {
             Attack::Scale => y = self.scaled(target, strength),
             Attack::Skip => y = x.clone(),
             Attack::Cheaper => {
-                let cheap =
-                    self.cheap_block.get_or_insert_with(|| self.block.with_weight_bits(self.bits));
+                let cheap = self
+                    .cheap_block
+                    .get_or_insert_with(|| self.block.with_weight_bits(self.bits).into());
                 y = cheap.run(x, &self.arithmetic);
             }
             Attack::Replay => y = self.replayed(honest),

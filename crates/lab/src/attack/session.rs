@@ -20,6 +20,8 @@ use crate::{inputs::vector, scenario::Attack};
 
 /// Enough for the bound on a session's mean drift to be at its tightest.
 const SAMPLE_ROWS: usize = 40;
+/// Tokenizers give their first numbers to the commonest tokens.
+const COMMON_TOKENS: u32 = 8192;
 /// A push above strength 1 is to fall short of its strength in only this share of rows.
 const SHORT_SHARE: f64 = 0.1;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
@@ -69,11 +71,12 @@ impl Tamperer {
     /// Starts on a language model's session whose first step has `first_rows` rows.
     pub fn begin(&mut self, attack: Attack, strength: f32, first_rows: usize) -> Tampering {
         let model = self.model.clone();
-        let stage = stage(model.language().expect("the stand-in has no steps"), self.position);
+        let language = model.language().expect("the stand-in has no steps");
         if attack == Attack::Cheaper && self.cheap_layers.is_none() {
-            self.cheap_layers = Some(stage.layers().with_weight_bits(self.bits));
+            self.cheap_layers =
+                Some(stage(language, self.position).layers().with_weight_bits(self.bits).into());
         }
-        let size = if attack.has_size() { self.size_for(stage, strength) } else { 0.0 };
+        let size = if attack.has_size() { self.size_for(language, strength) } else { 0.0 };
         let rows =
             if self.rng.random() { 0..first_rows } else { first_rows..first_rows + LATER_ROWS };
         Tampering {
@@ -100,7 +103,7 @@ impl Tamperer {
             Attack::Skip => x.clone(),
             Attack::Replay => self.replayed(honest),
             Attack::Cheaper | Attack::SmallCache | Attack::Forget | Attack::SkipLayer => {
-                let layers = self.cheap_layers.as_ref().filter(|_| attack == Attack::Cheaper);
+                let layers = self.cheap_layers.as_deref().filter(|_| attack == Attack::Cheaper);
                 let skipped = stage.layers().architecture().layers.len() / 2;
                 let machine = &mut Shortcut { honest: Shadow::engine(class, 0), attack, skipped };
                 let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
@@ -153,16 +156,16 @@ impl Tamperer {
     }
 
     /// Above 1, nearly every row drifts by `strength` or more. Otherwise none drifts by more.
-    fn size_for(&mut self, stage: &Transformer, strength: f32) -> f32 {
-        let class = self.arithmetic.class;
+    fn size_for(&mut self, language: &Language, strength: f32) -> f32 {
+        let (stage, class) = (stage(language, self.position), self.arithmetic.class);
         if self.sample.is_none() {
-            let x = stage.typical_input(SAMPLE_ROWS, &mut self.rng);
+            let x = self.sample_input(language);
             let (exact, bound) = (self.block.reference(&x), self.block.bound(&x, class));
             let nothing = Matrix::zeros(x.rows(), x.width());
             let push = self.noisy(&nothing, &stage.least_limits(&x, &exact, class), 1.0);
-            self.sample = Some(Sample { exact, push, bound });
+            self.sample = Some(Sample { exact, push, bound }.into());
         }
-        let Sample { exact, push, bound } = self.sample.as_ref().expect("it was just made");
+        let Sample { exact, push, bound } = self.sample.as_deref().expect("it was just made");
         calibrate(strength, 1.0, |size| {
             let mut y = exact.clone();
             y.values_mut().iter_mut().zip(push.values()).for_each(|(y, by)| *y += size as f32 * by);
@@ -175,6 +178,25 @@ impl Tamperer {
             drifts.sort_by(f32::total_cmp);
             (drifts[(SHORT_SHARE * drifts.len() as f64) as usize], size as f32)
         })
+    }
+
+    /// What the stages before make of some common tokens. Their weights are let go at once.
+    fn sample_input(&mut self, language: &Language) -> Matrix {
+        let vocabulary = language.ends().expect("a cheater has every file").vocabulary() as u32;
+        let common = 0..vocabulary.min(COMMON_TOKENS);
+        let tokens: Vec<_> =
+            (0..SAMPLE_ROWS).map(|_| self.rng.random_range(common.clone())).collect();
+        language.manifest().stages[..self.position].iter().fold(
+            language.embed(&tokens),
+            |x, part| {
+                let layers = language.file(part).and_then(|file| Layers::new(&file));
+                layers.expect("a cheater has every file").forward(
+                    &x,
+                    &mut Cache::default(),
+                    &mut Exact,
+                )
+            },
+        )
     }
 
     fn noisy(&mut self, y: &Matrix, limits: &Matrix, size: f32) -> Matrix {

@@ -12,6 +12,9 @@ use crate::{
     scenario::CheaterPlan,
 };
 
+/// How long a session may go on after its user has hung up.
+const HANG_UP_S: f64 = 1.0;
+
 /// One cheater's hops, set against what clients saw.
 pub struct Career<'a> {
     pub plan: &'a CheaterPlan,
@@ -87,21 +90,27 @@ fn is_left_to_chance(plan: &CheaterPlan, hops: &[(&Confession, Option<&Answer>)]
     plan.tosses_coins() && always_beyond
 }
 
-/// An answer came of the last hop with its input and gateway that ran while it was awaited.
+/// An answer came of the last hop with its input, or a replay of it, that ran at its gateway while
+/// it was awaited.
 fn with_answers<'a>(
     history: &History<'a>,
     plan: &CheaterPlan,
     hops: &'a [Confession],
 ) -> Vec<(&'a Confession, Option<&'a Answer>)> {
-    let place = plan.volunteer.stage.position();
     let mut awaited = FxHashMap::<_, Vec<(&Exchange, &Answer)>>::default();
-    for pair in history.record.answers().filter(|pair| pair.1.route[place] == plan.volunteer) {
-        awaited.entry((pair.0.input, pair.0.gateway)).or_default().push(pair);
+    for pair in history.record.answers().filter(|pair| pair.1.route.contains(&plan.volunteer)) {
+        let replays = pair.1.stream.iter().flat_map(|stream| &stream.replays);
+        for input in replays.chain([&pair.0.input]) {
+            awaited.entry((*input, pair.0.gateway)).or_default().push(pair);
+        }
     }
     let mut taken = FxHashSet::default();
     let matched = hops.iter().rev().map(|hop| {
         let candidates = awaited.get(&(hop.input, hop.gateway)).into_iter().flatten().rev();
-        let mut during = candidates.filter(|(it, _)| (it.sent_s..=it.done_s).contains(&hop.at_s));
+        let mut during = candidates.filter(|(it, answer)| {
+            let until_s = it.done_s + if answer.is_cancelled() { HANG_UP_S } else { 0.0 };
+            (it.sent_s..=until_s).contains(&hop.at_s)
+        });
         (hop, during.find(|(_, answer)| taken.insert(&answer.receipt)).map(|pair| pair.1))
     });
     let mut matched: Vec<_> = matched.collect();

@@ -14,7 +14,7 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use hearthmesh_model::{Element, Language, Model, Tensor};
-use hearthmesh_protocol::Digest;
+use hearthmesh_protocol::{Digest, STEP_ROWS_MAX};
 use rand::Rng;
 use rayon::prelude::*;
 use tokio::{
@@ -43,7 +43,6 @@ use crate::{
 /// Inputs are made this many ahead of their time, in batches.
 const MADE_AHEAD: usize = 4096;
 const BATCH: usize = 64;
-const STEP_ROWS_MAX: usize = 128;
 /// Each takes a socket. A request that finds no room has failed.
 const MOST_IN_FLIGHT: usize = 8192;
 const WARM_UP_AT_ONCE: usize = 64;
@@ -169,7 +168,7 @@ impl Load {
                 continue;
             };
             let tokens = [&stream.prompt[..], &stream.tokens].concat();
-            for rows in stream.prompt.len() + 1..=tokens.len().min(STEP_ROWS_MAX) {
+            for rows in stream.prompt.len() + 1..=tokens.len().min(STEP_ROWS_MAX as usize) {
                 let x = language.embed(&tokens[..rows]);
                 self.truth.record(&x, false)?;
                 stream
@@ -277,7 +276,8 @@ impl Load {
                 let context = language.manifest().context_length;
                 let max_tokens = output.min(context / 2);
                 let prompt = prompts.make(rows.min(context - max_tokens), seed);
-                let x = language.embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX)]);
+                let x = language
+                    .embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX as usize)]);
                 let sent = Tensor::round(&x, Element::F32);
                 let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
                 (x, sent, Question::Text(Completion { prompt, max_tokens, cancel_after }))

@@ -1,8 +1,11 @@
 //! A cheater in a real process: its mind, its attack, its partner and its diary.
+//!
+//! Invariant: it decides once for each attempt, at the first step, and confesses once, at the end.
 
 use std::{
     collections::VecDeque,
     io,
+    ops::Range,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
@@ -10,20 +13,21 @@ use std::{
     sync::Arc,
 };
 
-use hearthmesh_model::{Arithmetic, Block, Model, Tensor};
+use hearthmesh_model::{Arithmetic, Class, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
     Digest, Hop, Identity, PublicKey, Receipt, RequestId, Stage, Ticket, decode, encode,
-    message::{Open, Opening},
+    message::{Job, Open, Opening},
 };
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use super::{
-    diary::{Diary, Entry},
+    diary::{Diary, Entry, Measurer},
     volunteer::{Brief, Cue, Plot},
 };
 use crate::{
-    attack::{Tamperer, Target},
+    attack::{Tamperer, Tampering, Target},
     cheater::{Cheater, Move, Reply, Sighting},
     record::{Confession, fingerprint},
     redteam::{Spotter, Truth},
@@ -34,16 +38,32 @@ use crate::{
 const HONEST_RESULTS_KEPT: usize = 512;
 /// More than can be on their way from one partner to the other.
 const WHISPERS_KEPT: usize = 1024;
+/// The steps that `hang-up` still serves after the first that it altered.
+const HANG_UP_STEPS: Range<u8> = 2..6;
 
 pub struct Cheating {
     plan: CheaterPlan,
     cue: Arc<Cue>,
-    block: Arc<dyn Block>,
+    class: Class,
     victims: Vec<(PublicKey, Arithmetic)>,
     /// Apart from the mind, so that a long search for an output holds up no opening.
     tamperer: Mutex<Tamperer>,
     mind: Mutex<Mind>,
-    diary: Mutex<Diary>,
+    attempts: Mutex<FxHashMap<RequestId, Attempt>>,
+    diary: Arc<Mutex<Diary>>,
+    measurer: Measurer,
+}
+
+/// An attempt that is open at the cheater.
+struct Attempt {
+    confession: Confession,
+    chosen: Move,
+    partner_adjacent: bool,
+    /// Present once it has begun to alter a language model's session.
+    tampering: Option<Tampering>,
+    /// Each step's input and output, if it set out to alter them.
+    tensors: [Vec<Tensor>; 2],
+    steps_since_altered: u8,
 }
 
 struct Mind {
@@ -51,7 +71,7 @@ struct Mind {
     spotter: Spotter,
     truth: Option<Truth>,
     partner: Option<Partner>,
-    honest_results: VecDeque<(RequestId, Tensor)>,
+    honest_results: VecDeque<(RequestId, Vec<Tensor>)>,
     /// The trip whose receipt is to be spoilt.
     spoils: Option<RequestId>,
 }
@@ -83,12 +103,18 @@ impl Cheating {
             honest_results: VecDeque::new(),
             spoils: None,
         };
+        let mut tamperer =
+            Tamperer::new(model, position, arithmetic, plot.secret).with_bits(plan.bits);
+        tamperer.prepare(plan.attack);
+        let diary = Arc::new(Mutex::new(Diary::open(&plot.diary)?));
         Ok(Self {
-            tamperer: Tamperer::new(model, position, arithmetic, plot.secret).into(),
-            block: model.block(position),
+            tamperer: tamperer.into(),
+            class: arithmetic.class,
+            attempts: Mutex::default(),
+            measurer: Measurer::start(model.block(position), arithmetic.class, diary.clone())?,
             victims: plot.victims.clone(),
             mind: mind.into(),
-            diary: Diary::open(&plot.diary)?.into(),
+            diary,
             plan,
             cue,
         })
@@ -109,8 +135,8 @@ impl Cheating {
         Some(known.map_or(Arithmetic::noisiest(next.class), |victim| victim.1))
     }
 
-    /// The move, and whether the partner is next to it.
-    fn decide(&self, ticket: &Ticket, input: u64, computed: &Tensor) -> (Move, bool) {
+    fn decide(&self, ticket: &Ticket) -> Attempt {
+        let input = ticket.input.map_or(0, |digest| fingerprint(&digest.hash));
         let (mind, request) = (&mut *self.mind.lock(), ticket.request);
         let now_us = (self.cue.unix_s() * 1e6) as u64;
         let guess = mind.spotter.handle_job(now_us, request, ticket.gateway, ticket.rows, input);
@@ -141,26 +167,72 @@ impl Cheating {
             partner.whisper(request, alters);
         }
         if alters && self.evades(Evasion::Lie) {
-            mind.honest_results.push_front((request, computed.clone()));
+            mind.honest_results.push_front((request, Vec::new()));
             mind.honest_results.truncate(HONEST_RESULTS_KEPT);
         }
         mind.spoils = (alters && self.plan.attack == Attack::BadReceipt).then_some(request);
-        (chosen, partner_adjacent)
+        Attempt {
+            confession: Confession {
+                gateway: ticket.gateway.into(),
+                input,
+                ..Confession::default()
+            },
+            chosen,
+            partner_adjacent,
+            tampering: None,
+            tensors: Default::default(),
+            steps_since_altered: 0,
+        }
+    }
+
+    /// One step of an attempt that it has chosen to alter. None if it hangs up.
+    fn alter(
+        &self,
+        attempt: &mut Attempt,
+        strength: f32,
+        job: &Job,
+        computed: Tensor,
+    ) -> Option<Tensor> {
+        let (ticket, attack) = (&job.ticket.ticket, self.plan.attack);
+        attempt.steps_since_altered =
+            attempt.steps_since_altered.saturating_add(attempt.confession.altered.into());
+        let hangs_up_after = HANG_UP_STEPS.start + ticket.request.0[1] % HANG_UP_STEPS.len() as u8;
+        if self.evades(Evasion::HangUp)
+            && job.input.rows() == 1
+            && attempt.steps_since_altered > hangs_up_after
+        {
+            return None;
+        }
+        let (x, honest) = (&job.input.unpack(), &computed.unpack());
+        let (target, mut tamperer) =
+            (Target { request: ticket.request, x, honest, victim: self.victim(ticket) }, self.tamperer.lock());
+        let y = if ticket.is_only_step {
+            tamperer.alter(attack, strength, target)
+        } else {
+            let session =
+                attempt.tampering.get_or_insert_with(|| tamperer.begin(attack, strength, x.rows()));
+            tamperer.step(session, target)
+        };
+        let output = Tensor::round(&y, self.class.element());
+        let is_other = || output.bytes() != Tensor::round(honest, output.element()).bytes();
+        attempt.confession.altered |=
+            ticket.is_only_step || attack == Attack::BadReceipt || is_other();
+        attempt.tensors[0].push(job.input.clone());
+        attempt.tensors[1].push(output.clone());
+        let mut mind = self.mind.lock();
+        if let Some((_, steps)) = mind.honest_results.iter_mut().find(|it| it.0 == ticket.request) {
+            steps.push(computed);
+        }
+        Some(output)
     }
 }
 
 impl Conduct for Cheating {
     fn output(&self, arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
         let ticket = &arrival.job.ticket.ticket;
-        let input = ticket.input.map_or(0, |digest| fingerprint(&digest.hash));
-        let (chosen, partner_adjacent) = self.decide(ticket, input, &computed);
-        let mut hop = Confession {
-            issued_s: ticket.issued_ms as f64 / 1e3,
-            gateway: ticket.gateway.into(),
-            input,
-            ..Confession::default()
-        };
-        let output = match chosen {
+        let mut attempts = self.attempts.lock();
+        let attempt = attempts.entry(ticket.request).or_insert_with(|| self.decide(ticket));
+        let output = match attempt.chosen {
             Move::Drop => None,
             Move::Behave => {
                 if self.plan.attack == Attack::Replay {
@@ -168,20 +240,25 @@ impl Conduct for Cheating {
                 }
                 Some(computed)
             }
-            Move::Alter(strength) => {
-                let (x, honest) = (&arrival.job.input.unpack(), &computed.unpack());
-                let target =
-                    Target { request: ticket.request, x, honest, victim: self.victim(ticket) };
-                let y = self.tamperer.lock().alter(self.plan.attack, strength, target);
-                let class = ticket.route[self.plan.volunteer.stage.position()].class;
-                (hop.altered, hop.beyond) =
-                    (true, self.block.measure(x, &y, class).beyond.is_some());
-                hop.hidden_by_both = partner_adjacent && self.evades(Evasion::Withhold);
-                Some(Tensor::round(&y, computed.element()))
-            }
+            Move::Alter(strength) => self.alter(attempt, strength, &arrival.job, computed),
         };
-        self.diary.lock().write(Entry::Hop(Confession { at_s: self.cue.unix_s(), ..hop }));
+        attempt.confession.issued_s = ticket.issued_ms as f64 / 1e3;
+        attempt.confession.at_s = self.cue.unix_s();
         output
+    }
+
+    fn closed(&self, request: RequestId) {
+        let Some(attempt) = self.attempts.lock().remove(&request) else { return };
+        if attempt.tampering.is_some_and(|session| session.has_missed()) {
+            self.mind.lock().cheater.handle_miss();
+        }
+        let (altered, withholds) = (attempt.confession.altered, self.evades(Evasion::Withhold));
+        let hidden_by_both = altered && attempt.partner_adjacent && withholds;
+        let hop = Confession { beyond: altered, hidden_by_both, ..attempt.confession };
+        self.diary.lock().write(Entry::Hop(hop));
+        if altered {
+            self.measurer.submit(hop.at_s, attempt.tensors);
+        }
     }
 
     fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
@@ -221,7 +298,11 @@ impl Conduct for Cheating {
             Reply::Withhold => Opening::default(),
             Reply::Lie => {
                 let honest = mind.honest_results.iter().find(|it| it.0 == asked.request);
-                Opening { output: kept.output.and(honest.map(|it| it.1.clone())), ..kept }
+                let output = kept
+                    .output
+                    .zip(honest)
+                    .and_then(|(kept, it)| Tensor::join(&it.1, 0..kept.rows()));
+                Opening { output, input: kept.input }
             }
         })
     }

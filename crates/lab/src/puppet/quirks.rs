@@ -131,14 +131,19 @@ impl LostDisk {
 
 impl Conduct for LostDisk {
     fn output(&self, arrival: &Arrival, computed: Tensor) -> Option<Tensor> {
-        if let Some(since) = &mut self.losses().since {
-            since.insert(arrival.job.ticket.ticket.request);
+        let ticket = &arrival.job.ticket.ticket;
+        if let Some(since) = self.losses().since.as_mut().filter(|_| ticket.position == 0) {
+            since.insert(ticket.request);
         }
         self.conduct.output(arrival, computed)
     }
 
     fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
         self.conduct.receipt(hop, identity)
+    }
+
+    fn closed(&self, request: RequestId) {
+        self.conduct.closed(request);
     }
 
     fn passed_on(&self, truth: bool) -> bool {

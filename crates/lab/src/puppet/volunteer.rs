@@ -13,7 +13,7 @@ use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Guarded, Options};
 use hearthmesh_model::{Arithmetic, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
 use hearthmesh_protocol::{
-    Hop, Identity, Pool, PublicKey, Receipt,
+    Hop, Identity, Pool, PublicKey, Receipt, RequestId,
     message::{Open, Opening, Refusal},
 };
 use hearthmesh_transport::Listen;
@@ -181,6 +181,11 @@ impl Conduct for Tapped {
 
     fn receipt(&self, hop: &Hop, identity: &Identity) -> Option<Receipt> {
         self.conduct.receipt(hop, identity)
+    }
+
+    fn closed(&self, request: RequestId) {
+        self.tap.record_end(request);
+        self.conduct.closed(request);
     }
 
     fn passed_on(&self, truth: bool) -> bool {

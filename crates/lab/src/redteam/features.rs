@@ -42,7 +42,8 @@ impl Case<'_> {
         match clues {
             Clues::Traffic | Clues::Stalling => {
                 let rhythm = [&self.past.stream, &self.past.stage].map(|a| self.rhythm(a)).concat();
-                [self.size(), self.timing(), rhythm, self.source(), self.ids()].concat()
+                [self.size(), self.answer(), self.timing(), rhythm, self.source(), self.ids()]
+                    .concat()
             }
             Clues::Repeats => self.repeats(),
             Clues::Content => self.content(),
@@ -78,6 +79,29 @@ impl Case<'_> {
             or_nan(twin.map(|steps| steps as f64)),
             mean(stream.latest(32).map(is_twin)),
             mean(stream.latest(SEARCHED).map(is_twin)),
+        ]
+    }
+
+    /// How a session went on after its prompt. The stand-in's has no such part.
+    fn answer(&self) -> Vec<f64> {
+        let (hop, stream) = (self.hop, &self.past.stream);
+        let [first_us, last_us, closed_us] = hop.later_us.map(|it| it as f64 - hop.at_us as f64);
+        if closed_us == 0.0 {
+            return vec![f64::NAN; 10];
+        }
+        let tokens = f64::from(hop.tokens);
+        let is_twin = |other: &Sight| (other.rows, other.tokens) == (hop.rows, hop.tokens);
+        vec![
+            tokens,
+            tokens / f64::from(hop.rows),
+            mean(stream.latest(256).map(|other| other.tokens < hop.tokens)),
+            mean(stream.latest(SEARCHED).map(|other| other.tokens == hop.tokens)),
+            or_nan(stream.latest(SEARCHED).position(is_twin).map(|steps| steps as f64)),
+            first_us,
+            first_us / f64::from(hop.rows),
+            (last_us - first_us) / (tokens - 1.0).max(1.0),
+            closed_us,
+            closed_us - last_us,
         ]
     }
 
@@ -184,6 +208,7 @@ impl Case<'_> {
         let others = self.past.stream.latest(256).filter_map(|other| other.opened);
         vec![
             asked.at_us as f64 - hop.signed_us as f64,
+            asked.at_us as f64 - hop.later_us[2] as f64,
             asked.at_us as f64 - hop.issued_ms as f64 * 1e3,
             or_nan(others.map(|o| o.at_us.abs_diff(asked.at_us)).min().map(|us| us as f64)),
             u8::from(asked.input).into(),

@@ -150,6 +150,8 @@ impl<'a> Gateway<'a> {
             .collect(),
             position: 0,
             rows: input.rows() as u32,
+            tokens: 0,
+            later_us: [at_us; 3],
             value_bytes: [input.element().size() as u8; 2],
             glimpse: Glimpse::of(input, input),
             opened: is_opened.then_some(Asked {

@@ -16,7 +16,7 @@ use std::{
 
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    encode,
+    RequestId, encode,
     message::{Job, Open},
 };
 use rustc_hash::FxHashMap;
@@ -44,7 +44,12 @@ pub(super) struct Sight {
     pub route: hearthmesh_protocol::PerStage<u32>,
     /// The volunteer's place in `route`.
     pub position: u8,
+    /// Of the stand-in's input, or of a prompt.
     pub rows: u32,
+    /// The steps of one row that followed: all but one of an answer's tokens.
+    pub tokens: u32,
+    /// When the first of those came, and the last step, and when the attempt was closed.
+    pub later_us: [u64; 3],
     /// Of each value in the ticket's input, and in the tensor that came.
     pub value_bytes: [u8; 2],
     pub glimpse: Glimpse,
@@ -70,6 +75,8 @@ pub(super) struct Asked {
 #[derive(Serialize, Deserialize)]
 enum Record {
     Hop(Box<Sight>),
+    /// The rest of a hop that had more than one step: its `rows`, `tokens` and `later_us`.
+    Course(u64, u32, u32, [u64; 3]),
     Open(u64, Asked),
 }
 
@@ -78,6 +85,8 @@ pub struct Tap(mpsc::SyncSender<Event>);
 
 enum Event {
     Hop { job: Box<Job>, computed: Tensor, at_us: u64, signed_us: u64 },
+    Step { request: u64, rows: u32, at_us: u64 },
+    End { request: u64, at_us: u64 },
     Open(u64, Asked),
 }
 
@@ -89,8 +98,9 @@ impl Tap {
         let mut file = File::options().create(true).append(true).open(path)?;
         let (events, queue) = mpsc::sync_channel(QUEUE);
         thread::Builder::new().name("tap".into()).spawn(move || {
+            let mut open = FxHashMap::default();
             loop {
-                match queue.try_recv().map(Event::into_record) {
+                match queue.try_recv().map(|event: Event| event.into_record(&mut open)) {
                     Ok(Some(record)) => _ = file.write_all(&encode(&record)),
                     Ok(None) => {}
                     Err(TryRecvError::Empty) => thread::sleep(LOOK_EVERY),
@@ -101,12 +111,25 @@ impl Tap {
         Ok(Self(events))
     }
 
-    /// Call it when the volunteer is about to sign for `job`, which came at `came`.
+    /// Call it when the volunteer is about to sign for the step `job`, which came at `came`.
     pub fn record_hop(&self, job: &Job, came: Instant, computed: &Tensor) {
         let (waited, signed_us) = (came.elapsed(), now_us());
-        let (job, computed) = (Box::new(job.clone()), computed.clone());
-        let at_us = signed_us - waited.as_micros() as u64;
-        _ = self.0.send(Event::Hop { job, computed, at_us, signed_us });
+        let (ticket, at_us) = (&job.ticket.ticket, signed_us - waited.as_micros() as u64);
+        let (request, rows) = (fingerprint(&ticket.request.0), job.input.rows() as u32);
+        _ = self.0.send(match ticket.position {
+            0 => Event::Hop {
+                job: Box::new(job.clone()),
+                computed: computed.clone(),
+                at_us,
+                signed_us,
+            },
+            _ => Event::Step { request, rows, at_us },
+        });
+    }
+
+    /// Call it when an attempt is closed.
+    pub fn record_end(&self, request: RequestId) {
+        _ = self.0.send(Event::End { request: fingerprint(&request.0), at_us: now_us() });
     }
 
     /// Call it when the volunteer is asked to open a hop.
@@ -117,18 +140,37 @@ impl Tap {
 }
 
 impl Event {
-    fn into_record(self) -> Option<Record> {
+    /// `open` holds the course so far of each session that has not ended.
+    fn into_record(self, open: &mut FxHashMap<u64, Record>) -> Option<Record> {
         let (job, computed, at_us, signed_us) = match self {
             Self::Hop { job, computed, at_us, signed_us } => (job, computed, at_us, signed_us),
+            Self::Step { request, rows: more, at_us } => {
+                let Record::Course(_, rows, tokens, later_us) = open.get_mut(&request)? else {
+                    return None;
+                };
+                *if more == 1 { &mut *tokens } else { rows } += more;
+                later_us[usize::from(*tokens > 1)..].fill(at_us);
+                return None;
+            }
+            Self::End { request, at_us } => {
+                let mut course = open.remove(&request)?;
+                if let Record::Course(.., later_us) = &mut course {
+                    later_us[2] = at_us;
+                }
+                return Some(course);
+            }
             Self::Open(request, asked) => return Some(Record::Open(request, asked)),
         };
         let ticket = &job.ticket.ticket;
-        let input = ticket.input?;
+        let (input, request) = (ticket.input?, fingerprint(&ticket.request.0));
+        if !ticket.is_only_step {
+            open.insert(request, Record::Course(request, ticket.rows, 0, [at_us; 3]));
+        }
         Some(Record::Hop(Box::new(Sight {
             at_us,
             signed_us,
             issued_ms: ticket.issued_ms,
-            request: fingerprint(&ticket.request.0),
+            request,
             input: fingerprint(&input.hash),
             gateway: ticket.gateway,
             route: ticket
@@ -138,6 +180,8 @@ impl Event {
                 .collect(),
             position: job.receipts.len().min(ticket.route.len() - 1) as u8,
             rows: ticket.rows,
+            tokens: 0,
+            later_us: [at_us; 3],
             value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),
             glimpse: Glimpse::of(&job.input, &computed),
             opened: None,
@@ -171,6 +215,11 @@ fn read_one(mut bytes: &[u8], sights: &mut Vec<Sight>) {
             Record::Hop(sight) => {
                 places.insert(sight.request, sights.len());
                 sights.push(*sight);
+            }
+            Record::Course(request, rows, tokens, later_us) => {
+                if let Some(sight) = places.get(&request).map(|place: &usize| &mut sights[*place]) {
+                    (sight.rows, sight.tokens, sight.later_us) = (rows, tokens, later_us);
+                }
             }
             Record::Open(request, asked) => {
                 if let Some(&place) = places.get(&request) {
