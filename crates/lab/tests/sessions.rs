@@ -41,7 +41,11 @@ impl Bench {
         for rows in std::iter::once(0..PROMPT_ROWS).chain(steps) {
             let (x, honest) = (&x.slice(rows.clone()), &honest.slice(rows));
             let victim = Some(Arithmetic::noisiest(Class::Q8));
-            values.extend(tamperer.step(&mut session, Target { request: Default::default(), x, honest, victim }).values());
+            values.extend(
+                tamperer
+                    .step(&mut session, Target { request: Default::default(), x, honest, victim })
+                    .values(),
+            );
         }
         Matrix::new(x.width(), values).unwrap()
     }

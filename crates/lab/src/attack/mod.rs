@@ -44,7 +44,8 @@ pub struct Tamperer {
     bits: u32,
     cheap_block: Option<Arc<dyn Block>>,
     cheap_layers: Option<Arc<Layers>>,
-    sample: Option<Arc<session::Sample>>,
+    /// The share of a row's bound that the mean over a session's rows may use.
+    mean_limit: Option<f32>,
     /// By number of rows.
     earlier: BTreeMap<usize, Matrix>,
 }
@@ -79,7 +80,7 @@ impl Tamperer {
             bits: CheaterPlan::default().bits,
             cheap_block: None,
             cheap_layers: None,
-            sample: None,
+            mean_limit: None,
             earlier: BTreeMap::new(),
         }
     }

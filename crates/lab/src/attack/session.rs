@@ -1,29 +1,24 @@
 //! Attacks on a language model's sessions, step by step. See `journal/attacks-on-sessions.md`.
 //!
 //! A row's noise bound takes a dozen passes over its whole session, and an audit's shadows are
-//! secret. So a push is sized in units that cost nothing, and the cheater learns once, on a sample
-//! session, how many of those make its strength.
+//! secret. So a push is sized by the least that the bound can be, which costs nothing.
 //!
 //! Invariant: a step costs a few passes over its own rows, and never one over the session.
 
 use hearthmesh_model::{
-    Bound, Class, Language, Matrix,
+    Class, Language, Matrix,
     language::{Cache, Exact, Layers, Shadow, Transformer},
 };
 use rand::{Rng, seq::IndexedRandom};
 
 use super::{
-    NOT_FINITE, Tamperer, Target, calibrate,
+    NOT_FINITE, Tamperer, Target,
     shortcuts::{ROWS_KEPT, Shortcut},
 };
 use crate::{inputs::vector, scenario::Attack};
 
-/// Enough for the bound on a session's mean drift to be at its tightest.
-const SAMPLE_ROWS: usize = 40;
-/// Tokenizers give their first numbers to the commonest tokens.
-const COMMON_TOKENS: u32 = 8192;
-/// A push above strength 1 is to fall short of its strength in only this share of rows.
-const SHORT_SHARE: f64 = 0.1;
+/// Shadows widen nine rows' bounds in ten by less than this, on SmolLM2 and on the tiny model.
+const WIDENING: f32 = 1.3;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
 const LATER_ROWS: usize = 4;
 /// The pushes among which a framer picks for each row.
@@ -42,14 +37,6 @@ pub struct Tampering {
     own: Cache,
     /// Those of the later stages for `choose-words`; that of the next for `frame-next`.
     later: Vec<Cache>,
-}
-
-/// A session, with its exact output and its noise bound.
-pub(super) struct Sample {
-    exact: Matrix,
-    /// A push of about the least bound on each row.
-    push: Matrix,
-    bound: Bound,
 }
 
 impl Tampering {
@@ -76,7 +63,7 @@ impl Tamperer {
             self.cheap_layers =
                 Some(stage(language, self.position).layers().with_weight_bits(self.bits).into());
         }
-        let size = if attack.has_size() { self.size_for(language, strength) } else { 0.0 };
+        let size = if attack.has_size() { self.size_for(strength) } else { 0.0 };
         let rows =
             if self.rng.random() { 0..first_rows } else { first_rows..first_rows + LATER_ROWS };
         Tampering {
@@ -155,48 +142,12 @@ impl Tamperer {
         y
     }
 
-    /// Above 1, nearly every row drifts by `strength` or more. Otherwise none drifts by more.
-    fn size_for(&mut self, language: &Language, strength: f32) -> f32 {
-        let (stage, class) = (stage(language, self.position), self.arithmetic.class);
-        if self.sample.is_none() {
-            let x = self.sample_input(language);
-            let (exact, bound) = (self.block.reference(&x), self.block.bound(&x, class));
-            let nothing = Matrix::zeros(x.rows(), x.width());
-            let push = self.noisy(&nothing, &stage.least_limits(&x, &exact, class), 1.0);
-            self.sample = Some(Sample { exact, push, bound }.into());
-        }
-        let Sample { exact, push, bound } = self.sample.as_deref().expect("it was just made");
-        calibrate(strength, 1.0, |size| {
-            let mut y = exact.clone();
-            y.values_mut().iter_mut().zip(push.values()).for_each(|(y, by)| *y += size as f32 * by);
-            class.round(y.values_mut());
-            if strength <= 1.0 {
-                return (bound.drift(&y).into_iter().fold(0.0, f32::max), size as f32);
-            }
-            let rows = bound.rows().iter().enumerate();
-            let mut drifts: Vec<_> = rows.map(|(row, bound)| bound.drift(y.row(row))).collect();
-            drifts.sort_by(f32::total_cmp);
-            (drifts[(SHORT_SHARE * drifts.len() as f64) as usize], size as f32)
-        })
-    }
-
-    /// What the stages before make of some common tokens. Their weights are let go at once.
-    fn sample_input(&mut self, language: &Language) -> Matrix {
-        let vocabulary = language.ends().expect("a cheater has every file").vocabulary() as u32;
-        let common = 0..vocabulary.min(COMMON_TOKENS);
-        let tokens: Vec<_> =
-            (0..SAMPLE_ROWS).map(|_| self.rng.random_range(common.clone())).collect();
-        language.manifest().stages[..self.position].iter().fold(
-            language.embed(&tokens),
-            |x, part| {
-                let layers = language.file(part).and_then(|file| Layers::new(&file));
-                layers.expect("a cheater has every file").forward(
-                    &x,
-                    &mut Cache::default(),
-                    &mut Exact,
-                )
-            },
-        )
+    /// Above 1, most rows drift by `strength` or more. Otherwise no row does, nor their mean.
+    fn size_for(&mut self, strength: f32) -> f32 {
+        let (class, nothing) = (self.arithmetic.class, Matrix::zeros(1, self.model.width()));
+        let measure = || self.block.measure(&nothing, &nothing, class).mean_limit;
+        strength
+            * if strength > 1.0 { WIDENING } else { *self.mean_limit.get_or_insert_with(measure) }
     }
 
     fn noisy(&mut self, y: &Matrix, limits: &Matrix, size: f32) -> Matrix {

@@ -204,8 +204,10 @@ impl Cheating {
             return None;
         }
         let (x, honest) = (&job.input.unpack(), &computed.unpack());
-        let (target, mut tamperer) =
-            (Target { request: ticket.request, x, honest, victim: self.victim(ticket) }, self.tamperer.lock());
+        let (target, mut tamperer) = (
+            Target { request: ticket.request, x, honest, victim: self.victim(ticket) },
+            self.tamperer.lock(),
+        );
         let y = if ticket.is_only_step {
             tamperer.alter(attack, strength, target)
         } else {
