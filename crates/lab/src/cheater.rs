@@ -159,6 +159,11 @@ impl Cheater {
         Move::Alter(strength as f32)
     }
 
+    /// If it hangs up: the tokens that it still serves after the first that it altered.
+    pub fn hangs_up_after(&self, request: RequestId) -> Option<u32> {
+        self.plan.evades(Evasion::HangUp).then(|| 2 + u32::from(request.0[1] % 4))
+    }
+
     /// A session that it meant to alter ended before the row that it had chosen.
     pub fn handle_miss(&mut self) {
         self.owed += 1;

@@ -84,7 +84,7 @@ fn a_push_made_step_by_step_has_about_its_strength() {
                 "{class} {attack:?} {beyond:?}"
             );
             let inside = most(&bench.drifts(class, (attack, 0.7), 48, 1));
-            assert!((0.4..1.0).contains(&inside), "{class} {attack:?} {inside}");
+            assert!((0.3..0.75).contains(&inside), "{class} {attack:?} {inside}");
         }
     }
 }

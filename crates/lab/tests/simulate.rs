@@ -147,7 +147,8 @@ fn run_really(cheaters: &str) -> Run {
         traffic = {{ rate = 200, rows = {{ median = 2, p99 = 4, max = 4 }} }}
         cheater = [{cheaters}]"
     );
-    let (scenario, stock) = (Scenario::parse(&text).unwrap(), Stock::with_stages(1, 256, 4));
+    let scenario = Scenario::parse(&text).unwrap();
+    let stock = Stock::of(&scenario).unwrap();
     simulate::run(&scenario, &stock, Settings::new(1, Scores::Real))
 }
 
@@ -197,8 +198,8 @@ fn a_cheater_at_the_last_of_two_or_sixteen_stages_is_flagged_though_it_withholds
             traffic = {{ rate = 60, rows = {{ median = 1, p99 = 3, max = 4 }} }}
             cheater = [{{ volunteer = 's{stages}-0', share = 0.2, evade = ['withhold'] }}]"
         );
-        let (scenario, stock) =
-            (Scenario::parse(&text).unwrap(), Stock::with_stages(1, 256, stages));
+        let scenario = Scenario::parse(&text).unwrap();
+        let stock = Stock::of(&scenario).unwrap();
         let report = simulate::run(&scenario, &stock, Settings::new(1, Scores::Real)).report;
         assert!(report.passed(), "{:?}", report.violations);
         assert_eq!(report.promises.detection, Some(true));
@@ -208,4 +209,46 @@ fn a_cheater_at_the_last_of_two_or_sixteen_stages_is_flagged_though_it_withholds
                 .is_err()
         );
     }
+}
+
+fn run_sessions(further: &str) -> Run {
+    let text = format!(
+        "duration_s = 150
+        pool = {{ model = 'tiny', stages = 4, pipelines = 2, link_delay_ms = [1, 9] }}
+        traffic = {{ rate = 50, cancel_share = 0.2 }}
+        {further}"
+    );
+    let scenario = Scenario::parse(&text).unwrap();
+    let run =
+        simulate::run(&scenario, &Stock::of(&scenario).unwrap(), Settings::new(1, Scores::Pooled));
+    assert!(run.report.passed(), "{:?}", run.report.violations);
+    assert_eq!(run.report.requests.answered, run.report.requests.sent);
+    run
+}
+
+#[test]
+fn sessions_get_every_token_once_though_their_volunteers_die_or_freeze_in_mid_stream() {
+    let calm = run_sessions("").report;
+    let harmed = run_sessions(
+        "fault = [{ at_s = 20, for_s = 5, do = 'kill', target = 's1-0' },
+                  { at_s = 40, for_s = 5, do = 'pause', target = 's4-1' }]",
+    )
+    .report;
+    let (streams, requests) = (calm.streams.unwrap(), calm.requests);
+    assert!(streams.tokens.output > 25 * requests.sent && requests.canaries * 100 > requests.sent);
+    // A token crosses each of four lines twice.
+    assert!((8.0..80.0).contains(&streams.token_gap_ms.p50), "{streams:?}");
+    assert_eq!(harmed.streams.unwrap().tokens, streams.tokens);
+    let replays = |it: &hearthmesh_lab::report::Report| {
+        it.figures["trips"] as u64 - it.requests.sent - it.requests.canaries
+    };
+    assert!(replays(&harmed) > replays(&calm) + 20);
+}
+
+#[test]
+fn four_bit_weights_on_a_twentieth_of_sessions_are_flagged_with_hang_ups_too_but_sixteen_are_not() {
+    let cheat = |how| run_sessions(&format!("cheater = [{{ attack = 'cheaper', {how} }}]")).report;
+    let [plain, hanging_up, harmless] = ["bits = 4", "evade = ['hang-up']", "bits = 16"].map(cheat);
+    assert_eq!([plain.promises.detection, hanging_up.promises.detection], [Some(true); 2]);
+    assert!(harmless.cheaters[0].altered > 50 && harmless.cheaters[0].flagged_at_s.is_none());
 }

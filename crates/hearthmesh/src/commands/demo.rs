@@ -7,13 +7,14 @@ use hearthmesh_lab::{
     cluster::{Cluster, Site},
     drill,
     progress::say,
-    scenario::Scenario,
+    scenario::{self, Attack, ModelSource, Scenario},
 };
 
 use super::{Outcome, stop_signal};
 use crate::reports::conclude;
 
-const SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
+const SCENARIO: &str = include_str!("../../../../scenarios/demo-llm.toml");
+const STAND_IN_SCENARIO: &str = include_str!("../../../../scenarios/demo.toml");
 /// The record of what clients saw is kept in memory, so even a forgotten demo has to end.
 const LONGEST_S: f64 = 86_400.0;
 
@@ -22,6 +23,9 @@ pub struct Args {
     /// End after this much traffic [default: on Ctrl-C, or after a day]
     #[arg(long, value_name = "SECONDS")]
     duration_s: Option<f64>,
+    /// Serve the stand-in block, and download no model
+    #[arg(long)]
+    stand_in: bool,
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -31,7 +35,7 @@ pub async fn run(args: Args) -> Result<Outcome> {
         duration_s > 0.0 && duration_s <= LONGEST_S,
         "--duration-s must be above 0, and at most {LONGEST_S}"
     );
-    let scenario = Arc::new(Scenario { duration_s, ..Scenario::parse(SCENARIO)? });
+    let scenario = Arc::new(Scenario { duration_s, ..choose(args.stand_in)? });
     let mut stop = pin!(stop_signal());
     let dir = tempfile::Builder::new().prefix("hearthmesh-demo-").tempdir()?;
     let cluster = tokio::select! {
@@ -51,28 +55,54 @@ pub async fn run(args: Args) -> Result<Outcome> {
     }
 }
 
+/// The language model's scenario, if that model can be had.
+fn choose(stand_in: bool) -> Result<Scenario> {
+    let mut scenario = Scenario::parse(SCENARIO)?;
+    if let (Some(ModelSource::Published(name)), false) = (&scenario.pool.model, stand_in) {
+        match scenario::fetch(name) {
+            Ok(path) => {
+                scenario.pool.model = Some(ModelSource::File(path));
+                return Ok(scenario);
+            }
+            Err(why) => eprintln!(
+                "SmolLM2 cannot be fetched ({why:#}), so this demo serves the stand-in block."
+            ),
+        }
+    }
+    Ok(Scenario::parse(STAND_IN_SCENARIO)?)
+}
+
 fn introduce(cluster: &Cluster) {
     let (scenario, pool) = (&cluster.site.scenario, &cluster.site.scenario.pool);
     say(format!("Dashboard: {}/", cluster.site.pool.gateways[0].url));
-    say(format!("A user's token, for docs/using.md: {}", cluster.client.unlimited_token()));
+    let (url, token) = (&cluster.site.pool.gateways[0].url, cluster.client.unlimited_token());
+    say(format!("A user's token, for docs/using.md: {token}"));
     say(format!("An operator's token: {}\n", cluster.client.operator_token()));
+    if pool.model.is_some() {
+        let body = r#"{"model": "hearthmesh", "max_tokens": 60, "messages": [{"role": "user", "content": "Why is the sky blue?"}]}"#;
+        say(format!(
+            "Ask it something, with any OpenAI client at {url}/v1, or so:\n\n  \
+             curl {url}/v1/chat/completions -H 'Content-Type: application/json' \\\n    \
+             -H 'Authorization: Bearer {token}' \\\n    -d '{body}'\n"
+        ));
+    }
     say(format!(
-        "{} volunteers in {} stages serve {} requests a second, watched by {} gateways, {} \
-         auditors and {} verifiers.",
+        "{} volunteers serve {} in {} stages, watched by {} gateways, {} auditors and {} verifiers.",
         pool.volunteers(),
+        if pool.model.is_some() { "SmolLM2" } else { "the stand-in block" },
         pool.stages,
-        scenario.traffic.rate,
         pool.gateways,
         pool.auditors,
         pool.verifiers,
     ));
     for cheater in &scenario.cheaters {
+        let how = match cheater.attack {
+            Attack::Cheaper => format!("cutting its weights to {} bits", cheater.bits),
+            _ => format!("{} times the noise bound", cheater.strength),
+        };
+        let (name, percent) = (cheater.volunteer, cheater.share * 100.0);
         say(format!(
-            "{} alters {}% of its requests, by {} times the noise bound. None of the others has \
-             been told.",
-            cheater.volunteer,
-            cheater.share * 100.0,
-            cheater.strength,
+            "{name} alters {percent}% of its requests, by {how}. None of the others has been told."
         ));
     }
     say("Verdicts appear below. Ctrl-C stops the pool and checks what its users saw.\n");

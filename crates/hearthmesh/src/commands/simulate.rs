@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     };
     // Small enough for any reader of JSON to keep every digit.
     let first_seed = args.secret_seed.unwrap_or_else(|| rand::random::<u64>() >> 16);
-    let stock = Stock::with_stages(scenario.seed, scenario.pool.width, scenario.pool.stages);
+    let stock = Stock::of(&scenario)?;
     let progress = Progress::new("simulating", count as u64);
     let runs = simulate::in_parallel(count, |number| {
         let settings = Settings::new(first_seed.wrapping_add(number as u64), scores);

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::{hearthmesh, read_json, turn, write_scenario};
 
 /// The report and the clients' record of a drill that must pass.
-fn drill(scenario: &str) -> (Value, Value) {
+pub fn drill(scenario: &str) -> (Value, Value) {
     drill_with(hearthmesh(), scenario)
 }
 
@@ -169,10 +169,12 @@ fn without_verification_answers_are_right_and_nothing_is_promised() {
     assert_eq!(report["hops"]["recomputed_by_trusted"], 0);
 }
 
+/// With no `python3` to be found, the model cannot be fetched.
 #[test]
 fn the_demo_shows_its_dashboard_and_the_cheater_caught() {
     let _turn = turn();
-    let ended = hearthmesh().args(["demo", "--duration-s", "50"]).output().unwrap();
+    let ended = hearthmesh().args(["demo", "--duration-s", "50"]).env("PATH", "").output().unwrap();
+    assert!(String::from_utf8_lossy(&ended.stderr).contains("serves the stand-in"));
     let said = String::from_utf8(ended.stdout).unwrap();
     assert!(ended.status.success(), "{said}{}", String::from_utf8_lossy(&ended.stderr));
     assert!(said.starts_with("Dashboard: http://127.0.0.1:"), "{said}");

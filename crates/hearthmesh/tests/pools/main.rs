@@ -4,6 +4,7 @@ mod drills;
 mod evidence;
 mod floods;
 mod hostile;
+mod language;
 mod secrets;
 mod simulator;
 mod up;

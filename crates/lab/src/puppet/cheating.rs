@@ -5,7 +5,6 @@
 use std::{
     collections::VecDeque,
     io,
-    ops::Range,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixDatagram},
@@ -38,8 +37,6 @@ use crate::{
 const HONEST_RESULTS_KEPT: usize = 512;
 /// More than can be on their way from one partner to the other.
 const WHISPERS_KEPT: usize = 1024;
-/// The steps that `hang-up` still serves after the first that it altered.
-const HANG_UP_STEPS: Range<u8> = 2..6;
 
 pub struct Cheating {
     plan: CheaterPlan,
@@ -63,7 +60,8 @@ struct Attempt {
     tampering: Option<Tampering>,
     /// Each step's input and output, if it set out to alter them.
     tensors: [Vec<Tensor>; 2],
-    steps_since_altered: u8,
+    /// The steps that it has yet to serve once it has altered one, if it is to hang up.
+    steps_left: Option<u32>,
 }
 
 struct Mind {
@@ -181,7 +179,7 @@ impl Cheating {
             partner_adjacent,
             tampering: None,
             tensors: Default::default(),
-            steps_since_altered: 0,
+            steps_left: mind.cheater.hangs_up_after(request),
         }
     }
 
@@ -194,14 +192,11 @@ impl Cheating {
         computed: Tensor,
     ) -> Option<Tensor> {
         let (ticket, attack) = (&job.ticket.ticket, self.plan.attack);
-        attempt.steps_since_altered =
-            attempt.steps_since_altered.saturating_add(attempt.confession.altered.into());
-        let hangs_up_after = HANG_UP_STEPS.start + ticket.request.0[1] % HANG_UP_STEPS.len() as u8;
-        if self.evades(Evasion::HangUp)
+        if let Some(left) = &mut attempt.steps_left
+            && attempt.confession.altered
             && job.input.rows() == 1
-            && attempt.steps_since_altered > hangs_up_after
         {
-            return None;
+            *left = left.checked_sub(1)?;
         }
         let (x, honest) = (&job.input.unpack(), &computed.unpack());
         let (target, mut tamperer) = (

@@ -1,7 +1,10 @@
 //! Auditors: they gather a trip's tensors by the production rule, and score each hop.
 
 use hearthmesh_dispatch::{Ask, AuditOrder, Event, Gathering};
-use hearthmesh_protocol::{Findings, StageSet, message::AuditReply};
+use hearthmesh_protocol::{
+    Findings, RequestId, StageSet,
+    message::{AuditReply, Scope},
+};
 
 use super::{
     agenda::{MS, SECOND},
@@ -17,8 +20,8 @@ use crate::cheater::Reply;
 const OPENING_DEADLINE_US: u64 = 2 * SECOND;
 /// The time of an audit, beside its arithmetic.
 const AUDIT_US: u64 = MS;
-/// The time to recompute one row at a width of 256.
-const ROW_US: f64 = 10.0;
+/// The weights that an auditor applies to a row in a microsecond.
+const WEIGHTS_PER_US: f64 = 6.0 * 256.0 * 256.0 / 10.0;
 
 impl World<'_> {
     pub fn has_auditor(&self) -> bool {
@@ -40,6 +43,18 @@ impl World<'_> {
             let ended = Chore::Findings(Box::new((order, reply)));
             self.plan(index, self.agenda.now_us() + takes_us, ended);
         }
+    }
+
+    /// Checks the hops in quarantine of an attempt that is still open.
+    pub fn check_so_far(&mut self, index: usize, request: RequestId, scope: Scope) {
+        let trip = &self.gateways[index].open[&request];
+        let mut hits = trip.alterations.iter().filter(|altered| altered.beyond);
+        let is_checked = |position| scope.hops.iter().any(|stage| stage.position() == position);
+        let passed = self.has_auditor() && !hits.any(|altered| is_checked(altered.position));
+        let delay_us = trip.route.iter().map(|id| self.volunteers[*id].delay_us).max();
+        let work_us = (f64::from(trip.sent_rows) * self.stage_weights / WEIGHTS_PER_US) as u64;
+        let back_us = self.agenda.now_us() + AUDIT_US + 2 * delay_us.unwrap_or_default() + work_us;
+        self.plan(index, back_us, Chore::Hear(request, Event::Checked(request, passed)));
     }
 
     /// What an auditor will find, and how long that takes.
@@ -71,7 +86,7 @@ impl World<'_> {
         let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
         let recomputed = seen.iter().count();
         self.scorecard.hops_recomputed += recomputed as u64;
-        let row_us = ROW_US * self.scenario.pool.row_cost();
+        let row_us = self.stage_weights / WEIGHTS_PER_US;
         takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
         (takes_us, Some(Findings { hops, unopened, withheld }))
     }

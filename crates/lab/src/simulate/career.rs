@@ -6,13 +6,13 @@ use hearthmesh_protocol::RequestId;
 
 use super::{Stock, agenda::SECOND, trips::Trip, volunteers::Volunteers, world::TRAFFIC_BEGINS_US};
 use crate::{
-    attack::Tamperer,
+    attack::{ROWS_KEPT, Tamperer},
     cast,
     cheater::{Cheater, Move, Reply, Sighting, shared_secret},
     deadline::Deadline,
     redteam::Spotter,
     report::CheaterReport,
-    scenario::{CheaterPlan, Evasion, Scenario},
+    scenario::{Attack, CheaterPlan, Evasion, Scenario},
 };
 
 /// A hop is counted once this many more have followed, by when nothing more can become of it.
@@ -35,6 +35,8 @@ pub struct Career {
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
+    /// When its attempt was closed. Promise 2 counts in that order.
+    ended_us: u64,
     counts: bool,
     at_full_strength: bool,
     beyond: bool,
@@ -62,6 +64,13 @@ pub fn write_off(careers: &mut [Career], volunteers: &Volunteers, trip: &Trip) {
     }
 }
 
+/// The attempt has no more steps.
+pub fn note_end(careers: &mut [Career], volunteers: &Volunteers, trip: &Trip, now_us: u64) {
+    for index in trip.route.iter().filter_map(|id| volunteers[*id].career) {
+        careers[index].amend(trip, |entry| entry.ended_us = now_us);
+    }
+}
+
 impl Career {
     pub fn new(scenario: &Scenario, plan: &CheaterPlan, stock: &Stock) -> Self {
         let (secret, name) = (shared_secret(scenario, plan), plan.volunteer);
@@ -70,7 +79,8 @@ impl Career {
         Self {
             mind: Cheater::new(plan.clone(), secret),
             spotter: guesses.then(Spotter::default),
-            tamperer: Tamperer::new(stock.model(), name.stage.position(), arithmetic, secret),
+            tamperer: Tamperer::new(stock.model(), name.stage.position(), arithmetic, secret)
+                .with_bits(plan.bits),
             uncounted: VecDeque::new(),
             deadline: Deadline::default(),
             by_chance: plan.tosses_coins(),
@@ -112,6 +122,7 @@ impl Career {
             .map(|at| trip.alterations.iter().any(|altered| altered.position == at));
         let now_s = visit.now_us.saturating_sub(TRAFFIC_BEGINS_US) as f64 / SECOND as f64;
         let entry = Entry {
+            ended_us: visit.now_us,
             counts: visit.counts && self.report.flagged_at_s.is_none(),
             at_full_strength: plan.is_at_full_strength(now_s),
             hidden: partner_adjacent && plan.evades(Evasion::Withhold),
@@ -119,7 +130,9 @@ impl Career {
         };
         self.report.carried += 1;
         self.uncounted.push_back(entry);
-        self.count_all_but(UNCOUNTED_MAX);
+        if self.uncounted.len() == 2 * UNCOUNTED_MAX {
+            self.count_all_but(UNCOUNTED_MAX);
+        }
         self.mind.handle_request(&Sighting {
             now_s,
             request,
@@ -135,6 +148,16 @@ impl Career {
         let now_s = now_us.saturating_sub(TRAFFIC_BEGINS_US) as f64 / SECOND as f64;
         let seen = Sighting { now_s, request, is_probe: true, tipped_off, ..Sighting::default() };
         self.mind.handle_request(&seen)
+    }
+
+    /// Whether it breaks off `trip` at the step that begins with `row`.
+    pub fn hangs_up(&self, trip: &Trip, row: u32) -> bool {
+        let (plan, prompt_rows) = (self.plan(), trip.prompt_rows);
+        let altered =
+            trip.alterations.iter().any(|it| it.position == plan.volunteer.stage.position());
+        let kept = if plan.attack == Attack::Forget { ROWS_KEPT as u32 + 1 } else { 0 };
+        let served_on = self.mind.hangs_up_after(trip.request);
+        altered && served_on.is_some_and(|steps| row >= prompt_rows.max(kept) + steps)
     }
 
     /// It altered the hop that it has just decided on.
@@ -192,7 +215,10 @@ impl Career {
 
     fn count_all_but(&mut self, latest: usize) {
         let ready = self.uncounted.len().saturating_sub(latest);
-        for entry in self.uncounted.drain(..ready).filter(|entry| entry.counts) {
+        let mut ready: Vec<_> =
+            self.uncounted.drain(..ready).filter(|entry| entry.counts).collect();
+        ready.sort_by_key(|entry| entry.ended_us);
+        for entry in ready {
             let stopped = entry.hidden && !entry.trusted;
             let at_risk = self.by_chance && entry.at_full_strength;
             self.deadline.handle_request(entry.beyond && !stopped, at_risk);

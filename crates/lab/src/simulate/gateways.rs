@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_dispatch::{
     Cargo, Config, Dispatcher,
-    canary::{Content, Plan, RecentInputs, Schedule},
+    canary::{Content, Plan, RecentInputs, Schedule, Shape, Shapes},
 };
 use hearthmesh_protocol::{Batch, PoolSecret, Report, RequestId, Roster, digest_of};
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -47,6 +48,8 @@ pub struct Gateway {
     pub counted_from_us: u64,
     /// Its answers are to be audited from this time on.
     pub calm_from_us: u64,
+    /// Of users' sessions with a language model.
+    pub shapes: Shapes,
     recent: RecentInputs,
     schedule: Schedule,
     content: Content,
@@ -81,6 +84,7 @@ impl Gateway {
             deferred: Vec::new(),
             counted_from_us: 0,
             calm_from_us: 0,
+            shapes: Shapes::default(),
             recent: RecentInputs::default(),
             schedule: Schedule::new(seed("schedule")),
             content: Content::new(seed("content"), pool.width),
@@ -121,6 +125,9 @@ impl World<'_> {
             let ahead =
                 gateway.schedule.handle_arrival(self.agenda.now_us(), false, input.rows as u32);
             match self.settings.scores {
+                _ if self.scenario.pool.model.is_some() => {
+                    gateway.shapes.handle_arrival(input.rows as u32)
+                }
                 Scores::Real => gateway.content.observe(&self.bench.tensor(&input), sighting),
                 Scores::Pooled if input.kind == InputKind::Crafted => {}
                 Scores::Pooled => gateway.latest_kind = input.kind,
@@ -176,10 +183,22 @@ impl World<'_> {
         let mut job = Job {
             due_us: now_us,
             input: InputPlan { kind, rows, output: 1, seed: self.bench.secret_number(), hot: None },
+            cancel_after: None,
             made: None,
             cargo: Cargo { canary: true, ..Cargo::default() },
         };
-        if self.settings.scores == Scores::Real {
+        if self.scenario.pool.model.is_some() {
+            let rng = &mut ChaCha8Rng::seed_from_u64(job.input.seed);
+            let Some(Shape { prompt, answer, hung_up, .. }) =
+                gateway.shapes.draw(plan, u32::MAX, rng)
+            else {
+                return gateway.schedule.handle_unspent();
+            };
+            job.cancel_after = hung_up.map(|_| answer as usize);
+            let (rows, output) =
+                (prompt as usize, answer as usize + usize::from(hung_up.is_some()));
+            job.input = InputPlan { kind: InputKind::Tokens, rows, output, ..job.input };
+        } else if self.settings.scores == Scores::Real {
             let input = gateway.content.make(plan);
             (job.input.rows, job.made) = (input.rows(), Some(input.unpack().into()));
         }

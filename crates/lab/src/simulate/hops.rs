@@ -1,6 +1,6 @@
-//! A trip on its way through the volunteers.
+//! A step of an attempt, on its way through the volunteers.
 //!
-//! Honest volunteers that no fault can hit are passed in one step, so most trips cost one event.
+//! Honest volunteers that no fault can hit are passed at once, so most steps cost one event.
 
 use hearthmesh_dispatch::Event as News;
 use hearthmesh_protocol::{Route, Stage};
@@ -8,13 +8,13 @@ use hearthmesh_protocol::{Route, Stage};
 use super::{
     career::Visit,
     scores::Made,
-    trips::TripId,
+    trips::{Trip, TripId},
     world::{Chore, Event, World},
 };
-use crate::{cheater::Move, scenario::Attack};
+use crate::{attack::ROWS_KEPT, cheater::Move, scenario::Attack};
 
 impl World<'_> {
-    /// Sends a new trip to its first stage.
+    /// Sends a step to its first stage.
     pub fn set_out(&mut self, id: TripId, route: Route) {
         let first = &self.volunteers[route[0]];
         let arrives_us = self.agenda.now_us() + first.delay_us;
@@ -24,12 +24,13 @@ impl World<'_> {
         }
     }
 
-    /// The trip has just reached the stage at `position`.
+    /// The step has just reached the stage at `position`.
     pub fn travel(&mut self, id: TripId, position: usize) {
         let gateway = &mut self.gateways[usize::from(id.gateway.index)];
         let trip = gateway.open.get_mut(&id.request).filter(|_| gateway.id == id.gateway);
-        let Some(trip) = trip else { return };
-        let volunteer = &self.volunteers[trip.route[position]];
+        let is_held_up = |trip: &Trip| trip.lost_at.is_some_and(|at| usize::from(at) <= position);
+        let Some(trip) = trip.filter(|trip| !is_held_up(trip)) else { return };
+        let volunteer = &mut self.volunteers[trip.route[position]];
         // The sender can tell that a process is dead, but not that it is frozen or cut off.
         if volunteer.is_dead() {
             return self.end_at(
@@ -45,8 +46,13 @@ impl World<'_> {
             return self.pass_on(id, position, self.agenda.now_us());
         };
 
-        trip.hop_numbers[position] = volunteer.served;
         let now_us = self.agenda.now_us();
+        if !volunteer.begins(&mut trip.hop_numbers[position]) {
+            return match self.careers[index].hangs_up(trip, id.first_row) {
+                true => self.lose(id, position),
+                false => self.pass_on(id, position, now_us),
+            };
+        }
         let counts = gateway.counted_from_us <= now_us
             && gateway.dispatcher.is_auditing(self.agenda.now_ms());
         let career = &mut self.careers[index];
@@ -61,10 +67,9 @@ impl World<'_> {
         let chosen = career.handle_hop(trip, visit);
         match chosen {
             Move::Behave => {}
-            Move::Drop => {
-                self.volunteers[trip.route[position]].served += 1;
-                return self.lose(id, position);
-            }
+            Move::Drop => return self.lose(id, position),
+            Move::Alter(_)
+                if career.plan().attack == Attack::Forget && trip.job.input.rows <= ROWS_KEPT => {}
             Move::Alter(strength) => {
                 let hands = self.volunteers.hands(trip);
                 let Made { beyond, finite } =
@@ -81,7 +86,7 @@ impl World<'_> {
                     let next = trip.route.get(position + 1);
                     let detour_us = next.map_or(0, |next| 2 * self.volunteers[*next].delay_us);
                     let volunteer = &mut self.volunteers[trip.route[position]];
-                    let left_us = volunteer.serve(now_us, trip.job.input.rows);
+                    let left_us = volunteer.serve(now_us, id.rows as usize);
                     return self.end_at(id, left_us + detour_us, ending);
                 }
             }
@@ -102,8 +107,8 @@ impl World<'_> {
                     return self.agenda.at(at_us, Event::Hop(id, position as u8));
                 }
             }
-            trip.hop_numbers[position] = volunteer.served;
-            at_us = volunteer.serve(at_us, trip.job.input.rows);
+            volunteer.begins(&mut trip.hop_numbers[position]);
+            at_us = volunteer.serve(at_us, id.rows as usize);
         }
         self.end_at(id, at_us, News::Returned(id.request));
     }

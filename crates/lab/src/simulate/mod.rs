@@ -83,7 +83,7 @@ impl Settings {
     }
 }
 
-/// Runs `scenario` once. `stock` has to be of the scenario's width.
+/// Runs `scenario` once. `stock` has to be of the scenario's model.
 pub fn run(scenario: &Scenario, stock: &Stock, settings: Settings) -> Run {
     World::new(scenario, stock, settings).run()
 }

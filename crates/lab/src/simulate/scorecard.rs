@@ -3,19 +3,20 @@
 //! Invariant: a promise that the run did not put to the test is never reported as kept. Raft is not
 //! simulated and no classifier is trained, so promises 3 and 5 are left to drills.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use hearthmesh_protocol::{Name, VolunteerId};
 
 use super::{
     Run,
     agenda::{MS, SECOND},
+    trips::Job,
     world::World,
 };
 use crate::{
     deadline::DEADLINE,
     limits::{ENOUGH_DUE, LEAST_OF_DUE, NOTICE_S, over_one_in_a_thousand},
-    report::{Hops, Latency, Promises, Report, Requests},
+    report::{Hops, Latency, Promises, Report, Requests, Streams, Tokens},
 };
 
 const NOTICE_US: u64 = (NOTICE_S * SECOND as f64) as u64;
@@ -31,7 +32,9 @@ pub struct Scorecard {
     pub honest_flagged: Vec<Name>,
     pub comebacks: u64,
     pub comebacks_let_in: u64,
-    latencies: Vec<u64>,
+    latencies: Waits,
+    /// With a language model: its tokens, and the waits for first ones and for later ones.
+    streams: Option<(Tokens, [Waits; 2])>,
     /// Since when there has been no majority, and whether that is all that is wrong.
     outage: Option<(u64, bool)>,
     /// Of the answers that came over 2 s into an outage, those that were marked audited.
@@ -44,6 +47,37 @@ pub struct Scorecard {
     pub probes: u64,
     /// The healthy honest volunteer with the least of its due, and that part.
     least_share: Option<(f64, Name)>,
+}
+
+/// How many waits there were of each length.
+#[derive(Default)]
+struct Waits(Vec<u64>);
+
+impl Waits {
+    fn count(&mut self, wait_us: u64) {
+        let bin = ((wait_us.max(1) as f32).to_bits() >> LATENCY_SHIFT) as usize;
+        if self.0.len() <= bin {
+            self.0.resize(bin + 1, 0);
+        }
+        self.0[bin] += 1;
+    }
+
+    /// With so many `failures`, each of which is an endless wait.
+    fn percentiles(&self, failures: u64) -> Latency {
+        let all = self.0.iter().sum::<u64>() + failures;
+        let [p50, p99] = [50, 99].map(|percent| {
+            let mut rank = (all * percent).div_ceil(100);
+            let bin = self.0.iter().position(|count| {
+                rank = rank.saturating_sub(*count);
+                rank == 0
+            });
+            let none = if all == 0 { 0.0 } else { f64::MAX };
+            bin.map_or(none, |bin| {
+                f64::from(f32::from_bits((bin as u32) << LATENCY_SHIFT)) / MS as f64
+            })
+        });
+        Latency { p50, p99 }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,14 +97,32 @@ impl Share {
 }
 
 impl Scorecard {
-    pub fn handle_answer(&mut self, now_us: u64, due_us: u64, audited: bool, calm: bool) {
+    pub fn new(has_streams: bool) -> Self {
+        Self { streams: has_streams.then(Default::default), ..Self::default() }
+    }
+
+    /// The tokens at these `places` of an answer come together, after `wait_us`.
+    pub fn handle_tokens(&mut self, places: Range<usize>, mut wait_us: u64) {
+        if let Some((_, waits)) = &mut self.streams {
+            places.for_each(|place| waits[place.min(1)].count(std::mem::take(&mut wait_us)));
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        now_us: u64,
+        job: &Job,
+        output: usize,
+        audited: bool,
+        calm: bool,
+    ) {
+        if let Some((tokens, _)) = &mut self.streams {
+            tokens.prompt += job.input.rows as u64;
+            tokens.output += output as u64;
+        }
         self.requests.answered += 1;
         self.requests.unverified += u64::from(!audited);
-        let bin = (((now_us - due_us).max(1) as f32).to_bits() >> LATENCY_SHIFT) as usize;
-        if self.latencies.len() <= bin {
-            self.latencies.resize(bin + 1, 0);
-        }
-        self.latencies[bin] += 1;
+        self.latencies.count(now_us - job.due_us);
         if calm {
             self.calm_unverified.count(!audited);
         }
@@ -91,17 +143,6 @@ impl Scorecard {
     pub fn handle_health(&mut self, now_us: u64, has_majority: bool, all_serve: bool) {
         let (since_us, alone) = self.outage.unwrap_or((now_us, true));
         self.outage = (!has_majority).then_some((since_us, alone && all_serve));
-    }
-
-    /// A failed request is infinitely slow.
-    fn latency_ms(&self, percent: u64) -> f64 {
-        let mut rank = (self.requests.sent * percent).div_ceil(100);
-        let bin = self.latencies.iter().position(|count| {
-            rank = rank.saturating_sub(*count);
-            rank == 0
-        });
-        let none = if self.requests.sent == 0 { 0.0 } else { f64::MAX };
-        bin.map_or(none, |bin| f64::from(f32::from_bits((bin as u32) << LATENCY_SHIFT)) / MS as f64)
     }
 }
 
@@ -166,12 +207,18 @@ impl World<'_> {
         ];
         let figures = figures.into_iter().filter_map(|(name, figure)| Some((name, figure?)));
         let figures = figures.chain(self.verifiers.figures());
+        let failures = card.requests.sent - card.requests.answered;
         let report = Report {
             promises,
             also_promised: self.also_promised(&separated, &mut rulings),
             violations: rulings.0,
             requests: card.requests,
-            latency_ms: Latency { p50: card.latency_ms(50), p99: card.latency_ms(99) },
+            latency_ms: card.latencies.percentiles(failures),
+            streams: card.streams.as_ref().map(|(tokens, [first, later])| Streams {
+                tokens: *tokens,
+                first_token_ms: first.percentiles(failures),
+                token_gap_ms: later.percentiles(failures),
+            }),
             honest_flagged: card.honest_flagged.clone(),
             cheaters,
             hops: Hops {

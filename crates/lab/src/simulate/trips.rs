@@ -2,10 +2,12 @@
 //!
 //! Invariant: every user's request is answered, fails or is sent again, exactly once.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use hearthmesh_dispatch::{Action, Cargo, Departure, Event as News, Session, Steps};
-use hearthmesh_model::{Matrix, STAGES_MAX};
+use hearthmesh_dispatch::{
+    Action, Cargo, Departure, Event as News, Session, SessionError, Steps, canary::Shape,
+};
+use hearthmesh_model::{Matrix, STAGES_MAX, text::Sampling};
 use hearthmesh_protocol::{RequestId, Route, StageSet};
 
 use super::{
@@ -22,6 +24,8 @@ use crate::arrivals::{Arrival, InputPlan};
 pub struct Job {
     pub due_us: u64,
     pub input: InputPlan,
+    /// The tokens after which its user hangs up.
+    pub cancel_after: Option<usize>,
     /// The values of a canary that its gateway really made.
     pub made: Option<Arc<Matrix>>,
     pub cargo: Cargo,
@@ -32,8 +36,14 @@ pub struct Request {
     pub job: Job,
     pub session: Session,
     attempts: Vec<RequestId>,
+    /// The serials of its ended attempts from which tokens were released.
+    serials: Vec<u64>,
     /// The serial of its latest attempt to end.
-    serial: u64,
+    ended: u64,
+    picked: usize,
+    released: usize,
+    /// When a token was last released, or else when it was due.
+    heard_us: u64,
     /// When a tick is planned.
     alarm_ms: Option<u64>,
 }
@@ -42,16 +52,25 @@ pub struct Request {
 pub struct TripId {
     pub gateway: GatewayId,
     pub request: RequestId,
+    /// Where the step begins in the attempt's input, and its length.
+    pub first_row: u32,
+    pub rows: u32,
 }
 
 /// One attempt.
 pub struct Trip {
+    /// Its `input` has all the rows that the attempt will have if nothing goes wrong.
     pub job: Job,
     pub request: RequestId,
     pub route: Route,
     /// The number of its [`Request`] at the gateway.
     pub number: u64,
+    /// When its latest step left.
     pub sent_us: u64,
+    /// The rows that it began with, and those that have left.
+    pub prompt_rows: u32,
+    pub sent_rows: u32,
+    has_released: bool,
     /// For each stage that ran: how many hops its volunteer had served before.
     pub hop_numbers: [u32; STAGES_MAX],
     /// How many stages came back signed.
@@ -73,7 +92,13 @@ pub struct Trips {
 
 impl Job {
     pub fn of(arrival: &Arrival, due_us: u64) -> Self {
-        Self { due_us, input: arrival.input, made: None, cargo: Cargo::default() }
+        Self {
+            due_us,
+            input: arrival.input,
+            cancel_after: arrival.cancel_after,
+            made: None,
+            cargo: Cargo::default(),
+        }
     }
 }
 
@@ -111,8 +136,19 @@ impl World<'_> {
     pub fn start_request(&mut self, index: usize, job: Job) {
         let (gateway, number) = (&mut self.gateways[index], self.agenda.fresh_number());
         let cargo = Cargo { rows: job.input.rows as u32, ..job.cargo };
-        let session = Session::new(self.agenda.now_ms(), &gateway.dispatcher, cargo, Steps::One);
-        let request = Request { job, session, attempts: Vec::new(), serial: 0, alarm_ms: None };
+        let steps = if self.scenario.pool.model.is_some() { Steps::Many } else { Steps::One };
+        let session = Session::new(self.agenda.now_ms(), &gateway.dispatcher, cargo, steps);
+        let request = Request {
+            heard_us: job.due_us,
+            job,
+            session,
+            attempts: Vec::new(),
+            serials: Vec::new(),
+            ended: 0,
+            picked: 0,
+            released: 0,
+            alarm_ms: None,
+        };
         gateway.requests.insert(number, request);
         gateway.line.push_back(number);
         if gateway.line.len() == 1 {
@@ -158,7 +194,7 @@ impl World<'_> {
                 (false, trip.route.len() as u8)
             }
             News::NotFinite(_, ran) => (false, ran as u8),
-            _ => (trip.is_out && matches!(news, News::Stranded(_)), trip.ran),
+            _ => (trip.is_out && matches!(news, News::Stranded(_) | News::Checked(..)), trip.ran),
         };
         let number = trip.number;
         if !trip.is_out && !gateway.requests.contains_key(&number) {
@@ -193,8 +229,14 @@ impl World<'_> {
         match action {
             Action::Open(Departure { request: name, route, .. }) => {
                 request.attempts.push(name);
+                let mut job = request.job.clone();
+                let prompt_rows = (job.input.rows + request.picked) as u32;
+                job.input.rows += job.cancel_after.unwrap_or(job.input.output) - 1;
                 let trip = Trip {
-                    job: request.job.clone(),
+                    job,
+                    prompt_rows,
+                    sent_rows: 0,
+                    has_released: false,
                     request: name,
                     route,
                     number,
@@ -208,9 +250,11 @@ impl World<'_> {
                 gateway.open.insert(name, trip);
                 self.scorecard.trips += 1;
             }
-            Action::Send(request, _) => {
-                let (id, route) =
-                    (TripId { gateway: gateway.id, request }, gateway.open[&request].route);
+            Action::Send(request, step) => {
+                let trip = gateway.open.get_mut(&request).expect("it is open");
+                (trip.sent_us, trip.sent_rows, trip.is_out) = (now_us, step.end, true);
+                let (first_row, rows, route) = (step.start, step.len() as u32, trip.route);
+                let id = TripId { gateway: gateway.id, request, first_row, rows };
                 self.set_out(id, route);
             }
             Action::Ping(route, limit) => {
@@ -226,7 +270,8 @@ impl World<'_> {
                 }
             }
             Action::Pick(_) => {
-                let picked = News::Picked { is_last: true };
+                request.picked += 1;
+                let picked = News::Picked { is_last: request.picked == request.job.input.output };
                 request.session.handle(now_us / MS, &mut gateway.dispatcher, picked);
             }
             Action::Ended(name, serial) => {
@@ -234,31 +279,75 @@ impl World<'_> {
                 if !gateway.dispatcher.is_audited(now_us / MS, serial) {
                     career::write_off(&mut self.careers, &self.volunteers, &trip);
                 }
+                request.serials.extend(trip.has_released.then_some(serial));
+                request.ended = serial;
                 gateway.trips.kept.push_back(trip);
-                request.serial = serial;
             }
-            Action::Release(..) => {
-                let serial = request.serial;
-                self.answer(index, serial);
-            }
+            Action::Release(name, count) => self.release(index, number, name, count as usize),
             Action::Done(result) => {
-                let job = gateway.forget(number);
-                result.unwrap_or_else(|_| self.fail(&job));
+                if result == Err(SessionError::Cancelled) {
+                    self.answer(index, number);
+                }
+                let job = self.gateways[index].forget(number);
+                if result.is_err_and(|why| why != SessionError::Cancelled) {
+                    self.fail(&job);
+                }
             }
-            Action::Check(..) | Action::Rewind(_) | Action::Close(_) => {}
+            Action::Check(name, scope) => self.check_so_far(index, name, scope),
+            Action::Rewind(count) => request.picked = count as usize,
+            Action::Close(name) => {
+                career::note_end(&mut self.careers, &self.volunteers, &gateway.open[&name], now_us);
+            }
         }
     }
 
-    /// Gives a trip's output to its user.
-    fn answer(&mut self, index: usize, serial: u64) {
+    /// The first `count` tokens reach the user, the newest from the attempt `name`.
+    fn release(&mut self, index: usize, number: u64, name: RequestId, count: usize) {
         let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
-        let trip = gateway.trips.get_mut(serial).filter(|trip| !trip.job.cargo.canary);
-        let Some(trip) = trip else { return };
-        let audited = gateway.dispatcher.is_audited(self.agenda.now_ms(), serial);
-        let calm = gateway.calm_from_us <= trip.job.due_us;
-        self.scorecard.handle_answer(now_us, trip.job.due_us, audited, calm);
-        for altered in &trip.alterations {
-            self.careers[altered.career].handle_answer(trip, audited, calm);
+        let request = gateway.requests.get_mut(&number).expect("it has just been polled");
+        match gateway.open.get_mut(&name) {
+            Some(trip) => trip.has_released = true,
+            None if request.serials.contains(&request.ended) => {}
+            None => request.serials.push(request.ended),
+        }
+        if !request.job.cargo.canary {
+            self.scorecard.handle_tokens(request.released..count, now_us - request.heard_us);
+        }
+        (request.released, request.heard_us) = (count, now_us);
+        if count == request.job.input.output {
+            self.answer(index, number);
+        } else if request.job.cancel_after.is_some_and(|after| count >= after) {
+            request.session.handle(now_us / MS, &mut gateway.dispatcher, News::Cancelled);
+        }
+    }
+
+    /// A user has all of an answer, or all that it wanted.
+    fn answer(&mut self, index: usize, number: u64) {
+        let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
+        let Request { job, session, serials, released, .. } = &gateway.requests[&number];
+        if job.cargo.canary {
+            return;
+        }
+        let is_audited = |serial: &u64| gateway.dispatcher.is_audited(now_us / MS, *serial);
+        let audited = session.is_covered() && serials.iter().all(is_audited);
+        let calm = gateway.calm_from_us <= job.due_us;
+        self.scorecard.handle_answer(now_us, job, *released, audited, calm);
+        for serial in serials {
+            let Some(trip) = gateway.trips.get_mut(*serial) else { continue };
+            for altered in &trip.alterations {
+                self.careers[altered.career].handle_answer(trip, audited, calm);
+            }
+        }
+        if self.scenario.pool.model.is_some() {
+            let shape = Shape {
+                prompt: job.input.rows as u32,
+                answer: *released as u32,
+                hung_up: job.cancel_after.map(|_| Duration::ZERO),
+                is_chat: false,
+                ignore_eos: true,
+                sampling: Sampling { temperature: 0.0, top_p: 1.0, seed: 0, logprobs: None },
+            };
+            gateway.shapes.handle_end(shape);
         }
     }
 

@@ -22,10 +22,11 @@ use crate::{
 /// The hops that a volunteer keeps on disk, and about how many of them it has in memory too.
 const HOPS_KEPT: u32 = 512;
 const HOPS_IN_MEMORY: u32 = 48;
-/// The time of a hop, beside its arithmetic: two signatures, hashes and a write.
+/// The time of a step, beside its arithmetic: two signatures, hashes and a write.
 const HOP_US: u64 = 200;
-/// The time of one row at a width of 256.
-const ROW_US: f64 = 50.0;
+/// The weights that a volunteer applies to a row in a microsecond: with the stand-in's kernels, and
+/// with a language model's engine.
+const WEIGHTS_PER_US: [f64; 2] = [6.0 * 256.0 * 256.0 / 50.0, 20_000.0];
 const SLOWDOWN: u64 = 10;
 const ASK_AGAIN_US: u64 = 2 * SECOND;
 /// How often a flagged cheater asks to be enrolled under a new key. Others never give up.
@@ -92,7 +93,16 @@ impl Volunteer {
         Hand { arithmetic: noisiest, stocked: noisiest }
     }
 
-    /// Serves a hop that arrives at `at_us`, and gives the time at which its output is on its way.
+    /// Gives a hop that it has not seen before its `number`. False for a later step of one.
+    pub fn begins(&mut self, number: &mut u32) -> bool {
+        let is_new = *number == u32::MAX;
+        if is_new {
+            (*number, self.served) = (self.served, self.served + 1);
+        }
+        is_new
+    }
+
+    /// Serves a step that arrives at `at_us`, and gives the time at which its output is on its way.
     pub fn serve(&mut self, at_us: u64, rows: usize) -> u64 {
         // Trips are walked ahead of time, so one may arrive before the latest stretch of work.
         let (from_us, until_us) = self.busy_us;
@@ -100,7 +110,6 @@ impl Volunteer {
         let queued = (from_us..until_us).contains(&at_us);
         self.busy_us =
             if queued { (from_us, until_us + work_us) } else { (at_us, at_us + work_us) };
-        self.served += 1;
         self.busy_us.1 + self.delay_us
     }
 
@@ -182,6 +191,7 @@ impl World<'_> {
 
     /// Starts the machines of those whom the ledger has just enrolled.
     pub fn welcome_newcomers(&mut self) {
+        let is_language = self.scenario.pool.model.is_some();
         let next_id = |volunteers: &Volunteers| VolunteerId(volunteers.all.len() as u32);
         let (members, volunteers) = (&self.verifiers.judge.roster().members, &mut self.volunteers);
         while let Some(member) = members.get(&next_id(volunteers)) {
@@ -193,13 +203,14 @@ impl World<'_> {
             self.scorecard.comebacks_let_in += u64::from(enrolment.terms.serial != number as u64);
             let mut stocked = arithmetic;
             volunteers.by_name.insert(name, id);
-            if name.index.max(self.scenario.pool.per_stage()) > SMALL_POOL {
+            if is_language || name.index.max(self.scenario.pool.per_stage()) > SMALL_POOL {
                 stocked = self.bench.stock.machine(arithmetic.class, name);
             }
             let career = self.scenario.cheaters.iter().position(|plan| plan.volunteer == name);
             volunteers.all.push(Volunteer {
                 delay_us: (delay_ms * MS as f64) as u64,
-                row_ns: (1e3 * ROW_US * self.scenario.pool.row_cost()) as u64,
+                row_ns: (1e3 * self.stage_weights / WEIGHTS_PER_US[usize::from(is_language)])
+                    as u64,
                 slowdown: 1,
                 busy_us: (0, 0),
                 served: 0,

@@ -103,6 +103,8 @@ pub struct World<'a> {
     pub rng: ChaCha8Rng,
     /// If a fault may hit a volunteer, every hop is an event; otherwise only a cheater's are.
     pub hop_by_hop: bool,
+    /// The weights of one stage, by which the time of a row goes.
+    pub stage_weights: f64,
     departures: Box<dyn Iterator<Item = Departure> + 'a>,
 }
 
@@ -128,9 +130,10 @@ impl<'a> World<'a> {
             careers: scenario.cheaters.iter().map(|it| Career::new(scenario, it, stock)).collect(),
             flagged: BTreeMap::new(),
             bench: Bench::new(stock, &secret, settings),
-            scorecard: Scorecard::default(),
+            scorecard: Scorecard::new(pool.model.is_some()),
             rng: ChaCha8Rng::from_rng(&mut scenario.rng("simulator", 0)),
             hop_by_hop: false,
+            stage_weights: stock.stage_weights(),
             departures: Box::new(cast::departures(scenario)),
             secret,
         };

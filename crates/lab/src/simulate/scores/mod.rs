@@ -62,6 +62,9 @@ pub struct Alteration {
     pub position: usize,
     attack: Attack,
     strength: f32,
+    bits: u32,
+    /// Whether an audit would find a hit.
+    pub beyond: bool,
     /// If it was really computed.
     output: Option<Box<Matrix>>,
 }
@@ -99,6 +102,9 @@ pub struct Bench<'a> {
 impl Scores {
     /// Real arithmetic, if so many `runs` of `scenario` can afford it.
     pub fn affordable(scenario: &Scenario, runs: usize) -> Self {
+        if scenario.pool.model.is_some() {
+            return Self::Pooled;
+        }
         let altering = scenario.cheaters.iter().map(|cheater| match cheater.attack {
             Attack::FrameNext => FRAMED_ROW_COST * cheater.share,
             _ => ALTERED_ROW_COST * cheater.share,
@@ -164,9 +170,11 @@ impl<'a> Bench<'a> {
             position,
             attack,
             strength,
+            bits: plan.bits,
+            beyond: false,
             output: None,
         });
-        match self.settings.scores {
+        let made = match self.settings.scores {
             _ if attack == Attack::BadReceipt => Made { beyond: false, finite: true },
             Scores::Real => {
                 let (x, y) = self.compute_hop(trip, hands, position, careers);
@@ -180,7 +188,9 @@ impl<'a> Bench<'a> {
                 let Sample { beyond, finite, .. } = self.draw(trip, hands, position);
                 Made { beyond, finite }
             }
-        }
+        };
+        trip.alterations.last_mut().expect("it was just pushed").beyond = made.beyond;
+        made
     }
 
     /// A finding for each hop in the exam's scope.
@@ -230,7 +240,9 @@ impl<'a> Bench<'a> {
             Deed::new(&hands[position], altered.map(|it| (it.attack, it.strength)))
         };
         let upstream = position.checked_sub(1).map(deed);
-        let situation = Situation::new(position, trip.job.input.kind, upstream, deed(position));
+        let mut situation = Situation::new(position, trip.job.input.kind, upstream, deed(position));
+        let own = trip.alterations.iter().find(|it| it.position == position);
+        situation.bits = own.map_or(situation.bits, |it| it.bits);
         let shelf = self.shelves.entry(situation).or_insert_with(|| self.stock.shelf(situation));
 
         let route = trip.route[..=position].iter();

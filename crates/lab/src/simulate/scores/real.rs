@@ -45,6 +45,7 @@ impl Bench<'_> {
         if let Some((last, answer, _)) = before
             && last.next(hands.len()).is_none()
             && trip.alterations.is_empty()
+            && self.stock.model().language().is_none()
             && trip.request.0[0].is_multiple_of(ANSWERS_PER_CHECK)
         {
             let (classes, x) = (

@@ -22,15 +22,18 @@ use rustc_hash::FxHashMap;
 
 use super::{Hand, run_dithered};
 use crate::{
-    attack::{Tamperer, Target},
+    attack::{ROWS_KEPT, Tamperer, Target},
     cheater::mix,
     inputs::{Inputs, vector},
-    scenario::{Attack, InputKind},
+    scenario::{Attack, CheaterPlan, InputKind, Scenario},
 };
 
 const SAMPLES: usize = 64;
 /// Hops have from one row to this many. Fewer rows only make a hop's level vary more.
 const ROWS_MAX: usize = 3;
+/// A language model's hops have about so many, and `forget` needs this many beyond what it keeps.
+const SESSION_ROWS: usize = 12;
+const FORGOTTEN_ROWS: usize = 32;
 /// The machines of each class and stage that stand for all those of a large pool.
 const MACHINES: u32 = 3;
 /// A mean is kept if its square is this many deviations above what chance would give.
@@ -44,9 +47,11 @@ pub struct Stock {
     /// No simulated attack uses the pool's secret projection, so the stock can have its own.
     reader: Reader,
     /// For each sample of a kind, what every stage is given on an honest route.
-    routes: Cache<InputKind, Vec<Vec<Matrix>>>,
+    routes: Cache<(InputKind, usize), Vec<Vec<Matrix>>>,
     shelves: Cache<Situation, Shelf>,
-    lead_ins: Cache<(usize, InputKind, Deed), Vec<Computed>>,
+    lead_ins: Cache<(usize, InputKind, usize, Deed), Vec<Computed>>,
+    /// By position, class, attack and bits, with what they need worked out.
+    tamperers: Cache<(usize, Class, Attack, u32), Tamperer>,
 }
 
 type Slot<V> = Arc<OnceLock<Arc<V>>>;
@@ -70,6 +75,8 @@ pub struct Situation {
     kind: InputKind,
     upstream: Option<Deed>,
     own: Deed,
+    /// Of the weights, if `own` is `cheaper`.
+    pub bits: u32,
 }
 
 /// What an audit of one hop found.
@@ -145,27 +152,33 @@ impl Situation {
         // A framer's search is dear, so it is made on ordinary inputs only.
         let frames = |deed| matches!(deed, Some(Deed::Attack(_, Attack::FrameNext, _)));
         let kind = if frames(upstream) || frames(Some(own)) { InputKind::Normal } else { kind };
-        Self { position, kind, upstream, own }
+        Self { position, kind, upstream, own, bits: CheaterPlan::default().bits }
     }
 }
 
 impl Stock {
     /// For the model that `seed` gives at this `width`. Computes no hop yet.
     pub fn new(seed: u64, width: usize) -> Self {
-        Self::with_stages(seed, width, hearthmesh_model::STAGES_DEFAULT)
+        let model = Model::generate(seed, width);
+        Self::with(seed, Inputs::new(&model), model)
     }
 
-    /// The same, for a pool of so many `stages`.
-    pub fn with_stages(seed: u64, width: usize, stages: usize) -> Self {
-        let model = Model::generate_stages(seed, width, stages);
+    /// For the model and the prompts of `scenario`.
+    pub fn of(scenario: &Scenario) -> anyhow::Result<Self> {
+        let model = scenario.model()?;
+        Ok(Self::with(scenario.seed, Inputs::for_traffic(&model, &scenario.traffic)?, model))
+    }
+
+    fn with(seed: u64, inputs: Inputs, model: Model) -> Self {
         Self {
             seed,
-            inputs: Inputs::new(&model),
+            inputs,
             reader: Reader::new(&PoolSecret(digest_of("stock", &seed)), &model),
             model,
             routes: Cache::new(),
             shelves: Cache::new(),
             lead_ins: Cache::new(),
+            tamperers: Cache::new(),
         }
     }
 
@@ -174,8 +187,22 @@ impl Stock {
         &self.model
     }
 
+    /// The weights of one stage, on average.
+    pub fn stage_weights(&self) -> f64 {
+        let Some(language) = self.model.language() else {
+            return 6.0 * (self.model.width() as f64).powi(2);
+        };
+        let files = language.manifest().stages.iter().filter_map(|part| language.file(part).ok());
+        let each =
+            files.map(|file| file.tensors.values().map(|it| it.rows() * it.width()).sum::<usize>());
+        each.sum::<usize>() as f64 / self.model.stages() as f64
+    }
+
     /// The arithmetic that stands for that of `name`, which is of `class`, in a large pool.
     pub fn machine(&self, class: Class, name: Name) -> Arithmetic {
+        if self.model.language().is_some() {
+            return ordinary(class);
+        }
         let purpose = (self.seed, class, name.stage, name.index % MACHINES);
         Arithmetic::draw(class, &mut ChaCha8Rng::from_seed(digest_of("stock machine", &purpose)))
     }
@@ -200,17 +227,24 @@ impl Stock {
     }
 
     pub(super) fn shelf(&self, situation: Situation) -> Arc<Shelf> {
-        let Situation { position, kind, upstream, own } = situation;
+        let Situation { position, kind, upstream, own, bits } = situation;
+        let least_rows = match own {
+            _ if self.model.language().is_none() => 1,
+            Deed::Attack(_, Attack::Forget, _) => ROWS_KEPT + FORGOTTEN_ROWS,
+            _ => SESSION_ROWS,
+        };
         self.shelves.get(situation, || {
-            let routes = self.routes(kind);
+            let routes = self.routes(kind, least_rows);
             let lead_in = upstream.map(|deed| {
                 let make = || {
                     let hop = |n: usize| (n, &routes[n][position - 1], None);
-                    each_sample(|n| self.compute(position - 1, deed, own.arithmetic(), hop(n)))
+                    each_sample(|n| {
+                        self.compute(position - 1, (deed, bits), own.arithmetic(), hop(n))
+                    })
                 };
                 match deed {
                     Deed::Attack(_, Attack::FrameNext, _) => Arc::new(make()),
-                    _ => self.lead_ins.get((position - 1, kind, deed), make),
+                    _ => self.lead_ins.get((position - 1, kind, least_rows, deed), make),
                 }
             });
             Shelf::new(&each_sample(|n| {
@@ -223,17 +257,20 @@ impl Stock {
                     }
                     _ => own,
                 };
-                self.compute(position, own, own.arithmetic(), hop).sample
+                self.compute(position, (own, bits), own.arithmetic(), hop).sample
             }))
         })
     }
 
-    fn routes(&self, kind: InputKind) -> Arc<Vec<Vec<Matrix>>> {
-        self.routes.get(kind, || {
+    fn routes(&self, kind: InputKind, least_rows: usize) -> Arc<Vec<Vec<Matrix>>> {
+        self.routes.get((kind, least_rows), || {
             self.inputs.prepare(kind);
             each_sample(|n| {
-                let mut tensors =
-                    vec![self.inputs.make(kind, 1 + n % ROWS_MAX, self.rng(n, 0).random())];
+                let mut tensors = vec![self.inputs.make(
+                    kind,
+                    least_rows + n % ROWS_MAX,
+                    self.rng(n, 0).random(),
+                )];
                 for position in 0..self.model.stages() - 1 {
                     tensors.push(
                         self.model.block(position).run(&tensors[position], &ordinary(Class::Fp32)),
@@ -248,7 +285,7 @@ impl Stock {
     fn compute(
         &self,
         position: usize,
-        deed: Deed,
+        (deed, bits): (Deed, u32),
         victim: Arithmetic,
         (n, x, before): (usize, &Matrix, Option<&Residual>),
     ) -> Computed {
@@ -258,7 +295,13 @@ impl Stock {
             Deed::Framed(_) => block.run(x, &arithmetic),
             Deed::Honest(_) => run_dithered(&*block, x, &arithmetic, rng),
             Deed::Attack(_, attack, strength) => {
-                let mut tamperer = Tamperer::new(&self.model, position, arithmetic, self.seed);
+                let ready = self.tamperers.get((position, arithmetic.class, attack, bits), || {
+                    let mut tamperer =
+                        Tamperer::new(&self.model, position, arithmetic, self.seed).with_bits(bits);
+                    tamperer.prepare(attack);
+                    tamperer
+                });
+                let mut tamperer = Tamperer::clone(&ready);
                 tamperer.reseed(rng.random());
                 if attack == Attack::Replay {
                     let earlier = self.inputs.make(InputKind::Normal, x.rows(), rng.random());

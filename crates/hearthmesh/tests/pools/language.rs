@@ -1,0 +1,83 @@
+//! `up` and `drill` on the tiny language model.
+
+use serde_json::{Value, json};
+
+use super::{drills::drill, hearthmesh, read_json, turn, up::up, write_scenario};
+
+/// Each cheater carries 1,200 sessions unless it is flagged. By then one of its 60 altered ones has
+/// been drawn in all but one run of 25,000.
+#[test]
+fn four_bit_weights_on_a_twentieth_of_sessions_are_flagged_with_or_without_hang_ups() {
+    let (report, _) = drill(
+        r#"
+        duration_s = 40
+        pool = { model = "tiny", stages = 3, pipelines = 1, classes = { q8 = 1 } }
+        cheater = [{ volunteer = "s3-0", attack = "cheaper", share = 0.05 },
+                   { volunteer = "s1-1", attack = "cheaper", share = 0.05, evade = ["hang-up"] }]
+        [traffic]
+        rate = 60
+        rows = { median = 4, p99 = 16, max = 32 }
+        output_tokens = { median = 6, p99 = 8, max = 8 }
+        cancel_share = 0.1
+        "#,
+    );
+    for cheater in report["cheaters"].as_array().unwrap() {
+        assert!(
+            cheater["flagged_after_requests"].as_u64().is_some_and(|it| it <= 2000),
+            "{cheater}"
+        );
+    }
+    assert_eq!(report["promises"]["detection"], true);
+    assert_eq!(report["honest_flagged"], json!([]));
+    assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
+    assert_eq!(report["also_promised"]["evidence_stands_alone"], true);
+}
+
+/// The lines' delay makes each stream last for seconds, so every kill meets several.
+#[test]
+fn streams_are_whole_and_right_though_a_volunteer_of_each_stage_is_killed_in_turn() {
+    let (report, record) = drill(
+        r#"
+        duration_s = 14
+        traffic = { rate = 6, output_tokens = { median = 60, p99 = 80, max = 80 } }
+        quirk = [{ volunteer = "s2-1", at_s = 2, change = "summation-order" }]
+        fault = [{ at_s = 3, for_s = 1, do = "kill", target = "s1-0" },
+                 { at_s = 6, for_s = 1, do = "kill", target = "s2-0" },
+                 { at_s = 9, for_s = 1, do = "kill", target = "s3-0" },
+                 { at_s = 12, for_s = 1, do = "kill", target = "s4-0" }]
+        [pool]
+        model = "tiny"
+        stages = 4
+        pipelines = 1
+        classes = { q8 = 1, fp32 = 1, fp16 = 1, bf16 = 1 }
+        link_delay_ms = [4, 6]
+        "#,
+    );
+    assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
+    let exchanges = record["exchanges"].as_array().unwrap();
+    assert!(exchanges.iter().all(|it| it["outcome"]["Ok"]["right"] == true));
+    assert!(exchanges.iter().all(|it| it["refusals"] == json!([])));
+    assert!(report["figures"]["answers_with_a_replacement"].as_f64().unwrap() >= 4.0);
+    let figure = |name: &str| report[name]["p99"].as_f64().unwrap();
+    assert!(figure("first_token_ms") > 0.0 && figure("token_gap_ms") > 32.0);
+    assert!(report["figures"]["token_gap_ms_most"].as_f64().unwrap() < 2500.0);
+}
+
+#[test]
+fn up_lists_the_stages_and_resumes_only_the_same_model() {
+    const SCENARIO: &str =
+        "pool = { model = 'tiny', stages = 2, pipelines = 1, verification = false }";
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let clusters = [0, 1].map(|_| {
+        up(dir.path(), SCENARIO).0.stop();
+        read_json(&dir.path().join("pool/cluster.json"))
+    });
+    let facts = |cluster: &Value| [&cluster["stages"], &cluster["token"]].map(Value::clone);
+    assert_eq!(facts(&clusters[0]), facts(&clusters[1]));
+    assert_eq!(clusters[0]["stages"], json!([[0, 8], [8, 16]]));
+
+    let other = write_scenario(dir.path(), &SCENARIO.replace("model = 'tiny', ", ""));
+    let ended =
+        hearthmesh().arg("up").arg(other).arg("--dir").arg(dir.path().join("pool")).output();
+    assert_eq!(ended.unwrap().status.code(), Some(2));
+}
