@@ -34,11 +34,11 @@ export function receiptCard(signal) {
   const checkInFull = async (answer, button) => {
     Object.assign(button, { disabled: true, textContent: "Checking…" });
     let now = await ask(answer.receipt, "/check", "POST");
-    for (let poll = 0; poll < CHECK_POLLS && now.status === answer.status; poll++) {
+    for (let poll = 0; poll < CHECK_POLLS && now.check?.state === "running"; poll++) {
       now = await pause(CHECK_POLL_MS).then(() => ask(answer.receipt));
     }
     if (button.isConnected) show(now);
-    if (now.status === answer.status) throw new Error("the check has not finished; look again later");
+    if (now.check) throw new Error(now.check.reason ?? "the check has not finished; look again later");
   };
   const show = (answer) => {
     const [tone, title, words] = ADVICE[answer.status];

@@ -16,7 +16,9 @@ mod volunteers;
 mod waivers;
 
 pub use clock::{Clock, MAJORITY_LEASE_MS};
-pub use dispatcher::{AuditOrder, Conclusion, Config, Departure, Dispatcher, Ending, Release};
+pub use dispatcher::{
+    AuditOrder, CheckError, Conclusion, Config, Departure, Dispatcher, Ending, Release,
+};
 pub use gathering::{Ask, Gathering};
 pub use router::NoRoute;
 pub use session::{Action, Event, Session, SessionError, Steps};

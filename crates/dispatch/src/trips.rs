@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use hearthmesh_protocol::{Marks, RequestId, Route, StageSet, Stamp, VolunteerId};
 use rustc_hash::FxHashMap;
 
+use crate::dispatcher::FullCheck;
+
 /// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
 /// its volunteers is seldom used, and one mark for all of them costs it nothing.
 const LAGGARDS_MAX: usize = 256;
@@ -41,6 +43,8 @@ pub(crate) struct Trip {
     pub(crate) claimed: StageSet,
     /// The hops that were recomputed, and passed.
     pub(crate) cleared: StageSet,
+    pub(crate) is_tainted: bool,
+    pub(crate) full_check: FullCheck,
     /// Audits that have to end before it is finished.
     pub(crate) open_audits: u8,
     /// The batch that has to be acted on before it is finished.

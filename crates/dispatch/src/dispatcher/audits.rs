@@ -24,7 +24,7 @@ const UNDER_WAY_MAX: usize = 512;
 const OLDER_UNDER_WAY_MAX: usize = 8;
 const OLDER_WAITING_MAX: usize = 16_384;
 /// The most hops of one volunteer that a look-back covers; well within what a volunteer keeps.
-const LOOK_BACK_HOPS: usize = 256;
+pub(super) const LOOK_BACK_HOPS: usize = 256;
 
 /// Work for an auditor. Each has to end in [`Dispatcher::handle_findings`].
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +70,7 @@ pub(super) struct Queue {
     coverage: f64,
     /// Those that are due: a trip is not finished without them.
     waiting: VecDeque<AuditOrder>,
-    /// All others: look-backs on settled trips, full checks, and audits that are tried again.
+    /// All others: look-backs on settled trips, and audits that are tried again.
     older: VecDeque<AuditOrder>,
     under_way: usize,
     older_under_way: usize,
@@ -164,18 +164,6 @@ impl Dispatcher {
             None => self.rng.random_range(0..2),
         };
         hops.iter().filter(|stage| stage.position() % 2 == parity).collect()
-    }
-
-    /// A user asks for every hop of a trip to be checked. False if there is no room for that, or the
-    /// trip is forgotten, or it is not finished: this check may fail to get an opening, so it must not
-    /// take a hop that a look-back may yet need.
-    pub fn check_in_full(&mut self, serial: u64) -> bool {
-        let trip = self.trips.get(serial).filter(|_| serial < self.finished_below);
-        let Some(trip) = trip else { return false };
-        let hops = trip.ran.without(trip.claimed);
-        let scope = Scope::new(hops, hops, false);
-        hops.is_empty()
-            || self.order(AuditOrder { serial, scope, cause: Cause::Asked, gate: StageSet::NONE })
     }
 
     /// Audits the recent hops of `volunteer` that have not been, newest first.
@@ -277,7 +265,7 @@ impl Dispatcher {
         let pending = findings.as_ref().is_some_and(|findings| self.recheck(order, findings));
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
         trip.open_audits -= u8::from(due);
-        if order.cause == Cause::Asked {
+        if !due || is_excused {
             // What was not recomputed may be asked for again.
             let recomputed = findings.as_ref().map(|it| it.cleared().union(it.hits()));
             let missed = order.scope.hops.without(recomputed.unwrap_or(StageSet::NONE));
@@ -289,13 +277,18 @@ impl Dispatcher {
         };
         trip.cleared = trip.cleared.union(findings.cleared());
         let pushed = self.volunteers.screen(&trip.route, order.gate, &findings);
-        let needed = if patient { order.scope.hops } else { order.gate };
+        let needed = match order.cause {
+            Cause::Asked => trip.full_check.conclude(order, &findings, trip.ran),
+            _ if patient => order.scope.hops,
+            _ => order.gate,
+        };
         let conclusion = Conclusion {
             tainted: findings.taints() && !pending || !needed.without(trip.cleared).is_empty(),
             pending,
             turned_back: pushed && !trip.cargo.turned_back,
             checked: trip.cleared == StageSet::first(trip.route.len()),
         };
+        trip.is_tainted |= conclusion.tainted;
         self.report_findings(now_ms, order, findings);
         conclusion
     }

@@ -8,11 +8,14 @@
 //!   ended, or until it is settled.
 
 mod audits;
+mod full_checks;
 mod rechecks;
 
 use std::{sync::Arc, time::Duration};
 
 pub use audits::{AuditOrder, Conclusion, Release};
+pub use full_checks::CheckError;
+pub(crate) use full_checks::FullCheck;
 use hearthmesh_judge::UNSETTLED_MAX;
 use hearthmesh_protocol::{
     Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate, Route,
@@ -221,6 +224,8 @@ impl Dispatcher {
             ran: StageSet::first(ran),
             claimed: StageSet::NONE,
             cleared: StageSet::NONE,
+            is_tainted: false,
+            full_check: FullCheck::NotAsked,
             open_audits: 0,
             reported_in: 0,
         });

@@ -20,6 +20,11 @@ pub(super) struct Rechecks {
 }
 
 impl Rechecks {
+    pub(super) fn push(&mut self, order: AuditOrder) {
+        self.waiting.push(order);
+        self.open.push(order.serial);
+    }
+
     pub(super) fn oldest_trip(&self) -> Option<u64> {
         self.open.iter().min().copied()
     }
@@ -49,8 +54,7 @@ impl Dispatcher {
             && self.rechecks.count() < OPEN_MAX;
         if is_wanted {
             let scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
-            self.rechecks.waiting.push(AuditOrder { scope, cause: Cause::LookBack, ..*order });
-            self.rechecks.open.push(order.serial);
+            self.rechecks.push(AuditOrder { scope, cause: Cause::LookBack, ..*order });
         }
         is_wanted
     }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_dispatch::{AuditOrder, Ending, Gathering, Release};
+use hearthmesh_dispatch::{Ending, Gathering, Release};
 use hearthmesh_judge::{HITS_NEEDED, coverage};
-use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet};
+use hearthmesh_protocol::{Cause, Findings, StageSet};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
 
@@ -111,29 +111,6 @@ fn an_audit_that_nobody_could_make_is_made_once_an_auditor_is_back_and_blames_no
     assert!(!again.scope.due, "its volunteers may have dropped the tensors since");
     gateway.handle_findings(0, &again, None);
     assert_eq!(gateway.audit_backlog(), 0);
-}
-
-#[test]
-fn a_full_check_that_came_to_nothing_can_be_asked_for_again() {
-    let mut pool = Pool::new(1, 1, 4);
-    let undrawn = std::iter::repeat_with(|| pool.smooth_trip(REAL)).find(|it| it.1.is_empty());
-    let serial = undrawn.unwrap().0.serial;
-    (0..2).for_each(|_| pool.sync_all());
-    let gateway = &mut pool.gateways[0];
-    let mut ask = |find: fn(&AuditOrder) -> Option<Findings>| {
-        assert!(gateway.check_in_full(serial));
-        let order = gateway.poll_audit().expect("a check that is accepted is made");
-        (order.scope.hops, gateway.handle_findings(0, &order, find(&order)).checked)
-    };
-    assert_eq!(ask(|_| None), (StageSet::first(8), false));
-    let but_for_stage_3 = |order: &AuditOrder| {
-        let mut findings = clean(order);
-        findings.hops[2].outcome = Outcome::Unseen;
-        Some(findings)
-    };
-    assert_eq!(ask(but_for_stage_3), (StageSet::first(8), false));
-    assert_eq!(ask(|order| Some(clean(order))), (StageSet::only(stage(3)), true));
-    assert!(gateway.check_in_full(serial) && gateway.poll_audit().is_none(), "nothing is left");
 }
 
 #[test]

@@ -18,7 +18,7 @@ mod shelf;
 mod tests;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::{
         Arc,
@@ -27,6 +27,7 @@ use std::{
     time::Duration,
 };
 
+use hearthmesh_dispatch::CheckError;
 use hearthmesh_protocol::{Name, PoolSecret};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
@@ -44,6 +45,17 @@ use crate::operator::UserId;
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 /// Old pages are looked for about every ten seconds.
 const SAVES_PER_TIDYING: u64 = 20;
+/// Full checks are rationed, so this is hours of them.
+const CHECKS_KEPT: usize = 1 << 16;
+
+/// How a full check stands that has not ended in a mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Check {
+    /// An auditor is at it.
+    Running,
+    /// It came to nothing.
+    Failed(CheckError),
+}
 
 /// What an audit found out about an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +102,8 @@ pub struct Known {
     pub later: Vec<Name>,
     /// Whether it has ended, and those are known to be all.
     pub route_complete: bool,
+    /// Its latest full check since this gateway started.
+    pub check: Option<Check>,
 }
 
 /// One gateway's answers.
@@ -100,6 +114,7 @@ pub struct AnswerBook {
     shelf: Shelf,
     pages: Mutex<Pages>,
     flagged: Mutex<BTreeSet<Name>>,
+    checks: Mutex<BTreeMap<u64, Check>>,
     /// Held while writing.
     synced: Mutex<Synced>,
     disk_failing: AtomicBool,
@@ -132,6 +147,7 @@ impl AnswerBook {
             pages: Mutex::default(),
             synced: Mutex::new(Synced { taints: 0, flagged: flagged.len() }),
             flagged: Mutex::new(flagged),
+            checks: Mutex::default(),
             disk_failing: AtomicBool::new(false),
             urgent: Notify::new(),
         })
@@ -174,6 +190,20 @@ impl AnswerBook {
         if mark == Mark::Tainted {
             self.urgent.notify_one();
         }
+    }
+
+    /// Notes how a full check stands. A mark of `Checked` or `Tainted` hides that.
+    pub fn note_check(&self, serial: u64, check: Check) {
+        let mut checks = self.checks.lock();
+        if checks.len() == CHECKS_KEPT {
+            checks.pop_first();
+        }
+        checks.insert(serial, check);
+    }
+
+    /// What was last noted so.
+    pub fn check(&self, stub: &Stub) -> Option<Check> {
+        self.checks.lock().get(&stub.serial).copied().filter(|_| self.gave(stub))
     }
 
     /// The audits that bear on a closed answer have ended, so it stays `audited` through a crash.
@@ -269,7 +299,7 @@ impl AnswerBook {
         if status == Status::Tainted {
             self.save();
         }
-        Known { status, later, route_complete: slot.closed }
+        Known { status, later, route_complete: slot.closed, check: self.check(stub) }
     }
 
     /// The earliest `limit` of the tainted answers that `user` began to get from `from_ms` on.
@@ -287,7 +317,12 @@ impl AnswerBook {
                 {
                     found.push((
                         stub,
-                        Known { status: Status::Tainted, later, route_complete: slot.closed },
+                        Known {
+                            status: Status::Tainted,
+                            later,
+                            route_complete: slot.closed,
+                            check: None,
+                        },
                     ));
                 }
             }
@@ -297,7 +332,8 @@ impl AnswerBook {
         found
     }
 
-    fn is_open(&self, stub: &Stub) -> bool {
+    /// Whether this incarnation is still giving the answer.
+    pub fn is_open(&self, stub: &Stub) -> bool {
         self.gave(stub) && self.pages.lock().is_open(stub.serial)
     }
 

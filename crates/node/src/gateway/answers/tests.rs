@@ -165,7 +165,12 @@ fn a_replacement_that_is_flagged_later_taints_the_answer_also_after_a_restart() 
     book.save();
     let later = vec![pipeline(1)[2], pipeline(2)[2]];
     for book in [start(&dir, HOUR), book] {
-        let audited = Known { status: Status::Audited, later: later.clone(), route_complete: true };
+        let audited = Known {
+            status: Status::Audited,
+            check: None,
+            later: later.clone(),
+            route_complete: true,
+        };
         assert_eq!(book.look_up(&stubs[0]), audited);
         book.flag([later[1]]);
         let said = stubs.map(|stub| book.status(&stub));

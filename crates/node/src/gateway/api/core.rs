@@ -4,13 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use hearthmesh_dispatch::CheckError;
 pub use hearthmesh_dispatch::SessionError as InferError;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Name, Report, Roster,
     message::{Page, Unavailable},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::{
     gateway::{answers::Entry, generator::Generator},
@@ -35,7 +35,7 @@ pub trait Core: Send + Sync + 'static {
     ) -> Result<Served, InferError>;
 
     /// Starts to recompute every hop of the answer with this serial, which this incarnation gave.
-    /// The outcome is a mark in the answer book.
+    /// The outcome is a mark in the answer book, or a note there of why there is none.
     async fn check_in_full(&self, serial: u64) -> Result<(), CheckError>;
 
     /// A linearizable read of a verifier's HTTP API, given as a path and a query.
@@ -75,17 +75,6 @@ pub struct Served {
     pub route: Vec<Name>,
     /// Whether all of it came back under live sampling.
     pub audited: bool,
-}
-
-/// Why an answer cannot be checked in full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum CheckError {
-    /// Its trail is no longer kept.
-    #[error("the volunteers no longer hold this answer's tensors; ask sooner after an answer")]
-    TooOld,
-    /// There is no auditor, or no room in the queue.
-    #[error("no auditor can take this now; try again shortly")]
-    Unable,
 }
 
 /// How a gateway stands.

@@ -13,7 +13,7 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{Api, CheckError, limits::FULL_CHECKS};
 use crate::{
-    gateway::answers::{Known, Status, Stub},
+    gateway::answers::{Check, Known, Status, Stub},
     operator::UserId,
 };
 
@@ -93,12 +93,20 @@ impl Api {
         if !self.book.gave(&stub) {
             return Err(CheckRefusal::Core(CheckError::TooOld));
         }
+        match self.book.check(&stub) {
+            Some(Check::Running) => return Ok(()),
+            Some(Check::Failed(why @ CheckError::TooOld)) => return Err(CheckRefusal::Core(why)),
+            _ if self.book.is_open(&stub) => return Err(CheckRefusal::Core(CheckError::NotEnded)),
+            _ => {}
+        }
         if !self.limits.full_checks.allows(stub.user, FULL_CHECKS, Instant::now()) {
             return Err(CheckRefusal::OverQuota);
         }
-        let begun = self.core.check_in_full(stub.serial).await;
-        let refund = |_: &_| self.limits.full_checks.refund(stub.user, FULL_CHECKS);
-        begun.inspect_err(refund).map_err(CheckRefusal::Core)
+        self.core.check_in_full(stub.serial).await.map_err(|why| {
+            self.limits.full_checks.refund(stub.user, FULL_CHECKS);
+            self.book.note_check(stub.serial, Check::Failed(why));
+            CheckRefusal::Core(why)
+        })
     }
 
     /// Asks one gateway, which may be this one.

@@ -16,7 +16,7 @@ use super::{
     peers::{ANSWERS_PER_LIST, CheckRefusal, Question, View},
 };
 use crate::{
-    gateway::answers::{Known, Status, Stub},
+    gateway::answers::{Check, Known, Status, Stub},
     http::Problem,
     operator::Rights,
 };
@@ -38,14 +38,15 @@ async fn receipt(
     Ok(Json(describe(&api, &stub, &view)))
 }
 
-/// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done.
+/// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done, or says why not.
 async fn check_in_full(
     api: Shared,
     id: Path<String>,
     headers: HeaderMap,
 ) -> Result<(StatusCode, Json<Value>), Problem> {
     let stub = own_stub(&api, &id.0, &headers)?;
-    let view = api.status(stub).await.ok_or_else(|| silent(&stub))?;
+    let mut view = api.status(stub).await.ok_or_else(|| silent(&stub))?;
+    view.value.check = Some(Check::Running);
     let body = Json(describe(&api, &stub, &view));
     if matches!(view.value.status, Status::Checked | Status::Tainted) {
         return Ok((StatusCode::OK, body));
@@ -60,7 +61,7 @@ async fn check_in_full(
         Err(CheckRefusal::Core(why @ CheckError::TooOld)) => {
             Err(Problem::new(StatusCode::GONE, why))
         }
-        Err(CheckRefusal::Core(why @ CheckError::Unable)) => Err(Problem::unavailable(why)),
+        Err(CheckRefusal::Core(why)) => Err(Problem::unavailable(why)),
     }
 }
 
@@ -119,9 +120,16 @@ fn silent(stub: &Stub) -> Problem {
 
 fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
     let route: Vec<_> = stub.route().chain(view.value.later.iter().copied()).collect();
+    let check = match view.value.check {
+        _ if matches!(view.value.status, Status::Checked | Status::Tainted) => None,
+        None => None,
+        Some(Check::Running) => Some(json!({ "state": "running" })),
+        Some(Check::Failed(why)) => Some(json!({ "state": "failed", "reason": why.to_string() })),
+    };
     json!({
         "receipt": api.book.receipt(stub),
         "status": view.value.status,
+        "check": check,
         "current": view.current,
         "time_ms": stub.time_ms,
         "route": route,

@@ -34,6 +34,10 @@ impl Transcript {
         Some(AuditJob { trail: self.trail.clone(), scope, input, output })
     }
 
+    pub(super) fn tensor_bytes(&self) -> usize {
+        self.input.iter().chain(&self.output).map(|step| step.bytes().len()).sum()
+    }
+
     pub(super) fn drop_tensors(&mut self) {
         (self.input, self.output) = Default::default();
     }

@@ -54,7 +54,7 @@ use self::{
     records::Records,
 };
 use super::{
-    answers::{AnswerBook, Mark},
+    answers::{AnswerBook, Check, Mark},
     api::{Answer, CheckError, Core, Counters, Health, InferError, Served},
     date_ms,
     generator::Generator,
@@ -64,6 +64,7 @@ use crate::{Trusted, operator::UserId};
 
 /// A full check waits this long for the answer's own audits to finish.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
+const CHECK_POLL: Duration = Duration::from_millis(50);
 
 pub(super) struct Gateway {
     this: Weak<Self>,
@@ -180,6 +181,21 @@ impl Gateway {
         (result, audits)
     }
 
+    /// Notes why the check of `answer` has failed, unless it ends in a mark.
+    async fn await_full_check(self: Arc<Self>, answer: u64, serials: Vec<u64>) {
+        let why = loop {
+            sleep(CHECK_POLL).await;
+            let dispatcher = &self.state.lock().dispatcher;
+            let endings: Option<Vec<_>> =
+                serials.iter().map(|it| dispatcher.full_check(*it)).collect();
+            if let Some(endings) = endings {
+                // If all passed and there is no mark, an early attempt was forgotten meanwhile.
+                break endings.into_iter().find_map(Result::err).unwrap_or(CheckError::TooOld);
+            }
+        };
+        self.book.note_check(answer, Check::Failed(why));
+    }
+
     fn handle(&self) -> Arc<Self> {
         self.this.upgrade().expect("`self` is alive")
     }
@@ -238,16 +254,18 @@ impl Core for Gateway {
         let serial = serials.iter().copied().max().ok_or(CheckError::TooOld)?;
         let finished = async {
             while self.state.lock().dispatcher.finished_below() <= serial {
-                sleep(Duration::from_millis(50)).await;
+                sleep(CHECK_POLL).await;
             }
         };
         if timeout(FINISH_TIMEOUT, finished).await.is_err() || self.auditors.ready() == 0 {
             return Err(CheckError::Unable);
         }
-        let accepted = self.decide(|state, _| {
-            serials.iter().all(|serial| state.dispatcher.check_in_full(*serial))
-        });
-        if accepted { Ok(()) } else { Err(CheckError::Unable) }
+        self.decide(|state, _| {
+            serials.iter().try_for_each(|it| state.dispatcher.check_in_full(*it))
+        })?;
+        self.book.note_check(answer, Check::Running);
+        tokio::spawn(self.handle().await_full_check(answer, serials));
+        Ok(())
     }
 
     async fn read(&self, path: String) -> Result<Page, Unavailable> {

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - There is one record for each attempt that the dispatcher remembers, in the same order.
-//! - An attempt's two end tensors are held until it is finished and settled.
+//! - An attempt's two end tensors are held until it is finished and settled. After that they are held
+//!   while there is room, so that a full check can convict a first or last stage that shows nothing.
 //! - An answer is as bad as its worst attempt, and is checked or settled only when all of them are.
 //! - A mark made before an attempt is linked to its answer is applied when it is.
 
@@ -18,6 +19,10 @@ use super::{
 };
 use crate::gateway::answers::{AnswerBook, Mark};
 
+const SPARE_TENSOR_BYTES_MAX: usize = 32 << 20;
+/// An input may pin the buffer that it was read into.
+const PINNED_BYTES: usize = 16 << 10;
+
 struct Record {
     transcript: Option<Transcript>,
     ended_ms: u64,
@@ -31,7 +36,10 @@ struct Record {
 pub(super) struct Records {
     first: u64,
     kept: VecDeque<Record>,
-    holding_from: u64,
+    finished_below: u64,
+    /// The finished attempts that still have their tensors, oldest first, and the size of those.
+    spare: VecDeque<(u64, usize)>,
+    spare_bytes: usize,
     /// The attempts of each answer that is closed, while all of them are remembered.
     attempts: FxHashMap<u64, Vec<u64>>,
     /// The answers that are closed and not yet settled, by their last attempts.
@@ -105,11 +113,21 @@ impl Records {
     /// Lets go of what the dispatcher no longer needs.
     pub(super) fn tidy(&mut self, dispatcher: &Dispatcher, book: &AnswerBook) {
         let finished_below = dispatcher.finished_below();
-        for serial in std::mem::replace(&mut self.holding_from, finished_below)..finished_below {
+        for serial in std::mem::replace(&mut self.finished_below, finished_below)..finished_below {
             if let Some(record) = self.get_mut(serial) {
                 record.listener = None;
-                record.transcript.iter_mut().for_each(Transcript::drop_tensors);
+                let bytes =
+                    PINNED_BYTES + record.transcript.as_ref().map_or(0, Transcript::tensor_bytes);
+                self.spare.push_back((serial, bytes));
+                self.spare_bytes += bytes;
             }
+        }
+        while self.spare_bytes > SPARE_TENSOR_BYTES_MAX
+            && let Some((serial, bytes)) = self.spare.pop_front()
+        {
+            self.spare_bytes -= bytes;
+            let transcript = self.get_mut(serial).and_then(|record| record.transcript.as_mut());
+            transcript.into_iter().for_each(Transcript::drop_tensors);
         }
         let forgotten = self.kept.drain(..(dispatcher.forgotten_below() - self.first) as usize);
         for answer in forgotten.filter_map(|record| record.answer) {

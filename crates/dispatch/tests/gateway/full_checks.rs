@@ -1,0 +1,73 @@
+//! A user has an answer checked: how that ends, whatever its volunteers do.
+
+use hearthmesh_dispatch::{AuditOrder, CheckError, Conclusion};
+use hearthmesh_protocol::{Findings, Outcome, StageSet};
+
+use crate::pool::{Pool, REAL, clean, stage};
+
+/// One pipeline, and a finished trip that was not drawn, with so many `later` ones.
+fn answered(later: usize) -> (Pool, u64) {
+    let mut pool = Pool::new(1, 1, 4);
+    let undrawn = std::iter::repeat_with(|| pool.smooth_trip(REAL)).find(|it| it.1.is_empty());
+    let serial = undrawn.unwrap().0.serial;
+    (0..later).for_each(|_| drop(pool.smooth_trip(REAL)));
+    (0..2).for_each(|_| pool.sync_all());
+    (pool, serial)
+}
+
+/// Has the trip checked by an auditor that finds the hops of `unseen` missing, or by none.
+fn check(pool: &mut Pool, serial: u64, unseen: Option<&[u8]>) -> Conclusion {
+    let gateway = &mut pool.gateways[0];
+    gateway.check_in_full(serial).unwrap();
+    let order = gateway.poll_audit().expect("a check that is accepted is made");
+    assert_eq!((order.scope.hops, gateway.full_check(serial)), (StageSet::first(8), None));
+    gateway.handle_findings(0, &order, unseen.map(|unseen| without(&order, unseen)))
+}
+
+fn without(order: &AuditOrder, unseen: &[u8]) -> Findings {
+    let mut findings = clean(order);
+    unseen
+        .iter()
+        .for_each(|number| findings.hops[stage(*number).position()].outcome = Outcome::Unseen);
+    findings
+}
+
+#[test]
+fn a_recent_answer_whose_tensor_is_withheld_is_tainted_and_nobody_is_doubted() {
+    for unseen in [&[1][..], &[8], &[3, 4]] {
+        let (mut pool, serial) = answered(100);
+        assert!(check(&mut pool, serial, Some(unseen)).tainted, "{unseen:?}");
+        assert!(pool.smooth_trip(REAL).1.iter().all(|order| order.gate.is_empty()));
+    }
+}
+
+#[test]
+fn an_answer_that_honest_volunteers_may_have_dropped_is_not_tainted_and_the_check_says_so() {
+    for (later, unseen) in [(600, &[3, 4][..]), (0, &[1, 2, 3, 4, 5, 6, 7, 8])] {
+        let (mut pool, serial) = answered(later);
+        assert_eq!(check(&mut pool, serial, Some(unseen)), Conclusion::default());
+        assert_eq!(pool.gateways[0].full_check(serial), Some(Err(CheckError::TooOld)));
+    }
+}
+
+#[test]
+fn a_check_that_no_auditor_made_says_so_and_can_be_asked_for_again() {
+    let (mut pool, serial) = answered(600);
+    assert_eq!(check(&mut pool, serial, None), Conclusion::default());
+    assert_eq!(pool.gateways[0].full_check(serial), Some(Err(CheckError::Unable)));
+    assert!(check(&mut pool, serial, Some(&[])).checked);
+    let gateway = &mut pool.gateways[0];
+    assert_eq!([gateway.check_in_full(serial)], [gateway.full_check(serial).unwrap()]);
+    assert!(gateway.poll_audit().is_none(), "nothing is left");
+}
+
+#[test]
+fn a_second_check_takes_only_the_hops_that_the_first_did_not_recompute() {
+    let (mut pool, serial) = answered(600);
+    assert!(!check(&mut pool, serial, Some(&[3])).checked);
+    let gateway = &mut pool.gateways[0];
+    gateway.check_in_full(serial).unwrap();
+    let order = gateway.poll_audit().unwrap();
+    assert_eq!(order.scope.hops, StageSet::only(stage(3)));
+    assert!(gateway.handle_findings(0, &order, Some(clean(&order))).checked);
+}
