@@ -78,6 +78,8 @@ fn scenario(seed: u64, days: f64) -> Scenario {
             volunteer: name(rng.random_range(0..STAGES_DEFAULT), index),
             at_s: rng.random_range(0.0..duration_s),
             change: [SummationOrder, Slow, ClockSkew, LoseDisk][index as usize % 4],
+            step_ms: 0,
+            opening_ms: 0,
         }
     }));
     for period in 1..(duration_s / RESTART_EVERY_S) as u32 {

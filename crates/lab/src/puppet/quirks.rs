@@ -7,16 +7,17 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use hearthmesh_engine::{Backend, BackendError, Step};
 use hearthmesh_model::Tensor;
 use hearthmesh_node::volunteer::{Arrival, Conduct};
 use hearthmesh_protocol::{
-    Hop, Identity, Receipt, RequestId,
+    Hop, Identity, Pool, PublicKey, Receipt, RequestId,
     message::{Open, Opening},
 };
+use hearthmesh_transport::{Direction, Wire};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
@@ -24,6 +25,8 @@ use super::volunteer::Cue;
 use crate::scenario::{Quirk, QuirkChange};
 
 const SLOWDOWN: u32 = 10;
+/// Long enough for a link to notice that it may send.
+const MOMENT_MS: f64 = 60.0;
 /// More hops than a volunteer keeps.
 const TURNOVER_HOPS: usize = 4096;
 
@@ -45,6 +48,14 @@ pub struct LostDisk {
     state: Mutex<Losses>,
 }
 
+/// A line that holds back what goes to auditors, but for a moment now and then.
+pub struct SlowToOpen {
+    line: Option<Arc<dyn Wire>>,
+    quirk: Quirk,
+    cue: Arc<Cue>,
+    auditors: Vec<PublicKey>,
+}
+
 struct Losses {
     coming_s: Vec<f64>,
     /// The hops since the last loss, for as long as the volunteer may keep one from before.
@@ -59,7 +70,9 @@ impl Quirky {
     fn at_its_pace<T>(&self, work: impl FnOnce() -> T) -> T {
         let (began, done) = (Instant::now(), work());
         if self.has(QuirkChange::Slow) {
-            std::thread::sleep(began.elapsed() * (SLOWDOWN - 1));
+            let begun = self.quirks.iter().filter(|quirk| self.cue.now_s() >= quirk.at_s);
+            let more = Duration::from_millis(begun.map(|quirk| u64::from(quirk.step_ms)).sum());
+            std::thread::sleep(began.elapsed() * (SLOWDOWN - 1) + more);
         }
         done
     }
@@ -97,6 +110,34 @@ impl Backend for Quirky {
 
     fn sessions_max(&self) -> u32 {
         self.usual.sessions_max()
+    }
+}
+
+impl SlowToOpen {
+    /// `line` itself, if no quirk delays openings.
+    pub fn around(
+        line: Option<Arc<dyn Wire>>,
+        quirks: &[Quirk],
+        cue: &Arc<Cue>,
+        pool: &Pool,
+    ) -> Option<Arc<dyn Wire>> {
+        let Some(&quirk) = quirks.iter().find(|quirk| quirk.opening_ms > 0) else { return line };
+        let auditors = pool.auditors.iter().map(|peer| peer.key).collect();
+        Some(Arc::new(Self { line, quirk, cue: cue.clone(), auditors }))
+    }
+}
+
+impl Wire for SlowToOpen {
+    fn delay(&self) -> Duration {
+        self.line.as_ref().map_or(Duration::ZERO, |line| line.delay())
+    }
+
+    fn passes(&self, peer: &PublicKey, direction: Direction) -> bool {
+        let since_ms = (self.cue.now_s() - self.quirk.at_s) * 1e3;
+        let is_held = direction == Direction::Outbound
+            && self.auditors.contains(peer)
+            && since_ms % f64::from(self.quirk.opening_ms) > MOMENT_MS;
+        !is_held && self.line.as_ref().is_none_or(|line| line.passes(peer, direction))
     }
 }
 

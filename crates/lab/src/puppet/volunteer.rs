@@ -24,7 +24,7 @@ use super::{
     cheating::Cheating,
     emulated::Emulated,
     leash::Leash,
-    quirks::{LostDisk, Quirky},
+    quirks::{LostDisk, Quirky, SlowToOpen},
 };
 use crate::{
     cast::{Machine, number_of},
@@ -103,12 +103,14 @@ pub async fn run(
     if brief.tapped {
         conduct = Arc::new(Tapped { tap: Tap::open(&brief.tap_dir, &name.to_string())?, conduct });
     }
+    let line = leash.wire(Duration::from_secs_f64(delay_ms / 1e3));
+    let wire = SlowToOpen::around(line, &brief.quirks, &cue, &pool);
     let backend = Arc::new(Quirky::new(backends(&model, &brief.machine)?, &brief.quirks, cue));
     let config = Config {
         listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
         hops_dir: Some(hops_dir),
         conduct,
-        wire: leash.wire(Duration::from_secs_f64(delay_ms / 1e3)),
+        wire,
         ..Config::new(identity, pool, brief.invitation.parse()?, arithmetic.class, backend)
     };
 
@@ -217,7 +219,7 @@ mod tests {
     fn a_cheater_that_is_to_lose_its_disk_still_lies_about_a_stall() {
         let cue = Arc::new(Cue { start_file: PathBuf::new(), zero: OnceLock::new() });
         let (volunteer, change) = ("s3-0".parse().unwrap(), QuirkChange::LoseDisk);
-        let quirks = [Quirk { volunteer, at_s: 1.0, change }];
+        let quirks = [Quirk { volunteer, at_s: 1.0, change, step_ms: 0, opening_ms: 0 }];
         assert!(LostDisk::around(Arc::new(Liar), &quirks, &cue, Path::new("")).passed_on(false));
     }
 }

@@ -214,6 +214,12 @@ pub struct Quirk {
     pub at_s: f64,
     /// What.
     pub change: QuirkChange,
+    /// With `slow`: each step keeps it busy for so much longer still.
+    #[serde(default)]
+    pub step_ms: u32,
+    /// With `slow`: auditors hear from it only once in this time.
+    #[serde(default)]
+    pub opening_ms: u32,
 }
 
 /// What happens to an honest volunteer.

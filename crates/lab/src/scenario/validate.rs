@@ -6,7 +6,9 @@ use hearthmesh_model::{Class, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use hearthmesh_protocol::{GATEWAYS_MAX, Name};
 use toml::de::{DeTable, DeValue};
 
-use super::{CheaterPlan, Evasion, Fault, Harm, PoolPlan, Rows, Scenario, ScenarioError};
+use super::{
+    CheaterPlan, Evasion, Fault, Harm, PoolPlan, QuirkChange, Rows, Scenario, ScenarioError,
+};
 use super::{Target, Traffic};
 
 /// Far beyond any run, yet small enough to add and to turn into a `Duration`.
@@ -120,6 +122,10 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     for (index, quirk) in scenario.quirks.iter().enumerate() {
         member(&scenario.pool, quirk.volunteer, &format!("quirk.{index}.volunteer"))?;
         not_negative(quirk.at_s, &format!("quirk.{index}.at_s"))?;
+        if quirk.change != QuirkChange::Slow && (quirk.step_ms, quirk.opening_ms) != (0, 0) {
+            let reason = "`step_ms` and `opening_ms` go with `change = \"slow\"`";
+            return Err(Flaw::new(&format!("quirk.{index}.change"), reason));
+        }
     }
     for (index, plan) in scenario.faults.iter().enumerate() {
         fault(&scenario.pool, index, plan)?;

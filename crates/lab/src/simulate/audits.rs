@@ -18,6 +18,8 @@ use crate::cheater::Reply;
 
 /// How long an auditor waits for a volunteer that says nothing.
 const OPENING_DEADLINE_US: u64 = 2 * SECOND;
+/// And how long before it asks the neighbours too.
+const HEDGE_US: u64 = OPENING_DEADLINE_US / 4;
 /// The time of an audit, beside its arithmetic.
 const AUDIT_US: u64 = MS;
 /// The weights that an auditor applies to a row in a microsecond.
@@ -65,18 +67,27 @@ impl World<'_> {
         };
         let holds_ends = order.serial >= gateway.dispatcher.finished_below();
         let mut gathering = Gathering::new(order.scope, trip.ran.into(), holds_ends, holds_ends);
-        let (mut asks, mut takes_us, mut round_us) = (gathering.first_asks(), AUDIT_US, 0);
-        while !asks.is_empty() {
-            let mut failed = StageSet::NONE;
-            for ask in asks {
+        let (mut asks, mut answers) = (gathering.first_asks(), Vec::new());
+        let (mut takes_us, mut hedge_us) = (AUDIT_US, Some(AUDIT_US + HEDGE_US));
+        while !gathering.is_complete() {
+            for ask in asks.drain(..) {
                 let (wait_us, input, output) = open(&self.volunteers, &mut self.careers, trip, ask);
-                round_us = round_us.max(wait_us);
-                if !gathering.handle_opening(ask, input, output) {
-                    failed.insert(ask.stage);
-                }
+                let in_time = wait_us <= OPENING_DEADLINE_US || order.scope.patient;
+                let at_us = takes_us + if in_time { wait_us } else { OPENING_DEADLINE_US };
+                answers.push((at_us, ask, input && in_time, output && in_time));
             }
-            takes_us += std::mem::take(&mut round_us);
-            asks = failed.iter().flat_map(|stage| gathering.ask_around(stage)).collect();
+            answers.sort_by_key(|(at_us, ..)| std::cmp::Reverse(*at_us));
+            let Some(&(at_us, ask, input, output)) = answers.last() else { break };
+            if let Some(hedge_us) = hedge_us.take_if(|hedge_us| *hedge_us < at_us) {
+                takes_us = hedge_us;
+                asks.extend(order.scope.openers.iter().flat_map(|it| gathering.ask_around(it)));
+                continue;
+            }
+            answers.pop();
+            takes_us = at_us;
+            if !gathering.handle_opening(ask, input, output) {
+                asks = gathering.ask_around(ask.stage);
+            }
         }
 
         let seen = order.scope.hops.iter().filter(|stage| gathering.can_recompute(*stage));
@@ -119,5 +130,9 @@ fn open(
     }
     let reply = volunteer.career.map_or(Reply::Show, |it| careers[it].handle_open(trip.request));
     let shows = volunteer.holds(trip.hop_numbers[position]) && reply != Reply::Withhold;
-    (2 * volunteer.delay_us, shows && ask.input, shows && ask.output && reply != Reply::Lie)
+    (
+        2 * volunteer.delay_us + volunteer.opening_us,
+        shows && ask.input,
+        shows && ask.output && reply != Reply::Lie,
+    )
 }

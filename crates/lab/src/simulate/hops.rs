@@ -108,7 +108,11 @@ impl World<'_> {
                 }
             }
             volunteer.begins(&mut trip.hop_numbers[position]);
+            let arrived_us = at_us;
             at_us = volunteer.serve(at_us, id.rows as usize);
+            if id.first_row + id.rows == trip.sent_rows {
+                trip.stays_us.push(arrived_us..at_us - volunteer.delay_us);
+            }
         }
         self.end_at(id, at_us, News::Returned(id.request));
     }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: every user's request is answered, fails or is sent again, exactly once.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use hearthmesh_dispatch::{
     Action, Cargo, Departure, Event as News, Session, SessionError, Steps, canary::Shape,
@@ -77,6 +77,8 @@ pub struct Trip {
     pub ran: u8,
     /// The position of the stage that it will never get past.
     pub lost_at: Option<u8>,
+    /// When its latest step is at each stage, as far as that is known.
+    pub stays_us: Vec<Range<u64>>,
     /// Whether the gateway will yet hear of it.
     is_out: bool,
     /// In order of stage.
@@ -244,6 +246,7 @@ impl World<'_> {
                     hop_numbers: [u32::MAX; STAGES_MAX],
                     ran: 0,
                     lost_at: None,
+                    stays_us: Vec::new(),
                     is_out: true,
                     alterations: Vec::new(),
                 };
@@ -253,6 +256,7 @@ impl World<'_> {
             Action::Send(request, step) => {
                 let trip = gateway.open.get_mut(&request).expect("it is open");
                 (trip.sent_us, trip.sent_rows, trip.is_out) = (now_us, step.end, true);
+                trip.stays_us.clear();
                 let (first_row, rows, route) = (step.start, step.len() as u32, trip.route);
                 let id = TripId { gateway: gateway.id, request, first_row, rows };
                 self.set_out(id, route);
@@ -262,12 +266,10 @@ impl World<'_> {
                     self.agenda.after(limit.as_micros() as u64, Event::Notice(id));
                 }
             }
-            // One that is only slow is still on its way, and no stage is held to account for it.
             Action::Trace(Departure { request, route, .. }, ..) => {
-                if let Some(lost_at) = gateway.open[&request].lost_at {
-                    let passed_on = StageSet::first(lost_at.into());
-                    gateway.dispatcher.handle_trace(now_us / MS, route, passed_on);
-                }
+                let stays_us = gateway.open[&request].stays_us.iter();
+                let passed_on = StageSet::first(stays_us.filter(|stay| stay.end <= now_us).count());
+                gateway.dispatcher.handle_trace(now_us / MS, route, passed_on);
             }
             Action::Pick(_) => {
                 request.picked += 1;
@@ -275,7 +277,8 @@ impl World<'_> {
                 request.session.handle(now_us / MS, &mut gateway.dispatcher, picked);
             }
             Action::Ended(name, serial) => {
-                let trip = gateway.open.remove(&name).expect("an attempt ends once");
+                let mut trip = gateway.open.remove(&name).expect("an attempt ends once");
+                trip.stays_us = Vec::new();
                 if !gateway.dispatcher.is_audited(now_us / MS, serial) {
                     career::write_off(&mut self.careers, &self.volunteers, &trip);
                 }

@@ -38,6 +38,9 @@ pub struct Volunteer {
     pub delay_us: u64,
     row_ns: u64,
     slowdown: u64,
+    /// What it adds to each step, and to each opening.
+    step_us: u64,
+    pub opening_us: u64,
     /// Its latest stretch of work.
     busy_us: (u64, u64),
     pub served: u32,
@@ -106,7 +109,7 @@ impl Volunteer {
     pub fn serve(&mut self, at_us: u64, rows: usize) -> u64 {
         // Trips are walked ahead of time, so one may arrive before the latest stretch of work.
         let (from_us, until_us) = self.busy_us;
-        let work_us = (HOP_US + rows as u64 * self.row_ns / 1_000) * self.slowdown;
+        let work_us = (HOP_US + rows as u64 * self.row_ns / 1_000) * self.slowdown + self.step_us;
         let queued = (from_us..until_us).contains(&at_us);
         self.busy_us =
             if queued { (from_us, until_us + work_us) } else { (at_us, at_us + work_us) };
@@ -212,6 +215,8 @@ impl World<'_> {
                 row_ns: (1e3 * self.stage_weights / WEIGHTS_PER_US[usize::from(is_language)])
                     as u64,
                 slowdown: 1,
+                step_us: 0,
+                opening_us: 0,
                 busy_us: (0, 0),
                 served: 0,
                 keeps_from: 0,
@@ -236,7 +241,11 @@ impl World<'_> {
             QuirkChange::SummationOrder => {
                 volunteer.noisiest_from = volunteer.noisiest_from.min(volunteer.served);
             }
-            QuirkChange::Slow => (volunteer.slowdown, volunteer.due_since) = (SLOWDOWN, None),
+            QuirkChange::Slow => {
+                (volunteer.slowdown, volunteer.due_since) = (SLOWDOWN, None);
+                volunteer.step_us += u64::from(quirk.step_ms) * MS;
+                volunteer.opening_us += u64::from(quirk.opening_ms) * MS;
+            }
             // No volunteer reads the time of day.
             QuirkChange::ClockSkew => {}
             QuirkChange::LoseDisk => volunteer.keeps_from = volunteer.served,
