@@ -57,7 +57,10 @@ impl Backend for Guarded {
 }
 
 pub(crate) fn finite(output: Tensor) -> Result<Tensor, BackendError> {
-    output.is_finite().then_some(output).ok_or(Declined("its output is not finite"))
+    output
+        .is_finite()
+        .then_some(output)
+        .ok_or(Declined("its output is not finite, as when 16-bit values overflow"))
 }
 
 /// The size of a row's largest value.

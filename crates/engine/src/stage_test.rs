@@ -9,7 +9,9 @@ use hearthmesh_model::{Block, Class, Element, Matrix, Tensor, language::Transfor
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
-    Backend, BackendError, Step,
+    Backend, BackendError,
+    BackendError::BadAnswer,
+    Step,
     guarded::{finite, size},
 };
 
@@ -141,13 +143,17 @@ fn side_by_side(
 /// Else a backend that restarts would go on without its caches, and be flagged. Rows that it was to
 /// forget count as lacking: a few too many may hide in the noise of a coarse class.
 fn knows_what_it_lacks(backend: &dyn Backend, x: &Matrix) -> Result<(), BackendError> {
-    let answers = |rows| backend.run_steps(&[step(FIRST_SESSION, x, rows)])[0].is_ok();
-    let knows =
-        !answers(1..2) && answers(0..4) && !answers(5..6) && answers(1..2) && !answers(3..4);
-    backend.close(FIRST_SESSION);
-    knows.then_some(()).ok_or(BackendError::BadAnswer(
-        "it takes rows whose earlier rows it lacks or was to forget",
-    ))
+    // Each in a session of its own, since a backend may drop one whose step failed.
+    let cases = [(&[][..], 1..2), (&[0..2, 2..3], 4..5), (&[0..4, 1..2], 3..4)];
+    for ((before, lacking), session) in cases.into_iter().zip(FIRST_SESSION + 32..) {
+        let send = |rows| backend.run_steps(&[step(session, x, rows)]).remove(0).map(drop);
+        let answers = before.iter().cloned().try_for_each(send).map(|()| send(lacking).is_ok());
+        backend.close(session);
+        if answers? {
+            return Err(BadAnswer("it takes rows whose earlier rows it lacks, or was to forget"));
+        }
+    }
+    Ok(())
 }
 
 /// A session whose rows are each `factor` times the size of the last, as far as the backend gives
@@ -172,7 +178,7 @@ fn ladder(
     });
     backend.close(session);
     match failed.unwrap_or(rows) {
-        0 => Err(BackendError::BadAnswer("it no longer starts sessions")),
+        0 => Err(BadAnswer("it no longer starts sessions")),
         rows => Ok(Session::new(stage, x.slice(0..rows), y.slice(0..rows))),
     }
 }
@@ -189,7 +195,7 @@ fn place(
 ) -> Result<usize, BackendError> {
     let output = finite(output?)?.unpack();
     if output.shape() != (step.input.rows(), y.width()) {
-        return Err(BackendError::BadAnswer("`y` has another shape than `x`"));
+        return Err(BadAnswer("`y` has another shape than `x`"));
     }
     let start = step.position * y.width();
     y.values_mut()[start..][..output.values().len()].copy_from_slice(output.values());

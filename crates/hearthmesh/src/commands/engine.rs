@@ -3,7 +3,7 @@
 use std::{num::NonZero, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Finding, Guarded, Options, Sequences, test_stage};
+use hearthmesh_engine::{Backend, BackendError, Finding, Guarded, Options, Sequences, test_stage};
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
 
@@ -50,11 +50,17 @@ pub fn ready(
     let passed = if skip_self_test {
         wanted.map(|class| (class, Guarded::ASSUMED_SIZES))
     } else {
-        let tested = test_stage(&*backend, language.stage(stage.position())?, wanted);
-        let findings = tested.context(match compute.backend {
-            Some(_) => "the self-test could not run; is the server at --backend up?",
-            None => "the self-test could not run; try another --class",
-        })?;
+        let findings = match test_stage(&*backend, language.stage(stage.position())?, wanted) {
+            Err(error @ BackendError::Failed(_)) if compute.backend.is_some() => {
+                return Err(error)
+                    .context("the self-test could not run; is the server at --backend up?");
+            }
+            Err(error) => {
+                println!("This machine cannot serve stage {stage}: {error}.");
+                return Ok(None);
+            }
+            Ok(findings) => findings,
+        };
         report(&findings, stage, backend.sessions_max());
         findings.into_iter().find_map(|it| Some((it.class, it.sizes.ok()?)))
     };
