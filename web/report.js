@@ -48,7 +48,7 @@ function promises(runs) {
 
 function totals(runs) {
   const requests = (key) => sum(runs, (run) => run.requests[key]);
-  const worst = (key) => `${number(runs.reduce((most, run) => Math.max(most, run.latency_ms[key]), 0))} ms`;
+  const worst = (key, wait = "latency_ms") => `${number(runs.reduce((most, run) => Math.max(most, run[wait][key]), 0))} ms`;
   const [served, recomputed] = ["served", "recomputed_by_trusted"].map((key) => sum(runs, (run) => run.hops[key]));
   const blamed = sum(runs, (run) => run.honest_flagged.length);
   const ofRuns = runs.length > 1 ? ", worst run" : "";
@@ -56,8 +56,9 @@ function totals(runs) {
     tile(number(requests("answered")), `answered, of ${number(requests("sent"))} sent`),
     tile(number(requests("wrong")), "wrong on honest routes", requests("wrong") ? "bad" : ""),
     tile(number(blamed), "honest volunteers flagged", blamed ? "bad" : ""),
-    tile(worst("p50"), `median wait${ofRuns}`),
-    tile(worst("p99"), `99th percentile${ofRuns}`),
+    ...(runs[0].tokens
+      ? [tile(worst("p99", "first_token_ms"), `first token, p99${ofRuns}`), tile(worst("p99", "token_gap_ms"), `between tokens, p99${ofRuns}`)]
+      : [tile(worst("p50"), `median wait${ofRuns}`), tile(worst("p99"), `99th percentile${ofRuns}`)]),
     tile(served ? `${number((100 * recomputed) / served)}%` : "–", "of hops recomputed"),
   );
 }

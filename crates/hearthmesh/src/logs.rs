@@ -10,7 +10,7 @@ use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 pub struct Args {
     /// What to log: a level, or a list such as `warn,hearthmesh_node=debug`
     #[arg(long, global = true, env = "HEARTHMESH_LOG", value_name = "FILTER")]
-    #[arg(default_value = "warn,hearthmesh=info,openraft=error")]
+    #[arg(default_value = "warn,hearthmesh=info,openraft=error,tk_encode=error")]
     log: Targets,
     /// Log one JSON object a line
     #[arg(long, global = true, env = "HEARTHMESH_LOG_JSON")]

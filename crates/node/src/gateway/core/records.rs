@@ -26,7 +26,7 @@ const PINNED_BYTES: usize = 16 << 10;
 struct Record {
     transcript: Option<Transcript>,
     ended_ms: u64,
-    /// Its session, which may be waiting for an audit.
+    /// Its session, which may be waiting for an audit, even after earlier tokens were released.
     listener: Option<Listener>,
     answer: Option<u64>,
     mark: Option<Mark>,
@@ -72,7 +72,7 @@ impl Records {
     /// Some of `answer` came of this attempt.
     pub(super) fn link(&mut self, serial: u64, answer: u64, book: &AnswerBook) {
         let Some(record) = self.get_mut(serial) else { return book.mark(answer, Mark::Unverified) };
-        (record.answer, record.listener) = (Some(answer), None);
+        record.answer = Some(answer);
         if let Some(mark) = record.mark {
             self.mark(serial, mark, book);
         }
