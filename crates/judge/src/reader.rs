@@ -110,10 +110,11 @@ impl Reader {
         let row = self.row(request, x.rows());
         let branch = y.row(row).iter().zip(x.row(row)).map(|(y, x)| y - x).collect();
         let direction = unexplained(measured.error.row(row).to_vec(), x.row(row), branch);
-        let error = Arc::new(HopError::new(measured.error, measured.mean_limit));
+        let level = measured.level;
+        let error = Arc::new(HopError::new(measured));
         let excess = before.map_or(Excess::None, |before| before.excess(&error));
         let reading = Reading {
-            level: measured.level,
+            level,
             sketch: self.sketch(&direction),
             alignment: before.map(|before| before.alignment(&direction)),
             excess,

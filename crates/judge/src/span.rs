@@ -6,7 +6,7 @@
 //! Invariant: one hop's error never lessens what another's counts for. Errors are scaled by class,
 //! so a fine machine could otherwise seem to cancel a coarse one's.
 
-use hearthmesh_model::Matrix;
+use hearthmesh_model::{Matrix, Measurement};
 use hearthmesh_protocol::Excess;
 
 use crate::direction::dot;
@@ -21,8 +21,6 @@ const HONEST_HOP_MAX: f32 = 0.6;
 const ONE_ROW: f32 = 1.25;
 /// A mean is over at most this many rows, so that a long session cannot dilute a push.
 const MEAN_ROWS: usize = 32;
-/// As in the noise bound, one value may use half of a row's allowance.
-const ONE_VALUE: f32 = 2.0;
 
 /// One hop's `Measurement::error`.
 #[derive(Debug)]
@@ -31,6 +29,7 @@ pub(crate) struct HopError {
     /// Each row's drift by its length and by its largest value. Neither is above 1.
     drifts: Vec<(f32, f32)>,
     mean_limit: f32,
+    value_limit: f32,
 }
 
 /// Squares of drifts, of one row or as a mean over rows.
@@ -57,10 +56,12 @@ pub(crate) fn excess(errors: &[&HopError]) -> Excess {
 }
 
 impl HopError {
-    pub fn new(mut values: Matrix, mean_limit: f32) -> Self {
+    pub fn new(
+        Measurement { error: mut values, mean_limit, value_limit, .. }: Measurement,
+    ) -> Self {
         let width = values.width();
         let drifts = values.values_mut().chunks_mut(width).map(|row| {
-            let (whole, one_value) = (dot(row, row).sqrt(), ONE_VALUE * largest(row));
+            let (whole, one_value) = (dot(row, row).sqrt(), largest(row) / value_limit);
             // The row is inside its bound, which in some directions allows more than a length of 1.
             let over = whole.max(one_value).max(1.0);
             if over > 1.0 {
@@ -68,7 +69,7 @@ impl HopError {
             }
             (whole / over, one_value / over)
         });
-        Self { drifts: drifts.collect(), values, mean_limit }
+        Self { drifts: drifts.collect(), values, mean_limit, value_limit }
     }
 }
 
@@ -87,7 +88,7 @@ impl Squares {
             let peak =
                 |channel| errors.iter().map(|it| it.values.row(row)[channel]).map(f32::abs).sum();
             let peaks: Vec<f32> = (0..errors[0].values.width()).map(peak).collect();
-            squares.sum = squares.sum.max((ONE_VALUE * largest(&peaks)).powi(2));
+            squares.sum = squares.sum.max((largest(&peaks) / errors[0].value_limit).powi(2));
         }
         squares
     }

@@ -72,6 +72,8 @@ pub struct Measurement {
     pub error: Matrix,
     /// What the mean of those norms may be over many rows in a row: 1, unless the bound tests it.
     pub mean_limit: f32,
+    /// What a single value may be, likewise.
+    pub value_limit: f32,
 }
 
 /// A row that no honest machine of the class produces.
@@ -101,6 +103,7 @@ impl Measurement {
             worst_row,
             error,
             mean_limit: 1.0,
+            value_limit: 1.0,
         }
     }
 }

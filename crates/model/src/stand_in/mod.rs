@@ -24,7 +24,8 @@ pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
 
 use crate::{
-    Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound, bound::Envelope,
+    Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
+    bound::{Envelope, SINGLE_VALUE_SHARE},
     lanes,
 };
 
@@ -176,7 +177,7 @@ impl Block for StandIn {
                 *e = if e.is_nan() { 0.0 } else { e.clamp(-LARGEST_ERROR, LARGEST_ERROR) };
             }
         }
-        Measurement::new(error, beyond)
+        Measurement { value_limit: SINGLE_VALUE_SHARE, ..Measurement::new(error, beyond) }
     }
 
     fn forecast(&self, x: &Matrix, class: Class) -> Forecast {
