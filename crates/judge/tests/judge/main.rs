@@ -15,3 +15,4 @@ mod escrow;
 mod evidence;
 mod hits;
 mod replicas;
+mod signs_on_sessions;

@@ -31,6 +31,8 @@ use crate::{
 /// error that any of the shadows has in that row.
 const TIMES: f32 = 4.5;
 const SHADOWS: usize = 12;
+/// A hop that uses this share of what its mean may be gets a shadow, though it is inside without.
+const LOUD: f32 = 0.55;
 
 /// A value above this share of the largest finite one may overflow, since it has errors of its own.
 const NEAR_OVERFLOW: f32 = 0.8;
@@ -171,6 +173,13 @@ impl Transformer {
             self.widen(&mut allowance, &x.slice(0..covered[index]), class, index);
             passes += 1;
         };
+        // Neighbours that share a hard input would pass for colluders, if no shadow allowed for it.
+        let drifts = sizes.iter().zip(&allowance.limits).map(|(size, limit)| size / limit);
+        let is_loud = drifts.sum::<f32>() > LOUD * MEAN_SHARE * x.rows() as f32;
+        if is_loud && beyond.is_none() && covered[0] < x.rows() {
+            self.widen(&mut allowance, x, class, 0);
+            passes += 1;
+        }
         for (row, limit) in allowance.limits.iter().enumerate() {
             for e in error.row_mut(row) {
                 let scaled = (*e / limit).clamp(-LARGEST_ERROR, LARGEST_ERROR);
