@@ -53,9 +53,13 @@ pub enum ModelError {
 #[derive(Clone)]
 pub struct Model {
     id: [u8; 32],
-    /// Empty for a language model.
-    stages: Vec<Arc<StandIn>>,
-    language: Option<Arc<Language>>,
+    kind: Kind,
+}
+
+#[derive(Clone)]
+enum Kind {
+    StandIn(Vec<Arc<StandIn>>),
+    Language(Arc<Language>),
 }
 
 /// Each matrix's name and shape, in the order in which they are hashed.
@@ -158,8 +162,13 @@ impl Model {
         Ok(())
     }
 
+    /// None of a language model.
+    fn stand_in(&self) -> &[Arc<StandIn>] {
+        if let Kind::StandIn(stages) = &self.kind { stages } else { &[] }
+    }
+
     fn matrices(&self) -> impl Iterator<Item = &[f32]> {
-        self.stages.iter().flat_map(|stage| stage.weights().matrices())
+        self.stand_in().iter().flat_map(|stage| stage.weights().matrices())
     }
 
     fn assemble(id: [u8; 32], width: usize, map: Mmap, ranges: &[Range<usize>]) -> Self {
@@ -167,7 +176,7 @@ impl Model {
         let stages = ranges.as_chunks::<3>().0.iter().map(|ranges| {
             Arc::new(StandIn::new(Weights::mapped(width, map.clone(), ranges.clone())))
         });
-        Self { id, stages: stages.collect(), language: None }
+        Self { id, kind: Kind::StandIn(stages.collect()) }
     }
 
     /// `stage<n>.gate`, `.up` and `.down` as F32 safetensors.
@@ -183,7 +192,7 @@ impl Model {
 
     /// Writes [`Self::to_file`], or a language model's folder.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ModelError> {
-        if let Some(language) = &self.language {
+        if let Some(language) = self.language() {
             return language.save(path.as_ref());
         }
         let partial = path.as_ref().with_extension("partial");
@@ -194,35 +203,35 @@ impl Model {
 
     /// The language model, unless this is the stand-in.
     pub fn language(&self) -> Option<&Language> {
-        self.language.as_deref()
+        if let Kind::Language(language) = &self.kind { Some(language) } else { None }
     }
 
     /// The classes that its volunteers may have.
     pub fn classes(&self) -> &'static [Class] {
-        if self.language.is_some() { &Class::LANGUAGE } else { &Class::ALL }
+        if self.language().is_some() { &Class::LANGUAGE } else { &Class::ALL }
     }
 
-    /// The hash of all weights.
+    /// The hash of all weights, or [`Manifest::id`].
     pub fn id(&self) -> [u8; 32] {
         self.id
     }
 
     /// The number of values in a row.
     pub fn width(&self) -> usize {
-        self.language().map_or_else(|| self.stages[0].width(), |it| it.manifest().width)
+        self.language().map_or_else(|| self.stand_in()[0].width(), |it| it.manifest().width)
     }
 
     /// How many stages it has.
     pub fn stages(&self) -> usize {
-        self.language().map_or(self.stages.len(), |it| it.manifest().stages.len())
+        self.language().map_or(self.stand_in().len(), |it| it.manifest().stages.len())
     }
 
     /// The block at `position`, which counts from 0. Panics past the last, or if a language
     /// model's stage cannot be read: [`Language::stage`] says why.
     pub fn block(&self, position: usize) -> Arc<dyn Block> {
-        match &self.language {
+        match self.language() {
             Some(language) => Arc::new(language.stage(position).expect("a stage's file").clone()),
-            None => self.stages[position].clone(),
+            None => self.stand_in()[position].clone(),
         }
     }
 
@@ -231,19 +240,15 @@ impl Model {
         self.language().map_or(Ok(()), |language| language.stage(position).map(drop))
     }
 
-    /// The weights at `position`, for those who search them for hard inputs.
+    /// The stand-in's weights at `position`, for those who search them for hard inputs.
     pub fn weights(&self, position: usize) -> &Weights {
-        self.stages[position].weights()
+        self.stand_in()[position].weights()
     }
 }
 
 impl From<Language> for Model {
     fn from(language: Language) -> Self {
-        Self {
-            id: language.manifest().id(),
-            stages: Vec::new(),
-            language: Some(Arc::new(language)),
-        }
+        Self { id: language.manifest().id(), kind: Kind::Language(Arc::new(language)) }
     }
 }
 
