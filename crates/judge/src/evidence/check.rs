@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A language model's shadows round differently on another processor, so a hit holds if its drift
-/// is found to be above this, which no honest row's came near. The stand-in's has the same bits everywhere.
+/// is found to be above this. The stand-in's has the same bits everywhere.
 const SHADOWS_MARGIN: f32 = 0.6;
 
 /// Why evidence is refused. Exhibits count from 1.

@@ -4,6 +4,10 @@
 //! which those are lucky, yet equal values err alike, as they do on a real machine. The others keep
 //! the class's own grid: whoever lines up a volunteer's first roundings lines up theirs too.
 //!
+//! The later ones are coarse: they have a bit or two less, and their errors count for that much less.
+//! That changes nothing where errors grow in proportion. But a row may tip over at a noise that is
+//! rare, and a coarse shadow finds that out.
+//!
 //! Invariant: a shadow's output is finite for every finite input.
 
 use multiversion::multiversion;
@@ -17,13 +21,22 @@ use super::{
     machine::{Machine, Op},
     operators::quantise,
 };
-use crate::{Class, Dither, Matrix, format::Format};
+use crate::{
+    Class, Dither, Matrix,
+    format::{Format, SHIFTER},
+};
 
 /// `f32` has 24 significant bits, but a sum of a thousand terms is good to fewer.
 const F32_SUM_BITS: u32 = 22;
 const F16_BITS: u32 = 11;
+const F16_SMALLEST: f32 = 1.0 / (1 << 24) as f32;
 /// An error that is known in advance needs less of a margin than a random one.
 const STEPPING_SHARE: f64 = 0.8;
+
+/// For each of an audit's shadows, how many bits it has less than its class.
+const BITS_LOST: [u32; SHADOWS] =
+    [0, 0, 0, 0, 0, 0, 0, 0, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1];
+pub(super) const SHADOWS: usize = 24;
 
 /// An honest machine of some class, with roundings that no other has.
 pub struct Shadow {
@@ -34,6 +47,7 @@ pub struct Shadow {
     fused_norm: bool,
     /// Whether each pair's angle is made from the one before it, as in llama.cpp.
     steps_angles: bool,
+    bits_lost: u32,
     seed: u64,
     weights: Vec<f32>,
 }
@@ -48,27 +62,46 @@ impl Shadow {
             shift: 1.0,
             fused_norm: false,
             steps_angles: false,
+            bits_lost: 0,
             seed,
             weights: Vec::new(),
         }
     }
 
     /// The output of shadow number `index` for a whole session, dithered as a volunteer's is.
-    pub(super) fn run(layers: &Layers, x: &Matrix, class: Class, seed: u64, index: u64) -> Matrix {
+    pub(super) fn run(
+        layers: &Layers,
+        x: &Matrix,
+        class: Class,
+        seed: u64,
+        index: usize,
+    ) -> Matrix {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        rng.set_stream(index);
+        rng.set_stream(index as u64);
         let shift = if index.is_multiple_of(2) { 1.0 } else { rng.random::<f32>().exp2() };
         let fused_norm = matches!(index % 4, 1 | 2);
         let mut shadow = Self {
             shift,
             fused_norm,
             steps_angles: index % 4 == 2,
+            bits_lost: BITS_LOST[index],
             ..Self::engine(class, rng.random())
         };
         let dither = Dither::new(x, class, Dither::SHARE, &mut rng);
         let mut y = layers.forward(&dither.input, &mut Cache::default(), &mut shadow);
         dither.undo(&mut y);
         y
+    }
+
+    /// How many times an honest machine's noise shadow number `index` has.
+    pub(super) fn coarseness(index: usize) -> f32 {
+        (1 << BITS_LOST[index]) as f32
+    }
+
+    fn round(&self, values: &mut [f32], bits: u32) {
+        // Kernels of the coarser classes may pass through `f16`, as llama.cpp's GELU does.
+        let may = self.class != Class::Fp32 && self.shift != 1.0;
+        round(values, bits - self.bits_lost, self.shift, may || bits == F16_BITS);
     }
 
     /// The significant bits of a result.
@@ -86,14 +119,14 @@ impl Machine for Shadow {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
         match (self.class, result) {
             (Class::Q8, Op::Operand(Quantisation::F32)) => {}
-            (Class::Q8, Op::Operand(Quantisation::F16)) => round(values, F16_BITS, self.shift),
-            (Class::Q8, Op::Operand(Quantisation::BF16)) => round(values, 8, self.shift),
+            (Class::Q8, Op::Operand(Quantisation::F16)) => self.round(values, F16_BITS),
+            (Class::Q8, Op::Operand(Quantisation::BF16)) => self.round(values, 8),
             (Class::Q8, Op::Operand(weights)) => {
-                round_blocks(values, weights.block_size(), self.shift);
+                round_blocks(values, weights.block_size(), 127 >> self.bits_lost, self.shift);
             }
             (_, Op::Operand(_)) => {}
             (_, Op::Normalised) if self.fused_norm => {}
-            _ => round(values, self.bits(result), self.shift),
+            _ => self.round(values, self.bits(result)),
         }
     }
 
@@ -109,7 +142,7 @@ impl Machine for Shadow {
     fn normaliser(&mut self, mean_square: f64, width: usize) -> f32 {
         let overflows = self.fused_norm && mean_square * width as f64 > 0.9 * f64::from(f32::MAX);
         let mut factor = [if overflows { 0.0 } else { mean_square.sqrt().recip() as f32 }];
-        round(&mut factor, 23, self.shift);
+        round(&mut factor, 23, self.shift, false);
         factor[0]
     }
 
@@ -130,13 +163,13 @@ impl Machine for Shadow {
     }
 }
 
-/// Rounds to `bits` significant bits, on the grid that `shift` gives.
+/// Rounds to `bits` significant bits, on the grid that `shift` gives. With `underflows`, steps
+/// stop shrinking where `f16`'s do.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn round(values: &mut [f32], bits: u32, shift: f32) {
+fn round(values: &mut [f32], bits: u32, shift: f32, underflows: bool) {
     let (dropped, inverse) = (24 - bits, shift.recip());
-    // Below this, `f16`'s steps stop shrinking. Adding the second rounds to them.
-    let denormal = if bits == F16_BITS { Format::F16.denormal_below() } else { 0.0 };
-    let shifter = 1.5 * denormal * (1 << dropped) as f32;
+    let denormal = if underflows { F16_SMALLEST * (1 << (bits - 1)) as f32 } else { 0.0 };
+    let shifter = SHIFTER * F16_SMALLEST;
     for value in values {
         let shifted = *value * inverse;
         let nudge = (1 << (dropped - 1)) - 1 + ((shifted.to_bits() >> dropped) & 1);
@@ -148,7 +181,7 @@ fn round(values: &mut [f32], bits: u32, shift: f32) {
 }
 
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn round_blocks(values: &mut [f32], block: usize, shift: f32) {
+fn round_blocks(values: &mut [f32], block: usize, steps: u8, shift: f32) {
     // A block of 32 keeps its step in `f16`, which is coarse for tiny rows. Weights that have an
     // offset magnify that error, either way.
     let times = if block != 32 {
@@ -158,7 +191,7 @@ fn round_blocks(values: &mut [f32], block: usize, shift: f32) {
     } else {
         -4.0
     };
-    let steps = 127.0 / shift.powf(0.03);
+    let steps = f32::from(steps) / shift.powf(0.03);
     quantise(values, block, steps, |step| {
         step + times * (Format::F16.round(step.min(1.0)) - step.min(1.0))
     });

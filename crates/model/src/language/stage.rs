@@ -10,6 +10,7 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     ops::Range,
     sync::Arc,
+    thread,
 };
 
 use rand::Rng;
@@ -19,7 +20,7 @@ use super::{
     calibration::Calibration,
     layers::{Cache, Layers},
     machine::{Exact, Machine, Op},
-    shadow::Shadow,
+    shadow::{SHADOWS, Shadow},
 };
 use crate::{
     Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
@@ -30,7 +31,6 @@ use crate::{
 /// A row is inside the bound if its error is within this multiple of the usual error, or of the
 /// error that any of the shadows has in that row.
 const TIMES: f32 = 4.5;
-const SHADOWS: usize = 12;
 /// A hop that uses this share of what its mean may be gets a shadow, though it is inside without.
 const LOUD: f32 = 0.55;
 
@@ -138,13 +138,11 @@ impl Transformer {
         }
     }
 
-    /// Lets shadow number `index` widen the bound of the rows of `x`.
-    fn widen(&self, allowance: &mut Allowance, x: &Matrix, class: Class, index: usize) {
-        let y = Shadow::run(&self.layers, x, class, self.seed, index as u64);
-        let sizes = norms(&allowance.errors(&y));
-        for (limit, size) in allowance.limits.iter_mut().zip(sizes) {
-            *limit = limit.max(TIMES * size);
-        }
+    /// The limits that shadow number `index` calls for, in the rows of `x`.
+    fn limits_by(&self, index: usize, allowance: &Allowance, x: &Matrix, class: Class) -> Vec<f32> {
+        let sizes =
+            norms(&allowance.errors(&Shadow::run(&self.layers, x, class, self.seed, index)));
+        sizes.into_iter().map(|size| TIMES * size / Shadow::coarseness(index)).collect()
     }
 
     /// [`Block::measure`], and how many shadows that took.
@@ -170,14 +168,15 @@ impl Transformer {
             // others begin with those, and go twice as far each time.
             let all = doubtful.next_back().unwrap_or(row) + 1;
             covered[index] = if index == 0 { all } else { all.min(2 * row + 8) };
-            self.widen(&mut allowance, &x.slice(0..covered[index]), class, index);
+            let limits = self.limits_by(index, &allowance, &x.slice(0..covered[index]), class);
+            allowance.widen(limits);
             passes += 1;
         };
         // Neighbours that share a hard input would pass for colluders, if no shadow allowed for it.
         let drifts = sizes.iter().zip(&allowance.limits).map(|(size, limit)| size / limit);
         let is_loud = drifts.sum::<f32>() > LOUD * MEAN_SHARE * x.rows() as f32;
         if is_loud && beyond.is_none() && covered[0] < x.rows() {
-            self.widen(&mut allowance, x, class, 0);
+            allowance.widen(self.limits_by(0, &allowance, x, class));
             passes += 1;
         }
         for (row, limit) in allowance.limits.iter().enumerate() {
@@ -191,6 +190,10 @@ impl Transformer {
 }
 
 impl Allowance {
+    fn widen(&mut self, by: Vec<f32>) {
+        self.limits.iter_mut().zip(by).for_each(|(limit, by)| *limit = limit.max(by));
+    }
+
     /// The weighed errors of the session's first rows.
     fn errors(&self, y: &Matrix) -> Matrix {
         let mut errors = y.clone();
@@ -236,7 +239,20 @@ impl Block for Transformer {
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
         let mut allowance = self.allowance(x, class);
-        (0..SHADOWS).for_each(|index| self.widen(&mut allowance, x, class, index));
+        // No audit comes here, so it may take several cores.
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
+        let share = |first| {
+            (first..SHADOWS)
+                .step_by(threads)
+                .map(|index| self.limits_by(index, &allowance, x, class))
+                .collect::<Vec<_>>()
+        };
+        let limits: Vec<_> = thread::scope(|scope| {
+            let workers: Vec<_> =
+                (0..threads).map(|first| scope.spawn(move || share(first))).collect();
+            workers.into_iter().flat_map(|it| it.join().expect("a shadow does not panic")).collect()
+        });
+        limits.into_iter().for_each(|limits| allowance.widen(limits));
         let Allowance { reference, weights, limits, may_overflow } = allowance;
         let rows = limits.iter().enumerate().map(|(row, limit)| {
             let scales = weights.row(row).iter().map(|weight| weight / limit).collect();
