@@ -65,8 +65,12 @@ fn by_hits(stock: &Stock, budget: Budget, excess: f64, seed: u64) -> bool {
     let mut scenario = Scenario { duration_s: 20.0, ..Scenario::default() };
     (scenario.pool.pipelines, scenario.pool.spares) = (VOLUNTEERS / 8, 0);
     let glitch_rate = excess * budget.glitch_rate;
-    let settings =
-        Settings { budget, glitch_rate, until_caught: true, ..Settings::new(seed, Scores::Pooled) };
+    let settings = Settings {
+        budget: Some(budget),
+        glitch_rate,
+        until_caught: true,
+        ..Settings::new(seed, Scores::Pooled)
+    };
     !simulate::run(&scenario, stock, settings).report.honest_flagged.is_empty()
 }
 

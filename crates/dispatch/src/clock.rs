@@ -45,13 +45,13 @@ impl Clock {
         self.now.term
     }
 
-    /// Takes a gateway's progress and answers it, with the `roster` changes that it lacks. None if
+    /// Takes a gateway's progress and answers it, with the judge's time and the `roster` changes that it lacks. None if
     /// the pool has no such gateway.
     pub fn handle(
         &mut self,
         now_ms: u64,
         progress: Progress,
-        roster: RosterUpdate,
+        (judge_ms, roster): (u64, RosterUpdate),
     ) -> Option<Settled> {
         let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
         *heard = Heard { at_ms: now_ms, progress };
@@ -64,6 +64,7 @@ impl Clock {
             marks: earliest(live.clone().map(|progress| &progress.marks))?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
+            judge_ms,
             roster,
         })
     }

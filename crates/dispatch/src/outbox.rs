@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use hearthmesh_protocol::{Batch, BatchId, Report};
+use hearthmesh_protocol::{Batch, BatchId, Report, Route, VolunteerId};
+use rustc_hash::FxHashMap;
 
 /// Each batch costs every replica a sync, so reports that decide nothing wait for company.
 const PATIENCE_MS: u64 = 1_000;
@@ -13,6 +14,8 @@ const FULL_REPORTS: usize = 1_024;
 pub(crate) struct Outbox {
     next: BatchId,
     reports: Vec<Report>,
+    /// Attempts through each volunteer since the last batch. They make none due.
+    begun: FxHashMap<VolunteerId, u32>,
     due_ms: Option<u64>,
     /// Saved batches that are not yet acted on, each with the roster's version after it.
     saved: VecDeque<(u64, u64)>,
@@ -22,7 +25,14 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub(crate) fn new(gateway: u16, incarnation: u64) -> Self {
         let next = BatchId { gateway, incarnation, sequence: 1 };
-        Self { next, reports: Vec::new(), due_ms: None, saved: VecDeque::new(), acted_on: 0 }
+        Self {
+            next,
+            reports: Vec::new(),
+            begun: FxHashMap::default(),
+            due_ms: None,
+            saved: VecDeque::new(),
+            acted_on: 0,
+        }
     }
 
     /// Gives the number of the batch that will carry `report`.
@@ -32,6 +42,10 @@ impl Outbox {
         self.due_ms = Some(self.due_ms.map_or(due_ms, |earlier| earlier.min(due_ms)));
         self.reports.push(report);
         self.next.sequence
+    }
+
+    pub(crate) fn count_begun(&mut self, route: &Route) {
+        route.iter().for_each(|id| *self.begun.entry(*id).or_default() += 1);
     }
 
     pub(crate) fn next_sequence(&self) -> u64 {
@@ -46,7 +60,13 @@ impl Outbox {
         let id = self.next;
         self.next.sequence += 1;
         self.due_ms = None;
-        Batch { id, time_ms, entropy, reports: std::mem::take(&mut self.reports) }
+        let begun = (!self.begun.is_empty()).then(|| Report::Begun(self.begun.drain().collect()));
+        Batch {
+            id,
+            time_ms,
+            entropy,
+            reports: begun.into_iter().chain(self.reports.drain(..)).collect(),
+        }
     }
 
     pub(crate) fn handle_saved(&mut self, id: BatchId, roster_version: u64) -> bool {

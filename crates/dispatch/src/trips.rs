@@ -31,6 +31,8 @@ pub(crate) struct Trip {
     pub(crate) request: RequestId,
     pub(crate) route: Route,
     pub(crate) cargo: Cargo,
+    /// The judge's time, from before it began.
+    pub(crate) begun_after_ms: u64,
     /// A stamp from before it ended.
     pub(crate) ended_after: Stamp,
     /// Whether it counts for promise 2. Once false, never true again.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use hearthmesh_judge::{HITS_NEEDED, Heading};
+use hearthmesh_judge::Heading;
 use hearthmesh_protocol::{
     Findings, Member, Orders, Roster, RosterUpdate, Route, Stage, StageSet, Standing, VolunteerId,
 };
@@ -10,9 +10,6 @@ use rustc_hash::FxHashMap;
 
 use crate::{outbox::Outbox, settlement::Settlement};
 
-/// So many hits that reach the judge together convict, with room to spare. During an outage a
-/// cheater makes thousands, and every other report would have to wait behind them.
-const PENDING_HITS_MAX: u32 = 2 * HITS_NEEDED;
 /// An error that agrees with its volunteer's heading by more than these odds, a cosine of 0.35, is
 /// taken for a push. An honest one does so about once in 40.
 const PUSH_ODDS: f64 = 2.0;
@@ -74,14 +71,16 @@ impl Volunteer {
             })
     }
 
-    /// Whether the ledger has any use for a further hit, which then goes into the next batch.
-    pub(crate) fn admit_hit(&mut self, outbox: &Outbox) -> bool {
+    /// Whether the ledger has any use for a further hit, which then goes into the next batch. Twice
+    /// the `needed` convict with room to spare. During an outage a cheater makes thousands, and every other
+    /// report would have to wait behind them.
+    pub(crate) fn admit_hit(&mut self, outbox: &Outbox, needed: u32) -> bool {
         let (count, last_batch) = self.pending_hits;
         let pending = if last_batch > outbox.acted_on() { count } else { 0 };
-        if pending < PENDING_HITS_MAX {
+        if pending < 2 * needed {
             self.pending_hits = (pending + 1, outbox.next_sequence());
         }
-        pending < PENDING_HITS_MAX
+        pending < 2 * needed
     }
 }
 

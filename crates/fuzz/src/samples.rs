@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hearthmesh_judge::{HITS_NEEDED, Judge};
+use hearthmesh_judge::{HITS_MIN, Judge};
 use hearthmesh_ledger::{
     Head,
     wire::{Request, Stamped},
@@ -121,8 +121,16 @@ pub fn to_auditor() -> Vec<Bytes> {
 /// Enrols the one volunteer, and reports each of `findings` about it.
 fn batch(findings: impl IntoIterator<Item = Findings>) -> Batch {
     let (route, cause) = ([VolunteerId(0); 8].into_iter().collect(), Cause::Drawn);
-    let audit =
-        |findings| Report::Audit(Audit { request: REQUEST, route, cause, repeat: false, findings });
+    let audit = |findings| {
+        Report::Audit(Audit {
+            request: REQUEST,
+            route,
+            cause,
+            repeat: false,
+            begun_after_ms: 0,
+            findings,
+        })
+    };
     let terms = invitation().terms;
     let enrolment = Enrolment { terms, key: key(), class: Class::Tf32, address: address() };
     Batch {
@@ -183,7 +191,7 @@ pub fn replies() -> Vec<Bytes> {
 /// A verdict's file, and its body alone.
 pub fn evidence() -> Vec<Bytes> {
     // The judge opens no exhibit, but counts only one hit for each request.
-    let hits = (0..HITS_NEEDED as u8).map(|number| {
+    let hits = (0..HITS_MIN as u8).map(|number| {
         let mut findings = found();
         if let Outcome::Beyond { exhibit, .. } = &mut findings.hops[0].outcome {
             exhibit.hop.request = RequestId([number; _]);

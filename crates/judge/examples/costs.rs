@@ -90,6 +90,7 @@ fn audit(rng: &mut impl Rng) -> Report {
         }
     });
     Report::Audit(Audit {
+        begun_after_ms: 0,
         findings: Findings { hops: hops.collect(), ..Findings::default() },
         request: RequestId::default(),
         route: (0..STAGES_DEFAULT).map(|position| VolunteerId(first + position as u32)).collect(),

@@ -5,27 +5,54 @@
 //!   [`Budget::false_blame`].
 //! - Logarithms come from `libm`, which is plain IEEE arithmetic: the same bits on every processor.
 
+use hearthmesh_model::Model;
 use hearthmesh_protocol::VolunteerId;
 use serde::{Deserialize, Serialize};
 
-/// What the tests that can blame may spend. Only experiments use anything but the default.
+use crate::hits::{BLOCK_HOPS, HITS_MIN, convicts};
+
+/// No volunteer begins more hops: some 50 years' worth at the target load.
+const LIFETIME_HOPS: u64 = 1 << 32;
+/// The most hops that it begins, from the block of a window's first bad one until that window is judged.
+const SPAN_HOPS: u64 = 4096;
+/// Only an experiment's budget comes near this, and promise 2 does not hold for it.
+const HITS_NEEDED_MAX: u32 = 48;
+
+/// What the tests that can blame may spend. Only experiments use any but [`Budget::of`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Budget {
     /// The chance that any honest volunteer is ever flagged.
     pub false_blame: f64,
-    /// The chance of a hit that an honest hop may have. The noise bound promises none at all; this
-    /// is the margin for its being wrong.
+    /// The most chance that an honest hop is beyond the noise bound, whatever its input.
     pub glitch_rate: f64,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        // The largest power of two at which three hits convict any volunteer, however old or late.
+        // The stand-in's bound is meant to hold always. This is the margin for a flipped bit.
         Self { false_blame: 1e-6, glitch_rate: 1.0 / (1u64 << 48) as f64 }
     }
 }
 
 impl Budget {
+    /// For a language model, whose bound rests on samples: see `docs/noise-bound.md` for those.
+    pub const LANGUAGE: Self = Self { false_blame: 1e-6, glitch_rate: 1e-4 };
+
+    /// What promise 1 allows a pool that serves `model`.
+    pub fn of(model: &Model) -> Self {
+        if model.language().is_some() { Self::LANGUAGE } else { Self::default() }
+    }
+
+    /// So many hits within the span of promise 2 convict any volunteer, however old or late.
+    pub fn hits_needed(&self) -> u32 {
+        let block = LIFETIME_HOPS / BLOCK_HOPS;
+        let (span, threshold) =
+            ((block, LIFETIME_HOPS + SPAN_HOPS), self.for_hits(VolunteerId(u32::MAX)));
+        (HITS_MIN..HITS_NEEDED_MAX)
+            .find(|hits| convicts(*hits, span, self, threshold))
+            .unwrap_or(HITS_NEEDED_MAX)
+    }
+
     /// The logarithm of the e-value at which the hits of `volunteer` convict it.
     pub fn for_hits(&self, volunteer: VolunteerId) -> f64 {
         let half = self.false_blame / 2.0;
@@ -38,8 +65,8 @@ impl Budget {
     }
 
     /// Whether it allows no more than promise 1 does.
-    pub(crate) fn is_strict(&self) -> bool {
-        let promised = Self::default();
+    pub(crate) fn is_strict(&self, model: &Model) -> bool {
+        let promised = Self::of(model);
         (f64::MIN_POSITIVE..=promised.false_blame).contains(&self.false_blame)
             && (promised.glitch_rate..1.0).contains(&self.glitch_rate)
     }
@@ -56,6 +83,11 @@ pub(crate) fn weight(n: u64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_likelier_glitch_takes_more_hits() {
+        assert_eq!([Budget::default(), Budget::LANGUAGE].map(|it| it.hits_needed()), [3, 24]);
+    }
 
     #[test]
     fn weights_telescope_to_less_than_one() {

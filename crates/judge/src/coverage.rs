@@ -1,13 +1,12 @@
 //! The share of requests that the secret draw picks, derived from promise 2.
 //!
-//! From the first drawn hit on, every later hop of the volunteer is checked, for good. So a cheater
-//! has one try, and is missed only if the draw passes over all its bad hops but the last
-//! `HITS_NEEDED - 1`. Nothing here counts on injected canaries, or on hops that a look-back finds
-//! from before the first hit.
+//! From a drawn hit on, every hop of the volunteer is checked, until well past the end of any window
+//! that has begun. So a cheater is missed only if the draw passes over all its bad hops but the last
+//! few, too few to convict. When its quarantine ends it has another try, so each hit raises the share
+//! of its hops that are drawn. Nothing here counts on injected canaries, or on hops that a look-back
+//! finds from before the first hit.
 
-use std::sync::LazyLock;
-
-use crate::HITS_NEEDED;
+use crate::{Budget, budget::weight};
 
 /// Promise 2: flagged within this many requests.
 pub(crate) const PROMISED_REQUESTS: u32 = 2000;
@@ -17,6 +16,8 @@ const WINDOW_REQUESTS: u32 = 1850;
 const BAD_SHARE: f64 = 0.05;
 /// The chance of a miss that each cheater may have.
 const MISS_CHANCE: f64 = 1e-6;
+/// The share of that which is kept for all its tries after the first.
+const LATER_TRIES_SHARE: f64 = 0.01;
 
 /// How often an outage may erase a drawn hop before it is judged.
 const ERASED_SHARE: f64 = 0.01;
@@ -24,21 +25,25 @@ const ERASED_SHARE: f64 = 0.01;
 /// The most unsettled trips through one volunteer, over all gateways.
 pub const UNSETTLED_MAX: u32 = PROMISED_REQUESTS - WINDOW_REQUESTS;
 
-/// The probability with which each request is drawn: the least that keeps promise 2.
-pub fn coverage() -> f64 {
-    static COVERAGE: LazyLock<f64> = LazyLock::new(|| {
-        let (mut too_little, mut enough) = (0.0, 0.5);
-        for _ in 0..30 {
-            let middle = (too_little + enough) / 2.0;
-            if miss_chance(middle) <= MISS_CHANCE {
-                enough = middle;
-            } else {
-                too_little = middle;
-            }
+/// The probability with which a hop is drawn, if its volunteer has had so many `hits`: the least that
+/// keeps promise 2. Takes some tens of microseconds.
+pub fn coverage(budget: &Budget, hits: u32) -> f64 {
+    let (allowed, needed) = (allowed_miss_chance(hits), budget.hits_needed());
+    let (mut too_little, mut enough) = (0.0, 1.0);
+    for _ in 0..30 {
+        let middle = (too_little + enough) / 2.0;
+        if miss_chance(middle, needed) <= allowed {
+            enough = middle;
+        } else {
+            too_little = middle;
         }
-        enough / (1.0 - ERASED_SHARE)
-    });
-    *COVERAGE
+    }
+    (enough / (1.0 - ERASED_SHARE)).min(1.0)
+}
+
+fn allowed_miss_chance(hits: u32) -> f64 {
+    MISS_CHANCE
+        * if hits == 0 { 1.0 - LATER_TRIES_SHARE } else { LATER_TRIES_SHARE * weight(hits.into()) }
 }
 
 /// The bad hops with which a window starts the count, however they were placed.
@@ -48,16 +53,17 @@ fn enough_bad() -> u32 {
 
 /// A bound on the chance of missing a cheater whose bad hops are each judged with probability
 /// `judged`. It may toss a coin for each request of a window, and it may stop once it has enough.
-fn miss_chance(judged: f64) -> f64 {
-    let missed = |bad: u32| libm::pow(1.0 - judged, bad.saturating_sub(HITS_NEEDED - 1).into());
+fn miss_chance(judged: f64, hits_needed: u32) -> f64 {
+    let missed = |bad: u32| libm::pow(1.0 - judged, bad.saturating_sub(hits_needed - 1).into());
     let mut chance = libm::pow(1.0 - BAD_SHARE, WINDOW_REQUESTS.into());
-    let mut sum = 0.0;
-    for bad in 0..=WINDOW_REQUESTS {
-        sum += chance * missed(bad.min(enough_bad()));
+    let (mut sum, mut chance_of_enough) = (0.0, 1.0);
+    for bad in 0..enough_bad() {
+        sum += chance * missed(bad);
+        chance_of_enough -= chance;
         let ways = f64::from(WINDOW_REQUESTS - bad) / f64::from(bad + 1);
         chance *= ways * BAD_SHARE / (1.0 - BAD_SHARE);
     }
-    sum
+    sum + chance_of_enough * missed(enough_bad())
 }
 
 #[cfg(test)]
@@ -66,8 +72,8 @@ mod tests {
 
     /// Follows a cheater request by request, with no formula. It tosses coins, and as soon as the
     /// bad hops that cannot convict it would make enough, it places those and has won.
-    fn exact_miss_chance(judged: f64) -> f64 {
-        let (needed, enough) = (HITS_NEEDED as usize, enough_bad() as usize);
+    fn exact_miss_chance(judged: f64, budget: &Budget) -> f64 {
+        let (needed, enough) = (budget.hits_needed() as usize, enough_bad() as usize);
         // By bad hops that were passed over, and then by hits.
         let mut chances = vec![vec![0.0; needed + 1]; enough];
         chances[0][0] = 1.0;
@@ -87,8 +93,19 @@ mod tests {
 
     #[test]
     fn coverage_keeps_the_promise_and_no_less_would() {
-        let judged = coverage() * (1.0 - ERASED_SHARE);
-        assert!(exact_miss_chance(judged) <= MISS_CHANCE * (1.0 + 1e-9));
-        assert!(exact_miss_chance(judged - 1e-5) > MISS_CHANCE);
+        for budget in [Budget::default(), Budget::LANGUAGE] {
+            for hits in [0, 1, 1_000] {
+                let (judged, allowed) =
+                    (coverage(&budget, hits) * (1.0 - ERASED_SHARE), allowed_miss_chance(hits));
+                println!("{budget:?}, after {hits} hits: {}", coverage(&budget, hits));
+                assert!(exact_miss_chance(judged, &budget) <= allowed * (1.0 + 1e-9));
+                assert!(exact_miss_chance(judged - 1e-5, &budget) > allowed);
+            }
+        }
+    }
+
+    #[test]
+    fn all_tries_together_stay_inside_the_promise() {
+        assert!((0..1_000_000).map(allowed_miss_chance).sum::<f64>() < MISS_CHANCE);
     }
 }

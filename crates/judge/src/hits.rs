@@ -1,84 +1,119 @@
 //! The test of rows beyond the noise bound.
 //!
-//! Null: whatever went before, each checked hop is a hit with a chance of at most
-//! [`Budget::glitch_rate`]. A hit that ends a gap of `g` checked hops multiplies the e-value by
-//! `weight(g) / glitch_rate`, whose expectation is then at most the sum of the weights.
+//! Null: any `k` given hops of an honest volunteer are all beyond the bound with a chance of at most
+//! `glitch_rate` to the power `k`. Then `k` hits among `n` hops in a row have a chance of at most
+//! `C(n, k)` times that, and the e-value is one over this, less a share for where the run starts.
 //!
 //! Invariants:
-//! - A hit is never forgotten, and counts once however often it is reported.
-//! - A clean record of any length costs the next hit only its logarithm, and later hits nothing.
+//! - `n` counts every hop that was *begun*, checked or not. Neighbours can fail the hops that came out
+//!   clean and let only the others end, so the rate among checked hops means nothing.
+//! - Every doubt about `n` makes it larger.
+//! - A hit counts once however often it is reported, and a clean record banks only its logarithm.
+
+use std::collections::VecDeque;
 
 use hearthmesh_protocol::Exhibit;
 use serde::{Deserialize, Serialize};
 
 use crate::{Budget, budget::weight, evidence::Scene};
 
-/// Fewer hits never convict, so a stray glitch is never blame. Within promise 2's window this
-/// many always do.
-pub const HITS_NEEDED: u32 = 3;
+/// Fewer hits never convict, however rare glitches are taken to be.
+pub const HITS_MIN: u32 = 3;
+/// A run of hops starts at a multiple of this.
+pub(crate) const BLOCK_HOPS: u64 = 128;
+/// Twice as far back as promise 2 needs.
+const BLOCKS_KEPT: usize = 64;
+/// More than any verdict takes. Forgetting older ones only removes verdicts.
+const HITS_KEPT: usize = 64;
 
 /// One row beyond the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hit {
-    /// Checked hops since the hit before, or since enrolment, this one included.
-    pub gap: u64,
+    /// Its hop was begun after at least so many whole blocks of the volunteer's hops.
+    pub block: u64,
     /// As a multiple of the noise bound; capped, so that any format can hold it.
     pub drift: f32,
     pub exhibit: Exhibit,
     pub scene: Scene,
 }
 
-/// All the hits of one volunteer.
+/// Hits, all of which are among the hops from the earliest of their blocks up to `begun`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub hits: Vec<Hit>,
+    pub begun: u64,
+}
+
+/// One volunteer's hops and hits.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hits {
-    clean_since_last: u64,
-    pub found: Vec<Hit>,
+    latest: Run,
+    /// When each of the latest blocks became whole, by the judge's clock.
+    filled_ms: VecDeque<u64>,
+    /// Its hits ever.
+    pub count: u32,
 }
 
 impl Hits {
-    pub fn count_clean(&mut self) {
-        self.clean_since_last += 1;
+    pub fn count_begun(&mut self, now_ms: u64, hops: u32) {
+        let before = self.latest.begun / BLOCK_HOPS;
+        self.latest.begun += u64::from(hops);
+        for _ in (before..self.latest.begun / BLOCK_HOPS).take(BLOCKS_KEPT) {
+            self.filled_ms.truncate(BLOCKS_KEPT - 1);
+            self.filled_ms.push_front(now_ms);
+        }
     }
 
-    /// Returns whether the hit is news.
-    pub fn add(&mut self, drift: f32, exhibit: &Exhibit, scene: Scene) -> bool {
-        if self.found.iter().any(|hit| hit.exhibit.hop.request == exhibit.hop.request) {
+    /// Takes a hit in a hop that was counted no earlier than `counted_ms`. Returns whether it is news.
+    pub fn add(&mut self, counted_ms: u64, drift: f32, exhibit: &Exhibit, scene: Scene) -> bool {
+        let Run { hits, begun } = &mut self.latest;
+        if hits.iter().any(|hit| hit.exhibit.hop.request == exhibit.hop.request) {
             return false;
         }
-        let gap = std::mem::take(&mut self.clean_since_last) + 1;
-        self.found.push(Hit { gap, drift: drift.min(f32::MAX), exhibit: exhibit.clone(), scene });
+        let later_blocks = self.filled_ms.iter().position(|filled_ms| *filled_ms < counted_ms);
+        let block = later_blocks.map_or(0, |later| *begun / BLOCK_HOPS - later as u64);
+        hits.drain(..hits.len().saturating_sub(HITS_KEPT - 1));
+        hits.push(Hit { block, drift: drift.min(f32::MAX), exhibit: exhibit.clone(), scene });
+        self.count += 1;
         true
     }
-}
 
-/// The logarithm of the e-value after each of `hits`.
-pub(crate) fn growth(hits: &[Hit], budget: &Budget) -> Vec<f64> {
-    let steps = hits.iter().map(|hit| libm::log(weight(hit.gap) / budget.glitch_rate));
-    let sums = steps.scan(0.0, |sum, step| {
-        *sum += step;
-        Some(*sum)
-    });
-    sums.collect()
-}
-
-/// Whether `hits` convict at `threshold`.
-pub(crate) fn convict(hits: &[Hit], budget: &Budget, threshold: f64) -> bool {
-    hits.len() >= HITS_NEEDED as usize && growth(hits, budget).last() >= Some(&threshold)
-}
-
-#[cfg(test)]
-mod tests {
-    use hearthmesh_protocol::VolunteerId;
-
-    use super::*;
-
-    /// The proof of promise 2 rests on these two facts.
-    #[test]
-    fn no_hit_lowers_the_e_value_and_three_in_a_window_convict_anyone() {
-        let budget = Budget::default();
-        let after = |gap| (weight(gap) / budget.glitch_rate).ln();
-        let (lifetime, window) = (1 << 32, 4096);
-        assert!(after(lifetime) > 0.0);
-        assert!(after(lifetime) + 2.0 * after(window) >= budget.for_hits(VolunteerId(u32::MAX)));
+    /// The shortest run up to now that convicts at `threshold`, if any does.
+    pub fn proof(&self, budget: &Budget, threshold: f64) -> Option<Run> {
+        let Run { hits, begun } = &self.latest;
+        let from = |block| hits.iter().filter(move |hit: &&Hit| hit.block >= block);
+        let convicts = |block: &u64| {
+            convicts(from(*block).count() as u32, (*block, *begun), budget, threshold)
+        };
+        let block = hits.iter().map(|hit| hit.block).filter(convicts).max()?;
+        Some(Run { hits: from(block).cloned().collect(), begun: *begun })
     }
+}
+
+impl Run {
+    fn span(&self) -> (u64, u64) {
+        (self.hits.iter().map(|hit| hit.block).min().unwrap_or_default(), self.begun)
+    }
+
+    /// The logarithm of the e-value that its first hit gives, its first two, and so on.
+    pub fn growth(&self, budget: &Budget) -> impl Iterator<Item = f64> {
+        (1..=self.hits.len() as u32).map(|hits| log_e_value(hits, self.span(), budget))
+    }
+
+    pub fn convicts(&self, budget: &Budget, threshold: f64) -> bool {
+        convicts(self.hits.len() as u32, self.span(), budget, threshold)
+    }
+}
+
+/// Whether so many `hits` convict, among the hops from the start of a block up to a count.
+pub(crate) fn convicts(hits: u32, span: (u64, u64), budget: &Budget, threshold: f64) -> bool {
+    hits >= HITS_MIN && log_e_value(hits, span, budget) >= threshold
+}
+
+fn log_e_value(hits: u32, (block, begun): (u64, u64), budget: &Budget) -> f64 {
+    let hops = begun.saturating_sub(block.saturating_mul(BLOCK_HOPS)).max(hits.into());
+    let factor =
+        |hit: u32| (hops - u64::from(hit)) as f64 / f64::from(hit + 1) * budget.glitch_rate;
+    let log_chance: f64 = (0..hits).map(|hit| libm::log(factor(hit))).sum();
+    libm::log(weight(block.saturating_add(1)) * weight(hits.into())) - log_chance
 }

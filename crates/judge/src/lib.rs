@@ -25,7 +25,7 @@ pub use budget::Budget;
 pub use coverage::{UNSETTLED_MAX, coverage};
 pub use direction::direction;
 pub use evidence::{BadEvidence, Evidence, Ground, Neighbour, Step, Summary};
-pub use hits::HITS_NEEDED;
+pub use hits::HITS_MIN;
 pub use judge::{Judge, Tally, Verdict, VerdictKind, Watched};
 pub use membership::{Enrolled, Membership};
 pub use probes::{Trial, probe_input};

@@ -87,7 +87,7 @@ fn print_floor(scenario: &Scenario) -> Result<()> {
     });
 
     let trips_each = 1.0 / (1.0 - canary::SHARE);
-    let audits_each = hearthmesh_judge::coverage() + trips_each - 1.0;
+    let audits_each = hearthmesh_judge::coverage(&Default::default(), 0) + trips_each - 1.0;
     let rows = mean(&mut |trip| trip.tensors[0].rows() as f64);
     let (ends, between) = of_tensors(&mut |tensor| tensor.bytes().len() as f64);
     println!("{rows:.1} rows; {ends:.0} bytes at a trip's ends, and {between:.0} between them");

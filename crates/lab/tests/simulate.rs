@@ -54,7 +54,7 @@ fn a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept() {
 fn a_judge_that_misses_or_blames_falsely_fails_the_run() {
     let (text, settings) = ("duration_s = 150\ncheater = [{}]", Settings::new(1, Scores::Pooled));
     let timid = Budget { glitch_rate: 0.9, ..Budget::default() };
-    let missed = run_with(text, Settings { budget: timid, ..settings });
+    let missed = run_with(text, Settings { budget: Some(timid), ..settings });
     assert_eq!((missed.report.promises.detection, missed.missed.len()), (Some(false), 1));
     let blamed = run_with(text, Settings { glitch_rate: 0.002, ..settings }).report;
     assert!(blamed.promises.no_false_blame == Some(false) && !blamed.honest_flagged.is_empty());

@@ -33,6 +33,8 @@ pub struct Audit {
     pub cause: Cause,
     /// The gateway had seen this input before, so it is no fresh evidence of direction.
     pub repeat: bool,
+    /// The judge's time as the gateway knew it when the attempt began. It was counted no earlier.
+    pub begun_after_ms: u64,
     /// What the auditor found.
     pub findings: Findings,
 }

@@ -1,6 +1,8 @@
 //! What gateways tell the ledger. A [`Batch`] is the only thing that its state machine takes.
 
 use hearthmesh_model::Class;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Audit, Exhibit, Outcome, Probed, PublicKey, Terms, VolunteerId};
@@ -56,6 +58,8 @@ pub enum Report {
     RevokeInvitation(u64),
     /// The operator withdraws the user's token with this serial.
     RevokeToken(u64),
+    /// How many attempts were begun through each volunteer. They are told no later than their audits.
+    Begun(BTreeMap<VolunteerId, u32>),
     /// Some hops were audited.
     Audit(Audit),
     /// A suspect answered a probe.
@@ -79,7 +83,9 @@ impl Report {
     /// Whether it can lead to a verdict or change who gets work. Such a report is sent at once, and
     /// is the last to be dropped from a full disk.
     pub fn is_urgent(&self) -> bool {
-        let Self::Audit(Audit { findings, .. }) = self else { return true };
+        let Self::Audit(Audit { findings, .. }) = self else {
+            return !matches!(self, Self::Begun(_));
+        };
         findings.taints() || !findings.unopened.is_empty()
     }
 }

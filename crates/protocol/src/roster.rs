@@ -64,6 +64,8 @@ pub enum Standing {
 pub struct Orders {
     /// Each of its hops is opened and recomputed before the answer is released.
     pub escrow: bool,
+    /// Its hits so far. Each gave it another try at the draw, so more of its hops are drawn.
+    pub hits: u32,
     /// As in escrow, and an answer is turned back if the hop's error points where its last ones did.
     pub screen: bool,
     /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.

@@ -46,6 +46,8 @@ pub struct Settled {
     pub everyone_has: u64,
     /// The quickest pace that any gateway needs.
     pub pace_ms: u32,
+    /// The judge's time.
+    pub judge_ms: u64,
     /// What the gateway's roster lacks.
     pub roster: RosterUpdate,
 }

@@ -82,7 +82,8 @@ impl Arena {
             drifts.sort_by(f32::total_cmp);
             (class, drifts[drifts.len() - 1 - drifts.len() / 1_000])
         };
-        let coverage = canary::SHARE + (1.0 - canary::SHARE) * hearthmesh_judge::coverage();
+        let coverage = canary::SHARE
+            + (1.0 - canary::SHARE) * hearthmesh_judge::coverage(&Default::default(), 0);
         Self { thresholds: Class::ALL.map(threshold).into(), stock, coverage }
     }
 

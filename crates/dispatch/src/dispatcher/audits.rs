@@ -9,12 +9,15 @@
 
 use std::collections::VecDeque;
 
+use hearthmesh_judge::{Budget, coverage};
 use hearthmesh_protocol::{
     Audit, Cause, Findings, Outcome, Report, Route, Stage, StageSet, VolunteerId, message::Scope,
 };
 use rand::Rng;
+use rustc_hash::FxHashMap;
 
 use super::{Departure, Dispatcher, Ending};
+use crate::trips::Trip;
 
 /// With this many audits waiting, audited trips wait too.
 const WAITING_MAX: usize = 1_024;
@@ -66,8 +69,11 @@ pub struct Conclusion {
 
 #[derive(Debug)]
 pub(super) struct Queue {
+    budget: Budget,
     /// The probability of the draw.
     coverage: f64,
+    /// The same for the hop of a volunteer that has had so many hits.
+    coverage_after: FxHashMap<u32, f64>,
     /// Those that are due: a trip is not finished without them.
     waiting: VecDeque<AuditOrder>,
     /// All others: look-backs on settled trips, and audits that are tried again.
@@ -77,9 +83,16 @@ pub(super) struct Queue {
 }
 
 impl Queue {
-    pub(super) fn new(coverage: f64) -> Self {
-        let (waiting, older) = Default::default();
-        Self { coverage, waiting, older, under_way: 0, older_under_way: 0 }
+    pub(super) fn new(budget: Budget) -> Self {
+        let ((waiting, older, coverage_after), coverage) =
+            (Default::default(), coverage(&budget, 0));
+        Self { budget, coverage, coverage_after, waiting, older, under_way: 0, older_under_way: 0 }
+    }
+
+    /// The probability with which a hop that the draw passed over is drawn by itself.
+    fn second_chance(&mut self, hits: u32) -> f64 {
+        let own = self.coverage_after.entry(hits).or_insert_with(|| coverage(&self.budget, hits));
+        (*own - self.coverage) / (1.0 - self.coverage)
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -108,13 +121,20 @@ impl Dispatcher {
         // Such a trip is opened as a canary is, or its openings would show what its repeat carries.
         let pushing = escrowed.iter().find(|s| self.volunteers.is_pushing(route[s.position()]));
         let drawn = self.rng.random_bool(self.audits.coverage);
+        let drawn_alone = ran.iter().filter(|stage| {
+            let volunteer = self.volunteers.each.get(&route[stage.position()]);
+            let hits = volunteer.map_or(0, |volunteer| volunteer.orders.hits);
+            hits > 0 && self.rng.random_bool(self.audits.second_chance(hits))
+        });
+        let drawn_alone = drawn_alone.collect::<StageSet>().without(escrowed);
         let (cause, hops) = match (cargo.canary, drawn) {
             (true, _) => (Cause::Injected, ran),
             (_, true) => (Cause::Drawn, ran),
             _ if matches!(ending, Ending::NotFinite { .. }) || pushing.is_some() => {
                 (Cause::Escrow, ran)
             }
-            _ if !escrowed.is_empty() => (Cause::Escrow, escrowed),
+            _ if !escrowed.is_empty() => (Cause::Escrow, escrowed.union(drawn_alone)),
+            _ if !drawn_alone.is_empty() => (Cause::Drawn, drawn_alone),
             _ => return false,
         };
         let openers = match hops == ran {
@@ -122,7 +142,9 @@ impl Dispatcher {
                 let aware = escrowed.without(self.unaware(&route, escrowed));
                 aware.union(self.draw_every_other(hops, pushing))
             }
-            false => self.scope_of_check(&route).openers,
+            false => {
+                self.scope_of_check(&route).openers.union(neighbours(drawn_alone, route.len()))
+            }
         };
         let gate = if usable { escrowed } else { StageSet::NONE };
         self.order(AuditOrder { serial, scope: Scope::new(hops, openers, true), cause, gate });
@@ -309,16 +331,28 @@ impl Dispatcher {
     fn report_findings(&mut self, now_ms: u64, order: &AuditOrder, mut findings: Findings) {
         let Some(trip) = self.trips.get_mut(order.serial) else { return };
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
-        let (request, route, cargo) = (trip.request, trip.route, trip.cargo);
+        let Trip { request, route, cargo, begun_after_ms, .. } = *trip;
         for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
             let id = route[finding.stage.position()];
-            if self.volunteers.each.get_mut(&id).is_some_and(|it| !it.admit_hit(&self.outbox)) {
+            if self
+                .volunteers
+                .each
+                .get_mut(&id)
+                .is_some_and(|it| !it.admit_hit(&self.outbox, self.config.budget.hits_needed()))
+            {
                 finding.outcome = Outcome::Unseen;
                 // Until the ledger is back, it would go on failing trips in escrow.
                 self.router.quarrels.rest(now_ms, id);
             }
         }
-        let audit = Audit { request, route, cause: order.cause, repeat: cargo.repeat, findings };
+        let audit = Audit {
+            request,
+            route,
+            cause: order.cause,
+            repeat: cargo.repeat,
+            begun_after_ms,
+            findings,
+        };
         let sequence = self.outbox.push(now_ms, Report::Audit(audit));
         if !doubted.is_empty() {
             trip.reported_in = sequence;

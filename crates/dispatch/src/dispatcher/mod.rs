@@ -16,7 +16,7 @@ use std::{sync::Arc, time::Duration};
 pub use audits::{AuditOrder, Conclusion, Release};
 pub use full_checks::CheckError;
 pub(crate) use full_checks::FullCheck;
-use hearthmesh_judge::UNSETTLED_MAX;
+use hearthmesh_judge::{Budget, UNSETTLED_MAX};
 use hearthmesh_protocol::{
     Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate, Route,
     Settled, Stage, StageSet, VolunteerId, message::Suspect,
@@ -54,6 +54,8 @@ pub struct Config {
     pub incarnation: u64,
     /// When false nothing is audited.
     pub verification: bool,
+    /// The judge's, from which the odds of the draw follow.
+    pub budget: Budget,
     /// The secret behind draws, routes and ids.
     pub seed: [u8; 32],
 }
@@ -66,6 +68,7 @@ pub struct Departure {
     /// Who serves it.
     pub route: Route,
     cargo: Cargo,
+    begun_after_ms: u64,
 }
 
 /// How an attempt ends that has something to audit.
@@ -91,6 +94,8 @@ pub struct Dispatcher {
     router: Router,
     pub(crate) timeouts: Timeouts,
     attempts_started: u64,
+    /// The judge's time, as last heard.
+    judge_ms: u64,
     trips: Trips,
     settlement: Settlement,
     outbox: Outbox,
@@ -118,10 +123,11 @@ impl Dispatcher {
             router: Router::new(config.stages),
             timeouts: Timeouts::default(),
             attempts_started: 0,
+            judge_ms: 0,
             trips: Trips::default(),
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
-            audits: audits::Queue::new(hearthmesh_judge::coverage()),
+            audits: audits::Queue::new(config.budget),
             rechecks: Default::default(),
             probes: Vec::new(),
             has_auditor: false,
@@ -161,6 +167,9 @@ impl Dispatcher {
         let route = choice?;
 
         self.attempts_started += 1;
+        if self.config.verification {
+            self.outbox.count_begun(&route);
+        }
         for id in &route {
             let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
             (volunteer.in_flight, volunteer.last_trip) =
@@ -170,7 +179,12 @@ impl Dispatcher {
             |id: &_| self.volunteers.each.get(id).is_some_and(|it| it.orders.probe.is_some());
         let suspects = route.into_iter().filter(|id| self.has_auditor && is_suspect(id));
         self.probes.extend(suspects.filter(|_| self.rng.random_bool(PROBES_PER_ATTEMPT)));
-        let departure = Departure { request: RequestId(self.rng.random()), route, cargo: *cargo };
+        let departure = Departure {
+            request: RequestId(self.rng.random()),
+            route,
+            cargo: *cargo,
+            begun_after_ms: self.judge_ms,
+        };
         cargo.repeat = true;
         Ok(departure)
     }
@@ -218,6 +232,7 @@ impl Dispatcher {
             request,
             route,
             cargo,
+            begun_after_ms: attempt.begun_after_ms,
             ended_after: self.settlement.latest(),
             audited,
             is_broken_off: ending == Ending::BrokenOff,
@@ -378,6 +393,7 @@ impl Dispatcher {
         if !self.settlement.handle(asked, &settled) {
             return;
         }
+        self.judge_ms = settled.judge_ms;
         for volunteer in self.volunteers.update(settled.roster) {
             self.look_back(volunteer);
         }

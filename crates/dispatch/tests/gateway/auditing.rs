@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::{Ending, Gathering, Release};
-use hearthmesh_judge::{HITS_NEEDED, coverage};
-use hearthmesh_protocol::{Cause, Findings, StageSet};
+use hearthmesh_judge::{HITS_MIN, coverage};
+use hearthmesh_protocol::{Cause, Findings, Report, StageSet};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
 
@@ -15,7 +15,7 @@ fn real_trips_are_drawn_at_the_coverage_and_opened_as_canaries_are() {
         (0..trips).flat_map(|_| pool.smooth_trip(cargo).1).map(|order| order.scope).collect()
     };
     let (drawn, injected) = (scopes(REAL, 100_000), scopes(CANARY, 200));
-    assert!((drawn.len() as f64 / 100_000.0 - coverage()).abs() < 0.005);
+    assert!((drawn.len() as f64 / 100_000.0 - coverage(&Default::default(), 0)).abs() < 0.005);
     assert_eq!(injected.len(), 200);
     assert!(drawn.iter().all(|scope| injected.contains(scope)));
     assert!(injected.iter().all(|scope| drawn.contains(scope)));
@@ -67,7 +67,8 @@ fn after_a_hit_a_volunteer_is_asked_to_open_no_more_often_than_before() {
             orders.iter().flat_map(|it| Gathering::new(it.scope, 8, true, true).first_asks());
         let asked = asks.filter(|ask| ask.stage == stage(number)).count() as f64;
         assert!(
-            orders.len() == 2000 && (asked / 2000.0 - coverage() / 2.0).abs() < 0.02,
+            orders.len() == 2000
+                && (asked / 2000.0 - coverage(&Default::default(), 0) / 2.0).abs() < 0.02,
             "{asked}"
         );
     }
@@ -139,12 +140,12 @@ fn during_an_outage_only_a_few_hits_of_a_cheater_wait_for_the_ledger() {
         (batch.id, batch.reports.iter().filter(|report| report.is_urgent()).count() as u32)
     };
     let (batch, hits) = reported_of_fifty(&mut pool);
-    assert_eq!((hits, reported_of_fifty(&mut pool).1), (2 * HITS_NEEDED, 0));
+    assert_eq!((hits, reported_of_fifty(&mut pool).1), (2 * HITS_MIN, 0));
 
     // Had those not convicted, the ledger would be sent more.
     pool.gateways[0].handle_saved(batch, pool.roster.version);
     pool.sync_all();
-    assert_eq!(reported_of_fifty(&mut pool).1, 2 * HITS_NEEDED);
+    assert_eq!(reported_of_fifty(&mut pool).1, 2 * HITS_MIN);
 }
 
 #[test]
@@ -163,5 +164,34 @@ fn a_cheater_whose_verdict_only_waits_for_the_ledger_is_routed_round() {
             gateway.handle_findings(0, &order, Some(findings));
         }
     }
-    assert_eq!(spoilt, 2 * HITS_NEEDED + 1);
+    assert_eq!(spoilt, 2 * HITS_MIN + 1);
+}
+
+#[test]
+fn a_volunteer_whose_quarantine_has_ended_is_drawn_more_often_and_nobody_else_is() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.amend(seat(3, 0), |it| it.orders.hits = 5);
+    pool.sync_all();
+    let orders: Vec<_> = (0..50_000).flat_map(|_| pool.smooth_trip(REAL).1).collect();
+    for (number, hits) in [(3, 5), (4, 0)] {
+        let drawn = orders.iter().filter(|order| order.scope.hops.contains(stage(number))).count();
+        assert!((drawn as f64 / 50_000.0 - coverage(&Default::default(), hits)).abs() < 0.007);
+    }
+    assert!(coverage(&Default::default(), 5) > 1.3 * coverage(&Default::default(), 0));
+    assert!(orders.iter().all(|order| order.gate.is_empty()));
+}
+
+#[test]
+fn the_judge_is_told_of_attempts_that_were_given_up_before_any_later_audit() {
+    let mut pool = Pool::new(1, 1, 1);
+    for _ in 0..9 {
+        let attempt = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+        pool.gateways[0].abandon(0, &attempt);
+    }
+    pool.trip(0, CANARY).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    pool.gateways[0].handle_findings(0, &order, Some(clean(&order)));
+    let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports;
+    let [Report::Begun(begun), Report::Audit(_)] = &reports[..] else { panic!("{reports:?}") };
+    assert_eq!(begun.values().collect::<Vec<_>>(), [&10; 8]);
 }

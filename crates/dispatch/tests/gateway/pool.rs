@@ -70,8 +70,15 @@ impl Pool {
             let mut seed = [seed; 32];
             seed[0] = gateway as u8;
             let gateway = gateway as u16;
-            let config =
-                Config { gateway, gateways, stages: 8, incarnation: 1, verification: true, seed };
+            let config = Config {
+                gateway,
+                gateways,
+                stages: 8,
+                incarnation: 1,
+                verification: true,
+                budget: Default::default(),
+                seed,
+            };
             let mut dispatcher = Dispatcher::new(config, Roster::default());
             dispatcher.handle_auditors(0, true);
             dispatcher
@@ -115,7 +122,7 @@ impl Pool {
             true => RosterUpdate::Changes(Vec::new()),
             false => RosterUpdate::Whole(self.roster.clone().into()),
         };
-        let settled = self.clock.handle(self.now_ms, progress, update).unwrap();
+        let settled = self.clock.handle(self.now_ms, progress, (self.now_ms, update)).unwrap();
         self.gateways[gateway].handle_settled(self.now_ms, asked, settled);
     }
 

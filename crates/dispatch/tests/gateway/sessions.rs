@@ -171,7 +171,7 @@ fn broken_and_cancelled_sessions_are_drawn_as_often_as_whole_ones() {
             drawn += pool.clear_audits(0).len();
             pool.sync_all();
         }
-        let share = drawn as f64 / 3_000.0 / hearthmesh_judge::coverage();
+        let share = drawn as f64 / 3_000.0 / hearthmesh_judge::coverage(&Default::default(), 0);
         assert!((0.85..1.15).contains(&share), "{ending}: {share}");
     }
 }

@@ -108,7 +108,7 @@ impl Feeder {
 
     /// Likewise, with hops that `signer` signed.
     pub async fn accuse(&self, volunteer: u32, signer: u32) {
-        for _ in 0..hearthmesh_judge::HITS_NEEDED {
+        for _ in 0..hearthmesh_judge::HITS_MIN {
             self.save(vec![hit(volunteer, &key_of(signer), 1)]).await;
         }
     }
@@ -150,6 +150,7 @@ pub fn clean_audit(pipeline: u32) -> Audit {
             .collect(),
         cause: Cause::Drawn,
         repeat: false,
+        begun_after_ms: 0,
         findings: Findings {
             hops: Stage::all(STAGES_DEFAULT).map(finding).collect(),
             ..Findings::default()

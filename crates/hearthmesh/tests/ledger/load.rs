@@ -63,7 +63,8 @@ fn measure([volunteers, rate, gateways, seconds]: [u32; 4]) {
     feeders.iter().for_each(|feeder| feeder.turn_to(leader));
     let cpu_s = |pool: &Verifiers| pool.processes.iter().map(|p| p.usage().cpu_s).collect();
     let (before, began): (Vec<_>, _) = (cpu_s(&pool), Instant::now());
-    let audits_per_s = f64::from(rate) * (hearthmesh_judge::coverage() + INJECTED_SHARE);
+    let audits_per_s =
+        f64::from(rate) * (hearthmesh_judge::coverage(&Default::default(), 0) + INJECTED_SHARE);
     let (mut commits, followers) = runtime.block_on(async {
         let (mut batches, mut reports) = (JoinSet::new(), JoinSet::new());
         for (gateway, feeder) in (0..).zip(&feeders) {

@@ -261,7 +261,7 @@ fn large_tensors_reach_replicas_that_were_down_or_wiped_and_go_into_backups() {
     ledger.pool.verdicts(away);
     // The rest through the log.
     ledger.pool.kill(away);
-    (1..hearthmesh_judge::HITS_NEEDED).for_each(|_| hit(&ledger));
+    (1..hearthmesh_judge::HITS_MIN).for_each(|_| hit(&ledger));
     ledger.pool.run(away);
     let whole = file(&ledger, away);
     let evidence = Evidence::open(&whole, ledger.pool.site.pool.authority).unwrap();

@@ -8,7 +8,7 @@ use hearthmesh_protocol::{BadExhibit, Exhibit};
 use super::{Evidence, Proof};
 use crate::{
     direction,
-    hits::{self, Hit},
+    hits::Run,
     probes::{Probe, Trial, probe_input},
 };
 
@@ -64,7 +64,7 @@ struct Shown {
 impl Evidence {
     /// Whether the verdict follows from the rows that the volunteer signed.
     pub fn check(&self, model: &Model) -> Result<(), BadEvidence> {
-        if !self.budget.is_strict() {
+        if !self.budget.is_strict(model) {
             return Err(BadEvidence::LooseBudget);
         }
         let convicts = match &self.proof {
@@ -74,9 +74,9 @@ impl Evidence {
         if convicts { Ok(()) } else { Err(BadEvidence::TooWeak) }
     }
 
-    fn check_hits(&self, found: &[Hit], model: &Model) -> Result<bool, BadEvidence> {
+    fn check_hits(&self, found: &Run, model: &Model) -> Result<bool, BadEvidence> {
         let mut requests = BTreeSet::new();
-        for (hit, number) in found.iter().zip(1..) {
+        for (hit, number) in found.hits.iter().zip(1..) {
             let Shown { block, input, output } = self.show(&hit.exhibit, number, model)?;
             let drifts = block.drift(&input, &output, hit.exhibit.hop.class);
             let drift = drifts[input.rows() - 1].min(f32::MAX);
@@ -92,7 +92,7 @@ impl Evidence {
                 return Err(BadEvidence::Repeated(number));
             }
         }
-        Ok(hits::convict(found, &self.budget, self.threshold()))
+        Ok(found.convicts(&self.budget, self.threshold()))
     }
 
     fn check_probes(&self, probes: &[Probe], model: &Model) -> Result<bool, BadEvidence> {

@@ -2,7 +2,7 @@
 //!
 //! A file is [`MAGIC`], the encoded [`Evidence`], and the authority's signature on both. The rows in
 //! it are signed by the volunteer and can be recomputed by anyone. The authority vouches for the
-//! rest: the gaps between hits, that the probes are all those of the case,
+//! rest: the count of hops among which the hits lie, that the probes are all those of the case,
 //! and what is only there to be plotted.
 //!
 //! A language model's rows are too large for that, and are named there by their hashes. The whole
@@ -27,7 +27,7 @@ pub use self::{
     check::BadEvidence,
     summary::{Ground, Step, Summary},
 };
-use crate::{Budget, hits::Hit, probes::Probe};
+use crate::{Budget, hits::Run, probes::Probe};
 
 const MAGIC: &[u8] = b"hearthmesh evidence 1\n";
 const WITH_ATTACHMENTS: &[u8] = b"hearthmesh evidence with attachments 1\n";
@@ -52,7 +52,7 @@ pub struct Evidence {
 /// The observations of the test that convicted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Proof {
-    Hits(Vec<Hit>),
+    Hits(Run),
     Probes { case: u32, probes: Vec<Probe> },
 }
 
@@ -111,7 +111,7 @@ impl Evidence {
     }
 
     fn exhibits_mut(&mut self) -> impl Iterator<Item = &mut Exhibit> {
-        let hits = if let Proof::Hits(hits) = &mut self.proof { &mut hits[..] } else { &mut [] };
+        let hits = if let Proof::Hits(run) = &mut self.proof { &mut run.hits[..] } else { &mut [] };
         hits.iter_mut().map(|hit| &mut hit.exhibit)
     }
 

@@ -7,10 +7,7 @@ use hearthmesh_protocol::{Exhibit, Name, PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
 
 use super::{Evidence, Neighbour, Proof, Scene};
-use crate::{
-    hits,
-    probes::{Probe, Trial},
-};
+use crate::probes::{Probe, Trial};
 
 /// Evidence without its tensors. Every drift is a multiple of the class's noise bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,7 +72,7 @@ impl Evidence {
     pub fn summary(&self) -> Summary {
         let (ground, steps) = match &self.proof {
             Proof::Hits(found) => {
-                let growth = found.iter().zip(hits::growth(found, &self.budget));
+                let growth = found.hits.iter().zip(found.growth(&self.budget));
                 let steps =
                     growth.map(|(hit, e)| step(&hit.exhibit, &hit.scene, hit.drift, None, e));
                 (Ground::BeyondBound, steps.collect())

@@ -48,7 +48,7 @@ pub struct Watched {
     pub signs: Vec<(Sign, f64)>,
     /// Rows beyond the bound, too few to convict.
     pub hits: usize,
-    /// Requests still to be served in escrow for failing to open. After a hit, escrow is for good.
+    /// Requests still to be served in escrow, for a hit or for failing to open.
     pub escrow_requests: u32,
     /// Whether answers that carry its push are turned back.
     pub screened: bool,
@@ -74,8 +74,8 @@ impl Judge {
             Some(Watched {
                 volunteer: members.get(id)?.name,
                 signs: own.map(|(e_value, _, sign)| (*sign, *e_value)).collect(),
-                hits: record.hits.found.len(),
-                escrow_requests: record.escrow.requests_left,
+                hits: record.hits.count as usize,
+                escrow_requests: record.escrow.requests_left(),
                 screened: members.get(id)?.orders.screen,
                 probes: self.cases.get(id).map(|case| case.probes.len()),
                 baseline: record.baseline.level,

@@ -24,7 +24,6 @@ use crate::{
     Budget, Enrolled, Evidence, Membership, Sign,
     baseline::Baseline,
     evidence::{Proof, Scene},
-    hits,
     probes::Probe,
 };
 
@@ -94,7 +93,7 @@ pub struct Tally {
 }
 
 impl Judge {
-    /// An empty pool. The default has the budget of promise 1.
+    /// An empty pool. The default has the stand-in's budget.
     pub fn new(budget: Budget) -> Self {
         Self { budget, ..Self::default() }
     }
@@ -116,6 +115,12 @@ impl Judge {
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::RevokeInvitation(serial) => self.membership.revoke_invitation(*serial),
                 Report::RevokeToken(serial) => self.membership.revoke_token(*serial),
+                Report::Begun(counts) => {
+                    for (volunteer, hops) in counts {
+                        let Some(record) = self.records.get_mut(*volunteer) else { continue };
+                        record.hits.count_begun(self.clock.now_ms, *hops);
+                    }
+                }
                 Report::Probe(volunteer, found) => {
                     verdicts.extend(self.weigh_probe(*volunteer, found))
                 }
@@ -127,6 +132,11 @@ impl Judge {
         of_users.into_iter().for_each(|audit| self.weigh(audit, &mut verdicts));
         self.tend_cases();
         verdicts
+    }
+
+    /// Its time, which no batch that is yet to come is applied before.
+    pub fn now_ms(&self) -> u64 {
+        self.clock.now_ms
     }
 
     /// The roster as it stands.
@@ -224,14 +234,14 @@ impl Judge {
         let volunteer = audit.route[stage.position()];
         let scene = Scene::of(audit, self.membership.roster(), self.clock.date_ms);
         let record = self.records.get_mut(volunteer)?;
-        if !record.hits.add(drift, exhibit, scene) {
+        if !record.hits.add(audit.begun_after_ms, drift, exhibit, scene) {
             return None;
         }
         self.tally.hits += 1;
-        if hits::convict(&record.hits.found, &self.budget, self.budget.for_hits(volunteer)) {
-            let proof = Proof::Hits(std::mem::take(&mut record.hits.found));
-            return self.flag(volunteer, proof);
+        if let Some(run) = record.hits.proof(&self.budget, self.budget.for_hits(volunteer)) {
+            return self.flag(volunteer, Proof::Hits(run));
         }
+        record.escrow.restart_after_hit();
         record.look_backs += 1;
         self.give_orders(volunteer);
         None

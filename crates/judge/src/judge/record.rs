@@ -82,7 +82,6 @@ impl Record {
         is_repeat: bool,
         mut note: impl FnMut(Sign, &mut Watch),
     ) {
-        self.hits.count_clean();
         self.readings += 1;
         if is_repeat {
             return;
@@ -135,8 +134,8 @@ impl Record {
 
     pub fn orders(&self, is_screened: bool, is_probed: bool) -> Orders {
         Orders {
-            // After a hit it never ends, or a cheater could wait it out and try the draw again.
-            escrow: self.escrow.requests_left > 0 || !self.hits.found.is_empty(),
+            escrow: self.escrow.requests_left() > 0,
+            hits: self.hits.count,
             screen: is_screened || is_probed,
             look_backs: self.look_backs,
             probe: is_probed.then_some(self.cases),
@@ -162,7 +161,7 @@ impl Records {
 
     pub fn forget(&mut self, volunteer: VolunteerId) {
         if let Some(record) = self.take(volunteer)
-            && (!record.hits.found.is_empty() || record.escrow != Escrow::default())
+            && (record.hits.count > 0 || record.escrow != Escrow::default())
         {
             self.shelved.insert(record.key, record);
         }

@@ -83,7 +83,13 @@ impl Bench {
 
     pub fn submit(&mut self, reports: Vec<Report>) {
         self.batch.id.sequence += 1;
-        self.batch.reports = reports;
+        let mut begun = std::collections::BTreeMap::new();
+        for report in &reports {
+            if let Report::Audit(audit) = report {
+                audit.route.iter().for_each(|id| *begun.entry(*id).or_default() += 1);
+            }
+        }
+        self.batch.reports = [vec![Report::Begun(begun)], reports].concat();
         self.verdicts.extend(self.judge.apply(&self.batch));
     }
 
@@ -99,8 +105,16 @@ impl Bench {
                 .collect(),
             cause,
             repeat: false,
+            begun_after_ms: self.judge.now_ms(),
             findings: Findings { hops: hops.collect(), ..Findings::default() },
         }
+    }
+
+    /// Tells the judge of so many hops of which it will hear nothing more, and lets time pass.
+    pub fn begin(&mut self, volunteer: VolunteerId, hops: u32) {
+        self.submit(vec![Report::Begun([(volunteer, hops)].into())]);
+        self.batch.time_ms += 1;
+        self.submit(Vec::new());
     }
 
     /// Tells the judge of one hop.
@@ -266,7 +280,9 @@ impl Bench {
         (1..=2000).find(|_| {
             let cause = match self.rng.random::<f64>() {
                 chance if chance < 0.02 => Cause::Injected,
-                chance if chance < 0.02 + hearthmesh_judge::coverage() => Cause::Drawn,
+                chance if chance < 0.02 + hearthmesh_judge::coverage(&Default::default(), 0) => {
+                    Cause::Drawn
+                }
                 _ => return false,
             };
             let x = self.input(2);

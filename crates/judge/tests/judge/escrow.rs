@@ -1,6 +1,6 @@
 //! Volunteers that do not open their hops.
 
-use hearthmesh_judge::HITS_NEEDED;
+use hearthmesh_judge::HITS_MIN;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{Audit, Cause, Outcome, Report, StageSet, VolunteerId};
 
@@ -28,7 +28,7 @@ fn obvious_verdicts(audits: &[Audit]) -> [bool; 2] {
     let silences = audits.iter().filter(is_silent).count();
     let shown = audits.iter().filter(|audit| !is_silent(audit));
     let hits = shown.filter(|audit| !audit.findings.hits().is_empty()).count();
-    [hits, hits + silences].map(|strikes| strikes >= HITS_NEEDED as usize)
+    [hits, hits + silences].map(|strikes| strikes >= HITS_MIN as usize)
 }
 
 /// Both fail to open the same hops. One has spoilt them, and the other's disk is failing.

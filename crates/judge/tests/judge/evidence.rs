@@ -136,7 +136,7 @@ fn a_sessions_evidence_holds_with_other_shadows_but_not_with_honest_rows() {
     let model = Model::tiny(8);
     let stage = model.language().unwrap().stage(2).unwrap();
     let recheck_with = |forge: fn(&mut Exhibit, Exhibit)| {
-        let mut bench = Bench::new(Class::Bf16);
+        let mut bench = Bench::with(Budget::of(&model), 3, Class::Bf16, 1);
         bench.model = model.clone();
         while bench.verdicts.is_empty() {
             // From row 20 on, a push that no row shows by itself.

@@ -26,7 +26,7 @@ fn is_caught(seed: u64, share_checked: f64, follows_orders: bool) -> bool {
 #[test]
 fn trap_1_canaries_alone_miss_a_cheater_that_the_draw_and_escrow_catch() {
     assert!((0..200).filter(|seed| !is_caught(*seed, 0.02, false)).count() > 100);
-    assert!((0..200).all(|seed| is_caught(seed, coverage(), true)));
+    assert!((0..200).all(|seed| is_caught(seed, coverage(&Default::default(), 0), true)));
 }
 
 #[test]
@@ -104,15 +104,70 @@ fn trap_4_a_million_clean_hops_bank_nothing() {
     assert_eq!(bench.flagged(), [THIRD]);
 }
 
-/// If escrow ended, a cheater could lie low until then and have another try at the draw.
+/// When escrow ends a cheater has another try at the draw, so the orders say how many it has had.
 #[test]
-fn a_stray_glitch_is_never_blame_but_no_later_hop_goes_unchecked() {
-    let mut bench = Bench::new(Class::Bf16);
-    let hit = bench.hit();
-    bench.report(THIRD, Cause::Drawn, hit);
-    assert_eq!(bench.orders(THIRD).look_backs, 1);
-    bench.report_clean(THIRD, Cause::Escrow, 100_000);
-    assert!(bench.orders(THIRD).escrow && bench.verdicts.is_empty());
+fn a_stray_glitch_is_never_blame_and_every_hop_is_checked_until_any_window_is_over() {
+    let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+    for hits in 1..=40 {
+        let (hit, look_backs) = (bench.hit(), bench.orders(THIRD).look_backs);
+        bench.report(THIRD, Cause::Drawn, hit);
+        assert_eq!(
+            (bench.orders(THIRD).look_backs, bench.orders(THIRD).hits),
+            (look_backs + 1, hits)
+        );
+        bench.report_clean(THIRD, Cause::Escrow, 2_149);
+        assert!(bench.orders(THIRD).escrow);
+        bench.report_clean(THIRD, Cause::Escrow, 1);
+        assert!(!bench.orders(THIRD).escrow && bench.verdicts.is_empty());
+        bench.begin(THIRD, 7_850);
+    }
+}
+
+/// Neighbours see which hops came out beyond the bound, and fail all the others.
+#[test]
+fn hits_that_were_picked_out_of_many_hops_convict_nobody_though_no_checked_hop_is_clean() {
+    let hits_until_flagged = |hops_for_each| {
+        let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+        (1..=500).find(|_| {
+            bench.begin(THIRD, hops_for_each);
+            let hit = bench.hit();
+            bench.report(THIRD, Cause::Escrow, hit);
+            !bench.verdicts.is_empty()
+        })
+    };
+    assert_eq!(hits_until_flagged(10_000), None);
+    assert!(hits_until_flagged(20).is_some_and(|hits| hits <= 7));
+}
+
+/// Nor can they hold the bad ones back, and let them all end together.
+#[test]
+fn a_hit_counts_from_when_its_hop_began() {
+    let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+    let held = (0..40).map(|_| {
+        let hit = bench.hit();
+        let audit = bench.audit(THIRD, Cause::Drawn, vec![hit]);
+        bench.begin(THIRD, 10_000);
+        Report::Audit(audit)
+    });
+    let held = held.collect();
+    bench.submit(held);
+    assert!(bench.verdicts.is_empty());
+}
+
+/// However many hops and stray hits came before, and however the window's hits are spread.
+#[test]
+fn the_hits_that_promise_2_counts_on_convict_a_veteran() {
+    let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+    let needed = Budget::LANGUAGE.hits_needed();
+    for (hits, hops_for_each) in [(100, 40_000_000), (needed, 3_900 / needed)] {
+        assert_eq!(bench.flagged(), []);
+        for _ in 0..hits {
+            bench.begin(THIRD, hops_for_each);
+            let hit = bench.hit();
+            bench.report(THIRD, Cause::Drawn, hit);
+        }
+    }
+    assert_eq!(bench.flagged(), [THIRD]);
 }
 
 #[test]
@@ -157,5 +212,5 @@ fn three_hits_far_apart_do_not_convict_where_the_null_explains_them() {
         bench.report(THIRD, Cause::Drawn, hit);
         bench.report_clean(THIRD, Cause::Escrow, 7000);
     }
-    assert!(bench.orders(THIRD).escrow && bench.verdicts.is_empty());
+    assert!(bench.orders(THIRD).hits == 3 && bench.verdicts.is_empty());
 }

@@ -3,7 +3,7 @@
 //! Invariant: a command's batches depend only on the seed and on that command, so the check can make
 //! them again.
 
-use hearthmesh_judge::HITS_NEEDED;
+use hearthmesh_judge::HITS_MIN;
 use hearthmesh_model::STAGES_DEFAULT;
 use hearthmesh_protocol::{
     Audit, Batch, BatchId, Cause, Finding, Findings, Outcome, Report, RequestId, Stage, VolunteerId,
@@ -142,13 +142,20 @@ impl Docket {
                 STAGES_DEFAULT,
             );
         }
-        Audit { request: RequestId(rng.random()), route, cause, repeat: false, findings }
+        Audit {
+            request: RequestId(rng.random()),
+            route,
+            cause,
+            repeat: false,
+            begun_after_ms: 0,
+            findings,
+        }
     }
 
     fn outcome(&self, id: usize, number: u32, cause: Cause, rng: &mut impl Rng) -> Outcome {
         let (own, is_bad) = (&STOCK[id], rng.random_bool(BAD_SHARE));
         let outcomes = match self.conducts[id] {
-            Conduct::Glitches if is_bad => &own.hits[..HITS_NEEDED as usize - 1],
+            Conduct::Glitches if is_bad => &own.hits[..HITS_MIN as usize - 1],
             Conduct::Namesake if is_bad => &STOCK[twin(id)].hits,
             Conduct::Framed if cause != Cause::Injected => &own.honest[..1],
             Conduct::LeavesBound(from) if is_bad && number >= from => &own.hits,

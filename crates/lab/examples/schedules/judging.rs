@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hearthmesh_judge::{HITS_NEEDED, Tally};
+use hearthmesh_judge::{HITS_MIN, Tally};
 use hearthmesh_ledger::Machine;
 use hearthmesh_model::STAGES_DEFAULT;
 use hearthmesh_node::verifier::Court;
@@ -31,7 +31,7 @@ pub fn check(history: &[Event], docket: &Docket) -> Result<Tally, Violation> {
     let chain = chain.unwrap_or_default();
     check_blame(chain, docket)?;
 
-    let mut court = Court::new(SECRET.authority());
+    let mut court = Court::new(SECRET.authority(), Default::default());
     let (mut states, mut files) = (vec![blake3::hash(&court.snapshot())], Vec::new());
     for (place, Verdict { subject, .. }) in chain.iter().enumerate() {
         let index = place + 1;
@@ -109,6 +109,6 @@ impl Misdeeds {
 
     fn convict(&self, id: usize, docket: &Docket) -> bool {
         let pushes = matches!(docket.conducts[id], Conduct::Pushes(_));
-        self.0[id].len() >= if pushes { PROBES_ALLOWED } else { HITS_NEEDED as usize }
+        self.0[id].len() >= if pushes { PROBES_ALLOWED } else { HITS_MIN as usize }
     }
 }

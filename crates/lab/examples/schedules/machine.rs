@@ -26,7 +26,7 @@ pub struct Replicated {
 
 impl Replicated {
     pub fn new(has_judge: bool, ballast_bytes: usize, bug: Option<Bug>) -> Self {
-        let court = has_judge.then(|| Court::new(SECRET.authority()));
+        let court = has_judge.then(|| Court::new(SECRET.authority(), Default::default()));
         Self { writers: BTreeMap::new(), court, ballast_bytes, bug, stale_court: None }
     }
 

@@ -66,6 +66,7 @@ impl Gateway {
             incarnation: id.life.into(),
             stages: pool.stages,
             verification: pool.verification,
+            budget: super::budget_of(pool),
             seed: seed("dispatcher"),
         };
         Self {

@@ -37,8 +37,8 @@ pub struct Settings {
     pub secret_seed: u64,
     /// Where audited hops get their scores.
     pub scores: Scores,
-    /// The judge's budget. Only experiments change it.
-    pub budget: Budget,
+    /// The judge's budget, for an experiment with another than the pool's.
+    pub budget: Option<Budget>,
     /// For experiments: the chance that an audit takes an honest hop for a hit.
     pub glitch_rate: f64,
     /// For experiments: ends the traffic at the last cheater's verdict, or with none at the first.
@@ -68,13 +68,17 @@ pub struct Run {
     pub separated: Vec<[Name; 2]>,
 }
 
+fn budget_of(pool: &crate::scenario::PoolPlan) -> Budget {
+    if pool.model.is_some() { Budget::LANGUAGE } else { Budget::default() }
+}
+
 impl Settings {
     /// The pool as it is in production.
     pub fn new(secret_seed: u64, scores: Scores) -> Self {
         Self {
             secret_seed,
             scores,
-            budget: Budget::default(),
+            budget: None,
             glitch_rate: 0.0,
             until_caught: false,
             tips_off: false,

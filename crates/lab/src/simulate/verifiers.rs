@@ -64,7 +64,7 @@ struct Disk {
 impl Verifiers {
     pub fn new(pool: &PoolPlan, settings: Settings) -> Self {
         Self {
-            judge: Judge::new(settings.budget),
+            judge: Judge::new(settings.budget.unwrap_or(super::budget_of(pool))),
             replicas: (0..pool.verifiers).map(|_| Replica::default()).collect(),
             majority: pool.majority(),
             gateways: pool.gateways,
@@ -96,7 +96,7 @@ impl Verifiers {
             return None;
         }
         let roster = self.judge.roster_since(progress.roster_version);
-        self.clock.handle(now_ms, progress, roster)
+        self.clock.handle(now_ms, progress, (self.judge.now_ms(), roster))
     }
 
     /// Only while there is a leader.

@@ -3,7 +3,7 @@
 
 use std::error::Error;
 
-use hearthmesh_judge::{Judge, Verdict};
+use hearthmesh_judge::{Budget, Judge, Verdict};
 use hearthmesh_ledger::{Draft, Machine};
 use hearthmesh_protocol::{Batch, Identity, decode, encode};
 
@@ -18,8 +18,8 @@ pub struct Court {
 
 impl Court {
     /// With an empty pool.
-    pub fn new(authority: Identity) -> Self {
-        Self { judge: Judge::default(), authority }
+    pub fn new(authority: Identity, budget: Budget) -> Self {
+        Self { judge: Judge::new(budget), authority }
     }
 }
 

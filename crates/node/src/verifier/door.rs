@@ -122,7 +122,10 @@ impl Door {
         let term = self.leading()?;
         let now_ms = self.started.elapsed().as_millis() as u64;
         let version = progress.roster_version;
-        let roster = self.ledger.peek(|court, _| court.judge.roster_since(version)).ok()?;
+        let roster = self
+            .ledger
+            .peek(|court, _| (court.judge.now_ms(), court.judge.roster_since(version)))
+            .ok()?;
         let mut clock = self.clock.lock();
         clock.take_if(|clock| clock.term() != term);
         let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));

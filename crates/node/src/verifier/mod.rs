@@ -15,6 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 pub use court::Court;
+use hearthmesh_judge::Budget;
 use hearthmesh_ledger::{Directory, Ledger, Settings};
 use hearthmesh_protocol::Peer;
 use hearthmesh_transport::{Config, Endpoint};
@@ -39,13 +40,13 @@ pub async fn run(node: Trusted) -> Result<()> {
         format!("cannot take links at {}; free that port, or give --listen another", node.listen)
     })?;
 
-    let authority = node.secret.authority();
+    let (authority, budget) = (node.secret.authority(), Budget::of(&node.model));
     let seats = Arc::new(Seats::new(endpoint.clone(), verifiers));
     let (ledger, replica) = Ledger::new(
         Settings::new(seat, verifiers.len(), rand::random()),
         Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
         seats.clone(),
-        move || Court::new(authority.clone()),
+        move || Court::new(authority.clone(), budget),
     );
     let router = http::router(&node, ledger.clone()).merge(monitor::router(
         &node.secret,

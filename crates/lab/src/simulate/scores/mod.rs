@@ -110,7 +110,7 @@ impl Scores {
             _ => ALTERED_ROW_COST * cheater.share,
         });
         let altering = altering.sum::<f64>() / f64::from(scenario.pool.per_stage());
-        let share = hearthmesh_judge::coverage() + altering;
+        let share = hearthmesh_judge::coverage(&Default::default(), 0) + altering;
         let row_cost = share * runs as f64 * scenario.pool.row_cost().max(0.05);
         let mut cost = 0.0;
         let too_much = Arrivals::new(scenario).any(|arrival| {

@@ -29,6 +29,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::{Cargo, Config, Dispatcher, Steps};
+use hearthmesh_judge::Budget;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Report, Roster, encode,
@@ -108,6 +109,7 @@ impl Gateway {
             stages: node.pool.stages,
             incarnation,
             verification: node.pool.verification,
+            budget: Budget::of(&node.model),
             seed: rand::random(),
         };
         let roster = ledger::saved_roster(&node.data_dir);

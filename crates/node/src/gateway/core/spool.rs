@@ -3,10 +3,11 @@
 //! Invariants:
 //! - Once the ledger has failed to take a batch, every waiting one that could lead to a verdict is
 //!   synced to disk, disk permitting, and is sent again after a restart.
+//! - No count of attempts is lost while a later hit is kept: each moves on to the newest batch.
 //! - The spool is bounded. Batches of clean findings are given up first: they only teach baselines.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     fs, io,
     path::{Path, PathBuf},
 };
@@ -71,7 +72,17 @@ impl Spool {
     }
 
     pub(super) fn extend(&mut self, batch: Option<Batch>) {
-        let Some(new) = batch.map(Waiting::new) else { return };
+        let Some(mut batch) = batch else { return };
+        let clean = self.waiting.iter_mut().filter(|old| !old.urgent).map(|old| &mut old.batch);
+        let mut begun = BTreeMap::new();
+        for batch in clean.chain([&mut batch]) {
+            for report in batch.reports.extract_if(.., |it| matches!(it, Report::Begun(_))) {
+                let Report::Begun(counts) = report else { continue };
+                counts.into_iter().for_each(|(id, hops)| *begun.entry(id).or_default() += hops);
+            }
+        }
+        batch.reports.splice(..0, (!begun.is_empty()).then_some(Report::Begun(begun)));
+        let new = Waiting::new(batch);
         let attached = self.attachments(self.len()).map(|(_, piece)| piece.len());
         if self.waiting.iter().map(|old| old.bytes).chain(attached).sum::<usize>() > BYTES_MAX {
             return tracing::error!(
@@ -177,5 +188,20 @@ mod tests {
         assert_eq!(calls.len(), 2);
         assert!(calls.concat().iter().map(|batch| batch.id.sequence).eq(1..=100));
         assert_eq!(Spool::open(dir.path().into()).len(), 0);
+    }
+
+    #[tokio::test]
+    async fn counts_of_attempts_outlive_the_clean_batches_that_held_them_and_a_crash() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut spool, volunteer) = (Spool::open(dir.path().into()), Default::default());
+        for sequence in 1..=100 {
+            let mut reports = vec![Report::Begun([(volunteer, 3)].into())];
+            reports.extend((sequence == 100).then_some(Report::RevokeToken(1)));
+            let id = BatchId { gateway: 0, incarnation: 0, sequence };
+            spool.extend(Some(Batch { id, time_ms: 0, entropy: [0; 32], reports }));
+        }
+        spool.keep_on_disk().await;
+        let kept = Spool::open(dir.path().into()).waiting;
+        assert_eq!(kept[0].batch.reports[0], Report::Begun([(volunteer, 300)].into()));
     }
 }
