@@ -9,6 +9,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | --- | --- |
 | [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
 | [hits-and-coverage](hits-and-coverage.md) | Three hits convict, hits are never forgotten, and the coverage is derived from the draw alone. |
+| [hits-among-hops-begun](hits-among-hops-begun.md) | With a glitch rate that samples can show, hits are counted among all hops begun, and quarantine ends. |
 | [drawing-requests](drawing-requests.md) | The draw picks whole requests, so that they are opened just as injected canaries are. |
 | [direction-test](direction-test.md) | Colluders are convicted on probes, under a null on the squared cosine that users cannot break. |
 | [baselines-and-cases](baselines-and-cases.md) | Baselines learn only downward and never blame; cases are rationed. |
