@@ -16,8 +16,8 @@ use crate::{direction::cosine, evidence::Scene};
 /// Bold for a push on every request, timid for one on a few.
 const STAKES: [f64; 3] = [0.95, 0.6, 0.2];
 /// A case is dropped once the logarithm of its e-value is below this, which takes an honest
-/// volunteer a dozen probes. A weak push loses its first few bets too, until its direction shows.
-const LOG_E_VALUE_TO_ACQUIT: f64 = -3.5;
+/// volunteer about 20 probes. A weak or rare push loses its first bets too, until its direction shows.
+const LOG_E_VALUE_TO_ACQUIT: f64 = -5.0;
 /// No case takes more. This caps the evidence.
 const PROBES_MAX: usize = 96;
 

@@ -75,7 +75,8 @@ impl Record {
     }
 
     /// Takes a hop that is inside the bound, and calls `note` with each sign that it strengthens.
-    /// The rounding of a repeated input repeats too, so that says nothing new.
+    /// The rounding of a repeated input repeats too, so that says nothing new. Only an excess counts
+    /// there, or colluders would keep to popular inputs.
     pub fn read(
         &mut self,
         reading: &Reading,
@@ -83,21 +84,23 @@ impl Record {
         mut note: impl FnMut(Sign, &mut Watch),
     ) {
         self.readings += 1;
-        if is_repeat {
-            return;
-        }
         let mut bet = |sign: Sign, odds| {
             let watch = &mut self.watches[sign as usize];
             if watch.monitor.bet(sign, odds) {
                 note(sign, watch);
             }
         };
+        if reading.alignment.is_some() {
+            bet(Sign::Excess, rare_odds(reading.excess == Excess::Joint));
+        }
+        if is_repeat {
+            return;
+        }
         bet(Sign::Level, self.baseline.observe(reading.level));
         bet(Sign::Direction, self.heading.follow(&reading.sketch));
         if let Some(alignment) = reading.alignment {
             bet(Sign::Span, span_odds(alignment));
             bet(Sign::RareSpan, rare_odds(alignment > CLOSE_ALIGNMENT));
-            bet(Sign::Excess, rare_odds(reading.excess == Excess::Joint));
             bet(Sign::LopsidedExcess, rare_odds(reading.excess == Excess::Lopsided));
         }
     }

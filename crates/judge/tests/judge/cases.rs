@@ -2,10 +2,12 @@
 
 use hearthmesh_judge::{Budget, Sign};
 use hearthmesh_model::{Arithmetic, Class};
-use hearthmesh_protocol::{Cause, Excess, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
+use hearthmesh_protocol::{
+    Audit, Cause, Excess, Outcome, Reading, Report, SKETCH_LEN, VolunteerId,
+};
 use rand::Rng;
 
-use crate::bench::{Bench, THIRD, block_of};
+use crate::bench::{Bench, FOURTH, THIRD, block_of};
 
 const STEADY: Reading =
     Reading { level: 0.3, sketch: [100; SKETCH_LEN], alignment: None, excess: Excess::None };
@@ -128,4 +130,16 @@ fn a_known_repeat_is_no_sign() {
         bench.submit(vec![Report::Audit(audit)]);
     }
     assert!(bench.judge.watch_list().is_empty());
+}
+
+#[test]
+fn but_neighbours_who_split_a_push_only_on_repeats_are_parted() {
+    let mut bench = Bench::new(Class::Bf16);
+    let second = Reading { alignment: Some(0), excess: Excess::Joint, ..STEADY };
+    for _ in 0..10 {
+        let outcomes = [STEADY, second].map(Outcome::Within).into();
+        let audit = Audit { repeat: true, ..bench.audit(THIRD, Cause::Drawn, outcomes) };
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert!(bench.are_separated(THIRD, FOURTH));
 }
