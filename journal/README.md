@@ -51,6 +51,13 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [sharing-a-thread](sharing-a-thread.md) | Each connection's time is charged to its user or to the public, so a flood slows only its sender. |
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |
 
+## Volunteers
+
+| file | what it decided |
+| --- | --- |
+| [engine](engine.md) | The built-in engine is our own graph on ggml: as fast as llama.cpp's interface, with caches that grow, and no cmake. candle lost. |
+| [stage-self-test](stage-self-test.md) | A backend is audited with its errors enlarged, asked outright about rows that it lacks, and given only sizes that it withstood. |
+
 ## Cost
 
 | file | what it decided, or measured |

@@ -1,7 +1,8 @@
 //! What does a volunteer's arithmetic.
 //!
-//! A [`Backend`] computes one stage, a [`Step`] of each session at a time. The [`SelfTest`] finds the
-//! class that it may declare.
+//! A [`Backend`] computes one stage, a [`Step`] of each session at a time. It is the built-in engine
+//! ([`open`]) or a server ([`Sequences`]). [`test_stage`] finds the class that it may declare, and it
+//! serves behind [`Guarded`]. For the stand-in those are [`Remote`], [`SelfTest`] and [`Defended`].
 
 mod attack;
 mod backend;

@@ -159,7 +159,7 @@ fn it_refuses_broken_backends() {
 }
 
 #[test]
-#[ignore = "takes ten minutes of CPU"]
+#[ignore = "takes seven minutes of CPU"]
 fn it_does_both_on_every_stage_of_the_real_models() {
     std::thread::scope(|scope| {
         for (name, half) in [("smol", 0..4), ("smol", 4..8), ("gemma", 0..4), ("gemma", 4..8)] {
