@@ -1,6 +1,7 @@
 //! The load generator. Open loop: a request leaves when it is due, whatever became of the others.
 
 use std::{
+    ops::RangeInclusive,
     path::Path,
     str::FromStr,
     sync::{
@@ -48,6 +49,10 @@ const MOST_IN_FLIGHT: usize = 8192;
 const WARM_UP_AT_ONCE: usize = 64;
 /// Longer prompts would only delay the start on a small machine.
 const WARM_UP_TOKENS: usize = 12;
+/// A language model's answers are checked for as long as the traffic lasted, within this range; or
+/// briefly, if the load was stopped.
+const CHECK_S: RangeInclusive<f64> = 60.0..=600.0;
+const HURRIED_CHECK_S: f64 = 3.0;
 /// How soon a wait for the next request notices that the load is to stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
 
@@ -155,7 +160,11 @@ impl Load {
     /// Takes all cores.
     pub fn check_streams(&self, exchanges: &mut [Exchange]) -> Result<()> {
         let Some(language) = self.model.language() else { return Ok(()) };
-        tokens::check(&self.scenario, &self.model, exchanges);
+        let time_s = match self.stopped.load(Relaxed) {
+            true => HURRIED_CHECK_S,
+            false => self.scenario.duration_s.clamp(*CHECK_S.start(), *CHECK_S.end()),
+        };
+        tokens::check(&self.scenario, &self.model, exchanges, Duration::from_secs_f64(time_s));
         self.note_replays(language, exchanges)
     }
 

@@ -25,12 +25,10 @@ const ALWAYS_ALLOWED: f32 = 0.05;
 const HEADROOM: f32 = 8.0;
 /// The tokens of a row on which that effect is measured.
 const LIKELY: usize = 16;
-/// Checking may take as long as the traffic did, or this long.
-const LEAST_TIME_S: f64 = 60.0;
 
-/// Checks the answers of routes with no cheater, for as long as there is time: first those in
+/// Checks the answers of routes with no cheater, for about `time`: first those in
 /// which a volunteer was replaced, and then the others in a random order.
-pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {
+pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange], time: Duration) {
     let answers = exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok());
     let is_honest = |answer: &&mut Answer| {
         !answer.route.is_empty() && answer.route.iter().all(|it| scenario.cheater(*it).is_none())
@@ -39,7 +37,6 @@ pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange]) {
     answers.shuffle(&mut scenario.rng("checks", 0));
     answers.sort_by_key(|answer| answer.route.len() == model.stages());
 
-    let time = Duration::from_secs_f64(scenario.duration_s.max(LEAST_TIME_S));
     let (began, progress) =
         (Instant::now(), Progress::new("Checking answers", answers.len() as u64));
     answers.into_iter().take_while(|_| began.elapsed() < time).par_bridge().for_each(|answer| {
