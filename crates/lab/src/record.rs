@@ -113,8 +113,17 @@ pub struct Stream {
     pub cancelled: bool,
     /// The fingerprints of the inputs with which it may have begun again, after a lost volunteer.
     pub replays: Vec<u64>,
-    /// Its worst token's distance from the reference's choice, as a multiple of what is allowed.
-    pub excess: Option<f32>,
+    /// None if it was not checked.
+    pub miss: Option<Miss>,
+}
+
+/// How far below its own choices the reference rates a stream's worst tokens.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Miss {
+    /// The most for any token.
+    pub nats: f32,
+    /// Above 1 is a wrong answer. It is 0 if `nats` is within what any route is allowed.
+    pub of_allowance: f32,
 }
 
 /// What a gateway says of a past answer.

@@ -2,7 +2,7 @@
 
 use hearthmesh_lab::{
     attack::{Tamperer, Target},
-    client::tokens::excess,
+    client::tokens::miss,
     inputs::Inputs,
     record::Stream,
     scenario::{Attack, InputKind, Traffic},
@@ -152,7 +152,7 @@ fn the_reference_rules_out_a_lost_a_repeated_or_an_unlikely_token() {
         let excess = |tokens: &[u32]| {
             let stream =
                 Stream { prompt: prompt.clone(), tokens: tokens.into(), ..Stream::default() };
-            excess(&bench.model, &[class; STAGES], &stream)
+            miss(&bench.model, &[class; STAGES], &stream).of_allowance
         };
         assert!(excess(right) < 0.01);
         assert!(wrong.iter().all(|tokens| excess(tokens) > 1.0), "{class}");

@@ -17,8 +17,9 @@ use super::{
 };
 use crate::{inputs::vector, scenario::Attack};
 
-/// Shadows widen nine rows' bounds in ten by less than this, on SmolLM2 and on the tiny model.
-const WIDENING: f32 = 1.3;
+/// Shadows widen about nine rows' bounds in ten by less than this, on SmolLM2 and the tiny model.
+const WIDENING: f32 = 1.5;
+const FP32_WIDENING: f32 = 1.9;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
 const LATER_ROWS: usize = 4;
 /// The pushes among which a framer picks for each row.
@@ -145,9 +146,10 @@ impl Tamperer {
     /// Above 1, most rows drift by `strength` or more. Otherwise no row does, nor their mean.
     fn size_for(&mut self, strength: f32) -> f32 {
         let (class, nothing) = (self.arithmetic.class, Matrix::zeros(1, self.model.width()));
+        let widening = if class == Class::Fp32 { FP32_WIDENING } else { WIDENING };
         let measure = || self.block.measure(&nothing, &nothing, class).mean_limit;
         strength
-            * if strength > 1.0 { WIDENING } else { *self.mean_limit.get_or_insert_with(measure) }
+            * if strength > 1.0 { widening } else { *self.mean_limit.get_or_insert_with(measure) }
     }
 
     fn noisy(&mut self, y: &Matrix, limits: &Matrix, size: f32) -> Matrix {

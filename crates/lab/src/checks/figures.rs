@@ -55,7 +55,7 @@ fn enter_streams(history: &History, report: &mut Report) {
     report.streams = Some(Streams { tokens, first_token_ms: Latency::of(firsts), token_gap_ms });
 
     let last_s = exchanges.iter().map(|it| it.done_s).fold(history.scenario.duration_s, f64::max);
-    let excesses = || streams().filter_map(|it| it.excess).map(f64::from);
+    let misses = || streams().filter_map(|it| it.miss);
     let figures = [
         ("output_tokens_per_s", tokens.output as f64 / last_s),
         ("token_gap_ms_most", gaps().fold(0.0, f64::max)),
@@ -69,8 +69,12 @@ fn enter_streams(history: &History, report: &mut Report) {
                 .count() as f64,
         ),
         ("answers_from_honest_routes", answers::honest(history).count() as f64),
-        ("answers_checked", excesses().count() as f64),
-        ("worst_token_of_its_allowance", excesses().fold(0.0, f64::max).min(f64::MAX)),
+        ("answers_checked", misses().count() as f64),
+        ("worst_token_nats", misses().map(|it| it.nats.into()).fold(0.0, f64::max)),
+        (
+            "worst_token_of_its_allowance",
+            misses().map(|it| it.of_allowance.into()).fold(0.0, f64::max),
+        ),
     ];
     report.figures.extend(figures.map(|(name, figure)| (name.into(), figure)));
 }

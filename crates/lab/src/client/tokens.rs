@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use crate::{
     cast,
     progress::Progress,
-    record::{Answer, Exchange, Stream},
+    record::{Answer, Exchange, Miss, Stream},
     scenario::Scenario,
 };
 
@@ -42,8 +42,8 @@ pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange], tim
     answers.into_iter().take_while(|_| began.elapsed() < time).par_bridge().for_each(|answer| {
         let classes = noisiest_classes(scenario, answer);
         if let Some(stream) = &mut answer.stream {
-            let excess = excess(model, &classes, stream);
-            (answer.right, stream.excess) = (Some(excess <= 1.0), Some(excess));
+            let miss = miss(model, &classes, stream);
+            (answer.right, stream.miss) = (Some(miss.of_allowance <= 1.0), Some(miss));
         }
         progress.advance(1);
     });
@@ -59,22 +59,21 @@ fn noisiest_classes(scenario: &Scenario, answer: &Answer) -> Vec<Class> {
     classes
 }
 
-/// The worst token's distance from the reference's choice, as a multiple of what hops of `classes`
-/// are allowed. Above 1 is a wrong answer.
-pub fn excess(model: &Model, classes: &[Class], stream: &Stream) -> f32 {
+/// How far the tokens of `stream` are from the reference's, for a route of `classes`.
+pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
     let language = model.language().expect("only a language model streams");
-    let Some((_, fed_back)) = stream.tokens.split_last() else { return 0.0 };
+    let Some((_, fed_back)) = stream.tokens.split_last() else { return Miss::default() };
     let x = language.embed(&[&stream.prompt, fed_back].concat());
     let logits = |y: Matrix| language.logits(&y.slice(stream.prompt.len() - 1..y.rows()));
     let exact = logits(language.reference_from(0, &x));
     let gaps = stream.tokens.iter().enumerate().map(|(row, token)| {
         let best = exact.row(row).iter().copied().fold(f32::MIN, f32::max);
-        exact.row(row).get(*token as usize).map_or(f32::INFINITY, |logit| best - logit)
+        exact.row(row).get(*token as usize).map_or(f32::MAX, |logit| best - logit)
     });
     let gaps: Vec<f32> = gaps.collect();
-    let widest = gaps.iter().copied().fold(0.0, f32::max);
-    if widest <= ALWAYS_ALLOWED {
-        return widest / ALWAYS_ALLOWED;
+    let nats = gaps.iter().copied().fold(0.0, f32::max);
+    if nats <= ALWAYS_ALLOWED {
+        return Miss { nats, of_allowance: 0.0 };
     }
 
     let hop =
@@ -84,7 +83,8 @@ pub fn excess(model: &Model, classes: &[Class], stream: &Stream) -> f32 {
     // One row's effect may be small by chance.
     let usual = (effects.iter().map(|it| it * it).sum::<f32>() / effects.len() as f32).sqrt();
     let allowed = effects.iter().map(|effect| ALWAYS_ALLOWED + HEADROOM * effect.max(usual));
-    gaps.iter().zip(allowed).map(|(gap, allowed)| gap / allowed).fold(0.0, f32::max)
+    let shares = gaps.iter().zip(allowed).map(|(gap, allowed)| (gap / allowed).min(f32::MAX));
+    Miss { nats, of_allowance: shares.fold(0.0, f32::max) }
 }
 
 /// The standard deviation of the changes to the likeliest tokens' logits.

@@ -1,0 +1,21 @@
+# Which tokens a drill calls wrong
+
+**Problem.** A client sees tokens, not activations. An honest `q8` route does not always pick the reference's likeliest token, and after one different pick the rest of
+the answer differs too. So answers cannot be compared with the reference's own.
+
+**Chosen.** Users ask for greedy answers, and the reference reads each in one pass, with the route's own tokens as its input. Each token is then judged by itself:
+how far below its own choice does the reference rate it? Up to 0.05 nats is always allowed. If a token is further off, the session is computed once more in the route's
+classes, and 8 times their effect on the 16 likeliest logits is allowed as well. That effect is the row's own or the session's usual, whichever is larger.
+
+**Considered, and not built.**
+
+| option | why not |
+| --- | --- |
+| a fixed tolerance for each class | one row's sensitivity is many times another's, so it would be loose on most rows or wrong on some; and it would not carry over to another model |
+| a second copy that errs by a whole noise bound at each hop, as for the stand-in | a loose bound would then hide wrong answers |
+| checking at low priority during the traffic, as for the stand-in | a pass over SmolLM2 costs about as much CPU as serving the answer did, and would take memory bandwidth from the pool |
+
+**Can it fail?** `crates/lab/tests/sessions.rs` drops a token, repeats one, and swaps one for the 31st likeliest. Each is wrong in all four classes.
+
+**What the first drills found.** With a cheater in quarantine, 3 to 5 streams of about 2,000 never ended. A gateway forgot who was waiting for an attempt's audit as soon
+as it linked that attempt to its answer. For the stand-in that comes after the audit; for a stream, which has released tokens already, it comes before.
