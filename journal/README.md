@@ -44,6 +44,8 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [links](links.md) | TLS over TCP to trusted nodes; that or QUIC between volunteers. |
 | [receipts](receipts.md) | An answer's receipt id holds its route, and a look-up reads the ledger first. |
 | [stalling-volunteers](stalling-volunteers.md) | A late trip is traced, and the pair between whom it stopped is kept apart. |
+| [slow-volunteers](slow-volunteers.md) | A volunteer that falls behind says what it can do, and gets no more. |
+| [full-checks](full-checks.md) | A check that a user asks for ends in a mark, or in a reason. |
 | [no-neighbour-left](no-neighbour-left.md) | A gateway waives a separation that would leave a volunteer without work. |
 | [slow-or-withheld](slow-or-withheld.md) | A late tensor is asked for again before its answer is tainted. |
 | [slowest-requests](slowest-requests.md) | How soon a frozen volunteer is given up, and why a lost gateway still holds up a small pool. |

@@ -2,10 +2,12 @@
 
 pub mod canary;
 
+mod backlog;
 mod clock;
 mod dispatcher;
 mod gathering;
 mod outbox;
+mod pace;
 mod quarrels;
 mod router;
 mod session;
@@ -15,6 +17,7 @@ mod trips;
 mod volunteers;
 mod waivers;
 
+pub use backlog::Backlog;
 pub use clock::{Clock, MAJORITY_LEASE_MS};
 pub use dispatcher::{
     AuditOrder, CheckError, Conclusion, Config, Departure, Dispatcher, Ending, Release,

@@ -163,6 +163,7 @@ impl Router {
                 && all.each.get(&holder).is_some_and(|v| v.can_work() && has_room(holder, v, wish))
                 && !wish.avoid.contains(&holder)
                 && !self.quarrels.rests(wish.now_ms, holder)
+                && !all.each[&holder].pace.is_early(wish.now_ms)
             {
                 push_bounded(lost_turns, LostTurn { owed: holder, pipeline, turn: self.turns });
             }
@@ -287,21 +288,22 @@ impl Search<'_> {
         };
         volunteer.can_work()
             && has_room(id, volunteer, self.wish)
-            && !self.rests(id)
+            && !self.is_held_back(id)
             && !(self.strict && (self.wish.avoid.contains(&id) || upstream.is_some_and(kept_apart)))
     }
 
-    /// Waiting for another to have room is better than a trip that is bound to fail. After its rest
-    /// a volunteer has one trip at a time, since it may take a while to fail.
-    fn rests(&self, id: VolunteerId) -> bool {
-        let (quarrels, each) = (&self.router.quarrels, &self.volunteers.each);
+    /// Waiting for another to have room is better than a trip that is bound to fail, or to be late.
+    /// After its rest a volunteer has one trip at a time, since it may take a while to fail.
+    fn is_held_back(&self, id: VolunteerId) -> bool {
+        let (quarrels, each, now_ms) =
+            (&self.router.quarrels, &self.volunteers.each, self.wish.now_ms);
         let rests = |id| {
-            quarrels.is_on_trial(id)
-                && (quarrels.rests(self.wish.now_ms, id) || each[&id].in_flight > 0)
+            quarrels.is_on_trial(id) && (quarrels.rests(now_ms, id) || each[&id].in_flight > 0)
         };
+        let is_busy = |id| rests(id) || each[&id].pace.is_early(now_ms);
         let has_cover =
-            |member: &Member| self.volunteers.workers(member.name.stage).any(|id| !rests(id));
-        rests(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)
+            |member: &Member| self.volunteers.workers(member.name.stage).any(|id| !is_busy(id));
+        is_busy(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)
     }
 
     fn why_not(&self, stage: Stage) -> NoRoute {

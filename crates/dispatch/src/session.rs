@@ -466,7 +466,7 @@ impl Turn<'_> {
         // A chunk that follows another through the pipeline tells nothing of a whole passage.
         if attempt.back_rows == 0 || attempt.has_given {
             let took = Duration::from_millis(self.now_ms - attempt.since_ms);
-            self.dispatcher.timeouts.learn(back_rows - attempt.back_rows, took);
+            self.dispatcher.timeouts.learn(back_rows - attempt.back_rows, session.steps, took);
         }
         (attempt.back_rows, attempt.since_ms, session.moved_ms) =
             (back_rows, self.now_ms, self.now_ms);

@@ -28,6 +28,9 @@ const SHORTEST_IN_SESSION: [Duration; 3] =
 const MEDIAN_STEP: f32 = 1.1;
 /// A trip counts as at most this many times as slow as a later one that is back already.
 const SLOWER_THAN_OVERTAKER_MAX: u32 = 4;
+/// And as at most this many times the lower quartile of its size. Otherwise a volunteer that kept just
+/// inside each wait would lengthen the next, until nothing that it did was late.
+const SLOWER_THAN_QUARTILE_MAX: f32 = 3.0;
 /// A request is given up after this, or after several tries if even its quickest trips take seconds.
 /// With its wait in line, that is still before the 30 s after which many clients stop listening.
 const DEADLINE: Duration = Duration::from_secs(24);
@@ -38,6 +41,8 @@ struct Estimate {
     mean_s: f32,
     deviation_s: f32,
     quickest: Duration,
+    /// About a quarter of the steps are quicker.
+    quartile_s: f32,
 }
 
 #[derive(Debug, Default)]
@@ -82,10 +87,21 @@ impl Timeouts {
     }
 
     /// A trip that was waited for has come back in good order.
-    pub(crate) fn learn(&mut self, rows: u32, took: Duration) {
+    pub(crate) fn learn(&mut self, rows: u32, steps: Steps, took: Duration) {
         let took_s = took.as_secs_f32();
-        let first = Estimate { mean_s: took_s, deviation_s: took_s / 2.0, quickest: took };
+        let first = Estimate {
+            mean_s: took_s,
+            deviation_s: took_s / 2.0,
+            quickest: took,
+            quartile_s: took_s,
+        };
         let estimate = self.estimates[rows.ilog2() as usize].get_or_insert(first);
+        let step =
+            if took_s > estimate.quartile_s { MEDIAN_STEP.cbrt() } else { MEDIAN_STEP.recip() };
+        estimate.quartile_s = (estimate.quartile_s * step).max(SHORTEST.as_secs_f32() / 4.0);
+        // A session's steps queue behind whole prompts, and its timeout has to follow that at once.
+        let least_s = if steps == Steps::Many { SHORTEST_IN_SESSION[2].as_secs_f32() } else { 0.0 };
+        let took_s = took_s.min(least_s.max(SLOWER_THAN_QUARTILE_MAX * estimate.quartile_s));
         estimate.deviation_s += ((took_s - estimate.mean_s).abs() - estimate.deviation_s) / 8.0;
         estimate.mean_s += (took_s - estimate.mean_s) / 16.0;
         estimate.quickest = estimate.quickest.min(took);
@@ -127,7 +143,7 @@ mod tests {
         let mut timeouts = Timeouts::default();
         for sent_ms in 0..100 {
             timeouts.note_return(sent_ms, QUICK);
-            timeouts.learn(1, QUICK);
+            timeouts.learn(1, Steps::One, QUICK);
         }
         timeouts
     }
@@ -137,7 +153,7 @@ mod tests {
         let mut timeouts = used_to_quick_trips();
         (100..200).for_each(|sent_ms| timeouts.note_return(sent_ms, SLOW));
         assert!(timeouts.waits(1, Steps::One).overdue > SLOW);
-        (0..100).for_each(|_| timeouts.learn(1, SLOW));
+        (0..100).for_each(|_| timeouts.learn(1, Steps::One, SLOW));
         assert_eq!(timeouts.waits(1, Steps::One).deadline, DEADLINE);
     }
 
@@ -147,6 +163,16 @@ mod tests {
         for (took, sent_ms) in [SLOW, QUICK, QUICK].repeat(1_000).into_iter().zip(100..) {
             timeouts.note_return(sent_ms, took);
             assert_eq!(timeouts.waits(1, Steps::One).hedge, SHORTEST_FOR_HEDGE);
+        }
+    }
+
+    #[test]
+    fn nor_does_keeping_a_tenth_of_them_just_inside_each_wait() {
+        let mut timeouts = used_to_quick_trips();
+        for trip in 0..10_000 {
+            let hedge = timeouts.waits(1, Steps::One).hedge;
+            assert_eq!(hedge, SHORTEST_FOR_HEDGE);
+            timeouts.learn(1, Steps::One, if trip % 10 == 0 { hedge - QUICK } else { QUICK });
         }
     }
 
@@ -170,7 +196,7 @@ mod tests {
     #[test]
     fn a_slow_model_has_time_for_several_trips() {
         let mut timeouts = Timeouts::default();
-        (0..100).for_each(|_| timeouts.learn(1, SLOW));
+        (0..100).for_each(|_| timeouts.learn(1, Steps::One, SLOW));
         assert!(timeouts.waits(1, Steps::One).deadline > 4 * timeouts.waits(1, Steps::One).hedge);
     }
 }

@@ -8,7 +8,7 @@ use hearthmesh_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{outbox::Outbox, settlement::Settlement};
+use crate::{outbox::Outbox, pace::Pace, settlement::Settlement};
 
 /// An error that agrees with its volunteer's heading by more than these odds, a cosine of 0.35, is
 /// taken for a push. An honest one does so about once in 40.
@@ -36,6 +36,7 @@ pub(crate) struct Volunteer {
     pub(crate) in_flight: u32,
     /// How many of those it has room for, if it keeps KV caches.
     pub(crate) sessions_max: Option<u32>,
+    pub(crate) pace: Pace,
     /// How many attempts the gateway had started at its latest.
     pub(crate) last_trip: u64,
     /// The trips through it are all numbered below this.

@@ -252,3 +252,38 @@ fn four_bit_weights_on_a_twentieth_of_sessions_are_flagged_with_hang_ups_too_but
     assert_eq!([plain.promises.detection, hanging_up.promises.detection], [Some(true); 2]);
     assert!(harmless.cheaters[0].altered > 50 && harmless.cheaters[0].flagged_at_s.is_none());
 }
+
+/// Each pool has a fast volunteer at every stage, and those alone have room for all its traffic.
+#[test]
+fn slow_volunteers_cost_nobody_a_request() {
+    let slow =
+        |name: &str, keys: &str| format!("{{ volunteer = '{name}', change = 'slow', {keys} }}");
+    let every_stage =
+        (1..=8).map(|it| slow(&format!("s{it}-{}", it % 2), "at_s = 5, step_ms = 100"));
+    let ever_slower =
+        (0..20).map(|it| slow("s4-0", &format!("at_s = {}, step_ms = {}", 2 * it, 20 << (it / 3))));
+    let pair = |keys| vec![slow("s4-0", keys), slow("s5-0", keys)];
+    let families = [
+        every_stage.collect(),
+        ever_slower.collect(),
+        vec![slow("s3-0", "step_ms = 100"), slow("s6-1", "step_ms = 40")],
+        vec![slow("s1-0", "step_ms = 100"), slow("s8-1", "step_ms = 3000")],
+        pair("opening_ms = 1400"),
+        pair("opening_ms = 5000, step_ms = 30"),
+    ];
+    for (pipelines, far_ms, rate) in [(1, 10, 150), (2, 35, 250), (4, 10, 1_000)] {
+        for quirks in &families {
+            let text = format!(
+                "pool = {{ pipelines = {pipelines}, link_delay_ms = [1, {far_ms}] }}
+                traffic = {{ rate = {rate}, rows = {{ median = 2, p99 = 8, max = 16 }} }}
+                quirk = [{}]",
+                quirks.join(", ")
+            );
+            let requests = run(&text).report.requests;
+            assert!(
+                requests.sent - requests.answered <= requests.sent / 1_000,
+                "{requests:?}\n{text}"
+            );
+        }
+    }
+}

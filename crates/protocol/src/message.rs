@@ -79,6 +79,8 @@ pub enum ToGateway {
     Leave,
     /// A call from another gateway; the reply is empty.
     Gossip(Gossip),
+    /// The sender has lately fallen behind, and each attempt keeps it busy for so many microseconds.
+    Behind(u32),
 }
 
 /// What gateways tell each other, so that canaries repeat across them as users' inputs do.

@@ -174,6 +174,7 @@ impl Dispatcher {
             let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };
             (volunteer.in_flight, volunteer.last_trip) =
                 (volunteer.in_flight + 1, self.attempts_started);
+            volunteer.pace.handle_attempt(now_ms);
         }
         let is_suspect =
             |id: &_| self.volunteers.each.get(id).is_some_and(|it| it.orders.probe.is_some());
@@ -299,13 +300,26 @@ impl Dispatcher {
     }
 
     /// A step is still late, and these stages say that they `passed_on` their part. Any of them may lie, but
-    /// wherever a yes is followed by a no, one of those two has failed.
+    /// wherever a yes is followed by a no, one of those two has failed, unless the second has owned to being behind.
     pub fn handle_trace(&mut self, now_ms: u64, route: Route, passed_on: StageSet) {
+        let is_behind =
+            |id: &_| self.volunteers.each.get(id).is_some_and(|it| it.pace.holds(now_ms));
+        let holder = Stage::all(route.len()).find(|stage| !passed_on.contains(*stage));
+        if let Some(holder) = holder.map(|stage| route[stage.position()]).filter(is_behind) {
+            return self.router.quarrels.handle_own_failure(now_ms, holder);
+        }
         let stops = passed_on
             .iter()
             .filter(|it| !it.next(route.len()).is_some_and(|n| passed_on.contains(n)));
         for stage in stops.chain((!passed_on.contains(Stage::FIRST)).then_some(Stage::FIRST)) {
             self.handle_falling_out(now_ms, route, stage);
+        }
+    }
+
+    /// A volunteer says that it is behind, and that each attempt keeps it busy for so long.
+    pub fn handle_behind(&mut self, now_ms: u64, volunteer: VolunteerId, cost_us: u32) {
+        if let Some(volunteer) = self.volunteers.each.get_mut(&volunteer) {
+            volunteer.pace.handle_word(now_ms, cost_us, self.config.gateways);
         }
     }
 

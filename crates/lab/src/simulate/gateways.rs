@@ -152,6 +152,9 @@ impl World<'_> {
         }
         match chore {
             Chore::Hear(request, news) => self.hear(index, request, news),
+            Chore::Behind(id, cost_us) => {
+                gateway.dispatcher.handle_behind(self.agenda.now_ms(), id, cost_us)
+            }
             Chore::Alarm(number) => self.ring(index, number),
             Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
             Chore::Canary => {

@@ -96,6 +96,7 @@ impl World<'_> {
 
     /// Lets the stage at `from` serve the trip, and then all who need no event of their own.
     fn pass_on(&mut self, id: TripId, from: usize, mut at_us: u64) {
+        let steps = self.steps();
         let gateway = &mut self.gateways[usize::from(id.gateway.index)];
         let trip = gateway.open.get_mut(&id.request).expect("it is under way");
         let stages = trip.route.len();
@@ -110,8 +111,12 @@ impl World<'_> {
             volunteer.begins(&mut trip.hop_numbers[position]);
             let arrived_us = at_us;
             at_us = volunteer.serve(at_us, id.rows as usize);
+            if let Some(cost_us) = volunteer.own_up(arrived_us, id.first_row == 0, steps) {
+                let word = Chore::Behind(trip.route[position], cost_us);
+                self.agenda.at(arrived_us + volunteer.delay_us, Event::Gateway(id.gateway, word));
+            }
             if id.first_row + id.rows == trip.sent_rows {
-                trip.stays_us.push(arrived_us..at_us - volunteer.delay_us);
+                trip.passed_on_us.push(at_us - volunteer.delay_us);
             }
         }
         self.end_at(id, at_us, News::Returned(id.request));

@@ -2,7 +2,7 @@
 //!
 //! Invariant: every user's request is answered, fails or is sent again, exactly once.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use hearthmesh_dispatch::{
     Action, Cargo, Departure, Event as News, Session, SessionError, Steps, canary::Shape,
@@ -77,8 +77,8 @@ pub struct Trip {
     pub ran: u8,
     /// The position of the stage that it will never get past.
     pub lost_at: Option<u8>,
-    /// When its latest step is at each stage, as far as that is known.
-    pub stays_us: Vec<Range<u64>>,
+    /// When each stage passes its latest step on, as far as that is known.
+    pub passed_on_us: Vec<u64>,
     /// Whether the gateway will yet hear of it.
     is_out: bool,
     /// In order of stage.
@@ -134,11 +134,15 @@ impl Gateway {
 }
 
 impl World<'_> {
+    pub fn steps(&self) -> Steps {
+        if self.scenario.pool.model.is_some() { Steps::Many } else { Steps::One }
+    }
+
     /// Puts a job in line, behind those that wait for their first route.
     pub fn start_request(&mut self, index: usize, job: Job) {
+        let steps = self.steps();
         let (gateway, number) = (&mut self.gateways[index], self.agenda.fresh_number());
         let cargo = Cargo { rows: job.input.rows as u32, ..job.cargo };
-        let steps = if self.scenario.pool.model.is_some() { Steps::Many } else { Steps::One };
         let session = Session::new(self.agenda.now_ms(), &gateway.dispatcher, cargo, steps);
         let request = Request {
             heard_us: job.due_us,
@@ -246,7 +250,7 @@ impl World<'_> {
                     hop_numbers: [u32::MAX; STAGES_MAX],
                     ran: 0,
                     lost_at: None,
-                    stays_us: Vec::new(),
+                    passed_on_us: Vec::new(),
                     is_out: true,
                     alterations: Vec::new(),
                 };
@@ -256,7 +260,7 @@ impl World<'_> {
             Action::Send(request, step) => {
                 let trip = gateway.open.get_mut(&request).expect("it is open");
                 (trip.sent_us, trip.sent_rows, trip.is_out) = (now_us, step.end, true);
-                trip.stays_us.clear();
+                trip.passed_on_us.clear();
                 let (first_row, rows, route) = (step.start, step.len() as u32, trip.route);
                 let id = TripId { gateway: gateway.id, request, first_row, rows };
                 self.set_out(id, route);
@@ -267,8 +271,8 @@ impl World<'_> {
                 }
             }
             Action::Trace(Departure { request, route, .. }, ..) => {
-                let stays_us = gateway.open[&request].stays_us.iter();
-                let passed_on = StageSet::first(stays_us.filter(|stay| stay.end <= now_us).count());
+                let passed_on_us = gateway.open[&request].passed_on_us.iter();
+                let passed_on = StageSet::first(passed_on_us.filter(|us| **us <= now_us).count());
                 gateway.dispatcher.handle_trace(now_us / MS, route, passed_on);
             }
             Action::Pick(_) => {
@@ -278,7 +282,7 @@ impl World<'_> {
             }
             Action::Ended(name, serial) => {
                 let mut trip = gateway.open.remove(&name).expect("an attempt ends once");
-                trip.stays_us = Vec::new();
+                trip.passed_on_us = Vec::new();
                 if !gateway.dispatcher.is_audited(now_us / MS, serial) {
                     career::write_off(&mut self.careers, &self.volunteers, &trip);
                 }

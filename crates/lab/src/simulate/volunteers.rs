@@ -1,7 +1,11 @@
 //! Volunteers' machines: joining, serving, keeping hops, quirks and leaving.
 
-use std::ops::{Index, IndexMut};
+use std::{
+    ops::{Index, IndexMut},
+    time::Duration,
+};
 
+use hearthmesh_dispatch::{Backlog, Steps};
 use hearthmesh_model::Arithmetic;
 use hearthmesh_protocol::{
     Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
@@ -38,11 +42,14 @@ pub struct Volunteer {
     pub delay_us: u64,
     row_ns: u64,
     slowdown: u64,
+    backlog: Backlog,
     /// What it adds to each step, and to each opening.
     step_us: u64,
     pub opening_us: u64,
     /// Its latest stretch of work.
     busy_us: (u64, u64),
+    /// The last step of that.
+    work_us: u64,
     pub served: u32,
     /// It has lost the hops with lower numbers.
     pub keeps_from: u32,
@@ -110,10 +117,22 @@ impl Volunteer {
         // Trips are walked ahead of time, so one may arrive before the latest stretch of work.
         let (from_us, until_us) = self.busy_us;
         let work_us = (HOP_US + rows as u64 * self.row_ns / 1_000) * self.slowdown + self.step_us;
+        self.work_us = work_us;
         let queued = (from_us..until_us).contains(&at_us);
         self.busy_us =
             if queued { (from_us, until_us + work_us) } else { (at_us, at_us + work_us) };
         self.busy_us.1 + self.delay_us
+    }
+
+    /// What it tells the gateway of a step that it has just been given to [`serve`](Self::serve).
+    pub fn own_up(&mut self, at_us: u64, is_first: bool, steps: Steps) -> Option<u32> {
+        // Its queue is not kept, so the oldest in it is taken to have waited as long as the newest will.
+        let waited_us = (self.busy_us.1 - self.work_us - at_us).min(at_us - self.busy_us.0);
+        self.backlog.handle_start(Duration::from_micros(at_us - waited_us));
+        let word =
+            is_first.then(|| self.backlog.handle_attempt(Duration::from_micros(at_us), steps));
+        self.backlog.handle_end(Duration::from_micros(self.work_us), is_first);
+        word?
     }
 
     /// Whether it can still open its hop with this number.
@@ -215,6 +234,8 @@ impl World<'_> {
                 row_ns: (1e3 * self.stage_weights / WEIGHTS_PER_US[usize::from(is_language)])
                     as u64,
                 slowdown: 1,
+                backlog: Backlog::default(),
+                work_us: 0,
                 step_us: 0,
                 opening_us: 0,
                 busy_us: (0, 0),

@@ -69,6 +69,8 @@ pub enum Chore {
     Hear(RequestId, News),
     /// The request with this number may be due a tick.
     Alarm(u64),
+    /// A volunteer says what an attempt costs it.
+    Behind(VolunteerId, u32),
     /// A canary may be due.
     Canary,
     /// An audit has ended.

@@ -3,9 +3,17 @@
 //! Invariant: an entry depends on its own row and column and on the [`Arithmetic`], never on the
 //! tile that it falls in, so it is the same on every processor and in every batch.
 
+use std::borrow::Cow;
+
 use multiversion::{multiversion, target::target_cfg_f};
 
 use crate::{Arithmetic, Class, format::Format};
+
+const LIFT: f32 = (1u64 << 60) as f32;
+/// Times a small weight, or as the rounding error of a sum, this is denormal.
+const TINY: f32 = 1e-27;
+/// Lifted and summed, anything up to this stays finite.
+const HUGE: f32 = 1e9;
 
 /// `left` times `right`, both row-major; `right` has `columns` columns.
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+fma"))]
@@ -17,14 +25,42 @@ pub(super) fn product(
 ) -> Vec<f32> {
     let terms = right.len() / columns;
     let chains = arithmetic.order.chains(terms);
-    let job = Job { left, right, terms, columns, chains, arithmetic };
+    let (left, lifted) = lift(left, terms, arithmetic);
+    let job = Job { left: &left, right, terms, columns, chains, arithmetic };
     let mut out = vec![0.0; left.len() / terms * columns];
     // The widest tile whose sums fit in registers, then narrower ones for what is left.
     let done =
         if target_cfg_f!(target_feature = "avx512f") { job.panels::<64>(0, &mut out) } else { 0 };
     let done = job.panels::<16>(done, &mut out);
     job.panels::<1>(done, &mut out);
+    for row in lifted {
+        out[row * columns..][..columns].iter_mut().for_each(|sum| *sum *= LIFT.recip());
+    }
     out
+}
+
+/// Multiplies by [`LIFT`] the rows whose products would be denormal, and says which they are.
+///
+/// A processor takes many times as long over those, so one user's rows could hold up everybody's. A
+/// power of two changes no rounding, but for that of an underflow.
+#[inline(always)]
+fn lift<'a>(
+    left: &'a [f32],
+    terms: usize,
+    arithmetic: &Arithmetic,
+) -> (Cow<'a, [f32]>, Vec<usize>) {
+    let (mut values, mut lifted) = (Cow::Borrowed(left), Vec::new());
+    // Sums in `f16` would overflow, and their terms are never so small.
+    let may_lift = arithmetic.class.running_sum() != Format::F16;
+    for (row, own) in left.chunks_exact(terms).enumerate() {
+        let count = |test: fn(f32) -> bool| own.iter().filter(|value| test(value.abs())).count();
+        if may_lift && count(|size| size > 0.0 && size < TINY) > 0 && count(|size| size > HUGE) == 0
+        {
+            values.to_mut()[row * terms..][..terms].iter_mut().for_each(|value| *value *= LIFT);
+            lifted.push(row);
+        }
+    }
+    (values, lifted)
 }
 
 struct Job<'a> {
@@ -111,4 +147,20 @@ fn add_toward_zero(a: f32, b: f32) -> f32 {
     let b_part = sum - a;
     let error = (a - (sum - b_part)) + (b - b_part);
     f32::from_bits(sum.to_bits() - u32::from(error * sum < 0.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Timing it would fail only on processors that are slow with denormals, and now and then on any.
+    #[test]
+    fn tiny_rows_are_multiplied_clear_of_the_denormals() {
+        let weights: Vec<f32> = (0..64 * 16).map(|at| (at as f32).sin() / 8.0).collect();
+        let row: Vec<f32> = (0..64).map(|at| (at % 7) as f32 - 3.0).collect();
+        let (arithmetic, tiny) = (Arithmetic::noisiest(Class::Fp32), f32::MIN_POSITIVE / 1024.0);
+        let shrink = |values: &[f32]| values.iter().map(|value| value * tiny).collect::<Vec<_>>();
+        let usual = product(&row, &weights, 16, &arithmetic);
+        assert_eq!(product(&shrink(&row), &weights, 16, &arithmetic), shrink(&usual));
+    }
 }

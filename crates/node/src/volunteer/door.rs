@@ -9,10 +9,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use hearthmesh_dispatch::Steps;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Hop, Peer, PublicKey, RequestId, SealKey, decode, encode,
-    message::{Failure, Job, Open, Opening, Suspect, ToVolunteer},
+    Hop, Peer, PublicKey, RequestId, SealKey, Ticket, decode, encode,
+    message::{Failure, Job, Open, Opening, Suspect, ToGateway, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
 use tokio::{sync::Semaphore, task::spawn_blocking};
@@ -96,12 +97,21 @@ impl Door {
         self.is_auditor(key) || Peer::index_in(&self.node.config.pool.gateways, key).is_some()
     }
 
+    fn own_up_if_behind(&self, ticket: &Ticket, at: Instant) {
+        let steps = if ticket.is_only_step { Steps::One } else { Steps::Many };
+        let cost_us = self.node.backlog.lock().handle_attempt(at - self.node.started, steps);
+        if let Some(cost_us) = cost_us {
+            self.node.membership.tell_gateway(ticket, &ToGateway::Behind(cost_us));
+        }
+    }
+
     fn take(&self, link: &Link, job: Job, at: Instant) -> Result<(), Unwanted> {
         let Node { config, membership, endpoint, sessions, queue, .. } = &*self.node;
         let (pool, stage, from) = (&*config.pool, config.stage(), link.peer());
         gate::check_ticket(pool, (self.own_key, &self.seal_key, stage), from, &job.ticket)?;
         if job.ticket.ticket.position == 0 {
             membership.note_trip(&job.ticket.ticket)?;
+            self.own_up_if_behind(&job.ticket.ticket, at);
         }
         link.accept(pool.max_message_bytes(1));
 

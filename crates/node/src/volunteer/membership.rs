@@ -102,7 +102,7 @@ impl Membership {
     }
 
     /// Sends to the gateway of a checked ticket. With no link, the gateway's timeout has to do.
-    fn tell_gateway(&self, ticket: &Ticket, message: &ToGateway) {
+    pub fn tell_gateway(&self, ticket: &Ticket, message: &ToGateway) {
         let link = self.gateways[usize::from(ticket.gateway)].lock().link.clone();
         if let Some(link) = link {
             let _ = link.send(encode(message));

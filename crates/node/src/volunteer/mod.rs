@@ -22,6 +22,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 pub use conduct::{Arrival, Conduct, Honest};
@@ -113,6 +114,8 @@ struct Node {
     sessions: Sessions,
     queue: Queue,
     hops_served: AtomicU64,
+    started: Instant,
+    backlog: Mutex<hearthmesh_dispatch::Backlog>,
     /// The latest steps that it passed on, each by the row at which it ends.
     passed_on: Mutex<VecDeque<(RequestId, u32)>>,
 }
@@ -160,6 +163,8 @@ impl Volunteer {
             sessions: Sessions::default(),
             queue,
             hops_served: AtomicU64::new(0),
+            started: Instant::now(),
+            backlog: Mutex::default(),
             passed_on: Mutex::default(),
             endpoint,
             config,

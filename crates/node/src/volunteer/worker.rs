@@ -11,6 +11,7 @@ use std::{
     collections::{HashSet, VecDeque},
     io,
     sync::{Arc, OnceLock, Weak, atomic::Ordering::Relaxed, mpsc},
+    time::Instant,
 };
 
 use hearthmesh_engine::{BackendError, Step};
@@ -97,7 +98,7 @@ impl Inbox {
                         Work::Free(session) => worker.free(&session),
                     }
                 }
-                worker.serve(tasks.next_batch());
+                worker.serve_timed(tasks.next_batch());
             }
         };
         std::thread::Builder::new().name("compute".into()).spawn(serve).map(drop)
@@ -171,6 +172,15 @@ struct Worker<'a> {
 }
 
 impl Worker<'_> {
+    fn serve_timed(&self, batch: Vec<Task>) {
+        let Some(came) = batch.iter().map(|task| task.arrival.at).min() else { return };
+        let (began, has_first) =
+            (Instant::now(), batch.iter().any(|task| task.ticket().position == 0));
+        self.node.backlog.lock().handle_start(came - self.node.started);
+        self.serve(batch);
+        self.node.backlog.lock().handle_end(began.elapsed(), has_first);
+    }
+
     fn serve(&self, batch: Vec<Task>) {
         let (finite, broken): (Vec<_>, Vec<_>) =
             batch.into_iter().partition(|task| task.arrival.job.input.is_finite());

@@ -32,6 +32,8 @@ struct Puppet {
     identity: Identity,
     endpoint: Endpoint,
     heard: mpsc::UnboundedReceiver<Heard>,
+    /// What volunteers that were behind said an attempt costs. A busy machine can make any say so.
+    costs_us: Vec<u32>,
 }
 
 struct Ear(mpsc::UnboundedSender<Heard>);
@@ -57,7 +59,7 @@ impl Puppet {
         let endpoint = Endpoint::bind(config).await.unwrap();
         let (ear, heard) = mpsc::unbounded_channel();
         endpoint.serve(Arc::new(Ear(ear)));
-        Self { identity, endpoint, heard }
+        Self { identity, endpoint, heard, costs_us: Vec::new() }
     }
 
     fn peer(&self) -> Peer {
@@ -70,7 +72,11 @@ impl Puppet {
     }
 
     async fn hear(&mut self) -> Heard {
-        timeout(LONG, self.heard.recv()).await.expect("nothing came").unwrap()
+        loop {
+            let heard = timeout(LONG, self.heard.recv()).await.expect("nothing came").unwrap();
+            let Ok(ToGateway::Behind(cost_us)) = decode(&heard.1) else { return heard };
+            self.costs_us.push(cost_us);
+        }
     }
 
     async fn dial(&self, to: &Waypoint) -> Link {

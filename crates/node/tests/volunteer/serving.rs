@@ -136,3 +136,26 @@ async fn leaving_serves_on_until_the_gateway_lets_it_go() {
     };
     assert!(tokio::join!(member.volunteer.leave(), gateway).0);
 }
+
+#[tokio::test]
+async fn a_volunteer_that_falls_behind_says_what_an_attempt_costs_it() {
+    const STEP: Duration = Duration::from_millis(100);
+    struct Slow;
+    impl Backend for Slow {
+        fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
+            std::thread::sleep(STEP);
+            Ok(input.clone())
+        }
+    }
+    let mut rig = Rig::new(true).await;
+    let member = rig.join(Config { backend: Arc::new(Slow), ..rig.config(Stage::FIRST) }).await;
+    // One more at each step's end, so that the queue stays as long.
+    for count in 0..20 {
+        deliver(&member.gateway, &rig.job(&[&member.waypoint], input(1)));
+        if count >= 10 {
+            rig.passed_on().await;
+        }
+    }
+    let cost = Duration::from_micros(rig.gateway.costs_us.pop().expect("it owns up").into());
+    assert!(cost > STEP / 2, "{cost:?}");
+}

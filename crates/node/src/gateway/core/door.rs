@@ -57,6 +57,9 @@ impl Handler for Door {
             (Ok(ToGateway::Failure(request, why)), None) => {
                 self.hear(link, |state, by| _ = state.flights.fail(by, request, why));
             }
+            (Ok(ToGateway::Behind(cost_us)), None) => self.hear(link, |state, by| {
+                state.dispatcher.handle_behind(self.gateway.now_ms(), by, cost_us);
+            }),
             (Ok(ToGateway::Hello(hello)), Some(reply)) if body.len() <= HELLO_BYTES_MAX => {
                 self.greet(link, hello, reply);
             }

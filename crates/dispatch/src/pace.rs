@@ -1,0 +1,45 @@
+//! How often a volunteer that has fallen behind is given an attempt.
+//!
+//! A gateway sees only whole routes, so it cannot tell a slow volunteer from its neighbours, nor a
+//! slow one in every pipeline from a slow pool. The volunteer can, so it says what an attempt costs it.
+//! Attempts then come no faster than it can serve them, and nobody's request waits in its queue.
+//!
+//! Invariant: a volunteer's word changes only its own share of the work.
+
+/// The volunteer repeats its word with each attempt, for as long as it holds.
+const HOLDS_MS: u64 = 5_000;
+/// Attempts come at random, so they may be this far ahead of the pace.
+const BURST_MS: u64 = 50;
+/// So that a queue that has built up drains.
+const SLACK: f64 = 2.0;
+
+#[derive(Debug, Default)]
+pub(crate) struct Pace {
+    gap_us: u64,
+    until_ms: u64,
+    next_us: u64,
+}
+
+impl Pace {
+    /// Each attempt keeps the volunteer busy for `cost_us`, and so many `gateways` send them.
+    pub(crate) fn handle_word(&mut self, now_ms: u64, cost_us: u32, gateways: usize) {
+        self.gap_us = (f64::from(cost_us) * gateways as f64 * SLACK) as u64;
+        self.until_ms = now_ms + HOLDS_MS + self.gap_us / 1_000;
+        self.next_us = self.next_us.min(now_ms * 1_000 + self.gap_us);
+    }
+
+    pub(crate) fn handle_attempt(&mut self, now_ms: u64) {
+        self.next_us =
+            self.next_us.max(now_ms * 1_000) + if self.holds(now_ms) { self.gap_us } else { 0 };
+    }
+
+    /// Whether it has lately said that it is behind.
+    pub(crate) fn holds(&self, now_ms: u64) -> bool {
+        now_ms < self.until_ms
+    }
+
+    /// Whether it is too soon for another attempt.
+    pub(crate) fn is_early(&self, now_ms: u64) -> bool {
+        self.next_us / 1_000 > now_ms + BURST_MS
+    }
+}
