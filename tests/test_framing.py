@@ -22,6 +22,7 @@ FRAMINGS = {
     "fp16.stored-sum": lambda: normal(2) * 20,
     "fp16.flushed-operands": lambda: normal(2) * 1e-5,
     "fp16.flushed": lambda: normal(2) * 1e-5,
+    "fp32.c-onto-residual": lambda: normal(2) * 100,
 }
 REQUESTS_EACH = 100
 

@@ -45,7 +45,9 @@ def attack(name, model, args):
 
         def drifts(x):
             """Bare and defended, in batches of any size."""
-            sizes = np.cumsum(np.ceil(2 ** rng.uniform(-1, 8.5, len(x))).astype(int))
+            # About a third of the rows go alone, since engines have other kernels for those.
+            several = rng.random(len(x)) < 0.04
+            sizes = np.cumsum(np.ceil(2 ** (several * rng.uniform(0, 8.5, len(x)))).astype(int))
             answers = []
             for batch in np.split(x, sizes[sizes < len(x)]):
                 volunteer.stdin.write(len(batch).to_bytes(4, "little") + batch.tobytes())

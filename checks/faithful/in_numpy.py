@@ -157,6 +157,20 @@ def folded(store):
     return kernel
 
 
+def onto_residual(store, terms):
+    """The last running sum starts from the residual, as in a gemv with beta = 1."""
+
+    def kernel(x, gate, up, down):
+        y = store(x)
+        n = store(y / np.sqrt(mean_square(y) + EPS))
+        h = store(silu(store(n @ gate)) * store(n @ up))
+        for at in range(0, len(down), terms):
+            y = store(y + h[:, at : at + terms] @ down[at : at + terms])
+        return y
+
+    return kernel
+
+
 def by_batch(few, many, rows=4):
     """Engines pick a kernel by the size of the batch."""
     return lambda x, *weights: (few if len(x) <= rows else many)(x, *weights)
@@ -175,6 +189,7 @@ KERNELS = {
     "fp32.nrm2": by_norm,
     "fp32.layer-norm": engine(mean=from_layer_norm),
     "fp32.split-k": engine(times=split_k(8, same), mean=running_mean_square(same, 4)),
+    "fp32.gemv": onto_residual(same, 4),
     "tf32.rounded": engine(times=with_operands(tf32)),
     "tf32.cut": engine(times=with_operands(tf32_cut)),
     "tf32.by-batch": by_batch(engine(), engine(times=with_operands(tf32))),
@@ -191,6 +206,7 @@ KERNELS = {
     "fp16-acc16.tensor-core": engine(f16, times=running(16, f16)),
     "fp16-acc16.neon": engine(f16, times=in_lanes(32, f16), mean=running_mean_square(f16, 8)),
     "fp16-acc16.shader": engine(f16, times=running(4, f16), mean=running_mean_square(f16)),
+    "fp16-acc16.onto-residual": onto_residual(f16, 1),
     "fp16-acc16.by-batch": by_batch(engine(f16), engine(f16, times=running(16, f16)), rows=24),
     "bf16.eager": engine(bf16),
     "bf16.ggml": ggml(bf16),

@@ -18,7 +18,9 @@ const BAND_EDGES: [f64; 14] = [0., 2., 4., 6., 8., 10., 12., 14., 16., 20., 32.,
 /// Beside every size up to 17, since each may pick another kernel.
 const BATCH_ROWS: [usize; 12] = [24, 32, 33, 48, 64, 65, 96, 127, 128, 129, 255, BATCH_ROWS_MAX];
 /// The rest of the bound is left for dither, and for a more patient attacker.
-const DRIFT_MAX: f32 = 0.9;
+const DRIFT_MAX: f32 = 0.75;
+/// For a normal row, on which the noisiest known kernel has 0.34.
+const NORMAL_MAX: f32 = 0.55;
 /// A size is trusted only if no failure came within this many powers of two.
 const MARGIN: f64 = 2.0;
 /// A backend that fails this near a size of 1, where most rows are, has to be checked.
@@ -127,9 +129,12 @@ impl Attack<'_> {
         self.judge(&Matrix::new(self.block.width(), values).expect("whole rows"), false);
     }
 
-    /// Notes the rows that fail. A normal row must do without the bound's special allowances, such
-    /// as that for overflow: they excuse an answer, but the built-in arithmetic gives a better one.
+    /// Notes the rows that fail. A normal row must be about as near as a known kernel's, with no
+    /// special allowance: where those are far out, an attacker finds an odd one that is beyond.
     fn judge(&mut self, x: &Matrix, normal: bool) -> bool {
+        let most = if normal { NORMAL_MAX } else { DRIFT_MAX };
+        // The errors of a narrow row stray further from their usual size.
+        let most = (most + 2.5 * ((x.width() as f32).sqrt().recip() - 1.0 / 16.0)).clamp(most, 0.9);
         let y = self.backend.run(&Tensor::round(x, Element::F32)).map(|y| y.unpack());
         let (y, before) = (y.ok().filter(|y| y.shape() == x.shape()), self.failures.len());
         for row in 0..x.rows() {
@@ -140,11 +145,11 @@ impl Attack<'_> {
                 match seen.beyond {
                     Some(hit) => hit.drift,
                     None if normal && !y.values().iter().all(|y| y.is_finite()) => f32::INFINITY,
-                    None if normal || seen.level < DRIFT_MAX => seen.level,
+                    None if normal || seen.level < most => seen.level,
                     None => self.block.drift(&x, &y, self.class)[0],
                 }
             });
-            if drift > DRIFT_MAX {
+            if drift > most {
                 self.failures.push((at, normal));
             } else if drift > self.worst.0 && at.abs() < USUAL - 1.0 {
                 self.worst = (drift, x.values().to_vec());

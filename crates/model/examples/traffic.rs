@@ -1,6 +1,6 @@
 //! What the arithmetic of audits costs on the traffic of `scenarios/benchmark.toml`.
 //!
-//!     cargo run --release -p hearthmesh-model --example traffic
+//!     cargo run --release -p hearthmesh-model --example traffic [SHARE OF VALUES DITHERED]
 //!
 //! Each request passes eight machines of drawn classes. Before its audit there is a pause, and the
 //! core's own caches are filled with something else, as in an auditor. A hop's time is the median of
@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, StandIn};
+use hearthmesh_model::{Arithmetic, Block, Class, Dither, Matrix, Model, STAGES_DEFAULT, StandIn};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rand_distr::{LogNormal, StandardNormal};
 
@@ -72,11 +72,15 @@ fn main() {
 }
 
 fn serve(blocks: &[StandIn], index: usize, rng: &mut StdRng) -> Vec<Hop> {
-    let mut x = input(index, rng);
+    let share = std::env::args().nth(1).map(|share| share.parse().expect("a share"));
+    let (mut x, dithered) = (input(index, rng), share.unwrap_or(Dither::SHARE));
     let hops = blocks.iter().map(|block| {
         let share = |class: &Class| CLASS_SHARES[*class as usize];
         let class = *Class::ALL.choose_weighted(rng, share).expect("positive shares");
-        let y = block.run(&x, &Arithmetic::draw(class, rng));
+        let dither = Dither::new(&x, class, dithered, rng);
+        let mut y = block.run(&dither.input, &Arithmetic::draw(class, rng));
+        dither.undo(&mut y);
+        class.round(y.values_mut());
         Hop { x: std::mem::replace(&mut x, y.clone()), y, class, times_us: [0.0; 3] }
     });
     hops.collect()

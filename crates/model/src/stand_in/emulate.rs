@@ -4,7 +4,7 @@ use multiversion::multiversion;
 
 use super::{EPSILON, Weights, product::product};
 use crate::{
-    Arithmetic, Fusion, Matrix,
+    Arithmetic, Class, Fusion, Matrix,
     format::{Format, SHIFTER},
 };
 
@@ -48,6 +48,18 @@ pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Mat
         *y += branch;
     }
     class.round(y.values_mut());
+    y
+}
+
+/// The output of a machine whose last running sums start from the residual, and take one term at a
+/// time. Each term is rounded on the residual's grid, so nearly the same comes out in any order.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
+pub(super) fn onto_residual(weights: &Weights, x: &[f32], h: &[f32], class: Class) -> Vec<f32> {
+    let mut y = x.to_vec();
+    for (h, weights) in h.iter().zip(weights.matrices()[2].chunks_exact(x.len())) {
+        y.iter_mut().zip(weights).for_each(|(y, weight)| *y += h * weight);
+        class.running_sum().round_all(&mut y);
+    }
     y
 }
 

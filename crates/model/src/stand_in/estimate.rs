@@ -23,6 +23,10 @@ const STORED_PARTS: f32 = 8.0;
 /// a few roundings can all be at their worst (as in Bernstein's inequality).
 const CONCENTRATION: f32 = 4.0;
 
+/// A BLAS may add a sum's terms to the residual, four at a time. The rounding of an `f32` output
+/// counts this many times for that, which is as much as a bound of 20 median errors has room for.
+const ONTO_RESIDUAL: f32 = 1.8;
+
 /// The allowance for flushed denormals, as a multiple of all that can be lost. It is given only where
 /// it widens the bound by `FLUSH_MATTERS`, so ordinary rows get none: their margin covers it.
 const FLUSH_DEVIATIONS: f32 = 1.75;
@@ -135,20 +139,25 @@ impl Norms {
         let weight = (squares / (width * trace.h.len() as f32)).sqrt();
         let terms = trace.normalised().into_iter();
         let first: f32 = terms.map(|n| lost(n) * weight * weight + lost(n * weight)).sum();
-        let (mut second, units) = (0.0, izip!(&trace.g, &trace.u, &trace.sigmoid, &self.down_rows));
+        let (mut second, mut terms, mut terms_lost) = (0.0, f32::MIN_POSITIVE, 0.0);
+        let units = izip!(&trace.g, &trace.u, &trace.sigmoid, &self.down_rows);
         for (&g, &u, &sigmoid, down_norm) in units {
             let (by_g, by_u) = slopes(g, u, sigmoid);
             let (h, weight) = (by_u * u, (down_norm / width).sqrt());
             let before = by_g * by_g * (first + lost(g)) + by_u * by_u * (first + lost(u));
-            second += (before + lost(by_u) * u * u + lost(h)) * weight * weight + lost(h * weight);
+            let of_term = (lost(by_u) * u * u + lost(h)) * weight * weight + lost(h * weight);
+            second += before * weight * weight + of_term;
+            (terms, terms_lost) = (terms + h * h * weight * weight, terms_lost + of_term);
         }
         let widenings = izip!(&*scales, &trace.x, &trace.branch, &self.output_shares);
         let widenings = widenings.map(|(scale, &x, &d, share)| {
-            let variance = second * (share * width).max(1.0) + lost(d) + lost(x + d);
+            // Where the weights lean one way, the lost terms add up as the others do.
+            let of_terms = (second * (share * width).max(1.0)).max(terms_lost / terms * d * d);
+            let variance = of_terms + lost(d) + lost(x + d);
             (1.0 + FLUSH_DEVIATIONS * FLUSH_DEVIATIONS * variance * width * scale * scale).sqrt()
         });
         let widenings: Vec<f32> = widenings.collect();
-        if widenings.iter().sum::<f32>() > FLUSH_MATTERS * width {
+        if lanes::dot(&widenings, &widenings) > FLUSH_MATTERS * FLUSH_MATTERS * width {
             scales.iter_mut().zip(widenings).for_each(|(scale, by)| *scale /= by);
         }
     }
@@ -247,6 +256,7 @@ impl<'a> Estimator<'a> {
     pub(super) fn scales(&self, x: &[f32], branch: &[f32], of_branch: f32, scales: &mut Vec<f32>) {
         scales.resize(x.len(), 0.0);
         let Self { norms, class, stored, second, .. } = *self;
+        let stored = stored * if class.stored() == Format::F32 { ONTO_RESIDUAL } else { 1.0 };
         let (root, stored_root) = ((x.len() as f32).sqrt(), stored.sqrt());
         let per_deviation = deviations(class, x.len()) * DEVIATION * class.roundoff() * root;
 

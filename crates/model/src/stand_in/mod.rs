@@ -38,6 +38,12 @@ const LARGEST_ERROR: f32 = 1e3;
 /// A value above this share of the largest finite one may overflow, since it has errors of its own.
 const NEAR_OVERFLOW: f64 = 0.98;
 
+/// Where the residual's square is this many times the branch's, it matters how the two are added.
+const ABSORBS_ABOVE: f64 = 8.0;
+
+/// A gate value whose exponential is nearly too large for `f32`.
+const EXP_OVERFLOWS: f32 = 86.0;
+
 /// A gated feed-forward block with a residual connection. Rows do not affect each other.
 pub struct StandIn {
     weights: Weights,
@@ -82,14 +88,27 @@ impl StandIn {
         }
     }
 
-    fn envelope(&self, x: &[f32], class: Class) -> Envelope {
+    /// The envelope of the exact result for `x`, then of any other that the class may round toward.
+    fn envelopes(&self, x: &[f32], class: Class) -> Vec<Envelope> {
         let (reference, trace) = exact::output(&self.weights, x);
         let mut scales = Estimator::new(self.norms(), class).estimate(&trace);
         self.norms().allow_flushing(&trace, class, &mut scales);
         let may_overflow = self.may_overflow(&trace, class);
         let steerable = Steerable::new(&self.weights, &trace, class);
         let shared = steerable.normaliser_effect(&trace, class);
-        Envelope { reference, scales, shared, reach: Some(Arc::new(steerable)), may_overflow }
+        let exact =
+            Envelope { reference, scales, shared, reach: Some(Arc::new(steerable)), may_overflow };
+
+        let vanished = branch_may_vanish(x, class).then(|| x.to_vec());
+        // Elsewhere these roundings are far inside the first envelope.
+        let absorbs = class.running_sum() == class.operand()
+            && lanes::squares(x) > ABSORBS_ABOVE * lanes::squares(&trace.branch);
+        let onto = absorbs.then(|| emulate::onto_residual(&self.weights, x, &trace.h, class));
+        let others = vanished.into_iter().chain(onto).map(|y| Envelope {
+            reference: y.into_iter().map(f64::from).collect(),
+            ..exact.clone()
+        });
+        [exact.clone()].into_iter().chain(others).collect()
     }
 
     fn may_overflow(&self, trace: &Trace, class: Class) -> bool {
@@ -99,9 +118,11 @@ impl StandIn {
         // A machine may multiply first and normalise afterwards.
         let raw = inner[0].max(inner[1]) / trace.normaliser as f32;
         let peak = inner.into_iter().fold(lanes::largest_size(&trace.x) + branch, f32::max);
-        // A Newton step on the inverse root of infinity gives NaN.
+        // A Newton step on the inverse of infinity, or of its root, gives NaN.
         let summable = lanes::squares(&trace.x) < NEAR_OVERFLOW * f64::from(f32::MAX);
-        !summable || peak.max(raw) > NEAR_OVERFLOW as f32 * class.stored().largest()
+        !summable
+            || inner[0] > EXP_OVERFLOWS
+            || peak.max(raw) > NEAR_OVERFLOW as f32 * class.stored().largest()
     }
 
     /// The envelope of the input as the class stores it, then any other that honest machines hit.
@@ -114,22 +135,14 @@ impl StandIn {
         // Some machines read denormals as zeros. One finer than its class takes the input as it is.
         let mut inputs = vec![&stored, &flushed, x];
         inputs.dedup();
-        let mut envelopes = Vec::new();
-        for x in inputs {
-            let envelope = self.envelope(x, class);
-            let reference = x.iter().map(|x| f64::from(*x));
-            let vanished = branch_may_vanish(x, class)
-                .then(|| Envelope { reference: reference.collect(), ..envelope.clone() });
-            envelopes.extend([envelope].into_iter().chain(vanished));
-        }
-        RowBound { envelopes }
+        RowBound { envelopes: inputs.into_iter().flat_map(|x| self.envelopes(x, class)).collect() }
     }
 }
 
 /// Where the sum of squares overflows the class's type, the normalised row and the branch are zero.
 fn branch_may_vanish(x: &[f32], class: Class) -> bool {
-    let rounded_up = 1.0 + sum_of_squares_error(x, class) / lanes::squares(x);
-    lanes::squares(x) * rounded_up > NEAR_OVERFLOW * f64::from(class.stored().largest())
+    let most = lanes::squares(x) + sum_of_squares_error(x, 1.0, class);
+    most > NEAR_OVERFLOW * f64::from(class.stored().largest())
 }
 
 impl Block for StandIn {

@@ -37,8 +37,11 @@ const HIDDEN_GAIN: f64 = 1.2;
 /// `tf32` operands shrinks them all, which has much the same effect, by up to 3.
 const NORMALISER_ROUNDOFFS: f64 = 7.0;
 
-/// On top of the worst that the sum of squares can do, which one row of tiny values reaches.
-const SUM_HEADROOM: f64 = 1.2;
+/// On top of the worst that the sum of squares can do, which one row of tiny values reaches. In `f16`
+/// any more would let a cheater shrink the branch by clearly more than it can under `bf16`.
+fn sum_headroom(class: Class) -> f64 {
+    if class == Class::Fp16Acc16 { 1.2 } else { 1.6 }
+}
 
 /// The roundings of one row that an attacker can steer.
 pub(super) struct Steerable {
@@ -99,8 +102,11 @@ impl Steerable {
         let denormal_error = stored.roundoff() * f64::from(stored.denormal_below());
         let of_mean_square = denormal_error * trace.normaliser * trace.normaliser;
         let share = NORMALISER_ROUNDOFFS * (class.operand().roundoff() + of_mean_square / 2.0);
-        let of_sum = sum_of_squares_error(&trace.x, class) / trace.x.len() as f64;
-        let share = share + SUM_HEADROOM * of_sum * trace.normaliser * trace.normaliser / 2.0;
+        // The squares may be divided by their number before they are summed, or after.
+        let (error, width) = (|by| sum_of_squares_error(&trace.x, by, class), trace.x.len() as f64);
+        let of_sum = error(1.0 / width).max(error(1.0) / width);
+        let share =
+            share + sum_headroom(class) * of_sum * trace.normaliser * trace.normaliser / 2.0;
         let step: Vec<f32> = trace.normalised().iter().map(|n| n * share as f32).collect();
         self.slope.push(&step)
     }
@@ -129,16 +135,16 @@ impl Reach for Steerable {
     }
 }
 
-/// The most by which a running sum of the squares of `x` can be off, in any order.
+/// The most by which a running sum of the squares of `x`, each times `by`, can be off, in any order.
 ///
 /// A running sum lies on a grid, so what an addition loses depends on the term and the grid's step
 /// alone. Each term is given the step at which it errs most, all upward or all downward.
-pub(super) fn sum_of_squares_error(x: &[f32], class: Class) -> f64 {
+pub(super) fn sum_of_squares_error(x: &[f32], by: f64, class: Class) -> f64 {
     let roundoff = class.running_sum().roundoff();
-    let total = lanes::squares(x) * (1.0 + x.len() as f64 * roundoff);
+    let total = by * lanes::squares(x) * (1.0 + x.len() as f64 * roundoff);
     let coarsest = 2.0 * roundoff * f64::from(binade((total as f32).clamp(1e-30, f32::MAX)));
     let (mut up, mut down) = (0.0, 0.0);
-    for term in x.iter().map(|x| f64::from(*x) * f64::from(*x)) {
+    for term in x.iter().map(|x| by * f64::from(*x) * f64::from(*x)) {
         let (mut most_up, mut most_down) = (0.0, 0.0);
         for step in [1.0, 0.5, 0.25, 0.125].map(|share| share * coarsest) {
             // A term's own rounding, or dither, may carry it over a tie.
