@@ -7,6 +7,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 
 | file | what it decided |
 | --- | --- |
+| [framing](framing.md) | Faithful kernels could be framed. The bound now covers each operator, and a volunteer attacks its own backend; it checks every hop only if that fails. |
 | [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
 | [hits-and-coverage](hits-and-coverage.md) | Three hits convict, hits are never forgotten, and the coverage is derived from the draw alone. |
 | [hits-among-hops-begun](hits-among-hops-begun.md) | With a glitch rate that samples can show, hits are counted among all hops begun, and quarantine ends. |
