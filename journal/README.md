@@ -12,9 +12,11 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [hits-and-coverage](hits-and-coverage.md) | Three hits convict, hits are never forgotten, and the coverage is derived from the draw alone. |
 | [hits-among-hops-begun](hits-among-hops-begun.md) | With a glitch rate that samples can show, hits are counted among all hops begun, and quarantine ends. |
 | [drawing-requests](drawing-requests.md) | The draw picks whole requests, so that they are opened just as injected canaries are. |
-| [direction-test](direction-test.md) | Colluders are convicted on probes, under a null on the squared cosine that users cannot break. |
+| [direction-test](direction-test.md) | Colluders are convicted on probes, under a null on the cosine. The first design of probes. |
 | [baselines-and-cases](baselines-and-cases.md) | Baselines learn only downward and never blame; cases are rationed. |
 | [hiding-a-case](hiding-a-case.md) | An escort cannot be hidden cheaply, so a suspect's answers are screened, and noticing gains it little. |
+| [probes-from-auditors](probes-from-auditors.md) | A neighbour can frame through dither and through an escort, so an auditor hands a suspect its probes; escorts are gone. |
+| [spans](spans.md) | A split push is found by adding up the errors that an audit has already; one loud volunteer parts only one neighbour. |
 | [settlement](settlement.md) | Each gateway has a quota of unsettled trips, and a request waits when that is used up. |
 | [second-opinions](second-opinions.md) | Volunteers could recompute each other's hops. Removed: it rested on an assumption that nothing enforces. |
 | [attacking-the-proofs](attacking-the-proofs.md) | What two reviews broke: hence escrow for good, lost probes as lost bets, and settling in two orders. |
