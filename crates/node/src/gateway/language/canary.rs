@@ -72,3 +72,45 @@ impl Canary {
         (self.prompt, completion)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use hearthmesh_model::{Model, text::Sampling};
+
+    use super::*;
+    use crate::gateway::generator::Generator;
+
+    /// Drives `completion` as a session would, until it ends or its reader has gone.
+    async fn drive(prompt: Tensor, completion: &mut Completion) {
+        let mut next = Some(prompt);
+        while let Some(row) = next.filter(|_| completion.cancelled().now_or_never().is_none()) {
+            next = completion.pick(row).await;
+            completion.release(completion.picked(), None);
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_canary_ends_as_users_did_whether_they_read_to_the_end_or_hung_up() {
+        // So hot that the model would often end an answer sooner.
+        let sampling = Sampling { temperature: 2.0, top_p: 1.0, seed: 0, logprobs: None };
+        for (answer, hung_up) in [(900, None), (7, Some(Duration::from_millis(500)))] {
+            let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+            let plan = Plan { rows: 40 };
+            assert!(shared.clone().make_canary(plan).await.is_none());
+            let shape =
+                Shape { prompt: 40, answer, hung_up, is_chat: true, ignore_eos: false, sampling };
+            (0..2).for_each(|_| shared.shapes.lock().handle_end(shape));
+
+            let (prompt, mut canary) =
+                shared.clone().make_canary(plan).await.unwrap().start(shared);
+            assert_eq!(prompt.rows(), 40);
+            drive(prompt, &mut canary).await;
+            let seen = canary.shape(40, true);
+            assert_eq!((seen.answer, seen.hung_up.is_some()), (answer, hung_up.is_some()));
+        }
+    }
+}

@@ -21,6 +21,10 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::{Completions, head::Order};
 use crate::gateway::{answers::Entry, generator::Generator};
 
+/// A row waits for company at the head for at most this share of its time among the volunteers.
+const LINGER_SHARE: f32 = 0.25;
+const LINGER_MAX: Duration = Duration::from_millis(40);
+
 /// How an answer is made, and when it ends.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
@@ -67,6 +71,7 @@ pub struct Reader {
 /// The session's end.
 pub struct Completion {
     shared: Arc<Completions>,
+    _counted: Arc<()>,
     settings: Settings,
     reader: UnboundedSender<Piece>,
     receipt: Arc<OnceLock<String>>,
@@ -75,6 +80,7 @@ pub struct Completion {
     decoder: Decoder,
     /// Each with the decoder as it was after it.
     unreleased: VecDeque<(Piece, Decoder)>,
+    last_picked: Option<Instant>,
     last_released: Instant,
     /// How many tokens had been released when the user hung up, and how long before.
     hung_up: OnceLock<(usize, Duration)>,
@@ -85,7 +91,9 @@ impl Completion {
     pub fn new(shared: Arc<Completions>, settings: Settings) -> (Self, Reader) {
         let ((reader, pieces), receipt) = (unbounded_channel(), Arc::new(OnceLock::new()));
         let completion = Self {
+            _counted: shared.head.sessions.clone(),
             shared,
+            last_picked: None,
             settings,
             reader,
             receipt: receipt.clone(),
@@ -124,8 +132,11 @@ impl Generator for Completion {
         let Settings { sampling, max_tokens, min_tokens, ignore_eos, ref stops } = self.settings;
         let (place, text) = (self.picked(), &self.shared.model.text);
         let may_end = place >= min_tokens;
-        let order = Order { output, sampling, place, may_end: may_end || ignore_eos };
+        let away = self.last_picked.map_or(Duration::ZERO, |at| at.elapsed());
+        let due = Instant::now() + away.mul_f32(LINGER_SHARE).min(LINGER_MAX);
+        let order = Order { output, sampling, place, due, may_end: may_end || ignore_eos };
         let (pick, next) = self.shared.head.pick(order).await;
+        self.last_picked = Some(Instant::now());
 
         let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
         let stops = if may_end { &stops[..] } else { &[] };

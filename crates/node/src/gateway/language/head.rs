@@ -1,11 +1,12 @@
 //! The threads that turn the last stage's rows into tokens, away from the thread that serves links.
 //!
-//! The head's weights are read once for a whole batch, so a row costs far less in company. One
-//! thread therefore takes all that waits, and another joins in only for a batch of its own.
+//! The head's weights are read once for a whole batch, so a row costs far less in company. A row
+//! therefore waits a little for others, one thread takes all that waits, and another joins in only
+//! for a batch of its own.
 //!
 //! Invariant: a session has at most one row here, so the queue is no longer than there are sessions.
 
-use std::{collections::VecDeque, io, sync::Arc, thread};
+use std::{collections::VecDeque, io, sync::Arc, thread, time::Instant};
 
 use hearthmesh_model::{
     Matrix, Tensor,
@@ -18,8 +19,8 @@ use super::TextModel;
 
 /// With 262,144 tokens, the logits of so many rows take 32 MiB.
 const BATCH_MAX: usize = 32;
-/// Fewer rows than this wait for a thread that is already at work.
-const BATCH_WORTH_A_THREAD: usize = 8;
+/// More rows than this hardly make each cheaper, so these wait for nothing.
+const BATCH_ENOUGH: usize = 16;
 
 /// One token to pick.
 pub(super) struct Order {
@@ -28,6 +29,8 @@ pub(super) struct Order {
     pub sampling: Sampling,
     pub place: usize,
     pub may_end: bool,
+    /// It waits for company until then at most.
+    pub due: Instant,
 }
 
 type Waiting = (Order, oneshot::Sender<(Pick, Tensor)>);
@@ -36,6 +39,8 @@ type Waiting = (Order, oneshot::Sender<(Pick, Tensor)>);
 pub(super) struct Head {
     queue: Mutex<Queue>,
     wanted: Condvar,
+    /// Each session holds a copy, so that they can be counted.
+    pub sessions: Arc<()>,
 }
 
 #[derive(Default)]
@@ -45,8 +50,14 @@ struct Queue {
 }
 
 impl Queue {
-    fn wants_a_thread(&self) -> bool {
-        self.waiting.len() >= if self.threads_at_work == 0 { 1 } else { BATCH_WORTH_A_THREAD }
+    /// When a thread should take what waits, unless more comes.
+    fn due(&self, sessions: usize, now: Instant) -> Option<Instant> {
+        match (self.waiting.len(), self.threads_at_work) {
+            (BATCH_ENOUGH.., _) => Some(now),
+            (0, _) | (_, 1..) => None,
+            (rows, 0) if rows >= sessions => Some(now),
+            _ => self.waiting.iter().map(|(order, _)| order.due).min(),
+        }
     }
 }
 
@@ -67,7 +78,7 @@ impl Head {
         {
             let mut queue = self.queue.lock();
             queue.waiting.push_back((order, reply));
-            if queue.wants_a_thread() {
+            if queue.threads_at_work == 0 || queue.waiting.len() >= BATCH_ENOUGH {
                 self.wanted.notify_one();
             }
         }
@@ -77,15 +88,21 @@ impl Head {
     fn work(&self, model: &TextModel) {
         let mut queue = self.queue.lock();
         loop {
-            self.wanted.wait_while(&mut queue, |queue| !queue.wants_a_thread());
-            let rows = queue.waiting.len().min(BATCH_MAX);
-            let batch = queue.waiting.drain(..rows).collect();
-            queue.threads_at_work += 1;
-            if queue.wants_a_thread() {
-                self.wanted.notify_one();
+            let now = Instant::now();
+            match queue.due(Arc::strong_count(&self.sessions) - 1, now) {
+                None => self.wanted.wait(&mut queue),
+                Some(due) if due > now => _ = self.wanted.wait_until(&mut queue, due),
+                Some(_) => {
+                    let rows = queue.waiting.len().min(BATCH_MAX);
+                    let batch = queue.waiting.drain(..rows).collect();
+                    queue.threads_at_work += 1;
+                    if queue.waiting.len() >= BATCH_ENOUGH {
+                        self.wanted.notify_one();
+                    }
+                    MutexGuard::unlocked(&mut queue, || pick_all(model, batch));
+                    queue.threads_at_work -= 1;
+                }
             }
-            MutexGuard::unlocked(&mut queue, || pick_all(model, batch));
-            queue.threads_at_work -= 1;
         }
     }
 }
