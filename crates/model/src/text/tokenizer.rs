@@ -75,6 +75,8 @@ impl Tokenizer {
 
 fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer> {
     let mut config = BpeConfig::default();
+    // A cache of words would let one user time what another has sent.
+    config.cache_capacity = 0;
     // If two tokens are spelt alike, the first is the one that text becomes.
     let numbered = vocabulary.tokens.iter().enumerate().rev();
     config.vocab = numbered.map(|(id, token)| (token.clone(), id as u32)).collect();

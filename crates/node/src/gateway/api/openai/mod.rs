@@ -30,12 +30,12 @@ use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
 use self::{
-    quota::{Quotas, Share, Slot},
+    quota::{Prefill, Quotas, Room, Share, Slot},
     refusal::Refusal,
     request::{Endpoint, Form, Request},
     response::Writer,
 };
-use super::{Api, InferError, Path, Served, body};
+use super::{Api, Health, InferError, Path, Served, body};
 use crate::{
     gateway::{
         date_ms,
@@ -135,13 +135,14 @@ impl OpenAi {
         endpoint: Endpoint,
         request: extract::Request,
     ) -> Result<Response, Refusal> {
-        let prepared = self.prepare(endpoint, request).await?;
+        let (prepared, prefill) = self.prepare(endpoint, request).await?;
         let (form, prompt) = (prepared.form, prepared.prompt.clone());
         let mut running = self.start(prepared);
         let first = match running.next().await {
             Update::Piece(first) => first,
             Update::End(end) => return Err(end.err().unwrap_or(InferError::Failed).into()),
         };
+        drop(prefill);
         let receipt = running.reader.receipt.get().cloned().unwrap_or_default();
         let writer = Writer::new(self.completions.model.clone(), form, receipt, prompt);
         if form.stream {
@@ -166,7 +167,7 @@ impl OpenAi {
         &self,
         endpoint: Endpoint,
         request: extract::Request,
-    ) -> Result<Prepared, Refusal> {
+    ) -> Result<(Prepared, Prefill), Refusal> {
         let (api, (head, body)) = (&self.api, request.into_parts());
         if head.extensions.get::<Excess>().is_some() {
             body::discard(body).await;
@@ -181,7 +182,15 @@ impl OpenAi {
         let body = body::read(&head.headers, body, max_bytes, api.limits.upload(user)).await?;
         let mut held = api.limits.upload(user);
         held.grow(body.len())?;
-        let (turn, share) = slot.wait(|| api.core.health().sessions_max).await?;
+        let stages = api.pool().stages;
+        let room = || {
+            let Health { sessions_max, reachable, .. } = api.core.health();
+            Room {
+                sessions: sessions_max,
+                volunteers: stages * reachable.into_iter().min().unwrap_or(0),
+            }
+        };
+        let (turn, share) = slot.wait(room).await?;
         let prepared = self.completions.aside(move |model| {
             let _turn = turn;
             let request = Request::decode(endpoint, &body)?;
@@ -189,15 +198,11 @@ impl OpenAi {
             let form = request.form;
             let (prompt, settings) = request.fit(&model.text, context)?;
             let prepaid = share.0.prepay(prompt.len(), settings.max_tokens, Instant::now())?;
-            Ok::<_, Refusal>(Prepared {
-                form,
-                rows: model.embed(&prompt),
-                prompt,
-                settings,
-                prepaid,
-                share,
-                user,
-            })
+            let (prefill, rows) = (share.0.prefill(prompt.len(), stages), model.embed(&prompt));
+            Ok::<_, Refusal>((
+                Prepared { form, rows, prompt, settings, prepaid, share, user },
+                prefill,
+            ))
         });
         keep_open(prepared).await
     }

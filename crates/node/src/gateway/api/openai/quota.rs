@@ -3,6 +3,8 @@
 //! Invariants:
 //! - A user gets more of the gateway's slots, or of the volunteers' KV caches, only in proportion to
 //!   what is left of them. So there is room for a user who has none.
+//! - A user's prompts wait here, behind that user's own, and not at the volunteers, where
+//!   everybody's would wait behind them.
 //! - Every token of a prompt or an answer is paid for, however the session ends.
 
 use std::{
@@ -10,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_protocol::STEP_ROWS_MAX;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -30,31 +33,44 @@ const SLOTS_MAX: usize = KEPT_OPEN_MAX / 3 * 2;
 const SESSIONS_FOR_EACH_FREE: usize = 4;
 /// The pool's room is looked up at most so often.
 const ROOM_LASTS: Duration = Duration::from_secs(1);
-const TURN_WAIT_MAX: Duration = Duration::from_secs(6);
+/// A user may have so many chunks of prompts under way for each volunteer. One keeps it busy.
+const CHUNKS_FOR_EACH_VOLUNTEER: usize = 2;
+/// Long, since a batch job with one key would rather wait than be refused.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(60);
 /// So many of an answer's tokens are paid for ahead. With all of them, a chat that gives no
 /// `max_tokens` would cost the whole context; with none, a burst of requests would be free.
 const PREPAID_MAX: usize = 1024;
 /// A rate may be spent this far ahead.
 const MINUTE: Duration = Duration::from_secs(60);
 
+/// What the pool has room for.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub sessions: usize,
+    /// Those of all stages, in whole pipelines.
+    pub volunteers: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Quotas {
     users: Mutex<Users>,
-    session_ended: Notify,
+    freed: Notify,
 }
 
 #[derive(Default)]
 struct Users {
     open: usize,
     running: usize,
-    /// How many sessions the pool has room for, and when that was learned.
-    room: Option<(usize, Instant)>,
+    /// With when it was learned.
+    room: Option<(Room, Instant)>,
     all: FxHashMap<UserId, User>,
 }
 
 struct User {
     open: usize,
     running: usize,
+    /// Rows at the volunteers, of prompts that have no token yet.
+    prefilling: usize,
     /// When the tokens spent so far will have been earned.
     paid_until: Instant,
     /// Held until a prompt is ready, so that a user's many requests wait behind each other only.
@@ -72,6 +88,9 @@ pub(super) struct Slot {
 
 /// A request's share of the pool, until this is dropped.
 pub(super) struct Share(pub Arc<Slot>);
+
+/// A prompt that has no token yet, until this is dropped.
+pub(super) struct Prefill(Arc<Slot>, usize);
 
 impl Quotas {
     pub(super) fn open(
@@ -99,6 +118,7 @@ impl Quotas {
         let own = all.entry(user).or_insert_with(|| User {
             open: 0,
             running: 0,
+            prefilling: 0,
             paid_until: now,
             turn: Arc::default(),
         });
@@ -108,15 +128,15 @@ impl Quotas {
 }
 
 impl Slot {
-    /// Waits for the user's turn, and for a share of the pool, which has `room` for so many sessions.
+    /// Waits for the user's turn, and for a share of the pool.
     pub(super) async fn wait(
         self: &Arc<Self>,
-        room: impl Fn() -> usize,
+        room: impl Fn() -> Room,
     ) -> Result<(OwnedMutexGuard<()>, Share), Refusal> {
         let admitted = timeout(TURN_WAIT_MAX, async {
             let turn = self.turn.clone().lock_owned().await;
             loop {
-                let ended = self.quotas.session_ended.notified();
+                let ended = self.quotas.freed.notified();
                 if let Some(share) = self.take_share(&room, Instant::now()) {
                     return (turn, share);
                 }
@@ -129,17 +149,27 @@ impl Slot {
         Ok(admitted.await.map_err(late)?)
     }
 
-    fn take_share(self: &Arc<Self>, look_up: impl Fn() -> usize, now: Instant) -> Option<Share> {
+    fn take_share(self: &Arc<Self>, look_up: impl Fn() -> Room, now: Instant) -> Option<Share> {
         let Users { running, room, all, .. } = &mut *self.quotas.users.lock();
         room.take_if(|(_, learned)| now > *learned + ROOM_LASTS);
         let (room, own) =
             (room.get_or_insert_with(|| (look_up(), now)).0, all.get_mut(&self.user)?);
+        let free = room.sessions.saturating_sub(*running);
+        let fits = own.running <= free.saturating_mul(SESSIONS_FOR_EACH_FREE)
+            && own.prefilling
+                <= room.volunteers * CHUNKS_FOR_EACH_VOLUNTEER * STEP_ROWS_MAX as usize;
         // With no room at all the pool is down, and the session will say so.
-        let free = room.saturating_sub(*running);
-        (room == 0 || own.running <= free.saturating_mul(SESSIONS_FOR_EACH_FREE)).then(|| {
+        (fits || room.sessions == 0).then(|| {
             (own.running, *running) = (own.running + 1, *running + 1);
             Share(self.clone())
         })
+    }
+
+    /// Counts a prompt of so many `rows`, of which each of the `stages` has a chunk at most.
+    pub(super) fn prefill(self: &Arc<Self>, rows: usize, stages: usize) -> Prefill {
+        let rows = rows.min(stages * STEP_ROWS_MAX as usize);
+        self.with_user(|user| user.prefilling += rows);
+        Prefill(self.clone(), rows)
     }
 
     /// Pays for a prompt and the start of its answer. Gives the number of tokens paid for.
@@ -185,11 +215,18 @@ impl Slot {
     }
 }
 
+impl Drop for Prefill {
+    fn drop(&mut self) {
+        self.0.with_user(|user| user.prefilling -= self.1);
+        self.0.quotas.freed.notify_waiters();
+    }
+}
+
 impl Drop for Share {
     fn drop(&mut self) {
         self.0.with_user(|user| user.running -= 1);
         self.0.quotas.users.lock().running -= 1;
-        self.0.quotas.session_ended.notify_waiters();
+        self.0.quotas.freed.notify_waiters();
     }
 }
 
@@ -208,6 +245,8 @@ mod tests {
 
     use super::*;
 
+    const ROOM: Room = Room { sessions: 100, volunteers: 16 };
+
     #[test]
     fn greedy_users_leave_slots_for_a_newcomer() {
         let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
@@ -224,15 +263,29 @@ mod tests {
     async fn a_user_who_fills_the_pool_waits_and_others_do_not() {
         let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
         let slot = |user| Arc::new(quotas.open(UserId(user), 0, now).unwrap());
-        let grab = |user| from_fn(|| slot(user).take_share(|| 100, now)).collect::<Vec<_>>();
+        let grab = |user| from_fn(|| slot(user).take_share(|| ROOM, now)).collect::<Vec<_>>();
         let mut shares = grab(1);
         assert_eq!(shares.len(), 81);
         let greedy = slot(1);
-        let mut waiting = Box::pin(greedy.wait(|| 100));
+        let mut waiting = Box::pin(greedy.wait(|| ROOM));
         assert!((&mut waiting).now_or_never().is_none());
-        assert!(slot(2).wait(|| 100).await.is_ok());
+        assert!(slot(2).wait(|| ROOM).await.is_ok());
         shares.pop();
         assert!(waiting.await.is_ok());
+    }
+
+    #[test]
+    fn long_prompts_wait_for_their_own_users_first_tokens() {
+        let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
+        let begin = |user| {
+            let slot = Arc::new(quotas.open(UserId(user), 0, now).unwrap());
+            slot.take_share(|| ROOM, now).map(|share| (slot.prefill(2000, 8), share))
+        };
+        let (mut prefills, _shares): (Vec<_>, Vec<_>) = from_fn(|| begin(1)).unzip();
+        assert_eq!(prefills.len(), 5, "on two pipelines");
+        assert!(begin(2).is_some());
+        prefills.pop();
+        assert!(begin(1).is_some());
     }
 
     #[test]

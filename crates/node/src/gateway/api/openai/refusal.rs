@@ -68,8 +68,9 @@ impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
         let body = Json(self.body());
         let (mut head, _) = self.problem.into_response().into_parts();
-        let wait_s = self.retry_after.map(|wait| wait.as_secs() + 1);
-        head.headers.extend(wait_s.map(|wait_s| (header::RETRY_AFTER, wait_s.into())));
+        if let Some(wait) = self.retry_after {
+            head.headers.insert(header::RETRY_AFTER, (wait.as_secs() + 1).into());
+        }
         (head, body).into_response()
     }
 }
