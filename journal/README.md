@@ -27,6 +27,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | --- | --- |
 | [canary-timing](canary-timing.md) | Canaries replay the gaps and sizes of live traffic, and join its clumps. |
 | [canary-content](canary-content.md) | Their values are dealt from many live inputs, and copy none, though popular inputs are then known to be real. |
+| [canary-sessions](canary-sessions.md) | A language model's canaries copy only lengths that came twice, and hold enough chance never to repeat. |
 
 ## The ledger
 
@@ -55,6 +56,8 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [overload](overload.md) | Requests begin a few at a time, refusals are rationed, and a pool that is slow as a whole is waited for. |
 | [sharing-a-thread](sharing-a-thread.md) | Each connection's time is charged to its user or to the public, so a flood slows only its sender. |
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |
+| [openai-api](openai-api.md) | What is refused, when a stream starts, how tokens are counted, and which outside clients were tried. |
+| [text](text.md) | Ids are llama.cpp's, a seed survives volunteers' rounding, and a row waits for company at the head. |
 
 ## Volunteers
 
