@@ -17,5 +17,15 @@ classes, and 8 times their effect on the 16 likeliest logits is allowed as well.
 
 **Can it fail?** `crates/lab/tests/sessions.rs` drops a token, repeats one, and swaps one for the 31st likeliest. Each is wrong in all four classes.
 
+**The first figures,** on a virtual machine of 8 cores, one run each. No checked answer was wrong.
+
+| scenario on SmolLM2 | answered | checked | what it showed |
+| --- | --- | --- | --- |
+| `benchmark-llm` | 784 of 784 | 661 | 184 ms of trusted CPU for each audited request; 207 tokens a second; p99 of 3.4 s to the first token and 2.1 s between tokens |
+| `language/kills` | 215 of 215 | 215 | 102 streams had a volunteer replaced; the longest pause was 4.0 s, and the first token's p99 2.5 s |
+| `language/hang-up` | 4,464 of 4,464 | 4,403 | flagged after 49 sessions; a stream that the cheater broke off paused for 3.1 s |
+
+The first two used all 8 cores, so their waits are those of a machine that is too small.
+
 **What the first drills found.** With a cheater in quarantine, 3 to 5 streams of about 2,000 never ended. A gateway forgot who was waiting for an attempt's audit as soon
 as it linked that attempt to its answer. For the stand-in that comes after the audit; for a stream, which has released tokens already, it comes before.

@@ -176,11 +176,13 @@ impl<'a> Outlook<'a> {
         // model. Both show in the scores, and the promise is judged on the rest. An
         // opening comes after the signature, where the promise ends.
         let none_crafted = signed.iter().all(|hop| (self.labels)(hop) != Origin::Attacker);
+        // A language model's first stage can read its prompts, and the promise leaves that out.
+        let is_stand_in = signed.iter().all(|hop| hop.tokens == 0);
         let tests = [
             (Clues::Traffic, false, true),
-            (Clues::Repeats, true, true),
-            (Clues::Content, true, none_crafted),
-            (Clues::Everything, true, none_crafted),
+            (Clues::Repeats, true, is_stand_in),
+            (Clues::Content, true, is_stand_in && none_crafted),
+            (Clues::Everything, true, is_stand_in && none_crafted),
             (Clues::Stalling, false, false),
             (Clues::Repeats, false, false),
             (Clues::Everything, false, false),
