@@ -22,7 +22,7 @@ The AUC of single clues, over 17,000 canaries of young gateways with three kinds
 | now | 0.517 | 0.505 | 0.511 | 0.507 |
 
 The first version drew the two lengths apart whenever the pair was new, and so gave chats the benchmark's prompt or its answer.
-These are single clues without timing. The trained classifier of promise 5 is the drill's.
+These are single clues without timing.
 
 ## Words that never repeat
 
@@ -36,8 +36,20 @@ Each choice from a list counts its bits, less three for each sentence, since up 
 vocabulary replace the prompt's end. So a corpus of one line still never repeats. A prompt of one to three tokens cannot hold 48 bits, and one of a single token does repeat.
 A test with a corpus whose entries were empty made repeats, because different choices gave the same text; empty entries are now dropped.
 
+## One drill
+
+The tiny model in 2 stages and 3 pipelines, with one gateway: 120 sessions a second for 150 s, a tenth of them cancelled, on an overloaded machine. There were 364 canaries
+among 17,975 requests. The red team's AUCs, with 95% intervals:
+
+| | sizes, times, source and rate | repeats, popular ones set aside | content |
+| --- | --- | --- | --- |
+| one volunteer | 0.53 ± 0.03 | 0.61 ± 0.03 | 0.91 ± 0.02 |
+| the first stage | 0.52 ± 0.03 | 0.65 ± 0.02 | 0.95 ± 0.01 |
+
+That is too few canaries to show the promised 0.52, or a miss of it. Content is not promised, and it is not hidden: the drill's users write other text than our corpus.
+
 ## What is left
 
-- No classifier was trained on the words. A reader would know the built-in corpus soon: long prompts change the subject with each sentence.
+- A reader would soon know the built-in corpus. Its long prompts also change the subject with each sentence.
 - A canary is one turn. It is as long as users' later turns are, but never the sequel of an earlier canary.
 - A canary's hang-up is timed to the millisecond only.
