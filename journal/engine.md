@@ -56,6 +56,7 @@ work here as well as in the reference.
   `f32`. That is where llama.cpp gains its tenth on prompts.
 - **Rotary frequencies are given, not derived.** ggml finds each from the last by multiplying, so its error grows along the head.
 - **Weights are not repacked,** so they stay mapped, and shared between processes. llama.cpp repacks some types for speed.
+- **AVX2 and no later set,** unless `target-cpu=native` is given. The self-test passes on valgrind's processor, which has no AVX-512.
 - **The sources come from `llama-cpp-sys-2`,** pinned in Cargo.lock, but its build script does not run. Ours asks `cargo metadata` where they are,
   and compiles 22 files for AVX2. The crates that we found which build ggml without cmake are years old, and a copy in this repository would be larger than the project.
 
@@ -69,5 +70,6 @@ the processors that are idle at each step. That needs Linux; elsewhere all count
 
 The features `cuda`, `metal`, `rocm` and `vulkan` link llama.cpp's own build of ggml in place of ours, and the same graph runs on the
 device. No GPU was tried, and only `vulkan` was compiled. Debian 12's Vulkan headers are too old for it: three types had to be
-supplied by hand. On Mesa 22's software Vulkan device it found the device, and then crashed before a self-test had ended.
-So the path through a GPU is unproven.
+supplied by hand. On Mesa 22's software Vulkan device it found the device, and then corrupted the heap in its first self-test.
+Whether the fault is the driver's, ggml's or ours was not found; valgrind sees none in the same graph on the processor. So the path through a
+GPU is unproven.
