@@ -84,8 +84,7 @@ impl Evidence {
             if drift <= margin {
                 return Err(BadEvidence::InsideBound(number, drift));
             }
-            let about = margin * margin * hit.drift..=hit.drift / margin / margin;
-            if hit.drift <= 1.0 || !about.contains(&drift) {
+            if hit.drift <= 1.0 || model.language().is_none() && hit.drift != drift {
                 return Err(BadEvidence::Misstated(number));
             }
             if !requests.insert(hit.exhibit.hop.request) {

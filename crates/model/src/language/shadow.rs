@@ -4,10 +4,6 @@
 //! which those are lucky, yet equal values err alike, as they do on a real machine. The others keep
 //! the class's own grid: whoever lines up a volunteer's first roundings lines up theirs too.
 //!
-//! The later ones are coarse: they have a bit or two less, and their errors count for that much less.
-//! That changes nothing where errors grow in proportion. But a row may tip over at a noise that is
-//! rare, and a coarse shadow finds that out.
-//!
 //! Invariant: a shadow's output is finite for every finite input.
 
 use multiversion::multiversion;
@@ -33,11 +29,6 @@ const F16_SMALLEST: f32 = 1.0 / (1 << 24) as f32;
 /// An error that is known in advance needs less of a margin than a random one.
 const STEPPING_SHARE: f64 = 0.8;
 
-/// For each of an audit's shadows, how many bits it has less than its class.
-const BITS_LOST: [u32; SHADOWS] =
-    [0, 0, 0, 0, 0, 0, 0, 0, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1];
-pub(super) const SHADOWS: usize = 24;
-
 /// An honest machine of some class, with roundings that no other has.
 pub struct Shadow {
     class: Class,
@@ -47,7 +38,6 @@ pub struct Shadow {
     fused_norm: bool,
     /// Whether each pair's angle is made from the one before it, as in llama.cpp.
     steps_angles: bool,
-    bits_lost: u32,
     seed: u64,
     weights: Vec<f32>,
 }
@@ -62,7 +52,7 @@ impl Shadow {
             shift: 1.0,
             fused_norm: false,
             steps_angles: false,
-            bits_lost: 0,
+
             seed,
             weights: Vec::new(),
         }
@@ -84,7 +74,7 @@ impl Shadow {
             shift,
             fused_norm,
             steps_angles: index % 4 == 2,
-            bits_lost: BITS_LOST[index],
+
             ..Self::engine(class, rng.random())
         };
         let dither = Dither::new(x, class, Dither::SHARE, &mut rng);
@@ -93,15 +83,10 @@ impl Shadow {
         y
     }
 
-    /// How many times an honest machine's noise shadow number `index` has.
-    pub(super) fn coarseness(index: usize) -> f32 {
-        (1 << BITS_LOST[index]) as f32
-    }
-
     fn round(&self, values: &mut [f32], bits: u32) {
         // Kernels of the coarser classes may pass through `f16`, as llama.cpp's GELU does.
         let may = self.class != Class::Fp32 && self.shift != 1.0;
-        round(values, bits - self.bits_lost, self.shift, may || bits == F16_BITS);
+        round(values, bits, self.shift, may || bits == F16_BITS);
     }
 
     /// The significant bits of a result.
@@ -122,7 +107,7 @@ impl Machine for Shadow {
             (Class::Q8, Op::Operand(Quantisation::F16)) => self.round(values, F16_BITS),
             (Class::Q8, Op::Operand(Quantisation::BF16)) => self.round(values, 8),
             (Class::Q8, Op::Operand(weights)) => {
-                round_blocks(values, weights.block_size(), 127 >> self.bits_lost, self.shift);
+                round_blocks(values, weights.block_size(), self.shift);
             }
             (_, Op::Operand(_)) => {}
             (_, Op::Normalised) if self.fused_norm => {}
@@ -181,7 +166,7 @@ fn round(values: &mut [f32], bits: u32, shift: f32, underflows: bool) {
 }
 
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn round_blocks(values: &mut [f32], block: usize, steps: u8, shift: f32) {
+fn round_blocks(values: &mut [f32], block: usize, shift: f32) {
     // A block of 32 keeps its step in `f16`, which is coarse for tiny rows. Weights that have an
     // offset magnify that error, either way.
     let times = if block != 32 {
@@ -191,7 +176,7 @@ fn round_blocks(values: &mut [f32], block: usize, steps: u8, shift: f32) {
     } else {
         -4.0
     };
-    let steps = f32::from(steps) / shift.powf(0.03);
+    let steps = 127.0 / shift.powf(0.03);
     quantise(values, block, steps, |step| {
         step + times * (Format::F16.round(step.min(1.0)) - step.min(1.0))
     });

@@ -3,7 +3,7 @@
 //!
 //! Invariants:
 //! - A further shadow can only widen a row's bound. So an audit stops at the first shadow that
-//!   clears the hop, and finds a hit exactly where the whole bound does.
+//!   clears the hop, and finds a hit where the whole bound does; a gross one, without all shadows.
 //! - A row's bound depends only on the seed and the rows up to it, but for the excuse of overflow.
 
 use std::{
@@ -20,7 +20,7 @@ use super::{
     calibration::Calibration,
     layers::{Cache, Layers},
     machine::{Exact, Machine, Op},
-    shadow::{SHADOWS, Shadow},
+    shadow::Shadow,
 };
 use crate::{
     Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
@@ -31,6 +31,11 @@ use crate::{
 /// A row is inside the bound if its error is within this multiple of the usual error, or of the
 /// error that any of the shadows has in that row.
 const TIMES: f32 = 4.5;
+/// So many, because a row may tip over at a noise that is rare.
+const SHADOWS: usize = 48;
+/// An audit takes a drift above the first of these for a hit after only that many shadows.
+const GROSS: f32 = 4.0;
+const SHADOWS_IF_GROSS: usize = 12;
 /// A hop that uses this share of what its mean may be gets a shadow, though it is inside without.
 const LOUD: f32 = 0.55;
 
@@ -142,7 +147,7 @@ impl Transformer {
     fn limits_by(&self, index: usize, allowance: &Allowance, x: &Matrix, class: Class) -> Vec<f32> {
         let sizes =
             norms(&allowance.errors(&Shadow::run(&self.layers, x, class, self.seed, index)));
-        sizes.into_iter().map(|size| TIMES * size / Shadow::coarseness(index)).collect()
+        sizes.into_iter().map(|size| TIMES * size).collect()
     }
 
     /// [`Block::measure`], and how many shadows that took.
@@ -161,7 +166,8 @@ impl Transformer {
             let drifts = with_running_mean(drifts.collect());
             let mut doubtful = (0..x.rows()).filter(|row| drifts[*row] > 1.0);
             let Some(row) = doubtful.next() else { break None };
-            let Some(index) = covered.iter().position(|rows| *rows <= row) else {
+            let enough = if drifts[row] > GROSS { SHADOWS_IF_GROSS } else { SHADOWS };
+            let Some(index) = covered.iter().take(enough).position(|rows| *rows <= row) else {
                 break Some(Hit { row, drift: drifts[row] });
             };
             // One shadow clears most honest hops. A cheater's first rows settle its hop, so the
