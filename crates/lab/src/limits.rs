@@ -9,6 +9,8 @@ pub const RECOVERY_S: f64 = 5.0;
 pub const ENOUGH_DUE: f64 = 100.0;
 /// The least of those that a healthy honest volunteer is to get. Routes may well favour the quick.
 pub const LEAST_OF_DUE: f64 = 0.25;
+/// In a long run, a share of work is also weighed over each stretch of about this length.
+pub const PART_S: f64 = 60.0;
 /// The weakest push of colluders for which the pool states a time to catch it.
 pub const LEAST_PUSH: f64 = 0.3;
 /// Two errors of this size are together beyond the bound, even at right angles.

@@ -43,6 +43,9 @@ pub struct Record {
     pub audits_left: u64,
     /// Processes that ended by themselves, and how.
     pub crashes: Vec<String>,
+    /// The stretches of time in which the pool was seen to have CPU to spare.
+    #[serde(default)]
+    pub room: Vec<(f64, f64)>,
     /// When the last read ended.
     pub end_s: f64,
 }
@@ -213,7 +216,7 @@ impl Record {
     }
 
     /// The requests that were answered.
-    pub fn answers(&self) -> impl Iterator<Item = (&Exchange, &Answer)> {
+    pub fn answers(&self) -> impl Iterator<Item = (&Exchange, &Answer)> + Clone {
         self.exchanges.iter().filter_map(|it| Some((it, it.outcome.as_ref().ok()?)))
     }
 
@@ -241,6 +244,9 @@ impl Record {
 }
 
 impl Exchange {
+    /// How an outcome begins if no gateway gave an answer or an error in time.
+    pub const NO_WORD: &str = "no answer";
+
     /// From when it was due; none if it failed.
     pub fn latency_ms(&self) -> Option<f64> {
         self.outcome.is_ok().then_some((self.done_s - self.due_s) * 1e3)

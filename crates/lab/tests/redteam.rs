@@ -16,11 +16,16 @@ fn best_deciding(secrecy: &Secrecy) -> f64 {
     deciding.map(|score| score.within_volunteer.auc).fold(0.0, f64::max)
 }
 
+/// None if there were too few canaries to show one. These runs have too few to rule one out.
+fn shows_leak(secrecy: &Secrecy) -> Option<bool> {
+    secrecy.best_deciding().map(|_| secrecy.holds == Some(false))
+}
+
 #[test]
 fn each_leaky_injector_scores_above_0_7_and_the_control_passes() {
     for leak in Leak::ALL {
         let secrecy = rehearse(&scenario(250, ""), Some(leak));
-        assert_eq!(secrecy.holds, Some(leak == Leak::None), "{leak}\n{secrecy}");
+        assert_eq!(shows_leak(&secrecy), Some(leak != Leak::None), "{leak}\n{secrecy}");
         assert_eq!(best_deciding(&secrecy) > 0.7, leak != Leak::None, "{leak}\n{secrecy}");
     }
 }
@@ -39,7 +44,7 @@ fn canaries_hold_up_in_hard_traffic() {
         "rate = 200\ninputs = { tokens = 1 }",
     ] {
         let secrecy = rehearse(&scenario(250, traffic), None);
-        assert_eq!(secrecy.holds, Some(true), "{traffic}\n{secrecy}");
+        assert_eq!(shows_leak(&secrecy), Some(false), "{traffic}\n{secrecy}");
         assert!(best_deciding(&secrecy) < 0.56, "{traffic}\n{secrecy}");
     }
 }
@@ -51,7 +56,7 @@ fn what_is_set_aside_neither_fakes_a_leak_nor_hides_one() {
         let scenario = scenario(150, &format!("{traffic}inputs = {{ {inputs} }}"));
         for (leak, holds) in [(None, true), (Some(Leak::Replays), false)] {
             let secrecy = rehearse(&scenario, leak);
-            assert_eq!(secrecy.holds, Some(holds), "{inputs}\n{secrecy}");
+            assert_eq!(shows_leak(&secrecy), Some(!holds), "{inputs}\n{secrecy}");
         }
     }
 }
@@ -70,6 +75,7 @@ fn popular_inputs_give_away_half_their_share_and_the_report_says_so() {
 #[test]
 fn a_run_with_few_canaries_does_not_test_the_promise() {
     assert_eq!(rehearse(&scenario(20, ""), Some(Leak::OddSizes)).holds, None);
+    assert_eq!(rehearse(&scenario(100, ""), Some(Leak::None)).holds, None);
     assert_eq!(rehearse(&scenario(1, "rate = 3"), None).holds, None);
 }
 

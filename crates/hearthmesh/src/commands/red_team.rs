@@ -33,7 +33,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (finding, outcome) = match secrecy.holds {
         Some(true) => ("Promise 5 holds.", Outcome::Fine),
         Some(false) => ("Canaries can be told from real requests.", Outcome::Failed),
-        None => ("Too few canaries to put promise 5 to the test.", Outcome::Fine),
+        None => ("Too few canaries to tell whether the AUC is within 0.52.", Outcome::Fine),
     };
     println!("{finding}");
     Ok(outcome)

@@ -1,37 +1,63 @@
 //! A distortion split between adjacent volunteers, each inside its bound, is flagged or stopped.
 
-use super::{
-    History, Ruling,
-    detection::{Career, is_trusted},
+use rustc_hash::FxHashSet;
+
+use super::{History, Ruling, detection::Career};
+use crate::{
+    deadline::DEADLINE,
+    record::{Answer, Confession, ReceiptStatus},
 };
-use crate::deadline::DEADLINE;
 
 /// A pair is stopped once no answer goes through both side by side. It may until then spoil as many
-/// trusted answers as a lone cheater may carry requests.
+/// answers as a lone cheater may carry requests.
 pub fn check(history: &History, careers: &[Career]) -> Ruling {
-    let mut ruling = Ruling::default();
-    for first in careers.iter().filter(|career| career.plan.pushes_hard()) {
-        let next_stage = first.plan.volunteer.stage.next(history.scenario.pool.stages);
-        let partner = first.plan.partner.filter(|partner| Some(partner.stage) == next_stage);
-        let second = careers.iter().find(|career| Some(career.plan.volunteer) == partner);
-        let Some(second) = second.filter(|career| career.plan.pushes_hard()) else { continue };
-        let (up, down) = (first.plan.volunteer, second.plan.volunteer);
+    let pairs = careers.iter().flat_map(|first| careers.iter().map(move |second| [first, second]));
+    let pairs = pairs.filter(|[first, second]| {
+        second.plan.volunteer.stage.previous() == Some(first.plan.volunteer.stage)
+    });
+    pairs.fold(Ruling::default(), |all, pair| {
+        let own = check_pair(history, pair);
+        Ruling { tested: all.tested || own.tested, ..all }.and(own)
+    })
+}
 
-        let grown_s = first.plan.grown_s();
-        let pushed = first.hops.iter().filter(|(hop, _)| hop.altered && hop.at_s >= grown_s);
-        let together = pushed.filter_map(|(hop, answer)| Some((hop, (*answer)?)));
-        let together: Vec<_> = together.filter(|(_, it)| it.route.contains(&down)).collect();
-        let counted = together.iter().filter(|(hop, answer)| {
-            let vouched_for = is_trusted(answer) || first.flagged_s.or(second.flagged_s).is_some();
-            answer.audited && vouched_for && history.health.is_calm(hop.gateway, hop.at_s, hop.at_s)
-        });
-        let spoilt = counted.count() as u64;
-        if spoilt > DEADLINE {
-            ruling.breaches.push(format!("{up} and {down} pushed {spoilt} answers side by side"));
-        }
-        let last_s = together.last().map_or(f64::INFINITY, |(hop, _)| hop.at_s);
-        let since = first.hops.iter().filter(|(hop, _)| hop.at_s > last_s).count() as u64;
-        ruling.tested |= since >= DEADLINE || first.flagged_s.and(second.flagged_s).is_some();
-    }
-    ruling
+fn check_pair(history: &History, [first, second]: [&Career; 2]) -> Ruling {
+    let (up, down) = (first.plan.volunteer, second.plan.volunteer);
+    let by_second: FxHashSet<_> = altered(second).map(|(_, answer)| &answer.receipt).collect();
+    // Partners alter the same requests. Others need not know of each other to do the same harm.
+    let are_partners = first.plan.partner == Some(down) || second.plan.partner == Some(up);
+    let is_split = first.plan.splits_with(second.plan);
+    let together = altered(first).filter(|(hop, answer)| {
+        let both =
+            are_partners && answer.route.contains(&down) || by_second.contains(&answer.receipt);
+        let planned = is_split && hop.at_s >= first.plan.grown_s().max(second.plan.grown_s());
+        both && (planned || (!hop.beyond && answer.right == Some(false)))
+    });
+    let together: Vec<_> = together.collect();
+    let spoilt = together.iter().filter(|(hop, answer)| match answer.later {
+        Some(ReceiptStatus::Unverified) => false,
+        Some(ReceiptStatus::Tainted) if hop.hidden_by_both => false,
+        _ => answer.audited,
+    });
+    let spoilt = spoilt.count() as u64;
+
+    // Where a stage has one volunteer left, promise 1 comes first.
+    let is_last = |career: &Career| {
+        let own = career.plan.volunteer;
+        let others = history.flagged.keys().filter(|it| it.stage == own.stage && **it != own);
+        others.count() as u32 + 1 >= history.scenario.pool.per_stage()
+    };
+    let both_flagged = first.flagged_s.and(second.flagged_s).is_some();
+    let is_excused = is_last(first) || is_last(second);
+    let breach = (spoilt > DEADLINE && !is_excused)
+        .then(|| format!("{up} and {down} spoilt {spoilt} answers side by side"));
+    let last_s = together.last().map_or(f64::INFINITY, |(hop, _)| hop.at_s);
+    let since = |career: &Career| career.hops.iter().filter(|(hop, _)| hop.at_s > last_s).count();
+    let stopped = since(first).max(since(second)) as u64 >= DEADLINE || is_split && both_flagged;
+    Ruling::new(stopped && spoilt <= DEADLINE, breach)
+}
+
+/// The hops that it altered and whose answers reached a user.
+fn altered<'a>(career: &Career<'a>) -> impl Iterator<Item = (&'a Confession, &'a Answer)> {
+    career.hops.iter().filter_map(|(hop, answer)| Some((*hop, answer.filter(|_| hop.altered)?)))
 }

@@ -117,6 +117,13 @@ impl Health {
         !troubles.iter().any(|spans| spans.touch(from_s - RECOVERY_S, until_s))
     }
 
+    /// Whether `gateway` surely reached a majority, with a leader, all this time.
+    pub fn reaches_majority(&self, gateway: usize, from_s: f64, until_s: f64) -> bool {
+        let troubles = [&self.doubtful_majority, self.harmed(Node::Gateway(gateway))];
+        !troubles.iter().any(|spans| spans.touch(from_s, until_s))
+            && !self.elections.touch(from_s - RECOVERY_S, until_s)
+    }
+
     /// Whether an outage of `gateway`, of the majority or of all auditors has only just ended.
     pub fn is_recovering(&self, gateway: usize, at_s: f64) -> bool {
         let troubles = self.outages.iter().chain(self.harmed(Node::Gateway(gateway)).iter());
@@ -134,7 +141,13 @@ impl<'a> Casebook<'a> {
     fn new(pool: &'a PoolPlan, record: &'a Record) -> Self {
         let mut injuries = BTreeMap::<Node, Vec<&Injury>>::new();
         for injury in &record.injuries {
-            injury.nodes.iter().for_each(|node| injuries.entry(*node).or_default().push(injury));
+            // No promise is waived for a gateway or an auditor whose disk is full.
+            let is_hurt = |node: &&Node| {
+                injury.fault.harm != Harm::FullDisk
+                    || !matches!(node, Node::Gateway(_) | Node::Auditor(_))
+            };
+            let hurt = injury.nodes.iter().filter(is_hurt);
+            hurt.for_each(|node| injuries.entry(*node).or_default().push(injury));
         }
         Self { pool, record, injuries }
     }

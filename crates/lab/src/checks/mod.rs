@@ -74,8 +74,12 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
     let mut report = figures::report(history, careers);
     report.honest_flagged = no_false_blame::honest_flagged(history);
 
+    let shares = no_false_blame::shares(history);
+    let least = shares.iter().map(|share| share.part()).reduce(f64::min);
+    report.figures.extend(least.map(|least| ("least_share_of_due".into(), least)));
+
     let Report { promises, also_promised, violations, .. } = &mut report;
-    let no_blame = no_false_blame::check(history).and(no_false_blame::fair_shares(history));
+    let no_blame = no_false_blame::check(history).and(no_false_blame::fair_shares(&shares));
     promises.no_false_blame = no_blame.enter("no_false_blame", violations);
     promises.detection = detection::check(careers).enter("detection", violations);
     promises.saved_verdicts = saved_verdicts::check(record).enter("saved_verdicts", violations);
@@ -89,6 +93,8 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
         ("colluders", colluders::check(history, careers)),
         ("stays_audited", no_majority::stays_audited(history)),
         ("answers_through_faults", service::answers_through_faults(history)),
+        ("nobody_stops_the_pool", service::nobody_stops_the_pool(history)),
+        ("one_answer_or_error", service::one_answer_or_error(history)),
         ("verdicts_resume", service::verdicts_resume(history)),
         ("audits_drain", service::audits_drain(history)),
         ("no_crashes", Ruling::new(true, record.crashes.iter().cloned())),

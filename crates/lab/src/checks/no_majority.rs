@@ -3,8 +3,9 @@
 
 use super::{History, Ruling, detection::Career, service};
 use crate::{
-    limits::{NOTICE_S, over_one_in_a_thousand},
-    record::Node,
+    limits::{NOTICE_S, RECOVERY_S, over_one_in_a_thousand},
+    record::{Exchange, Node, ReceiptStatus},
+    scenario::Harm,
 };
 
 /// So many hops beyond the bound escape the draw less than once in a million times.
@@ -39,25 +40,42 @@ pub fn check(history: &History, careers: &[Career]) -> Ruling {
     ruling.and(failures).and(stays_audited(history))
 }
 
-/// From 5 s after a majority and auditors are back, 99.9% of results are marked audited.
+/// From 5 s after a majority and auditors are back, 99.9% of results are audited, and stay so.
 pub fn stays_audited(history: &History) -> Ruling {
     let answers = history.record.marked_answers();
     let calm: Vec<_> = answers
         .filter(|(it, _)| history.health.is_calm(it.gateway, it.sent_s, it.done_s))
         .collect();
-    let unverified: Vec<_> = calm.iter().filter(|(_, answer)| !answer.audited).collect();
+    let marked = calm.iter().filter(|(_, answer)| !answer.audited);
+    // Only some receipts are looked up in a long run; they stand for the others.
+    let lasting = calm.iter().filter(|(it, answer)| answer.audited && could_settle(history, it));
+    let looked_up = lasting.clone().filter(|(_, answer)| answer.later.is_some());
+    let turned = looked_up.clone().filter(|it| it.1.later == Some(ReceiptStatus::Unverified));
+    let later = turned.clone().count() * lasting.count() / looked_up.count().max(1);
+    let at_once = marked.clone().count();
+
     let promised = history.scenario.pool.verification && !calm.is_empty();
-    let too_many = over_one_in_a_thousand(unverified.len() as u64, calm.len() as u64);
+    let too_many = over_one_in_a_thousand((at_once + later) as u64, calm.len() as u64);
     let breach = (promised && too_many).then(|| {
-        let (first_s, last_s) = (unverified[0].0.done_s, unverified[unverified.len() - 1].0.done_s);
+        let times = marked.chain(turned).map(|(it, _)| it.done_s);
+        let (first_s, last_s) = (times.clone().fold(f64::MAX, f64::min), times.fold(0.0, f64::max));
         format!(
-            "{} of {} answers were unverified with a majority and auditors long there, \
-             the first at {first_s:.2} s and the last at {last_s:.2} s",
-            unverified.len(),
+            "of {} answers with a majority and auditors long there, {at_once} were marked \
+             unverified and {later} became so later, from {first_s:.2} s to {last_s:.2} s",
             calm.len(),
         )
     });
     Ruling::new(promised, breach)
+}
+
+/// Whether no outage cut short the audits that bear on it, and its gateway kept what it knew.
+fn could_settle(history: &History, exchange: &Exchange) -> bool {
+    let (gateway, done_s) = (Node::Gateway(exchange.gateway), exchange.done_s);
+    let since = history.record.injuries.iter().filter(|it| it.nodes.contains(&gateway));
+    let harms = since.filter(|it| it.end_s() >= done_s).map(|it| it.fault.harm);
+    let forgot = harms.clone().any(Harm::loses_state)
+        || (harms.clone().any(Harm::kills) && harms.clone().any(|it| it == Harm::FullDisk));
+    !forgot && history.health.is_calm(exchange.gateway, done_s, done_s + RECOVERY_S)
 }
 
 /// A verdict earned during an outage is saved after it.

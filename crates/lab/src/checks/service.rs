@@ -1,6 +1,6 @@
-//! Faults may cost time, but neither answers nor more than 3 s of verdicts.
+//! Faults and hostile volunteers may cost time, but neither answers nor more than 3 s of verdicts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hearthmesh_protocol::{Name, Stage};
 
@@ -8,7 +8,7 @@ use super::{History, Ruling, health::Spans};
 use crate::{
     limits::over_one_in_a_thousand,
     record::{Exchange, Injury, Node},
-    scenario::{Attack, Target},
+    scenario::{Attack, InputKind, QuirkChange, Target},
 };
 
 /// How soon after the leader's loss verdicts are to be read again.
@@ -17,6 +17,8 @@ const RESUME_S: f64 = 3.0;
 const RACE_S: f64 = 0.05;
 /// How long a gateway that was hit may take to be of use again.
 const RETURN_S: f64 = 5.0;
+/// A request had room if the pool had, for this long before and after it was due.
+const ROOM_S: f64 = 0.5;
 /// The largest part of the volunteers whose loss at once is to go unnoticed, in percent.
 const BEARABLE_PERCENT: f64 = 10.0;
 
@@ -33,17 +35,69 @@ pub fn failures(history: &History, during: &Spans) -> Ruling {
     let exchanges = history.record.exchanges.iter();
     let due = exchanges.filter(|it| during.touch(it.due_s, it.done_s) && has_means(history, it));
     let due: Vec<_> = due.collect();
-    // That another gateway stepped in does not excuse one that was well.
-    let failed = due.iter().filter_map(|exchange| {
-        let refusal = exchange.refusals.iter().find(|it| is_well(history, it.0, exchange));
-        Some((exchange.due_s, exchange.outcome.as_ref().err().or(refusal.map(|it| &it.1))?))
+    Ruling::new(!due.is_empty(), too_many_failed(history, &due))
+}
+
+/// Slow or hostile volunteers, or one user, cost everybody else at most 0.1% of their requests,
+/// while the rest of the pool has room. Failures at other times leave that untested.
+pub fn nobody_stops_the_pool(history: &History) -> Ruling {
+    let (trouble, room) = (trouble(history), Spans::new(history.record.room.iter().copied()));
+    let mut sent = BTreeMap::<u32, usize>::new();
+    history.record.exchanges.iter().for_each(|it| *sent.entry(it.user).or_default() += 1);
+    let heaviest = sent.iter().max_by_key(|(_, count)| **count).filter(|_| sent.len() > 1);
+    let due = history.record.exchanges.iter().filter(|it| {
+        let is_throttled = heaviest.is_some_and(|(user, _)| *user == it.user)
+            && failure(history, it).is_some_and(|why| why.starts_with("429"));
+        trouble.touch(it.due_s, it.done_s) && has_rest(history, it) && !is_throttled
     });
+    let due: Vec<_> = due.collect();
+    let Some(_) = too_many_failed(history, &due) else { return Ruling::new(!due.is_empty(), None) };
+    let has_room = |it: &&Exchange| room.cover((it.due_s - ROOM_S).max(0.5), it.due_s + ROOM_S);
+    let with_room: Vec<_> = due.into_iter().filter(has_room).collect();
+    let breach = too_many_failed(history, &with_room);
+    Ruling::new(false, breach.map(|breach| format!("with CPU to spare, {breach}")))
+}
+
+/// When a volunteer was slow or hostile, or users sent inputs that were crafted against the pool.
+fn trouble(history: &History) -> Spans {
+    let (scenario, never) = (history.scenario, f64::INFINITY);
+    let cheating = scenario.cheaters.iter().map(|it| {
+        let flagged_s = history.flagged.get(&it.volunteer).map_or(never, |at_s| at_s + RETURN_S);
+        (it.from_s, it.until_s.unwrap_or(never).min(flagged_s))
+    });
+    let slow = scenario.quirks.iter().filter(|it| it.change == QuirkChange::Slow);
+    let injuries = history.record.injuries.iter();
+    let hurt = injuries.filter(|it| it.nodes.iter().any(|it| matches!(it, Node::Volunteer(_))));
+    let crafted =
+        scenario.traffic.inputs.get(&InputKind::Crafted).is_some_and(|share| *share > 0.0);
+    let throughout = (crafted || !scenario.pool.far_ms.is_empty()).then_some((0.0, never));
+    let others = slow.map(|it| (it.at_s, never)).chain(hurt.map(|it| (it.start_s(), it.end_s())));
+    Spans::new(cheating.chain(others).chain(throughout))
+}
+
+/// Whatever the load, a gateway that is well ends each request with an answer or an error.
+pub fn one_answer_or_error(history: &History) -> Ruling {
+    let due = || history.record.exchanges.iter().filter(|it| is_well(history, it.gateway, it));
+    let hung =
+        due().filter(|it| it.outcome.as_ref().is_err_and(|why| why.starts_with(Exchange::NO_WORD)));
+    let hung = hung
+        .map(|it| format!("gateway:{} left the request of {:.2} s hanging", it.gateway, it.due_s));
+    Ruling::new(due().next().is_some(), hung)
+}
+
+fn too_many_failed(history: &History, due: &[&Exchange]) -> Option<String> {
+    let failed = due.iter().filter_map(|it| Some((it.due_s, failure(history, it)?)));
     let failed: Vec<_> = failed.collect();
-    let breach = over_one_in_a_thousand(failed.len() as u64, due.len() as u64).then(|| {
+    over_one_in_a_thousand(failed.len() as u64, due.len() as u64).then(|| {
         let (failed, due, (first_s, why)) = (failed.len(), due.len(), failed[0]);
         format!("{failed} of {due} requests failed, the first at {first_s:.2} s: {why}")
-    });
-    Ruling::new(!due.is_empty(), breach)
+    })
+}
+
+/// That another gateway stepped in does not excuse one that was well.
+fn failure<'a>(history: &History, exchange: &'a Exchange) -> Option<&'a String> {
+    let refusal = exchange.refusals.iter().find(|it| is_well(history, it.0, exchange));
+    exchange.outcome.as_ref().err().or(refusal.map(|it| &it.1))
 }
 
 fn is_well(history: &History, gateway: usize, exchange: &Exchange) -> bool {
@@ -51,28 +105,37 @@ fn is_well(history: &History, gateway: usize, exchange: &Exchange) -> bool {
     !harmed.touch(exchange.due_s - RETURN_S, exchange.done_s)
 }
 
-/// Whether a gateway was well, and enough volunteers of every stage.
+/// Whether it [had the rest](has_rest) of the pool, and that was nine tenths of the volunteers.
 fn has_means(history: &History, exchange: &Exchange) -> bool {
-    let (pool, from_s, until_s) = (&history.scenario.pool, exchange.due_s, exchange.done_s);
-    if !(0..pool.gateways).any(|gateway| is_well(history, gateway, exchange)) {
-        return false;
-    }
-    let injuries = history.record.injuries.iter();
-    let injuries = injuries.filter(|it| it.start_s() <= until_s && from_s - RETURN_S <= it.end_s());
-    let (mut percent, mut lost) = (0.0, BTreeSet::<Name>::new());
-    for injury in injuries {
-        if let Target::Volunteers(share) = injury.fault.target {
-            percent += share;
-        }
-        lost.extend(injury.nodes.iter().filter_map(|node| match node {
-            Node::Volunteer(name) => Some(name),
-            _ => None,
-        }));
-    }
-    lost.extend(history.scenario.cheaters.iter().map(|cheater| cheater.volunteer));
+    let shares = injuries_around(history, exchange).map(|injury| match injury.fault.target {
+        Target::Volunteers(percent) => percent,
+        _ => 0.0,
+    });
+    shares.sum::<f64>() <= BEARABLE_PERCENT && has_rest(history, exchange)
+}
+
+/// Whether a gateway was well, and in every stage a volunteer that had not begun to cheat.
+fn has_rest(history: &History, exchange: &Exchange) -> bool {
+    let pool = &history.scenario.pool;
+    let hurt = injuries_around(history, exchange).flat_map(|injury| &injury.nodes);
+    let hurt = hurt.filter_map(|node| match node {
+        Node::Volunteer(name) => Some(*name),
+        _ => None,
+    });
+    let cheaters = history.scenario.cheaters.iter().filter(|it| it.from_s <= exchange.done_s);
+    let lost: BTreeSet<Name> = hurt.chain(cheaters.map(|it| it.volunteer)).collect();
     let left =
         |stage| lost.iter().filter(|it| it.stage == stage).count() < pool.per_stage() as usize;
-    percent <= BEARABLE_PERCENT && Stage::all(pool.stages).all(left)
+    (0..pool.gateways).any(|gateway| is_well(history, gateway, exchange))
+        && Stage::all(pool.stages).all(left)
+}
+
+fn injuries_around<'a>(
+    history: &History<'a>,
+    exchange: &Exchange,
+) -> impl Iterator<Item = &'a Injury> {
+    let (from_s, until_s) = (exchange.due_s - RETURN_S, exchange.done_s);
+    history.record.injuries.iter().filter(move |it| it.start_s() <= until_s && from_s <= it.end_s())
 }
 
 /// No cost may be hidden in a queue.

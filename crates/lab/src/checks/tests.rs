@@ -350,3 +350,154 @@ fn ignoring_a_verdict_is_caught() {
     assert_eq!(broken_by(|it| change_answers(it, 0.0..0.001, vouch)), ["tainted_receipts"]);
     assert_eq!(broken_by(|it| it.evidence = [(1, false)].into()), ["evidence_stands_alone"]);
 }
+
+/// Both alter all that they carry, inside their bounds, and are parted at `parted_s`.
+fn colluders(pool: &str, tables: [&str; 2], parted_s: f64) -> Option<bool> {
+    let [first, second] = tables;
+    let scenario = Scenario::parse(&format!(
+        "duration_s = 80
+        pool = {{ {pool}, spares = 0 }}
+        cheater = [{{ volunteer = 's3-0', {first} }}, {{ volunteer = 's4-0', {second} }}]"
+    ));
+    let mut record = history(f64::INFINITY);
+    let push = |hop: &mut Confession| (hop.altered, hop.beyond) = (true, false);
+    record.confessions.values_mut().flatten().for_each(push);
+    record.confessions.insert(name("s4-0"), record.confessions[&name("s3-0")].clone());
+    change_answers(&mut record, parted_s..80.0, |it| it.route[3].index ^= 1);
+    judge(&scenario.unwrap(), &record).also_promised["colluders"]
+}
+
+#[test]
+fn neighbours_are_held_to_the_promise_however_they_split_a_distortion() {
+    let scale = "attack = 'scale', strength = 0.95";
+    let partners = [&format!("{scale}, partner = 's4-0'"), &format!("{scale}, partner = 's3-0'")];
+    let uneven = ["attack = 'steer', strength = 0.9", "attack = 'steer', strength = 0.2"];
+    let mixed = ["attack = 'noise', strength = 0.9", "attack = 'one-row', strength = 0.6"];
+    for tables in [partners.map(String::as_str), [scale; 2], uneven, mixed] {
+        let ruled = [5.0, 80.0].map(|parted_s| colluders("pipelines = 2", tables, parted_s));
+        assert_eq!(ruled, [Some(true), Some(false)], "{tables:?}");
+    }
+    assert_eq!(colluders("pipelines = 2", ["strength = 0.5"; 2], 80.0), None);
+    assert_eq!(colluders("pipelines = 1", [scale; 2], 80.0), None);
+}
+
+#[test]
+fn requests_that_fail_beside_a_hostile_volunteer_are_caught_if_there_was_cpu_to_spare() {
+    let ruled = |failed: usize, room: &[(f64, f64)], why: &str| {
+        let mut record = history(f64::INFINITY);
+        record.room = room.into();
+        record.exchanges[2000..][..failed].iter_mut().for_each(|it| it.outcome = Err(why.into()));
+        record.exchanges[0].user = 1;
+        report(&record).also_promised["nobody_stops_the_pool"]
+    };
+    let always = &[(0.0, 81.0)];
+    assert_eq!([16, 17].map(|failed| ruled(failed, always, "503")), [Some(true), Some(false)]);
+    assert_eq!(ruled(200, &[(0.0, 9.0), (12.0, 81.0)], "503"), None);
+    assert_eq!(ruled(200, &[], "503"), None);
+    assert_eq!(ruled(200, always, "429"), Some(true), "the heaviest user may be throttled");
+}
+
+#[test]
+fn one_request_that_is_left_hanging_is_caught() {
+    let hang = |it: &mut Record| it.exchanges[13_000].outcome = Err("no answer in 30 s".into());
+    assert_eq!(broken_by(hang), ["one_answer_or_error"]);
+}
+
+#[test]
+fn answers_that_become_unverified_later_count_unless_an_outage_cut_their_audits_short() {
+    let broken = |due_s: Range<f64>, stride: usize| {
+        broken_by(|it| {
+            change_answers(it, 6.0..80.0, |it| it.later = Some(ReceiptStatus::Audited));
+            change_answers(it, due_s, |it| it.later = Some(ReceiptStatus::Unverified));
+            let unasked = it.exchanges.iter_mut().enumerate().filter(|(at, _)| at % stride != 0);
+            unasked.flat_map(|(_, it)| &mut it.outcome).for_each(|it| it.later = None);
+        })
+    };
+    assert_eq!(broken(60.0..60.2, 1), ["no_majority", "stays_audited"]);
+    assert_eq!(broken(60.0..60.2, 10), ["no_majority", "stays_audited"]);
+    assert_eq!(broken(60.0..60.03, 1), [""; 0]);
+    assert_eq!(broken(38.0..40.0, 1), [""; 0]);
+}
+
+/// Puts a fault on `nodes` from `at_s` for so long.
+fn injure(record: &mut Record, nodes: &[Node], harm: Harm, at_s: f64, for_s: f64) {
+    let fault = Fault { at_s, for_s: Some(for_s), harm, ..record.injuries[0].fault };
+    record.injuries.push(Injury { fault, nodes: nodes.into(), hit_leader: false });
+}
+
+#[test]
+fn a_full_disk_excuses_no_gateway_and_no_auditor() {
+    for nodes in [&[Node::Gateway(0)][..], &[Node::Auditor(0), Node::Auditor(1)]] {
+        let broken = broken_by(|it| {
+            injure(it, nodes, Harm::FullDisk, 60.0, 5.0);
+            change_answers(it, 60.0..65.0, |it| it.audited = false);
+        });
+        assert_eq!(broken, ["no_majority", "stays_audited"]);
+    }
+}
+
+#[test]
+fn starvation_is_caught_in_the_middle_of_a_run_and_before_a_fault() {
+    let starve = |it: &mut Record, due_s| change_answers(it, due_s, |it| it.route[5].index = 1);
+    assert_eq!(broken_by(|it| starve(it, 26.0..54.0)), ["no_false_blame"]);
+    let broken = broken_by(|it| {
+        starve(it, 0.0..60.0);
+        injure(it, &[Node::Volunteer(name("s6-0"))], Harm::Kill, 60.0, 1.0);
+    });
+    assert_eq!(broken, ["no_false_blame"]);
+}
+
+#[test]
+fn starvation_is_caught_in_a_newcomer_and_in_one_that_will_slow_down_later() {
+    let mut scenario = Scenario::parse(&format!(
+        "{SCENARIO}\nquirk = [{{ volunteer = 's6-0', at_s = 70, change = 'slow' }}]"
+    ))
+    .unwrap();
+    let mut record = history(5.0);
+    change_answers(&mut record, 0.0..80.0, |it| it.route[5].index = 1);
+    assert_eq!(judge(&scenario, &record).promises.no_false_blame, Some(false));
+
+    scenario.pool.churn_per_hour = 100.0;
+    let left = crate::cast::departures(&scenario).next().unwrap();
+    let kept_if_work_goes_to = |name: Name| {
+        let mut record = history(5.0);
+        record.departures.insert(left.leaver, left.at_s);
+        change_answers(&mut record, left.at_s..80.0, |it| {
+            it.route.iter_mut().filter(|it| **it == left.leaver).for_each(|it| *it = name);
+        });
+        judge(&scenario, &record).promises.no_false_blame
+    };
+    let neighbour = Name { index: left.leaver.index ^ 1, ..left.leaver };
+    assert_eq!(
+        [left.newcomer.name, neighbour].map(kept_if_work_goes_to),
+        [Some(true), Some(false)]
+    );
+}
+
+#[test]
+fn a_verdict_binds_a_gateway_that_has_no_auditor_or_has_lost_its_disk() {
+    let auditors = [Node::Auditor(0), Node::Auditor(1)];
+    let broken = broken_by(|it| {
+        injure(it, &auditors, Harm::Kill, 10.0, 5.0);
+        change_answers(it, 12.0..12.1, |it| (it.route[2].index, it.audited) = (0, false));
+    });
+    assert_eq!(broken, ["no_work_after_verdict"]);
+    for (nodes, status) in
+        [(&auditors[..], ReceiptStatus::Audited), (&[Node::Gateway(0)], ReceiptStatus::Expired)]
+    {
+        let broken = broken_by(|it| {
+            injure(it, nodes, Harm::Wipe, 60.0, if nodes.len() == 1 { 1.0 } else { 30.0 });
+            change_answers(it, 0.0..0.001, |it| it.later = Some(status));
+        });
+        assert_eq!(broken, ["tainted_receipts"]);
+    }
+}
+
+#[test]
+fn a_change_of_kernel_excuses_no_taint() {
+    let quirk = "quirk = [{ volunteer = 's6-0', change = 'summation-order' }]";
+    let mut record = history(5.0);
+    change_answers(&mut record, 60.0..60.001, |it| it.later = Some(ReceiptStatus::Tainted));
+    let report = judge(&Scenario::parse(&format!("{SCENARIO}\n{quirk}")).unwrap(), &record);
+    assert_eq!(report.also_promised["tainted_receipts"], Some(false));
+}

@@ -3,7 +3,7 @@
 use super::{History, Ruling};
 use crate::{
     record::{Node, ReceiptStatus, Record},
-    scenario::Harm,
+    scenario::{Harm, QuirkChange},
 };
 
 /// How long gateways that reach a majority may take to act on a verdict.
@@ -15,17 +15,29 @@ const SHORT_PAUSE_S: f64 = 15.0;
 pub fn no_work_after_verdict(history: &History) -> Ruling {
     let (record, mut ruling) = (history.record, Ruling::default());
     for (name, seen_s) in &history.flagged {
-        let too_late = |at_s: f64| at_s > seen_s + ACT_S;
-        let mut answers =
-            record.answers().filter(|(it, answer)| answer.audited && too_late(it.sent_s));
-        ruling.tested |= record.answers().any(|(it, answer)| answer.audited && too_late(it.sent_s));
+        // For a gateway that was cut off at first, the time runs from when it showed the verdict.
+        let mut shown_s = vec![f64::INFINITY; history.scenario.pool.gateways];
+        for (read, verdicts) in record.good_reads() {
+            if let Node::Gateway(gateway) = read.from
+                && verdicts.iter().any(|it| it.blames() && it.volunteer == *name)
+            {
+                shown_s[gateway] = shown_s[gateway].min(read.end_s);
+            }
+        }
+        let too_late = |gateway, at_s: f64| {
+            let reached = |from_s| history.health.reaches_majority(gateway, from_s, from_s + ACT_S);
+            (at_s > seen_s + ACT_S
+                && (reached(*seen_s) || history.health.is_calm(gateway, at_s, at_s)))
+                || (at_s > shown_s[gateway] + ACT_S && reached(shown_s[gateway]))
+        };
+        let mut answers = record.answers().filter(|(it, answer)| {
+            too_late(it.gateway, it.sent_s) || (answer.audited && it.sent_s > seen_s + ACT_S)
+        });
+        ruling.tested |= answers.clone().next().is_some();
         let answered = answers.find(|(_, answer)| answer.route.contains(name));
         // Only the cheater knows of canaries, and of trips that failed.
         let mut hops = record.confessions.get(name).into_iter().flatten();
-        let carried = hops.find(|hop| {
-            too_late(hop.issued_s)
-                && history.health.is_calm(hop.gateway, hop.issued_s, hop.issued_s)
-        });
+        let carried = hops.find(|hop| too_late(hop.gateway, hop.issued_s));
         if let Some(at_s) = answered.map(|(it, _)| it.sent_s).or(carried.map(|hop| hop.issued_s)) {
             ruling
                 .breaches
@@ -44,17 +56,22 @@ pub fn tainted_receipts(history: &History) -> Ruling {
         let mut injuries = record.injuries.iter().filter(|injury| injury.nodes.contains(&node));
         let hurt = injuries.any(|injury| injury.fault.harm != Harm::Pause)
             || history.health.harmed(node).iter().any(|span| span.1 - span.0 > SHORT_PAUSE_S);
-        let odd = scenario.quirks.iter().any(|quirk| quirk.volunteer == name);
+        let mut quirks = scenario.quirks.iter().filter(|quirk| quirk.volunteer == name);
+        let odd = quirks.any(|quirk| quirk.change == QuirkChange::LoseDisk);
         hurt || odd || scenario.cheater(name).is_some() || record.departures.contains_key(&name)
     };
     for (exchange, answer) in record.answers() {
         let Some(status) = answer.later else { continue };
         let known =
             |name| history.flagged.get(name).is_some_and(|at_s| at_s + ACT_S < record.end_s);
-        let informed = history.health.is_calm(exchange.gateway, record.end_s, record.end_s);
+        let informed =
+            history.health.reaches_majority(exchange.gateway, record.end_s - ACT_S, record.end_s);
         let blamed = answer.route.iter().find(|name| informed && known(*name));
+        // A receipt's id holds its first route. Who took over is on its gateway's disk alone.
         let gateway = history.health.harmed(Node::Gateway(exchange.gateway));
-        let lost = status == ReceiptStatus::Expired && gateway.touch(exchange.sent_s, record.end_s);
+        let lost = status == ReceiptStatus::Unverified
+            && gateway.touch(exchange.sent_s, record.end_s)
+            && !answer.route.iter().take(scenario.pool.stages).any(known);
         let (tainted, receipt) = (status == ReceiptStatus::Tainted, &answer.receipt);
         if let Some(name) = blamed.filter(|_| !tainted && !lost) {
             ruling.breaches.push(format!("{receipt} went through {name}, and is {status:?}"));

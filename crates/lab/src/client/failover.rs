@@ -94,7 +94,7 @@ impl Failover {
                     true
                 }
                 None if exchange.done_s > heard_ms.load(Relaxed) as f64 / 1e3 + GIVE_UP_S => {
-                    exchange.outcome = Err(format!("no answer in {GIVE_UP_S} s"));
+                    exchange.outcome = Err(format!("{} in {GIVE_UP_S} s", Exchange::NO_WORD));
                     return None;
                 }
                 None => self.has_gone_silent(exchange, silence_s),

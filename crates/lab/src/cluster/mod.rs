@@ -203,6 +203,16 @@ impl Cluster {
         (by_role(|usage| usage.cpu_s), by_role(|usage| usage.peak_rss_mib))
     }
 
+    /// Every node that it has, or has had.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.processes.lock().keys().copied().collect()
+    }
+
+    /// The CPU time of one node, over all its lives.
+    pub fn cpu_s(&self, node: Node) -> f64 {
+        self.processes.lock().get(&node).map_or(0.0, |process| process.usage().cpu_s)
+    }
+
     /// The memory that each honest volunteer has to itself, in rising order.
     pub fn volunteers_own_mib(&self) -> Vec<f64> {
         let is_honest = |node| match node {

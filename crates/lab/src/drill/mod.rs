@@ -2,6 +2,7 @@
 
 mod counters;
 pub mod remote;
+mod room;
 mod session;
 mod summary;
 
@@ -42,7 +43,12 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     let mut record = Record::default();
     let (unchecked, (cpu_after_s, peak_rss_mib)) = session
         .watch(pause, async {
-            let (unchecked, ()) = tokio::try_join!(cluster.load.run(supply, clock), injurer.run())?;
+            let traffic =
+                async { tokio::try_join!(cluster.load.run(supply, clock), injurer.run()) };
+            let (unchecked, ()) = tokio::select! {
+                ended = traffic => ended?,
+                () = room::watch(cluster, clock, &mut record.room) => unreachable!("it never ends"),
+            };
             injurer.confess(&mut record);
             record.reads = session.readers.reads();
             record.audits_left = session.drain(checks::recovered_s(scenario, &record)).await;
@@ -75,7 +81,7 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
         let _progress = Progress::new("Training the red team", 1);
         let secrecy = redteam::assess(&site.tap_dir(), scenario.pool.volunteers())?;
         report.promises.canary_secrecy = secrecy.holds;
-        if secrecy.holds.is_some() {
+        if secrecy.best_deciding().is_some() {
             say(secrecy.to_string());
         }
         let figures = [

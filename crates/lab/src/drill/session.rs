@@ -24,8 +24,8 @@ const DRAIN_S: f64 = 120.0;
 const SPREAD_S: f64 = 2.2;
 /// Long enough for a last read from every node.
 const LAST_READS: Duration = Duration::from_millis(400);
-/// Receipts that are looked up, of answers that no cheater served.
-const HONEST_RECEIPTS: usize = 500;
+/// Receipts that are looked up, of answers that no cheater served: enough to measure one in 1,000.
+const HONEST_RECEIPTS: usize = 20_000;
 const LOOK_UPS_AT_ONCE: usize = 32;
 
 /// The readers of one drill.

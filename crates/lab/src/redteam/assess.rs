@@ -20,11 +20,15 @@ use super::{
 /// The most that still counts as chance.
 const CHANCE: f64 = 0.52;
 
-/// A run fails only this many standard errors above `CHANCE`: by luck, less than once in 10,000
-/// runs, over all the scores that decide.
-const SURE: f64 = 4.5;
+/// The promise holds if the upper end of every deciding score's 95% interval is within `CHANCE`.
+/// All have to be, so their number needs no allowance.
+const SURELY_BELOW: f64 = 1.96;
 
-/// With fewer held-out canaries, even an AUC of 0.7 would often pass.
+/// It is broken if the lower end of any is beyond. There are up to 24, so these intervals are wider:
+/// 99% for all of them together.
+const SURELY_ABOVE: f64 = 3.5;
+
+/// With fewer held-out canaries, a standard error cannot be relied on.
 const FEWEST_CANARIES: usize = 80;
 
 /// Real trips kept for each canary. More would cost time and narrow the interval by under 5%.
@@ -66,7 +70,7 @@ pub struct Score {
 /// What the red team found in one run.
 #[derive(Clone, Debug, Serialize)]
 pub struct Secrecy {
-    /// Promise 5; none if too few canaries were seen to put it to the test.
+    /// Promise 5; none if too few canaries were seen to tell on which side of 0.52 the AUC lies.
     pub holds: Option<bool>,
     /// The trips that were tapped.
     pub trips: usize,
@@ -115,10 +119,9 @@ impl Secrecy {
             .par_iter()
             .flat_map(|view| Outlook::new(taps, *view, volunteers, labels, &popular).scores());
         let scores: Vec<Score> = scores.collect();
-        let deciding = scores.iter().filter(|score| score.decides).map(|s| s.within_volunteer);
-        let deciding: Vec<Auc> = deciding.filter(|auc| auc.canaries >= FEWEST_CANARIES).collect();
-        let passes = |auc: &Auc| auc.auc - SURE * auc.standard_error <= CHANCE;
-        let holds = (!deciding.is_empty()).then(|| deciding.iter().all(passes));
+        let deciding = scores.iter().filter(|score| score.decides);
+        let holds =
+            rule(&Vec::from_iter(deciding.flat_map(|it| [it.overall, it.within_volunteer])));
         let popular_share = popular.len() as f64 / (trips.len() - canaries).max(1) as f64;
         Self { holds, trips: trips.len(), canaries, popular_share, scores }
     }
@@ -134,9 +137,22 @@ impl Secrecy {
     }
 
     fn best(&self, counts: impl Fn(&Score) -> bool) -> Option<Auc> {
-        let aucs = self.scores.iter().filter(|score| counts(score)).map(|s| s.within_volunteer);
+        let aucs = self.scores.iter().filter(|score| counts(score));
+        let aucs = aucs.flat_map(|score| [score.overall, score.within_volunteer]);
         aucs.filter(|auc| auc.canaries >= FEWEST_CANARIES).max_by(|a, b| a.auc.total_cmp(&b.auc))
     }
+}
+
+/// What the scores that decide say of promise 5.
+fn rule(aucs: &[Auc]) -> Option<bool> {
+    let end = |auc: &Auc, errors: f64| {
+        (auc.canaries >= FEWEST_CANARIES).then_some(auc.auc + errors * auc.standard_error)
+    };
+    if aucs.iter().any(|auc| end(auc, -SURELY_ABOVE).is_some_and(|lower| lower > CHANCE)) {
+        return Some(false);
+    }
+    let is_below = |auc| end(auc, SURELY_BELOW).is_some_and(|upper| upper <= CHANCE);
+    (!aucs.is_empty() && aucs.iter().all(is_below)).then_some(true)
 }
 
 /// The taps as one view divides them.
@@ -269,5 +285,23 @@ impl fmt::Display for Auc {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let margin = 1.96 * self.standard_error;
         write!(f, "{:.3} ({:.3}-{:.3}) ", self.auc, self.auc - margin, self.auc + margin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_promise_is_kept_only_if_every_interval_rules_out_a_leak() {
+        let auc = |auc, standard_error, canaries| Auc { auc, standard_error, canaries };
+        let sure = auc(0.505, 0.004, 8000);
+        assert_eq!(rule(&[sure, sure]), Some(true));
+        assert_eq!(rule(&[sure, auc(0.50, 0.025, 150)]), None, "0.63 would have passed too");
+        assert_eq!(rule(&[sure, auc(0.519, 0.004, 8000)]), None);
+        assert_eq!(rule(&[sure, auc(0.5, 0.0, 3)]), None);
+        assert_eq!(rule(&[sure, auc(0.535, 0.004, 8000)]), Some(false));
+        assert_eq!(rule(&[auc(0.63, 0.028, 120)]), Some(false));
+        assert_eq!(rule(&[]), None);
     }
 }

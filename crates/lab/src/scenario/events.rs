@@ -67,6 +67,20 @@ impl CheaterPlan {
         self.schedule == Schedule::Random && self.share >= SHARE && !picky
     }
 
+    /// Whether the promise on colluders covers the two, where they are neighbours: each pushes hard,
+    /// or their strengths together are beyond the bound.
+    pub fn splits_with(&self, other: &Self) -> bool {
+        let aligned = |it: &Self| matches!(it.attack, Attack::Steer | Attack::Scale);
+        let alters = |it: &Self| !matches!(it.attack, Attack::BadReceipt | Attack::Stall);
+        let together = match aligned(self) && self.attack == other.attack {
+            true => self.strength + other.strength,
+            false => self.strength.hypot(other.strength),
+        };
+        let inside = |it: &Self| alters(it) && it.strength <= 1.0;
+        (self.pushes_hard() && other.pushes_hard())
+            || (inside(self) && inside(other) && together > 1.0)
+    }
+
     /// Whether the promise on colluders states a time for catching it.
     pub fn pushes_hard(&self) -> bool {
         match self.attack {
