@@ -5,6 +5,8 @@
 pub const NOTICE_S: f64 = 2.0;
 /// How long the pool may take to get over an outage.
 pub const RECOVERY_S: f64 = 5.0;
+/// How long a volunteer that was hit by a fault may take to get its work back.
+pub const RETURN_S: f64 = 10.0;
 /// With fewer requests due to it, a volunteer's count is mostly chance.
 pub const ENOUGH_DUE: f64 = 100.0;
 /// The least of those that a healthy honest volunteer is to get. Routes may well favour the quick.

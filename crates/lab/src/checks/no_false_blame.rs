@@ -7,13 +7,10 @@ use hearthmesh_protocol::{Name, Stage};
 use super::{History, Ruling};
 use crate::{
     cast,
-    limits::{ENOUGH_DUE, LEAST_OF_DUE, PART_S},
+    limits::{ENOUGH_DUE, LEAST_OF_DUE, PART_S, RETURN_S},
     record::Node,
     scenario::QuirkChange,
 };
-
-/// How long a volunteer that was hit by a fault may take to get its work back.
-const RETURN_S: f64 = 10.0;
 
 /// Those flagged before they had altered anything, whatever they were planning.
 pub fn honest_flagged(history: &History) -> Vec<Name> {

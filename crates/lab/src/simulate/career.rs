@@ -1,6 +1,6 @@
 //! One cheater: the lab's mind and tools, and the count of its requests for promise 2.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_protocol::RequestId;
 
@@ -28,8 +28,8 @@ pub struct Career {
     /// Whether each request at full strength has been beyond the bound with a chance of 5%.
     by_chance: bool,
     first_altered: Option<u64>,
-    /// Trusted answers that it and its partner altered side by side.
-    pub spoilt_together: u64,
+    /// Audited answers that it altered, by the index of the cheater that altered them next.
+    pub spoilt_with: BTreeMap<usize, u64>,
     report: CheaterReport,
 }
 
@@ -85,7 +85,7 @@ impl Career {
             deadline: Deadline::default(),
             by_chance: plan.tosses_coins(),
             first_altered: None,
-            spoilt_together: 0,
+            spoilt_with: BTreeMap::new(),
             report: CheaterReport {
                 volunteer: name,
                 attack: plan.attack,
@@ -175,15 +175,14 @@ impl Career {
     }
 
     /// An answer that it altered reached its user.
-    pub fn handle_answer(&mut self, trip: &Trip, audited: bool, calm: bool) {
+    pub fn handle_answer(&mut self, trip: &Trip, audited: bool) {
         self.report.corrupt_answers += 1;
         self.amend(trip, |entry| entry.trusted = audited);
         let next = self.plan().volunteer.stage.position() + 1;
-        let partner = self.plan().partner.map(|name| name.stage.position());
-        let together =
-            partner == Some(next) && trip.alterations.iter().any(|it| it.position == next);
         let grown = self.uncounted.back().is_some_and(|entry| entry.at_full_strength);
-        self.spoilt_together += u64::from(together && grown && audited && calm);
+        if let Some(second) = trip.alterations.iter().find(|it| it.position == next) {
+            *self.spoilt_with.entry(second.career).or_default() += u64::from(grown && audited);
+        }
     }
 
     pub fn handle_taint(&mut self, trip: &Trip) {

@@ -13,7 +13,7 @@ use super::{
     world::{Chore, Event, GatewayId, World},
 };
 use crate::{
-    limits::RECOVERY_S,
+    limits::{RECOVERY_S, RETURN_S},
     scenario::{Fault, Harm, Target},
 };
 
@@ -60,7 +60,7 @@ impl World<'_> {
                 }
                 Victim::Volunteer(id) => {
                     *self.harms_of(id, harm) += 1;
-                    self.volunteers[id].due_since = None;
+                    self.weigh_share(id);
                     self.agenda.after(notice_us, Event::Notice(id));
                     self.agenda.after(AWAY_US, Event::GiveUpOn(id));
                 }
@@ -94,6 +94,7 @@ impl World<'_> {
                     }
                     self.agenda.after(0, Event::Apply(volunteer.applicant));
                     self.notice(id);
+                    self.agenda.after(RETURN_S as u64 * SECOND, Event::Recovered(id));
                 }
                 Victim::Gateway(_) | Victim::Auditor(_) if harm == Harm::FullDisk => {}
                 Victim::Gateway(index) => self.heal_gateway(index),

@@ -94,6 +94,8 @@ impl World<'_> {
         for serial in dispatcher.poll_written_off() {
             if let Some(trip) = gateway.trips.get_mut(serial) {
                 super::career::write_off(&mut self.careers, &self.volunteers, trip);
+                let calm = gateway.calm_from_us <= trip.job.due_us;
+                self.scorecard.handle_write_off(calm && std::mem::take(&mut trip.is_vouched_for));
             }
         }
         gateway.trips.forget_below(dispatcher.forgotten_below());

@@ -89,7 +89,14 @@ impl Settings {
 
 /// Runs `scenario` once. `stock` has to be of the scenario's model.
 pub fn run(scenario: &Scenario, stock: &Stock, settings: Settings) -> Run {
-    World::new(scenario, stock, settings).run()
+    let mut run = World::new(scenario, stock, settings).run();
+    // With no cheater to catch, the second run would not end.
+    if !settings.until_caught {
+        scorecard::enter_nobody_stops_the_pool(scenario, &mut run.report, |without| {
+            World::new(without, stock, settings).run().report
+        });
+    }
+    run
 }
 
 /// `job` of each number below `count`, on every core, in order.

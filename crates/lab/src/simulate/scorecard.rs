@@ -3,7 +3,7 @@
 //! Invariant: a promise that the run did not put to the test is never reported as kept. Raft is not
 //! simulated and no classifier is trained, so promises 3 and 5 are left to drills.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range};
 
 use hearthmesh_protocol::{Name, VolunteerId};
 
@@ -15,8 +15,9 @@ use super::{
 };
 use crate::{
     deadline::DEADLINE,
-    limits::{ENOUGH_DUE, LEAST_OF_DUE, NOTICE_S, over_one_in_a_thousand},
+    limits::{ENOUGH_DUE, LEAST_OF_DUE, NOTICE_S, PART_S, over_one_in_a_thousand},
     report::{Hops, Latency, Promises, Report, Requests, Streams, Tokens},
+    scenario::{Fault, Harm, QuirkChange, Scenario, Target},
 };
 
 const NOTICE_US: u64 = (NOTICE_S * SECOND as f64) as u64;
@@ -41,10 +42,12 @@ pub struct Scorecard {
     late_marks: Share,
     /// Of the requests in an outage, those that failed.
     outage_failures: Share,
-    /// Of the answers when nothing was wrong, those that were marked unverified.
+    /// Of the answers when nothing was wrong, those that were marked unverified or became so.
     calm_unverified: Share,
     /// That suspects answered.
     pub probes: u64,
+    /// When shares of work were last weighed.
+    weighed_s: f64,
     /// The healthy honest volunteer with the least of its due, and that part.
     least_share: Option<(f64, Name)>,
 }
@@ -140,10 +143,53 @@ impl Scorecard {
         }
     }
 
+    /// A trip was written off. It `counts` if its answer was audited, and nothing was wrong since.
+    pub fn handle_write_off(&mut self, counts: bool) {
+        self.calm_unverified.some += u64::from(counts);
+    }
+
     pub fn handle_health(&mut self, now_us: u64, has_majority: bool, all_serve: bool) {
         let (since_us, alone) = self.outage.unwrap_or((now_us, true));
         self.outage = (!has_majority).then_some((since_us, alone && all_serve));
     }
+}
+
+/// Enters whether slow or hostile volunteers cost others more than 0.1% of the requests. If they may
+/// have, `run` is given the scenario with those volunteers dead, to see whether the rest had room.
+pub fn enter_nobody_stops_the_pool(
+    scenario: &Scenario,
+    report: &mut Report,
+    run: impl FnOnce(&Scenario) -> Report,
+) {
+    const NAME: &str = "nobody_stops_the_pool";
+    let slow = scenario.quirks.iter().filter(|quirk| quirk.change == QuirkChange::Slow);
+    let cheaters = scenario.cheaters.iter().map(|cheater| cheater.volunteer);
+    let far = scenario.pool.far_ms.keys().copied();
+    let culprits: BTreeSet<_> =
+        slow.map(|quirk| quirk.volunteer).chain(cheaters).chain(far).collect();
+    let failed = |it: &Report| Share {
+        some: it.requests.sent - it.requests.answered,
+        all: it.requests.sent,
+    };
+    let (own, mut rulings) = (failed(report), Rulings::default());
+    let tested = !culprits.is_empty() && own.all > 0;
+    let rest_had_room = || {
+        let mut without = Scenario { cheaters: Vec::new(), ..scenario.clone() };
+        without.faults.extend(culprits.iter().map(|name| Fault {
+            at_s: 0.0,
+            for_s: None,
+            harm: Harm::Kill,
+            target: Target::Volunteer(*name),
+            age_s: 0.0,
+            one_way: None,
+        }));
+        failed(&run(&without)).is_rare()
+    };
+    let breach = (tested && !own.is_rare() && rest_had_room()).then(|| {
+        format!("{} of {} requests failed; the others alone would have coped", own.some, own.all)
+    });
+    report.also_promised.insert(NAME.into(), rulings.rule(NAME, tested && own.is_rare(), breach));
+    report.violations.extend(rulings.0);
 }
 
 /// Gathers the breaches of each promise.
@@ -164,12 +210,29 @@ impl Rulings {
 }
 
 impl World<'_> {
-    /// Compares a healthy honest volunteer's work so far with its due.
+    /// Weighs the share of each who has been due enough, so that a spell without work is not lost in
+    /// a long run's average.
+    pub fn weigh_shares_if_due(&mut self, now_s: f64) {
+        if now_s < self.scorecard.weighed_s + PART_S {
+            return;
+        }
+        self.scorecard.weighed_s = now_s;
+        let enough = ENOUGH_DUE as u64 * u64::from(self.scenario.pool.per_stage());
+        for id in self.volunteers.by_name.values().copied().collect::<BTreeSet<_>>() {
+            let trips = self.scorecard.trips;
+            if self.volunteers[id].due_since.is_some_and(|(since, _)| trips - since >= enough) {
+                self.weigh_share(id);
+                self.volunteers[id].due_since = Some((trips, self.volunteers[id].served));
+            }
+        }
+    }
+
+    /// Compares a healthy honest volunteer's latest work with its due, and ends that count.
     pub fn weigh_share(&mut self, id: VolunteerId) {
         let (volunteer, card) = (&mut self.volunteers[id], &mut self.scorecard);
-        let Some(since) = volunteer.due_since.take() else { return };
+        let Some((since, served)) = volunteer.due_since.take() else { return };
         let due = (card.trips - since) as f64 / f64::from(self.scenario.pool.per_stage());
-        let share = f64::from(volunteer.served) / due;
+        let share = f64::from(volunteer.served - served) / due;
         if due >= ENOUGH_DUE && card.least_share.is_none_or(|(least, _)| share < least) {
             card.least_share = Some((share, volunteer.name));
         }
@@ -265,19 +328,26 @@ impl World<'_> {
         rulings: &mut Rulings,
     ) -> BTreeMap<String, Option<bool>> {
         let (card, replays) = (&self.scorecard, &self.verifiers.replays);
-        let pairs =
-            self.careers.iter().filter(|career| career.plan().pushes_hard()).filter_map(|career| {
-                let pair = [career.plan().volunteer, career.plan().partner?];
-                (pair[1].stage.previous() == Some(pair[0].stage))
-                    .then_some((pair, career.spoilt_together))
-            });
-        let ended = |pair: &[Name; 2]| {
-            separated.contains(pair) || pair.iter().all(|name| self.flagged.contains_key(name))
+        let pairs = self.careers.iter().flat_map(|first| {
+            first.spoilt_with.iter().filter_map(|(second, spoilt)| {
+                let plans = [first.plan(), self.careers[*second].plan()];
+                plans[0].splits_with(plans[1]).then_some((plans.map(|it| it.volunteer), *spoilt))
+            })
+        });
+        let ended = |(pair, spoilt): ([Name; 2], u64)| {
+            let flagged = pair.iter().all(|name| self.flagged.contains_key(name));
+            spoilt <= DEADLINE && (separated.contains(&pair) || flagged)
+        };
+        // Where a stage has one volunteer left, promise 1 comes first.
+        let is_last = |own: &Name| {
+            let others = self.flagged.keys().filter(|it| it.stage == own.stage && *it != own);
+            others.count() as u32 + 1 >= self.scenario.pool.per_stage()
         };
         let unstopped =
-            pairs.clone().find(|(_, spoilt)| *spoilt > DEADLINE).map(|([up, down], spoilt)| {
-                format!("{up} and {down} pushed {spoilt} answers side by side")
-            });
+            pairs.clone().find(|(pair, spoilt)| *spoilt > DEADLINE && !pair.iter().any(is_last));
+        let unstopped = unstopped.map(|([up, down], spoilt)| {
+            format!("{up} and {down} spoilt {spoilt} answers side by side")
+        });
         let count = |count: u64, what: &str| (count > 0).then(|| format!("{count} {what}"));
         let calm = card.calm_unverified;
         let promised_audits = self.scenario.pool.verification && calm.all > 0;
@@ -289,7 +359,7 @@ impl World<'_> {
                 self.bench.answers_checked > 0,
                 count(card.requests.wrong, "were wrong"),
             ),
-            ("colluders", pairs.clone().any(|(pair, _)| ended(&pair)), unstopped),
+            ("colluders", pairs.clone().any(ended), unstopped),
             (
                 "stays_audited",
                 promised_audits,
@@ -313,5 +383,76 @@ impl World<'_> {
         let pairs = pairs.map(|(up, down)| [&self.volunteers[*up], &self.volunteers[*down]]);
         let with_a_cheater = pairs.filter(|pair| pair.iter().any(|it| it.career.is_some()));
         with_a_cheater.map(|pair| pair.map(|volunteer| volunteer.name)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulate::{Scores, Settings, Stock, world::TRAFFIC_BEGINS_US};
+
+    #[test]
+    fn failures_are_held_against_the_pool_if_it_copes_without_its_cheaters() {
+        let of_1000 = |failed: u64| Report {
+            requests: Requests { sent: 1000, answered: 1000 - failed, ..Requests::default() },
+            ..Report::default()
+        };
+        let ruled = |text, failed, failed_without| {
+            let mut report = of_1000(failed);
+            enter_nobody_stops_the_pool(&Scenario::parse(text).unwrap(), &mut report, |without| {
+                assert_eq!((without.cheaters.len(), without.faults.len()), (0, 1));
+                of_1000(failed_without)
+            });
+            report.also_promised["nobody_stops_the_pool"]
+        };
+        let ruled_with_cheater =
+            [(1, 0), (2, 1), (2, 2)].map(|it| ruled("cheater = [{}]", it.0, it.1));
+        assert_eq!(ruled_with_cheater, [Some(true), Some(false), None]);
+        assert_eq!(ruled("", 0, 0), None);
+    }
+
+    /// What is broken in a pool that has just been founded, once `tamper` has changed its counts.
+    fn broken_by(text: &str, tamper: impl FnOnce(&mut World)) -> Vec<String> {
+        let (scenario, stock) = (Scenario::parse(text).unwrap(), Stock::new(1, 256));
+        let mut world = World::new(&scenario, &stock, Settings::new(1, Scores::Pooled));
+        world.run_until(TRAFFIC_BEGINS_US);
+        tamper(&mut world);
+        let report = world.conclude().report;
+        report.all_promises().filter(|it| it.1 == Some(false)).map(|it| it.0.into()).collect()
+    }
+
+    #[test]
+    fn a_minute_without_work_is_caught_also_after_a_fault() {
+        let minutes = |world: &mut World, idle_in| {
+            for minute in 1..10 {
+                world.scorecard.trips += 5000;
+                world.volunteers.all.iter_mut().for_each(|it| it.served += 1000);
+                world.volunteers.all[0].served -= if minute == idle_in { 1000 } else { 0 };
+                world.weigh_shares_if_due(f64::from(minute) * PART_S);
+            }
+        };
+        assert_eq!(broken_by("", |world| minutes(world, 0)), [""; 0]);
+        assert_eq!(broken_by("", |world| minutes(world, 5)), ["no_false_blame"]);
+        let after_a_fault = broken_by("", |world| {
+            let target = Target::Volunteer(world.volunteers.all[0].name);
+            let (harm, for_s) = (Harm::Pause, Some(1.0));
+            world.harm(Fault { at_s: 0.0, for_s, harm, target, age_s: 0.0, one_way: None });
+            world.run_until(TRAFFIC_BEGINS_US + 20 * SECOND);
+            minutes(world, 5);
+        });
+        assert_eq!(after_a_fault, ["no_false_blame"]);
+    }
+
+    #[test]
+    fn scaling_neighbours_and_answers_that_are_written_off_are_caught() {
+        let pair = "cheater = [{ volunteer = 's3-0', attack = 'scale', strength = 0.95 },
+                               { volunteer = 's4-0', attack = 'scale', strength = 0.95 }]";
+        let spoil = |world: &mut World| world.careers[0].spoilt_with = [(1, DEADLINE + 1)].into();
+        assert_eq!(broken_by(pair, spoil), ["colluders"]);
+        let written_off = broken_by("", |World { scorecard, .. }| {
+            (0..999).for_each(|_| scorecard.handle_answer(1, 0, true, true));
+            scorecard.handle_write_off(true);
+        });
+        assert_eq!(written_off, ["stays_audited"]);
     }
 }

@@ -81,6 +81,8 @@ pub struct Trip {
     pub passed_on_us: Vec<u64>,
     /// Whether the gateway will yet hear of it.
     is_out: bool,
+    /// Whether a user has its answer, and would be told that it is audited.
+    pub is_vouched_for: bool,
     /// In order of stage.
     pub alterations: Vec<Alteration>,
 }
@@ -252,6 +254,7 @@ impl World<'_> {
                     lost_at: None,
                     passed_on_us: Vec::new(),
                     is_out: true,
+                    is_vouched_for: false,
                     alterations: Vec::new(),
                 };
                 gateway.open.insert(name, trip);
@@ -341,8 +344,9 @@ impl World<'_> {
         self.scorecard.handle_answer(now_us, job, *released, audited, calm);
         for serial in serials {
             let Some(trip) = gateway.trips.get_mut(*serial) else { continue };
+            trip.is_vouched_for = audited;
             for altered in &trip.alterations {
-                self.careers[altered.career].handle_answer(trip, audited, calm);
+                self.careers[altered.career].handle_answer(trip, audited);
             }
         }
         if self.scenario.pool.model.is_some() {

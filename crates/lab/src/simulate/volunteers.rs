@@ -64,8 +64,9 @@ pub struct Volunteer {
     pub name: Name,
     hand: Hand,
     pub applicant: usize,
-    /// The pool's trips so far when it joined; none once it has a reason to get less work.
-    pub due_since: Option<u64>,
+    /// The pool's trips and its own when its share was last weighed; none while it has a reason to
+    /// get less work.
+    pub due_since: Option<(u64, u32)>,
 }
 
 /// Somebody with an invitation.
@@ -250,8 +251,19 @@ impl World<'_> {
                 name: member.name,
                 hand: Hand { arithmetic, stocked },
                 applicant: number,
-                due_since: career.is_none().then_some(self.scorecard.trips),
+due_since: career.is_none().then_some((self.scorecard.trips, 0)),
             });
+        }
+    }
+
+    /// A while after a fault, a volunteer is owed its share of work again.
+    pub fn handle_recovery(&mut self, id: VolunteerId) {
+        let volunteer = &mut self.volunteers[id];
+        let is_well =
+            volunteer.answers() && volunteer.full_disks == 0 && volunteer.slowdown != SLOWDOWN;
+        let is_honest = volunteer.career.is_none() && !self.flagged.contains_key(&volunteer.name);
+        if is_well && is_honest && !volunteer.is_leaving {
+            volunteer.due_since.get_or_insert((self.scorecard.trips, volunteer.served));
         }
     }
 
@@ -263,9 +275,11 @@ impl World<'_> {
                 volunteer.noisiest_from = volunteer.noisiest_from.min(volunteer.served);
             }
             QuirkChange::Slow => {
-                (volunteer.slowdown, volunteer.due_since) = (SLOWDOWN, None);
                 volunteer.step_us += u64::from(quirk.step_ms) * MS;
                 volunteer.opening_us += u64::from(quirk.opening_ms) * MS;
+                volunteer.slowdown = SLOWDOWN;
+                let id = self.volunteers.by_name[&quirk.volunteer];
+                self.weigh_share(id);
             }
             // No volunteer reads the time of day.
             QuirkChange::ClockSkew => {}

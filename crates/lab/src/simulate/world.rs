@@ -46,6 +46,8 @@ pub enum Event {
     Notice(VolunteerId),
     /// A volunteer that is still silent is taken off the roster.
     GiveUpOn(VolunteerId),
+    /// A volunteer has had time to get over a fault.
+    Recovered(VolunteerId),
     /// A leaver goes, if nothing needs it any more.
     Drain(VolunteerId),
     /// Gateways find out whether any auditor answers.
@@ -159,6 +161,7 @@ impl<'a> World<'a> {
             if self.settings.until_caught && self.flagged.len() >= active.max(1) {
                 break;
             }
+            self.weigh_shares_if_due(arrival.at_s);
             self.scorecard.requests.sent += 1;
             self.send(Job::of(&arrival, self.agenda.now_us()));
         }
@@ -174,7 +177,7 @@ impl<'a> World<'a> {
         (self.agenda.now_us() as f64 - TRAFFIC_BEGINS_US as f64) / SECOND as f64
     }
 
-    fn run_until(&mut self, until_us: u64) {
+    pub fn run_until(&mut self, until_us: u64) {
         while let Some(event) = self.agenda.next_before(until_us) {
             match event {
                 Event::Gateway(gateway, chore) => self.handle_chore(gateway, chore),
@@ -183,6 +186,7 @@ impl<'a> World<'a> {
                 Event::Apply(applicant) => self.apply(applicant),
                 Event::Notice(volunteer) => self.notice(volunteer),
                 Event::GiveUpOn(volunteer) => self.give_up_on(volunteer),
+                Event::Recovered(volunteer) => self.handle_recovery(volunteer),
                 Event::Drain(volunteer) => self.drain(volunteer),
                 Event::NoticeAuditors => self.notice_auditors(),
                 Event::Election => self.hold_election(),
