@@ -85,6 +85,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [attacks-on-sessions](attacks-on-sessions.md) | A push is sized by the least that the bound can be, and measured when its session has ended. |
 | [wrong-tokens](wrong-tokens.md) | A token is judged by the reference, with a tolerance measured on the route's classes. The first figures on SmolLM2. |
 | [schedules](schedules.md) | Real replicas run the real judge under random faults; a leader that lost its place to nobody stands again at once. |
+| [stricter-scorer](stricter-scorer.md) | Which exemptions the scorer lost, and how a drill knows that the pool had room. |
 | [fault-campaign](fault-campaign.md) | Random faults on real processes found nothing; random pools found three bugs. |
 | [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
 | [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |

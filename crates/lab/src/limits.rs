@@ -9,14 +9,19 @@ pub const RECOVERY_S: f64 = 5.0;
 pub const RETURN_S: f64 = 10.0;
 /// With fewer requests due to it, a volunteer's count is mostly chance.
 pub const ENOUGH_DUE: f64 = 100.0;
-/// The least of those that a healthy honest volunteer is to get. Routes may well favour the quick.
-pub const LEAST_OF_DUE: f64 = 0.25;
 /// In a long run, a share of work is also weighed over each stretch of about this length.
 pub const PART_S: f64 = 60.0;
 /// The weakest push of colluders for which the pool states a time to catch it.
 pub const LEAST_PUSH: f64 = 0.3;
 /// Two errors of this size are together beyond the bound, even at right angles.
 pub const LEAST_SPLIT: f64 = 0.71;
+
+/// Whether a healthy honest volunteer that `got` so many requests of its `due` was starved. Routes may
+/// favour the quick, and a short spell may be a route penalty that a neighbour brought on it.
+pub fn is_starved(got: f64, due: f64) -> bool {
+    let least = if due < 10.0 * ENOUGH_DUE { 0.25 } else { 0.5 };
+    due >= ENOUGH_DUE && got < least * due
+}
 
 /// Whether `bad` of `all` is more than the one in a thousand that "99.9%" allows.
 pub fn over_one_in_a_thousand(bad: u64, all: u64) -> bool {

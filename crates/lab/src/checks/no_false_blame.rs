@@ -7,7 +7,7 @@ use hearthmesh_protocol::{Name, Stage};
 use super::{History, Ruling};
 use crate::{
     cast,
-    limits::{ENOUGH_DUE, LEAST_OF_DUE, PART_S, RETURN_S},
+    limits::{ENOUGH_DUE, PART_S, RETURN_S, is_starved},
     record::Node,
     scenario::QuirkChange,
 };
@@ -45,7 +45,8 @@ impl Share {
 }
 
 pub fn fair_shares(shares: &[Share]) -> Ruling {
-    let mut starved: Vec<_> = shares.iter().filter(|share| share.part() < LEAST_OF_DUE).collect();
+    let mut starved: Vec<_> =
+        shares.iter().filter(|share| is_starved(share.got, share.due)).collect();
     starved.dedup_by_key(|share| &share.who);
     let starved = starved.into_iter().map(|Share { who, span: (from_s, until_s), got, due }| {
         format!("{who} served {got} of its {due:.0} from {from_s:.1} s to {until_s:.1} s")
@@ -60,11 +61,13 @@ pub fn shares(history: &History) -> Vec<Share> {
     let mut all = Vec::new();
     let mut served = BTreeMap::<Name, Vec<f64>>::new();
     for (exchange, answer) in record.answers().filter(|(_, answer)| !answer.route.is_empty()) {
-        all.push(exchange.due_s);
-        answer.route.iter().for_each(|name| served.entry(*name).or_default().push(exchange.due_s));
+        all.push(exchange.done_s);
+        answer.route.iter().for_each(|name| served.entry(*name).or_default().push(exchange.done_s));
     }
+    // A request may wait long for its route, so it counts when it ends.
+    served.values_mut().chain([&mut all]).for_each(|times| times.sort_by(f64::total_cmp));
     let count = |times: &[f64], (from_s, until_s)| {
-        let before = |at_s: f64| times.partition_point(|due_s| *due_s < at_s) as f64;
+        let before = |at_s: f64| times.partition_point(|done_s| *done_s < at_s) as f64;
         (before(until_s) - before(from_s)).max(0.0)
     };
     let due = |span| count(&all, span) / f64::from(pool.per_stage());

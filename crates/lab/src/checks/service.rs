@@ -19,6 +19,8 @@ const RACE_S: f64 = 0.05;
 const RETURN_S: f64 = 5.0;
 /// A request had room if the pool had, for this long before and after it was due.
 const ROOM_S: f64 = 0.5;
+/// With room for this long before a client gave up, a gateway could have ended its request.
+const HANGING_S: f64 = 5.0;
 /// The largest part of the volunteers whose loss at once is to go unnoticed, in percent.
 const BEARABLE_PERCENT: f64 = 10.0;
 
@@ -75,14 +77,18 @@ fn trouble(history: &History) -> Spans {
     Spans::new(cheating.chain(others).chain(throughout))
 }
 
-/// Whatever the load, a gateway that is well ends each request with an answer or an error.
+/// Whatever the load, a gateway that is well ends each request with an answer or an error. Clients
+/// share the pool's cores, so without CPU to spare it may be they who hang.
 pub fn one_answer_or_error(history: &History) -> Ruling {
+    let room = Spans::new(history.record.room.iter().copied());
     let due = || history.record.exchanges.iter().filter(|it| is_well(history, it.gateway, it));
     let hung =
         due().filter(|it| it.outcome.as_ref().is_err_and(|why| why.starts_with(Exchange::NO_WORD)));
+    let tested = due().next().is_some() && hung.clone().next().is_none();
+    let hung = hung.filter(|it| room.cover(it.done_s - HANGING_S, it.done_s - ROOM_S));
     let hung = hung
         .map(|it| format!("gateway:{} left the request of {:.2} s hanging", it.gateway, it.due_s));
-    Ruling::new(due().next().is_some(), hung)
+    Ruling::new(tested, hung)
 }
 
 fn too_many_failed(history: &History, due: &[&Exchange]) -> Option<String> {

@@ -400,7 +400,11 @@ fn requests_that_fail_beside_a_hostile_volunteer_are_caught_if_there_was_cpu_to_
 #[test]
 fn one_request_that_is_left_hanging_is_caught() {
     let hang = |it: &mut Record| it.exchanges[13_000].outcome = Err("no answer in 30 s".into());
-    assert_eq!(broken_by(hang), ["one_answer_or_error"]);
+    let mut record = history(5.0);
+    hang(&mut record);
+    assert_eq!(report(&record).also_promised["one_answer_or_error"], None);
+    record.room.push((0.0, 81.0));
+    assert_eq!(report(&record).also_promised["one_answer_or_error"], Some(false));
 }
 
 #[test]
@@ -445,6 +449,14 @@ fn starvation_is_caught_in_the_middle_of_a_run_and_before_a_fault() {
         injure(it, &[Node::Volunteer(name("s6-0"))], Harm::Kill, 60.0, 1.0);
     });
     assert_eq!(broken, ["no_false_blame"]);
+}
+
+#[test]
+fn a_third_of_ones_share_is_too_little_in_the_long_run() {
+    let skimp = |it: &mut Answer| {
+        it.route[5].index |= u32::from(!it.receipt.parse::<u32>().unwrap().is_multiple_of(3));
+    };
+    assert_eq!(broken_by(|it| change_answers(it, 0.0..80.0, skimp)), ["no_false_blame"]);
 }
 
 #[test]

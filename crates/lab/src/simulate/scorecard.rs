@@ -3,7 +3,10 @@
 //! Invariant: a promise that the run did not put to the test is never reported as kept. Raft is not
 //! simulated and no classifier is trained, so promises 3 and 5 are left to drills.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use hearthmesh_protocol::{Name, VolunteerId};
 
@@ -15,7 +18,7 @@ use super::{
 };
 use crate::{
     deadline::DEADLINE,
-    limits::{ENOUGH_DUE, LEAST_OF_DUE, NOTICE_S, PART_S, over_one_in_a_thousand},
+    limits::{ENOUGH_DUE, NOTICE_S, PART_S, is_starved, over_one_in_a_thousand},
     report::{Hops, Latency, Promises, Report, Requests, Streams, Tokens},
     scenario::{Fault, Harm, QuirkChange, Scenario, Target},
 };
@@ -50,6 +53,8 @@ pub struct Scorecard {
     weighed_s: f64,
     /// The healthy honest volunteer with the least of its due, and that part.
     least_share: Option<(f64, Name)>,
+    /// The first for whom that was too little.
+    starved: Option<(f64, Name)>,
 }
 
 /// How many waits there were of each length.
@@ -232,7 +237,9 @@ impl World<'_> {
         let (volunteer, card) = (&mut self.volunteers[id], &mut self.scorecard);
         let Some((since, served)) = volunteer.due_since.take() else { return };
         let due = (card.trips - since) as f64 / f64::from(self.scenario.pool.per_stage());
-        let share = f64::from(volunteer.served - served) / due;
+        let got = f64::from(volunteer.served - served);
+        let share = got / due;
+        card.starved = card.starved.or(is_starved(got, due).then_some((share, volunteer.name)));
         if due >= ENOUGH_DUE && card.least_share.is_none_or(|(least, _)| share < least) {
             card.least_share = Some((share, volunteer.name));
         }
@@ -300,9 +307,8 @@ impl World<'_> {
         let card = &self.scorecard;
         let flagged =
             card.honest_flagged.iter().map(|name| format!("{name} is honest, and was flagged"));
-        let starved = card.least_share.filter(|(share, _)| *share < LEAST_OF_DUE);
         let starved =
-            starved.map(|(share, name)| format!("{name} got {share:.2} of its share of work"));
+            card.starved.map(|(share, name)| format!("{name} got {share:.2} of its share of work"));
         let tested = self.verifiers.judge.tally().clean_hops > 0;
         rulings.rule("no_false_blame", tested, flagged.chain(starved))
     }
@@ -450,7 +456,7 @@ mod tests {
         let spoil = |world: &mut World| world.careers[0].spoilt_with = [(1, DEADLINE + 1)].into();
         assert_eq!(broken_by(pair, spoil), ["colluders"]);
         let written_off = broken_by("", |World { scorecard, .. }| {
-            (0..999).for_each(|_| scorecard.handle_answer(1, 0, true, true));
+            (0..999).for_each(|_| scorecard.calm_unverified.count(false));
             scorecard.handle_write_off(true);
         });
         assert_eq!(written_off, ["stays_audited"]);

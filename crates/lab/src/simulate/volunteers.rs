@@ -251,7 +251,7 @@ impl World<'_> {
                 name: member.name,
                 hand: Hand { arithmetic, stocked },
                 applicant: number,
-due_since: career.is_none().then_some((self.scorecard.trips, 0)),
+                due_since: career.is_none().then_some((self.scorecard.trips, 0)),
             });
         }
     }
@@ -278,7 +278,6 @@ due_since: career.is_none().then_some((self.scorecard.trips, 0)),
                 volunteer.step_us += u64::from(quirk.step_ms) * MS;
                 volunteer.opening_us += u64::from(quirk.opening_ms) * MS;
                 volunteer.slowdown = SLOWDOWN;
-                let id = self.volunteers.by_name[&quirk.volunteer];
                 self.weigh_share(id);
             }
             // No volunteer reads the time of day.
@@ -289,14 +288,20 @@ due_since: career.is_none().then_some((self.scorecard.trips, 0)),
 
     /// The leaver asks for no more work, and a newcomer applies.
     pub fn replace(&mut self, departure: Departure) {
-        if let Some(id) = self.volunteers.by_name.remove(&departure.leaver) {
-            self.weigh_share(id);
-            self.volunteers[id].is_leaving = true;
-            self.notice(id);
-            self.report(Report::Leave(id));
-            self.drain(id);
-        }
+        self.leave(departure.leaver);
         self.invite(departure.newcomer);
+    }
+
+    /// One that the ledger has yet to enrol leaves once it has, or its stage would grow.
+    pub fn leave(&mut self, name: Name) {
+        let Some(id) = self.volunteers.by_name.remove(&name) else {
+            return self.agenda.after(SECOND, Event::Leave(name));
+        };
+        self.weigh_share(id);
+        self.volunteers[id].is_leaving = true;
+        self.notice(id);
+        self.report(Report::Leave(id));
+        self.drain(id);
     }
 
     pub fn drain(&mut self, id: VolunteerId) {

@@ -48,6 +48,8 @@ pub enum Event {
     GiveUpOn(VolunteerId),
     /// A volunteer has had time to get over a fault.
     Recovered(VolunteerId),
+    /// A volunteer whose time is up tries again to leave.
+    Leave(Name),
     /// A leaver goes, if nothing needs it any more.
     Drain(VolunteerId),
     /// Gateways find out whether any auditor answers.
@@ -187,6 +189,7 @@ impl<'a> World<'a> {
                 Event::Notice(volunteer) => self.notice(volunteer),
                 Event::GiveUpOn(volunteer) => self.give_up_on(volunteer),
                 Event::Recovered(volunteer) => self.handle_recovery(volunteer),
+                Event::Leave(name) => self.leave(name),
                 Event::Drain(volunteer) => self.drain(volunteer),
                 Event::NoticeAuditors => self.notice_auditors(),
                 Event::Election => self.hold_election(),
