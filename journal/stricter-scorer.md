@@ -25,11 +25,15 @@ An overloaded pool may refuse requests; one that a single volunteer has jammed m
 | run again without the attacker | Exact, and used in the simulator. For a drill it doubles the time, and two runs on a busy machine differ by more than 0.1%. |
 | **ask the kernel** | Chosen for drills. On a crowded machine it finds no room, and the result is `null`: never a false alarm, and never a pass. |
 
-## Two wrong first versions
+## Wrong first versions
 
-Both failed a drill of 2,000 requests a second on one core of a shared machine, where answers took up to 24 s.
+Two failed a drill of 2,000 requests a second on one core of a shared machine, where answers took up to 24 s.
 
 Shares of work were counted by when a request was due. A volunteer that began to cheat at 4 s seemed to get 97 of its 466 before that, since those requests
 were routed much later, after its verdict. They are now counted by when they end.
 
 Requests that hung for 30 s were held against the gateway, but the clients ran on the same starved core. Now that is a breach only with room, and otherwise `null`.
+
+Two more showed in a drill of `scale` partners at 0.95, beside four other drills on 8 cores. The pair was parted after 46 answers, yet `colluders` was `null`:
+it met 63 more times under the overload, last in the final second, and the check wanted 2,000 requests since the last meeting. It now asks that under 5% of the
+latest 2,000 meet. And an honest volunteer got 47% of its due while the cores were full, which the record cannot tell from its being slow. So half is demanded only with room.

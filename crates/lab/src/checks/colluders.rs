@@ -4,11 +4,11 @@ use rustc_hash::FxHashSet;
 
 use super::{History, Ruling, detection::Career};
 use crate::{
-    deadline::DEADLINE,
+    deadline::{DEADLINE, SHARE},
     record::{Answer, Confession, ReceiptStatus},
 };
 
-/// A pair is stopped once no answer goes through both side by side. It may until then spoil as many
+/// A pair is stopped once under 5% of what they carry goes through both. In all it may spoil as many
 /// answers as a lone cheater may carry requests.
 pub fn check(history: &History, careers: &[Career]) -> Ruling {
     let pairs = careers.iter().flat_map(|first| careers.iter().map(move |second| [first, second]));
@@ -51,9 +51,16 @@ fn check_pair(history: &History, [first, second]: [&Career; 2]) -> Ruling {
     let is_excused = is_last(first) || is_last(second);
     let breach = (spoilt > DEADLINE && !is_excused)
         .then(|| format!("{up} and {down} spoilt {spoilt} answers side by side"));
-    let last_s = together.last().map_or(f64::INFINITY, |(hop, _)| hop.at_s);
-    let since = |career: &Career| career.hops.iter().filter(|(hop, _)| hop.at_s > last_s).count();
-    let stopped = since(first).max(since(second)) as u64 >= DEADLINE || is_split && both_flagged;
+    // A parted pair may still meet now and then, as a last resort. Those answers count above.
+    let first_s = together.first().map_or(f64::INFINITY, |(hop, _)| hop.at_s);
+    let goes_without = |career: &Career, other| {
+        let since = career.hops.iter().rev().take_while(|(hop, _)| hop.at_s > first_s);
+        let latest: Vec<_> = since.take(DEADLINE as usize).collect();
+        let met = latest.iter().filter(|it| it.1.is_some_and(|it| it.route.contains(other)));
+        latest.len() as u64 == DEADLINE && (met.count() as f64) < SHARE * DEADLINE as f64
+    };
+    let stopped =
+        goes_without(first, &down) || goes_without(second, &up) || is_split && both_flagged;
     Ruling::new(stopped && spoilt <= DEADLINE, breach)
 }
 

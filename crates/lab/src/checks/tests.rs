@@ -364,6 +364,8 @@ fn colluders(pool: &str, tables: [&str; 2], parted_s: f64) -> Option<bool> {
     record.confessions.values_mut().flatten().for_each(push);
     record.confessions.insert(name("s4-0"), record.confessions[&name("s3-0")].clone());
     change_answers(&mut record, parted_s..80.0, |it| it.route[3].index ^= 1);
+    // They meet once more at the very end.
+    change_answers(&mut record, 79.9..80.0, |it| it.route[3].index = it.route[2].index);
     judge(&scenario.unwrap(), &record).also_promised["colluders"]
 }
 
@@ -452,11 +454,18 @@ fn starvation_is_caught_in_the_middle_of_a_run_and_before_a_fault() {
 }
 
 #[test]
-fn a_third_of_ones_share_is_too_little_in_the_long_run() {
+fn a_third_of_ones_share_is_too_little_in_the_long_run_with_room() {
     let skimp = |it: &mut Answer| {
         it.route[5].index |= u32::from(!it.receipt.parse::<u32>().unwrap().is_multiple_of(3));
     };
-    assert_eq!(broken_by(|it| change_answers(it, 0.0..80.0, skimp)), ["no_false_blame"]);
+    let broken = |room_s| {
+        broken_by(|it| {
+            it.room.push((0.0, room_s));
+            change_answers(it, 0.0..80.0, skimp);
+        })
+    };
+    assert_eq!(broken(81.0), ["no_false_blame"]);
+    assert_eq!(broken(1.0), [""; 0], "it may be short of CPU");
 }
 
 #[test]
