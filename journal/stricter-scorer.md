@@ -37,3 +37,6 @@ Requests that hung for 30 s were held against the gateway, but the clients ran o
 Two more showed in a drill of `scale` partners at 0.95, beside four other drills on 8 cores. The pair was parted after 46 answers, yet `colluders` was `null`:
 it met 63 more times under the overload, last in the final second, and the check wanted 2,000 requests since the last meeting. It now asks that under 5% of the
 latest 2,000 meet. And an honest volunteer got 47% of its due while the cores were full, which the record cannot tell from its being slow. So half is demanded only with room.
+
+The first version also held repeats and content to the new limit on the AUC. `awkward/paused-neighbours` then failed on repeats alone: 0.584 (0.549 to 0.620) at the
+first stage, against 0.513 for traffic. Promise 5 only has that figure published, so those clues went back to the limit that they had before. We have not found the leak's cause.

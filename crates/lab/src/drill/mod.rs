@@ -81,6 +81,8 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
         let _progress = Progress::new("Training the red team", 1);
         let secrecy = redteam::assess(&site.tap_dir(), scenario.pool.volunteers())?;
         report.promises.canary_secrecy = secrecy.holds;
+        let leak = secrecy.best_deciding().filter(|_| secrecy.holds == Some(false));
+        report.violations.extend(leak.map(|auc| format!("canary_secrecy: the AUC reaches {auc}")));
         if secrecy.best_deciding().is_some() {
             say(secrecy.to_string());
         }

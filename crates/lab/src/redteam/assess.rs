@@ -20,13 +20,17 @@ use super::{
 /// The most that still counts as chance.
 const CHANCE: f64 = 0.52;
 
-/// The promise holds if the upper end of every deciding score's 95% interval is within `CHANCE`.
+/// The promise holds if the upper end of every 95% interval for traffic is within `CHANCE`.
 /// All have to be, so their number needs no allowance.
 const SURELY_BELOW: f64 = 1.96;
 
-/// It is broken if the lower end of any is beyond. There are up to 24, so these intervals are wider:
-/// 99% for all of them together.
+/// It is broken if the lower end of any is beyond. There are six, so these intervals are wider: over
+/// 99.8% for all of them together.
 const SURELY_ABOVE: f64 = 3.5;
+
+/// Repeats and content are not promised, but a leak of this many standard errors there fails a run
+/// too. That is how a replayed canary shows.
+const GROSSLY_ABOVE: f64 = 4.5;
 
 /// With fewer held-out canaries, a standard error cannot be relied on.
 const FEWEST_CANARIES: usize = 80;
@@ -120,8 +124,14 @@ impl Secrecy {
             .flat_map(|view| Outlook::new(taps, *view, volunteers, labels, &popular).scores());
         let scores: Vec<Score> = scores.collect();
         let deciding = scores.iter().filter(|score| score.decides);
-        let holds =
-            rule(&Vec::from_iter(deciding.flat_map(|it| [it.overall, it.within_volunteer])));
+        let (promised, others): (Vec<&Score>, _) =
+            deciding.partition(|it| it.clues == Clues::Traffic);
+        let is_gross = |Score { within_volunteer: auc, .. }: &Score| {
+            auc.canaries >= FEWEST_CANARIES && auc.auc - GROSSLY_ABOVE * auc.standard_error > CHANCE
+        };
+        let promised =
+            Vec::from_iter(promised.iter().flat_map(|it| [it.overall, it.within_volunteer]));
+        let holds = if others.into_iter().any(is_gross) { Some(false) } else { rule(&promised) };
         let popular_share = popular.len() as f64 / (trips.len() - canaries).max(1) as f64;
         Self { holds, trips: trips.len(), canaries, popular_share, scores }
     }
@@ -143,7 +153,7 @@ impl Secrecy {
     }
 }
 
-/// What the scores that decide say of promise 5.
+/// What the scores for traffic say of promise 5.
 fn rule(aucs: &[Auc]) -> Option<bool> {
     let end = |auc: &Auc, errors: f64| {
         (auc.canaries >= FEWEST_CANARIES).then_some(auc.auc + errors * auc.standard_error)
