@@ -10,7 +10,7 @@ between two errors, less their parts along the input and the branch. That is zer
 | the reference from the first hop's input through both | a second pass for each pair in doubt, on a language model over the whole session | not built: it needs a second allowance, for what the later stage does to honest noise on hard inputs |
 | **the sum of the scaled errors that the audit has** | reading a hop of 8 rows takes 3.4 µs in all, beside 35 µs to measure it | chosen; `campaign splits` holds it against the first, in its column "together" |
 
-Auditors are under a fifth of the trusted CPU, so by that ratio the test adds under 2%. We did not compare two drills. The machine was shared.
+On the benchmark, auditors are 22% of 0.81 ms of trusted CPU for each request, so by that ratio the test adds about 2%. That is an estimate: we did not compare two drills. The machine was shared.
 
 ## The limits
 
