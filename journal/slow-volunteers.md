@@ -9,8 +9,8 @@ Trips then had to settle in the order in which they were sent. One that sat in a
 route, and stand-ins spread that until every volunteer was out of quota. With only that rule taken out, none of 41,998 requests failed.
 Sessions have done away with the rule.
 
-That did not cure its relatives. We simulated 16 kinds of slowness in five pools, of 2 to 11 volunteers a stage. Slow openings failed no request, nor did any
-one slow volunteer. Several did, in two ways:
+That did not cure its relatives. We simulated 16 kinds of slowness in five pools, of 2 to 11 volunteers a stage. No one slow volunteer failed a request.
+Several did, in two ways:
 
 - A volunteer that keeps inside each timeout lengthens the next, until nothing that it does is late.
 - When every dealt pipeline has a slow volunteer, the pool looks slow as a whole, and is waited for. The fast route is never found.
@@ -33,6 +33,23 @@ changes nothing but its own share. A pace also needs no recovery: after a hiccup
 
 With pacing, the first change made little difference. It stays for volunteers that are slow and do not say so.
 
+On real processes, with 8 quiet cores and one run each: `every-stage.toml` failed 6,473 of 10,007 requests before, and none after. `saturated.toml` failed none of
+41,998 either way, and its p99 fell from 2.5 s to 0.5 s.
+
+## Slow openings
+
+We first took these for harmless, since one slow pair failed nothing. Two pairs among four pipelines (`openings.toml`) failed 5,580 of 24,057 simulated requests.
+While an audit waits, nothing later settles for anyone on its route, and stand-ins spread that as before.
+
+| when audits hold the pool up | failed there |
+| --- | --- |
+| pause those in quarantine, all of whose trips are audits | 6,914 |
+| and part two holders who are both slow | 0; but one such pair alone, harmless before, now failed 30% at twice the rate, by meeting everybody |
+| **pause those in quarantine, and those whom an auditor found slow** | 0 |
+
+A pause lasts 10 s, and comes only when some volunteer has used half its quota, so a pool with room to spare takes work from nobody. At first it came only
+when requests waited. Then one gateway paused the slow ones and starved, behind the audits of another that had just enough room to go on using them.
+
 ## Slow rows
 
 Rows of denormal numbers cost volunteers four times what others did, so one user could saturate them all. Flushing denormals to zero
@@ -49,5 +66,6 @@ product, which changes no rounding but an underflow's. CPU time of all eight sta
 ## What is left
 
 - Hostile volunteers that are slow, keep quiet about it, and make up a third of every stage still fail requests, as in the second row.
+- Gateways do not tell each other whom they pause, so a quiet one can still hold up a busy one through a volunteer that is slow to open.
 - An auditor takes up to twice as long over tiny rows. A volunteer's own backend may be slow with them too, and is then paced.
 - Pacing is one more rule beside rests, partings, waivers and lost turns. Those deal with volunteers that lie, and were left as they were.

@@ -81,6 +81,13 @@ impl Gathering {
         self.missing & (input_of(stage) | output_of(stage)) == 0
     }
 
+    /// Those that were asked for a tensor that is still missing.
+    pub fn awaited(&self) -> StageSet {
+        let asked =
+            |stage| self.sender_asked & output_of(stage) | self.receiver_asked & input_of(stage);
+        self.ran.iter().filter(|stage| self.missing & asked(*stage) != 0).collect()
+    }
+
     /// Those that failed to open a trip that they must still hold.
     pub fn unopened(&self) -> StageSet {
         if self.scope.due { self.unopened } else { StageSet::NONE }

@@ -8,6 +8,8 @@
 
 /// The volunteer repeats its word with each attempt, for as long as it holds.
 const HOLDS_MS: u64 = 5_000;
+/// Many times as long as the congestion that follows a pause, if the cause is still there.
+const PAUSE_MS: u64 = 10_000;
 /// Attempts come at random, so they may be this far ahead of the pace.
 const BURST_MS: u64 = 50;
 /// So that a queue that has built up drains.
@@ -18,6 +20,8 @@ pub(crate) struct Pace {
     gap_us: u64,
     until_ms: u64,
     next_us: u64,
+    opens_late_until_ms: u64,
+    paused_until_ms: u64,
 }
 
 impl Pace {
@@ -26,6 +30,20 @@ impl Pace {
         self.gap_us = (f64::from(cost_us) * gateways as f64 * SLACK) as u64;
         self.until_ms = now_ms + HOLDS_MS + self.gap_us / 1_000;
         self.next_us = self.next_us.min(now_ms * 1_000 + self.gap_us);
+    }
+
+    pub(crate) fn handle_late_opening(&mut self, now_ms: u64) {
+        self.opens_late_until_ms = now_ms + 3 * PAUSE_MS;
+    }
+
+    /// Whether it has lately kept an audit waiting.
+    pub(crate) fn opens_late(&self, now_ms: u64) -> bool {
+        now_ms < self.opens_late_until_ms
+    }
+
+    /// Its audits hold others up. No word of its own shortens this.
+    pub(crate) fn pause(&mut self, now_ms: u64) {
+        self.paused_until_ms = now_ms + PAUSE_MS;
     }
 
     pub(crate) fn handle_attempt(&mut self, now_ms: u64) {
@@ -40,6 +58,6 @@ impl Pace {
 
     /// Whether it is too soon for another attempt.
     pub(crate) fn is_early(&self, now_ms: u64) -> bool {
-        self.next_us / 1_000 > now_ms + BURST_MS
+        self.next_us / 1_000 > now_ms + BURST_MS || now_ms < self.paused_until_ms
     }
 }

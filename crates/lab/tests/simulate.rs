@@ -270,8 +270,13 @@ fn slow_volunteers_cost_nobody_a_request() {
         vec![slow("s1-0", "step_ms = 100"), slow("s8-1", "step_ms = 3000")],
         pair("opening_ms = 1400"),
         pair("opening_ms = 5000, step_ms = 30"),
+        [
+            pair("opening_ms = 1400"),
+            vec![slow("s2-1", "opening_ms = 5000"), slow("s3-1", "opening_ms = 5000")],
+        ]
+        .concat(),
     ];
-    for (pipelines, far_ms, rate) in [(1, 10, 150), (2, 35, 250), (4, 10, 1_000)] {
+    for (pipelines, far_ms, rate) in [(1, 10, 150), (2, 35, 250), (3, 10, 600), (4, 10, 1_000)] {
         for quirks in &families {
             let text = format!(
                 "pool = {{ pipelines = {pipelines}, link_delay_ms = [1, {far_ms}] }}

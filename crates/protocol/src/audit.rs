@@ -48,6 +48,8 @@ pub struct Findings {
     pub unopened: StageSet,
     /// Those whose output neither they nor the next stage would show, though both must hold it.
     pub withheld: StageSet,
+    /// Those that kept the audit waiting. For the gateway's routing alone.
+    pub late: StageSet,
 }
 
 /// What became of one hop.
@@ -114,8 +116,9 @@ pub enum Excess {
 impl Audit {
     /// Whether every stage that its findings name is on its route.
     pub fn is_well_formed(&self) -> bool {
-        let Findings { hops, unopened, withheld } = &self.findings;
-        let mut named = hops.iter().map(|hop| hop.stage).chain(unopened.union(*withheld).iter());
+        let Findings { hops, unopened, withheld, late } = &self.findings;
+        let mut named =
+            hops.iter().map(|hop| hop.stage).chain(unopened.union(*withheld).union(*late).iter());
         named.all(|stage| stage.position() < self.route.len())
     }
 }

@@ -311,6 +311,10 @@ impl Dispatcher {
             checked: trip.cleared == StageSet::first(trip.route.len()),
         };
         trip.is_tainted |= conclusion.tainted;
+        for stage in findings.late.iter() {
+            let volunteer = self.volunteers.each.get_mut(&trip.route[stage.position()]);
+            volunteer.into_iter().for_each(|it| it.pace.handle_late_opening(now_ms));
+        }
         self.report_findings(now_ms, order, findings);
         conclusion
     }

@@ -38,6 +38,8 @@ const TRIPS_KEPT_PER_PIPELINE: usize = 256;
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
 /// What a volunteer with an open direction case gets, beside its work.
 const PROBES_PER_ATTEMPT: f64 = 0.25;
+/// So many of the trips that await audits are taken for the cause of congestion.
+const OLDEST_TRIPS: usize = 8;
 
 const _: () = assert!(GATEWAYS_MAX <= UNSETTLED_MAX as usize, "every gateway needs a share");
 
@@ -108,6 +110,8 @@ pub struct Dispatcher {
     auditing: bool,
     /// Whether a volunteer has used a quarter of its quota since the last progress report.
     pressed: bool,
+    /// Whether one has used half of it, or an attempt has found no room.
+    congested: bool,
     finished_below: u64,
     written_off: Vec<u64>,
 }
@@ -133,6 +137,7 @@ impl Dispatcher {
             has_auditor: false,
             auditing: false,
             pressed: false,
+            congested: false,
             finished_below: 0,
             written_off: Vec::new(),
             config,
@@ -163,7 +168,7 @@ impl Dispatcher {
             settlement,
         };
         let choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
-        self.pressed |= matches!(choice, Err(NoRoute::Congested));
+        self.congested |= matches!(choice, Err(NoRoute::Congested));
         let route = choice?;
 
         self.attempts_started += 1;
@@ -214,6 +219,8 @@ impl Dispatcher {
         };
         if audited && route.iter().any(|id| has_unsettled(quota / 4, id)) {
             self.pressed = true;
+            // Half, since a gateway that still has room holds the marks of one that has none.
+            self.congested |= route.iter().any(|id| has_unsettled(quota / 2, id));
             if route.iter().any(|id| has_unsettled(quota, id)) {
                 return None;
             }
@@ -395,10 +402,29 @@ impl Dispatcher {
         self.trips.forget(self.finished_below.min(rechecked), kept);
 
         let marks = self.trips.marks(self.finished_below, self.settlement.latest(), acted_on);
-        let pressed = std::mem::take(&mut self.pressed);
+        let congested = std::mem::take(&mut self.congested);
+        if congested {
+            self.pause_slow_to_audit(now_ms);
+        }
+        let pressed = std::mem::take(&mut self.pressed) || congested;
         let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.next_serial(), pressed);
         let (gateway, roster_version) = (self.config.gateway, self.roster().version);
         (asked, Progress { gateway, roster_version, marks, pace_ms })
+    }
+
+    /// While a trip waits for an audit, no later one settles for anybody on its route. So when room is
+    /// short, the likely causes give way until the backlog is gone: those that are slow to open, and
+    /// those in quarantine on the oldest such trips, since all their trips are audited.
+    fn pause_slow_to_audit(&mut self, now_ms: u64) {
+        let waiting = self.trips.since(self.finished_below).filter(|(_, it)| it.open_audits > 0);
+        let on_them = waiting.take(OLDEST_TRIPS).flat_map(|(_, it)| it.route);
+        let is_quarantined = |id: &_| self.in_escrow(*id) || self.volunteers.screened.contains(id);
+        let quarantined: Vec<_> = on_them.filter(is_quarantined).collect();
+        for (id, volunteer) in &mut self.volunteers.each {
+            if volunteer.pace.opens_late(now_ms) || quarantined.contains(id) {
+                volunteer.pace.pause(now_ms);
+            }
+        }
     }
 
     /// Takes the leader's answer: the lease, the marks and the roster's changes.

@@ -69,6 +69,7 @@ impl World<'_> {
         let mut gathering = Gathering::new(order.scope, trip.ran.into(), holds_ends, holds_ends);
         let (mut asks, mut answers) = (gathering.first_asks(), Vec::new());
         let (mut takes_us, mut hedge_us) = (AUDIT_US, Some(AUDIT_US + HEDGE_US));
+        let mut late = StageSet::NONE;
         while !gathering.is_complete() {
             for ask in asks.drain(..) {
                 let (wait_us, input, output) = open(&self.volunteers, &mut self.careers, trip, ask);
@@ -79,12 +80,15 @@ impl World<'_> {
             answers.sort_by_key(|(at_us, ..)| std::cmp::Reverse(*at_us));
             let Some(&(at_us, ask, input, output)) = answers.last() else { break };
             if let Some(hedge_us) = hedge_us.take_if(|hedge_us| *hedge_us < at_us) {
-                takes_us = hedge_us;
+                (takes_us, late) = (hedge_us, gathering.awaited());
                 asks.extend(order.scope.openers.iter().flat_map(|it| gathering.ask_around(it)));
                 continue;
             }
             answers.pop();
             takes_us = at_us;
+            if takes_us > AUDIT_US + 2 * HEDGE_US {
+                late = late.union(gathering.awaited());
+            }
             if !gathering.handle_opening(ask, input, output) {
                 asks = gathering.ask_around(ask.stage);
             }
@@ -99,7 +103,7 @@ impl World<'_> {
         self.scorecard.hops_recomputed += recomputed as u64;
         let row_us = self.stage_weights / WEIGHTS_PER_US;
         takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
-        (takes_us, Some(Findings { hops, unopened, withheld }))
+        (takes_us, Some(Findings { hops, unopened, withheld, late }))
     }
 
     pub fn end_audit(&mut self, index: usize, order: &AuditOrder, reply: AuditReply) {

@@ -38,6 +38,7 @@ pub(super) struct Gathered {
     tensors: Vec<Option<Tensor>>,
     pub(super) unopened: StageSet,
     pub(super) withheld: StageSet,
+    pub(super) late: StageSet,
 }
 
 impl Gathered {
@@ -55,7 +56,9 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
     let mut gathering = Gathering::new(*scope, ran, input.is_some(), output.is_some());
 
     let limit = time_to_open(ticket);
-    let mut hedge_at = Some(Instant::now() + limit / HEDGE_PART);
+    let hedge = limit / HEDGE_PART;
+    let (mut hedge_at, mut late_at, mut late) =
+        (Some(Instant::now() + hedge), None, StageSet::NONE);
     let limit = if scope.patient { limit + PATIENCE } else { limit };
     let (mut asks, mut asked) = (gathering.first_asks(), FuturesUnordered::new());
     let mut met_silence = false;
@@ -73,6 +76,9 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
         match answered {
             Ok(Some((ask, opening))) => {
                 met_silence |= opening.is_none();
+                if late_at.is_some_and(|at| Instant::now() > at) {
+                    late = late.union(gathering.awaited());
+                }
                 let Opening { input, output } = opening.unwrap_or_default();
                 let at = ask.stage.position();
                 let input = keep(trail, &mut tensors, at, input);
@@ -83,7 +89,8 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
             }
             Ok(None) => break,
             Err(_) => {
-                hedge_at = None;
+                late = gathering.awaited();
+                (hedge_at, late_at) = (None, Some(Instant::now() + hedge));
                 asks = scope.openers.iter().flat_map(|stage| gathering.ask_around(stage)).collect();
             }
         }
@@ -92,7 +99,7 @@ pub(super) async fn gather(openers: &Openers, job: &AuditJob) -> Option<Gathered
     if met_silence && has_consequences && !gathering.is_complete() && !reaches_any(openers).await {
         return None;
     }
-    Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld() })
+    Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld(), late })
 }
 
 fn time_to_open(ticket: &Ticket) -> Duration {

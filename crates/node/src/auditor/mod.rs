@@ -85,7 +85,8 @@ impl Auditor {
     fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {
         let (unopened, withheld) = (gathered.unopened, gathered.withheld);
         let stages = self.node.pool.stages;
-        let mut findings = Findings { hops: Vec::with_capacity(stages), unopened, withheld };
+        let mut findings =
+            Findings { hops: Vec::with_capacity(stages), unopened, withheld, late: gathered.late };
         let mut last_error: Option<(Stage, Residual)> = None;
         for stage in hops.iter() {
             let mut tensors = gathered.tensors_of(stage);
