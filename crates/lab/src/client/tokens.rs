@@ -2,14 +2,15 @@
 //!
 //! A token is right if the reference, given the same tokens before it, rates it nearly as high as
 //! its own choice. How near depends on the route's classes and on the text, so it is measured: the
-//! session is computed again in those classes, and their effect on the likely tokens is the scale.
+//! session is computed again in those classes, with dither, and their effect on the likely tokens is the scale.
 //!
 //! Invariant: nothing here uses the noise bound, so a loose bound hides no wrong answer.
 
 use std::time::{Duration, Instant};
 
 use hearthmesh_model::{Arithmetic, Class, Matrix, Model};
-use rand::seq::SliceRandom;
+use rand::{SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::{
@@ -17,12 +18,15 @@ use crate::{
     progress::Progress,
     record::{Answer, Exchange, Miss, Stream},
     scenario::Scenario,
+    simulate::run_dithered,
 };
 
 /// In nats. Any route may be this far off; one that is all `fp32` gets next to nothing more.
 const ALWAYS_ALLOWED: f32 = 0.05;
 /// The multiple of the classes' typical effect on a likely token's logit that is allowed too.
 const HEADROOM: f32 = 8.0;
+/// One run in the route's classes may show little effect by chance, so doubt takes up to so many.
+const DRAWS: u8 = 16;
 /// The tokens of a row on which that effect is measured.
 const LIKELY: usize = 16;
 
@@ -76,15 +80,25 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
         return Miss { nats, of_allowance: 0.0 };
     }
 
-    let hop =
-        |x, (at, class): (usize, &Class)| model.block(at).run(&x, &Arithmetic::noisiest(*class));
-    let noisy = logits(classes.iter().enumerate().fold(x, hop));
-    let effects: Vec<_> = (0..gaps.len()).map(|at| effect(exact.row(at), noisy.row(at))).collect();
-    // One row's effect may be small by chance.
-    let usual = (effects.iter().map(|it| it * it).sum::<f32>() / effects.len() as f32).sqrt();
-    let allowed = effects.iter().map(|effect| ALWAYS_ALLOWED + HEADROOM * effect.max(usual));
-    let shares = gaps.iter().zip(allowed).map(|(gap, allowed)| (gap / allowed).min(f32::MAX));
-    Miss { nats, of_allowance: shares.fold(0.0, f32::max) }
+    let (mut squares, mut of_allowance) = (vec![0.0; gaps.len()], f32::MAX);
+    for draws in 1..=DRAWS {
+        let coins = &mut ChaCha8Rng::seed_from_u64(draws.into());
+        let noisy = logits(classes.iter().enumerate().fold(x.clone(), |x, (at, class)| {
+            run_dithered(&*model.block(at), &x, &Arithmetic::noisiest(*class), coins)
+        }));
+        for (row, square) in squares.iter_mut().enumerate() {
+            *square +=
+                (effect(exact.row(row), noisy.row(row)).powi(2) - *square) / f32::from(draws);
+        }
+        let usual = squares.iter().sum::<f32>() / squares.len() as f32;
+        let allowed = squares.iter().map(|it| ALWAYS_ALLOWED + HEADROOM * it.max(usual).sqrt());
+        let shares = gaps.iter().zip(allowed).map(|(gap, allowed)| (gap / allowed).min(f32::MAX));
+        of_allowance = shares.fold(0.0, f32::max);
+        if of_allowance <= 1.0 {
+            break;
+        }
+    }
+    Miss { nats, of_allowance }
 }
 
 /// The standard deviation of the changes to the likeliest tokens' logits.
