@@ -58,7 +58,7 @@ fn any_run_of_layers_is_calibrated_as_in_a_pool() {
 fn a_manifest_cannot_name_a_file_outside_its_folder() {
     let mut manifest = Model::tiny(2).language().unwrap().manifest().clone();
     assert!(Manifest::parse(&manifest.to_json()).is_ok());
-    manifest.stages[1].file = "../pool.secret".into();
+    manifest.stages[1].file = ["..", "pool.secret"].join("/");
     assert!(Manifest::parse(&manifest.to_json()).is_err());
 }
 
