@@ -36,3 +36,18 @@ Promise 2 now needs 24 hits from the worst cheater, where it needed 3, so a lang
 its coverage went from 15.475% to 15.486%. Both follow from the rate in `Budget`, so a lower measured limit lowers them.
 
 **Not done:** a row far beyond the bound weighs no more than one just beyond it. An audit reports the earliest bad row, to keep evidence small, and that is seldom the worst.
+
+## What a review of the proofs found
+
+A reader who had written none of this recomputed the constants, which held, and then went for the count of hops.
+
+| attack | why it worked | now |
+| --- | --- | --- |
+| Keep 93 altered sessions open for an hour, and end them together. | A hit older than the 64 blocks that were kept was placed at the volunteer's first hop, so a veteran was never flagged. | Older marks are thinned, not dropped. |
+| As a stage's only volunteer, fail ten attempts for each token. | A token renewed the allowance of attempts, so one request began 1,100 hops, and 5% of requests fell below ε. | A request has 32 attempts, and one more for every 64 tokens. |
+| Hang up during quarantine. | Each broken attempt counted towards its end. | Only finished, audited requests count. |
+
+The first two are eased and not closed. The promise counts requests as they end, the test counts hops as they begin, and a cheater with a user in league can
+pull the two apart. Closing that needs a far smaller ε, or hits that weigh more the further they lie beyond the bound. Neither is built.
+
+The review also showed that the samples fall short of A1. A hop is as bad as its worst row, and nearly all sampled hops are short.

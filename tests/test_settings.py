@@ -34,7 +34,7 @@ def folder(tmp_path_factory):
         ("gateway --data-dir d --key keys/gateway-0.key --retention-s 0", "not in 1.."),
         ("revoke token nonsense", "or its serial"),
         ("search-bound --trials 0", "not in 1.."),
-        ("invite --stage 9", "stages count from 1 to 8"),
+        ("invite --stage 17", "stages count from 1 to 16"),
     ],
 )
 def test_a_mistake_is_refused_with_advice(folder, command, advice):

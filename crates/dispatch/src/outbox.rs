@@ -14,7 +14,7 @@ const FULL_REPORTS: usize = 1_024;
 pub(crate) struct Outbox {
     next: BatchId,
     reports: Vec<Report>,
-    /// Attempts through each volunteer since the last batch. They make none due.
+    /// Attempts through each volunteer since the last batch.
     begun: FxHashMap<VolunteerId, u32>,
     due_ms: Option<u64>,
     /// Saved batches that are not yet acted on, each with the roster's version after it.
@@ -44,7 +44,8 @@ impl Outbox {
         self.next.sequence
     }
 
-    pub(crate) fn count_begun(&mut self, route: &Route) {
+    pub(crate) fn count_begun(&mut self, now_ms: u64, route: &Route) {
+        self.due_ms.get_or_insert(now_ms + PATIENCE_MS);
         route.iter().for_each(|id| *self.begun.entry(*id).or_default() += 1);
     }
 

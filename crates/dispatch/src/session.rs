@@ -21,6 +21,10 @@ use crate::{Cargo, Conclusion, Departure, Dispatcher, Ending, NoRoute, Release, 
 
 /// Attempts in a row that may fail to get a token to the user.
 const ATTEMPTS_MAX: usize = 12;
+/// Attempts in all, and one more for every so many tokens. Each is a hop begun, so a volunteer that
+/// could fail any number would hide its hits among them.
+const ATTEMPTS_IN_ALL_MAX: u32 = 32;
+const TOKENS_FOR_AN_ATTEMPT: u32 = 64;
 /// One more takes the place of the oldest, which a volunteer has most likely dropped.
 const ATTEMPTS_OUT_MAX: usize = 3;
 /// Longer than it takes to give up on a gateway, an auditor or a leader, so that what is still
@@ -124,6 +128,7 @@ pub struct Session {
     attempts: Vec<Attempt>,
     /// Attempts begun since a token was last released.
     tries: usize,
+    tries_in_all: u32,
     /// Attempts found late since a token was last picked.
     hedges: u32,
     /// The routes that failed it, end to end.
@@ -200,6 +205,7 @@ impl Session {
             released: 0,
             attempts: Vec::new(),
             tries: 0,
+            tries_in_all: 0,
             hedges: 0,
             avoid: Vec::new(),
             moved_ms: now_ms,
@@ -393,7 +399,8 @@ impl Turn<'_> {
         let lingering = if session.picked > session.released { 0 } else { ATTEMPTS_OUT_MAX - 1 };
         self.close_all_but(lingering);
         let session = &mut *self.session;
-        if session.tries == ATTEMPTS_MAX {
+        let allowed = ATTEMPTS_IN_ALL_MAX + session.released / TOKENS_FOR_AN_ATTEMPT;
+        if session.tries == ATTEMPTS_MAX || session.tries_in_all == allowed {
             if session.attempts.iter().all(|attempt| attempt.phase != Phase::Late) {
                 self.stop(SessionError::Failed);
             }
@@ -405,6 +412,7 @@ impl Turn<'_> {
                     session.moved_ms = self.now_ms;
                 }
                 (session.tries, session.unrouted) = (session.tries + 1, None);
+                session.tries_in_all += 1;
                 session.actions.push_back(Action::Open(departure));
                 session.attempts.push(Attempt {
                     departure,

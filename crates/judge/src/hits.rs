@@ -10,8 +10,6 @@
 //! - Every doubt about `n` makes it larger.
 //! - A hit counts once however often it is reported, and a clean record banks only its logarithm.
 
-use std::collections::VecDeque;
-
 use hearthmesh_protocol::Exhibit;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +19,9 @@ use crate::{Budget, budget::weight, evidence::Scene};
 pub const HITS_MIN: u32 = 3;
 /// A run of hops starts at a multiple of this.
 pub(crate) const BLOCK_HOPS: u64 = 128;
-/// Twice as far back as promise 2 needs.
-const BLOCKS_KEPT: usize = 64;
+/// So far back a hit is placed to the block, which is what promise 2 counts on. An older one may be
+/// placed half as far back again.
+const BLOCKS_EXACT: u64 = 32;
 /// More than any verdict takes. Forgetting older ones only removes verdicts.
 const HITS_KEPT: usize = 64;
 
@@ -48,8 +47,8 @@ pub(crate) struct Run {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hits {
     latest: Run,
-    /// When each of the latest blocks became whole, by the judge's clock.
-    filled_ms: VecDeque<u64>,
+    /// How many blocks were whole at what time, by the judge's clock. Older marks lie further apart.
+    marks: Vec<(u64, u64)>,
     /// Its hits ever.
     pub count: u32,
 }
@@ -58,20 +57,28 @@ impl Hits {
     pub fn count_begun(&mut self, now_ms: u64, hops: u32) {
         let before = self.latest.begun / BLOCK_HOPS;
         self.latest.begun += u64::from(hops);
-        for _ in (before..self.latest.begun / BLOCK_HOPS).take(BLOCKS_KEPT) {
-            self.filled_ms.truncate(BLOCKS_KEPT - 1);
-            self.filled_ms.push_front(now_ms);
+        let whole = self.latest.begun / BLOCK_HOPS;
+        if whole == before {
+            return;
+        }
+        self.marks.push((whole, now_ms));
+        let is_needless = |around: &[(u64, u64)]| {
+            let (age, gap) = (whole - around[2].0, around[2].0 - around[0].0);
+            age >= BLOCKS_EXACT && gap <= age / 2
+        };
+        while let Some(at) = self.marks.windows(3).position(is_needless) {
+            self.marks.remove(at + 1);
         }
     }
 
     /// Takes a hit in a hop that was counted no earlier than `counted_ms`. Returns whether it is news.
     pub fn add(&mut self, counted_ms: u64, drift: f32, exhibit: &Exhibit, scene: Scene) -> bool {
-        let Run { hits, begun } = &mut self.latest;
+        let hits = &mut self.latest.hits;
         if hits.iter().any(|hit| hit.exhibit.hop.request == exhibit.hop.request) {
             return false;
         }
-        let later_blocks = self.filled_ms.iter().position(|filled_ms| *filled_ms < counted_ms);
-        let block = later_blocks.map_or(0, |later| *begun / BLOCK_HOPS - later as u64);
+        let earlier = self.marks.iter().rfind(|(_, whole_ms)| *whole_ms < counted_ms);
+        let block = earlier.map_or(0, |(blocks, _)| *blocks);
         hits.drain(..hits.len().saturating_sub(HITS_KEPT - 1));
         hits.push(Hit { block, drift: drift.min(f32::MAX), exhibit: exhibit.clone(), scene });
         self.count += 1;

@@ -14,12 +14,14 @@ pub enum Cause {
     Drawn,
     /// An injected canary.
     Injected,
-    /// The volunteer is in escrow or screened, or the trip ended in values that are not finite.
+    /// The volunteer is in escrow or screened. Only such a hop counts towards the end of a term.
     Escrow,
     /// The volunteer's case looks back over hops that it had signed before.
     LookBack,
     /// A user asked for this answer to be checked in full.
     Asked,
+    /// The trip ended in values that are not finite; or, in escrow, was broken off or unverified.
+    Unfinished,
 }
 
 /// The audit of some hops of one request. No hop of a request is ever audited twice.

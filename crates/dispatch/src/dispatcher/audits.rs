@@ -127,13 +127,14 @@ impl Dispatcher {
             hits > 0 && self.rng.random_bool(self.audits.second_chance(hits))
         });
         let drawn_alone = drawn_alone.collect::<StageSet>().without(escrowed);
+        // A term is as long as a window of promise 2, which has only audited requests that ended.
+        let is_whole = ending == Ending::Complete && trip.audited;
+        let undrawn = if is_whole { Cause::Escrow } else { Cause::Unfinished };
         let (cause, hops) = match (cargo.canary, drawn) {
             (true, _) => (Cause::Injected, ran),
             (_, true) => (Cause::Drawn, ran),
-            _ if matches!(ending, Ending::NotFinite { .. }) || pushing.is_some() => {
-                (Cause::Escrow, ran)
-            }
-            _ if !escrowed.is_empty() => (Cause::Escrow, escrowed.union(drawn_alone)),
+            _ if matches!(ending, Ending::NotFinite { .. }) || pushing.is_some() => (undrawn, ran),
+            _ if !escrowed.is_empty() => (undrawn, escrowed.union(drawn_alone)),
             _ if !drawn_alone.is_empty() => (Cause::Drawn, drawn_alone),
             _ => return false,
         };

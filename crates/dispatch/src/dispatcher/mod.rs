@@ -173,7 +173,7 @@ impl Dispatcher {
 
         self.attempts_started += 1;
         if self.config.verification {
-            self.outbox.count_begun(&route);
+            self.outbox.count_begun(now_ms, &route);
         }
         for id in &route {
             let Some(volunteer) = self.volunteers.each.get_mut(id) else { continue };

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_dispatch::{Action, Cargo, Conclusion, Event, Session, SessionError, Steps};
 use hearthmesh_judge::UNSETTLED_MAX;
-use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Standing};
+use hearthmesh_protocol::{Cause, RequestId, Route, STEP_ROWS_MAX, Standing};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::pool::{CANARY, Pool, REAL, seat};
@@ -153,6 +153,38 @@ fn a_lost_volunteer_costs_one_replay_and_no_token() {
     assert_eq!((user.released, &user.attempts[&second].out), (10, &[128, 256, 310].into()));
     (0..3 + 9).for_each(|_| user.bring_back(&mut pool, second));
     assert_eq!((user.result, user.attempts.len()), (Some(Ok(())), 2));
+}
+
+/// The only volunteer of its stage fails ten attempts for each token, to bury its hits in hops.
+#[test]
+fn a_request_cannot_be_made_to_begin_hops_without_end() {
+    let mut pool = roomy_pool();
+    let mut user = User::new(&mut pool, 4, 100);
+    while user.result.is_none() {
+        if user.attempts.len().is_multiple_of(11) {
+            user.steps(&mut pool, 1);
+        }
+        user.tell(&mut pool, Event::Failed(user.current(), None));
+    }
+    assert_eq!((user.result, user.attempts.len()), (Some(Err(SessionError::Failed)), 32));
+}
+
+#[test]
+fn hanging_up_does_not_shorten_a_quarantine() {
+    let mut pool = roomy_pool();
+    pool.amend(seat(3, 0), |it| it.orders.escrow = true);
+    pool.sync_all();
+    let mut causes = Vec::new();
+    for _ in 0..20 {
+        let mut user = User::new(&mut pool, 4, 9);
+        user.steps(&mut pool, 1);
+        user.tell(&mut pool, Event::Checked(user.current(), true));
+        user.tell(&mut pool, Event::Failed(user.current(), None));
+        user.tell(&mut pool, Event::Cancelled);
+        causes.extend(pool.clear_audits(0).iter().map(|order| order.cause));
+        pool.sync_all();
+    }
+    assert!(causes.contains(&Cause::Unfinished) && !causes.contains(&Cause::Escrow), "{causes:?}");
 }
 
 #[test]

@@ -154,6 +154,23 @@ fn a_hit_counts_from_when_its_hop_began() {
     assert!(bench.verdicts.is_empty());
 }
 
+/// A user in league with a veteran keeps its altered sessions open, and ends them all together.
+#[test]
+fn hits_in_sessions_that_began_long_ago_convict_a_veteran() {
+    for hops_since in [9_000, 60_000] {
+        let mut bench = Bench::with(Budget::LANGUAGE, 1, Class::Bf16, 1);
+        (0..2_000).for_each(|_| bench.begin(THIRD, 500));
+        let held = (0..64).map(|_| {
+            let hit = bench.hit();
+            Report::Audit(bench.audit(THIRD, Cause::Drawn, vec![hit]))
+        });
+        let held = held.collect();
+        (0..hops_since / 100).for_each(|_| bench.begin(THIRD, 100));
+        bench.submit(held);
+        assert_eq!(bench.flagged(), [THIRD], "{hops_since}");
+    }
+}
+
 /// However many hops and stray hits came before, and however the window's hits are spread.
 #[test]
 fn the_hits_that_promise_2_counts_on_convict_a_veteran() {
