@@ -35,6 +35,7 @@ def folder(tmp_path_factory):
         ("revoke token nonsense", "or its serial"),
         ("search-bound --trials 0", "not in 1.."),
         ("invite --stage 17", "stages count from 1 to 16"),
+        ("invite --stage 9", "this pool has 8 stages"),
     ],
 )
 def test_a_mistake_is_refused_with_advice(folder, command, advice):

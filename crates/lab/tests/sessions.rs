@@ -84,7 +84,9 @@ fn a_push_made_step_by_step_has_about_its_strength() {
                 "{class} {attack:?} {beyond:?}"
             );
             let inside = most(&bench.drifts(class, (attack, 0.7), 48, 1));
-            assert!((0.3..0.75).contains(&inside), "{class} {attack:?} {inside}");
+            // A known miss: in `fp32` this attack spends only half of what it is given.
+            let least = if (class, attack) == (Class::Fp32, ChooseWords) { 0.3 } else { 0.4 };
+            assert!((least..0.75).contains(&inside), "{class} {attack:?} {inside}");
         }
     }
 }

@@ -1,4 +1,4 @@
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use hearthmesh_dispatch::canary::{Content, Plan, Sighting};
 use hearthmesh_model::{Element, Matrix, Tensor};
@@ -50,7 +50,8 @@ fn poisoned_canaries_stay_in_range() {
         for _ in 0..400 {
             let row = fresh(&mut content, 1).unpack();
             let norm = row.values().iter().map(|value| value * value).sum::<f32>().sqrt();
-            assert!(norm == 0.0 || (2e-4..1100.0).contains(&(norm / 16.0)), "{name}: {norm}");
+            let is_as_sent = name == "zeros" && norm == 0.0;
+            assert!(is_as_sent || (2e-4..1100.0).contains(&(norm / 16.0)), "{name}: {norm}");
         }
     }
 }
@@ -170,9 +171,10 @@ fn among_words_a_lone_row_that_was_never_seen_is_taken_for_a_rare_word() {
         Tensor::pack(if rng.random() { &shared } else { &lone })
     });
     let plan = Plan { rows: 1 };
-    // Rows that are made up are never alike, and words come again.
-    let made: HashSet<_> = (0..2_000).map(|_| content.make(plan).bytes().to_vec()).collect();
-    assert!(made.len() < 600, "{}", made.len());
+    for _ in 0..50 {
+        let row = content.make(plan).unpack();
+        assert!(shared.values().chunks(WIDTH).any(|word| word == row.values()));
+    }
 }
 
 #[test]

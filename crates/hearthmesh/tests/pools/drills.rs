@@ -193,11 +193,12 @@ fn ctrl_c_ends_the_demo_and_is_no_crash() {
     let mut demo =
         hearthmesh().arg("demo").process_group(0).stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.any(|line| line.contains("verdict 1")));
+    assert!(lines.any(|line| line.contains("serve SmolLM2")));
+    assert!(lines.any(|line| line.contains("verdict 1: s3-0 is flagged")));
     // SAFETY: the group is that of a child that has not been reaped. A terminal signals it so too.
     unsafe { libc::killpg(demo.id() as i32, libc::SIGINT) };
     let said = lines.collect::<Vec<_>>().join("\n");
-    assert!(demo.wait().unwrap().success(), "{said}");
+    assert!(demo.wait().unwrap().success() && !said.contains("verdict 2"), "{said}");
 }
 
 #[test]

@@ -94,7 +94,8 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
         let allowed = squares.iter().map(|it| ALWAYS_ALLOWED + HEADROOM * it.max(usual).sqrt());
         let shares = gaps.iter().zip(allowed).map(|(gap, allowed)| (gap / allowed).min(f32::MAX));
         of_allowance = shares.fold(0.0, f32::max);
-        if of_allowance <= 1.0 {
+        // To stop at the first draw that passes would be to try until one does.
+        if of_allowance <= 0.5 {
             break;
         }
     }

@@ -131,7 +131,13 @@ impl Secrecy {
         };
         let promised =
             Vec::from_iter(promised.iter().flat_map(|it| [it.overall, it.within_volunteer]));
-        let holds = if others.into_iter().any(is_gross) { Some(false) } else { rule(&promised) };
+        let is_prompt =
+            |it: &&&Sight| labels(it) == Origin::Canary && it.tokens > 0 && it.rows >= 8;
+        let prompts = Vec::from_iter(trips.iter().filter(is_prompt).map(|it| it.input));
+        // The tenth is for attempts that failed before their first token, and were made again.
+        let is_replayed = 10 * (FxHashSet::from_iter(&prompts).len() + 1) < 9 * prompts.len();
+        let leaks = is_replayed || others.into_iter().any(is_gross);
+        let holds = if leaks { Some(false) } else { rule(&promised) };
         let popular_share = popular.len() as f64 / (trips.len() - canaries).max(1) as f64;
         Self { holds, trips: trips.len(), canaries, popular_share, scores }
     }
