@@ -31,6 +31,7 @@ stages prefill at the same time, so this was not built.
 | hold the whole answer until its audit | a volunteer that lost its disk would delay the first token of 2,150 streams by their whole length |
 | an auditor with a KV cache checks each step | auditors would keep state, and a crash of one would break streams |
 | **checks after 1, 4, 16, 64 tokens, then every 64** | chosen: the ordinary audit, asked early. It recomputes one hop four times for an answer of 24 tokens |
+| the same, and also after 0.8 s of silence | added: at ten tokens a second, counting alone left streams silent for 4 to 6 s. An outside check met that on nearly all streams of a small pool, after two honest volunteers had crashed |
 
 Only the last was built. The others were weighed on paper.
 

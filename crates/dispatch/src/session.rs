@@ -35,6 +35,9 @@ const ROUTE_WAIT_MS: u64 = 5_000;
 /// Each check recomputes a hop from its first row, so they come after 1, 4, 16 and 64 tokens, and
 /// then this far apart.
 const CHECK_GAP_MAX: u32 = 64;
+/// Or this long after the last one ended, so that a slow stream does not seem to hang. A check that
+/// itself took long is followed by three times as long.
+const CHECK_GAP_MS: u64 = 800;
 
 /// How a session's input is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,9 +166,10 @@ struct Attempt {
     since_ms: u64,
     has_given: bool,
     has_released: bool,
-    /// The tokens that the check under way covers.
-    checking: Option<u32>,
+    /// The tokens that the check under way covers, and when it began.
+    checking: Option<(u32, u64)>,
     next_check: u32,
+    next_check_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -344,7 +348,11 @@ impl Turn<'_> {
             Event::Checked(request, passed) => {
                 let Some(at) = open(request) else { return };
                 match self.session.attempts[at].checking.take() {
-                    Some(count) if passed => self.release(at, count),
+                    Some((count, began_ms)) if passed => {
+                        let gap_ms = CHECK_GAP_MS.max(3 * (self.now_ms - began_ms));
+                        self.session.attempts[at].next_check_ms = self.now_ms + gap_ms;
+                        self.release(at, count);
+                    }
                     // The audit of its ending tells the judge what there is to tell.
                     _ => self.fail(at, Ending::BrokenOff),
                 }
@@ -424,6 +432,7 @@ impl Turn<'_> {
                     has_released: false,
                     checking: None,
                     next_check: 0,
+                    next_check_ms: 0,
                 });
             }
             Err(why) => {
@@ -503,10 +512,11 @@ impl Turn<'_> {
         }
         let (attempt, picked) = (&mut session.attempts[at], session.picked);
         let Departure { request, route, .. } = attempt.departure;
+        let is_due = picked >= attempt.next_check || self.now_ms >= attempt.next_check_ms;
         if self.dispatcher.quarantined(&route).is_empty() {
             self.release(at, picked);
-        } else if attempt.checking.is_none() && picked >= attempt.next_check {
-            attempt.checking = Some(picked);
+        } else if attempt.checking.is_none() && is_due {
+            attempt.checking = Some((picked, self.now_ms));
             attempt.next_check = picked + CHECK_GAP_MAX.min(3 * picked);
             session
                 .actions

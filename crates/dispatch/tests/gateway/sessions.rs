@@ -235,6 +235,23 @@ fn tokens_through_a_volunteer_in_quarantine_wait_for_a_check() {
 }
 
 #[test]
+fn a_slow_stream_in_quarantine_is_not_silent_for_long() {
+    let mut pool = roomy_pool();
+    pool.amend(seat(3, 0), |it| it.orders.escrow = true);
+    pool.sync_all();
+    let mut user = User::new(&mut pool, 4, 200);
+    for _ in 0..150 {
+        pool.now_ms += 100;
+        pool.sync_all();
+        user.steps(&mut pool, 1);
+        if let Some(request) = user.checks.pop() {
+            user.tell(&mut pool, Event::Checked(request, true));
+        }
+        assert!(user.tokens.len() - user.released < 10);
+    }
+}
+
+#[test]
 fn a_volunteer_that_is_flagged_in_mid_answer_gives_no_more_tokens() {
     let mut pool = Pool::new(2, 1, 1);
     let mut user = User::new(&mut pool, 4, 30);
