@@ -306,9 +306,15 @@ impl Steps {
     fn next(self, position: u32, rows: u32) -> u32 {
         match self {
             Self::One => rows,
-            Self::Many => rows.min(position + STEP_ROWS_MAX),
+            Self::Many => rows.min(position + chunk_rows(position)),
         }
     }
+}
+
+/// A row attends to all before it, and other users' tokens wait for a chunk at every stage. So chunks
+/// far into a prompt are shorter.
+fn chunk_rows(position: u32) -> u32 {
+    (STEP_ROWS_MAX / (1 + position / 1_024)).max(16)
 }
 
 /// A session with all that it needs to take one event.
@@ -446,7 +452,8 @@ impl Turn<'_> {
     fn send(&mut self, at: usize) {
         let (rows, session) = (self.session.rows(), &mut *self.session);
         let attempt = &mut session.attempts[at];
-        let window_end = attempt.back_rows + attempt.departure.route.len() as u32 * STEP_ROWS_MAX;
+        let window = attempt.departure.route.len() as u32 * chunk_rows(attempt.back_rows);
+        let window_end = attempt.back_rows + window;
         while attempt.phase.is_open() && attempt.sent_rows < rows.min(window_end) {
             let step = attempt.sent_rows..session.steps.next(attempt.sent_rows, rows);
             if attempt.sent_rows == attempt.back_rows {

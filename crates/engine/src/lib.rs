@@ -25,3 +25,4 @@ pub use remote::{Remote, read_answer as read_backend_answer};
 pub use self_test::{Fit, SelfTest};
 pub use sequences::Sequences;
 pub use stage_test::{Finding, test_stage};
+pub use transformer::PLANNED_ROWS;

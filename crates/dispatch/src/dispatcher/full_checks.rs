@@ -18,8 +18,8 @@ pub enum CheckError {
     /// Its trail is no longer kept, or its volunteers need no longer hold it. That is final.
     #[error("this answer's tensors are no longer held; ask sooner after an answer")]
     TooOld,
-    /// There is no auditor, or no room in the queue.
-    #[error("no auditor could make the check; try again shortly")]
+    /// There is no auditor or no room in the queue, or an earlier answer's audit is still running.
+    #[error("no auditor is free for this check yet; try again shortly")]
     Unable,
     /// It is still being given.
     #[error("this answer has not ended; try again when it has")]

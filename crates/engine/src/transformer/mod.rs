@@ -30,7 +30,7 @@ const PASS_ROWS_MAX: usize = 256;
 /// by half of that at a time.
 const CACHE_ROWS_MIN: usize = 64;
 /// `sessions_max` sessions of this length fit at once. Longer ones use what shorter ones leave.
-const PLANNED_ROWS: usize = 2048;
+pub const PLANNED_ROWS: usize = 2048;
 const SESSIONS_MAX: usize = 1024;
 const DEFAULT_CACHE_BYTES: usize = 1 << 30;
 /// Products that take a thread much longer than starting it does.

@@ -190,7 +190,7 @@ impl OpenAi {
                 volunteers: stages * reachable.into_iter().min().unwrap_or(0),
             }
         };
-        let (turn, share) = slot.wait(room).await?;
+        let (turn, mut share) = slot.wait(room).await?;
         let prepared = self.completions.aside(move |model| {
             let _turn = turn;
             let request = Request::decode(endpoint, &body)?;
@@ -198,6 +198,7 @@ impl OpenAi {
             let form = request.form;
             let (prompt, settings) = request.fit(&model.text, context)?;
             let prepaid = share.0.prepay(prompt.len(), settings.max_tokens, Instant::now())?;
+            share.fit(prompt.len(), settings.max_tokens);
             let (prefill, rows) = (share.0.prefill(prompt.len(), stages), model.embed(&prompt));
             Ok::<_, Refusal>((
                 Prepared { form, rows, prompt, settings, prepaid, share, user },

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_engine::PLANNED_ROWS;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -40,6 +41,8 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(60);
 /// So many of an answer's tokens are paid for ahead. With all of them, a chat that gives no
 /// `max_tokens` would cost the whole context; with none, a burst of requests would be free.
 const PREPAID_MAX: usize = 1024;
+/// Room in the caches is set aside for so many of an answer's tokens at most, for the same reason.
+const ANSWER_ROWS_MAX: usize = 8_192;
 /// A rate may be spent this far ahead.
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -86,8 +89,8 @@ pub(super) struct Slot {
     turn: Arc<tokio::sync::Mutex<()>>,
 }
 
-/// A request's share of the pool, until this is dropped.
-pub(super) struct Share(pub Arc<Slot>);
+/// A request's share of the pool, until this is dropped. It counts as so many sessions.
+pub(super) struct Share(pub Arc<Slot>, usize);
 
 /// A prompt that has no token yet, until this is dropped.
 pub(super) struct Prefill(Arc<Slot>, usize);
@@ -161,7 +164,7 @@ impl Slot {
         // With no room at all the pool is down, and the session will say so.
         (fits || room.sessions == 0).then(|| {
             (own.running, *running) = (own.running + 1, *running + 1);
-            Share(self.clone())
+            Share(self.clone(), 1)
         })
     }
 
@@ -215,6 +218,17 @@ impl Slot {
     }
 }
 
+impl Share {
+    /// Volunteers count their room in sessions of [`PLANNED_ROWS`], so a longer one takes several.
+    pub(super) fn fit(&mut self, prompt: usize, max_tokens: usize) {
+        let sessions = (prompt + max_tokens.min(ANSWER_ROWS_MAX)).div_ceil(PLANNED_ROWS);
+        let more = sessions.saturating_sub(self.1);
+        self.0.with_user(|user| user.running += more);
+        self.0.quotas.users.lock().running += more;
+        self.1 += more;
+    }
+}
+
 impl Drop for Prefill {
     fn drop(&mut self) {
         self.0.with_user(|user| user.prefilling -= self.1);
@@ -224,8 +238,8 @@ impl Drop for Prefill {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.0.with_user(|user| user.running -= 1);
-        self.0.quotas.users.lock().running -= 1;
+        self.0.with_user(|user| user.running -= self.1);
+        self.0.quotas.users.lock().running -= self.1;
         self.0.quotas.freed.notify_waiters();
     }
 }
@@ -272,6 +286,21 @@ mod tests {
         assert!(slot(2).wait(|| ROOM).await.is_ok());
         shares.pop();
         assert!(waiting.await.is_ok());
+    }
+
+    #[test]
+    fn long_sessions_leave_rows_for_others_too() {
+        let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
+        let begin = |user| {
+            let slot = Arc::new(quotas.open(UserId(user), 0, now).unwrap());
+            let mut share = slot.take_share(|| ROOM, now)?;
+            share.fit(3_073, 1_000);
+            Some(share)
+        };
+        let shares: Vec<_> = from_fn(|| begin(1)).collect();
+        assert!(shares.len() * 4_096 < ROOM.sessions * PLANNED_ROWS && begin(2).is_some());
+        drop(shares);
+        assert_eq!(quotas.users.lock().running, 0);
     }
 
     #[test]
