@@ -14,7 +14,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checker import judge
+from checker.stand_in import judge
 from checker.finding import Finding
 
 HERE = Path(__file__).resolve().parent

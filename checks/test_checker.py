@@ -7,7 +7,7 @@ The record has 100 requests a second for 100 s. Three verifiers are dead from 40
 import numpy as np
 import pytest
 
-from checker import judge
+from checker.stand_in import judge
 from checker.ledger import link
 from checker.timeline import Timeline
 

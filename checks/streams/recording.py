@@ -1,0 +1,132 @@
+"""Plays a scenario against a pool, and makes the record: all that the checker is given."""
+
+import contextlib
+import hashlib
+import json
+import os
+import random
+import subprocess
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pydoc_data.topics import topics
+
+from clock import now
+from pool.cluster import Cluster, get, wait_for
+from pool.faults import Faults, sleep_until
+from streams.clients import Clients, spawn
+
+DRAIN_S = 10
+
+
+@contextlib.contextmanager
+def pool(binary, text, folder):
+    path = folder.with_suffix(".toml")
+    path.write_text(text)
+    up = subprocess.Popen([binary, "up", path, "--dir", folder], stdout=subprocess.DEVNULL)
+    wait_for("hearthmesh up", lambda: (folder / "cluster.json").exists() or up.poll() is not None)
+    yield Cluster(folder)
+    up.terminate()
+    up.wait()
+
+
+def make_prompts(traffic, rng):
+    """One in twenty has the longest prompt, and as many the longest answer. The rest are about the usual size."""
+    prose = " ".join(" ".join(topics.values()).split())
+
+    def size(key, is_longest):
+        usual, longest = traffic[key]
+        return longest if is_longest else min(longest, 1 + int(usual * rng.lognormvariate(0, 0.8)))
+
+    cuts = [(rng.randrange(len(prose) // 2), size("characters", n % 20 == 0)) for n in range(traffic["prompts"])]
+    return [dict(prompt=prose[at : at + count], max_tokens=size("tokens", n % 20 == 1)) for n, (at, count) in enumerate(cuts)]
+
+
+def send_all(clients, scenario, prompts, rng, started):
+    """Open loop: no request waits for another, and none is sent twice. Gives how late the latest was sent."""
+    traffic, users, due, lag_s = scenario["traffic"], [], started, 0
+    while (due := due + rng.expovariate(traffic["rate"])) < started + scenario["duration_s"]:
+        number = rng.randrange(len(prompts))
+        is_stream = rng.random() >= traffic["whole_share"]
+        cancel_after = rng.randint(1, prompts[number]["max_tokens"]) if rng.random() < traffic["cancel_share"] else None
+        sleep_until(due)
+        lag_s = max(lag_s, now() - due)
+        users.append(spawn(clients.ask, rng.choice(clients.gateways), number, prompts[number], is_stream, cancel_after))
+    for user in users:
+        user.join()
+    return lag_s
+
+
+def recheck_evidence(clients, binary, index):
+    """Fetches a verdict's evidence from every reader, and checks it offline: as it is, and with one bit changed."""
+    cluster, readers = clients.cluster, clients.cluster.named("verifier", "gateway")
+    copies = [clients.evidence(reader, index) for reader in readers]
+
+    def exit_code(evidence):
+        path = cluster.folder / "verdict.evidence"
+        path.write_bytes(evidence)
+        return subprocess.run([binary, "evidence", "check", path, "--model", cluster.model, "--pool", cluster.pool], capture_output=True).returncode
+
+    evidence = copies[0] or b"missing"
+    changed = bytearray(evidence)
+    changed[random.randrange(len(changed))] ^= 1 << random.randrange(8)
+    digests = {hashlib.sha256(copy).hexdigest() for copy in copies}
+    strangers = [clients.fetch(reader, f"/v1/verdicts/{index}/evidence", token)[0] for reader in readers for token in (None, cluster.token)]
+    exits = dict(exit=exit_code(evidence), exit_changed=exit_code(changed))
+    return dict(bytes=len(evidence), is_same_everywhere=digests == {clients.first_evidence.get(index)}, strangers=strangers, **exits)
+
+
+def diary(cluster, name):
+    """A cheater's own account: the only witness of canaries, and of which sessions went beyond the bound."""
+    entries = [json.loads(line) for line in cluster.log(name, "diary").read_text().splitlines(keepends=True) if line.endswith("\n")]
+    inside = {entry.get("Inside") for entry in entries}
+    hops = [entry["Hop"] for entry in entries if "Hop" in entry]
+    return dict(partner=None, is_shielded=False, hops=sorted((hop["at_s"], hop["beyond"] and hop["at_s"] not in inside) for hop in hops))
+
+
+def record(binary, scenario, folder):
+    rng = random.Random(scenario["traffic"]["seed"])
+    prompts = make_prompts(scenario["traffic"], rng)
+    with pool(binary, scenario["pool"], folder / "calm") as calm, ThreadPoolExecutor(24) as threads:
+        asker = Clients(calm)
+        right = list(threads.map(lambda n: asker.ask("gateway:0", n, prompts[n], is_stream=False), range(len(prompts))))
+    with pool(binary, scenario["pool"] + "\n" + scenario["cheaters"], folder / "pool") as cluster, ThreadPoolExecutor(8) as threads:
+        clients, readers = Clients(cluster), cluster.named("verifier", "gateway")
+        classes = {each["name"]: each["class"] for each in get(cluster.url("gateway:0") + "/v1/volunteers")["volunteers"]}
+        started = now()
+        (cluster.folder / "started").write_text(str(started))
+        faults = Faults(cluster, scenario["fault"], started)
+        for reader in readers:
+            spawn(clients.keep_reading, reader)
+        for gateway in clients.gateways:
+            spawn(clients.follow, gateway)
+            for among_last in (100, 10**6):
+                spawn(clients.keep_looking, gateway, among_last)
+        lag_s = send_all(clients, scenario, prompts, rng, started)
+        machine_load, notes = os.getloadavg()[0], faults.notes()
+        time.sleep(DRAIN_S)
+        clients.over.set()
+        list(threads.map(clients.read, readers))
+        closing = now()
+        list(threads.map(lambda note: clients.look(note, random.choice(clients.gateways)), [r for r in clients.requests if r["ids"]]))
+        verdicts = max((read["verdicts"] or [] for read in clients.reads), key=len)
+        return dict(
+            started=started,
+            ended=started + scenario["duration_s"],
+            closing=closing,
+            stages=tomllib.loads(scenario["pool"])["pool"]["stages"],
+            trusted=cluster.named("verifier", "gateway", "auditor"),
+            classes=classes,
+            cheaters={table["volunteer"]: diary(cluster, table["volunteer"]) for table in tomllib.loads(scenario["cheaters"])["cheater"]},
+            right=right,
+            requests=clients.requests,
+            reads=clients.reads,
+            looks=clients.looks,
+            streams=clients.streams,
+            faults=notes,
+            tainted=clients.list_tainted("gateway:0"),
+            evidence=[recheck_evidence(clients, binary, verdict["index"]) for verdict in verdicts],
+            has_ended={name: cluster.has_ended(name) for name in cluster.handles},
+            machine_load=machine_load,
+            client_lag_s=lag_s,
+        )
