@@ -1,5 +1,6 @@
 """Users and readers of a language model's pool. Each notes what it sent and got, by one clock, and judges nothing."""
 
+import contextlib
 import hashlib
 import http.client
 import json
@@ -15,7 +16,8 @@ NO_REPLY = (OSError, http.client.HTTPException)
 # Longer than the minute for which a request may queue.
 SILENCE_S = 70
 GREEDY = dict(model="hearthmesh", temperature=0, ignore_eos=True, return_token_ids=True, logprobs=2)
-FULL_CHECK_ONE_IN = 200
+# A user has 20 full checks at each gateway, and a few are kept for the end.
+FULL_CHECK_ONE_IN = 300
 
 
 def spawn(action, *arguments):
@@ -69,8 +71,12 @@ class Clients:
         if note["ids"]:
             self.look(note, random.choice(self.gateways))
         if note["end"] == "done" and random.randrange(FULL_CHECK_ONE_IN) == 0:
-            note["full_check"], _ = self.fetch(gateway, f"/v1/receipts/{note['ids'][0]}/check", self.cluster.token, body=b"")
+            self.ask_for_full_check(note)
         return note
+
+    def ask_for_full_check(self, note):
+        with contextlib.suppress(*NO_REPLY), self.open(note["gateway"], f"/v1/receipts/{note['ids'][0]}/check", self.cluster.token, b"") as response:
+            note["full_check"] = response.status
 
     def take_stream(self, note, response, cancel_after):
         for line in response:

@@ -1,5 +1,6 @@
 """Holds a record of streams to each promise. No I/O. A check that the run did not put to the test says so, and does not pass."""
 
+import math
 from collections import Counter, defaultdict
 
 from checker import blame, detection, ledger, outages, right_answers
@@ -13,6 +14,8 @@ LONG_EVIDENCE_BYTES = 256 << 10
 OPENED_WITHIN_S = 30
 # A stream was surely open at its gateway if a token came this much later.
 IN_FLIGHT_S = 1
+# So many bad sessions in one outage count as a verdict earned.
+HITS_ENOUGH = 9
 VOUCHING = ("audited", "checked")
 
 
@@ -193,6 +196,19 @@ def all_cheaters_in_time(record):
     yield from (found for found in detection.detection(record) if not found.held or record["cheaters"].keys() <= first_seen(record).keys())
 
 
+def delayed_not_dropped(record):
+    """A verdict was earned in the outage if the cheater's other bad sessions before it are too few to convict it."""
+    timeline, seen = Timeline(record), first_seen(record)
+    dark = [timeline.dark(gateway) for gateway in timeline.gateways]
+
+    def has_earned(name, hops):
+        in_the_dark = [all(within(stretches, at_s, at_s) for stretches in dark) for at_s, beyond in hops if beyond and at_s < seen.get(name, math.inf)]
+        return in_the_dark.count(True) >= HITS_ENOUGH and in_the_dark.count(False) < detection.HITS_TO_CONVICT
+
+    if earned := {name for name, cheater in record["cheaters"].items() if has_earned(name, cheater["hops"])}:
+        yield Finding("4 verdicts earned in an outage come", f"{len(earned - seen.keys())} of {len(earned)} dropped", earned <= seen.keys())
+
+
 def lost_disks_catch_up(record):
     """Each before the next is lost, or the promise no longer binds."""
     losses = sorted((f for f in record["faults"] if f["do"] in ("wipe", "rollback") and f["targets"][0].startswith("verifier")), key=lambda f: f["began"])
@@ -240,7 +256,7 @@ CHECKS = [
     outages.marked_in_time,
     outages.never_guessed,
     on_whole_requests(outages.inference_goes_on),
-    detection.delayed_not_dropped,
+    delayed_not_dropped,
     outages.audited_again,
     ledger.every_reader_recovers,
     tokens,

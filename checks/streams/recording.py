@@ -31,14 +31,14 @@ def pool(binary, text, folder):
 
 
 def make_prompts(traffic, rng):
-    """One in twenty has the longest prompt, and as many the longest answer. The rest are about the usual size."""
+    """One in ten has the longest prompt, and one in twenty the longest answer. The rest are about the usual size."""
     prose = " ".join(" ".join(topics.values()).split())
 
     def size(key, is_longest):
         usual, longest = traffic[key]
         return longest if is_longest else min(longest, 1 + int(usual * rng.lognormvariate(0, 0.8)))
 
-    cuts = [(rng.randrange(len(prose) // 2), size("characters", n % 20 == 0)) for n in range(traffic["prompts"])]
+    cuts = [(rng.randrange(len(prose) // 2), size("characters", n % 10 == 0)) for n in range(traffic["prompts"])]
     return [dict(prompt=prose[at : at + count], max_tokens=size("tokens", n % 20 == 1)) for n, (at, count) in enumerate(cuts)]
 
 
@@ -104,6 +104,8 @@ def record(binary, scenario, folder):
                 spawn(clients.keep_looking, gateway, among_last)
         lag_s = send_all(clients, scenario, prompts, rng, started)
         machine_load, notes = os.getloadavg()[0], faults.notes()
+        for note in sorted((r for r in clients.requests if r["end"] == "done"), key=lambda r: r["done"])[-6:]:
+            clients.ask_for_full_check(note)
         time.sleep(DRAIN_S)
         clients.over.set()
         list(threads.map(clients.read, readers))
