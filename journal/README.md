@@ -72,6 +72,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 
 | file | what it decided, or measured |
 | --- | --- |
+| [first-real-model](first-real-model.md) | The first version with a language model: its tokens against `transformers`, its cost, and what one hostile user could do. |
 | [trusted-cpu](trusted-cpu.md) | Every change that was tried on the project's number, and what it gave. |
 | [audit-arithmetic](audit-arithmetic.md) | A first pass in integers clears nearly every row. The floor under the trusted CPU. |
 | [gateway-cost](gateway-cost.md) | Tickets are sealed and not signed; the last receipt's signature is still checked. |

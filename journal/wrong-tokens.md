@@ -32,7 +32,8 @@ The first two used all 8 cores, so their waits are those of a machine that is to
 and 1 of 17,975 in a drill on the tiny model, at 1.16 and 1.09 of the allowance. The SmolLM2 token was 3.0 nats below the reference's choice. With no pool at all, the built-in engine
 in that route's classes, behind its dither, preferred the same token in 62 of 150 runs: on that row the difference between the two logits has a standard deviation of 2.0.
 The multiple stayed at 8. That answer is now at 0.33 of its allowance, and the worst of 18,000
-fresh answers of the engine on the tiny model is at 0.79. The two drills were not run again.
+fresh answers of the engine on the tiny model is at 0.79. `language/cheaper` was run again at `2122dd1`, with no wrong answer among 4,356; the drill on the tiny model was not.
+A review then noted that stopping at the first draw that passes is a rerun until it does. So draws now end early only within half of the allowance.
 
 **What the first drills found.** With a cheater in quarantine, 3 to 5 streams of about 2,000 never ended. A gateway forgot who was waiting for an attempt's audit as soon
 as it linked that attempt to its answer. For the stand-in that comes after the audit; for a stream, which has released tokens already, it comes before.
