@@ -44,6 +44,11 @@ def flag_the_honest(record):
     last_read(record)["verdicts"].append(dict(index=99, kind="flagged", volunteer=honest_answer(record)["route"][0]))
 
 
+def drop_verdicts(record):
+    for read in record["reads"]:
+        read["verdicts"] = read["verdicts"] and []
+
+
 def never_catch_up(record):
     loss = next(fault for fault in record["faults"] if fault["do"] == "rollback")
     record["reads"] = [read for read in record["reads"] if read["reader"] not in loss["targets"] or read["sent"] < loss["began"]]
@@ -80,6 +85,7 @@ PLANTED = [
     ("evidence that differs", "+ evidence stands", lambda r: r["evidence"][0].update(is_same_everywhere=False)),
     ("evidence given to a user", "+ evidence needs", lambda r: r["evidence"][0]["strangers"].append(200)),
     ("audited without a majority", "4 unverified", lambda r: in_outage(r, answers(r), "gateway").update(integrity="audited")),
+    ("a verdict from an outage dropped", "4 verdicts earned", drop_verdicts),
     ("a read without a majority", "4 no read", lambda r: in_outage(r, r["reads"], "reader").update(verdicts=[])),
 ]
 

@@ -197,13 +197,15 @@ def all_cheaters_in_time(record):
 
 
 def delayed_not_dropped(record):
-    """A verdict was earned in the outage if the cheater's other bad sessions before it are too few to convict it."""
+    """A verdict was earned in the outage if the cheater's other bad sessions before it are too few to convict it, or if the outage alone had 93."""
     timeline, seen = Timeline(record), first_seen(record)
     dark = [timeline.dark(gateway) for gateway in timeline.gateways]
 
     def has_earned(name, hops):
         in_the_dark = [all(within(stretches, at_s, at_s) for stretches in dark) for at_s, beyond in hops if beyond and at_s < seen.get(name, math.inf)]
-        return in_the_dark.count(True) >= HITS_ENOUGH and in_the_dark.count(False) < detection.HITS_TO_CONVICT
+        others = in_the_dark.count(False)
+        needed = detection.HITS_TO_CONVICT if others == 0 else HITS_ENOUGH if others < detection.HITS_TO_CONVICT else detection.ENOUGH_BAD_HOPS
+        return sum(in_the_dark) >= needed
 
     if earned := {name for name, cheater in record["cheaters"].items() if has_earned(name, cheater["hops"])}:
         yield Finding("4 verdicts earned in an outage come", f"{len(earned - seen.keys())} of {len(earned)} dropped", earned <= seen.keys())
