@@ -20,6 +20,10 @@ pub struct Cargo {
     pub rows: u32,
     /// An injected canary, not a user's request.
     pub canary: bool,
+    /// Every hop is to be in `exact`.
+    pub exact: bool,
+    /// Stands for the user who sent it.
+    pub user: Option<u64>,
     /// This gateway has sent the same input before.
     pub repeat: bool,
     /// An earlier trip's answer was turned back. That happens only once, so it fails no request.
@@ -30,6 +34,7 @@ pub struct Cargo {
 pub(crate) struct Trip {
     pub(crate) request: RequestId,
     pub(crate) route: Route,
+    pub(crate) exact: StageSet,
     pub(crate) cargo: Cargo,
     /// The judge's time, from before it began.
     pub(crate) begun_after_ms: u64,

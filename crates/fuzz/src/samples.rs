@@ -113,7 +113,7 @@ pub fn to_gateway() -> Vec<Bytes> {
 
 pub fn to_auditor() -> Vec<Bytes> {
     let all = StageSet::first(8);
-    let scope = Scope { hops: all, openers: all, due: true, patient: true };
+    let scope = Scope { hops: all, openers: all, due: true, patient: true, answer: true };
     let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }
@@ -127,6 +127,8 @@ fn batch(findings: impl IntoIterator<Item = Findings>) -> Batch {
             route,
             cause,
             repeat: false,
+            exact: Default::default(),
+            user: None,
             begun_after_ms: 0,
             findings,
         })

@@ -90,6 +90,8 @@ fn audit(rng: &mut impl Rng) -> Report {
         }
     });
     Report::Audit(Audit {
+        exact: Default::default(),
+        user: None,
         begun_after_ms: 0,
         findings: Findings { hops: hops.collect(), ..Findings::default() },
         request: RequestId::default(),

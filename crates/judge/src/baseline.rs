@@ -30,6 +30,7 @@ impl Baseline {
     /// crate's example `levels` prints it.
     pub fn of(class: Class) -> Self {
         let level = match class {
+            Class::Exact => LEVEL_MIN,
             Class::Fp32 => 0.21,
             Class::Tf32 => 0.25,
             Class::Fp16Acc16 => 0.31,

@@ -93,6 +93,15 @@ impl Pool {
         let route =
             (0..STAGES_DEFAULT).map(|position| VolunteerId((first + position) as u32)).collect();
         let findings = Findings { hops, ..Findings::default() };
-        Audit { request, route, cause: Cause::Drawn, repeat: false, begun_after_ms: 0, findings }
+        Audit {
+            request,
+            route,
+            cause: Cause::Drawn,
+            repeat: false,
+            exact: Default::default(),
+            user: None,
+            begun_after_ms: 0,
+            findings,
+        }
     }
 }

@@ -23,6 +23,8 @@ pub enum Class {
     /// `f32` values. Products with quantised weights take 8-bit activations, and attention is in
     /// `f16`, as in llama.cpp. Only language models have it.
     Q8,
+    /// The reference's own bits. Its noise bound is zero; every other class is *coarse*.
+    Exact,
 }
 
 impl Class {
@@ -41,13 +43,14 @@ impl Class {
             Self::Fp16Acc16 => "fp16-acc16",
             Self::Bf16 => "bf16",
             Self::Q8 => "q8",
+            Self::Exact => "exact",
         }
     }
 
     /// The type of the class's outputs.
     pub fn element(self) -> Element {
         match self {
-            Self::Fp32 | Self::Tf32 | Self::Q8 => Element::F32,
+            Self::Fp32 | Self::Tf32 | Self::Q8 | Self::Exact => Element::F32,
             Self::Fp16 | Self::Fp16Acc16 => Element::F16,
             Self::Bf16 => Element::Bf16,
         }
@@ -99,7 +102,7 @@ impl FromStr for Class {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let all = || Self::ALL.into_iter().chain([Self::Q8]);
+        let all = || Self::ALL.into_iter().chain([Self::Q8, Self::Exact]);
         all().find(|class| class.name() == name).ok_or_else(|| {
             let names: Vec<_> = all().map(Self::name).collect();
             format!("no class is named `{name}`; use one of {}", names.join(", "))

@@ -7,6 +7,10 @@ use crate::{Exhibit, RequestId, Route, Stage, StageSet};
 /// Values in the sketch of a hop's error.
 pub const SKETCH_LEN: usize = 32;
 
+/// An answer has moved if the KL divergence of any token's distribution from the reference's is
+/// above this, in nats.
+pub const DIVERGENCE_MAX: f32 = 0.3;
+
 /// Why hops were audited. Volunteers never see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
@@ -31,6 +35,10 @@ pub struct Audit {
     pub request: RequestId,
     /// Who served it.
     pub route: Route,
+    /// The stages that were asked for `exact`.
+    pub exact: StageSet,
+    /// Stands for the user who sent it; none for a canary.
+    pub user: Option<u64>,
     /// Why it was audited.
     pub cause: Cause,
     /// The gateway had seen this input before, so it is no fresh evidence of direction.
@@ -52,6 +60,8 @@ pub struct Findings {
     pub withheld: StageSet,
     /// Those that kept the audit waiting. For the gateway's routing alone.
     pub late: StageSet,
+    /// The largest KL divergence of a token's distribution from the reference's, if that was tested.
+    pub divergence: Option<f32>,
 }
 
 /// What became of one hop.
@@ -74,6 +84,14 @@ pub enum Outcome {
         drift: f32,
         /// That row.
         exhibit: Box<Exhibit>,
+    },
+    /// A coarse row is beyond the bound, but on an input far from the reference's, where an honest
+    /// kernel can be framed. It taints the answer, and is no evidence.
+    Far {
+        /// The row's drift, as a multiple of the bound.
+        drift: f32,
+        /// The first stage whose output was seen to be far, if it could be told. It may be honest.
+        departed: Option<Stage>,
     },
     /// Its input or its output could not be had.
     Unseen,
@@ -118,9 +136,16 @@ pub enum Excess {
 impl Audit {
     /// Whether every stage that its findings name is on its route.
     pub fn is_well_formed(&self) -> bool {
-        let Findings { hops, unopened, withheld, late } = &self.findings;
-        let mut named =
-            hops.iter().map(|hop| hop.stage).chain(unopened.union(*withheld).union(*late).iter());
+        let Findings { hops, unopened, withheld, late, .. } = &self.findings;
+        let departed = hops.iter().filter_map(|hop| match hop.outcome {
+            Outcome::Far { departed, .. } => departed,
+            _ => None,
+        });
+        let mut named = hops
+            .iter()
+            .map(|hop| hop.stage)
+            .chain(departed)
+            .chain(unopened.union(*withheld).union(*late).iter());
         named.all(|stage| stage.position() < self.route.len())
     }
 }
@@ -130,7 +155,7 @@ impl Outcome {
     pub fn reading(&self) -> Option<&Reading> {
         match self {
             Self::Within(reading) => Some(reading),
-            Self::Beyond { .. } | Self::Unseen => None,
+            Self::Beyond { .. } | Self::Far { .. } | Self::Unseen => None,
         }
     }
 }
@@ -141,6 +166,16 @@ impl Findings {
         self.stages_where(|outcome| matches!(outcome, Outcome::Beyond { .. }))
     }
 
+    /// The stages that are beyond the bound on a far input.
+    pub fn far(&self) -> StageSet {
+        self.stages_where(|outcome| matches!(outcome, Outcome::Far { .. }))
+    }
+
+    /// Whether some token's distribution is further from the reference's than an answer's may be.
+    pub fn moved_answer(&self) -> bool {
+        self.divergence.is_some_and(|nats| nats > DIVERGENCE_MAX)
+    }
+
     /// The stages that were recomputed and are inside the bound.
     pub fn cleared(&self) -> StageSet {
         self.stages_where(|outcome| outcome.reading().is_some())
@@ -148,7 +183,7 @@ impl Findings {
 
     /// Whether the answer that came of these hops is to be distrusted.
     pub fn taints(&self) -> bool {
-        !self.hits().is_empty() || !self.withheld.is_empty()
+        !self.hits().union(self.far()).union(self.withheld).is_empty() || self.moved_answer()
     }
 
     /// Notes that what `first` passed on cannot be judged, just as if both holders withheld it.

@@ -211,12 +211,14 @@ pub struct Scope {
     pub due: bool,
     /// Whether to wait long for them, as for volunteers that may be paused.
     pub patient: bool,
+    /// Whether to test the route's effect on the answer too.
+    pub answer: bool,
 }
 
 impl Scope {
     /// With the usual time to open.
     pub fn new(hops: StageSet, openers: StageSet, due: bool) -> Self {
-        Self { hops, openers, due, patient: false }
+        Self { hops, openers, due, patient: false, answer: false }
     }
 }
 

@@ -64,6 +64,8 @@ pub enum Standing {
 pub struct Orders {
     /// Each of its hops is opened and recomputed before the answer is released.
     pub escrow: bool,
+    /// It is in quarantine: it serves in `exact`, whatever it declared, and every hop is checked.
+    pub exact: bool,
     /// Its hits so far. Each gave it another try at the draw, so more of its hops are drawn.
     pub hits: u32,
     /// As in escrow, and an answer is turned back if the hop's error points where its last ones did.

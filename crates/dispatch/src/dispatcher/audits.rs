@@ -336,7 +336,7 @@ impl Dispatcher {
     fn report_findings(&mut self, now_ms: u64, order: &AuditOrder, mut findings: Findings) {
         let Some(trip) = self.trips.get_mut(order.serial) else { return };
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
-        let Trip { request, route, cargo, begun_after_ms, .. } = *trip;
+        let Trip { request, route, exact, cargo, begun_after_ms, .. } = *trip;
         for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
             let id = route[finding.stage.position()];
             if self
@@ -353,6 +353,8 @@ impl Dispatcher {
         let audit = Audit {
             request,
             route,
+            exact,
+            user: cargo.user,
             cause: order.cause,
             repeat: cargo.repeat,
             begun_after_ms,

@@ -69,6 +69,8 @@ pub struct Departure {
     pub request: RequestId,
     /// Who serves it.
     pub route: Route,
+    /// The stages that are asked for `exact`.
+    pub exact: StageSet,
     cargo: Cargo,
     begun_after_ms: u64,
 }
@@ -188,6 +190,7 @@ impl Dispatcher {
         let departure = Departure {
             request: RequestId(self.rng.random()),
             route,
+            exact: StageSet::NONE,
             cargo: *cargo,
             begun_after_ms: self.judge_ms,
         };
@@ -239,6 +242,7 @@ impl Dispatcher {
         self.trips.push(Trip {
             request,
             route,
+            exact: attempt.exact,
             cargo,
             begun_after_ms: attempt.begun_after_ms,
             ended_after: self.settlement.latest(),

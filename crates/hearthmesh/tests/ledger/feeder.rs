@@ -150,6 +150,8 @@ pub fn clean_audit(pipeline: u32) -> Audit {
             .collect(),
         cause: Cause::Drawn,
         repeat: false,
+        exact: Default::default(),
+        user: None,
         begun_after_ms: 0,
         findings: Findings {
             hops: Stage::all(STAGES_DEFAULT).map(finding).collect(),

@@ -202,7 +202,7 @@ impl Judge {
                 Outcome::Beyond { drift, exhibit } => {
                     verdicts.extend(self.weigh_hit(audit, *stage, *drift, exhibit));
                 }
-                Outcome::Unseen => {}
+                Outcome::Far { .. } | Outcome::Unseen => {}
             }
         }
         if !audit.findings.unopened.union(audit.findings.withheld).is_empty() {

@@ -138,6 +138,7 @@ impl Record {
     pub fn orders(&self, is_screened: bool, is_probed: bool) -> Orders {
         Orders {
             escrow: self.escrow.requests_left() > 0,
+            exact: false,
             hits: self.hits.count,
             screen: is_screened || is_probed,
             look_backs: self.look_backs,

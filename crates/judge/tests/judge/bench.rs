@@ -105,6 +105,8 @@ impl Bench {
                 .collect(),
             cause,
             repeat: false,
+            exact: Default::default(),
+            user: None,
             begun_after_ms: self.judge.now_ms(),
             findings: Findings { hops: hops.collect(), ..Findings::default() },
         }

@@ -147,6 +147,8 @@ impl Docket {
             route,
             cause,
             repeat: false,
+            exact: Default::default(),
+            user: None,
             begun_after_ms: 0,
             findings,
         }

@@ -40,7 +40,7 @@ const SMALLEST_LIMIT: f32 = 1e-15;
 /// them apart.
 fn deviations(class: Class, width: usize) -> f32 {
     let usual = match class {
-        Class::Fp16 | Class::Bf16 | Class::Q8 => 2.95,
+        Class::Fp16 | Class::Bf16 | Class::Q8 | Class::Exact => 2.95,
         Class::Fp16Acc16 => 11.0,
         Class::Fp32 | Class::Tf32 => 13.0,
     };

@@ -86,7 +86,7 @@ impl Auditor {
         let (unopened, withheld) = (gathered.unopened, gathered.withheld);
         let stages = self.node.pool.stages;
         let mut findings =
-            Findings { hops: Vec::with_capacity(stages), unopened, withheld, late: gathered.late };
+            Findings { unopened, withheld, late: gathered.late, ..Findings::default() };
         let mut last_error: Option<(Stage, Residual)> = None;
         for stage in hops.iter() {
             let mut tensors = gathered.tensors_of(stage);
