@@ -18,15 +18,16 @@ mod receipts;
 mod verdicts;
 mod window;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
     extract::{FromRequestParts, State},
-    http::{HeaderMap, request::Parts},
+    http::{HeaderMap, HeaderName, header::RETRY_AFTER, request::Parts},
 };
 use hearthmesh_protocol::Pool;
 use serde::de::DeserializeOwned;
+use tower_http::cors::{AllowHeaders, CorsLayer};
 
 pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError, Served};
 pub use self::inference::request as inference_request;
@@ -38,6 +39,10 @@ use crate::{
     http::{Monitored, Problem, bearer, monitoring},
     operator::{Grant, TokenKey},
 };
+
+/// An answer's receipt is in this header too, for clients that drop fields they do not know.
+const RECEIPT: HeaderName = HeaderName::from_static("hearthmesh-receipt");
+const PREFLIGHT_LASTS: Duration = Duration::from_secs(3600);
 
 /// What every call shares.
 pub struct Api {
@@ -77,6 +82,9 @@ impl Api {
 
     /// Every route, for [`serve`](crate::http::serve). A pool with a language model has `completions`.
     pub fn router(self: &Arc<Self>, completions: Option<Arc<Completions>>) -> Router {
+        // Any page may call: there are no cookies, so it can do only what its own token allows.
+        // Headers are mirrored, since browsers do not take `*` to cover `Authorization`.
+        let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
         Router::new()
             .merge(inference::routes())
             .merge(receipts::routes())
@@ -85,6 +93,7 @@ impl Api {
             .merge(operators::routes())
             .with_state(self.clone())
             .merge(openai::routes(self, completions))
+            .layer(cors.expose_headers([RECEIPT, RETRY_AFTER]).max_age(PREFLIGHT_LASTS))
             .merge(dashboard::routes())
             .merge(monitoring(&self.node.secret, self.clone()))
     }

@@ -1,6 +1,9 @@
 //! What a user can learn about their own answers.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Json, Router,
@@ -9,6 +12,7 @@ use axum::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
     Api, CheckError, Path, Query, Shared,
@@ -20,6 +24,8 @@ use crate::{
     http::Problem,
     operator::Rights,
 };
+
+const CHECK_POLL: Duration = Duration::from_millis(25);
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
@@ -62,6 +68,25 @@ async fn check_in_full(
             Err(Problem::new(StatusCode::GONE, why))
         }
         Err(CheckRefusal::Core(why)) => Err(Problem::unavailable(why)),
+    }
+}
+
+/// Checks an answer that this gateway has just given, and gives what its receipt then says. The
+/// caller charges for that.
+pub(super) async fn await_check(api: &Arc<Api>, stub: Stub) -> Value {
+    if let Err(why) = api.core.check_in_full(stub.serial).await {
+        api.book.note_check(stub.serial, Check::Failed(why));
+    }
+    loop {
+        let book = api.book.clone();
+        let known = spawn_blocking(move || book.look_up(&stub)).await;
+        let known = known.expect("a panic ends the process");
+        if known.check != Some(Check::Running) || known.status >= Status::Checked {
+            // The ledger may hold a verdict that this gateway has yet to hear of.
+            let view = api.status(stub).await.unwrap_or(View { value: known, current: false });
+            return describe(api, &stub, &view);
+        }
+        sleep(CHECK_POLL).await;
     }
 }
 

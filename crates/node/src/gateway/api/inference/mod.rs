@@ -12,12 +12,12 @@ use axum::{
     Json, Router,
     extract::Request,
     http::HeaderName,
-    response::Response,
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use serde_json::{Value, json};
 
-use super::{Api, InferError, Shared, body};
+use super::{Api, InferError, RECEIPT, Shared, body};
 use crate::http::{Excess, Monitored, Problem, keep_open};
 
 const MODEL: &str = "hearthmesh";
@@ -74,7 +74,8 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     let _claim = api.windows.claim(user, share, pipelines).await.map_err(Problem::unavailable)?;
     let answer = keep_open(api.core.infer(user, input)).await.map_err(Problem::unavailable)?;
     api.tally.answered(answer.served.audited, started.elapsed());
-    Ok(response::encode(&answer, &form))
+    Ok(([(RECEIPT, &answer.served.entry.receipt)], response::encode(&answer, &form))
+        .into_response())
 }
 
 async fn ready(api: Shared) -> Result<Json<Value>, Problem> {

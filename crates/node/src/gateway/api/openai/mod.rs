@@ -35,7 +35,7 @@ use self::{
     request::{Endpoint, Form, Request},
     response::Writer,
 };
-use super::{Api, Health, InferError, Path, Served, body};
+use super::{Api, Health, InferError, Path, RECEIPT, body, receipts::await_check};
 use crate::{
     gateway::{
         date_ms,
@@ -50,6 +50,8 @@ const ALIAS: &str = "hearthmesh";
 /// A body may be this large, or have this much for each token of the context.
 const BODY_BYTES: usize = 4 << 20;
 const BODY_BYTES_A_TOKEN: usize = 32;
+/// Each token of an answer that is checked counts so many times, since an auditor runs it again.
+const CHECKED_COST: usize = 4;
 
 struct OpenAi {
     api: Arc<Api>,
@@ -108,13 +110,14 @@ struct Prepared {
 /// A session under way, as its user sees it.
 struct Running {
     reader: Reader,
-    session: JoinHandle<Result<Served, InferError>>,
+    session: JoinHandle<Result<Value, InferError>>,
     _slot: Arc<Slot>,
 }
 
 enum Update {
     Piece(Piece),
-    End(Result<Served, InferError>),
+    /// With the response's `hearthmesh` object.
+    End(Result<Value, InferError>),
 }
 
 impl OpenAi {
@@ -144,18 +147,20 @@ impl OpenAi {
         };
         drop(prefill);
         let receipt = running.reader.receipt.get().cloned().unwrap_or_default();
+        let header = [(RECEIPT, receipt.clone())];
         let writer = Writer::new(self.completions.model.clone(), form, receipt, prompt);
         if form.stream {
-            return Ok(events(first, writer, running, self.api.clone()));
+            return Ok((header, events(first, writer, running, self.api.clone())).into_response());
         }
         let mut pieces = vec![first];
-        let served = loop {
+        let about = loop {
             match running.next().await {
                 Update::Piece(piece) => pieces.push(piece),
                 Update::End(end) => break end?,
             }
         };
-        let write = move |_: &TextModel| Json(writer.whole(&pieces, &served)).into_response();
+        let write =
+            move |_: &TextModel| (header, Json(writer.whole(&pieces, &about))).into_response();
         Ok(if form.logprobs {
             self.completions.aside(write).await
         } else {
@@ -218,8 +223,12 @@ impl OpenAi {
             // A pool that gave no token charges for none, unless it was the user who broke off.
             let is_free = completion.picked() == 0 && !completion.was_cancelled();
             let used = if is_free { 0 } else { prompt.len() + completion.picked() };
-            share.0.settle(prepaid, used, Instant::now());
-            drop(share);
+            let checks = form.assurance.check && served.is_ok() && !completion.was_cancelled();
+            share.0.settle(
+                prepaid,
+                if checks { CHECKED_COST * used } else { used },
+                Instant::now(),
+            );
             api.tally.spent(used - completion.picked(), completion.picked());
             if let Ok(served) = &served {
                 api.tally.answered(served.audited, started.elapsed());
@@ -227,7 +236,16 @@ impl OpenAi {
             if served.is_ok() || completion.was_cancelled() {
                 completions.note_end(&completion, prompt.len(), form.endpoint == Endpoint::Chat);
             }
-            served
+            drop(completion);
+            let served = served?;
+            let mut about = response::about(&served);
+            if checks {
+                // The share is held meanwhile, so a user's checks wait behind that user's own.
+                let mut receipt = await_check(&api, served.entry.stub).await;
+                about["integrity"] = receipt["status"].take();
+                about["check"] = receipt["check"].take();
+            }
+            Ok(about)
         });
         Running { reader, session, _slot: slot }
     }
@@ -256,8 +274,8 @@ fn events(first: Piece, mut writer: Writer, running: Running, api: Arc<Api>) -> 
                 let chunk = writer.chunk(slice::from_ref(&piece)).to_string();
                 (vec![chunk], Some((writer, running, api)))
             }
-            Update::End(Ok(served)) => {
-                let chunks = writer.last_chunks(&served).into_iter().map(|it| it.to_string());
+            Update::End(Ok(about)) => {
+                let chunks = writer.last_chunks(&about).into_iter().map(|it| it.to_string());
                 (chunks.chain(["[DONE]".into()]).collect(), None)
             }
             Update::End(Err(error)) => {

@@ -86,6 +86,17 @@ pub struct Form {
     pub(super) usage: StreamOptions,
     pub(super) logprobs: bool,
     pub(super) token_ids: bool,
+    pub(super) assurance: Assurance,
+}
+
+/// A request's `hearthmesh` object.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Assurance {
+    /// Every hop is to be in class `exact`.
+    pub exact: bool,
+    /// The end of the response waits for a full check.
+    pub check: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -133,6 +144,7 @@ impl Request {
                 usage: fields.take("stream_options")?.unwrap_or_default(),
                 logprobs: logprobs.is_some(),
                 token_ids: fields.take("return_token_ids")?.unwrap_or(false),
+                assurance: fields.take("hearthmesh")?.unwrap_or_default(),
             },
             prompt,
             settings: Settings {
@@ -144,6 +156,9 @@ impl Request {
             },
             max_tokens: fields.within("max_completion_tokens", any_count())?.or(max_tokens),
         };
+        if request.form.assurance.exact {
+            return Err(Refusal::invalid("hearthmesh", "`exact` is not supported"));
+        }
         fields.0.iter().try_for_each(|(name, value)| check_neutral(name, value))?;
         Ok(request)
     }

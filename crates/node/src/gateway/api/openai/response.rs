@@ -37,9 +37,9 @@ impl Writer {
     }
 
     /// The response to a request that is not streamed.
-    pub(super) fn whole(mut self, pieces: &[Piece], served: &Served) -> Value {
+    pub(super) fn whole(mut self, pieces: &[Piece], about: &Value) -> Value {
         let response = self.chunk(pieces);
-        let mut response = self.finished(response, served);
+        let mut response = self.finished(response, about);
         response["usage"] = self.usage();
         response
     }
@@ -83,21 +83,21 @@ impl Writer {
     }
 
     /// A stream's last chunks, once its session has ended.
-    pub(super) fn last_chunks(&mut self, served: &Served) -> Vec<Value> {
+    pub(super) fn last_chunks(&mut self, about: &Value) -> Vec<Value> {
         let chunk = self.chunk(&[]);
-        let mut chunks = vec![self.finished(chunk, served)];
+        let mut chunks = vec![self.finished(chunk, about)];
         if self.form.usage.include_usage == Some(true) {
             let mut chunk = self.envelope();
-            (chunk["usage"], chunk["hearthmesh"]) = (self.usage(), hearthmesh(served));
+            (chunk["usage"], chunk["hearthmesh"]) = (self.usage(), about.clone());
             chunks.push(chunk);
         }
         chunks
     }
 
-    fn finished(&self, mut chunk: Value, served: &Served) -> Value {
+    fn finished(&self, mut chunk: Value, about: &Value) -> Value {
         let reason = if self.finish == Some(Finish::Stop) { "stop" } else { "length" };
         chunk["choices"][0]["finish_reason"] = reason.into();
-        chunk["hearthmesh"] = hearthmesh(served);
+        chunk["hearthmesh"] = about.clone();
         chunk
     }
 
@@ -127,7 +127,8 @@ impl Writer {
     }
 }
 
-fn hearthmesh(Served { entry, route, audited }: &Served) -> Value {
+/// A response's `hearthmesh` object.
+pub(super) fn about(Served { entry, route, audited }: &Served) -> Value {
     let route: Vec<_> = route.iter().map(ToString::to_string).collect();
     let integrity = if *audited { "audited" } else { "unverified" };
     json!({ "integrity": integrity, "route": route.join(","), "receipt": entry.receipt })
