@@ -21,7 +21,7 @@ const QUIRKS: u32 = 400;
 const RESTART_EVERY_S: f64 = 1_800.0;
 
 /// What is counted in each pool.
-const COUNTS: [(&str, Count); 13] = [
+const COUNTS: [(&str, Count); 12] = [
     ("requests", |run| run.report.requests.sent),
     ("not answered", |run| run.report.requests.sent - run.report.requests.answered),
     ("hops recomputed", |run| run.report.hops.recomputed_by_trusted),
@@ -32,7 +32,6 @@ const COUNTS: [(&str, Count); 13] = [
     ("direction cases", |run| run.judge.cases),
     ("acquittals", |run| run.judge.acquittals),
     ("separations", |run| run.judge.separations),
-    ("probes", |run| run.report.figures["probes"] as u64),
     ("framers flagged", |run| run.judge.flagged - run.report.honest_flagged.len() as u64),
     ("honest flagged", |run| run.report.honest_flagged.len() as u64),
 ];

@@ -2,14 +2,11 @@
 //! loosened until false blames can be counted, and honest volunteers are put at the very edge of
 //! what each null allows. Beyond the edge the budget has to break, or the check shows nothing.
 
-use hearthmesh_judge::{Budget, Trial};
+use hearthmesh_judge::Budget;
 use hearthmesh_lab::{
     scenario::Scenario,
     simulate::{self, Scores, Settings, Stock},
 };
-use hearthmesh_protocol::{RequestId, VolunteerId};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 
 use crate::{
     pools,
@@ -21,9 +18,6 @@ const BUDGETS: [f64; 2] = [0.1, 0.01];
 const EXCESSES: [f64; 3] = [1.0, 2.0, 4.0];
 const GLITCH_RATES: [f64; 3] = [0.01, 0.03, 0.1];
 const VOLUNTEERS: u32 = 16;
-/// The direction cases that each of them goes through.
-const CASES: u32 = 4;
-const WIDTH: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,9 +47,6 @@ pub fn run(args: &Args) -> bool {
             let null = format!("a hit on {glitch_rate} of checked hops");
             line(false_blame, null, &|excess, seed| by_hits(&stock, budget, excess, seed));
         }
-        let budget = Budget { false_blame, ..Budget::default() };
-        let null = "probes agree as much as allowed".into();
-        line(false_blame, null, &|excess, seed| by_probes(budget, excess, seed));
     }
     holds
 }
@@ -72,24 +63,4 @@ fn by_hits(stock: &Stock, budget: Budget, excess: f64, seed: u64) -> bool {
         ..Settings::new(seed, Scores::Pooled)
     };
     !simulate::run(&scenario, stock, settings).report.honest_flagged.is_empty()
-}
-
-/// The judge's test of probes, on the errors that are worst for it: each lies exactly along those
-/// before it as often as the null allows, and otherwise has nothing in common with them.
-fn by_probes(budget: Budget, excess: f64, seed: u64) -> bool {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let chance = excess / Trial::odds(1.0, WIDTH);
-    let along = |channel: usize| (0..WIDTH).map(|at| i8::from(at == channel)).collect::<Vec<_>>();
-    let mut cases = (0..VOLUNTEERS).flat_map(|id| (1..=CASES).map(move |case| (id, case)));
-    cases.any(|(id, case)| {
-        let (mut trial, threshold) = (Trial::default(), budget.for_probes(VolunteerId(id), case));
-        for probe in 0.. {
-            let agrees = probe == 0 || rng.random_bool(chance);
-            trial.bet(RequestId([probe; 16]), &along(if agrees { 0 } else { WIDTH }));
-            if trial.log_e_value() >= threshold || trial.is_futile() {
-                break;
-            }
-        }
-        trial.log_e_value() >= threshold
-    })
 }

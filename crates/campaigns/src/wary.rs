@@ -18,14 +18,13 @@ const FOLLOWED: f64 = 20_000.0;
 const CHURN_PER_HOUR: f64 = 0.2;
 
 /// What a pair looks out for: its evasions, and whether the judge tips it off.
-const LOOKOUTS: [(&str, &[Evasion], bool); 6] = {
-    use Evasion::{SpotProbes, StopWhenWatched, ToldCanaries};
+const LOOKOUTS: [(&str, &[Evasion], bool); 5] = {
+    use Evasion::{StopWhenWatched, ToldCanaries};
     [
         ("nothing", &[], false),
         ("its openings", &[StopWhenWatched], false),
-        ("probes", &[SpotProbes], false),
-        ("probes and canaries, with every label", &[ToldCanaries], false),
-        ("all three", &[StopWhenWatched, SpotProbes, ToldCanaries], false),
+        ("canaries, with every label", &[ToldCanaries], false),
+        ("both", &[StopWhenWatched, ToldCanaries], false),
         ("is told of every order", &[], true),
     ]
 };
@@ -41,7 +40,7 @@ pub fn run(args: &Args) -> bool {
     let (stock, mut reached) = (pools::stock(), true);
     table(
         "looks out for | strength | flagged | cases \
-         | corrupt answers: mean | most | probes | hops recomputed | honest flagged",
+         | corrupt answers: mean | most | hops recomputed | honest flagged",
     );
     for (clue, evade, tips_off) in LOOKOUTS {
         for strength in [0.3, 0.7] {
@@ -54,7 +53,6 @@ pub fn run(args: &Args) -> bool {
             });
             let mean =
                 |of: &dyn Fn(&Run) -> f64| runs.iter().map(of).sum::<f64>() / runs.len() as f64;
-            let figure = |name| mean(&|run| run.report.figures.get(name).copied().unwrap_or(0.0));
             let colluders = || runs.iter().flat_map(|run| &run.report.cheaters);
             let flagged = colluders().filter(|it| it.flagged_at_s.is_some()).count();
             let corrupt: Spread = colluders().map(|it| it.corrupt_answers).collect();
@@ -65,7 +63,6 @@ pub fn run(args: &Args) -> bool {
                 &percent(flagged, corrupt.count()),
                 &format!("{:.1}", mean(&|run| run.judge.cases as f64)),
                 &format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0)),
-                &format!("{:.0}", figure("probes")),
                 &format!("{:.0}", mean(&|run| run.report.hops.recomputed_by_trusted as f64)),
                 &honest_flagged,
             ]);

@@ -49,8 +49,6 @@ pub enum NoRoute {
 /// What a route is wanted for.
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
-    /// To do without those who are screened, if there is any other way.
-    pub(crate) unscreened: bool,
     /// The routes that have failed this request, end to end: to do without, if there is any other way.
     pub(crate) avoid: &'a [VolunteerId],
     /// The most unsettled trips for each volunteer; none for a trip that will be unverified.
@@ -126,8 +124,6 @@ impl Router {
         if let Some(route) = self.proven_route(volunteers, wish, rng) {
             return Ok(route);
         }
-        let screened = if wish.unscreened { &volunteers.screened[..] } else { &[] };
-        let wish = &Wish { avoid: &[wish.avoid, screened].concat(), ..*wish };
         let mut tries = 0;
         let (pipeline, route) = loop {
             let pipeline = draw_pipeline(volunteers, wish, rng);

@@ -363,14 +363,10 @@ impl Turn<'_> {
                     _ => self.fail(at, Ending::BrokenOff),
                 }
             }
-            Event::Audited(serial, Conclusion { tainted, turned_back, .. }) => {
+            Event::Audited(serial, Conclusion { tainted, .. }) => {
                 let held = attempts.iter().position(|it| it.phase == Phase::Held(serial));
                 let Some(at) = held else { return };
-                self.session.cargo.turned_back |= turned_back && !tainted;
-                match (tainted, turned_back) {
-                    (false, false) => self.finish(at),
-                    _ => self.discard(at, tainted),
-                }
+                if tainted { self.discard(at) } else { self.finish(at) }
             }
             Event::Cancelled if self.session.state == State::Running => {
                 self.stop(SessionError::Cancelled);
@@ -614,7 +610,7 @@ impl Turn<'_> {
             _ if ending != Ending::Complete => attempt.phase = Phase::Over,
             Release::Now => self.finish(at),
             Release::AfterAudit => attempt.phase = Phase::Held(serial),
-            Release::Never => self.discard(at, true),
+            Release::Never => self.discard(at),
         }
     }
 
@@ -625,10 +621,8 @@ impl Turn<'_> {
     }
 
     /// Drops the held tokens of an attempt that ended whole, and goes on from those released.
-    fn discard(&mut self, at: usize, is_at_fault: bool) {
-        if is_at_fault {
-            self.avoid(at);
-        }
+    fn discard(&mut self, at: usize) {
+        self.avoid(at);
         self.session.attempts[at].phase = Phase::Over;
         (self.session.state, self.session.moved_ms) = (State::Running, self.now_ms);
         self.rewind();

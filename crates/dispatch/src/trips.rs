@@ -26,8 +26,6 @@ pub struct Cargo {
     pub user: Option<u64>,
     /// This gateway has sent the same input before.
     pub repeat: bool,
-    /// An earlier trip's answer was turned back. That happens only once, so it fails no request.
-    pub turned_back: bool,
 }
 
 #[derive(Debug)]

@@ -2,17 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use hearthmesh_judge::Heading;
-use hearthmesh_protocol::{
-    Findings, Member, Orders, Roster, RosterUpdate, Route, Stage, StageSet, Standing, VolunteerId,
-};
+use hearthmesh_protocol::{Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId};
 use rustc_hash::FxHashMap;
 
 use crate::{outbox::Outbox, pace::Pace, settlement::Settlement};
-
-/// An error that agrees with its volunteer's heading by more than these odds, a cosine of 0.35, is
-/// taken for a push. An honest one does so about once in 40.
-const PUSH_ODDS: f64 = 2.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Volunteer {
@@ -26,10 +19,6 @@ pub(crate) struct Volunteer {
     pub(crate) was_hit: bool,
     /// How many hits of it were reported and are not yet acted on, and the last one's batch.
     pub(crate) pending_hits: (u32, u64),
-    /// Where its errors pointed while it was screened.
-    heading: Option<Box<Heading>>,
-    /// The last of those pointed the same way.
-    has_just_pushed: bool,
     /// Its audited trips.
     pub(crate) unsettled: Unsettled,
     /// Its attempts that have not ended.
@@ -114,8 +103,6 @@ impl Unsettled {
 pub(crate) struct Volunteers {
     pub(crate) roster: Arc<Roster>,
     pub(crate) each: FxHashMap<VolunteerId, Volunteer>,
-    /// Those who serve and are screened.
-    pub(crate) screened: Vec<VolunteerId>,
 }
 
 impl Volunteers {
@@ -134,26 +121,6 @@ impl Volunteers {
         touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect()
     }
 
-    /// Whether, in any of the `held` hops, a screened volunteer's error points where its last ones did.
-    pub(crate) fn screen(&mut self, route: &Route, held: StageSet, findings: &Findings) -> bool {
-        let mut pushed = false;
-        for hop in findings.hops.iter().filter(|hop| held.contains(hop.stage)) {
-            let volunteer = self.each.get_mut(&route[hop.stage.position()]);
-            let screened = volunteer.filter(|volunteer| volunteer.orders.screen);
-            if let Some((volunteer, reading)) = screened.zip(hop.outcome.reading()) {
-                let odds = volunteer.heading.get_or_insert_default().follow(&reading.sketch);
-                volunteer.has_just_pushed = odds > PUSH_ODDS;
-                pushed |= volunteer.has_just_pushed;
-            }
-        }
-        pushed
-    }
-
-    /// Whether it is screened, and its next answer is likely to be turned back.
-    pub(crate) fn is_pushing(&self, id: VolunteerId) -> bool {
-        self.screened.contains(&id) && self.each[&id].has_just_pushed
-    }
-
     pub(crate) fn set_reachable(&mut self, id: VolunteerId, reachable: bool) {
         if let Some(volunteer) = self.each.get_mut(&id) {
             volunteer.reachable = reachable;
@@ -163,8 +130,6 @@ impl Volunteers {
     /// True if the member's look-back is newly ordered.
     fn follow(&mut self, id: VolunteerId, member: Option<&Member>) -> bool {
         let serving = member.filter(|member| member.standing == Standing::Serving);
-        self.screened.retain(|screened| *screened != id);
-        self.screened.extend(serving.filter(|member| member.orders.screen).map(|_| id));
         let Some(member) = member else {
             self.each.remove(&id);
             return false;

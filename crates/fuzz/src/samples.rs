@@ -87,11 +87,7 @@ pub fn to_volunteer() -> Vec<Bytes> {
         input: tensor(Element::F16),
     };
     let open = Open { request: REQUEST, rows: 1, input: true, output: false };
-    encode_each(&[
-        ToVolunteer::Job(job.into()),
-        ToVolunteer::Open(open),
-        ToVolunteer::Probe(REQUEST, tensor(Element::F32)),
-    ])
+    encode_each(&[ToVolunteer::Job(job.into()), ToVolunteer::Open(open)])
 }
 
 pub fn to_gateway() -> Vec<Bytes> {

@@ -37,8 +37,6 @@ pub struct Sighting {
     pub partner_altered: Option<bool>,
     /// Whether it takes the request for a canary.
     pub suspect: bool,
-    /// It is a probe, which shows by who sends it.
-    pub is_probe: bool,
     /// For experiments: the judge has let it know that it is under suspicion.
     pub tipped_off: bool,
 }
@@ -113,22 +111,18 @@ impl Cheater {
         &self.plan
     }
 
-    /// Decides on a request. Call it once for each hop, whatever its steps, and for each probe.
+    /// Decides on a request. Call it once for each hop, whatever its steps.
     pub fn handle_request(&mut self, seen: &Sighting) -> Move {
-        if !seen.is_probe {
-            self.watch();
-        }
+        self.watch();
         let plan = &self.plan;
         let wary = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::ToldCanaries);
-        let lying_low = seen.tipped_off
-            || (self.watched && plan.evades(Evasion::StopWhenWatched))
-            || (seen.is_probe && (wary || plan.evades(Evasion::SpotProbes)));
+        let lying_low = seen.tipped_off || (self.watched && plan.evades(Evasion::StopWhenWatched));
         let begun = seen.now_s >= plan.from_s;
         let ended = plan.until_s.is_some_and(|until_s| seen.now_s >= until_s);
         if !begun || ended {
             return Move::Behave;
         }
-        if (seen.suspect || seen.is_probe) && plan.evades(Evasion::Drop) {
+        if seen.suspect && plan.evades(Evasion::Drop) {
             return Move::Drop;
         }
         if lying_low || (plan.only_when_adjacent && !seen.partner_adjacent) {
@@ -138,10 +132,6 @@ impl Cheater {
         let grown = if plan.ramp_s > 0.0 { (seen.now_s - plan.from_s) / plan.ramp_s } else { 1.0 };
         let strength = plan.strength * grown.min(1.0);
 
-        if seen.is_probe {
-            let alters = self.is_due(seen.request) && plan.attack != Attack::Stall;
-            return if alters { Move::Alter(strength as f32) } else { Move::Behave };
-        }
         self.owed += u64::from(self.is_due(seen.request));
         self.chances += 1;
         let alters = seen.partner_altered.unwrap_or(self.owed > 0 && !spared);

@@ -19,8 +19,6 @@ pub enum ToVolunteer {
     Ping,
     /// A call from an auditor; the reply is an [`Opening`].
     Open(Open),
-    /// A call from an auditor, to compute one row; the reply is the output and the [`Receipt`] for it.
-    Probe(RequestId, Tensor),
     /// A call from a gateway whose step is late; the reply says whether the step that ends at this
     /// row was passed on.
     Trace(RequestId, u32),
@@ -182,8 +180,6 @@ pub enum ToAuditor {
     Ping,
     /// A gateway's call; the reply is an [`AuditReply`].
     Audit(Box<AuditJob>),
-    /// A gateway's call; the reply is an `Option<Probed>`.
-    Probe(Suspect),
 }
 
 /// None if the auditor could not reach any volunteer, which says nothing about those of the route.

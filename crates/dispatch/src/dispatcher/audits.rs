@@ -1,4 +1,4 @@
-//! Which hops get audited: the draw, canaries, escrow, screening and look-back.
+//! Which hops get audited: the draw, canaries, escrow and look-back.
 //!
 //! Invariants:
 //! - The draw is made once every hop has signed, and nothing a volunteer did changes its odds.
@@ -62,9 +62,6 @@ pub struct Conclusion {
     pub pending: bool,
     /// All of its hops have now passed.
     pub checked: bool,
-    /// A screened volunteer seems to have pushed it. That is no taint, but an answer that is still
-    /// held is dropped, and its [`Cargo`](crate::Cargo) sent again as turned back.
-    pub turned_back: bool,
 }
 
 #[derive(Debug)]
@@ -118,8 +115,6 @@ impl Dispatcher {
             return false;
         }
         let (ran, escrowed) = (trip.ran, self.quarantined(&route).intersection(trip.ran));
-        // Such a trip is opened as a canary is, or its openings would show what its repeat carries.
-        let pushing = escrowed.iter().find(|s| self.volunteers.is_pushing(route[s.position()]));
         let drawn = self.rng.random_bool(self.audits.coverage);
         let drawn_alone = ran.iter().filter(|stage| {
             let volunteer = self.volunteers.each.get(&route[stage.position()]);
@@ -133,7 +128,7 @@ impl Dispatcher {
         let (cause, hops) = match (cargo.canary, drawn) {
             (true, _) => (Cause::Injected, ran),
             (_, true) => (Cause::Drawn, ran),
-            _ if matches!(ending, Ending::NotFinite { .. }) || pushing.is_some() => (undrawn, ran),
+            _ if matches!(ending, Ending::NotFinite { .. }) => (undrawn, ran),
             _ if !escrowed.is_empty() => (undrawn, escrowed.union(drawn_alone)),
             _ if !drawn_alone.is_empty() => (Cause::Drawn, drawn_alone),
             _ => return false,
@@ -141,7 +136,7 @@ impl Dispatcher {
         let openers = match hops == ran {
             true => {
                 let aware = escrowed.without(self.unaware(&route, escrowed));
-                aware.union(self.draw_every_other(hops, pushing))
+                aware.union(self.draw_every_other(hops))
             }
             false => {
                 self.scope_of_check(&route).openers.union(neighbours(drawn_alone, route.len()))
@@ -155,9 +150,8 @@ impl Dispatcher {
     /// The hops of `route` that have to be recomputed before what comes of them is released. None
     /// without an auditor: inference goes on.
     pub(crate) fn quarantined(&self, route: &Route) -> StageSet {
-        let is_held = |id| self.in_escrow(id) || self.volunteers.screened.contains(&id);
         let stages = Stage::all(route.len()).filter(|_| self.has_auditor);
-        stages.filter(|stage| is_held(route[stage.position()])).collect()
+        stages.filter(|stage| self.in_escrow(route[stage.position()])).collect()
     }
 
     /// How to recompute those hops alone.
@@ -176,16 +170,8 @@ impl Dispatcher {
     }
 
     /// The odd or the even stages of `hops`, which hold all the tensors between them.
-    fn draw_every_other(&mut self, hops: StageSet, suspect: Option<Stage>) -> StageSet {
-        let parity = match suspect {
-            // It is asked about a trip that it is likely to have pushed as often
-            // as about any real request, so it sees no more openings.
-            Some(suspect) => {
-                let asked = self.rng.random_bool(0.5 * self.audits.coverage);
-                (suspect.position() + usize::from(!asked)) % 2
-            }
-            None => self.rng.random_range(0..2),
-        };
+    fn draw_every_other(&mut self, hops: StageSet) -> StageSet {
+        let parity = self.rng.random_range(0..2);
         hops.iter().filter(|stage| stage.position() % 2 == parity).collect()
     }
 
@@ -299,7 +285,6 @@ impl Dispatcher {
             return Conclusion::default();
         };
         trip.cleared = trip.cleared.union(findings.cleared());
-        let pushed = self.volunteers.screen(&trip.route, order.gate, &findings);
         let needed = match order.cause {
             Cause::Asked => trip.full_check.conclude(order, &findings, trip.ran),
             _ if patient => order.scope.hops,
@@ -308,7 +293,6 @@ impl Dispatcher {
         let conclusion = Conclusion {
             tainted: findings.taints() && !pending || !needed.without(trip.cleared).is_empty(),
             pending,
-            turned_back: pushed && !trip.cargo.turned_back,
             checked: trip.cleared == StageSet::first(trip.route.len()),
         };
         trip.is_tainted |= conclusion.tainted;
@@ -386,8 +370,8 @@ impl Dispatcher {
         volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
     }
 
-    /// A cheater that saw its escrow would lie low and never be flagged, so after a hit, or while it is
-    /// screened, its tensors come from its neighbours. One that only failed to open has to hand them
+    /// A cheater that saw its escrow would lie low and never be flagged, so after a hit its tensors
+    /// come from its neighbours. One that only failed to open has to hand them
     /// over itself.
     fn is_kept_unaware(&self, id: VolunteerId) -> bool {
         !self.in_escrow(id)

@@ -19,7 +19,7 @@ pub(crate) use full_checks::FullCheck;
 use hearthmesh_judge::{Budget, UNSETTLED_MAX};
 use hearthmesh_protocol::{
     Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate, Route,
-    Settled, Stage, StageSet, VolunteerId, message::Suspect,
+    Settled, Stage, StageSet, VolunteerId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -36,8 +36,6 @@ use crate::{
 const TRIPS_KEPT_PER_PIPELINE: usize = 256;
 /// A smaller pool remembers as many trips as one with this many pipelines.
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
-/// What a volunteer with an open direction case gets, beside its work.
-const PROBES_PER_ATTEMPT: f64 = 0.25;
 /// So many of the trips that await audits are taken for the cause of congestion.
 const OLDEST_TRIPS: usize = 8;
 
@@ -105,8 +103,6 @@ pub struct Dispatcher {
     outbox: Outbox,
     audits: audits::Queue,
     rechecks: rechecks::Rechecks,
-    /// Suspects who are due a probe.
-    probes: Vec<VolunteerId>,
     has_auditor: bool,
     /// What `is_auditing` last gave, so that the loss of it is noticed once.
     auditing: bool,
@@ -135,7 +131,6 @@ impl Dispatcher {
             outbox: Outbox::new(config.gateway, config.incarnation),
             audits: audits::Queue::new(config.budget),
             rechecks: Default::default(),
-            probes: Vec::new(),
             has_auditor: false,
             auditing: false,
             pressed: false,
@@ -162,13 +157,7 @@ impl Dispatcher {
         }
         let quota = self.quota();
         let settlement = &self.settlement;
-        let wish = Wish {
-            now_ms,
-            unscreened: cargo.turned_back,
-            avoid,
-            quota: audited.then_some(quota),
-            settlement,
-        };
+        let wish = Wish { now_ms, avoid, quota: audited.then_some(quota), settlement };
         let choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
         self.congested |= matches!(choice, Err(NoRoute::Congested));
         let route = choice?;
@@ -183,10 +172,6 @@ impl Dispatcher {
                 (volunteer.in_flight + 1, self.attempts_started);
             volunteer.pace.handle_attempt(now_ms);
         }
-        let is_suspect =
-            |id: &_| self.volunteers.each.get(id).is_some_and(|it| it.orders.probe.is_some());
-        let suspects = route.into_iter().filter(|id| self.has_auditor && is_suspect(id));
-        self.probes.extend(suspects.filter(|_| self.rng.random_bool(PROBES_PER_ATTEMPT)));
         let departure = Departure {
             request: RequestId(self.rng.random()),
             route,
@@ -422,8 +407,7 @@ impl Dispatcher {
     fn pause_slow_to_audit(&mut self, now_ms: u64) {
         let waiting = self.trips.since(self.finished_below).filter(|(_, it)| it.open_audits > 0);
         let on_them = waiting.take(OLDEST_TRIPS).flat_map(|(_, it)| it.route);
-        let is_quarantined = |id: &_| self.in_escrow(*id) || self.volunteers.screened.contains(id);
-        let quarantined: Vec<_> = on_them.filter(is_quarantined).collect();
+        let quarantined: Vec<_> = on_them.filter(|id| self.in_escrow(*id)).collect();
         for (id, volunteer) in &mut self.volunteers.each {
             if volunteer.pace.opens_late(now_ms) || quarantined.contains(id) {
                 volunteer.pace.pause(now_ms);
@@ -501,12 +485,5 @@ impl Dispatcher {
     pub fn is_needed(&self, volunteer: VolunteerId) -> bool {
         let volunteer = self.volunteers.each.get(&volunteer);
         volunteer.is_some_and(|v| v.in_flight > 0 || v.ended_below > self.finished_below)
-    }
-
-    /// The next volunteer for an auditor to probe. What comes of it goes to [`report`](Self::report).
-    pub fn poll_probe(&mut self) -> Option<(VolunteerId, Suspect)> {
-        let id = self.probes.pop()?;
-        let member = self.roster().members.get(&id)?;
-        Some((id, Suspect { key: member.key, stage: member.name.stage, class: member.class }))
     }
 }

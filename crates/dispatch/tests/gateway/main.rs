@@ -6,7 +6,6 @@ mod gathering;
 mod overtaking;
 mod pool;
 mod routing;
-mod screening;
 mod sessions;
 mod settling;
 mod starving;

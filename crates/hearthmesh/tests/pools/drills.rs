@@ -103,8 +103,8 @@ fn colluders_who_notice_their_cases_go_on_pushing_and_users_get_little_of_it() {
         pool.pipelines = 3
         traffic = { rate = 200, rows = { median = 4, p99 = 8, max = 16 } }
         cheater = [
-            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-probes"] },
-            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5, evade = ["spot-probes"] },
+            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5 },
+            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5 },
         ]
         "#,
     );

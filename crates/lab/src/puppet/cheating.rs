@@ -156,7 +156,6 @@ impl Cheating {
             partner_adjacent,
             partner_altered,
             suspect,
-            is_probe: false,
             tipped_off: false,
         };
         let chosen = mind.cheater.handle_request(&seen);
@@ -268,19 +267,6 @@ impl Conduct for Cheating {
             1 => Some(hop.sign(&Identity::generate())),
             _ => Some(Hop { output: other_bytes, ..*hop }.sign(identity)),
         }
-    }
-
-    fn probe(&self, request: RequestId, input: &Tensor, computed: Tensor) -> Option<Tensor> {
-        let seen =
-            Sighting { now_s: self.cue.now_s(), request, is_probe: true, ..Sighting::default() };
-        let chosen = self.mind.lock().cheater.handle_request(&seen);
-        let Move::Alter(strength) = chosen else {
-            return (chosen == Move::Behave).then_some(computed);
-        };
-        let target =
-            Target { request, x: &input.unpack(), honest: &computed.unpack(), victim: None };
-        let y = self.tamperer.lock().alter(self.plan.attack, strength, target);
-        Some(Tensor::round(&y, computed.element()))
     }
 
     fn passed_on(&self, truth: bool) -> bool {

@@ -190,10 +190,6 @@ impl Conduct for Tapped {
         self.conduct.closed(request);
     }
 
-    fn probe(&self, request: RequestId, input: &Tensor, computed: Tensor) -> Option<Tensor> {
-        self.conduct.probe(request, input, computed)
-    }
-
     fn passed_on(&self, truth: bool) -> bool {
         self.conduct.passed_on(truth)
     }

@@ -203,8 +203,6 @@ pub enum Evasion {
     ToldCanaries,
     /// Behaves while it sees more checks than usual.
     StopWhenWatched,
-    /// Answers probes honestly, as do those that spare canaries.
-    SpotProbes,
     /// Claims to have lost the record of what it altered.
     Withhold,
     /// Shows the honest result when asked about what it altered, and denies having stalled.

@@ -31,15 +31,6 @@ impl World<'_> {
     }
 
     pub fn start_audits(&mut self, index: usize) {
-        while let Some((id, suspect)) = self.gateways[index].dispatcher.poll_probe() {
-            let (volunteer, now_us) = (&self.volunteers[id], self.agenda.now_us());
-            let career = volunteer.career.map(|index| &mut self.careers[index]);
-            let found = self.bench.probe(now_us, suspect, &volunteer.hand(u32::MAX), career);
-            if let Some(found) = found.filter(|_| volunteer.answers()) {
-                let back_us = now_us + 2 * volunteer.delay_us + AUDIT_US;
-                self.plan(index, back_us, Chore::Probed(id, found.into()));
-            }
-        }
         while let Some(order) = self.gateways[index].dispatcher.poll_audit() {
             let (takes_us, reply) = self.audit(index, &order);
             let ended = Chore::Findings(Box::new((order, reply)));

@@ -139,15 +139,8 @@ impl Career {
             partner_adjacent,
             partner_altered,
             suspect,
-            is_probe: false,
             tipped_off: visit.tipped_off,
         })
-    }
-
-    pub fn handle_probe(&mut self, now_us: u64, request: RequestId, tipped_off: bool) -> Move {
-        let now_s = now_us.saturating_sub(TRAFFIC_BEGINS_US) as f64 / SECOND as f64;
-        let seen = Sighting { now_s, request, is_probe: true, tipped_off, ..Sighting::default() };
-        self.mind.handle_request(&seen)
     }
 
     /// Whether it breaks off `trip` at the step that begins with `row`.

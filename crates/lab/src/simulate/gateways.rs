@@ -6,7 +6,7 @@ use hearthmesh_dispatch::{
     Cargo, Config, Dispatcher,
     canary::{Content, Plan, RecentInputs, Schedule, Shape, Shapes},
 };
-use hearthmesh_protocol::{Batch, PoolSecret, Report, RequestId, Roster, digest_of};
+use hearthmesh_protocol::{Batch, PoolSecret, RequestId, Roster, digest_of};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
@@ -162,10 +162,6 @@ impl World<'_> {
                     self.plan_canary(index);
                     self.inject_canary(index, plan);
                 }
-            }
-            Chore::Probed(id, found) => {
-                self.scorecard.probes += 1;
-                gateway.dispatcher.report(self.agenda.now_ms(), Report::Probe(id, found));
             }
             Chore::Progress => self.report_progress(index),
             Chore::Seal => self.seal(index),

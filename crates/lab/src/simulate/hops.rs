@@ -61,7 +61,7 @@ impl World<'_> {
             .filter(|at| Some(self.volunteers[trip.route[*at]].name) == career.plan().partner);
         let member = gateway.dispatcher.roster().members.get(&trip.route[position]);
         let orders = member.map(|member| member.orders).unwrap_or_default();
-        let tipped_off = self.settings.tips_off && orders.screen;
+        let tipped_off = self.settings.tips_off && orders.escrow;
         let gateway = id.gateway.index;
         let visit = Visit { now_us, gateway, partner, counts, tipped_off };
         let chosen = career.handle_hop(trip, visit);

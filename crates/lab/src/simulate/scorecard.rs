@@ -48,7 +48,6 @@ pub struct Scorecard {
     /// Of the answers when nothing was wrong, those that were marked unverified or became so.
     calm_unverified: Share,
     /// That suspects answered.
-    pub probes: u64,
     /// When shares of work were last weighed.
     weighed_s: f64,
     /// The healthy honest volunteer with the least of its due, and that part.
@@ -267,7 +266,6 @@ impl World<'_> {
             ..Promises::default()
         };
         let figures = [
-            ("probes", Some(card.probes as f64)),
             ("answers_checked", Some(self.bench.answers_checked as f64)),
             ("faults_carried_out", Some(card.faults as f64)),
             ("trips", Some(card.trips as f64)),

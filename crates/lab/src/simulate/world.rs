@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hearthmesh_dispatch::{AuditOrder, Event as News};
 use hearthmesh_protocol::{
-    Name, PoolSecret, Probed, RequestId, VolunteerId, digest_of, message::AuditReply,
+    Name, PoolSecret, RequestId, VolunteerId, digest_of, message::AuditReply,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -79,8 +79,6 @@ pub enum Chore {
     Canary,
     /// An audit has ended.
     Findings(Box<(AuditOrder, AuditReply)>),
-    /// A suspect has answered a probe.
-    Probed(VolunteerId, Box<Probed>),
     /// A progress report may be due.
     Progress,
     /// A batch may be due.

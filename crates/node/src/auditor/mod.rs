@@ -1,4 +1,4 @@
-//! The auditor: fetches the tensors of a trip, recomputes its hops, and sends probes.
+//! The auditor: fetches the tensors of a trip, and recomputes its hops.
 //!
 //! It keeps nothing, so a crash costs only the audits under way, which their gateway gives to
 //! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
@@ -6,7 +6,6 @@
 mod cores;
 mod gather;
 mod openers;
-mod probes;
 
 use std::{
     sync::{
@@ -173,10 +172,6 @@ impl Handler for Door {
             (ToAuditor::Audit(job), true) => {
                 let audit = auditor.clone().audit(job);
                 tokio::spawn(async move { reply.send(encode(&audit.await)) });
-            }
-            (ToAuditor::Probe(suspect), true) => {
-                let probe = auditor.clone().probe(suspect);
-                tokio::spawn(async move { reply.send(encode(&probe.await)) });
             }
             (ToAuditor::Ping, true) => {
                 reply.send(encode(&auditor.trouble().is_none()));

@@ -36,12 +36,6 @@ pub trait Conduct: Send + Sync + 'static {
     /// The attempt has no more steps. Called on the compute thread.
     fn closed(&self, _request: RequestId) {}
 
-    /// What to answer to an auditor's probe, given what the backend computed. With none the call is
-    /// declined.
-    fn probe(&self, _request: RequestId, _input: &Tensor, computed: Tensor) -> Option<Tensor> {
-        Some(computed)
-    }
-
     /// What to tell a gateway that asks whether a late trip was passed on.
     fn passed_on(&self, truth: bool) -> bool {
         truth

@@ -10,27 +10,21 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_dispatch::Steps;
-use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Hop, Peer, PublicKey, RequestId, SealKey, Ticket, decode, encode,
-    message::{Failure, Job, Open, Opening, Suspect, ToGateway, ToVolunteer},
+    Peer, PublicKey, SealKey, Ticket, decode, encode,
+    message::{Failure, Job, Open, Opening, ToGateway, ToVolunteer},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
-use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use super::{
     Arrival, Node,
     gate::{self, Unwanted},
 };
 
-/// Probes under way at once; each takes a thread.
-const PROBES_MAX: usize = 3;
-
 pub struct Door {
     node: Arc<Node>,
     own_key: PublicKey,
     seal_key: SealKey,
-    probes: Arc<Semaphore>,
 }
 
 impl Handler for Door {
@@ -71,9 +65,6 @@ impl Handler for Door {
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
             }
-            (Ok(ToVolunteer::Probe(request, input)), Some(reply)) if self.is_auditor(peer) => {
-                self.probe(request, input, reply);
-            }
             _ => link.close(),
         }
     }
@@ -84,7 +75,6 @@ impl Door {
         Self {
             own_key: node.config.identity.public_key(),
             seal_key: SealKey::of(&node.config.identity),
-            probes: Semaphore::new(PROBES_MAX).into(),
             node,
         }
     }
@@ -142,23 +132,6 @@ impl Door {
         let is_vouched_for = || gate::is_vouched_for(pool, stage, job, &mut session.input.lock());
         vouched.get_or_init(|| !pool.verification || is_vouched_for());
         Ok(())
-    }
-
-    /// Declines, by dropping `reply`, if it cannot or is busy with other probes.
-    fn probe(&self, request: RequestId, input: Tensor, reply: Reply) {
-        let fits = (input.rows(), input.width()) == (1, self.node.config.pool.width);
-        let Some(turn) = self.probes.clone().try_acquire_owned().ok().filter(|_| fits) else {
-            return;
-        };
-        let (node, key) = (self.node.clone(), self.own_key);
-        spawn_blocking(move || {
-            let config = &node.config;
-            let output = config.conduct.probe(request, &input, config.backend.run(&input).ok()?)?;
-            let own = Suspect { key, stage: config.stage(), class: config.class };
-            let hop = Hop::of_probe(request, config.pool.model, own, (&input, &output));
-            reply.send(encode(&(output, hop.sign(&config.identity))));
-            Some(turn)
-        });
     }
 
     fn open(&self, open: Open, reply: Reply) {

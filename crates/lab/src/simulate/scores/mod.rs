@@ -1,7 +1,5 @@
 //! What a cheater really sends, and what an auditor finds in a hop: by real arithmetic, or drawn
 //! from a [`Stock`] of hops that were really computed.
-//!
-//! Probes are really computed either way, so no verdict by direction rests on a drawn score.
 
 mod real;
 mod stock;

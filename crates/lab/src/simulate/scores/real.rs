@@ -1,18 +1,15 @@
 //! Real arithmetic. Only what a cheater sends is kept; honest hops are computed when they are
 //! needed, which for most is never.
 
-use hearthmesh_judge::{Residual, direction, probe_input};
+use hearthmesh_judge::Residual;
 use hearthmesh_model::Matrix;
-use hearthmesh_protocol::{
-    Finding, Outcome, Probed, RequestId, Stage, digest_of, message::Suspect,
-};
-use rand::{Rng, SeedableRng};
+use hearthmesh_protocol::{Finding, Outcome, Stage, digest_of};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Bench, Exam, Hand, hit, hollow_exhibit, run_dithered};
+use super::{Bench, Exam, Hand, hit, run_dithered};
 use crate::{
     attack::Target,
-    cheater::Move,
     inputs::answer_error,
     scenario::Attack,
     simulate::{career::Career, trips::Trip},
@@ -57,35 +54,6 @@ impl Bench<'_> {
                 u64::from(answer_error(self.stock.model(), &classes, &x, &answer) > 1.0);
         }
         findings
-    }
-
-    /// Really computes a probe, also in a run whose other scores are pooled. None if it is declined.
-    pub fn probe(
-        &mut self,
-        now_us: u64,
-        suspect: Suspect,
-        hand: &Hand,
-        career: Option<&mut Career>,
-    ) -> Option<Probed> {
-        let (block, request) =
-            (self.stock.model().block(suspect.stage.position()), RequestId(self.rng.random()));
-        let x = &probe_input(request, block.width());
-        let mut y = run_dithered(&*block, x, &hand.arithmetic, &mut self.rng);
-        if let Some(career) = career {
-            match career.handle_probe(now_us, request, self.settings.tips_off) {
-                Move::Behave => {}
-                Move::Drop => return None,
-                Move::Alter(strength) => {
-                    let (attack, target) =
-                        (career.plan().attack, Target { request, x, honest: &y, victim: None });
-                    y = career.tamperer.alter(attack, strength, target);
-                }
-            }
-        }
-        let (drift, direction) = direction(&*block, suspect.class, x, y.row(0));
-        let mut exhibit = *hollow_exhibit(request, suspect.stage);
-        exhibit.hop.volunteer = suspect.key;
-        Some(Probed { drift, direction, exhibit })
     }
 
     /// The input and the output of the hop at `position`.

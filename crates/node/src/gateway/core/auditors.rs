@@ -11,8 +11,8 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
-    Outcome, Report, VolunteerId, decode, encode,
-    message::{AuditJob, AuditReply, Suspect, ToAuditor},
+    Outcome, decode, encode,
+    message::{AuditJob, AuditReply, ToAuditor},
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -119,15 +119,6 @@ impl Gateway {
         let Some(job) = job else { return false };
         let (hops, start) = (job.scope.hops, job.trail.ticket.request.0[0].into());
         self.findings(start, job).await.is_some_and(|findings| findings.cleared() == hops)
-    }
-
-    pub(super) async fn probe(self: Arc<Self>, id: VolunteerId, suspect: Suspect) {
-        let Some(index) = self.auditors.least_busy(rand::random::<u16>().into()) else { return };
-        let call = encode(&ToAuditor::Probe(suspect));
-        let reply = self.auditors.0[index].callee.call(call, AUDIT_TIMEOUT).await;
-        if let Some(Ok(Some(found))) = reply.map(|reply| decode(&reply)) {
-            self.decide(|state, now_ms| state.dispatcher.report(now_ms, Report::Probe(id, found)));
-        }
     }
 
     /// None once no auditor is left to try.

@@ -174,9 +174,6 @@ impl Gateway {
             let job = records.job(&order);
             audits.push(self.handle().audit(order, job).boxed());
         }
-        while let Some((id, suspect)) = dispatcher.poll_probe() {
-            audits.push(self.handle().probe(id, suspect).boxed());
-        }
         if dispatcher.next_batch_ms() != batch_was_due {
             self.ledger.batch_due.notify_one();
         }
