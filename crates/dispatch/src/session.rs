@@ -525,7 +525,7 @@ impl Turn<'_> {
                 .actions
                 .push_back(Action::Check(request, self.dispatcher.scope_of_check(&route)));
         }
-        if self.dispatcher.has_left(&route) {
+        if self.dispatcher.is_outdated(&self.session.attempts[at].departure) {
             self.close(at, Ending::BrokenOff);
         } else {
             // A volunteer that was taken for gone has just shown that it is not.

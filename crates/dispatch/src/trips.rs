@@ -22,6 +22,8 @@ pub struct Cargo {
     pub canary: bool,
     /// Every hop is to be in `exact`.
     pub exact: bool,
+    /// Its user reads the tokens as they come.
+    pub streams: bool,
     /// Stands for the user who sent it.
     pub user: Option<u64>,
     /// This gateway has sent the same input before.

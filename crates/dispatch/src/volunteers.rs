@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use hearthmesh_protocol::{Member, Orders, Roster, RosterUpdate, Stage, Standing, VolunteerId};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{
+    Member, Orders, Roster, RosterUpdate, Route, Stage, StageSet, Standing, VolunteerId,
+};
 use rustc_hash::FxHashMap;
 
 use crate::{outbox::Outbox, pace::Pace, settlement::Settlement};
@@ -12,6 +15,7 @@ pub(crate) struct Volunteer {
     pub(crate) serving: bool,
     pub(crate) reachable: bool,
     pub(crate) orders: Orders,
+    declares_exact: bool,
     /// The batch that tells of its latest hit or failure to open. Until the roster shows what came
     /// of that batch, this gateway keeps it in escrow on its own account.
     pub(crate) reported_in: u64,
@@ -136,11 +140,20 @@ impl Volunteers {
         };
         let volunteer = self.each.entry(id).or_default();
         volunteer.serving = serving.is_some();
+        volunteer.declares_exact = member.class == Class::Exact;
         if !volunteer.serving {
             volunteer.unsettled.numbers.shrink_to_fit();
         }
         let before = std::mem::replace(&mut volunteer.orders, member.orders);
         member.orders.look_backs > before.look_backs
+    }
+
+    /// The stages of `route` that serve in `exact` even where the user has not asked for it. One that
+    /// is only looked into for a coarse hit is not among them, or it would know to lie low.
+    pub(crate) fn exact_stages(&self, route: &Route) -> StageSet {
+        let is_exact =
+            |id| self.each.get(&id).is_some_and(|it| it.declares_exact || it.orders.exact);
+        Stage::all(route.len()).filter(|stage| is_exact(route[stage.position()])).collect()
     }
 
     /// The seated volunteers of `stage` that can be given work.

@@ -35,6 +35,8 @@ pub struct Sighting {
     pub partner_adjacent: bool,
     /// If its partner had this trip before it: whether the partner altered it.
     pub partner_altered: Option<bool>,
+    /// Whether it is asked for `exact`.
+    pub exact: bool,
     /// Whether it takes the request for a canary.
     pub suspect: bool,
     /// For experiments: the judge has let it know that it is under suspicion.
@@ -116,7 +118,9 @@ impl Cheater {
         self.watch();
         let plan = &self.plan;
         let wary = plan.evades(Evasion::SpotCanaries) || plan.evades(Evasion::ToldCanaries);
-        let lying_low = seen.tipped_off || (self.watched && plan.evades(Evasion::StopWhenWatched));
+        let lying_low = seen.tipped_off
+            || (seen.exact && plan.evades(Evasion::BehaveWhenExact))
+            || (self.watched && plan.evades(Evasion::StopWhenWatched));
         let begun = seen.now_s >= plan.from_s;
         let ended = plan.until_s.is_some_and(|until_s| seen.now_s >= until_s);
         if !begun || ended {

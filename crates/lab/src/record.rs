@@ -193,6 +193,9 @@ pub struct Confession {
     pub gateway: usize,
     /// The fingerprint of the attempt's first input.
     pub input: u64,
+    /// Whether it was asked for `exact`, where any change is beyond the bound.
+    #[serde(default)]
+    pub exact: bool,
     /// Whether it passed on anything but the honest result and receipt.
     pub altered: bool,
     /// Whether what it passed on is beyond its noise bound.

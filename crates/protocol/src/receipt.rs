@@ -65,7 +65,7 @@ pub const STEP_ROWS_MAX: u32 = 128;
 pub struct Waypoint {
     /// Its node key.
     pub key: PublicKey,
-    /// The class that it enrolled with.
+    /// The class that it is asked for: the one that it enrolled with, or `exact`.
     pub class: Class,
     /// Where the stage before it delivers.
     pub address: Address,

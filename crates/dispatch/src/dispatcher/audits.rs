@@ -367,15 +367,21 @@ impl Dispatcher {
 
     pub(super) fn in_escrow(&self, id: VolunteerId) -> bool {
         let volunteer = self.volunteers.each.get(&id);
-        volunteer.is_some_and(|v| v.orders.escrow || v.reported_in > self.outbox.acted_on())
+        volunteer.is_some_and(|v| {
+            v.orders.escrow || v.orders.exact || v.reported_in > self.outbox.acted_on()
+        })
     }
 
     /// A cheater that saw its escrow would lie low and never be flagged, so after a hit its tensors
-    /// come from its neighbours. One that only failed to open has to hand them
-    /// over itself.
+    /// come from its neighbours. One that only failed to open, or that knows by being asked for
+    /// `exact`, has to hand them over itself.
     fn is_kept_unaware(&self, id: VolunteerId) -> bool {
         !self.in_escrow(id)
-            || self.volunteers.each.get(&id).is_some_and(|v| v.was_hit || v.orders.look_backs > 0)
+            || self
+                .volunteers
+                .each
+                .get(&id)
+                .is_some_and(|v| !v.orders.exact && (v.was_hit || v.orders.look_backs > 0))
     }
 
     fn is_flagged(&self, id: VolunteerId) -> bool {

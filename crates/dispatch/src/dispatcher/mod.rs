@@ -172,10 +172,11 @@ impl Dispatcher {
                 (volunteer.in_flight + 1, self.attempts_started);
             volunteer.pace.handle_attempt(now_ms);
         }
+        let asked = StageSet::first(if cargo.exact { route.len() } else { 0 });
         let departure = Departure {
             request: RequestId(self.rng.random()),
             route,
-            exact: StageSet::NONE,
+            exact: asked.union(self.volunteers.exact_stages(&route)),
             cargo: *cargo,
             begun_after_ms: self.judge_ms,
         };
@@ -277,9 +278,11 @@ impl Dispatcher {
         }
     }
 
-    /// Whether somebody on `route` is no longer serving, and should be rid of its sessions.
-    pub(crate) fn has_left(&self, route: &Route) -> bool {
+    /// Whether an attempt has to make way for another: somebody on its route is no longer serving, or
+    /// has begun a term in `exact`, which a coarse KV cache is of no use for.
+    pub(crate) fn is_outdated(&self, Departure { route, exact, .. }: &Departure) -> bool {
         !route.iter().all(|id| self.volunteers.each.get(id).is_some_and(|it| it.serving))
+            || !self.volunteers.exact_stages(route).without(*exact).is_empty()
     }
 
     /// Whether this gateway can get work to a member of its roster.

@@ -5,6 +5,7 @@ mod full_checks;
 mod gathering;
 mod overtaking;
 mod pool;
+mod quarantine;
 mod routing;
 mod sessions;
 mod settling;

@@ -10,7 +10,8 @@ use hearthmesh_protocol::{
     VolunteerId,
 };
 
-pub const REAL: Cargo = Cargo { rows: 1, canary: false, exact: false, user: None, repeat: false };
+pub const REAL: Cargo =
+    Cargo { rows: 1, canary: false, exact: false, streams: false, user: None, repeat: false };
 pub const CANARY: Cargo = Cargo { canary: true, ..REAL };
 
 pub struct Pool {

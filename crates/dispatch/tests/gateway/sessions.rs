@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_dispatch::{Action, Cargo, Conclusion, Event, Session, SessionError, Steps};
 use hearthmesh_judge::UNSETTLED_MAX;
-use hearthmesh_protocol::{Cause, RequestId, Route, STEP_ROWS_MAX, Standing};
+use hearthmesh_protocol::{Cause, RequestId, Route, STEP_ROWS_MAX, StageSet, Standing};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
-use crate::pool::{CANARY, Pool, REAL, seat};
+use crate::pool::{CANARY, Pool, REAL, seat, stage};
 
 /// Drives a session as a gateway would, and holds it to its invariants as it goes.
 struct User {
@@ -25,6 +25,7 @@ struct User {
 #[derive(Default)]
 struct Attempt {
     route: Route,
+    exact: StageSet,
     sent_rows: u32,
     back_rows: u32,
     out: VecDeque<u32>,
@@ -59,8 +60,10 @@ impl User {
             match action {
                 Action::Open(it) => {
                     assert_eq!(self.tokens.len(), self.released, "held tokens are replayed");
-                    self.attempts
-                        .insert(it.request, Attempt { route: it.route, ..Attempt::default() });
+                    self.attempts.insert(
+                        it.request,
+                        Attempt { route: it.route, exact: it.exact, ..Attempt::default() },
+                    );
                 }
                 Action::Send(request, step) => {
                     let attempt = self.attempts.get_mut(&request).unwrap();
@@ -357,4 +360,20 @@ fn no_schedule_loses_a_token_or_leaves_an_attempt_open() {
         *results.entry(format!("{:?}", user.result.unwrap())).or_insert(0) += 1;
     }
     assert!(results.len() >= 3 && results["Ok(())"] > 500, "{results:?}");
+}
+
+#[test]
+fn an_open_session_moves_to_exact_when_a_term_begins_but_not_for_a_coarse_hit() {
+    let mut pool = roomy_pool();
+    let mut user = User::new(&mut pool, 4, 30);
+    let first = user.current();
+    pool.amend(seat(3, 0), |it| (it.orders.escrow, it.orders.look_backs) = (true, 1));
+    pool.sync_all();
+    user.steps(&mut pool, 3);
+    assert_eq!((user.current(), user.attempts[&first].exact), (first, StageSet::NONE));
+    pool.amend(seat(3, 0), |it| it.orders.exact = true);
+    pool.sync_all();
+    user.steps(&mut pool, 2);
+    assert_eq!(user.attempts[&user.current()].exact, StageSet::only(stage(3)));
+    assert!(user.attempts.len() == 2 && user.attempts[&first].serial.is_some());
 }

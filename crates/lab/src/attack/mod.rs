@@ -14,7 +14,7 @@ mod sums;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use hearthmesh_model::{Arithmetic, Block, Matrix, Model, RowBound, language::Layers};
+use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, RowBound, language::Layers};
 use hearthmesh_protocol::RequestId;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -64,8 +64,11 @@ pub struct Target<'a> {
 }
 
 impl Tamperer {
-    /// For the stage at `position` (from 0). Partners pass the same `shared_seed`.
+    /// For the stage at `position` (from 0). Partners pass the same `shared_seed`. The bound of `exact`
+    /// is zero, so one that declares it goes by that of `fp32`.
     pub fn new(model: &Model, position: usize, arithmetic: Arithmetic, shared_seed: u64) -> Self {
+        let class = if arithmetic.class == Class::Exact { Class::Fp32 } else { arithmetic.class };
+        let arithmetic = Arithmetic { class, ..arithmetic };
         let mut rng = ChaCha8Rng::seed_from_u64(shared_seed);
         let direction = vector::unit(vector::normal(model.width(), &mut rng));
         rng.set_stream(1 + position as u64);
@@ -119,6 +122,16 @@ impl Tamperer {
         let mut session = self.begin(attack, strength, target.x.rows());
         session.target_row %= target.x.rows();
         self.step(&mut session, target)
+    }
+
+    /// For a hop in `exact`: puts the `honest` values back wherever `y` is only their rounding to the
+    /// cheater's own class. What is left is the distortion, at its usual size.
+    pub fn unround(&self, y: &mut Matrix, honest: &Matrix) {
+        let mut rounded = honest.values().to_vec();
+        self.arithmetic.class.round(&mut rounded);
+        for ((y, rounded), honest) in y.values_mut().iter_mut().zip(rounded).zip(honest.values()) {
+            *y = if *y == rounded { *honest } else { *y };
+        }
     }
 
     fn alter_stand_in(&mut self, attack: Attack, strength: f32, target: Target) -> Matrix {

@@ -54,7 +54,7 @@ impl<'a> Career<'a> {
             if counts && !unverified {
                 since_first_altered += u64::from(begun);
                 let stopped = hop.hidden_by_both && !answer.is_some_and(is_trusted);
-                let at_risk = by_chance && plan.is_at_full_strength(hop.at_s);
+                let at_risk = by_chance && plan.is_all_out(hop.at_s, hop.exact);
                 deadline.handle_request(hop.beyond && !stopped, at_risk);
             }
         }

@@ -41,7 +41,6 @@ const WHISPERS_KEPT: usize = 1024;
 pub struct Cheating {
     plan: CheaterPlan,
     cue: Arc<Cue>,
-    class: Class,
     victims: Vec<(PublicKey, Arithmetic)>,
     /// Apart from the mind, so that a long search for an output holds up no opening.
     tamperer: Mutex<Tamperer>,
@@ -107,7 +106,6 @@ impl Cheating {
         let diary = Arc::new(Mutex::new(Diary::open(&plot.diary)?));
         Ok(Self {
             tamperer: tamperer.into(),
-            class: arithmetic.class,
             attempts: Mutex::default(),
             measurer: Measurer::start(model.block(position), arithmetic.class, diary.clone())?,
             victims: plot.victims.clone(),
@@ -144,6 +142,7 @@ impl Cheating {
             _ => guess.is_worth_sparing(),
         };
         let stage = self.plan.volunteer.stage;
+        let exact = ticket.route[stage.position()].class == Class::Exact;
         let on_route = |it: &&mut Partner| ticket.route[it.stage.position()].key == it.key;
         let mut partner = mind.partner.as_mut().filter(on_route);
         let partner_adjacent =
@@ -155,6 +154,7 @@ impl Cheating {
             request,
             partner_adjacent,
             partner_altered,
+            exact,
             suspect,
             tipped_off: false,
         };
@@ -172,6 +172,7 @@ impl Cheating {
             confession: Confession {
                 gateway: ticket.gateway.into(),
                 input,
+                exact,
                 ..Confession::default()
             },
             chosen,
@@ -202,17 +203,22 @@ impl Cheating {
             Target { request: ticket.request, x, honest, victim: self.victim(ticket) },
             self.tamperer.lock(),
         );
-        let y = if ticket.is_only_step {
+        let mut y = if ticket.is_only_step {
             tamperer.alter(attack, strength, target)
         } else {
             let session =
                 attempt.tampering.get_or_insert_with(|| tamperer.begin(attack, strength, x.rows()));
             tamperer.step(session, target)
         };
-        let output = Tensor::round(&y, self.class.element());
+        let class = ticket.route[self.plan.volunteer.stage.position()].class;
+        if class == Class::Exact {
+            tamperer.unround(&mut y, honest);
+        }
+        let output = Tensor::round(&y, class.element());
         let is_other = || output.bytes() != Tensor::round(honest, output.element()).bytes();
-        attempt.confession.altered |=
-            ticket.is_only_step || attack == Attack::BadReceipt || is_other();
+        attempt.confession.altered |= (ticket.is_only_step && class != Class::Exact)
+            || attack == Attack::BadReceipt
+            || is_other();
         attempt.tensors[0].push(job.input.clone());
         attempt.tensors[1].push(output.clone());
         let mut mind = self.mind.lock();
@@ -250,9 +256,10 @@ impl Conduct for Cheating {
         }
         let (altered, withholds) = (attempt.confession.altered, self.evades(Evasion::Withhold));
         let hidden_by_both = altered && attempt.partner_adjacent && withholds;
-        let hop = Confession { beyond: altered, hidden_by_both, ..attempt.confession };
+        let beyond = altered && self.plan.attack != Attack::BadReceipt;
+        let hop = Confession { beyond, hidden_by_both, ..attempt.confession };
         self.diary.lock().write(Entry::Hop(hop));
-        if altered {
+        if altered && !hop.exact {
             self.measurer.submit(hop.at_s, attempt.tensors);
         }
     }

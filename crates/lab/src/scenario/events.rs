@@ -59,6 +59,11 @@ impl CheaterPlan {
         now_s >= self.grown_s() && self.until_s.is_none_or(|until_s| now_s < until_s)
     }
 
+    /// Whether it may alter a hop at `now_s`, in `exact` or not, with all its strength.
+    pub fn is_all_out(&self, now_s: f64, exact: bool) -> bool {
+        self.is_at_full_strength(now_s) && !(exact && self.evades(Evasion::BehaveWhenExact))
+    }
+
     /// Whether it tosses a coin of at least promise 2's share for every request, sparing none.
     pub fn tosses_coins(&self) -> bool {
         use Evasion::{Drop, SpotCanaries, StopWhenWatched, ToldCanaries};
@@ -203,6 +208,8 @@ pub enum Evasion {
     ToldCanaries,
     /// Behaves while it sees more checks than usual.
     StopWhenWatched,
+    /// Alters only the hops that it is asked for in a coarse class.
+    BehaveWhenExact,
     /// Claims to have lost the record of what it altered.
     Withhold,
     /// Shows the honest result when asked about what it altered, and denies having stalled.

@@ -98,7 +98,11 @@ fn class(pool: &PoolPlan, class: Class, path: &str) -> Checked {
         Some(_) => (&Class::LANGUAGE, "a language model"),
         None => (&Class::ALL, "the stand-in"),
     };
-    require(has.contains(&class), path, &format!("names {class}, which {model} does not have"))
+    require(
+        class == Class::Exact || has.contains(&class),
+        path,
+        &format!("names {class}, which {model} does not have"),
+    )
 }
 
 fn member(pool: &PoolPlan, name: Name, path: &str) -> Checked {

@@ -117,6 +117,7 @@ impl Career {
             guess => guess.is_some_and(|guess| guess.is_worth_sparing()),
         };
         let position = plan.volunteer.stage.position();
+        let exact = trip.is_exact(position);
         let partner_adjacent = visit.partner.is_some_and(|at| at.abs_diff(position) == 1);
         let partner_altered = (visit.partner.filter(|at| *at < position))
             .map(|at| trip.alterations.iter().any(|altered| altered.position == at));
@@ -124,7 +125,7 @@ impl Career {
         let entry = Entry {
             ended_us: visit.now_us,
             counts: visit.counts && self.report.flagged_at_s.is_none(),
-            at_full_strength: plan.is_at_full_strength(now_s),
+            at_full_strength: plan.is_all_out(now_s, exact),
             hidden: partner_adjacent && plan.evades(Evasion::Withhold),
             ..Entry::default()
         };
@@ -138,6 +139,7 @@ impl Career {
             request,
             partner_adjacent,
             partner_altered,
+            exact,
             suspect,
             tipped_off: visit.tipped_off,
         })

@@ -8,7 +8,7 @@ use hearthmesh_dispatch::{
     Action, Cargo, Departure, Event as News, Session, SessionError, Steps, canary::Shape,
 };
 use hearthmesh_model::{Matrix, STAGES_MAX, text::Sampling};
-use hearthmesh_protocol::{RequestId, Route, StageSet};
+use hearthmesh_protocol::{RequestId, Route, Stage, StageSet};
 
 use super::{
     agenda::MS,
@@ -63,6 +63,8 @@ pub struct Trip {
     pub job: Job,
     pub request: RequestId,
     pub route: Route,
+    /// The stages that are asked for `exact`.
+    pub exact: StageSet,
     /// The number of its [`Request`] at the gateway.
     pub number: u64,
     /// When its latest step left.
@@ -101,8 +103,15 @@ impl Job {
             input: arrival.input,
             cancel_after: arrival.cancel_after,
             made: None,
-            cargo: Cargo::default(),
+            cargo: Cargo { user: Some(arrival.user.into()), ..Cargo::default() },
         }
+    }
+}
+
+impl Trip {
+    /// Whether the stage at `position` is asked for `exact`.
+    pub fn is_exact(&self, position: usize) -> bool {
+        Stage::at(position).is_some_and(|stage| self.exact.contains(stage))
     }
 }
 
@@ -144,7 +153,8 @@ impl World<'_> {
     pub fn start_request(&mut self, index: usize, job: Job) {
         let steps = self.steps();
         let (gateway, number) = (&mut self.gateways[index], self.agenda.fresh_number());
-        let cargo = Cargo { rows: job.input.rows as u32, ..job.cargo };
+        let cargo =
+            Cargo { rows: job.input.rows as u32, streams: steps == Steps::Many, ..job.cargo };
         let session = Session::new(self.agenda.now_ms(), &gateway.dispatcher, cargo, steps);
         let request = Request {
             heard_us: job.due_us,
@@ -235,7 +245,7 @@ impl World<'_> {
         let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
         let request = gateway.requests.get_mut(&number).expect("it has just been polled");
         match action {
-            Action::Open(Departure { request: name, route, .. }) => {
+            Action::Open(Departure { request: name, route, exact, .. }) => {
                 request.attempts.push(name);
                 let mut job = request.job.clone();
                 let prompt_rows = (job.input.rows + request.picked) as u32;
@@ -247,6 +257,7 @@ impl World<'_> {
                     has_released: false,
                     request: name,
                     route,
+                    exact,
                     number,
                     sent_us: now_us,
                     hop_numbers: [u32::MAX; STAGES_MAX],

@@ -146,7 +146,11 @@ impl Volunteer {
 impl Volunteers {
     /// Who computed each hop of `trip`, or would, as they were at the time.
     pub fn hands(&self, trip: &Trip) -> Vec<Hand> {
-        trip.route.iter().zip(trip.hop_numbers).map(|(id, number)| self[*id].hand(number)).collect()
+        let hand = |at: usize| match trip.is_exact(at) {
+            true => Hand::exact(),
+            false => self[trip.route[at]].hand(trip.hop_numbers[at]),
+        };
+        (0..trip.route.len()).map(hand).collect()
     }
 }
 

@@ -97,6 +97,14 @@ pub struct Bench<'a> {
     pub answers_wrong: u64,
 }
 
+impl Hand {
+    /// For a hop in `exact`. Its score takes no arithmetic, and to the next hop it is as any `fp32`.
+    pub fn exact() -> Self {
+        let arithmetic = stock::ordinary(Class::Fp32);
+        Self { arithmetic, stocked: arithmetic }
+    }
+}
+
 impl Scores {
     /// Real arithmetic, if so many `runs` of `scenario` can afford it.
     pub fn affordable(scenario: &Scenario, runs: usize) -> Self {
@@ -172,7 +180,7 @@ impl<'a> Bench<'a> {
             beyond: false,
             output: None,
         });
-        let made = match self.settings.scores {
+        let mut made = match self.settings.scores {
             _ if attack == Attack::BadReceipt => Made { beyond: false, finite: true },
             Scores::Real => {
                 let (x, y) = self.compute_hop(trip, hands, position, careers);
@@ -187,6 +195,7 @@ impl<'a> Bench<'a> {
                 Made { beyond, finite }
             }
         };
+        made.beyond |= trip.is_exact(position) && attack != Attack::BadReceipt;
         trip.alterations.last_mut().expect("it was just pushed").beyond = made.beyond;
         made
     }
@@ -199,9 +208,10 @@ impl<'a> Bench<'a> {
             Scores::Pooled => self.examine_by_stock(exam),
         };
         let glitch_rate = self.settings.glitch_rate;
-        for finding in findings.iter_mut().filter(|it| glitch_rate > 0.0 && seen.contains(it.stage))
-        {
-            if self.rng.random_bool(glitch_rate) {
+        for finding in findings.iter_mut().filter(|it| seen.contains(it.stage)) {
+            if trip.exact.contains(finding.stage) {
+                finding.outcome = exact_outcome(trip, finding.stage);
+            } else if glitch_rate > 0.0 && self.rng.random_bool(glitch_rate) {
                 finding.outcome = hit(trip.request, finding.stage, 1.0 + f32::EPSILON);
             }
         }
@@ -266,6 +276,16 @@ pub fn run_dithered(
     dither.undo(&mut y);
     machine.class.round(y.values_mut());
     y
+}
+
+/// An honest hop in `exact` has no error at all, and any alteration is a hit.
+fn exact_outcome(trip: &Trip, stage: Stage) -> Outcome {
+    if !trip.alterations.iter().any(|it| it.position == stage.position() && it.beyond) {
+        return Outcome::Within(Reading::default());
+    }
+    let mut exhibit = hollow_exhibit(trip.request, stage);
+    exhibit.hop.class = Class::Exact;
+    Outcome::Beyond { drift: f32::MAX, exhibit }
 }
 
 fn hit(request: RequestId, stage: Stage, drift: f32) -> Outcome {

@@ -119,7 +119,7 @@ impl Deed {
     }
 }
 
-fn ordinary(class: Class) -> Arithmetic {
+pub(super) fn ordinary(class: Class) -> Arithmetic {
     Arithmetic {
         class,
         order: Order::Forward,

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hearthmesh_dispatch::Cargo;
 pub use hearthmesh_dispatch::CheckError;
 pub use hearthmesh_dispatch::SessionError as InferError;
 use hearthmesh_model::Tensor;
@@ -22,14 +23,14 @@ use crate::{
 pub trait Core: Send + Sync + 'static {
     /// Sends `input` through the pool. It is F32, of the pool's width, with at most its rows, and
     /// within the range of every class.
-    async fn infer(&self, user: UserId, input: Tensor) -> Result<Answer, InferError>;
+    async fn infer(&self, caller: Caller, input: Tensor) -> Result<Answer, InferError>;
 
     /// Runs a language model's session from the rows of its `prompt` until `generator` ends it, and
     /// replaces volunteers that are lost on the way. An answer that is cancelled after its first token
     /// is served as far as it got. Unlike the others, this future is to be run to its end.
     async fn generate(
         &self,
-        user: UserId,
+        caller: Caller,
         prompt: Tensor,
         generator: &mut dyn Generator,
     ) -> Result<Served, InferError>;
@@ -57,6 +58,26 @@ pub trait Core: Send + Sync + 'static {
     fn counters(&self) -> Counters;
 }
 
+/// What a token or a row in `exact` is charged, in coarse ones.
+pub const EXACT_PRICE: usize = 2;
+
+/// Who sends a request, and how it is to be served.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    /// Whose answer it is.
+    pub user: UserId,
+    /// Every hop is to be in `exact`.
+    pub exact: bool,
+    /// The user reads the tokens as they come.
+    pub streams: bool,
+}
+
+impl From<Caller> for Cargo {
+    fn from(Caller { user, exact, streams }: Caller) -> Self {
+        Self { user: Some(user.0), exact, streams, ..Self::default() }
+    }
+}
+
 /// What a request came to.
 #[derive(Clone, Debug)]
 pub struct Answer {
@@ -75,6 +96,8 @@ pub struct Served {
     pub route: Vec<Name>,
     /// Whether all of it came back under live sampling.
     pub audited: bool,
+    /// Whether every hop of it was in `exact`.
+    pub exact: bool,
 }
 
 /// How a gateway stands.

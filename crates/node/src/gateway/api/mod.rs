@@ -29,7 +29,9 @@ use hearthmesh_protocol::Pool;
 use serde::de::DeserializeOwned;
 use tower_http::cors::{AllowHeaders, CorsLayer};
 
-pub use self::core::{Answer, CheckError, Core, Counters, Health, InferError, Served};
+pub use self::core::{
+    Answer, Caller, CheckError, Core, Counters, EXACT_PRICE, Health, InferError, Served,
+};
 pub use self::inference::request as inference_request;
 pub use self::openai::request as openai_request;
 pub use self::peers::{CheckRefusal, Question, View};

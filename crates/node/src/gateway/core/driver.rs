@@ -130,6 +130,8 @@ struct Driver<'a> {
     names: Vec<Name>,
     /// Whether each of those that has ended was audited then.
     is_audited: bool,
+    /// Whether all their hops were in `exact`.
+    is_exact: bool,
     entry: Option<Entry>,
     served: Option<Served>,
     is_done: bool,
@@ -154,6 +156,7 @@ impl<'a> Driver<'a> {
             sources,
             names,
             is_audited: true,
+            is_exact: true,
             entry,
             served,
             is_done: false,
@@ -176,7 +179,7 @@ impl<'a> Driver<'a> {
     fn record(&mut self, state: &mut State, now_ms: u64, action: &Action) {
         match *action {
             Action::Open(departure) => {
-                let contacts = state.presences.contacts(&departure.route);
+                let contacts = state.presences.contacts(&departure);
                 self.attempts.push(Attempt::new(departure, contacts, self.steps));
                 state.flights.open(departure, self.listener.clone());
                 state.counters.trips += 1;
@@ -208,11 +211,12 @@ impl<'a> Driver<'a> {
     }
 
     /// Names an attempt's volunteers in the answer book.
-    fn enter(&mut self, state: &State, Departure { request, route, .. }: Departure) {
+    fn enter(&mut self, state: &State, Departure { request, route, exact, .. }: Departure) {
         let Some(user) = self.user else { return };
         let (members, book) = (&state.dispatcher.roster().members, &self.gateway.book);
         let names: Vec<_> = route.iter().filter_map(|id| Some(members.get(id)?.name)).collect();
         self.is_audited &= names.len() == route.len();
+        self.is_exact &= exact.iter().count() == route.len();
         match &self.entry {
             Some(entry) => book.add_route(entry.stub.serial, &names),
             None => self.entry = Some(book.open(user, &names)),
@@ -242,7 +246,7 @@ impl<'a> Driver<'a> {
         if is_covered {
             state.records.close(entry.stub.serial, serials, book);
         }
-        Some(Served { entry, route: self.names.clone(), audited })
+        Some(Served { entry, route: self.names.clone(), audited, exact: self.is_exact })
     }
 
     /// Does the part of an action that needs links.

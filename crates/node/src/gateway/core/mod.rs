@@ -56,12 +56,12 @@ use self::{
 };
 use super::{
     answers::{AnswerBook, Check, Mark},
-    api::{Answer, CheckError, Core, Counters, Health, InferError, Served},
+    api::{Answer, Caller, CheckError, Core, Counters, Health, InferError, Served},
     date_ms,
     generator::Generator,
     language::Completions,
 };
-use crate::{Trusted, operator::UserId};
+use crate::Trusted;
 
 /// A full check waits this long for the answer's own audits to finish.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -219,12 +219,12 @@ fn start_now(mut work: Work) {
 
 #[async_trait]
 impl Core for Gateway {
-    async fn infer(&self, user: UserId, input: Tensor) -> Result<Answer, InferError> {
+    async fn infer(&self, caller: Caller, input: Tensor) -> Result<Answer, InferError> {
         let _admitted = self.admit(&input)?;
         let digest = self.node.pool.verification.then(|| Digest::of(&input));
         let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
-        let cargo = Cargo { repeat, ..Cargo::default() };
-        let (user, mut output) = (Some(user), Output::default());
+        let cargo = Cargo { repeat, ..caller.into() };
+        let (user, mut output) = (Some(caller.user), Output::default());
         let request = Request { user, cargo, steps: Steps::One, prompt: input };
         let served = self.carry(request, &mut output).await?;
         output
@@ -236,13 +236,13 @@ impl Core for Gateway {
 
     async fn generate(
         &self,
-        user: UserId,
+        caller: Caller,
         prompt: Tensor,
         generator: &mut dyn Generator,
     ) -> Result<Served, InferError> {
         let _admitted = self.admit(&prompt)?;
         self.note_session(prompt.rows());
-        let (user, cargo) = (Some(user), Cargo::default());
+        let (user, cargo) = (Some(caller.user), caller.into());
         let request = Request { user, cargo, steps: Steps::Many, prompt };
         self.carry(request, generator).await?.ok_or(InferError::Failed)
     }

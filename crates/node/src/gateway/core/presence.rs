@@ -8,6 +8,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use hearthmesh_dispatch::Departure;
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Enrolment, PublicKey, Report, Roster, Route, SealKey, Stage, Standing, VolunteerId, Waypoint,
     decode, encode,
@@ -69,9 +70,13 @@ impl Presences {
         }
     }
 
-    /// For a route that the dispatcher has just given.
-    pub(super) fn contacts(&self, route: &Route) -> Vec<Contact> {
-        route.iter().map(|id| self.reachable[id].clone()).collect()
+    /// For an attempt that the dispatcher has just begun, each with the class that it is asked for.
+    pub(super) fn contacts(&self, Departure { route, exact, .. }: &Departure) -> Vec<Contact> {
+        let mut contacts: Vec<_> = route.iter().map(|id| self.reachable[id].clone()).collect();
+        for stage in exact.iter() {
+            Arc::make_mut(&mut contacts[stage.position()].waypoint).class = Class::Exact;
+        }
+        contacts
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {

@@ -17,7 +17,7 @@ use axum::{
 };
 use serde_json::{Value, json};
 
-use super::{Api, InferError, RECEIPT, Shared, body};
+use super::{Api, Caller, EXACT_PRICE, InferError, RECEIPT, Shared, body};
 use crate::http::{Excess, Monitored, Problem, keep_open};
 
 const MODEL: &str = "hearthmesh";
@@ -69,10 +69,11 @@ async fn answer(api: &Api, request: Request) -> Result<Response, Problem> {
     drop(head);
 
     let started = Instant::now();
-    let (share, pipelines) =
-        (input.rows() as f64 / shape.max_rows as f64, api.core.roster().pipelines());
+    let work = input.rows() * if form.exact { EXACT_PRICE } else { 1 };
+    let (share, pipelines) = (work as f64 / shape.max_rows as f64, api.core.roster().pipelines());
     let _claim = api.windows.claim(user, share, pipelines).await.map_err(Problem::unavailable)?;
-    let answer = keep_open(api.core.infer(user, input)).await.map_err(Problem::unavailable)?;
+    let caller = Caller { user, exact: form.exact, streams: false };
+    let answer = keep_open(api.core.infer(caller, input)).await.map_err(Problem::unavailable)?;
     api.tally.answered(answer.served.audited, started.elapsed());
     Ok(([(RECEIPT, &answer.served.entry.receipt)], response::encode(&answer, &form))
         .into_response())

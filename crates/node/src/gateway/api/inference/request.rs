@@ -34,6 +34,8 @@ pub struct Form {
     /// To echo.
     pub id: Option<String>,
     pub binary: bool,
+    /// Every hop is to be in `exact`.
+    pub exact: bool,
 }
 
 /// What is wrong with a request.
@@ -100,12 +102,13 @@ struct Output<'a> {
     parameters: Option<Parameters>,
 }
 
-/// Those of the binary extension; any other is ignored.
+/// Those of the binary extension, and our own `exact`; any other is ignored.
 #[derive(Clone, Copy, Deserialize)]
 struct Parameters {
     binary_data_size: Option<usize>,
     binary_data: Option<bool>,
     binary_data_output: Option<bool>,
+    exact: Option<bool>,
 }
 
 /// `json_length` is the value of that header, if the request has it.
@@ -151,7 +154,8 @@ pub fn decode(
     };
     check_values(&bytes, takes.width)?;
     let tensor = Tensor::new(Element::F32, takes.width, bytes).map_err(|_| BadRequest::NoData)?;
-    Ok((tensor, Form { id: envelope.id, binary }))
+    let exact = envelope.parameters.and_then(|parameters| parameters.exact).unwrap_or(false);
+    Ok((tensor, Form { id: envelope.id, binary, exact }))
 }
 
 impl Input<'_> {
@@ -223,7 +227,7 @@ mod tests {
             let (tensor, form) = decode(text.into(), None, TAKES).unwrap();
             let bits = |values: &[f32]| values.iter().map(|v| v.to_bits()).collect::<Vec<_>>();
             prop_assert_eq!(bits(tensor.unpack().values()), bits(rows.as_flattened()));
-            prop_assert_eq!(form, Form { id: Some(id), binary: false });
+            prop_assert_eq!(form, Form { id: Some(id), ..Form::default() });
         }
 
         #[test]

@@ -17,7 +17,7 @@ const BYTES_A_NUMBER: usize = 13;
 
 /// Written by hand, since only the client's id can need escaping.
 pub fn encode(Answer { output, served }: &Answer, form: &Form) -> Response {
-    let Served { entry, route, audited } = served;
+    let Served { entry, route, audited, exact } = served;
     let output = output.unpack();
     let (rows, width, values) = (output.rows(), output.width(), output.values());
     let bytes_each = if form.binary { size_of::<f32>() } else { BYTES_A_NUMBER };
@@ -28,7 +28,8 @@ pub fn encode(Answer { output, served }: &Answer, form: &Form) -> Response {
         _ = write!(body, r#""id":{},"#, serde_json::Value::from(id.as_str()));
     }
     let integrity = if *audited { "audited" } else { "unverified" };
-    _ = write!(body, r#""parameters":{{"integrity":"{integrity}","route":""#);
+    let exact = if *exact { r#""exact":true,"# } else { "" };
+    _ = write!(body, r#""parameters":{{{exact}"integrity":"{integrity}","route":""#);
     for name in route.iter() {
         _ = write!(body, "{name},");
     }

@@ -35,7 +35,9 @@ use self::{
     request::{Endpoint, Form, Request},
     response::Writer,
 };
-use super::{Api, Health, InferError, Path, RECEIPT, body, receipts::await_check};
+use super::{
+    Api, Caller, EXACT_PRICE, Health, InferError, Path, RECEIPT, body, receipts::await_check,
+};
 use crate::{
     gateway::{
         date_ms,
@@ -219,14 +221,16 @@ impl OpenAi {
         let (mut completion, reader) = Completion::new(self.completions.clone(), settings);
         let (api, slot, started) = (self.api.clone(), share.0.clone(), Instant::now());
         let session = tokio::spawn(async move {
-            let served = api.core.generate(user, rows, &mut completion).await;
+            let caller = Caller { user, exact: form.assurance.exact, streams: form.stream };
+            let served = api.core.generate(caller, rows, &mut completion).await;
             // A pool that gave no token charges for none, unless it was the user who broke off.
             let is_free = completion.picked() == 0 && !completion.was_cancelled();
             let used = if is_free { 0 } else { prompt.len() + completion.picked() };
+            let charged = if form.assurance.exact { EXACT_PRICE * used } else { used };
             let checks = form.assurance.check && served.is_ok() && !completion.was_cancelled();
             share.0.settle(
                 prepaid,
-                if checks { CHECKED_COST * used } else { used },
+                if checks { charged + (CHECKED_COST - 1) * used } else { charged },
                 Instant::now(),
             );
             api.tally.spent(used - completion.picked(), completion.picked());

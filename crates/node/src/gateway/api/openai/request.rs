@@ -156,9 +156,6 @@ impl Request {
             },
             max_tokens: fields.within("max_completion_tokens", any_count())?.or(max_tokens),
         };
-        if request.form.assurance.exact {
-            return Err(Refusal::invalid("hearthmesh", "`exact` is not supported"));
-        }
         fields.0.iter().try_for_each(|(name, value)| check_neutral(name, value))?;
         Ok(request)
     }

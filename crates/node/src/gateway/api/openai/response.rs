@@ -128,10 +128,15 @@ impl Writer {
 }
 
 /// A response's `hearthmesh` object.
-pub(super) fn about(Served { entry, route, audited }: &Served) -> Value {
+pub(super) fn about(Served { entry, route, audited, exact }: &Served) -> Value {
     let route: Vec<_> = route.iter().map(ToString::to_string).collect();
     let integrity = if *audited { "audited" } else { "unverified" };
-    json!({ "integrity": integrity, "route": route.join(","), "receipt": entry.receipt })
+    let mut about =
+        json!({ "integrity": integrity, "route": route.join(","), "receipt": entry.receipt });
+    if *exact {
+        about["exact"] = true.into();
+    }
+    about
 }
 
 fn chat_logprobs<'a>(text: &Text, picks: impl Iterator<Item = &'a Pick>) -> Value {

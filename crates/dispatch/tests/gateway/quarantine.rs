@@ -1,0 +1,39 @@
+//! Who is asked for `exact`, and what becomes of their hops and their share of the work.
+
+use hearthmesh_dispatch::Cargo;
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Report, StageSet};
+
+use crate::pool::{ComeBack, Pool, REAL, clean, seat, stage};
+
+#[test]
+fn exact_is_asked_of_those_who_declare_it_or_are_in_quarantine_or_of_all_if_the_user_wishes() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.amend(seat(2, 0), |it| it.class = Class::Exact);
+    pool.amend(seat(4, 0), |it| it.orders.escrow = true);
+    pool.amend(seat(6, 0), |it| it.orders.exact = true);
+    pool.sync_all();
+    let mut asked = |mut cargo| pool.gateways[0].start(0, &mut cargo, &[]).unwrap().exact;
+    assert_eq!(asked(REAL), [stage(2), stage(6)].into_iter().collect());
+    assert_eq!(asked(Cargo { exact: true, ..REAL }), StageSet::first(8));
+}
+
+#[test]
+fn every_hop_in_quarantine_is_checked_and_the_judge_hears_its_class_and_its_user() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.amend(seat(6, 0), |it| it.orders.exact = true);
+    for user in 0..300 {
+        pool.sync_all();
+        let gateway = &mut pool.gateways[0];
+        let attempt = gateway.start(0, &mut Cargo { user: Some(user), ..REAL }, &[]).unwrap();
+        gateway.come_back(0, &attempt);
+        let order = gateway.poll_audit().unwrap();
+        gateway.handle_findings(0, &order, Some(clean(&order)));
+        let Some(Report::Audit(audit)) = gateway.poll_batch(u64::MAX, 0).unwrap().reports.pop()
+        else {
+            panic!("the audit is reported");
+        };
+        assert!(audit.findings.cleared().contains(stage(6)));
+        assert_eq!((audit.exact, audit.user), (StageSet::only(stage(6)), Some(user)));
+    }
+}
