@@ -21,12 +21,15 @@ pub trait Block: Send + Sync {
 
     /// The noise bound of `class` on `x`. The same bits on every processor, and each row's depends
     /// only on [`rows_needed`](Self::rows_needed). Tens of times the cost of
-    /// [`measure`](Self::measure).
+    /// [`measure`](Self::measure). `exact` has none, and is given `fp32`'s as a scale for attacks.
     fn bound(&self, x: &Matrix, class: Class) -> Bound;
 
     /// Each row's drift, as a multiple of the noise bound. Never NaN; above 1 is beyond the bound.
     fn drift(&self, x: &Matrix, y: &Matrix, class: Class) -> Vec<f32> {
-        self.bound(x, class).drift(y)
+        match class {
+            Class::Exact => exact_drift(&self.reference(x), y),
+            _ => self.bound(x, class).drift(y),
+        }
     }
 
     /// Audits a hop. It is beyond the bound here exactly if it is by [`drift`](Self::drift).
@@ -85,7 +88,26 @@ pub struct Hit {
     pub drift: f32,
 }
 
+/// A bound of zero has no multiples. So in `exact` a row's drift is 0, or else 1 more than the number
+/// of its values whose bits differ. All NaNs count as one.
+fn exact_drift(reference: &Matrix, y: &Matrix) -> Vec<f32> {
+    let differs = |(a, b): &(&f32, &f32)| a.to_bits() != b.to_bits() && !(a.is_nan() && b.is_nan());
+    let drift = |row| match reference.row(row).iter().zip(y.row(row)).filter(differs).count() {
+        0 => 0.0,
+        count => 1.0 + count as f32,
+    };
+    let fits = y.shape() == reference.shape();
+    (0..reference.rows()).map(|row| if fits { drift(row) } else { f32::MAX }).collect()
+}
+
 impl Measurement {
+    /// The audit of a hop in `exact`. Its hit is the first row that differs, and `error` is zero.
+    pub fn exact(reference: &Matrix, y: &Matrix) -> Self {
+        let mut drifts = exact_drift(reference, y).into_iter().enumerate();
+        let beyond = drifts.find(|(_, drift)| *drift > 0.0).map(|(row, drift)| Hit { row, drift });
+        Self::new(Matrix::zeros(reference.rows(), reference.width()), beyond)
+    }
+
     /// Sums up `error`, which must be finite and scaled as [`Self::error`] is.
     pub fn new(error: Matrix, beyond: Option<Hit>) -> Self {
         let (mut total, mut worst) = (0.0, (0, 0.0));

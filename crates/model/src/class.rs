@@ -47,6 +47,11 @@ impl Class {
         }
     }
 
+    /// Itself, or for `exact` the tightest class that has a noise bound.
+    pub fn or_fp32(self) -> Self {
+        if self == Self::Exact { Self::Fp32 } else { self }
+    }
+
     /// The type of the class's outputs.
     pub fn element(self) -> Element {
         match self {

@@ -159,8 +159,8 @@ fn to_f16(value: f32) -> u16 {
 }
 
 #[inline(always)]
-pub(crate) fn from_f16(bits: u16) -> f32 {
-    let (sign, size) = (u32::from(bits & 0x8000) << 16, u32::from(bits & 0x7fff));
+pub(crate) const fn from_f16(bits: u16) -> f32 {
+    let (sign, size) = ((bits as u32 & 0x8000) << 16, bits as u32 & 0x7fff);
     let size = match size {
         // Denormals; then normal values; then infinity and NaN.
         ..0x400 => (size as i32 as f32 * F16_SMALLEST).to_bits(),

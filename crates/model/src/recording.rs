@@ -87,7 +87,8 @@ impl<B: Block> Recording<B> {
             let Some(label) = name.strip_prefix("output.") else { continue };
             let parts =
                 label.split_once('.').and_then(|(class, way)| Some((class.parse().ok()?, way)));
-            let parts = parts.filter(|(class, _)| classes.contains(class));
+            let parts =
+                parts.filter(|(class, _)| *class == Class::Exact || classes.contains(class));
             let (class, way) = parts.ok_or_else(|| RecordingError::Name(name.into()))?;
             let output = matrix(file, name)?;
             if output.shape() != input.shape() {
@@ -104,8 +105,13 @@ impl<B: Block> Recording<B> {
     /// Each row's drift, for each `<class>.<way>`.
     pub fn score(&self) -> BTreeMap<String, Vec<f32>> {
         let scores = self.outputs.iter().flat_map(|(class, ways)| {
-            let bound = self.block.bound(&self.input, *class);
-            ways.iter().map(move |(way, y)| (format!("{class}.{way}"), bound.drift(y)))
+            let (block, x) = (&self.block, &self.input);
+            let bound = (*class != Class::Exact).then(|| block.bound(x, *class));
+            ways.iter().map(move |(way, y)| {
+                let drift =
+                    bound.as_ref().map_or_else(|| block.drift(x, y, *class), |it| it.drift(y));
+                (format!("{class}.{way}"), drift)
+            })
         });
         scores.collect()
     }

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    cache::Cache,
     gguf::Metadata,
-    layers::{Cache, Layers},
+    layers::Layers,
     shadow::Shadow,
     stage::{Peak, own_errors},
 };

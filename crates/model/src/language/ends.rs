@@ -2,21 +2,17 @@
 
 use super::{
     family::Architecture,
-    gguf::{Gguf, Metadata, Quantisation, Stored},
-    operators::{View, combine, mean_squares, multiply},
+    gguf::{Gguf, Metadata, Stored},
+    machine::Exact,
+    operators::{canonise, combine, mean_squares, project},
 };
-use crate::{Matrix, ModelError, lanes};
+use crate::{Matrix, ModelError};
 
 const EMBEDDING: &str = "token_embd.weight";
 const NORM: &str = "output_norm.weight";
 /// A model that lacks it uses the embedding again.
 const HEAD: &str = "output.weight";
 pub(super) const TENSORS: [&str; 3] = [EMBEDDING, NORM, HEAD];
-
-/// From this many rows, dequantising the head for one exact product is the cheaper way.
-const EXACT_FROM_ROWS: usize = 12;
-/// After a rough product, this many of the likeliest tokens are scored again, exactly.
-const RESCORED: usize = 256;
 
 /// The embedding, the final norm, the head and the tokenizer's data.
 pub struct Ends {
@@ -28,7 +24,8 @@ pub struct Ends {
 }
 
 impl Ends {
-    pub(super) fn new(file: Gguf) -> Result<Self, ModelError> {
+    /// Those of a whole model, or of a pool's file for them.
+    pub fn new(file: Gguf) -> Result<Self, ModelError> {
         let architecture = Architecture::of(&file)?;
         let tokens = file.tensors.get(EMBEDDING).map_or(0, Stored::rows);
         let matrix = |name| file.tensor(name, tokens, architecture.width);
@@ -67,34 +64,11 @@ impl Ends {
     }
 
     /// The logits that follow each row of the last stage's output, on one thread.
-    /// Those of the likely tokens are exact; the others may be off by some hundredths.
+    /// A row's have the same bits on every processor, whatever rows come with it.
     pub fn logits(&self, y: &Matrix) -> Matrix {
-        // Eight-bit blocks dequantise as fast as memory delivers them.
-        if y.rows() >= EXACT_FROM_ROWS || self.head.quantisation() == Quantisation::Q8_0 {
-            return self.exact_logits(y);
-        }
-        let (normed, mut logits) = (self.normalise(y), Matrix::zeros(y.rows(), self.vocabulary()));
-        for row in 0..y.rows() {
-            self.head.rough_product(normed.row(row), logits.row_mut(row));
-            self.rescore(normed.row(row), logits.row_mut(row));
-        }
-        logits
-    }
-
-    /// The logits in `f32` throughout.
-    pub fn exact_logits(&self, y: &Matrix) -> Matrix {
-        let (normed, width, tokens) = (self.normalise(y), y.width(), self.vocabulary());
-        let (mut logits, mut tile) = (Matrix::zeros(y.rows(), tokens), Vec::new());
-        // A small tile stays in the nearest cache; a large one pays only for many rows.
-        let tile_rows = if y.rows() < 24 { 16 } else { 256 };
-        for first in (0..tokens).step_by(tile_rows) {
-            let rows = first..tokens.min(first + tile_rows);
-            tile.resize(rows.len() * width, 0.0);
-            self.head.dequantise(rows, &mut tile);
-            let (a, b) = (View::rows_of(normed.values(), width), View::rows_of(&tile, width));
-            multiply(&mut logits.values_mut()[first..], tokens, 1.0, a, b.transposed());
-        }
-        logits
+        let mut logits = project(self.normalise(y).values(), &self.head, &mut Exact);
+        canonise(&mut logits);
+        Matrix::new(self.vocabulary(), logits).expect("whole rows")
     }
 
     /// The final norm's gains times the head's row for `token`: its logit is the product of this
@@ -114,16 +88,5 @@ impl Ends {
             combine(normed.row_mut(row), &self.norm, |value, gain| value * factor * gain);
         }
         normed
-    }
-
-    fn rescore(&self, normed: &[f32], logits: &mut [f32]) {
-        let (mut sorted, mut weights) = (logits.to_vec(), vec![0.0; normed.len()]);
-        let last = RESCORED.min(logits.len()) - 1;
-        let least = *sorted.select_nth_unstable_by(last, |a, b| b.total_cmp(a)).1;
-        let likeliest = logits.iter_mut().enumerate().filter(|(_, logit)| **logit >= least);
-        for (token, logit) in likeliest.take(2 * RESCORED) {
-            self.head.dequantise(token..token + 1, &mut weights);
-            *logit = lanes::dot(&weights, normed);
-        }
     }
 }

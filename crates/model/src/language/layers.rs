@@ -2,39 +2,31 @@
 //!
 //! Invariants:
 //! - Row `r` of the output depends only on rows `0..=r` of the session.
+//! - Its bits depend on nothing else: not on the processor, on how the session is cut into steps,
+//!   or on the other sessions of a batch.
 //! - With [`Exact`](super::Exact), a finite input has a finite output: every branch begins with a norm.
 //! - Beside the cache, memory grows with the session's length and not with its square.
 
-use std::{ops::Range, sync::OnceLock};
+use std::ops::Range;
 
 use super::{
+    cache::{Cache, Cached},
     family::{Architecture, Attention, Pairing},
-    gguf::{Gguf, Stored},
-    machine::{Machine, Op},
-    operators::{View, activate, combine, mean_squares, multiply, quantise, softmax},
+    gguf::{Gguf, Quantisation, Stored},
+    machine::{Machine, Op, share},
+    operators::{activate, canonise, combine, mean_squares, project, quantise},
 };
 use crate::{Matrix, ModelError};
 
-/// Rows that go through the layers together, and queries that attend together.
-const CHUNK_ROWS: usize = 512;
-const QUERY_ROWS: usize = 64;
-/// Weights that are dequantised or altered at a time.
-const TILE_VALUES: usize = 1 << 18;
-/// Layers with more weights than this (512 MiB as `f32`) dequantise them anew for each product.
-const KEPT_VALUES_MAX: usize = 1 << 27;
+/// Rows of a session that go through the layers together, and that attend together.
+const CHUNK_ROWS: usize = 240;
+const QUERY_ROWS: usize = 24;
 
 /// Consecutive layers of a model.
 #[derive(Clone)]
 pub struct Layers {
     architecture: Architecture,
     layers: Vec<Layer>,
-}
-
-/// The keys and values of a session's rows so far. The default is that of a new session.
-#[derive(Clone, Default)]
-pub struct Cache {
-    rows: usize,
-    layers: Vec<[Vec<f32>; 2]>,
 }
 
 #[derive(Clone)]
@@ -57,33 +49,16 @@ struct Layer {
 #[derive(Clone)]
 struct Linear {
     stored: Stored,
-    kept: Option<OnceLock<Vec<f32>>>,
+    /// How the file stores it, which decides how some kernels round its operand.
+    quantisation: Quantisation,
     bias: Option<Vec<f32>>,
-}
-
-impl Cache {
-    /// The rows that it holds, which is the position of the next.
-    pub fn rows(&self) -> usize {
-        self.rows
-    }
-
-    /// Forgets all but the first `rows` rows.
-    pub fn truncate(&mut self, rows: usize) {
-        if rows < self.rows {
-            let cut = |all: &mut Vec<f32>| all.truncate(all.len() / self.rows * rows);
-            self.layers.iter_mut().flatten().for_each(cut);
-            self.rows = rows;
-        }
-    }
 }
 
 impl Layers {
     /// All the layers in a stage's file. Checks their shapes, and reads no matrix yet.
     pub fn new(file: &Gguf) -> Result<Self, ModelError> {
         let architecture = Architecture::of(file)?;
-        let values: usize = file.tensors.values().map(|it| it.rows() * it.width()).sum();
-        let layers = (0..architecture.layers.len())
-            .map(|index| Layer::new(file, &architecture, index, values <= KEPT_VALUES_MAX));
+        let layers = (0..architecture.layers.len()).map(|at| Layer::new(file, &architecture, at));
         Ok(Self { layers: layers.collect::<Result<_, _>>()?, architecture })
     }
 
@@ -99,7 +74,7 @@ impl Layers {
             for linear in [query, key, value, output, gate, up, down] {
                 let mut values = linear.stored.to_f32();
                 quantise(&mut values, 32, ((1 << (bits.clamp(2, 22) - 1)) - 1) as f32, |step| step);
-                linear.kept = Some(values.into());
+                linear.stored = Stored::quantise(&values, linear.stored.width(), Quantisation::F32);
             }
         }
         cheaper
@@ -107,32 +82,40 @@ impl Layers {
 
     /// The output for the rows `x`, which follow those in `cache` and join them.
     pub fn forward(&self, x: &Matrix, cache: &mut Cache, machine: &mut dyn Machine) -> Matrix {
-        let model = &self.architecture;
-        assert_eq!(x.width(), model.width, "the input must be as wide as the model");
-        cache.layers.resize_with(self.layers.len(), Default::default);
         let mut y = x.clone();
-        for rows in y.values_mut().chunks_mut(CHUNK_ROWS * model.width) {
-            let positions = cache.rows..cache.rows + rows.len() / model.width;
-            cache.rows = positions.end;
-            machine.alter(Op::Input, rows);
-            let mut pass = Pass { model, machine, positions, turns: None };
-            for (index, (layer, cached)) in self.layers.iter().zip(&mut cache.layers).enumerate() {
-                if pass.machine.runs(index) {
-                    pass.layer(layer, model.attention(model.layers.start + index), rows, cached);
-                }
-            }
+        assert_eq!(x.width(), self.architecture.width, "the input must be as wide as the model");
+        for rows in y.values_mut().chunks_mut(CHUNK_ROWS * x.width()) {
+            let sessions = vec![(rows.len() / x.width(), &mut *cache)];
+            self.forward_together(rows, sessions, machine);
         }
         y
+    }
+
+    /// Turns `x` into its output, in one pass. It holds so many rows of each of `sessions`, in turn.
+    pub fn forward_together(
+        &self,
+        x: &mut [f32],
+        sessions: Vec<(usize, &mut Cache)>,
+        machine: &mut dyn Machine,
+    ) {
+        let model = &self.architecture;
+        let (positions, mut caches): (Vec<_>, Vec<_>) =
+            sessions.into_iter().map(|(rows, cache)| cache.admit(rows, self.layers.len())).unzip();
+        assert_eq!(x.len(), positions.iter().map(Range::len).sum::<usize>() * model.width);
+        machine.alter(Op::Input, x);
+        let mut pass = Pass { model, machine, positions, turns: None };
+        for (index, layer) in self.layers.iter().enumerate() {
+            if pass.machine.runs(index) {
+                let cached = caches.iter_mut().map(|layers| &mut layers[index]).collect();
+                pass.layer(layer, model.attention(model.layers.start + index), x, cached);
+            }
+        }
+        canonise(x);
     }
 }
 
 impl Layer {
-    fn new(
-        file: &Gguf,
-        model: &Architecture,
-        index: usize,
-        keep: bool,
-    ) -> Result<Self, ModelError> {
+    fn new(file: &Gguf, model: &Architecture, index: usize) -> Result<Self, ModelError> {
         let (prefix, used) = (format!("blk.{index}."), std::cell::RefCell::new(Vec::new()));
         let tensor = |name: String, rows, width| {
             used.borrow_mut().push(format!("{prefix}{name}"));
@@ -144,8 +127,8 @@ impl Layer {
             let has_bias = file.tensors.contains_key(&format!("{prefix}{name}.bias"));
             let bias = has_bias.then(|| tensor(format!("{name}.bias"), 1, rows)).transpose()?;
             let stored = tensor(format!("{name}.weight"), rows, width)?;
-            let (kept, bias) = (keep.then(OnceLock::new), bias.map(|bias| bias.to_f32()));
-            Ok::<_, ModelError>(Linear { stored, kept, bias })
+            let (quantisation, bias) = (stored.quantisation(), bias.map(|bias| bias.to_f32()));
+            Ok::<_, ModelError>(Linear { stored, quantisation, bias })
         };
         let Architecture { width, hidden, head_size, .. } = *model;
         let (queries, keys) = (model.heads * head_size, model.kv_heads * head_size);
@@ -176,7 +159,8 @@ impl Layer {
 struct Pass<'a> {
     model: &'a Architecture,
     machine: &'a mut dyn Machine,
-    positions: Range<usize>,
+    /// For each session, those of its rows.
+    positions: Vec<Range<usize>>,
     /// The sines and cosines of the latest layer, which the next is likely to share.
     turns: Option<(&'a Attention, Vec<f32>)>,
 }
@@ -187,7 +171,7 @@ impl<'a> Pass<'a> {
         layer: &Layer,
         how: &'a Attention,
         x: &mut [f32],
-        cached: &mut [Vec<f32>; 2],
+        cached: Vec<&mut Cached>,
     ) {
         let normed = self.norm(x.to_vec(), Some(&layer.attention_norm));
         let [queries, keys, mut values] =
@@ -197,11 +181,9 @@ impl<'a> Pass<'a> {
         self.rotate(&mut queries, how);
         self.rotate(&mut keys, how);
         self.machine.alter(Op::Queries, &mut queries);
-        for (new, all) in [&mut keys, &mut values].into_iter().zip(cached.iter_mut()) {
-            self.machine.alter(Op::Cached, new);
-            all.extend_from_slice(new);
-        }
-        let attended = self.attend(&queries, cached, how.window.unwrap_or(usize::MAX));
+        self.machine.alter(Op::Cached, &mut keys);
+        self.machine.alter(Op::Cached, &mut values);
+        let attended = self.attend([queries, keys, values], cached, how);
         let branch = self.product(attended, &layer.output);
         self.join(x, branch, layer.after_attention_norm.as_deref());
 
@@ -234,24 +216,10 @@ impl<'a> Pass<'a> {
         x
     }
 
-    fn product(&mut self, mut x: Vec<f32>, Linear { stored, kept, bias }: &Linear) -> Vec<f32> {
-        self.machine.alter(Op::Operand(stored.quantisation()), &mut x);
-        let (outputs, inputs) = (stored.rows(), stored.width());
-        let (mut y, mut scratch) = (vec![0.0; self.positions.len() * outputs], Vec::new());
-        let tile_rows = (TILE_VALUES / inputs).next_multiple_of(64).max(64);
-        for first in (0..outputs).step_by(tile_rows) {
-            let rows = first..outputs.min(first + tile_rows);
-            let tile = if let Some(kept) = kept {
-                &kept.get_or_init(|| stored.to_f32())[rows.start * inputs..rows.end * inputs]
-            } else {
-                scratch.resize(rows.len() * inputs, 0.0);
-                stored.dequantise(rows, &mut scratch);
-                &scratch
-            };
-            let tile = View::rows_of(self.machine.weights(tile).unwrap_or(tile), inputs);
-            multiply(&mut y[first..], outputs, 1.0, View::rows_of(&x, inputs), tile.transposed());
-        }
-        if let Some(bias) = bias {
+    fn product(&mut self, mut x: Vec<f32>, linear: &Linear) -> Vec<f32> {
+        self.machine.alter(Op::Operand(linear.quantisation), &mut x);
+        let mut y = project(&x, &linear.stored, self.machine);
+        if let Some(bias) = &linear.bias {
             combine(&mut y, self.machine.weights(bias).unwrap_or(bias), |value, bias| value + bias);
         }
         self.machine.alter(Op::Product, &mut y);
@@ -261,9 +229,9 @@ impl<'a> Pass<'a> {
     fn rotate(&mut self, x: &mut [f32], how: &'a Attention) {
         if !self.turns.as_ref().is_some_and(|(latest, _)| std::ptr::eq(*latest, how)) {
             let mut turns = Vec::new();
-            for position in self.positions.clone() {
+            for position in self.positions.iter().cloned().flatten() {
                 for angle in self.machine.angles(position, how) {
-                    let (sine, cosine) = angle.sin_cos();
+                    let (sine, cosine) = libm::sincos(angle);
                     turns.extend([sine as f32, cosine as f32]);
                 }
             }
@@ -273,7 +241,7 @@ impl<'a> Pass<'a> {
         let (size, turns) = (self.model.head_size, &self.turns.as_ref().expect("just made").1);
         let (step, gap) =
             if self.model.pairing == Pairing::Adjacent { (2, 1) } else { (1, size / 2) };
-        for (row, turns) in x.chunks_mut(x.len() / self.positions.len()).zip(turns.chunks(size)) {
+        for (row, turns) in x.chunks_mut(x.len() / (turns.len() / size)).zip(turns.chunks(size)) {
             for head in row.chunks_mut(size) {
                 for (pair, [sine, cosine]) in turns.as_chunks().0.iter().enumerate() {
                     let (a, b) = (head[pair * step], head[pair * step + gap]);
@@ -285,46 +253,29 @@ impl<'a> Pass<'a> {
         self.machine.alter(Op::Elementwise, x);
     }
 
+    /// Each session's keys and values join its cache, and its queries attend to that.
     fn attend(
         &mut self,
-        queries: &[f32],
-        [keys, values]: &[Vec<f32>; 2],
-        window: usize,
+        [mut queries, keys, values]: [Vec<f32>; 3],
+        cached: Vec<&mut Cached>,
+        how: &Attention,
     ) -> Vec<f32> {
-        let Architecture { heads, kv_heads, head_size: size, attention_scale, .. } = *self.model;
-        let earliest = |position: usize| (position + 1).saturating_sub(window);
-        let (mut y, mut scores) = (vec![0.0; queries.len()], Vec::new());
-        for start in self.positions.clone().step_by(QUERY_ROWS) {
-            let block = start..self.positions.end.min(start + QUERY_ROWS);
-            let seen = earliest(start)..block.end;
-            scores.resize(block.len() * seen.len(), 0.0);
-            for head in 0..heads {
-                let at = ((start - self.positions.start) * heads + head) * size;
-                let cached_at = (seen.start * kv_heads + head / (heads / kv_heads)) * size;
-                let [keys, values] = [keys, values]
-                    .map(|all| View::new(&all[cached_at..], seen.len(), size, kv_heads * size));
-                let queries = View::new(&queries[at..], block.len(), size, heads * size);
-                multiply(&mut scores, seen.len(), attention_scale, queries, keys.transposed());
-                for (position, row) in block.clone().zip(scores.chunks_mut(seen.len())) {
-                    let first = earliest(position);
-                    let (before, row) = row.split_at_mut(first - seen.start);
-                    let (row, after) = row.split_at_mut(position + 1 - first);
-                    before.fill(0.0);
-                    after.fill(0.0);
-                    self.machine.alter(Op::Scores { position, first }, row);
-                    softmax(row);
-                    self.machine.alter(Op::Attention, row);
-                }
-                multiply(
-                    &mut y[at..],
-                    heads * size,
-                    1.0,
-                    View::rows_of(&scores, seen.len()),
-                    values,
-                );
-            }
+        let model = self.model;
+        let [asking, kept] = [model.heads, model.kv_heads].map(|heads| heads * model.head_size);
+        let (mut first, mut rest, mut jobs) = (0, &mut queries[..], Vec::new());
+        for (positions, cached) in self.positions.iter().zip(cached) {
+            let own = first * kept..(first + positions.len()) * kept;
+            cached.append(model, positions.start, &keys[own.clone()], &values[own]);
+            let own = rest.split_off_mut(..positions.len() * asking).expect("a query for each row");
+            let blocks =
+                positions.clone().step_by(QUERY_ROWS).zip(own.chunks_mut(QUERY_ROWS * asking));
+            jobs.extend(blocks.zip(std::iter::repeat(&*cached)));
+            first += positions.len();
         }
-        self.machine.alter(Op::Product, &mut y);
-        y
+        share(self.machine, jobs, |((start, queries), cached), machine| {
+            cached.attend(model, how, start, queries, machine);
+        });
+        self.machine.alter(Op::Product, &mut queries);
+        queries
     }
 }

@@ -1,5 +1,7 @@
 //! Where a forward pass can be made to depart from the reference.
 
+use rayon::prelude::*;
+
 use super::{family::Attention, gguf::Quantisation};
 
 /// A way of computing a stage. Every method's default is what the reference does.
@@ -29,12 +31,39 @@ pub trait Machine {
     fn runs(&self, _layer: usize) -> bool {
         true
     }
+
+    /// Among how many of rayon's threads to share the work. Those compute as [`Exact`] does.
+    fn threads(&self) -> usize {
+        1
+    }
 }
 
 /// The machine of the reference.
 pub struct Exact;
 
 impl Machine for Exact {}
+
+/// The same on so many threads, which give the same bits.
+pub struct Threads(pub usize);
+
+impl Machine for Threads {
+    fn threads(&self) -> usize {
+        self.0
+    }
+}
+
+/// Does `jobs` on the threads of `machine`.
+pub(super) fn share<Job: Send>(
+    machine: &mut dyn Machine,
+    jobs: Vec<Job>,
+    work: impl Fn(Job, &mut dyn Machine) + Sync,
+) {
+    if machine.threads() > 1 && jobs.len() > 1 {
+        jobs.into_par_iter().for_each(|job| work(job, &mut Exact));
+    } else {
+        jobs.into_iter().for_each(|job| work(job, machine));
+    }
+}
 
 /// What a [`Machine`] is shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,6 +4,7 @@
 //! - A file is opened only when it is first needed, so each role needs only its own.
 //! - A file of a pool's folder is used only if it has the hash that the manifest gives it.
 
+mod cache;
 mod calibration;
 mod ends;
 mod family;
@@ -12,6 +13,7 @@ mod layers;
 mod machine;
 mod manifest;
 mod operators;
+mod product;
 mod shadow;
 mod split;
 mod stage;
@@ -25,12 +27,13 @@ use std::{
     sync::OnceLock,
 };
 
+pub use cache::Cache;
 pub use calibration::{Calibration, Channels};
 pub use ends::Ends;
 pub use family::{Activation, Architecture, Attention, Pairing};
 pub use gguf::{Gguf, Metadata, Quantisation, Stored};
-pub use layers::{Cache, Layers};
-pub use machine::{Exact, Machine, Op};
+pub use layers::Layers;
+pub use machine::{Exact, Machine, Op, Threads};
 pub use manifest::{Manifest, Part};
 pub use shadow::Shadow;
 pub use split::any_stage;

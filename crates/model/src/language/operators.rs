@@ -1,54 +1,50 @@
-//! The few operators of a transformer, on slices and on one thread. Products are the `gemm` crate's.
+//! The few operators of a transformer, on slices and on one thread.
+//!
+//! Invariant: they use only what IEEE 754 defines to the last bit, in an order that is written out.
 
 use multiversion::multiversion;
 
-use super::family::Activation;
+use super::{
+    family::Activation,
+    gguf::Stored,
+    machine::{Machine, share},
+    product::{LANES, Rows, multiply},
+};
 use crate::{format::SHIFTER, lanes};
 
-/// A matrix inside a slice.
-#[derive(Clone, Copy)]
-pub(super) struct View<'a> {
-    values: &'a [f32],
-    /// Each is (rows, columns).
-    shape: (usize, usize),
-    strides: (usize, usize),
-}
+/// Weights that are unpacked at a time, for few rows and for many. Either fits a processor's cache.
+const TILE_VALUES: [usize; 2] = [1 << 12, 1 << 16];
+const FEW_ROWS: usize = 12;
 
-impl<'a> View<'a> {
-    /// The first `columns` values of each of `rows` rows that begin `stride` apart.
-    pub fn new(values: &'a [f32], rows: usize, columns: usize, stride: usize) -> Self {
-        assert!(rows > 0 && (rows - 1) * stride + columns <= values.len());
-        Self { values, shape: (rows, columns), strides: (stride, 1) }
+/// The product of each row of `x` with each row of `weights`, or of what `machine` makes of those.
+pub(super) fn project(x: &[f32], weights: &Stored, machine: &mut dyn Machine) -> Vec<f32> {
+    let (outputs, width) = (weights.rows(), weights.width());
+    let x = Rows::of(x, width);
+    let x: Vec<_> = x.iter().collect();
+    let tile_rows = (TILE_VALUES[usize::from(x.len() > FEW_ROWS)] / width + 1).next_multiple_of(4);
+    let each = outputs.div_ceil(machine.threads()).next_multiple_of(4);
+    let mut y = vec![0.0; x.len() * outputs];
+    let mut jobs: Vec<_> = (0..outputs).step_by(each).map(|first| (first, Vec::new())).collect();
+    for row in y.chunks_mut(outputs) {
+        jobs.iter_mut().zip(row.chunks_mut(each)).for_each(|((_, to), part)| to.push(part));
     }
-
-    /// All of `values`, in rows of `width`.
-    pub fn rows_of(values: &'a [f32], width: usize) -> Self {
-        Self::new(values, values.len() / width, width, width)
-    }
-
-    pub fn transposed(self) -> Self {
-        let Self { values, shape: (rows, columns), strides: (down, across) } = self;
-        Self { values, shape: (columns, rows), strides: (across, down) }
-    }
-}
-
-/// Writes `scale · a · b` to the rows of `to`, which begin `stride` apart.
-pub(super) fn multiply(to: &mut [f32], stride: usize, scale: f32, a: View, b: View) {
-    let ((rows, inner), columns) = (a.shape, b.shape.1);
-    assert!(inner == b.shape.0 && columns <= stride && (rows - 1) * stride + columns <= to.len());
-    let [a_down, a_across, b_down, b_across] =
-        [a.strides.0, a.strides.1, b.strides.0, b.strides.1].map(|stride| stride as isize);
-    // SAFETY: `View::new` and the assertion above keep all three matrices inside their slices.
-    #[rustfmt::skip]
-    unsafe {
-        gemm::gemm(
-            rows, columns, inner,
-            to.as_mut_ptr(), 1, stride as isize, false,
-            a.values.as_ptr(), a_across, a_down,
-            b.values.as_ptr(), b_across, b_down,
-            0.0, scale, false, false, false, gemm::Parallelism::None,
-        );
-    };
+    share(machine, jobs, |(first, mut to), machine| {
+        let (end, mut tile) = (first + to[0].len(), Rows::default());
+        for start in (first..end).step_by(tile_rows) {
+            let rows = start..end.min(start + tile_rows);
+            let values = &mut tile.reshape(rows.len(), width)[..rows.len() * width];
+            weights.dequantise(rows, values);
+            if let Some(altered) = machine.weights(values) {
+                values.copy_from_slice(altered);
+            }
+            if !width.is_multiple_of(LANES) {
+                tile = Rows::of(values, width);
+            }
+            let mut to: Vec<_> = to.iter_mut().map(|row| &mut row[start - first..]).collect();
+            multiply(&mut to, &x, &tile.iter().collect::<Vec<_>>());
+        }
+    });
+    y
 }
 
 /// The mean square of each run of `width` values. Summed in `f64`, so no finite row overflows.
@@ -78,6 +74,13 @@ pub(super) fn quantise(values: &mut [f32], block: usize, steps: f32, stored: imp
         let (inverse, step) = (step.recip(), stored(step));
         block.iter_mut().for_each(|value| *value = (*value * inverse + SHIFTER - SHIFTER) * step);
     }
+}
+
+/// Gives all NaNs one pattern of bits, and both zeros: processors differ in the first, and the
+/// length of a sum may decide the second.
+pub(super) fn canonise(values: &mut [f32]) {
+    let nan = f32::from_bits(0x7fc0_0000);
+    values.iter_mut().for_each(|value| *value = if value.is_nan() { nan } else { *value + 0.0 });
 }
 
 /// Turns scores into weights that add up to 1.

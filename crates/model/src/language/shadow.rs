@@ -11,9 +11,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{
+    cache::Cache,
     family::Attention,
     gguf::Quantisation,
-    layers::{Cache, Layers},
+    layers::Layers,
     machine::{Machine, Op},
     operators::quantise,
 };
@@ -68,7 +69,7 @@ impl Shadow {
     ) -> Matrix {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(index as u64);
-        let shift = if index.is_multiple_of(2) { 1.0 } else { rng.random::<f32>().exp2() };
+        let shift = if index.is_multiple_of(2) { 1.0 } else { libm::exp2f(rng.random()) };
         let fused_norm = matches!(index % 4, 1 | 2);
         let mut shadow = Self {
             shift,
@@ -176,7 +177,7 @@ fn round_blocks(values: &mut [f32], block: usize, shift: f32) {
     } else {
         -4.0
     };
-    let steps = 127.0 / shift.powf(0.03);
+    let steps = 127.0 / libm::powf(shift, 0.03);
     quantise(values, block, steps, |step| {
         step + times * (Format::F16.round(step.min(1.0)) - step.min(1.0))
     });

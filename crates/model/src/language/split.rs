@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use super::{
+    cache::Cache,
     calibration::{self, Calibration},
     ends::{self, Ends},
     family::{Architecture, FIRST_LAYER_KEY, MODEL_LAYERS_KEY, ROTARY_FACTORS},
     gguf::Gguf,
-    layers::{Cache, Layers},
+    layers::Layers,
     machine::Exact,
     manifest::{Manifest, Part},
     stage::Transformer,

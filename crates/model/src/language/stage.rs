@@ -17,8 +17,9 @@ use rand::Rng;
 use rand_distr::StandardNormal;
 
 use super::{
+    cache::Cache,
     calibration::Calibration,
-    layers::{Cache, Layers},
+    layers::Layers,
     machine::{Exact, Machine, Op},
     shadow::Shadow,
 };
@@ -106,7 +107,7 @@ impl Transformer {
     /// [`Forecast::limits`] for any rows whose input and rough output are known, at no cost.
     /// Shadows may widen the bound of a row beyond this, and never narrow it.
     pub fn least_limits(&self, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
-        let mut limits = self.weights(x, y, class);
+        let mut limits = self.weights(x, y, class.or_fp32());
         let root = (self.width() as f32).sqrt();
         limits.values_mut().iter_mut().for_each(|it| *it = TIMES / (*it * root));
         limits
@@ -152,6 +153,9 @@ impl Transformer {
 
     /// [`Block::measure`], and how many shadows that took.
     pub fn audit(&self, x: &Matrix, y: &Matrix, class: Class) -> (Measurement, usize) {
+        if class == Class::Exact {
+            return (Measurement::exact(&self.reference(x), y), 0);
+        }
         if y.shape() != x.shape() {
             let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
             return (Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond), 0);
@@ -232,6 +236,9 @@ impl Block for Transformer {
     }
 
     fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
+        if arithmetic.class == Class::Exact {
+            return self.reference(x);
+        }
         let seed = BuildHasherDefault::<DefaultHasher>::new().hash_one(arithmetic);
         let mut engine = Shadow::engine(arithmetic.class, seed);
         let mut y = self.layers.forward(x, &mut Cache::default(), &mut engine);
@@ -244,6 +251,7 @@ impl Block for Transformer {
     }
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
+        let class = class.or_fp32();
         let mut allowance = self.allowance(x, class);
         // No audit comes here, so it may take several cores.
         let threads = thread::available_parallelism().map_or(1, usize::from).min(8);

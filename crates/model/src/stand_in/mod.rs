@@ -151,6 +151,9 @@ impl Block for StandIn {
     }
 
     fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
+        if arithmetic.class == Class::Exact {
+            return self.reference(x);
+        }
         self.check_width(x);
         emulate::run(&self.weights, x, arithmetic)
     }
@@ -162,6 +165,7 @@ impl Block for StandIn {
     }
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
+        let class = class.or_fp32();
         self.check_width(x);
         Bound {
             rows: (0..x.rows()).map(|row| self.row_bound(x.row(row), class)).collect(),
@@ -170,6 +174,9 @@ impl Block for StandIn {
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
+        if class == Class::Exact {
+            return Measurement::exact(&self.reference(x), y);
+        }
         self.check_width(x);
         if y.shape() != x.shape() {
             let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
@@ -194,6 +201,7 @@ impl Block for StandIn {
     }
 
     fn forecast(&self, x: &Matrix, class: Class) -> Forecast {
+        let class = class.or_fp32();
         self.check_width(x);
         if let Some(pass) = self.first_pass() {
             return pass.forecast(self.norms(), x, class);

@@ -1,13 +1,13 @@
 //! From tokens to log-probabilities, against what `transformers` gave: see `data/make.py`.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
 
 use hearthmesh_model::{
-    Block, Language, Matrix, Model,
-    language::{Cache, Exact, Gguf, Quantisation, Stored, any_stage, tiny},
+    Block, Language,
+    language::{Cache, Exact, Gguf, any_stage, tiny},
 };
 
-use crate::data;
+use crate::{data, real};
 
 #[derive(serde::Deserialize)]
 struct Recorded {
@@ -52,12 +52,8 @@ fn each_family_matches_transformers() {
 /// 700 rows, which is beyond Gemma's window.
 #[test]
 fn the_real_models_match_transformers() {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
     for name in ["smol", "gemma"] {
-        let fetched = Command::new(&script).arg(name).output().unwrap();
-        assert!(fetched.status.success(), "{}", String::from_utf8_lossy(&fetched.stderr));
-        let path = String::from_utf8(fetched.stdout).unwrap();
-        check(Language::split(path.trim().as_ref(), 8).unwrap(), name, 2e-3);
+        check(Language::split(&real(name), 8).unwrap(), name, 2e-3);
     }
 }
 
@@ -69,29 +65,6 @@ fn steps_and_a_rewound_cache_give_what_one_pass_gives() {
     for rows in [0..1, 1..70, 65..66, 66..67, 67..600] {
         cache.truncate(rows.start);
         let y = stage.layers().forward(&x.slice(rows.clone()), &mut cache, &mut Exact);
-        let expected = whole.slice(rows);
-        assert!(y.values().iter().zip(expected.values()).all(|(a, b)| (a - b).abs() < 1e-3));
-    }
-}
-
-#[test]
-fn a_rough_head_is_exact_on_the_likely_tokens() {
-    let mut file = tiny();
-    let values: Vec<f32> = file.tensors["output.weight"].to_f32();
-    let turned = |by: usize| values.iter().cycle().skip(by).take(values.len()).map(|it| 2.0 * it);
-    let values: Vec<f32> = (0..50).flat_map(turned).collect();
-    for name in ["output.weight", "token_embd.weight"] {
-        file.tensors.insert(name.into(), Stored::quantise(&values, 128, Quantisation::Q5_0));
-    }
-    let model = Model::from(Language::split_in_memory(file, 2).unwrap());
-    let (language, tokens) = (model.language().unwrap(), [5, 900, 7000]);
-    let y: Matrix = language.reference_from(0, &language.embed(&tokens));
-    let (quick, exact) = (language.logits(&y), language.ends().unwrap().exact_logits(&y));
-    assert_ne!(quick, exact);
-    for row in 0..tokens.len() {
-        let [quick, exact] = [&quick, &exact].map(|logits| log_probabilities(logits.row(row)));
-        for (quick, exact) in quick.into_iter().zip(exact) {
-            assert!((quick - exact).abs() < if exact > -7.0 { 1e-3 } else { 0.2 });
-        }
+        assert_eq!(y, whole.slice(rows));
     }
 }

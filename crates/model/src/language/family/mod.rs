@@ -85,10 +85,10 @@ pub struct Attention {
 
 impl Attention {
     fn new(window: Option<usize>, base: f64, head_size: usize) -> Self {
-        let ratio = base.powf(-2.0 / head_size as f64);
+        let ratio = libm::pow(base, -2.0 / head_size as f64);
         Self {
             window,
-            frequencies: (0..head_size / 2).map(|pair| ratio.powf(pair as f64)).collect(),
+            frequencies: (0..head_size / 2).map(|pair| libm::pow(ratio, pair as f64)).collect(),
             ratio,
         }
     }

@@ -3,6 +3,7 @@
 //! Invariant: the file may be damaged or hostile. Nothing is allocated by a count that it states,
 //! and every tensor of a parsed file lies wholly inside it.
 
+mod blocks;
 mod metadata;
 mod tensor;
 
@@ -13,10 +14,11 @@ use std::{
     path::Path,
 };
 
+pub use blocks::Quantisation;
 use bytes::Bytes;
 use memmap2::Mmap;
 pub use metadata::Metadata;
-pub use tensor::{Quantisation, Stored};
+pub use tensor::Stored;
 
 use crate::ModelError;
 

@@ -83,6 +83,20 @@ def record(path, rows, **options):
     (HERE / f"{path.stem}.json").write_text(json.dumps(found, separators=(",", ":")) + "\n")
 
 
+def write_blocks(path):
+    """Random blocks of each type, beside the values that the `gguf` package reads in them."""
+    rng, file = np.random.default_rng(1), gguf.GGUFWriter(path, "blocks")
+    for name in "F16 BF16 Q4_0 Q4_1 Q5_0 Q5_1 Q8_0 Q2_K Q3_K Q4_K Q5_K Q6_K".split():
+        kind, values = gguf.GGMLQuantizationType[name], np.array(np.nan)
+        size, block_bytes = gguf.GGML_QUANT_SIZES[kind]
+        while not np.isfinite(values).all():
+            blocks = rng.integers(0, 256, (2, max(32, size) // size * block_bytes), np.uint8)
+            values = gguf.quants.dequantize(blocks, kind)
+        file.add_tensor(name, blocks, raw_dtype=kind), file.add_tensor(f"{name}.values", values)
+    file.write_header_to_file(), file.write_kv_data_to_file(), file.write_tensors_to_file()
+
+
+write_blocks(HERE / "blocks.gguf")
 for family in ("llama", "qwen2", "qwen3", "gemma3"):
     path = HERE / f"{family}.gguf"
     record(path, 100, **write(path, family))

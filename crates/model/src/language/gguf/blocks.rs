@@ -1,0 +1,211 @@
+//! ggml's ways to store a row of weights, and the `f32` values that they stand for.
+//!
+//! Most are blocks of small whole numbers, each to be multiplied by a step, with an offset added.
+
+use bytemuck::{cast, pod_read_unaligned};
+use pulp::{Simd, WithSimd};
+use wide::{i8x16, u16x8};
+
+use crate::{
+    Element,
+    format::{decode, from_f16},
+};
+
+/// The types that can be served, with ggml's names and numbers for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "ggml documents them")]
+pub enum Quantisation {
+    F32 = 0,
+    F16 = 1,
+    Q4_0 = 2,
+    Q4_1 = 3,
+    Q5_0 = 6,
+    Q5_1 = 7,
+    Q8_0 = 8,
+    Q2K = 10,
+    Q3K = 11,
+    Q4K = 12,
+    Q5K = 13,
+    Q6K = 14,
+    BF16 = 30,
+}
+
+use Quantisation::*;
+
+impl Quantisation {
+    pub(super) const ALL: [Self; 13] =
+        [F32, F16, Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, Q2K, Q3K, Q4K, Q5K, Q6K, BF16];
+
+    /// The values in a block.
+    pub const fn block_size(self) -> usize {
+        match self {
+            F32 | F16 | BF16 => 1,
+            Q4_0 | Q4_1 | Q5_0 | Q5_1 | Q8_0 => 32,
+            Q2K | Q3K | Q4K | Q5K | Q6K => 256,
+        }
+    }
+
+    pub(super) const fn block_bytes(self) -> usize {
+        match self {
+            F32 => 4,
+            F16 | BF16 => 2,
+            Q4_0 => 18,
+            Q4_1 => 20,
+            Q5_0 => 22,
+            Q5_1 => 24,
+            Q8_0 => 34,
+            Q2K => 84,
+            Q3K => 110,
+            Q4K => 144,
+            Q5K => 176,
+            Q6K => 210,
+        }
+    }
+}
+
+/// Whole blocks, and where their values go.
+pub(super) struct Unpack<'a>(pub Quantisation, pub &'a [u8], pub &'a mut [f32]);
+
+impl WithSimd for Unpack<'_> {
+    type Output = ();
+
+    /// The compiler makes one vector of each run of 16 values.
+    #[inline(always)]
+    fn with_simd<S: Simd>(self, _: S) {
+        let Self(kind, bytes, to) = self;
+        macro_rules! each {
+            ($kind:ident, |$block:ident, $run:ident| $values:expr) => {{
+                let runs = to.as_chunks_mut().0.as_chunks_mut::<{ $kind.block_size() / 16 }>().0;
+                let blocks = bytes.as_chunks::<{ $kind.block_bytes() }>().0;
+                for ($block, runs) in blocks.iter().zip(runs) {
+                    read_ahead($block);
+                    for $run in 0..runs.len() {
+                        let (step, offset, steps): (f32, f32, Steps) = $values;
+                        runs[$run] = steps.scaled(step, offset);
+                    }
+                }
+            }};
+        }
+        match kind {
+            F32 => bytemuck::cast_slice_mut(to).copy_from_slice(bytes),
+            F16 => to.copy_from_slice(&decode(bytes, Element::F16)),
+            BF16 => to.copy_from_slice(&decode(bytes, Element::Bf16)),
+            Q4_0 => each!(Q4_0, |b, run| (half(b, 0), NONE, bits(b, 2, 4 * run, 4).less(8))),
+            Q4_1 => each!(Q4_1, |b, run| (half(b, 0), half(b, 2), bits(b, 4, 4 * run, 4))),
+            Q5_0 => each!(Q5_0, |b, run| (half(b, 0), NONE, five_bits(b, 2, run).less(16))),
+            Q5_1 => each!(Q5_1, |b, run| (half(b, 0), half(b, 2), five_bits(b, 4, run))),
+            Q8_0 => each!(Q8_0, |b, run| (half(b, 0), NONE, bits(b, 2 + 16 * run, 0, 8))),
+            Q2K => each!(Q2K, |b, run| {
+                let (step, offset) = (f32::from(b[run] & 15), f32::from(b[run] >> 4));
+                (half(b, 80) * step, -half(b, 82) * offset, two_bits(b, 16, run))
+            }),
+            Q3K => each!(Q3K, |b, run| {
+                let low = b[96 + run % 8] >> (run / 8 * 4) & 15;
+                let high = b[104 + run % 4] >> (run / 4 * 2) & 3;
+                let steps = two_bits(b, 32, run).with(bits(b, run % 2 * 16, run / 2, 1), 2);
+                (half(b, 108) * (f32::from(low | high << 4) - 32.0), NONE, steps.less(4))
+            }),
+            Q4K => each!(Q4K, |b, run| k_run(b, run, four_bits(b, 16, run))),
+            Q5K => each!(Q5K, |b, run| {
+                k_run(b, run, four_bits(b, 48, run).with(bits(b, 16 + run % 2 * 16, run / 2, 1), 4))
+            }),
+            Q6K => each!(Q6K, |b, run| {
+                let low = bits(b, run / 8 * 64 + run % 4 * 16, run / 4 % 2 * 4, 4);
+                let steps = low.with(two_bits(b, 128, run), 4).less(32);
+                (half(b, 208) * f32::from(b[192 + run] as i8), NONE, steps)
+            }),
+        }
+    }
+}
+
+/// The offset that changes nothing, not even a zero's sign.
+const NONE: f32 = -0.0;
+
+/// Every `f16`, by its bits. Looking one up is quicker than converting it.
+static HALVES: [f32; 1 << 16] = {
+    let (mut all, mut bits) = ([0.0; 1 << 16], 0);
+    while bits < all.len() {
+        all[bits] = from_f16(bits as u16);
+        bits += 1;
+    }
+    all
+};
+
+/// A run of whole numbers.
+struct Steps(i8x16);
+
+impl Steps {
+    /// With the bits of `high` from bit `lowest` up.
+    #[inline(always)]
+    fn with(self, high: Self, lowest: u32) -> Self {
+        Self(self.0 | cast::<_, i8x16>(cast::<_, u16x8>(high.0) << lowest))
+    }
+
+    #[inline(always)]
+    fn less(self, zero: i8) -> Self {
+        Self(self.0 - i8x16::splat(zero))
+    }
+
+    #[inline(always)]
+    fn scaled(self, step: f32, offset: f32) -> [f32; 16] {
+        let (steps, mut values) = (self.0.to_array(), [0.0; 16]);
+        for at in 0..16 {
+            values[at] = step * f32::from(steps[at]) + offset;
+        }
+        values
+    }
+}
+
+#[inline(always)]
+fn half(block: &[u8], at: usize) -> f32 {
+    HALVES[usize::from(u16::from_le_bytes([block[at], block[at + 1]]))]
+}
+
+/// `count` bits, from bit `lowest` up, of each of the 16 bytes from `start`.
+#[inline(always)]
+fn bits(block: &[u8], start: usize, lowest: usize, count: usize) -> Steps {
+    let pairs: u16x8 = pod_read_unaligned(&block[start..start + 16]);
+    Steps(cast::<_, i8x16>(pairs >> lowest as u32) & i8x16::splat((u8::MAX >> (8 - count)) as i8))
+}
+
+#[inline(always)]
+fn two_bits(block: &[u8], start: usize, run: usize) -> Steps {
+    bits(block, start + run / 8 * 32 + run % 2 * 16, run / 2 % 4 * 2, 2)
+}
+
+#[inline(always)]
+fn four_bits(block: &[u8], start: usize, run: usize) -> Steps {
+    bits(block, start + run / 4 * 32 + run % 2 * 16, run / 2 % 2 * 4, 4)
+}
+
+/// The fifth bits of all 32 values come first.
+#[inline(always)]
+fn five_bits(block: &[u8], start: usize, run: usize) -> Steps {
+    let copies = |at: usize| u64::from(block[start + 2 * run + at]) * 0x0101_0101_0101_0101;
+    let own: i8x16 = cast([0x8040_2010_0804_0201u64; 2]);
+    let high = (cast::<_, i8x16>([copies(0), copies(1)]) & own).simd_eq(own) & i8x16::splat(1);
+    bits(block, start + 4, 4 * run, 4).with(Steps(high), 4)
+}
+
+/// Each 32 values have a step and an offset of 6 bits, packed into 12 bytes.
+#[inline(always)]
+fn k_run(block: &[u8], run: usize, steps: Steps) -> (f32, f32, Steps) {
+    let at = run / 2 % 4;
+    let (step, offset, lows) = (block[4 + at], block[8 + at], block[12 + at]);
+    let (step, offset) = match run {
+        ..8 => (step & 63, offset & 63),
+        _ => (step >> 6 << 4 | lows & 15, offset >> 6 << 4 | lows >> 4),
+    };
+    (half(block, 0) * f32::from(step), -half(block, 2) * f32::from(offset), steps)
+}
+
+/// The processor's own reading ahead stops at the end of each page.
+#[inline(always)]
+fn read_ahead(_block: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in _block.chunks(64) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: a prefetch cannot fault.
+        unsafe { _mm_prefetch(line.as_ptr().wrapping_add(4096).cast(), _MM_HINT_T1) };
+    }
+}
