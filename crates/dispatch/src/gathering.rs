@@ -30,8 +30,10 @@ pub struct Gathering {
 impl Gathering {
     /// For a trip on which `ran` stages ran. The gateway may have supplied the two ends.
     pub fn new(scope: Scope, ran: usize, has_input: bool, has_output: bool) -> Self {
+        // The reference's own run begins with the first tensor, and is compared with the last.
+        let ends = 1 | u32::from(scope.answer) << ran;
         let needed =
-            scope.hops.iter().fold(0, |mask, stage| mask | input_of(stage) | output_of(stage));
+            scope.hops.iter().fold(ends, |mask, stage| mask | input_of(stage) | output_of(stage));
         let held = u32::from(has_input) | u32::from(has_output) << ran;
         Self {
             scope,
@@ -43,11 +45,13 @@ impl Gathering {
         }
     }
 
-    /// The first questions: to the scope's openers, and for what they do not hold, to its hops.
+    /// The first questions: to the scope's openers, and for what they do not hold, to its hops or any holder.
     pub fn first_asks(&mut self) -> Vec<Ask> {
         let mut asks = self.ask(self.scope.openers, self.missing);
-        let unasked = self.missing & !(self.sender_asked | self.receiver_asked);
-        asks.extend(self.ask(self.scope.hops, unasked));
+        for holders in [self.scope.hops, self.ran] {
+            let unasked = self.missing & !(self.sender_asked | self.receiver_asked);
+            asks.extend(self.ask(holders, unasked));
+        }
         asks
     }
 

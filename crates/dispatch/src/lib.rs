@@ -9,6 +9,7 @@ mod gathering;
 mod outbox;
 mod pace;
 mod quarrels;
+mod retention;
 mod router;
 mod session;
 mod settlement;

@@ -457,6 +457,7 @@ impl Turn<'_> {
                 session.waits = self.dispatcher.timeouts.waits(step.len() as u32, session.steps);
             }
             attempt.sent_rows = step.end;
+            self.dispatcher.handle_step(&mut attempt.departure, step.end);
             session.actions.push_back(Action::Send(attempt.departure.request, step));
         }
     }

@@ -16,6 +16,9 @@ use rustc_hash::FxHashMap;
 /// How long an answer from the leader is good for, counted from when it was asked for.
 pub const LEASE_MS: u64 = 1_200;
 
+/// Longer than slow openings or a lost gateway hold settlement up, and shorter than a request waits.
+const STUCK_AFTER_MS: u64 = 4_000;
+
 /// Several reports fit in a lease, so one slow answer does not end it.
 const SLOWEST_PACE_MS: u32 = 250;
 const QUICKEST_PACE_MS: u32 = 15;
@@ -35,6 +38,8 @@ pub(crate) struct Settlement {
     lease_until_ms: u64,
     latest: Stamp,
     pub(crate) frontier: Frontier,
+    /// When the frontier last moved, or had nowhere to move.
+    moved_ms: u64,
     asked_at_ms: Option<u64>,
     own_pace_ms: u32,
     pool_pace_ms: u32,
@@ -46,6 +51,7 @@ impl Settlement {
             lease_until_ms: 0,
             latest: Stamp::default(),
             frontier: Frontier::default(),
+            moved_ms: 0,
             asked_at_ms: None,
             own_pace_ms: SLOWEST_PACE_MS,
             pool_pace_ms: SLOWEST_PACE_MS,
@@ -54,6 +60,12 @@ impl Settlement {
 
     pub(crate) fn has_lease(&self, now_ms: u64) -> bool {
         now_ms < self.lease_until_ms
+    }
+
+    /// For how long nothing has settled, if that is so long that one audit must be holding all up. Audits
+    /// that are merely too many keep it moving.
+    pub(crate) fn stuck_for_ms(&self, now_ms: u64) -> Option<u64> {
+        Some(now_ms.saturating_sub(self.moved_ms)).filter(|ms| *ms > STUCK_AFTER_MS)
     }
 
     /// A stamp from before any attempt that ends from now on.
@@ -86,10 +98,14 @@ impl Settlement {
         if settled.stamp.term != self.latest.term {
             self.frontier.cuts.clear();
         }
+        let (before, had_lease) = (self.frontier.all_below, self.has_lease(asked.at_ms));
         self.latest = settled.stamp;
         self.lease_until_ms = asked.at_ms + LEASE_MS;
         self.pool_pace_ms = settled.pace_ms.max(QUICKEST_PACE_MS);
         self.frontier.advance((settled.stamp, asked.cut), &settled.marks);
+        if !had_lease || self.frontier.all_below > before || before >= asked.cut {
+            self.moved_ms = asked.at_ms;
+        }
         true
     }
 

@@ -40,6 +40,10 @@ pub(crate) struct Trip {
     pub(crate) begun_after_ms: u64,
     /// A stamp from before it ended.
     pub(crate) ended_after: Stamp,
+    /// All of them, the prompt's and the answer's.
+    pub(crate) rows: u32,
+    /// The attempts that the gateway had begun at its last step; 0 if its first steps may be gone.
+    pub(crate) stepped_at: u64,
     /// Whether it counts for promise 2. Once false, never true again.
     pub(crate) audited: bool,
     /// It did not end with its answer's last token.
@@ -50,6 +54,8 @@ pub(crate) struct Trip {
     pub(crate) claimed: StageSet,
     /// The hops that were recomputed, and passed.
     pub(crate) cleared: StageSet,
+    /// Its effect on the answer was tested, and passed.
+    pub(crate) answer_passed: bool,
     pub(crate) is_tainted: bool,
     pub(crate) full_check: FullCheck,
     /// Audits that have to end before it is finished.
@@ -59,6 +65,10 @@ pub(crate) struct Trip {
 }
 
 impl Trip {
+    pub(crate) fn is_checked(&self) -> bool {
+        self.answer_passed && self.cleared == StageSet::first(self.route.len())
+    }
+
     /// `acted_on` is the last batch that every gateway has acted on.
     fn is_finished(&self, acted_on: u64) -> bool {
         let is_acted_on = !self.audited || self.reported_in <= acted_on;

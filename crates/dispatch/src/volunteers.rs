@@ -8,7 +8,7 @@ use hearthmesh_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{outbox::Outbox, pace::Pace, settlement::Settlement};
+use crate::{outbox::Outbox, pace::Pace, retention::Retention, settlement::Settlement};
 
 #[derive(Debug, Default)]
 pub(crate) struct Volunteer {
@@ -30,6 +30,7 @@ pub(crate) struct Volunteer {
     /// How many of those it has room for, if it keeps KV caches.
     pub(crate) sessions_max: Option<u32>,
     pub(crate) pace: Pace,
+    pub(crate) retention: Retention,
     /// How many attempts the gateway had started at its latest.
     pub(crate) last_trip: u64,
     /// The trips through it are all numbered below this.

@@ -110,7 +110,13 @@ pub fn to_gateway() -> Vec<Bytes> {
 pub fn to_auditor() -> Vec<Bytes> {
     let all = StageSet::first(8);
     let scope = Scope { hops: all, openers: all, due: true, patient: true, answer: true };
-    let job = AuditJob { trail: trail(), scope, input: Some(tensor(Element::F32)), output: None };
+    let job = AuditJob {
+        trail: trail(),
+        scope,
+        answer_from: 0,
+        input: Some(tensor(Element::F32)),
+        output: None,
+    };
     encode_each(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into())])
 }
 

@@ -76,8 +76,9 @@ impl<'a> Expected<'a> {
     fn units(&self, position: usize) -> Vec<f32> {
         let calibration = self.model.language().zip(position.checked_sub(1));
         let classes = calibration.map(|(it, stage)| &it.manifest().calibration[stage].usual_error);
-        let noisiest = classes
-            .and_then(|it| it.values().max_by(|a, b| lanes::squares(&a.0).total_cmp(&lanes::squares(&b.0))));
+        let noisiest = classes.and_then(|it| {
+            it.values().max_by(|a, b| lanes::squares(&a.0).total_cmp(&lanes::squares(&b.0)))
+        });
         noisiest.map_or_else(|| vec![1.0; self.model.width()], |usual| usual.0.clone())
     }
 }

@@ -36,6 +36,7 @@ struct Rig {
     node: Trusted,
     gateway: Identity,
     route: [Identity; STAGES_DEFAULT],
+    class: Class,
     patient: bool,
     /// How long those who join from now on take to open.
     delay: Duration,
@@ -44,7 +45,11 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let (secret, model) = (PoolSecret::generate(), Model::generate(1, WIDTH));
+        Self::of(Model::generate(1, WIDTH))
+    }
+
+    fn of(model: Model) -> Self {
+        let secret = PoolSecret::generate();
         let (gateway, identity) = (Identity::generate(), Identity::generate());
         let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let peer = |identity: &Identity| Peer {
@@ -56,7 +61,7 @@ impl Rig {
             authority: secret.authority().public_key(),
             model: model.id(),
             stages: model.stages(),
-            width: WIDTH,
+            width: model.width(),
             max_rows: 8,
             verification: true,
             relay: None,
@@ -80,7 +85,15 @@ impl Rig {
         };
         tokio::spawn(auditor::run(node.clone()));
         let route = std::array::from_fn(|_| Identity::generate());
-        Self { node, gateway, route, patient: false, delay: Duration::ZERO, endpoints: Vec::new() }
+        Self {
+            node,
+            gateway,
+            route,
+            class: CLASS,
+            patient: false,
+            delay: Duration::ZERO,
+            endpoints: Vec::new(),
+        }
     }
 
     async fn dial(&mut self, identity: Identity, shows: Opening) -> Link {
@@ -113,9 +126,13 @@ impl Rig {
     /// The nine tensors of a trip, on which `alter` may change what each stage passes on.
     fn tensors(&self, scale: f32, alter: impl Fn(usize, Matrix) -> Matrix) -> Vec<Tensor> {
         let values = (0..WIDTH).map(|_| scale * rand::random_range(1.0..2.0)).collect();
-        let mut all = vec![Matrix::new(WIDTH, values).unwrap()];
+        self.tensors_from(Matrix::new(WIDTH, values).unwrap(), alter)
+    }
+
+    fn tensors_from(&self, input: Matrix, alter: impl Fn(usize, Matrix) -> Matrix) -> Vec<Tensor> {
+        let mut all = vec![input];
         for at in 0..STAGES_DEFAULT {
-            let y = self.node.model.block(at).run(&all[at], &Arithmetic::noisiest(CLASS));
+            let y = self.node.model.block(at).run(&all[at], &Arithmetic::noisiest(self.class));
             all.push(alter(at, y));
         }
         all.iter().map(Tensor::pack).collect()
@@ -124,7 +141,7 @@ impl Rig {
     async fn audit(&mut self, tensors: &[Tensor]) -> Option<Findings> {
         let waypoint = |identity: &Identity| {
             let address = Address::Tcp(String::new());
-            Arc::new(Waypoint { key: identity.public_key(), class: CLASS, address })
+            Arc::new(Waypoint { key: identity.public_key(), class: self.class, address })
         };
         let ticket = Ticket {
             request: RequestId(rand::random()),
@@ -132,8 +149,8 @@ impl Rig {
             issued_ms: 0,
             position: 0,
             is_only_step: true,
-            rows: 1,
-            width: WIDTH as u32,
+            rows: tensors[0].rows() as u32,
+            width: tensors[0].width() as u32,
             input: Some(Digest::of(&tensors[0])),
             route: self.route.iter().map(waypoint).collect(),
         };
@@ -147,7 +164,12 @@ impl Rig {
         let hops = StageSet::first(STAGES_DEFAULT);
         let job = AuditJob {
             trail: Trail { ticket, receipts },
-            scope: Scope { patient: self.patient, ..Scope::new(hops, hops, !self.patient) },
+            scope: Scope {
+                patient: self.patient,
+                answer: true,
+                ..Scope::new(hops, hops, !self.patient)
+            },
+            answer_from: 0,
             input: tensors.first().cloned(),
             output: tensors.last().cloned(),
         };
@@ -207,4 +229,41 @@ async fn an_auditor_that_was_paused_holds_that_time_against_nobody() {
         (findings.cleared(), findings.unopened),
         (StageSet::first(STAGES_DEFAULT), StageSet::NONE)
     );
+}
+
+fn scaled(mut y: Matrix, by: f32) -> Matrix {
+    y.values_mut().iter_mut().for_each(|value| *value *= by);
+    y
+}
+
+/// Stage 5 stands for an honest kernel that goes wrong on what stage 2 has made of its input.
+#[tokio::test]
+async fn a_hit_is_evidence_on_an_input_near_the_reference_s_and_only_taints_on_a_far_one() {
+    for (second, is_far) in [(1.02, false), (1e-4, true)] {
+        let mut rig = Rig::of(Model::tiny(STAGES_DEFAULT));
+        let input = rig.node.model.language().unwrap().embed(&[5, 9, 2, 7]);
+        let tensors = rig.tensors_from(input, |at, y| match at {
+            1 => scaled(y, second),
+            4 => scaled(y, 1.05),
+            _ => y,
+        });
+        rig.join_route(&tensors).await;
+        let findings = rig.audit(&tensors).await.unwrap();
+        let (second, fifth) = (Stage::at(1).unwrap(), Stage::at(4).unwrap());
+        assert!(findings.taints() && findings.hits().contains(second));
+        assert_eq!(findings.hits().contains(fifth), !is_far);
+        let departed =
+            |it: &Outcome| matches!(it, Outcome::Far { departed, .. } if *departed == Some(second));
+        assert_eq!(departed(&findings.hops[4].outcome), is_far);
+    }
+}
+
+#[tokio::test]
+async fn an_honest_route_s_answer_is_tested_and_has_not_moved() {
+    let mut rig = Rig::of(Model::tiny(STAGES_DEFAULT));
+    let input = rig.node.model.language().unwrap().embed(&[5, 9, 2, 7]);
+    let tensors = rig.tensors_from(input, |_, y| y);
+    rig.join_route(&tensors).await;
+    let findings = rig.audit(&tensors).await.unwrap();
+    assert!(!findings.taints() && findings.divergence.is_some_and(|nats| nats > 0.0));
 }

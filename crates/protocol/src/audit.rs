@@ -171,6 +171,11 @@ impl Findings {
         self.stages_where(|outcome| matches!(outcome, Outcome::Far { .. }))
     }
 
+    /// The stages that were recomputed, whatever came of it.
+    pub fn recomputed(&self) -> StageSet {
+        self.stages_where(|outcome| *outcome != Outcome::Unseen)
+    }
+
     /// Whether some token's distribution is further from the reference's than an answer's may be.
     pub fn moved_answer(&self) -> bool {
         self.divergence.is_some_and(|nats| nats > DIVERGENCE_MAX)

@@ -26,8 +26,8 @@ pub use invitation::{BadInvitation, Invitation, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, PoolSecret, Relay, SignedPool};
 pub use receipt::{
-    CheckedReceipt, Digest, Hop, Receipt, RunningDigest, STEP_ROWS_MAX, SealKey, SealedTicket,
-    Ticket, Trail, Waypoint,
+    CheckedReceipt, Digest, HOPS_KEPT, Hop, Receipt, RunningDigest, STEP_ROWS_MAX, SealKey,
+    SealedTicket, Ticket, Trail, Waypoint,
 };
 pub use report::{Batch, BatchId, Enrolment, Report};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};

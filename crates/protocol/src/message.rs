@@ -180,6 +180,9 @@ pub enum ToAuditor {
     Ping,
     /// A gateway's call; the reply is an [`AuditReply`].
     Audit(Box<AuditJob>),
+    /// A gateway's call, with a session's input; the reply is an `Option<Tensor>`, the last stage's
+    /// output by the reference alone.
+    Reference(Tensor),
 }
 
 /// None if the auditor could not reach any volunteer, which says nothing about those of the route.
@@ -225,9 +228,11 @@ pub struct AuditJob {
     pub trail: Trail,
     /// What to do.
     pub scope: Scope,
-    /// The first stage's input, if the gateway holds it and it is needed.
+    /// The first row from which a token was picked; every later one gave a token too.
+    pub answer_from: u32,
+    /// The first stage's input, if the gateway holds it.
     pub input: Option<Tensor>,
-    /// The output of the last stage that ran, likewise.
+    /// The output of the last stage that ran, if the gateway holds it and it is needed.
     pub output: Option<Tensor>,
 }
 

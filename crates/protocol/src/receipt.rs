@@ -60,6 +60,9 @@ impl RunningDigest {
 /// The most rows in one step of a language model's session. A longer prompt goes in chunks.
 pub const STEP_ROWS_MAX: u32 = 128;
 
+/// A volunteer keeps a hop until its gateway has begun so many more with it since the hop's last step.
+pub const HOPS_KEPT: usize = 512;
+
 /// One volunteer of a route, as the others need to know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waypoint {

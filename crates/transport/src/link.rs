@@ -325,6 +325,14 @@ impl Reply {
         self.finish(Kind::Reply, body);
     }
 
+    /// Answers a caller that waits with no timeout. If there is no room, closing the link tells it so.
+    pub fn send_or_close(mut self, body: Bytes) {
+        let answer = Frame { kind: Kind::Reply, call: self.call, body };
+        if let Some(link) = self.link.take().filter(|link| link.post(answer).is_err()) {
+            link.close();
+        }
+    }
+
     fn finish(&mut self, kind: Kind, body: Bytes) {
         if let Some(link) = self.link.take() {
             let _ = link.post(Frame { kind, call: self.call, body });

@@ -27,7 +27,9 @@ const UNDER_WAY_MAX: usize = 512;
 const OLDER_UNDER_WAY_MAX: usize = 8;
 const OLDER_WAITING_MAX: usize = 16_384;
 /// The most hops of one volunteer that a look-back covers; well within what a volunteer keeps.
-pub(super) const LOOK_BACK_HOPS: usize = 256;
+const LOOK_BACK_HOPS: usize = 256;
+/// Sessions that are too long to be audited in time are still drawn, but only so many at once.
+const TOO_LONG_UNDER_WAY_MAX: usize = 2;
 
 /// Work for an auditor. Each has to end in [`Dispatcher::handle_findings`].
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +62,7 @@ pub struct Conclusion {
     pub tainted: bool,
     /// Some of its hops could not be had yet. It is unverified, unless a recheck says more.
     pub pending: bool,
-    /// All of its hops have now passed.
+    /// All of its hops have now passed, and so has their effect on the answer.
     pub checked: bool,
 }
 
@@ -101,6 +103,7 @@ impl Dispatcher {
     /// Orders whatever audit a trip is due. True if its answer, being `usable`, has to wait for that.
     pub(super) fn draw(
         &mut self,
+        now_ms: u64,
         serial: u64,
         attempt: &Departure,
         ending: Ending,
@@ -108,10 +111,10 @@ impl Dispatcher {
     ) -> bool {
         let Departure { route, cargo, .. } = *attempt;
         let trip = self.trips.get(serial).expect("it has just ended");
-        if !self.config.verification
-            || !self.has_auditor
-            || (!trip.audited && self.audits.is_full())
-        {
+        let has_no_room = self.audits.is_full()
+            || self.is_too_long(now_ms, trip.rows)
+                && self.too_long_under_way(now_ms) >= TOO_LONG_UNDER_WAY_MAX;
+        if !self.config.verification || !self.has_auditor || (!trip.audited && has_no_room) {
             return false;
         }
         let (ran, escrowed) = (trip.ran, self.quarantined(&route).intersection(trip.ran));
@@ -143,8 +146,15 @@ impl Dispatcher {
             }
         };
         let gate = if usable { escrowed } else { StageSet::NONE };
-        self.order(AuditOrder { serial, scope: Scope::new(hops, openers, true), cause, gate });
+        let answer = hops == ran && !matches!(ending, Ending::NotFinite { .. });
+        let scope = Scope { answer, ..Scope::new(hops, openers, true) };
+        self.order(AuditOrder { serial, scope, cause, gate });
         !gate.is_empty()
+    }
+
+    fn too_long_under_way(&self, now_ms: u64) -> usize {
+        let unfinished = self.trips.since(self.finished_below).map(|(_, trip)| trip);
+        unfinished.filter(|it| it.open_audits > 0 && self.is_too_long(now_ms, it.rows)).count()
     }
 
     /// The hops of `route` that have to be recomputed before what comes of them is released. None
@@ -217,13 +227,18 @@ impl Dispatcher {
 
     /// The next audit to start.
     pub fn poll_audit(&mut self) -> Option<AuditOrder> {
-        if let Some(order) = self.rechecks.waiting.pop() {
+        if let Some(order) = self.rechecks.waiting.pop().or_else(|| self.poll_full_check()) {
             return Some(order);
         }
         if self.audits.under_way < UNDER_WAY_MAX
             && let Some(order) = self.audits.waiting.pop_front()
         {
             self.audits.under_way += 1;
+            // Its volunteers are excused, so its answer cannot be vouched for.
+            if self.trips.get(order.serial).is_some_and(|it| it.audited && !self.is_held(it)) {
+                self.trips.get_mut(order.serial)?.audited = false;
+                self.written_off.push(order.serial);
+            }
             return Some(order);
         }
         while self.has_auditor && self.audits.older_under_way < OLDER_UNDER_WAY_MAX {
@@ -243,7 +258,11 @@ impl Dispatcher {
     pub fn audit_backlog(&self) -> usize {
         let audits = &self.audits;
         let waiting = audits.waiting.len() + audits.older.len();
-        waiting + audits.under_way + audits.older_under_way + self.rechecks.count()
+        waiting
+            + audits.under_way
+            + audits.older_under_way
+            + self.rechecks.count()
+            + self.full_checks.serials().count()
     }
 
     /// Ends an audit, with no `findings` if no auditor could make it.
@@ -256,6 +275,7 @@ impl Dispatcher {
         let Scope { due, patient, .. } = order.scope;
         match (due, patient) {
             (true, _) => self.audits.under_way -= 1,
+            _ if order.cause == Cause::Asked => self.full_checks.end(order.serial),
             (_, true) => self.rechecks.end(order.serial),
             _ => self.audits.older_under_way -= 1,
         }
@@ -274,26 +294,28 @@ impl Dispatcher {
         let pending = findings.as_ref().is_some_and(|findings| self.recheck(order, findings));
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
         trip.open_audits -= u8::from(due);
-        if !due || is_excused {
+        let is_asked = order.cause == Cause::Asked;
+        let recomputed = findings.as_ref().map_or(StageSet::NONE, Findings::recomputed);
+        trip.claimed = trip.claimed.union(recomputed);
+        if (!due || is_excused) && !is_asked {
             // What was not recomputed may be asked for again.
-            let recomputed = findings.as_ref().map(|it| it.cleared().union(it.hits()));
-            let missed = order.scope.hops.without(recomputed.unwrap_or(StageSet::NONE));
-            trip.claimed = trip.claimed.without(missed);
+            trip.claimed = trip.claimed.without(order.scope.hops.without(recomputed));
         }
+        if let Some(findings) = &findings {
+            trip.cleared = trip.cleared.union(findings.cleared());
+            trip.answer_passed |= findings.divergence.is_some() && !findings.moved_answer();
+        }
+        let is_withheld = is_asked && trip.end_full_check(order, findings.as_ref());
         let Some(findings) = findings else {
             self.handle_no_auditor(order);
             return Conclusion::default();
         };
-        trip.cleared = trip.cleared.union(findings.cleared());
-        let needed = match order.cause {
-            Cause::Asked => trip.full_check.conclude(order, &findings, trip.ran),
-            _ if patient => order.scope.hops,
-            _ => order.gate,
-        };
+        let needed = if patient && !is_asked { order.scope.hops } else { order.gate };
+        let is_missing = is_withheld || !needed.without(trip.cleared).is_empty();
         let conclusion = Conclusion {
-            tainted: findings.taints() && !pending || !needed.without(trip.cleared).is_empty(),
+            tainted: findings.taints() && !pending || is_missing,
             pending,
-            checked: trip.cleared == StageSet::first(trip.route.len()),
+            checked: trip.is_checked(),
         };
         trip.is_tainted |= conclusion.tainted;
         for stage in findings.late.iter() {
@@ -312,7 +334,7 @@ impl Dispatcher {
         if self.trips.get(order.serial).is_some_and(|trip| trip.audited) {
             self.write_off();
         }
-        let scope = Scope { due: false, ..order.scope };
+        let scope = Scope { due: false, answer: false, ..order.scope };
         self.order(AuditOrder { scope, cause: Cause::LookBack, gate: StageSet::NONE, ..*order });
     }
 

@@ -1,16 +1,24 @@
-//! A user's wish to have every hop of an answer recomputed.
+//! A user's wish to have every hop of an answer recomputed, and its effect on the answer tested.
 //!
-//! Invariant: no volunteer can make a check end with nothing said. A tensor that is not shown taints
-//! the answer, as long as the trip is so recent that it must still be held. For an older one the
-//! check fails, and says so.
+//! Invariants:
+//! - No volunteer can make a check end with nothing said. A tensor that is not shown taints the answer,
+//!   as long as it must still be held. For an older one the check fails, and says so.
+//! - A check waits its turn, and one user's checks leave room for the others'.
+//! - A check may fail, so it claims a hop only once it has recomputed it. A look-back may need the rest.
+
+use std::collections::VecDeque;
 
 use hearthmesh_protocol::{Cause, Findings, StageSet, message::Scope};
 use serde::{Deserialize, Serialize};
 
-use super::{AuditOrder, Dispatcher, audits::LOOK_BACK_HOPS};
+use super::{AuditOrder, Dispatcher};
+use crate::trips::Trip;
 
-/// They share their room with rechecks, which must not be crowded out.
-const OPEN_MAX: usize = 128;
+/// Far more than users' quotas let them ask for.
+const WAITING_MAX: usize = 8_192;
+/// Each holds a session's tensors at an auditor.
+const UNDER_WAY_MAX: usize = 32;
+const UNDER_WAY_FOR_ONE_USER_MAX: usize = 8;
 
 /// Why an answer cannot be checked in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -18,7 +26,7 @@ pub enum CheckError {
     /// Its trail is no longer kept, or its volunteers need no longer hold it. That is final.
     #[error("this answer's tensors are no longer held; ask sooner after an answer")]
     TooOld,
-    /// There is no auditor or no room in the queue, or an earlier answer's audit is still running.
+    /// There is no auditor, or no room in the queue.
     #[error("no auditor is free for this check yet; try again shortly")]
     Unable,
     /// It is still being given.
@@ -30,41 +38,39 @@ pub enum CheckError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FullCheck {
     NotAsked,
-    /// When it was asked for, its volunteers had to hold the trip.
-    InTime,
-    /// By then they might have dropped it.
-    Late,
-    /// They had.
-    TooLate,
+    Waiting,
+    /// With whether its volunteers had to hold the trip when it began.
+    UnderWay(bool),
+    Failed(CheckError),
+}
+
+/// The serials of the trips that are to be checked, each with its user.
+#[derive(Debug, Default)]
+pub(super) struct FullChecks {
+    waiting: VecDeque<(u64, Option<u64>)>,
+    under_way: Vec<(u64, Option<u64>)>,
+}
+
+impl FullChecks {
+    pub(super) fn serials(&self) -> impl Iterator<Item = u64> {
+        self.waiting.iter().chain(&self.under_way).map(|(serial, _)| *serial)
+    }
+
+    pub(super) fn end(&mut self, serial: u64) {
+        self.under_way.retain(|(other, _)| *other != serial);
+    }
 }
 
 impl Dispatcher {
-    /// Starts to check the hops of a trip that no other audit has. The trip has to be finished: this
-    /// check may fail, so it must not take a hop that a look-back may yet need.
+    /// Queues the check of whatever no other audit of a trip has cleared.
     pub fn check_in_full(&mut self, serial: u64) -> Result<(), CheckError> {
-        let trip = self.trips.get(serial).ok_or(CheckError::TooOld)?;
-        if serial >= self.finished_below || self.rechecks.count() >= OPEN_MAX {
+        let trip = self.trips.get_mut(serial).ok_or(CheckError::TooOld)?;
+        if self.full_checks.waiting.len() >= WAITING_MAX {
             return Err(CheckError::Unable);
         }
-        let (route, hops) = (trip.route, trip.ran.without(trip.claimed));
-        let hops_since = |at: usize| {
-            self.trips.since(serial).filter(|(_, it)| it.route[at] == route[at]).count()
-        };
-        let most_hops_since = (0..route.len()).map(hops_since).max().unwrap_or_default();
-        let is_in_time = most_hops_since * self.config.gateways <= LOOK_BACK_HOPS;
-
-        let trip = self.trips.get_mut(serial).ok_or(CheckError::TooOld)?;
-        trip.full_check = if is_in_time { FullCheck::InTime } else { FullCheck::Late };
-        trip.claimed = trip.ran;
-        if !hops.is_empty() {
-            // A taint is final, so volunteers that are only slow are waited for.
-            let scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
-            self.rechecks.push(AuditOrder {
-                serial,
-                scope,
-                cause: Cause::Asked,
-                gate: StageSet::NONE,
-            });
+        if matches!(trip.full_check, FullCheck::NotAsked | FullCheck::Failed(_)) {
+            trip.full_check = FullCheck::Waiting;
+            self.full_checks.waiting.push_back((serial, trip.cargo.user));
         }
         Ok(())
     }
@@ -72,34 +78,53 @@ impl Dispatcher {
     /// How the check of a trip has ended, if it has. A taint ends it well.
     pub fn full_check(&self, serial: u64) -> Option<Result<(), CheckError>> {
         let Some(trip) = self.trips.get(serial) else { return Some(Err(CheckError::TooOld)) };
-        let left = trip.ran.without(trip.cleared);
         match trip.full_check {
-            _ if left.is_empty() || trip.is_tainted || self.has_flagged(&trip.route) => {
-                Some(Ok(()))
-            }
-            FullCheck::TooLate => Some(Err(CheckError::TooOld)),
-            _ if left.intersection(trip.claimed).is_empty() => Some(Err(CheckError::Unable)),
+            _ if self.is_decided(trip) => Some(Ok(())),
+            FullCheck::Failed(why) => Some(Err(why)),
             _ => None,
         }
     }
+
+    /// The next check whose trip has no other audit open, and whose user has room.
+    pub(super) fn poll_full_check(&mut self) -> Option<AuditOrder> {
+        while self.full_checks.under_way.len() < UNDER_WAY_MAX {
+            let FullChecks { waiting, under_way } = &self.full_checks;
+            let next = waiting.iter().position(|(serial, user)| {
+                under_way.iter().filter(|it| it.1 == *user).count() < UNDER_WAY_FOR_ONE_USER_MAX
+                    && self.trips.get(*serial).is_none_or(|trip| trip.open_audits == 0)
+            });
+            let (serial, user) = self.full_checks.waiting.remove(next?)?;
+            let Some(trip) = self.trips.get(serial).filter(|it| !self.is_decided(it)) else {
+                continue;
+            };
+            let (hops, is_held) = (trip.ran.without(trip.cleared), self.is_held(trip));
+            self.trips.get_mut(serial)?.full_check = FullCheck::UnderWay(is_held);
+            self.full_checks.under_way.push((serial, user));
+            // A taint is final, so volunteers that are only slow are waited for.
+            let scope = Scope { patient: true, answer: true, ..Scope::new(hops, hops, false) };
+            return Some(AuditOrder { serial, scope, cause: Cause::Asked, gate: StageSet::NONE });
+        }
+        None
+    }
+
+    fn is_decided(&self, trip: &Trip) -> bool {
+        trip.is_checked() || trip.is_tainted || self.has_flagged(&trip.route)
+    }
 }
 
-impl FullCheck {
-    /// Takes the findings of a check, and gives the hops whose absence is a taint.
-    pub(super) fn conclude(
+impl Trip {
+    /// Ends its check, whose `findings` it has taken. True if something was withheld that had to be held.
+    pub(super) fn end_full_check(
         &mut self,
         order: &AuditOrder,
-        findings: &Findings,
-        ran: StageSet,
-    ) -> StageSet {
-        // Another gateway may be far busier than this one. Then the whole route has moved on.
-        let is_all_gone = order.scope.hops == ran && findings.cleared().is_empty();
-        if *self == Self::InTime && !is_all_gone {
-            return order.scope.hops;
-        }
-        if findings.cleared() != order.scope.hops {
-            *self = Self::TooLate;
-        }
-        StageSet::NONE
+        findings: Option<&Findings>,
+    ) -> bool {
+        let was_held = self.full_check == FullCheck::UnderWay(true);
+        // Only a trip that is neither checked nor tainted is ever asked for the reason.
+        let why = if findings.is_some() { CheckError::TooOld } else { CheckError::Unable };
+        self.full_check = FullCheck::Failed(why);
+        // Disks do fail together, and then there is nothing to tell of the answer.
+        let is_all_gone = order.scope.hops == self.ran && self.cleared.is_empty();
+        findings.is_some() && was_held && !is_all_gone && !self.is_checked()
     }
 }

@@ -3,7 +3,9 @@
 //!
 //! Invariants:
 //! - Through each volunteer, at most this gateway's share of [`UNSETTLED_MAX`] audited trips are
-//!   unsettled. An attempt that would be one more waits to end.
+//!   unsettled. An attempt that would be one more waits to end, or if settlement is stuck behind one
+//!   long audit, ends unverified.
+//! - Whether a trip is audited is decided before its draw, and so tells nothing of it.
 //! - A trip stays audited only while the gateway has had a lease and an auditor ever since it
 //!   ended, or until it is settled.
 
@@ -38,6 +40,8 @@ const TRIPS_KEPT_PER_PIPELINE: usize = 256;
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
 /// So many of the trips that await audits are taken for the cause of congestion.
 const OLDEST_TRIPS: usize = 8;
+/// After an audit has held the pool up, sessions of its size are unverified for so many times as long.
+const TOO_LONG_FOR_TIMES: u64 = 100;
 
 const _: () = assert!(GATEWAYS_MAX <= UNSETTLED_MAX as usize, "every gateway needs a share");
 
@@ -71,6 +75,9 @@ pub struct Departure {
     pub exact: StageSet,
     cargo: Cargo,
     begun_after_ms: u64,
+    /// As a [`Trip`] has them.
+    rows: u32,
+    stepped_at: u64,
 }
 
 /// How an attempt ends that has something to audit.
@@ -103,6 +110,9 @@ pub struct Dispatcher {
     outbox: Outbox,
     audits: audits::Queue,
     rechecks: rechecks::Rechecks,
+    full_checks: full_checks::FullChecks,
+    /// Sessions of more rows than this cannot be audited in time, until then.
+    too_long: (u32, u64),
     has_auditor: bool,
     /// What `is_auditing` last gave, so that the loss of it is noticed once.
     auditing: bool,
@@ -131,6 +141,8 @@ impl Dispatcher {
             outbox: Outbox::new(config.gateway, config.incarnation),
             audits: audits::Queue::new(config.budget),
             rechecks: Default::default(),
+            full_checks: Default::default(),
+            too_long: (u32::MAX, 0),
             has_auditor: false,
             auditing: false,
             pressed: false,
@@ -158,8 +170,12 @@ impl Dispatcher {
         let quota = self.quota();
         let settlement = &self.settlement;
         let wish = Wish { now_ms, avoid, quota: audited.then_some(quota), settlement };
-        let choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
+        let mut choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
         self.congested |= matches!(choice, Err(NoRoute::Congested));
+        if matches!(choice, Err(NoRoute::Congested)) && settlement.stuck_for_ms(now_ms).is_some() {
+            let unverified = Wish { quota: None, ..wish };
+            choice = self.router.choose(&mut self.volunteers, &unverified, &mut self.rng);
+        }
         let route = choice?;
 
         self.attempts_started += 1;
@@ -171,6 +187,7 @@ impl Dispatcher {
             (volunteer.in_flight, volunteer.last_trip) =
                 (volunteer.in_flight + 1, self.attempts_started);
             volunteer.pace.handle_attempt(now_ms);
+            volunteer.retention.handle_attempt(self.attempts_started);
         }
         let asked = StageSet::first(if cargo.exact { route.len() } else { 0 });
         let departure = Departure {
@@ -179,9 +196,32 @@ impl Dispatcher {
             exact: asked.union(self.volunteers.exact_stages(&route)),
             cargo: *cargo,
             begun_after_ms: self.judge_ms,
+            rows: cargo.rows,
+            stepped_at: self.attempts_started,
         };
         cargo.repeat = true;
         Ok(departure)
+    }
+
+    /// An attempt is sent a step that ends at this row, which keeps its hops on their disks for longer.
+    pub(crate) fn handle_step(&self, attempt: &mut Departure, rows: u32) {
+        let is_held = self.holds(&attempt.route, attempt.stepped_at);
+        (attempt.rows, attempt.stepped_at) =
+            (rows, if is_held { self.attempts_started } else { 0 });
+    }
+
+    /// Whether all its volunteers must still hold it.
+    fn is_held(&self, trip: &Trip) -> bool {
+        self.holds(&trip.route, trip.stepped_at)
+    }
+
+    fn holds(&self, route: &Route, stepped_at: u64) -> bool {
+        let volunteers = route.iter().filter_map(|id| self.volunteers.each.get(id));
+        volunteers.into_iter().all(|it| it.retention.holds(stepped_at))
+    }
+
+    fn is_too_long(&self, now_ms: u64, rows: u32) -> bool {
+        rows > self.too_long.0 && now_ms < self.too_long.1
     }
 
     /// Gives up an attempt. Nothing that comes of it may reach a user.
@@ -198,8 +238,11 @@ impl Dispatcher {
         attempt: &Departure,
         ending: Ending,
     ) -> Option<(u64, Release)> {
-        let (audited, quota) = (self.is_auditing(now_ms), self.quota());
-        let Departure { request, route, cargo, .. } = *attempt;
+        let Departure { request, route, cargo, rows, stepped_at, .. } = *attempt;
+        let mut audited = self.is_auditing(now_ms)
+            && self.holds(&route, stepped_at)
+            && !self.is_too_long(now_ms, rows);
+        let quota = self.quota();
         let has_unsettled = |trips, id: &VolunteerId| {
             self.volunteers
                 .each
@@ -211,7 +254,8 @@ impl Dispatcher {
             // Half, since a gateway that still has room holds the marks of one that has none.
             self.congested |= route.iter().any(|id| has_unsettled(quota / 2, id));
             if route.iter().any(|id| has_unsettled(quota, id)) {
-                return None;
+                self.settlement.stuck_for_ms(now_ms)?;
+                audited = false;
             }
         }
 
@@ -232,11 +276,14 @@ impl Dispatcher {
             cargo,
             begun_after_ms: attempt.begun_after_ms,
             ended_after: self.settlement.latest(),
+            rows,
+            stepped_at,
             audited,
             is_broken_off: ending == Ending::BrokenOff,
             ran: StageSet::first(ran),
             claimed: StageSet::NONE,
             cleared: StageSet::NONE,
+            answer_passed: false,
             is_tainted: false,
             full_check: FullCheck::NotAsked,
             open_audits: 0,
@@ -247,7 +294,7 @@ impl Dispatcher {
         if usable {
             self.router.handle_success(route);
         }
-        let is_gated = self.draw(serial, attempt, ending, usable);
+        let is_gated = self.draw(now_ms, serial, attempt, ending, usable);
         let plain = if usable { Release::Now } else { Release::Never };
         Some((serial, if is_gated { Release::AfterAudit } else { plain }))
     }
@@ -390,13 +437,15 @@ impl Dispatcher {
         self.finished_below = self.trips.first_open(self.finished_below, settled, acted_on);
         let kept = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN) * TRIPS_KEPT_PER_PIPELINE
             / self.config.gateways;
-        let rechecked = self.rechecks.oldest_trip().unwrap_or(u64::MAX);
+        let rechecked =
+            self.full_checks.serials().chain(self.rechecks.oldest_trip()).min().unwrap_or(u64::MAX);
         self.trips.forget(self.finished_below.min(rechecked), kept);
 
         let marks = self.trips.marks(self.finished_below, self.settlement.latest(), acted_on);
         let congested = std::mem::take(&mut self.congested);
         if congested {
             self.pause_slow_to_audit(now_ms);
+            self.note_too_long(now_ms);
         }
         let pressed = std::mem::take(&mut self.pressed) || congested;
         let (asked, pace_ms) = self.settlement.ask(now_ms, self.trips.next_serial(), pressed);
@@ -416,6 +465,20 @@ impl Dispatcher {
                 volunteer.pace.pause(now_ms);
             }
         }
+    }
+
+    /// If one unusually long session's audit is making everybody's answers unverified, it is those of its
+    /// size that should be.
+    fn note_too_long(&mut self, now_ms: u64) -> Option<()> {
+        let stuck_ms = self.settlement.stuck_for_ms(now_ms)?;
+        let mut unfinished = self.trips.since(self.finished_below).map(|(_, trip)| trip);
+        let culprit = unfinished.find(|it| it.audited && it.open_audits > 0)?.rows;
+        let mut sizes: Vec<_> = self.trips.since(0).map(|(_, trip)| trip.rows).collect();
+        let middle = sizes.len() / 2;
+        let unusual = 4 * *sizes.select_nth_unstable(middle).1;
+        (culprit > unusual).then(|| {
+            self.too_long = (unusual.max(culprit / 2), now_ms + TOO_LONG_FOR_TIMES * stuck_ms);
+        })
     }
 
     /// Takes the leader's answer: the lease, the marks and the roster's changes.

@@ -48,12 +48,16 @@ impl Dispatcher {
         let hops: StageSet = unseen.map(|hop| hop.stage).collect();
         let is_wanted = order.scope.due
             && order.gate.is_empty()
-            && findings.hits().is_empty()
+            && findings.hits().union(findings.far()).is_empty()
             && !findings.withheld.is_empty()
             && !hops.is_empty()
             && self.rechecks.count() < OPEN_MAX;
         if is_wanted {
-            let scope = Scope { patient: true, ..Scope::new(hops, hops, false) };
+            let scope = Scope {
+                patient: true,
+                answer: order.scope.answer,
+                ..Scope::new(hops, hops, false)
+            };
             self.rechecks.push(AuditOrder { scope, cause: Cause::LookBack, ..*order });
         }
         is_wanted

@@ -1,6 +1,6 @@
 //! A user has an answer checked: how that ends, whatever its volunteers do.
 
-use hearthmesh_dispatch::{AuditOrder, CheckError, Conclusion};
+use hearthmesh_dispatch::{AuditOrder, Cargo, CheckError, Conclusion};
 use hearthmesh_protocol::{Findings, Outcome, StageSet};
 
 use crate::pool::{Pool, REAL, clean, stage};
@@ -70,4 +70,36 @@ fn a_second_check_takes_only_the_hops_that_the_first_did_not_recompute() {
     let order = gateway.poll_audit().unwrap();
     assert_eq!(order.scope.hops, StageSet::only(stage(3)));
     assert!(gateway.handle_findings(0, &order, Some(clean(&order))).checked);
+}
+
+#[test]
+fn an_answer_whose_hops_all_pass_is_checked_only_if_it_was_tested_and_has_not_moved() {
+    for (divergence, checked) in [(Some(0.29), true), (Some(0.31), false), (None, false)] {
+        let (mut pool, serial) = answered(0);
+        let gateway = &mut pool.gateways[0];
+        gateway.check_in_full(serial).unwrap();
+        let order = gateway.poll_audit().unwrap();
+        let findings = Findings { divergence, ..clean(&order) };
+        let conclusion = gateway.handle_findings(0, &order, Some(findings));
+        assert_eq!((conclusion.checked, conclusion.tainted), (checked, !checked));
+    }
+}
+
+#[test]
+fn checks_wait_their_turn_and_one_user_s_leave_room_for_another_s() {
+    let mut pool = Pool::new(4, 1, 4);
+    let mut ask = |user| loop {
+        let (trip, orders) = pool.smooth_trip(Cargo { user: Some(user), ..REAL });
+        if orders.is_empty() {
+            break trip.serial;
+        }
+    };
+    let serials: Vec<_> = [1; 200].into_iter().chain([2]).map(&mut ask).collect();
+    let gateway = &mut pool.gateways[0];
+    serials.iter().for_each(|serial| gateway.check_in_full(*serial).unwrap());
+    let first: Vec<_> = std::iter::from_fn(|| gateway.poll_audit()).collect();
+    assert!(first.len() < 20 && first.iter().any(|order| order.serial == serials[200]));
+    first.iter().for_each(|order| _ = gateway.handle_findings(0, order, Some(clean(order))));
+    pool.clear_audits(0);
+    assert!(serials.iter().all(|serial| pool.gateways[0].full_check(*serial) == Some(Ok(()))));
 }

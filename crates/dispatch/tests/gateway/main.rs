@@ -3,6 +3,7 @@
 mod auditing;
 mod full_checks;
 mod gathering;
+mod long_audits;
 mod overtaking;
 mod pool;
 mod quarantine;

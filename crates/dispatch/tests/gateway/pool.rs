@@ -51,7 +51,11 @@ pub fn stage(number: u8) -> Stage {
 pub fn clean(order: &AuditOrder) -> Findings {
     let outcome = Outcome::Within(Reading::default());
     let hops = order.scope.hops.iter().map(|stage| Finding { stage, outcome: outcome.clone() });
-    Findings { hops: hops.collect(), ..Findings::default() }
+    Findings {
+        hops: hops.collect(),
+        divergence: order.scope.answer.then_some(0.0),
+        ..Findings::default()
+    }
 }
 
 pub fn hit(stage: Stage) -> Outcome {

@@ -3,19 +3,28 @@
 //! Handing it to another thread costs two wake-ups, and moves the tensors to another core's cache.
 //! So small audits stay on the thread that serves the links.
 //!
-//! Invariant: that thread spends at most half of its time on arithmetic, so that pings are answered
-//! and a busy auditor uses all its cores.
+//! Invariants:
+//! - That thread spends at most half of its time on arithmetic, so that pings are answered and a busy
+//!   auditor uses all its cores.
+//! - A few long audits keep no short one waiting: after a moment each gives up its turn, and shares a core.
 
-use std::{thread::available_parallelism, time::Instant};
+use std::{
+    thread::available_parallelism,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 /// In hops × rows × width²: a few milliseconds.
 const SMALL_WORK: u64 = 1 << 24;
+const TURN: Duration = Duration::from_millis(500);
+/// Each audit under way holds a session's KV caches.
+const THREADS_PER_CORE: usize = 4;
 
 pub(super) struct Cores {
-    free: Semaphore,
+    turns: Semaphore,
+    threads: Semaphore,
     /// After arithmetic, the links' thread does none for as long again.
     links_only_until: Mutex<Instant>,
 }
@@ -23,7 +32,11 @@ pub(super) struct Cores {
 impl Cores {
     pub(super) fn new() -> Self {
         let cores = available_parallelism().map_or(1, usize::from);
-        Self { free: Semaphore::new(cores), links_only_until: Mutex::new(Instant::now()) }
+        Self {
+            turns: Semaphore::new(cores),
+            threads: Semaphore::new(THREADS_PER_CORE * cores),
+            links_only_until: Mutex::new(Instant::now()),
+        }
     }
 
     /// None if the runtime is ending.
@@ -39,7 +52,13 @@ impl Cores {
             *until = ended.max(*until) + (ended - started);
             return Some(result);
         }
-        let _core = self.free.acquire().await.ok()?;
-        spawn_blocking(arithmetic).await.ok()
+        let _thread = self.threads.acquire().await.ok()?;
+        let turn = self.turns.acquire().await.ok()?;
+        let mut running = spawn_blocking(arithmetic);
+        if let Ok(result) = timeout(TURN, &mut running).await {
+            return result.ok();
+        }
+        drop(turn);
+        running.await.ok()
     }
 }

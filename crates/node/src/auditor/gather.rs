@@ -43,7 +43,12 @@ pub(super) struct Gathered {
 
 impl Gathered {
     pub(super) fn tensors_of(&self, stage: Stage) -> Option<(&Tensor, &Tensor)> {
-        self.tensors[stage.position()].as_ref().zip(self.tensors[stage.position() + 1].as_ref())
+        self.tensor(stage.position()).zip(self.tensor(stage.position() + 1))
+    }
+
+    /// The input of the stage at `position`, or past the last stage, its output.
+    pub(super) fn tensor(&self, position: usize) -> Option<&Tensor> {
+        self.tensors[position].as_ref()
     }
 }
 

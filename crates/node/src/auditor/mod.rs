@@ -4,6 +4,7 @@
 //! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
 
 mod cores;
+mod examine;
 mod gather;
 mod openers;
 
@@ -17,16 +18,15 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hearthmesh_judge::{Reader, Residual};
-use hearthmesh_model::Tensor;
+use hearthmesh_judge::Reader;
+use hearthmesh_model::{Class, Element, Expected, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Finding, Findings, Outcome, Peer, PublicKey, Stage, StageSet, Ticket, decode,
-    encode,
+    Peer, PublicKey, Trail, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 
-use self::{cores::Cores, gather::Gathered, openers::Openers};
+use self::{cores::Cores, openers::Openers};
 use crate::{
     Trusted,
     http::{self, Metric, Monitored},
@@ -53,6 +53,13 @@ pub async fn run(node: Trusted) -> Result<()> {
         node,
     });
     (0..auditor.node.pool.stages).for_each(|position| auditor.node.model.block(position).prepare());
+    auditor
+        .node
+        .model
+        .language()
+        .map(|it| it.ends())
+        .transpose()
+        .context("an auditor needs the model's head")?;
     auditor.endpoint.serve(Arc::new(Door(auditor.clone())));
     let routes = http::monitoring(&auditor.node.secret, auditor.clone());
     http::serve(&auditor.node, routes).await
@@ -69,65 +76,36 @@ struct Auditor {
 }
 
 impl Auditor {
-    async fn audit(self: Arc<Self>, job: Box<AuditJob>) -> AuditReply {
-        let gathered = gather::gather(&self.openers, &job).await?;
-        let hops = job.scope.hops;
-        let Ticket { rows, width, .. } = job.trail.ticket;
-        let work = hops.iter().count() as u64 * u64::from(rows) * u64::from(width).pow(2);
-        // Even one row of a language model's stage reads all of its weights.
-        let work = if self.node.model.language().is_some() { u64::MAX } else { work };
-        let this = self.clone();
-        self.cores.run(work, move || this.examine(&job, hops, &gathered)).await
-    }
-
-    /// Recomputes those of `hops` whose tensors were had.
-    fn examine(&self, job: &AuditJob, hops: StageSet, gathered: &Gathered) -> Findings {
-        let (unopened, withheld) = (gathered.unopened, gathered.withheld);
-        let stages = self.node.pool.stages;
-        let mut findings =
-            Findings { unopened, withheld, late: gathered.late, ..Findings::default() };
-        let mut last_error: Option<(Stage, Residual)> = None;
-        for stage in hops.iter() {
-            let mut tensors = gathered.tensors_of(stage);
-            // Such an input has no reference. An honest stage sends it back, and signs nothing.
-            if tensors.take_if(|(input, _)| !input.is_finite()).is_some()
-                && let Some(sender) = stage.previous()
-            {
-                findings.doubt_pair(sender, stages);
+    async fn audit(self: Arc<Self>, job: Arc<AuditJob>) -> AuditReply {
+        let Trail { ticket, receipts } = &job.trail;
+        let work = self.work(job.scope.hops.iter().count().max(1), ticket.rows as usize);
+        let is_exact = ticket.route.iter().all(|it| it.class == Class::Exact);
+        if is_exact && job.scope.answer && receipts.len() == ticket.route.len() {
+            let (this, job) = (self.clone(), job.clone());
+            if let Some(findings) = self.cores.run(work, move || this.examine_hashes(&job)).await? {
+                return Some(findings);
             }
-            let before =
-                last_error.take().filter(|(earlier, _)| stage.previous() == Some(*earlier));
-            let before = before.as_ref().map(|(_, residual)| residual);
-            let outcome = match tensors.and_then(|it| self.recompute(job, stage, it, before)) {
-                Some(Ok((outcome, residual))) => {
-                    last_error = residual.map(|residual| (stage, residual));
-                    outcome
-                }
-                // Its seal held, so it sent a bad signature and the next stage let that pass.
-                Some(Err(BadSignature)) => {
-                    findings.doubt_pair(stage, stages);
-                    Outcome::Unseen
-                }
-                None => Outcome::Unseen,
-            };
-            findings.hops.push(Finding { stage, outcome });
         }
-        findings
+        let (gathered, this) = (gather::gather(&self.openers, &job).await?, self.clone());
+        self.cores.run(work, move || this.examine(&job, &gathered)).await
     }
 
-    /// What [`Reader::examine`] makes of one hop; none if the trail has no receipt for it.
-    fn recompute(
-        &self,
-        job: &AuditJob,
-        stage: Stage,
-        tensors: (&Tensor, &Tensor),
-        before: Option<&Residual>,
-    ) -> Option<Result<(Outcome, Option<Residual>), BadSignature>> {
-        let (hop, receipt) =
-            job.trail.ticket.claim(self.node.pool.model, stage, &job.trail.receipts)?;
-        self.hops_recomputed.fetch_add(1, Relaxed);
-        let block = self.node.model.block(stage.position());
-        Some(self.reader.examine(&*block, (&hop, receipt.signature), tensors, before))
+    /// The last stage's output for a session, by the reference alone.
+    async fn reference(self: Arc<Self>, input: Tensor) -> Option<Tensor> {
+        let (stages, this) = (self.node.pool.stages, self.clone());
+        let work = self.work(stages, input.rows());
+        let output = move || {
+            let mut expected = Expected::new(&this.node.model, input.unpack());
+            Tensor::round(expected.tensor(stages), Element::F32)
+        };
+        self.cores.run(work, output).await
+    }
+
+    /// What [`Cores::run`] takes for so many `hops` of so many `rows`.
+    fn work(&self, hops: usize, rows: usize) -> u64 {
+        // Even one row of a language model's stage reads all of its weights.
+        let width = self.node.pool.width as u64;
+        self.node.model.language().map_or((hops * rows) as u64 * width * width, |_| u64::MAX)
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {
@@ -170,8 +148,12 @@ impl Handler for Door {
         let (Ok(message), Some(reply)) = (decode(&body), reply) else { return link.close() };
         match (message, auditor.is_gateway(link.peer())) {
             (ToAuditor::Audit(job), true) => {
-                let audit = auditor.clone().audit(job);
-                tokio::spawn(async move { reply.send(encode(&audit.await)) });
+                let audit = auditor.clone().audit(job.into());
+                tokio::spawn(async move { reply.send_or_close(encode(&audit.await)) });
+            }
+            (ToAuditor::Reference(input), true) if input.width() == auditor.node.pool.width => {
+                let output = auditor.clone().reference(input);
+                tokio::spawn(async move { reply.send_or_close(encode(&output.await)) });
             }
             (ToAuditor::Ping, true) => {
                 reply.send(encode(&auditor.trouble().is_none()));

@@ -159,7 +159,11 @@ impl Volunteer {
         let (queue, inbox) = Queue::new(&config.pool);
         let node = Arc::new(Node {
             membership: Membership::new(hello, &config.pool),
-            store: Store::open(config.hops_dir.clone(), config.kept_bytes)?,
+            store: Store::open(
+                config.hops_dir.clone(),
+                config.kept_bytes,
+                config.pool.gateways.len(),
+            )?,
             sessions: Sessions::default(),
             queue,
             hops_served: AtomicU64::new(0),

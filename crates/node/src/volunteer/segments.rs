@@ -1,4 +1,4 @@
-//! Hops on disk: numbered files of steps that are only appended to, and deleted whole.
+//! One gateway's hops on disk: numbered files of steps that are only appended to, and deleted whole.
 //!
 //! A record is its request (16 bytes), its position and the length of the rest (4 each,
 //! little-endian), then the step. A long session's steps lie in many files.
@@ -17,21 +17,20 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use hearthmesh_protocol::{Digest, RequestId, decode, encode};
+use hearthmesh_protocol::{Digest, HOPS_KEPT, RequestId, decode, encode};
 
 use super::store::{KeptStep, Tensors};
 
-/// What a look-back counts on.
-const HOPS_KEPT: usize = 512;
 /// The hops that may begin in one file.
 const SEGMENT_HOPS: usize = 32;
 /// One file's more, since a file is deleted whole.
 pub const HOPS_MAX: usize = HOPS_KEPT + SEGMENT_HOPS;
 const HEAD_BYTES: usize = 24;
-const EXTENSION: &str = "hops";
 
 pub struct Segments {
     dir: PathBuf,
+    /// What follows the number in its files' names.
+    suffix: String,
     limit_bytes: u64,
     /// Oldest first.
     segments: Vec<Segment>,
@@ -54,16 +53,18 @@ struct Segment {
 
 impl Segments {
     /// Takes up whatever an earlier run left in `dir`.
-    pub fn open(dir: PathBuf, limit_bytes: u64) -> Self {
+    pub fn open(dir: PathBuf, gateway: usize, limit_bytes: u64) -> Self {
+        let suffix = if gateway == 0 { ".hops".into() } else { format!(".{gateway}.hops") };
         let numbered = |path: PathBuf| {
-            let number = path.file_stem()?.to_str()?.parse::<u32>().ok()?;
-            (path.extension()? == EXTENSION).then_some((u64::from(number), path))
+            let number = path.file_name()?.to_str()?.strip_suffix(&suffix)?.parse::<u32>().ok()?;
+            Some((u64::from(number), path))
         };
         let entries = fs::read_dir(&dir).into_iter().flatten().flatten();
         let mut files: Vec<_> = entries.filter_map(|entry| numbered(entry.path())).collect();
         files.sort_unstable();
         let next_number = files.last().map_or(0, |(number, _)| number + 1);
-        let mut all = Self { dir, limit_bytes, segments: Vec::new(), next_number, hops_begun: 0 };
+        let mut all =
+            Self { dir, suffix, limit_bytes, segments: Vec::new(), next_number, hops_begun: 0 };
         for segment in files.iter().filter_map(|(_, path)| Segment::scan(path).ok()) {
             all.hops_begun += segment.hops_begun;
             segment.steps.keys().for_each(|request| all.note_use(*request));
@@ -146,7 +147,7 @@ impl Segments {
     fn create(&mut self) -> io::Result<Segment> {
         // These are users' activations.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.dir)?;
-        let path = self.dir.join(format!("{:08}.{EXTENSION}", self.next_number));
+        let path = self.dir.join(format!("{:08}{}", self.next_number, self.suffix));
         File::create(&path)?;
         self.next_number += 1;
         Ok(Segment::empty(path))

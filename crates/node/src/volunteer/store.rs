@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A step can be found from the moment `keep` returns: it is in memory, and in the disk thread's
 //!   queue ahead of any later search.
+//! - Each gateway's hops age by that gateway's attempts alone, so it can tell which must be held.
 //! - No caller waits for the disk. A disk that is full, gone or too slow loses hops and nothing
 //!   else; each tensor has a second holder.
 
@@ -78,26 +79,30 @@ struct Recent {
     hops: usize,
     bytes: u64,
     limit_bytes: u64,
+    limit_hops: usize,
 }
 
 enum DiskWork {
-    Write(Arc<KeptStep>),
+    Write(u16, Arc<KeptStep>),
     Find(RequestId, u32, Box<dyn FnOnce(Option<Tensors>) + Send>),
     Flush(oneshot::Sender<()>),
 }
 
 impl Store {
-    /// Keeps hops in `dir`, beside those that are there, or else in memory alone.
-    pub fn open(dir: Option<PathBuf>, kept_bytes: u64) -> io::Result<Self> {
-        let disk = dir.map(|dir| spawn_disk(dir, kept_bytes)).transpose()?;
-        let limit_bytes = if disk.is_some() { RECENT_BYTES } else { kept_bytes };
-        let recent = Recent { steps: VecDeque::new(), hops: 0, bytes: 0, limit_bytes };
+    /// Keeps hops in `dir`, beside those that are there, or else in memory alone: at most `kept_bytes`
+    /// for each of so many `gateways`.
+    pub fn open(dir: Option<PathBuf>, kept_bytes: u64, gateways: usize) -> io::Result<Self> {
+        let disk = dir.map(|dir| spawn_disk(dir, kept_bytes, gateways)).transpose()?;
+        let limit_bytes = if disk.is_some() { RECENT_BYTES } else { kept_bytes * gateways as u64 };
+        let limit_hops = HOPS_MAX * gateways;
+        let recent = Recent { steps: VecDeque::new(), hops: 0, bytes: 0, limit_bytes, limit_hops };
         Ok(Self { recent: recent.into(), disk, disk_queue: Semaphore::new(DISK_QUEUE_KIB).into() })
     }
 
-    pub fn keep(&self, step: KeptStep) {
+    pub fn keep(&self, gateway: u16, step: KeptStep) {
         let (step, recent) = (Arc::new(step), &mut *self.recent.lock());
-        while (recent.bytes + step.size_bytes() > recent.limit_bytes || recent.hops >= HOPS_MAX)
+        while (recent.bytes + step.size_bytes() > recent.limit_bytes
+            || recent.hops >= recent.limit_hops)
             && let Some(oldest) = recent.steps.pop_front()
         {
             recent.bytes -= oldest.size_bytes();
@@ -107,7 +112,7 @@ impl Store {
         recent.hops += usize::from(step.position == 0);
         recent.steps.push_back(step.clone());
         if let Some((disk, room)) = self.disk.as_ref().zip(self.room(step.size_bytes())) {
-            _ = disk.send((DiskWork::Write(step), Some(room)));
+            _ = disk.send((DiskWork::Write(gateway, step), Some(room)));
         }
     }
 
@@ -149,15 +154,17 @@ impl Store {
 fn spawn_disk<Room: Send + 'static>(
     dir: PathBuf,
     kept_bytes: u64,
+    gateways: usize,
 ) -> io::Result<mpsc::Sender<(DiskWork, Room)>> {
     let (sender, queue) = mpsc::channel();
     std::thread::Builder::new().name("disk".into()).spawn(move || {
-        let mut segments = Segments::open(dir, kept_bytes);
+        let open = |gateway| Segments::open(dir.clone(), gateway, kept_bytes);
+        let mut all: Vec<_> = (0..gateways).map(open).collect();
         let mut failing = false;
         for (work, _room) in queue {
             match work {
-                DiskWork::Write(step) => {
-                    let written = segments.append(&step);
+                DiskWork::Write(gateway, step) => {
+                    let written = all[usize::from(gateway) % gateways].append(&step);
                     if let (Err(error), false) = (&written, failing) {
                         tracing::warn!(
                             "cannot keep hops on disk, so audits may slow work: {error}"
@@ -165,7 +172,9 @@ fn spawn_disk<Room: Send + 'static>(
                     }
                     failing = written.is_err();
                 }
-                DiskWork::Find(request, rows, found) => found(segments.find(request, rows)),
+                DiskWork::Find(request, rows, found) => {
+                    found(all.iter().find_map(|it| it.find(request, rows)))
+                }
                 DiskWork::Flush(done) => drop(done.send(())),
             }
         }

@@ -263,13 +263,16 @@ impl Worker<'_> {
             let seal = SealKey::of(&config.identity).seal(&hop, &receipt, receipts);
             receipts.push(Receipt { seal, ..receipt });
         }
-        store.keep(KeptStep {
-            request: hop.request,
-            position: ticket.position,
-            digests: [hop.input, hop.output],
-            input: task.arrival.job.input.clone(),
-            output: output.clone(),
-        });
+        store.keep(
+            ticket.gateway,
+            KeptStep {
+                request: hop.request,
+                position: ticket.position,
+                digests: [hop.input, hop.output],
+                input: task.arrival.job.input.clone(),
+                output: output.clone(),
+            },
+        );
         Some(())
     }
 

@@ -39,6 +39,9 @@ pub trait Core: Send + Sync + 'static {
     /// The outcome is a mark in the answer book, or a note there of why there is none.
     async fn check_in_full(&self, serial: u64) -> Result<(), CheckError>;
 
+    /// The last stage's output for a session's `input`, by the reference alone. None with no auditor.
+    async fn reference(&self, input: Tensor) -> Option<Tensor>;
+
     /// A linearizable read of a verifier's HTTP API, given as a path and a query.
     async fn read(&self, path: String) -> Result<Page, Unavailable>;
 

@@ -20,18 +20,24 @@ pub(super) struct Transcript {
     /// Step by step.
     input: Vec<Tensor>,
     output: Vec<Tensor>,
+    /// The first row from which a token was picked.
+    answer_from: Option<u32>,
 }
 
 impl Transcript {
     /// None if nothing was signed.
     pub(super) fn job(&self, scope: Scope) -> Option<AuditJob> {
         let last = Stage::at(self.trail.receipts.len().checked_sub(1)?)?;
-        let if_needed = |steps, stage| {
-            let rows = 0..self.trail.ticket.rows as usize;
-            scope.hops.contains(stage).then(|| Tensor::join(steps, rows))?
-        };
-        let (input, output) = (if_needed(&self.input, Stage::FIRST), if_needed(&self.output, last));
-        Some(AuditJob { trail: self.trail.clone(), scope, input, output })
+        let rows = self.trail.ticket.rows;
+        let join = |steps| Tensor::join(steps, 0..rows as usize);
+        let needs_output = scope.answer || scope.hops.contains(last);
+        Some(AuditJob {
+            trail: self.trail.clone(),
+            scope,
+            answer_from: self.answer_from.unwrap_or(rows),
+            input: join(&self.input),
+            output: needs_output.then(|| join(&self.output)).flatten(),
+        })
     }
 
     pub(super) fn tensor_bytes(&self) -> usize {
@@ -134,21 +140,23 @@ impl Attempt {
                 return failed(from);
             }
         }
-        let earlier = self.transcript.take().map(|earlier| (earlier.input, earlier.output));
-        let (mut inputs, mut outputs) = earlier.unwrap_or_default();
+        let earlier = self.transcript.take().map(|it| (it.input, it.output, it.answer_from));
+        let (mut inputs, mut outputs, answer_from) = earlier.unwrap_or_default();
         if is_refused {
             outputs.clear();
         }
         inputs.push(input);
         outputs.push(output);
         let trail = Trail { ticket, receipts };
-        self.transcript = Some(Transcript { trail, input: inputs, output: outputs });
+        self.transcript = Some(Transcript { trail, input: inputs, output: outputs, answer_from });
         Some(if is_finite { Event::Returned(request) } else { Event::NotFinite(request, ran) })
     }
 
-    /// What its latest step came back with.
-    pub(super) fn output(&self) -> Option<Tensor> {
-        self.transcript.as_ref()?.output.last().cloned()
+    /// What its latest step came back with, for a token to be picked from the last row.
+    pub(super) fn output(&mut self) -> Option<Tensor> {
+        let transcript = self.transcript.as_mut()?;
+        transcript.answer_from.get_or_insert(transcript.trail.ticket.rows - 1);
+        transcript.output.last().cloned()
     }
 
     /// Has its volunteers free their KV caches. Each is told directly, since the chain may be broken.

@@ -11,9 +11,10 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_dispatch::AuditOrder;
 use hearthmesh_protocol::{
-    Outcome, decode, encode,
-    message::{AuditJob, AuditReply, ToAuditor},
+    Findings, Outcome, decode, encode,
+    message::{AuditJob, ToAuditor},
 };
+use serde::de::DeserializeOwned;
 use tokio::{sync::watch, time::sleep};
 
 use super::{Gateway, State, callee::Callee};
@@ -22,8 +23,8 @@ use crate::gateway::answers::Mark;
 /// Together, well within the 2 s in which results have to be marked.
 const PING_EVERY: Duration = Duration::from_millis(400);
 const PING_TIMEOUT: Duration = Duration::from_millis(1_100);
-/// An auditor that stops answering pings loses its audits long before this.
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// An audit takes as long as its session needs. An auditor loses its audits by not answering pings.
+const AUDIT_TIMEOUT: Duration = Duration::MAX;
 /// An auditor that failed an audit is left alone for this long, though it answers pings.
 const REST_MS: u64 = 1_000;
 
@@ -91,8 +92,10 @@ impl Gateway {
     }
 
     pub(super) async fn audit(self: Arc<Self>, order: AuditOrder, job: Option<AuditJob>) {
-        let findings = match job {
-            Some(job) => self.findings(order.serial as usize, job).await,
+        let findings: Option<Findings> = match job {
+            Some(job) => {
+                self.ask_auditors(order.serial as usize, ToAuditor::Audit(job.into())).await
+            }
             None => None,
         };
         self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
@@ -118,23 +121,29 @@ impl Gateway {
     pub(super) async fn passes(&self, job: Option<AuditJob>) -> bool {
         let Some(job) = job else { return false };
         let (hops, start) = (job.scope.hops, job.trail.ticket.request.0[0].into());
-        self.findings(start, job).await.is_some_and(|findings| findings.cleared() == hops)
+        self.ask_auditors(start, ToAuditor::Audit(job.into()))
+            .await
+            .is_some_and(|findings: Findings| findings.cleared() == hops)
     }
 
-    /// None once no auditor is left to try.
-    async fn findings(&self, start: usize, job: AuditJob) -> AuditReply {
-        let job = encode(&ToAuditor::Audit(job.into()));
+    /// Makes a call whose reply is an `Option<T>`. None once no auditor is left to try.
+    pub(super) async fn ask_auditors<T: DeserializeOwned>(
+        &self,
+        start: usize,
+        call: ToAuditor,
+    ) -> Option<T> {
+        let call = encode(&call);
         for _ in 0..2 * self.auditors.0.len() {
             let index = self.auditors.least_busy(start)?;
             let auditor = &self.auditors.0[index];
             let mut ready = auditor.ready.subscribe();
             let reply = tokio::select! {
                 biased;
-                reply = auditor.callee.call(job.clone(), AUDIT_TIMEOUT) => reply,
+                reply = auditor.callee.call(call.clone(), AUDIT_TIMEOUT) => reply,
                 _ = ready.wait_for(|ready| !ready) => continue,
             };
-            if let Some(Ok(Some(findings))) = reply.map(|reply| decode::<AuditReply>(&reply)) {
-                return Some(findings);
+            if let Some(Ok(Some(answer))) = reply.map(|reply| decode(&reply)) {
+                return Some(answer);
             }
             auditor.rests_until_ms.store(self.now_ms() + REST_MS, Relaxed);
             self.set_ready(index, false);

@@ -33,13 +33,13 @@ use hearthmesh_judge::Budget;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Digest, Report, Roster, encode,
-    message::{Page, ToGateway, Unavailable},
+    message::{Page, ToAuditor, ToGateway, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 pub(super) use self::door::Door;
@@ -63,8 +63,6 @@ use super::{
 };
 use crate::Trusted;
 
-/// A full check waits this long for the answer's own audits to finish.
-const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_POLL: Duration = Duration::from_millis(50);
 
 pub(super) struct Gateway {
@@ -250,13 +248,7 @@ impl Core for Gateway {
     async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {
         let serials = self.state.lock().records.attempts_of(answer).map(<[_]>::to_vec);
         let serials = serials.ok_or(CheckError::TooOld)?;
-        let serial = serials.iter().copied().max().ok_or(CheckError::TooOld)?;
-        let finished = async {
-            while self.state.lock().dispatcher.finished_below() <= serial {
-                sleep(CHECK_POLL).await;
-            }
-        };
-        if timeout(FINISH_TIMEOUT, finished).await.is_err() || self.auditors.ready() == 0 {
+        if self.auditors.ready() == 0 {
             return Err(CheckError::Unable);
         }
         self.decide(|state, _| {
@@ -265,6 +257,10 @@ impl Core for Gateway {
         self.book.note_check(answer, Check::Running);
         tokio::spawn(self.handle().await_full_check(answer, serials));
         Ok(())
+    }
+
+    async fn reference(&self, input: Tensor) -> Option<Tensor> {
+        self.ask_auditors(rand::random::<u16>().into(), ToAuditor::Reference(input)).await
     }
 
     async fn read(&self, path: String) -> Result<Page, Unavailable> {

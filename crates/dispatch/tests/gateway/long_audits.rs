@@ -1,0 +1,111 @@
+//! One long session's audit, and one user's cancelled requests, cost nobody else a request or a quarantine.
+
+use hearthmesh_dispatch::{AuditOrder, Cargo, Ending, NoRoute};
+use hearthmesh_protocol::{Findings, HOPS_KEPT, Outcome, Report, StageSet};
+
+use crate::pool::{CANARY, ComeBack, Pool, REAL, clean};
+
+const LONG: Cargo = Cargo { rows: 7_900, ..CANARY };
+
+/// One pipeline behind two gateways, with an audit at the first that goes on and on.
+fn held_up() -> (Pool, AuditOrder) {
+    let mut pool = Pool::new(1, 2, 7);
+    (0..20).for_each(|_| drop(pool.smooth_trip(REAL)));
+    pool.trip(0, LONG).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    (pool, order)
+}
+
+/// Sends a request to each gateway every 20 ms. Gives, for each, whether it was audited or refused.
+fn serve(pool: &mut Pool, seconds: u64, cargo: Cargo) -> Vec<Result<bool, NoRoute>> {
+    let mut results = Vec::new();
+    for gateway in (0..seconds * 50).flat_map(|_| 0..2) {
+        pool.now_ms += 10;
+        let trip = pool.trip(gateway, cargo);
+        results.push(trip.map(|it| pool.gateways[gateway].is_audited(pool.now_ms, it.serial)));
+        pool.clear_audits(gateway);
+        pool.sync_all();
+    }
+    results
+}
+
+#[test]
+fn behind_one_long_audit_requests_are_served_unverified_at_every_gateway() {
+    let (mut pool, order) = held_up();
+    let early = serve(&mut pool, 5, REAL);
+    assert!(early.iter().filter(|it| **it == Ok(true)).count() <= 150, "promise 2 counts on it");
+    assert!(serve(&mut pool, 5, REAL).iter().all(|it| *it == Ok(false)));
+
+    let conclusion = pool.gateways[0].handle_findings(pool.now_ms, &order, Some(clean(&order)));
+    assert!(conclusion.checked, "the audit is not given up");
+    serve(&mut pool, 1, REAL);
+    assert!(serve(&mut pool, 5, REAL).iter().all(|it| *it == Ok(true)));
+}
+
+#[test]
+fn afterwards_sessions_of_that_size_are_unverified_before_any_draw_and_hold_nobody_up() {
+    let (mut pool, order) = held_up();
+    serve(&mut pool, 6, REAL);
+    pool.gateways[0].handle_findings(pool.now_ms, &order, Some(clean(&order)));
+    serve(&mut pool, 1, REAL);
+
+    for cargo in [LONG, Cargo { canary: false, ..LONG }, LONG, LONG] {
+        let serial = pool.trip(0, cargo).unwrap().serial;
+        assert!(!pool.gateways[0].is_audited(pool.now_ms, serial));
+    }
+    let still_audited = std::iter::from_fn(|| pool.gateways[0].poll_audit()).count();
+    assert_eq!(still_audited, 2);
+    assert!(serve(&mut pool, 10, REAL).iter().all(|it| *it == Ok(true)));
+}
+
+fn cancel_many(pool: &mut Pool, count: usize) {
+    for _ in 0..count {
+        let attempt = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+        pool.gateways[0].abandon(0, &attempt);
+    }
+}
+
+/// Has every audit that waits find nothing on any disk. Gives those of whom the ledger then hears.
+fn reported_silent(pool: &mut Pool) -> StageSet {
+    let gateway = &mut pool.gateways[0];
+    while let Some(order) = gateway.poll_audit() {
+        let mut findings =
+            Findings { unopened: order.scope.hops, divergence: None, ..clean(&order) };
+        findings.hops.iter_mut().for_each(|hop| hop.outcome = Outcome::Unseen);
+        gateway.handle_findings(0, &order, Some(findings));
+    }
+    let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports.into_iter();
+    reports.fold(StageSet::NONE, |all, report| match report {
+        Report::Audit(audit) => all.union(audit.findings.unopened),
+        _ => all,
+    })
+}
+
+#[test]
+fn nobody_has_to_open_a_hop_that_cancelled_requests_have_pushed_off_its_disk() {
+    for (cancelled, ends_first) in [(HOPS_KEPT, false), (HOPS_KEPT, true), (300, false)] {
+        let mut pool = Pool::new(1, 1, 7);
+        let waiting = pool.gateways[0].start(0, &mut { CANARY }, &[]).unwrap();
+        if ends_first {
+            pool.gateways[0].come_back(0, &waiting);
+        }
+        cancel_many(&mut pool, cancelled);
+        if !ends_first {
+            pool.gateways[0].end(0, &waiting, Ending::Complete).unwrap();
+        }
+        let is_held = cancelled < HOPS_KEPT;
+        assert_eq!(reported_silent(&mut pool).is_empty(), !is_held);
+        assert_eq!(pool.gateways[0].is_audited(0, 0), is_held);
+    }
+}
+
+#[test]
+fn a_full_check_does_not_wait_for_another_answer_s_audit() {
+    let (mut pool, _) = held_up();
+    let undrawn = std::iter::repeat_with(|| pool.smooth_trip(REAL)).find(|it| it.1.is_empty());
+    let serial = undrawn.unwrap().0.serial;
+    let gateway = &mut pool.gateways[0];
+    gateway.check_in_full(serial).unwrap();
+    let order = gateway.poll_audit().unwrap();
+    assert!(gateway.handle_findings(0, &order, Some(clean(&order))).checked);
+}
