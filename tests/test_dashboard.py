@@ -1,51 +1,18 @@
-"""The dashboard and the reports' pages, in a real browser. Screenshots go to out/screenshots."""
+"""The dashboard and the reports' pages, in a real browser."""
 
-import shutil
 import time
 
 import pytest
-from common import ROOT, hearthmesh
-from playwright.sync_api import expect, sync_playwright
+from browsing import browser, look, page  # noqa: F401
+from common import hearthmesh
+from playwright.sync_api import expect
 from up import CHEATER, WITH_CHEATER, Up
-
-SIZES = {"wide": {"width": 1280, "height": 760}, "narrow": {"width": 375, "height": 720}}
-expect.set_options(timeout=20_000)
 
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory):
     with Up(tmp_path_factory.mktemp("dashboard"), WITH_CHEATER) as pool:
         yield pool
-
-
-@pytest.fixture(scope="module")
-def browser():
-    program = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])))
-    # No name resolves, so the browser can reach nothing but loopback.
-    offline = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*", "--disable-quic", "--no-proxy-server"]
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=program, args=offline)
-
-
-@pytest.fixture
-def page(browser):
-    with browser.new_context(viewport=SIZES["wide"]) as context:
-        page, complaints, urls = context.new_page(), [], []
-        page.on("pageerror", lambda error: complaints.append(error))
-        page.on("console", lambda line: line.type == "error" and "Failed to load" not in line.text and complaints.append(line))
-        page.on("request", lambda request: urls.append(request.url))
-        yield page
-        assert not complaints
-        assert all(url.startswith(("http://127.", "file:")) for url in urls)
-
-
-def look(page, name):
-    """Takes a picture at each width, at which nothing may stick out or have come out as junk."""
-    for size in ["narrow", "wide"]:
-        page.set_viewport_size(SIZES[size])
-        page.screenshot(path=ROOT / "out" / "screenshots" / f"{name}-{size}.png", full_page=True)
-        assert page.evaluate("document.documentElement.scrollWidth") <= SIZES[size]["width"]
-    assert not [junk for junk in ("undefined", "NaN", "[object", ">null<", ">false<") if junk in page.inner_html("main")]
 
 
 def test_a_verdict_arrives_live_and_is_explained(pool, page):
@@ -85,7 +52,7 @@ def test_a_pasted_receipt_says_whether_to_trust_the_answer(pool, page):
     fresh = (pool.gateways[0].answer() for _ in range(50))
     paste(next(answer for answer in fresh if not time.sleep(0.5) and pool.gateways[0].status(answer) == "audited")["receipt"])
     page.get_by_role("button", name="Check it in full").click()
-    expect(page.get_by_text("Trust it: checked in full")).to_be_visible()
+    expect(page.get_by_text("Recomputed, and it passed")).to_be_visible()
     paste(bad["receipt"])
     expect(page.get_by_text("Do not trust it")).to_be_visible()
     page.get_by_role("button", name="List them").click()

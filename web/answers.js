@@ -1,17 +1,11 @@
 // A user's own answers: whether to trust one, and which are tainted.
 import { badge, card, count, h, note, p, table, when } from "./dom.js";
 import { call, pause, verdictOn } from "./gateway.js";
+import { MARKS } from "./reply.js";
 import { tokenField } from "./token.js";
 
-const ADVICE = {
-  checked: ["good", "Trust it: checked in full", "Trusted machines recomputed every hop, and all passed."],
-  audited: ["good", "No reason to doubt it", "It came back under live secret sampling, and nobody on its route has been flagged. It was not itself recomputed."],
-  unverified: ["warn", "Nobody can vouch for it", "Auditing was down, or was cut short, around that time. Ask again if it matters."],
-  tainted: ["bad", "Do not trust it", "One of its hops failed an audit, or it went through a volunteer that has since been flagged. Ask again."],
-  expired: ["plain", "Too old to say", "It is older than the retention window. Nobody on its route has been flagged."],
-};
-const CHECK_POLLS = 20;
-const CHECK_POLL_MS = 250;
+const CHECK_POLLS = 120;
+const CHECK_POLL_MS = 500;
 
 const trouble = (error) => h("p", { role: "alert", class: "note" }, `No luck: ${error.message}.`);
 
@@ -24,7 +18,7 @@ function route({ route, flagged }) {
   return h("div", { class: "route" }, route.map(hop));
 }
 
-export function receiptCard(signal) {
+function receiptCard(signal) {
   const receipt = h("input", { placeholder: "Receipt", "aria-label": "Receipt", required: "", spellcheck: "false" });
   const token = tokenField("user", "Your token", signal);
   const result = h("div", { class: "stack", "aria-live": "polite", hidden: "" });
@@ -41,7 +35,7 @@ export function receiptCard(signal) {
     if (now.check) throw new Error(now.check.reason ?? "the check has not finished; look again later");
   };
   const show = (answer) => {
-    const [tone, title, words] = ADVICE[answer.status];
+    const [tone, title, words] = MARKS[answer.status];
     const onclick = ({ target }) =>
       checkInFull(answer, target).catch((error) => {
         target.remove();
@@ -62,7 +56,7 @@ export function receiptCard(signal) {
     result.hidden = false;
   };
   return card("Can I trust this answer?",
-    note("Paste the receipt that came with it. Only its own user can look it up."),
+    note("For answers that a program got: paste the receipt that came with it. Only its own user can look it up."),
     h("form", { onsubmit }, receipt, token, h("button", {}, "Look up")),
     result,
   );

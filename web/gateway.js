@@ -16,12 +16,15 @@ export function watch(fields, signal, show) {
 // Rejects with the gateway's own words.
 export async function call(path, { token, method } = {}) {
   const headers = token ? { Authorization: `Bearer ${token.trim()}` } : {};
-  const request = fetch(path, { method, headers, signal: AbortSignal.timeout(15000) });
+  const request = fetch(path, { method, headers, signal: AbortSignal.timeout(30_000) });
   const response = await request.catch(() => Promise.reject(new Error("the gateway does not answer")));
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;
 }
+
+// The "user" or "operator" token that this tab was given.
+export const tokenOf = (kind) => sessionStorage.getItem(kind)?.trim();
 
 export const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 

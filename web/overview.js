@@ -1,8 +1,8 @@
-// The first page: whether answers are audited, who serves, and the verdicts.
-import { receiptCard } from "./answers.js";
+// The pool's page: whether answers are audited, who serves, and the verdicts.
 import { badge, banner, card, h, note, number, p, tile, when } from "./dom.js";
 import { pool, watch } from "./gateway.js";
 import { mapCard } from "./map.js";
+import { trafficCard } from "./traffic.js";
 
 const VERDICTS_SHOWN = 200;
 
@@ -39,7 +39,8 @@ function tiles() {
   const standing = (word) => volunteers?.filter((volunteer) => volunteer.standing === word).length;
   const shown = (value) => (value === undefined ? "–" : number(value));
   return [
-    tile(shown(standing("serving")), "volunteers serving"),
+    tile(status ? (status.language_model ?? "The stand-in") : "–", status ? `the model, in ${status.stages} stages` : "the model", "model"),
+    tile(shown(status?.reachable.reduce((sum, online) => sum + online)), "volunteers online"),
     tile(shown(standing("flagged")), "flagged for tampering", standing("flagged") ? "bad" : ""),
     tile(shown(status?.auditors), "auditors ready", status?.auditors === 0 ? "warn" : ""),
     tile(status ? (status.majority ? "Yes" : "No") : "–", "verifier majority", status?.majority === false ? "warn" : ""),
@@ -79,6 +80,5 @@ export function overview(signal) {
     if (state !== drawn) ledger.replaceChildren(...verdicts());
     drawn = state;
   });
-  const side = h("div", { class: "stack" }, card("Verdicts", ledger), receiptCard(signal));
-  return [headline, figures, h("div", { class: "overview" }, mapCard(signal), side)];
+  return [headline, figures, h("div", { class: "overview" }, mapCard(signal), card("Verdicts", ledger)), trafficCard(signal)];
 }

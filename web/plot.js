@@ -36,12 +36,12 @@ function marks({ kind, tone, points }, x, y) {
   ];
 }
 
-function draw({ series, rules = [], bands = [], ...axes }, width) {
+function draw({ series, rules = [], bands = [], height = HEIGHT, ...axes }, width) {
   const [left, right] = [MARGIN.left, width - MARGIN.right];
-  const [top, bottom] = [MARGIN.top, HEIGHT - MARGIN.bottom];
+  const [top, bottom] = [MARGIN.top, height - MARGIN.bottom];
   const heights = series.flatMap(({ points }) => points.map(([, b]) => b));
   const x = scale(axes.x, series.flatMap(({ points }) => points.map(([a]) => a)), left, right, width / 70);
-  const y = scale(axes.y, heights.concat(rules.map((rule) => rule.y)), bottom, top, 5);
+  const y = scale(axes.y, heights.concat(rules.map((rule) => rule.y)), bottom, top, height / 48);
   const across = (value, style) =>
     svg("line", { class: style, x1: left, x2: right, y1: y.at(value), y2: y.at(value) });
   const text = (words, a, b, anchor, style) =>
@@ -52,12 +52,12 @@ function draw({ series, rules = [], bands = [], ...axes }, width) {
   };
   return svg(
     "svg",
-    { height: HEIGHT, role: "img", "aria-label": `${axes.y.label} against ${axes.x.label}` },
+    { height, role: "img", "aria-label": `${axes.y.label} against ${axes.x.label}` },
     bands.map(band),
     y.ticks.map((tick) => [across(tick, "grid"), text(y.text(tick), left - 8, y.at(tick) + 4, "end")]),
     x.ticks.map((tick) => text(x.text(tick), x.at(tick), bottom + 17, "middle")),
     text(axes.y.label, 0, 12, "start"),
-    text(axes.x.label, (left + right) / 2, HEIGHT - 3, "middle"),
+    text(axes.x.label, (left + right) / 2, height - 3, "middle"),
     series.map((one) => marks(one, x, y)),
     rules.map((rule) => [
       across(rule.y, `rule ${rule.tone}`),
@@ -68,7 +68,7 @@ function draw({ series, rules = [], bands = [], ...axes }, width) {
 
 // spec: { x, y: { label, log?, whole?, from?, to?, format? },
 //         series: [{ name, tone, kind: "line" | "dots" | "dotted-line", points }],
-//         rules?: [{ y, label, tone }], bands?: [{ from, to, name, tone }] }
+//         rules?: [{ y, label, tone }], bands?: [{ from, to, name, tone }], height? }
 export function plot(spec) {
   const canvas = h("div", {}, draw(spec, 560));
   const redraw = ([{ contentRect }]) => contentRect.width && canvas.replaceChildren(draw(spec, contentRect.width));

@@ -46,7 +46,7 @@ pub(crate) struct Run {
 /// One volunteer's hops and hits.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hits {
-    latest: Run,
+    pub latest: Run,
     /// How many blocks were whole at what time, by the judge's clock. Older marks lie further apart.
     marks: Vec<(u64, u64)>,
     /// Its hits ever.

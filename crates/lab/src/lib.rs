@@ -9,6 +9,7 @@ pub mod client;
 mod clock;
 pub mod cluster;
 pub mod deadline;
+pub mod demo;
 pub mod drill;
 mod faults;
 pub mod inputs;

@@ -34,7 +34,7 @@ use tokio::{
 #[derive(clap::Subcommand)]
 pub enum Command {
     // For anyone.
-    /// Watch a small pool catch a cheater; needs no set-up
+    /// Chat with a small pool, and watch it catch a cheater; needs no set-up
     Demo(demo::Args),
     /// List or follow the verdicts, with an alarm if they ever change
     Verdicts(verdicts::Args),

@@ -8,6 +8,7 @@
 
 mod cases;
 mod clock;
+mod profile;
 mod record;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

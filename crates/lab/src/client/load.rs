@@ -136,6 +136,12 @@ impl Load {
         stream::iter(requests).buffer_unordered(WARM_UP_AT_ONCE).try_collect().await
     }
 
+    /// Sends one request now, whenever it is due, and waits for its end.
+    pub async fn ask(&self, gateway: usize, arrival: Arrival) -> Result<()> {
+        let question = self.prepare(arrival)?.question;
+        Ok(self.client.ask(gateway, arrival.user, &question, || 0.0).await.map(drop)?)
+    }
+
     /// Starts making inputs, and waits until enough are made.
     pub async fn supply(self: &Arc<Self>, part: Part) -> Supply {
         let (load, (made, supply)) = (self.clone(), crossbeam_channel::bounded(MADE_AHEAD));

@@ -34,8 +34,10 @@ use crate::{
     client::{Client, load::Load},
     clock::Clock,
     progress::Progress,
+    puppet::turncoat,
     record::Node,
     report::ByRole,
+    scenario::CheaterPlan,
 };
 
 /// How long a pool may go without a step forward while it starts.
@@ -175,6 +177,25 @@ impl Cluster {
     /// Tells a volunteer to drain its work and leave.
     pub fn dismiss(&self, name: Name) {
         self.with(Node::Volunteer(name), |process| process.end(Signal::TERM));
+    }
+
+    /// Kills a volunteer, as a power cut would.
+    pub fn kill(&self, name: Name) {
+        self.with(Node::Volunteer(name), |process| process.end(Signal::KILL));
+    }
+
+    /// Makes a cheater of an honest volunteer that has joined. Returns once it has begun.
+    pub async fn turn(&self, plan: CheaterPlan) -> Result<()> {
+        let (name, node) = (plan.volunteer, Node::Volunteer(plan.volunteer));
+        let order = self.with(node, |process| process.recipe.data_dir.join(turncoat::ORDER));
+        fs::write(&order, serde_json::to_vec(&self.site.plot(&plan))?)?;
+        self.with(node, |process| process.signal(Signal::USR1))?;
+        self.in_time(&format!("{name} did not begin to cheat"), async {
+            while order.exists() {
+                sleep(POLL).await;
+            }
+        })
+        .await
     }
 
     fn with<T>(&self, node: Node, act: impl FnOnce(&mut Process) -> T) -> T {

@@ -119,6 +119,12 @@ impl Process {
         Ok(())
     }
 
+    /// Sends a signal that does not end it.
+    pub fn signal(&self, signal: Signal) -> io::Result<()> {
+        let life = self.life.as_ref().ok_or(io::ErrorKind::NotConnected)?;
+        Ok(kill_process(Pid::from_child(&life.child), signal)?)
+    }
+
     /// Tells the process to end, without waiting for that.
     pub fn end(&mut self, signal: Signal) {
         if let Some(life) = &mut self.life {

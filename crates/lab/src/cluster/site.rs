@@ -29,7 +29,7 @@ use crate::{
     cheater::shared_secret,
     puppet::volunteer::{Brief, Plot},
     record::Node,
-    scenario::{Attack, Harm, Rows, Scenario},
+    scenario::{Attack, CheaterPlan, Harm, Rows, Scenario},
 };
 
 /// Linux hands out ports from 32768 up.
@@ -162,18 +162,7 @@ impl Site {
         let (name, scenario) = (machine.name, &self.scenario);
         let serial = Credential::Invitation.serial(&self.secret, cast::number_of(name));
         let terms = Terms { serial, stage: name.stage, index: Some(name.index) };
-        let plot = scenario.cheater(name).map(|plan| Plot {
-            plan: plan.clone(),
-            secret: shared_secret(scenario, plan),
-            partner: plan.partner.map(|partner| self.identity(partner).public_key()),
-            victims: match plan.attack {
-                Attack::FrameNext => {
-                    self.founders_of(name.stage.next(scenario.pool.stages)).collect()
-                }
-                _ => Vec::new(),
-            },
-            diary: self.diary_file(name),
-        });
+        let plot = scenario.cheater(name).map(|plan| self.plot(plan));
         let brief = Brief {
             machine,
             key: self.identity(name).seed(),
@@ -190,6 +179,22 @@ impl Site {
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
         file?.write_all(&serde_json::to_vec(&brief)?)?;
         Ok(path)
+    }
+
+    pub(super) fn plot(&self, plan: &CheaterPlan) -> Plot {
+        let (name, scenario) = (plan.volunteer, &self.scenario);
+        Plot {
+            plan: plan.clone(),
+            secret: shared_secret(scenario, plan),
+            partner: plan.partner.map(|partner| self.identity(partner).public_key()),
+            victims: match plan.attack {
+                Attack::FrameNext => {
+                    self.founders_of(name.stage.next(scenario.pool.stages)).collect()
+                }
+                _ => Vec::new(),
+            },
+            diary: self.diary_file(name),
+        }
     }
 
     fn recipe(&self, node: Node, files: [(&str, PathBuf); 2]) -> Result<Recipe> {

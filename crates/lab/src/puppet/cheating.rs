@@ -47,7 +47,7 @@ pub struct Cheating {
     mind: Mutex<Mind>,
     attempts: Mutex<FxHashMap<RequestId, Attempt>>,
     diary: Arc<Mutex<Diary>>,
-    measurer: Measurer,
+    measurer: Option<Measurer>,
 }
 
 /// An attempt that is open at the cheater.
@@ -107,13 +107,27 @@ impl Cheating {
         Ok(Self {
             tamperer: tamperer.into(),
             attempts: Mutex::default(),
-            measurer: Measurer::start(model.block(position), arithmetic.class, diary.clone())?,
+            measurer: Some(Measurer::start(
+                model.block(position),
+                arithmetic.class,
+                diary.clone(),
+            )?),
             victims: plot.victims.clone(),
             mind: mind.into(),
             diary,
             plan,
             cue,
         })
+    }
+
+    /// Spares it the audits of its own hops, which only a scorer needs.
+    pub fn unmeasured(self) -> Self {
+        Self { measurer: None, ..self }
+    }
+
+    pub fn has_seen_the_start_of(&self, job: &Job) -> bool {
+        let ticket = &job.ticket.ticket;
+        ticket.position == 0 || self.attempts.lock().contains_key(&ticket.request)
     }
 
     pub fn evades(&self, evasion: Evasion) -> bool {
@@ -259,8 +273,8 @@ impl Conduct for Cheating {
         let beyond = altered && self.plan.attack != Attack::BadReceipt;
         let hop = Confession { beyond, hidden_by_both, ..attempt.confession };
         self.diary.lock().write(Entry::Hop(hop));
-        if altered && !hop.exact {
-            self.measurer.submit(hop.at_s, attempt.tensors);
+        if let Some(measurer) = self.measurer.as_ref().filter(|_| altered && !hop.exact) {
+            measurer.submit(hop.at_s, attempt.tensors);
         }
     }
 

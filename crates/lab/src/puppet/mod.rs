@@ -6,4 +6,5 @@ pub(crate) mod diary;
 mod emulated;
 pub mod leash;
 mod quirks;
+pub(crate) mod turncoat;
 pub mod volunteer;

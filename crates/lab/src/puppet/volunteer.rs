@@ -11,20 +11,24 @@ use std::{
 use anyhow::{Result, bail};
 use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Guarded, Options};
 use hearthmesh_model::{Arithmetic, Model, Tensor};
-use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Honest, Volunteer};
+use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Volunteer};
 use hearthmesh_protocol::{
     Hop, Identity, Pool, PublicKey, Receipt, RequestId,
     message::{Open, Opening, Refusal},
 };
 use hearthmesh_transport::Listen;
 use serde::{Deserialize, Serialize};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    task::spawn_blocking,
+};
 
 use super::{
     cheating::Cheating,
     emulated::Emulated,
     leash::Leash,
     quirks::{LostDisk, Quirky, SlowToOpen},
+    turncoat::Turncoat,
 };
 use crate::{
     cast::{Machine, number_of},
@@ -98,14 +102,16 @@ pub async fn run(
 
     let cheating = brief.plot.as_ref().map(|plot| Cheating::new(&brief, plot, &model, cue.clone()));
     let cheating = cheating.transpose()?.map(Arc::new);
-    let mut conduct = cheating.clone().map_or(Arc::new(Honest) as Arc<dyn Conduct>, |it| it);
+    let turncoat = Arc::new(Turncoat::default());
+    let mut conduct = cheating.clone().map_or(turncoat.clone() as Arc<dyn Conduct>, |it| it);
     conduct = LostDisk::around(conduct, &brief.quirks, &cue, &hops_dir);
     if brief.tapped {
         conduct = Arc::new(Tapped { tap: Tap::open(&brief.tap_dir, &name.to_string())?, conduct });
     }
     let line = leash.wire(Duration::from_secs_f64(delay_ms / 1e3));
     let wire = SlowToOpen::around(line, &brief.quirks, &cue, &pool);
-    let backend = Arc::new(Quirky::new(backends(&model, &brief.machine)?, &brief.quirks, cue));
+    let backend =
+        Arc::new(Quirky::new(backends(&model, &brief.machine)?, &brief.quirks, cue.clone()));
     let config = Config {
         listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
         hops_dir: Some(hops_dir),
@@ -115,6 +121,13 @@ pub async fn run(
     };
 
     let mut terminate = signal(SignalKind::terminate())?;
+    let mut order = signal(SignalKind::user_defined1())?;
+    let turn = async {
+        order.recv().await;
+        let brief = brief.clone();
+        spawn_blocking(move || turncoat.turn(&brief, &model, cue, &data_dir)).await??;
+        std::future::pending().await
+    };
     let volunteer = Volunteer::start(config.clone()).await?;
     let life = async {
         match volunteer.joined().await {
@@ -133,6 +146,7 @@ pub async fn run(
     };
     tokio::select! {
         ended = life => return ended,
+        failed = turn => return failed,
         _ = terminate.recv() => volunteer.leave().await,
     };
     Ok(())

@@ -90,11 +90,18 @@ pub fn secret_router(ledger: Ledger<Court>) -> Router {
         let hash = hex::FromHex::from_hex(hash).map_err(Problem::bad_request)?;
         Ok::<_, Problem>(holder.attachment(hash).await?)
     };
+    let reader = ledger.clone();
+    let profile = async move |Path(name)| {
+        Ok::<_, Problem>(Json(reader.read(move |court, _| court.judge.profile(name)).await?))
+    };
     let cases = async move || {
         let cases = ledger.read(|court, _| court.judge.watch_list()).await?;
         Ok::<_, Problem>(Json(json!({ "cases": cases })))
     };
-    Router::new().route("/v1/cases", get(cases)).route("/v1/attachments/{hash}", get(attachment))
+    Router::new()
+        .route("/v1/cases", get(cases))
+        .route("/v1/cases/{name}", get(profile))
+        .route("/v1/attachments/{hash}", get(attachment))
 }
 
 impl From<Refusal> for Problem {

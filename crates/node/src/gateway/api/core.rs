@@ -9,7 +9,7 @@ pub use hearthmesh_dispatch::CheckError;
 pub use hearthmesh_dispatch::SessionError as InferError;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Name, Report, Roster,
+    Name, PublicKey, Report, Roster,
     message::{Page, Unavailable},
 };
 
@@ -53,6 +53,9 @@ pub trait Core: Send + Sync + 'static {
 
     /// The latest that it has. Called for each request.
     fn roster(&self) -> Arc<Roster>;
+
+    /// How long the volunteer with this key has had its link to this gateway, if it has one.
+    fn uptime(&self, volunteer: &PublicKey) -> Option<Duration>;
 
     /// How it stands now.
     fn health(&self) -> Health;

@@ -18,17 +18,20 @@ macro_rules! web {
 }
 
 pub fn routes() -> Router {
-    let styles = web!["base.css", "dashboard.css"];
+    let styles = web!["base.css", "chat.css", "dashboard.css"];
     let scripts = web![
         "answers.js",
         "app.js",
         "cases.js",
+        "chat.js",
         "dom.js",
         "gateway.js",
         "map.js",
         "overview.js",
         "plot.js",
+        "reply.js",
         "token.js",
+        "traffic.js",
         "verdict.js",
         "volunteer.js",
     ];

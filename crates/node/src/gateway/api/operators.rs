@@ -8,7 +8,7 @@ use axum::{
     response::Response,
     routing::{get, put},
 };
-use hearthmesh_protocol::Report;
+use hearthmesh_protocol::{Name, Report};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -28,6 +28,7 @@ pub fn routes() -> Router<Arc<Api>> {
     };
     Router::new()
         .route("/v1/cases", get(cases))
+        .route("/v1/cases/{name}", get(profile))
         .route("/v1/revoked/tokens/{serial}", revoke(Credential::Token))
         .route("/v1/revoked/invitations/{serial}", revoke(Credential::Invitation))
 }
@@ -35,6 +36,11 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {
     operator_only(api.caller(&headers)?)?;
     api.0.read("/v1/cases".into()).await.map(relay)
+}
+
+async fn profile(api: Shared, name: Path<Name>, headers: HeaderMap) -> Result<Response, Problem> {
+    operator_only(api.caller(&headers)?)?;
+    api.0.read(format!("/v1/cases/{}", name.0)).await.map(relay)
 }
 
 async fn revoke(

@@ -88,6 +88,7 @@ async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, P
         member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
     let mut standing = public(member);
     standing["key"] = json!(member.key);
+    standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
     Ok(Json(standing))
 }
 

@@ -280,6 +280,10 @@ impl Core for Gateway {
         self.state.lock().dispatcher.roster().clone()
     }
 
+    fn uptime(&self, volunteer: &hearthmesh_protocol::PublicKey) -> Option<Duration> {
+        self.state.lock().presences.uptime(volunteer)
+    }
+
     fn health(&self) -> Health {
         let state = self.state.lock();
         let oldest_ms = state.records.ended_ms(state.dispatcher.finished_below());

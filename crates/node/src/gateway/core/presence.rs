@@ -41,6 +41,7 @@ pub(super) struct Contact {
 pub(super) struct Presence {
     contact: Contact,
     enrolment: Enrolment,
+    since: Instant,
     /// None if it keeps no KV caches.
     sessions_max: Option<u32>,
     pinged: bool,
@@ -79,6 +80,10 @@ impl Presences {
         contacts
     }
 
+    pub(super) fn uptime(&self, key: &PublicKey) -> Option<Duration> {
+        self.present.get(key).map(|presence| presence.since.elapsed())
+    }
+
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
         self.ids.get(key).copied()
     }
@@ -101,6 +106,7 @@ impl State {
         let presence = Presence {
             contact: Contact { link: link.clone(), waypoint, seal_key },
             enrolment,
+            since: Instant::now(),
             sessions_max: Some(sessions_max).filter(|most| *most < u32::MAX),
             pinged: false,
             round_trip: Duration::ZERO,

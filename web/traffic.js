@@ -1,0 +1,83 @@
+// What this gateway has served since the page was opened, from its metrics. They take an operator's
+// token: whoever knew how many requests were users' could count the canaries.
+import { card, h, note, number } from "./dom.js";
+import { pause, pool, tokenOf } from "./gateway.js";
+import { plot } from "./plot.js";
+import { tokenField } from "./token.js";
+
+const PERIOD_MS = 2000;
+const SAMPLES_KEPT = 150;
+// Each point is an average over so many periods.
+const PERIODS_AVERAGED = 5;
+
+const samples = [];
+const news = new EventTarget();
+let trouble;
+
+function parse(text) {
+  const all = (name) => [...text.matchAll(new RegExp(`^hearthmesh_${name}(?:\\{\\w+="(.*)"\\})? (.+)$`, "gm"))];
+  const within = all("answers_within_total").map(([, limit, count]) => [Number(limit), Number(count)]);
+  return { s: performance.now() / 1e3, within, answers: within.at(-1)[1], tokens: Number(all("answer_tokens_total")[0][2]) };
+}
+
+export async function recordTraffic() {
+  for (; ; await pause(PERIOD_MS)) {
+    if (!tokenOf("operator")) continue;
+    try {
+      const headers = { Authorization: `Bearer ${tokenOf("operator")}` };
+      const response = await fetch("metrics", { headers, signal: AbortSignal.timeout(2 * PERIOD_MS) });
+      if (!response.ok) throw new Error((await response.json()).error);
+      const sample = parse(await response.text());
+      // A gateway that has restarted counts from zero.
+      samples.splice(0, sample.answers < samples.at(-1)?.answers ? Infinity : samples.length - SAMPLES_KEPT + 1);
+      samples.push(sample);
+      trouble = undefined;
+    } catch (error) {
+      trouble = error.message;
+    }
+    news.dispatchEvent(new Event("sample"));
+  }
+}
+
+// The time within which `share` of the answers between two samples came, as Prometheus estimates it.
+function quantile(share, from, to) {
+  const rank = share * (to.answers - from.answers);
+  let [low, below] = [0, 0];
+  for (const [i, [high, total]] of to.within.entries()) {
+    const count = total - from.within[i][1];
+    if (rank > 0 && count >= rank) return Number.isFinite(high) ? low + ((high - low) * (rank - below)) / (count - below) : low;
+    [low, below] = [high, count];
+  }
+}
+
+function plots() {
+  const now = samples.at(-1).s;
+  const points = (figure) =>
+    samples.slice(1).map((to, i) => [to.s - now, figure(samples[Math.max(0, i + 1 - PERIODS_AVERAGED)], to)]).filter(([, y]) => y !== undefined);
+  const rate = (field) => points((from, to) => (to[field] - from[field]) / (to.s - from.s));
+  const x = { label: "seconds ago", from: -60, to: 0, format: (s) => number(Math.abs(s)) };
+  const one = (label, ...series) => plot({ x, y: { label }, height: 170, series: series.map((it) => ({ kind: "line", tone: "calm", ...it })) });
+  const waits = (share) => points((from, to) => quantile(share, from, to));
+  return [
+    one("requests a second", { points: rate("answers") }),
+    pool.status?.language_model && one("tokens a second", { points: rate("tokens") }),
+    one("latency of a whole answer, in seconds", { name: "median", points: waits(0.5) }, { name: "slowest tenth", tone: "warn", points: waits(0.9) }),
+  ].filter(Boolean);
+}
+
+export function trafficCard(signal) {
+  const figures = h("div", { class: "thirds" });
+  const remark = note();
+  const locked = h("label", { class: "token note" },
+    "For operators only, since a count of users' requests would give away the pool's secret test requests.",
+    tokenField("operator", "An operator's token", signal));
+  const draw = () => {
+    locked.hidden = samples.length > 0 && !trouble;
+    remark.textContent = trouble ? `No luck: ${trouble}.` : samples.length === 1 ? "Measuring…" : "";
+    remark.hidden = !remark.textContent;
+    if (samples.length > 1) figures.replaceChildren(...plots());
+  };
+  news.addEventListener("sample", draw, { signal });
+  draw();
+  return card("Traffic at this gateway", locked, remark, figures);
+}
