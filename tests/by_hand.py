@@ -43,7 +43,10 @@ class Pool(contextlib.ExitStack):
         return hearthmesh("invite", "--stage", stage, *self.pool_file).stdout.strip()
 
     def volunteer(self, name, invitation, *options):
+        """With no options it would declare `exact`, and these tests are of coarse classes."""
         join = ["--join", self.url, "--invitation", invitation]
+        if not {"--class", "--backend"} & set(options):
+            options += ("--class", "q8" if (self.files / "model").is_dir() else "fp32")
         return self.run(name, BINARY, "volunteer", *join, *options)
 
     def get(self, path):

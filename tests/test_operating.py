@@ -52,7 +52,8 @@ def pool(tmp_path_factory):
         gateway.session.verify = str(etc / "tls.pem")
         invitations = [command("invite", "--stage", stage) for stage in [*range(1, 9), 8]]
         for number, invitation in enumerate(invitations):
-            run(f"volunteer-{number}", BINARY, "volunteer", "--join", gateway.url, "--invitation", invitation)
+            options = ["--join", gateway.url, "--invitation", invitation, "--class", "fp32"]
+            run(f"volunteer-{number}", BINARY, "volunteer", *options)
         eventually(lambda: sum(gateway.get("/v1/status")["reachable"]) == 9, "all have joined", 120)
         eventually(lambda: gateway.get("/v1/status")["auditing"], "auditing starts")
         yield SimpleNamespace(**locals())

@@ -43,7 +43,8 @@ def link(pool, carry):
 
 
 def join(pool, name, url, *options):
-    return pool.run(name, BINARY, "volunteer", "--join", url, "--invitation", pool.invite(2), *options)
+    options = ["--invitation", pool.invite(2), "--class", "q8", *options]
+    return pool.run(name, BINARY, "volunteer", "--join", url, *options)
 
 
 def fetched(volunteer):

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hearthmesh_model::{Arithmetic, Class, Model, ModelError, language::Calibration};
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::{Backend, Builtin, transformer::Transformer};
+use crate::{Backend, Builtin, exact::Exact, transformer::Transformer};
 
 /// What the built-in engine may use of its machine. The stand-in needs none of it.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +49,7 @@ pub enum OpenError {
     },
 }
 
-/// The classes in which the built-in engine can run every stage of `model`, the fastest first.
+/// The coarse classes in which the built-in engine can run every stage of `model`, the fastest first.
 pub fn classes(model: &Model) -> Vec<Class> {
     let Some(language) = model.language() else { return Class::ALL.into() };
     let stages = &language.manifest().calibration;
@@ -64,6 +64,27 @@ pub(crate) fn holds(class: Class, stage: &Calibration) -> bool {
     peak[0].is_finite()
 }
 
+/// `exact`, unless the stage is to run on a GPU, which only coarse classes can.
+pub fn default_class(model: &Model, options: &Options) -> Class {
+    let has_gpu = || hearthmesh_ggml::Device::gpu().is_ok_and(|gpu| gpu.is_some());
+    let on_gpu = options.gpu_layers.map_or_else(has_gpu, |layers| layers > 0);
+    if on_gpu && model.language().is_some() { Class::Q8 } else { Class::Exact }
+}
+
+/// The reference as a backend, to serve beside a coarse one that takes so many `sessions`.
+pub fn open_exact(
+    model: &Model,
+    position: usize,
+    options: &Options,
+    sessions: u32,
+) -> Result<Arc<dyn Backend>, OpenError> {
+    if let Some(language) = model.language() {
+        return Ok(Arc::new(Exact::open((model, language), position, options, sessions)?));
+    }
+    let arithmetic = Arithmetic::noisiest(Class::Exact);
+    Ok(Arc::new(Builtin { block: model.block(position), arithmetic }))
+}
+
 /// The built-in engine for the stage at `position`, which counts from 0. It does not dither.
 pub fn open(
     model: &Model,
@@ -71,6 +92,9 @@ pub fn open(
     class: Class,
     options: &Options,
 ) -> Result<Arc<dyn Backend>, OpenError> {
+    if class == Class::Exact {
+        return open_exact(model, position, options, 0);
+    }
     if !model.classes().contains(&class) {
         return Err(OpenError::Class(class));
     }

@@ -12,6 +12,7 @@ use crate::{
     Backend, BackendError,
     BackendError::BadAnswer,
     Step,
+    checked::least_drifts,
     guarded::{finite, size},
 };
 
@@ -94,7 +95,10 @@ pub fn test_stage(
     };
     let mut findings = Vec::new();
     for &class in if wanted.is_some() { wanted.as_slice() } else { classes } {
-        let mut drifts: Vec<_> = sessions.iter().flat_map(|it| it.drifts(stage, class)).collect();
+        let mut drifts: Vec<_> = sessions
+            .iter()
+            .flat_map(|it| least_drifts(stage, class, [&it.x, &it.y, &it.exact]))
+            .collect();
         drifts.sort_by(f32::total_cmp);
         let drift = drifts[drifts.len() / 2];
         let sizes = if !crate::open::holds(class, stage.calibration()) {
@@ -216,17 +220,5 @@ impl Session {
             *y = exact + (*y - exact) * MARGIN;
         }
         stage.measure(&self.x, &worse, class).beyond.map_or(self.x.rows(), |hit| hit.row)
-    }
-
-    /// Each row's drift without shadows, which cost nothing to leave out and only ever lower it.
-    fn drifts(&self, stage: &Transformer, class: Class) -> Vec<f32> {
-        let limits = stage.least_limits(&self.x, &self.exact, class);
-        let drift = |row| {
-            let values = self.y.row(row).iter().zip(self.exact.row(row)).zip(limits.row(row));
-            let squares: f32 =
-                values.map(|((y, exact), limit)| ((y - exact) / limit).powi(2)).sum();
-            (squares / self.x.width() as f32).sqrt()
-        };
-        (0..self.x.rows()).map(drift).collect()
     }
 }

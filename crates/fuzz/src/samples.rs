@@ -96,6 +96,7 @@ pub fn to_gateway() -> Vec<Bytes> {
     encode_each(&[
         ToGateway::Hello(Hello {
             sessions_max: 8,
+            exact_speed: 1.0,
             invitation,
             class: Class::Fp32,
             address,
@@ -215,6 +216,8 @@ pub fn pool() -> Pool {
         width: WIDTH_MIN,
         max_rows: 4,
         verification: true,
+        exact: false,
+        reference: Default::default(),
         relay: None,
         gateways: vec![peer(1)],
         auditors: vec![peer(2)],

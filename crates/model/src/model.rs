@@ -206,9 +206,14 @@ impl Model {
         if let Kind::Language(language) = &self.kind { Some(language) } else { None }
     }
 
-    /// The classes that its volunteers may have.
+    /// The coarse classes that its volunteers may have.
     pub fn classes(&self) -> &'static [Class] {
         if self.language().is_some() { &Class::LANGUAGE } else { &Class::ALL }
+    }
+
+    /// Whether a hop of it may be in `class`.
+    pub fn has_class(&self, class: Class) -> bool {
+        class == Class::Exact || self.classes().contains(&class)
     }
 
     /// The hash of all weights, or [`Manifest::id`].

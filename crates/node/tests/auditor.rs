@@ -64,6 +64,8 @@ impl Rig {
             width: model.width(),
             max_rows: 8,
             verification: true,
+            exact: false,
+            reference: Default::default(),
             relay: None,
             gateways: vec![peer(&gateway)],
             auditors: vec![peer(&identity)],

@@ -112,6 +112,8 @@ pub struct Hello {
     pub seal_key: SealKey,
     /// How many sessions it can keep open, for all gateways together.
     pub sessions_max: u32,
+    /// Its speed in `exact`, as a share of that in its declared class.
+    pub exact_speed: f32,
 }
 
 /// The volunteer is enrolled.
@@ -144,8 +146,8 @@ pub enum Refusal {
     /// A verdict blames it.
     #[error("this volunteer was flagged as {0}; see that verdict's evidence")]
     Flagged(Name),
-    /// The model has no noise bound for its class.
-    #[error("this pool's model cannot be served in that class")]
+    /// The model has no noise bound for its class, or the pool takes only `exact`.
+    #[error("this pool does not take that class; try --class exact")]
     OtherClass,
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hearthmesh_model::{STAGES_MAX, STAGES_MIN, WIDTH_MIN};
+use hearthmesh_model::{KnownAnswers, STAGES_MAX, STAGES_MIN, WIDTH_MIN};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Identity, Invitation, PublicKey, Signature, digest_of};
@@ -27,6 +27,11 @@ pub struct Pool {
     pub max_rows: usize,
     /// When false there are no receipts, canaries or audits; only for measuring their cost.
     pub verification: bool,
+    /// Whether it takes only volunteers that declare `exact`.
+    #[serde(default)]
+    pub exact: bool,
+    /// What its reference must compute.
+    pub reference: KnownAnswers,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay: Option<Relay>,
@@ -220,6 +225,8 @@ mod tests {
                 width: WIDTH_MIN,
                 max_rows: 1,
                 verification: true,
+                exact: false,
+                reference: KnownAnswers::default(),
                 relay: None,
                 gateways: (0..gateways).map(|_| peer()).collect(),
                 auditors: vec![peer()],

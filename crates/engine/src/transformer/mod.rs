@@ -7,7 +7,7 @@ mod cache;
 mod pass;
 mod weights;
 
-use std::{collections::HashMap, fs, ops::Range, thread::available_parallelism};
+use std::{collections::HashMap, ops::Range};
 
 use hearthmesh_ggml::{Device, Type};
 use hearthmesh_model::{
@@ -21,34 +21,23 @@ use self::{
     pass::{Part, Piece},
     weights::Layer,
 };
-use crate::{Backend, BackendError, OpenError, Options, Step, guarded::finite};
+use crate::{
+    Backend, BackendError, OpenError, Options, Step,
+    guarded::finite,
+    room::{Room, Workers},
+};
 
 /// Attention's scratch memory grows with a piece's rows, and all other with a pass's.
 const PIECE_ROWS_MAX: usize = 128;
 const PASS_ROWS_MAX: usize = 256;
-/// A cache starts with room for this many rows, and doubles up to the planned length. Then it grows
-/// by half of that at a time.
-const CACHE_ROWS_MIN: usize = 64;
-/// `sessions_max` sessions of this length fit at once. Longer ones use what shorter ones leave.
-pub const PLANNED_ROWS: usize = 2048;
-const SESSIONS_MAX: usize = 1024;
-const DEFAULT_CACHE_BYTES: usize = 1 << 30;
-/// Products that take a thread much longer than starting it does.
-const PRODUCTS_PER_THREAD: usize = 4 << 20;
-/// More seldom help: a step waits for memory, and for its slowest thread.
-const CHOSEN_THREADS_MAX: usize = 8;
 
 /// One stage, and its sessions.
 pub struct Transformer {
     model: Architecture,
     output: Element,
     cache_type: Type,
-    /// The rows that all caches together may have room for.
-    room_max: usize,
-    sessions_max: usize,
-    threads: Option<usize>,
-    processors: usize,
-    products_per_row: usize,
+    room: Room,
+    workers: Workers,
     state: Mutex<State>,
 }
 
@@ -74,18 +63,13 @@ impl Transformer {
     ) -> Result<Self, OpenError> {
         let file = language.file(&language.manifest().stages[position])?;
         // This checks every tensor's shape, of which ggml must be sure.
-        let model = Layers::new(&file)?.architecture().clone();
+        let checked = Layers::new(&file)?;
+        let model = checked.architecture().clone();
         let cache_type =
             if class == Class::Q8 { Type::F16 } else { weights::stored(class.element()) };
         let row = [2 * model.kv_heads * model.head_size, 1, model.layers.len()];
         let row_bytes = cache_type.bytes(row).ok_or(hearthmesh_ggml::Error::Malformed)?;
-        let default_bytes = DEFAULT_CACHE_BYTES.max(row_bytes * room_for(model.context_length));
-        let room_max = options.cache_mib.map_or(default_bytes, |mib| mib.saturating_mul(1 << 20));
-        let room_max = room_max / row_bytes;
-        let planned = room_for(PLANNED_ROWS.min(model.context_length));
-        if room_max < planned {
-            return Err(OpenError::CacheTooSmall { mib: (planned * row_bytes).div_ceil(1 << 20) });
-        }
+        let room = Room::new(&model, row_bytes, options)?;
 
         let gpu = if options.gpu_layers == Some(0) { None } else { Device::gpu()? };
         let layers = model.layers.len();
@@ -105,11 +89,8 @@ impl Transformer {
         Ok(Self {
             output: class.element(),
             cache_type,
-            room_max,
-            sessions_max: (room_max / planned).min(SESSIONS_MAX),
-            threads: options.threads,
-            processors: available_parallelism().map_or(1, usize::from),
-            products_per_row: file.tensors.values().map(|it| it.rows() * it.width()).sum(),
+            room,
+            workers: Workers::new(&checked, options),
             state: Mutex::new(State { parts, sessions: HashMap::new() }),
             model,
         })
@@ -126,11 +107,11 @@ impl Transformer {
         if end > self.model.context_length || step.input.width() != self.model.width {
             return Err(BackendError::Declined("it does not fit the model"));
         }
-        let (had, room) = (known.map_or(0, |session| session.room), room_for(end));
+        let (had, room) = (known.map_or(0, |session| session.room), Room::needed(end));
         if room > had {
             let taken: usize = sessions.values().map(|session| session.room).sum();
-            let crowded = known.is_none() && sessions.len() >= self.sessions_max;
-            if crowded || taken - had + room > self.room_max {
+            let crowded = known.is_none() && sessions.len() >= self.room.sessions;
+            if crowded || taken - had + room > self.room.rows {
                 return Err(BackendError::Full);
             }
             let grown = parts.iter_mut().enumerate().map(|(index, part)| {
@@ -167,7 +148,7 @@ impl Transformer {
             let Some(x) = rest.split_off_mut(..rows * self.model.width).filter(|_| rows > 0) else {
                 break;
             };
-            let threads = self.threads_for(rows);
+            let threads = self.workers.for_rows(rows);
             for (index, part) in state.parts.iter_mut().enumerate() {
                 let pieces = pieces.iter().cloned();
                 let pieces: Vec<_> = pieces
@@ -178,13 +159,6 @@ impl Transformer {
             }
         }
         Ok(values)
-    }
-
-    /// ggml's threads spin while they wait for each other, so on a busy machine one is faster than many.
-    fn threads_for(&self, rows: usize) -> usize {
-        let useful = 1 + rows * self.products_per_row / PRODUCTS_PER_THREAD;
-        let idle = || self.processors.saturating_sub(others_running().unwrap_or(0));
-        useful.min(self.threads.unwrap_or_else(|| (idle() / 2).clamp(1, CHOSEN_THREADS_MAX)))
     }
 
     fn steps(&self, state: &mut State, steps: &[Step]) -> Vec<Result<Tensor, BackendError>> {
@@ -224,16 +198,6 @@ impl Backend for Transformer {
     }
 
     fn sessions_max(&self) -> u32 {
-        self.sessions_max as u32
+        self.room.sessions as u32
     }
-}
-
-/// How many threads, besides this one, want a processor now. Only Linux says.
-fn others_running() -> Option<usize> {
-    let load = fs::read_to_string("/proc/loadavg").ok()?;
-    load.split([' ', '/']).nth(3)?.parse::<usize>().ok()?.checked_sub(1)
-}
-
-fn room_for(rows: usize) -> usize {
-    rows.next_power_of_two().min(rows.next_multiple_of(PLANNED_ROWS / 2)).max(CACHE_ROWS_MIN)
 }

@@ -5,7 +5,7 @@ use hearthmesh_engine::{OpenError, Options, classes, open};
 use super::*;
 
 /// Runs the sessions side by side, each as prompt chunks and then its last `tokens` rows one by one.
-fn interleaved(backend: &dyn Backend, sessions: &[Matrix], tokens: usize) -> Vec<Matrix> {
+pub fn interleaved(backend: &dyn Backend, sessions: &[Matrix], tokens: usize) -> Vec<Matrix> {
     let mut outputs = vec![Vec::new(); sessions.len()];
     loop {
         let next = sessions.iter().zip(&outputs).zip(1..).filter_map(|((x, y), session)| {

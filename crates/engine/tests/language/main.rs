@@ -1,6 +1,7 @@
 //! Backends for language models, against the reference.
 
 mod builtin;
+mod exact;
 mod self_test;
 mod sequences;
 

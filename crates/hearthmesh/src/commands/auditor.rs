@@ -19,7 +19,10 @@ pub fn run(args: Args) -> Result<Outcome> {
 /// One thread serves the links; the arithmetic takes as many more as it needs.
 pub fn serve(node: Trusted) -> Result<Outcome> {
     for position in 0..node.model.stages() {
-        node.model.load_stage(position).context("an auditor needs the file of every stage")?;
+        node.pool
+            .reference
+            .check(&node.model, position)
+            .context("an auditor needs the file of every stage, and its known answer")?;
     }
     run_node(1, auditor::run(node))
 }

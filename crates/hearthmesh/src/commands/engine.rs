@@ -26,7 +26,14 @@ pub struct EngineArgs {
     backend_sessions: NonZero<u32>,
 }
 
-/// The class to declare and the backend to serve with, unless the self-test finds none. Prints why.
+impl EngineArgs {
+    pub fn options(&self) -> Options {
+        let Self { threads, cache_mib, gpu_layers, .. } = *self;
+        Options { threads: threads.map(NonZero::get), cache_mib, gpu_layers }
+    }
+}
+
+/// The coarse class to declare and the backend to serve with, unless the self-test finds none. Prints why.
 pub fn ready(
     compute: &ComputeArgs,
     model: &Model,
@@ -38,13 +45,13 @@ pub fn ready(
     if let Some(class) = compute.class {
         ensure!(model.classes().contains(&class), "a language model has no class {class}");
     }
-    let EngineArgs { threads, cache_mib, gpu_layers, backend_sessions } = compute.engine;
+    let backend_sessions = compute.engine.backend_sessions;
     let (backend, wanted): (Arc<dyn Backend>, _) = if let Some(remote) = compute.remote(stage)? {
         (Arc::new(Sequences::new(remote, model.width(), backend_sessions.get())), compute.class)
     } else {
-        let options = Options { threads: threads.map(NonZero::get), cache_mib, gpu_layers };
         let class = compute.class.unwrap_or(Class::Q8);
-        let engine = hearthmesh_engine::open(model, stage.position(), class, &options);
+        let engine =
+            hearthmesh_engine::open(model, stage.position(), class, &compute.engine.options());
         (engine.context("cannot start the built-in engine")?, Some(class))
     };
     let passed = if skip_self_test {

@@ -37,7 +37,7 @@ pub fn run(args: Args) -> Result<Outcome> {
     let stage =
         evidence.as_ref().map(|evidence| evidence.summary().volunteer.stage.position()).ok();
     if let Some(position) = stage.filter(|position| *position < model.stages()) {
-        model.load_stage(position).context("cannot read the accused's stage")?;
+        pool.reference.check(&model, position).context("cannot compute the accused's stage")?;
     }
     let checked = evidence.and_then(|evidence| evidence.check(&model).map(|()| evidence.summary()));
     match checked {

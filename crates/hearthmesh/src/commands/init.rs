@@ -39,6 +39,9 @@ pub struct Args {
     /// The most rows (tokens) in one request [default: a language model's context length, or 256]
     #[arg(long)]
     max_rows: Option<usize>,
+    /// Take only volunteers of the class `exact`, so that every answer is the reference's
+    #[arg(long)]
+    exact: bool,
     /// The pool's own relay, for volunteers that cannot reach each other
     #[arg(long, value_name = "HOST:PORT")]
     relay: Option<String>,
@@ -68,6 +71,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         model,
         max_rows,
         verification: true,
+        exact: args.exact,
         relay: args.relay,
         gateways: place(&args.gateways, 7100, if args.https { "https" } else { "http" })?,
         auditors: place(&args.auditors, 7200, "http")?,

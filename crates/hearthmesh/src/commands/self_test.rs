@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Coverage, Options, Remote, SelfTest};
+use hearthmesh_engine::{Backend, Coverage, Options, Remote, SelfTest, default_class};
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
 
@@ -36,8 +36,8 @@ pub struct ComputeArgs {
     /// http://HOST:PORT/v2/models/NAME [default: the built-in kernels]
     #[arg(long, env = "HEARTHMESH_BACKEND", value_name = "URL")]
     pub backend: Option<String>,
-    /// The hardware class: fp32, fp16 or bf16; q8 for a language model; tf32 or fp16-acc16 for the
-    /// stand-in [default: what the self-test finds]
+    /// The class: exact, fp32, fp16 or bf16; q8 for a language model; tf32 or fp16-acc16 for the
+    /// stand-in [default: exact on a processor, q8 on a GPU, what the self-test finds of a --backend]
     #[arg(long, env = "HEARTHMESH_CLASS")]
     pub class: Option<Class>,
     #[command(flatten)]
@@ -45,6 +45,17 @@ pub struct ComputeArgs {
 }
 
 impl ComputeArgs {
+    /// Whether the class to declare is `exact`, which needs neither a self-test nor a `--backend`.
+    pub fn is_exact(&self, model: &Model) -> bool {
+        let default =
+            || self.backend.is_none().then(|| default_class(model, &self.engine.options()));
+        let is_exact = self.class.or_else(default) == Some(Class::Exact);
+        if is_exact {
+            println!("This machine's class is exact. The built-in reference computes every step.");
+        }
+        is_exact
+    }
+
     pub fn remote(&self, stage: Stage) -> Result<Option<Remote>> {
         let Some(url) = &self.backend else { return Ok(None) };
         let http = url.starts_with("http://") || url.starts_with("https://");
@@ -109,6 +120,12 @@ pub fn run(Args { model, stage, stages, compute }: Args) -> Result<Outcome> {
     let model = Model::open_or_split(&model, stages).with_context(|| {
         format!("cannot use {}; give --model the pool's model file", model.display())
     })?;
+    ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
+    model.load_stage(stage.position())?;
+    if compute.is_exact(&model) {
+        println!("Its known answer is in the pool file, and is checked by `hearthmesh volunteer`.");
+        return Ok(Outcome::Fine);
+    }
     if model.language().is_some() {
         return Ok(Outcome::of(engine::ready(&compute, &model, stage, false)?.is_some()));
     }

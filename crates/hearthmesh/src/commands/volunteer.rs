@@ -5,11 +5,12 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Coverage, Defended};
-use hearthmesh_model::Class;
+use hearthmesh_engine::{Backend, Checked, Coverage, Defended, open_exact};
+use hearthmesh_model::{Class, Model, Tensor};
 use hearthmesh_node::{
     operator::{read_secret, write_secret},
     volunteer::{Config, Home, Volunteer},
@@ -42,7 +43,7 @@ pub struct Args {
     /// Join with --class, whatever a self-test would say
     #[arg(long, requires = "class")]
     skip_self_test: bool,
-    /// Audit each hop of the stand-in before signing it, and replace any that is beyond the bound
+    /// Compute the reference of each coarse step too, and sign that if an audit might doubt the step
     #[arg(long)]
     check_hops: bool,
     /// Take hops on this open TCP port [default: none, if the pool has a relay]
@@ -62,14 +63,23 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     }
     let pool = Arc::new(args.pool.load()?);
     let stage = invitation.check(pool.authority)?.stage;
-    let Some((class, backend)) = ready(&args, &pool, stage)? else { return Ok(Outcome::Failed) };
+    let model = args.pool.model(&pool, args.model.as_ref())?;
+    ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
+    pool.reference.check(&model, stage.position()).context("this machine cannot serve the pool")?;
+    if pool.exact {
+        args.compute.class.get_or_insert(Class::Exact);
+    }
+    let Some((class, backends)) = ready(&args, &model, stage)? else { return Ok(Outcome::Failed) };
+    let is_timed = class != Class::Exact && !args.skip_self_test;
+    let exact_speed = is_timed.then(|| exact_speed(&backends, &model)).flatten().unwrap_or(1.0);
 
-    let config = Config::new(load_key(&args.key)?, pool.clone(), invitation, class, backend);
+    let config = Config::new(load_key(&args.key)?, pool.clone(), invitation, class, backends);
     Builder::new_current_thread().enable_all().build()?.block_on(async {
         let config = Config {
             listen: listen(&args, &pool).await?,
             advertise: args.advertise.map(Address::Tcp),
             hops_dir: Some(home.hops_dir()),
+            exact_speed,
             ..config
         };
         let volunteer = Volunteer::start(config).await.context("cannot listen")?;
@@ -79,16 +89,48 @@ pub fn run(mut args: Args) -> Result<Outcome> {
     })
 }
 
-/// The model is dropped at the end, and with it the weights that the self-test's reference unpacked.
-fn ready(args: &Args, pool: &Pool, stage: Stage) -> Result<Option<(Class, Arc<dyn Backend>)>> {
-    let model = args.pool.model(pool, args.model.as_ref())?;
-    if model.language().is_some() {
-        return engine::ready(&args.compute, &model, stage, args.skip_self_test);
+type Backends = [Arc<dyn Backend>; 2];
+
+/// The class to declare, with its backend and that of `exact`, unless the self-test finds none.
+fn ready(args: &Args, model: &Model, stage: Stage) -> Result<Option<(Class, Backends)>> {
+    let exact = |sessions| {
+        open_exact(model, stage.position(), &args.compute.engine.options(), sessions)
+            .context("cannot start the built-in engine")
+    };
+    if args.compute.is_exact(model) {
+        return exact(0).map(|exact| Some((Class::Exact, [exact.clone(), exact])));
     }
-    let backend = args.compute.backend(&model, stage)?;
+    let Some((class, mut coarse)) = ready_coarse(args, model, stage)? else { return Ok(None) };
+    let exact = exact(coarse.sessions_max())?;
+    if let Some(language) = model.language().filter(|_| args.check_hops) {
+        let stage = language.stage(stage.position())?.clone();
+        coarse = Arc::new(Checked { coarse, exact: exact.clone(), stage, class });
+    }
+    Ok(Some((class, [coarse, exact])))
+}
+
+/// The least of several times, since other work only ever adds to one.
+fn exact_speed(backends: &Backends, model: &Model) -> Option<f32> {
+    let x = Tensor::pack(&model.known_input());
+    let [coarse, exact] = backends.each_ref().map(|backend| {
+        let time = |_| Some((Instant::now(), backend.run(&x).ok()?).0.elapsed());
+        (0..3).filter_map(time).min()
+    });
+    Some(coarse?.div_duration_f32(exact?).min(1.0))
+}
+
+fn ready_coarse(
+    args: &Args,
+    model: &Model,
+    stage: Stage,
+) -> Result<Option<(Class, Arc<dyn Backend>)>> {
+    if model.language().is_some() {
+        return engine::ready(&args.compute, model, stage, args.skip_self_test);
+    }
+    let backend = args.compute.backend(model, stage)?;
     let passed = match args.skip_self_test {
         true => args.compute.class.map(|class| (class, Coverage::ASSUMED)),
-        false => args.compute.test(&*backend, &model, stage)?,
+        false => args.compute.test(&*backend, model, stage)?,
     };
     let Some((class, mut coverage)) = passed else { return Ok(None) };
     coverage.checked |= args.check_hops;

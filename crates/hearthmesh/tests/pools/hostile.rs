@@ -82,6 +82,7 @@ impl Intruder {
             model: pool.model,
             seal_key,
             sessions_max: u32::MAX,
+            exact_speed: 1.0,
         };
         for (index, gateway) in pool.gateways.into_iter().enumerate() {
             let hello = encode(&ToGateway::Hello(hello.clone()));
@@ -285,6 +286,7 @@ fn a_link_that_shows_a_foreign_invitation_is_told_so_and_gets_no_second_try() {
         model: pool.model,
         seal_key,
         sessions_max: u32::MAX,
+        exact_speed: 1.0,
     };
     let hellos = [
         (&pool.gateways[0], encode(&ToGateway::Hello(hello))),

@@ -115,7 +115,7 @@ impl Evidence {
         let hop = &exhibit.hop;
         let accused = (self.key, self.name.stage, model.id(), model.width());
         if (hop.volunteer, hop.stage, hop.model, hop.width as usize) != accused
-            || !model.classes().contains(&hop.class)
+            || !model.has_class(hop.class)
         {
             return Err(BadEvidence::OtherHop(number));
         }

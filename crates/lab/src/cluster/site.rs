@@ -92,6 +92,7 @@ impl Site {
                     .map_or(max_rows(&scenario), |it| it.manifest().context_length),
                 model,
                 verification: scenario.pool.verification,
+                exact: false,
                 relay: None,
                 gateways: place(scenario.pool.gateways)?,
                 auditors: place(scenario.pool.auditors)?,

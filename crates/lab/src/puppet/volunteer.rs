@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Guarded, Options};
-use hearthmesh_model::{Arithmetic, Model, Tensor};
+use hearthmesh_model::{Arithmetic, Class, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Volunteer};
 use hearthmesh_protocol::{
     Hop, Identity, Pool, PublicKey, Receipt, RequestId,
@@ -110,14 +110,21 @@ pub async fn run(
     }
     let line = leash.wire(Duration::from_secs_f64(delay_ms / 1e3));
     let wire = SlowToOpen::around(line, &brief.quirks, &cue, &pool);
-    let backend =
-        Arc::new(Quirky::new(backends(&model, &brief.machine)?, &brief.quirks, cue.clone()));
+    let position = name.stage.position();
+    pool.reference.check(&model, position)?;
+    let coarse = (arithmetic.class != Class::Exact).then(|| backends(&model, &brief.machine));
+    let coarse = coarse.transpose()?;
+    let sessions = coarse.as_ref().map_or(0, |[usual, _]| usual.sessions_max());
+    let exact = hearthmesh_engine::open_exact(&model, position, &Options::default(), sessions)?;
+    let exact = [exact.clone(), exact];
+    let backends = [coarse.unwrap_or(exact.clone()), exact]
+        .map(|backends| Arc::new(Quirky::new(backends, &brief.quirks, cue.clone())) as _);
     let config = Config {
         listen: if quic { Listen::Quic(brief.listen) } else { Listen::Tcp(brief.listen) },
         hops_dir: Some(hops_dir),
         conduct,
         wire,
-        ..Config::new(identity, pool, brief.invitation.parse()?, arithmetic.class, backend)
+        ..Config::new(identity, pool, brief.invitation.parse()?, arithmetic.class, backends)
     };
 
     let mut terminate = signal(SignalKind::terminate())?;
@@ -152,7 +159,7 @@ pub async fn run(
     Ok(())
 }
 
-/// How `machine` computes, and how it would as the noisiest of its class.
+/// How a coarse `machine` computes, and how it would as the noisiest of its class.
 fn backends(model: &Model, machine: &Machine) -> Result<[Arc<dyn Backend>; 2]> {
     let (position, class) = (machine.name.stage.position(), machine.arithmetic.class);
     let Some(language) = model.language() else {

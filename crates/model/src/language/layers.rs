@@ -67,6 +67,12 @@ impl Layers {
         &self.architecture
     }
 
+    /// How many weights their matrices have.
+    pub fn weights(&self) -> usize {
+        let Architecture { width, hidden, heads, kv_heads, head_size, .. } = self.architecture;
+        self.layers.len() * width * (3 * hidden + 2 * (heads + kv_heads) * head_size)
+    }
+
     /// The same layers with their matrices rounded to `bits` bits, symmetrically, in blocks of 32.
     pub fn with_weight_bits(&self, bits: u32) -> Self {
         let mut cheaper = self.clone();

@@ -5,7 +5,7 @@
 use std::{fmt, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_model::{Model, language::Manifest, text::Text};
+use hearthmesh_model::{KnownAnswers, Model, language::Manifest, text::Text};
 use hearthmesh_protocol::{Identity, Peer, Pool, PoolSecret, Relay};
 
 use super::{read_secret, write_secret};
@@ -63,6 +63,8 @@ pub struct Plan {
     pub max_rows: usize,
     /// False only for measuring what verification costs.
     pub verification: bool,
+    /// Whether volunteers may declare no class but `exact`.
+    pub exact: bool,
     /// The `host:port` of the pool's own relay.
     pub relay: Option<String>,
     /// One for each gateway.
@@ -105,6 +107,8 @@ impl PoolDir {
             width: plan.model.width(),
             max_rows: plan.max_rows,
             verification: plan.verification,
+            exact: plan.exact,
+            reference: KnownAnswers::of(&plan.model)?,
             relay: plan.relay.clone().map(|address| Relay { key: relay.public_key(), address }),
             gateways: enlist(Role::Gateway, &plan.gateways),
             auditors: enlist(Role::Auditor, &plan.auditors),

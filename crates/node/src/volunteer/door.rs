@@ -114,10 +114,11 @@ impl Door {
             Ok(())
         };
         // A step out of turn was repeated or skipped by the stage before, or this volunteer restarted.
-        let session = sessions.take_step(ticket).filter(|_| gate::is_well_formed(pool, stage, job));
+        let class = ticket.route[stage.position()].class;
+        let session =
+            sessions.take_step(ticket, class).filter(|_| gate::is_well_formed(pool, stage, job));
         let Some(session) = session else { return fail(Failure::BadReceipt) };
-        // Signing as another class than it computes in would get an honest volunteer flagged.
-        let able = ticket.route[stage.position()].class == config.class;
+        let able = class == session.class && config.backend(class).is_some();
         if !(able && queue.push(arrival.clone(), session.clone(), vouched.clone())) {
             return fail(Failure::Unable);
         }

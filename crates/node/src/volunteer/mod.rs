@@ -53,8 +53,12 @@ pub struct Config {
     pub invitation: Invitation,
     /// The class that it declares.
     pub class: Class,
-    /// What computes its stage. The caller has checked that it uses the pool's weights.
+    /// What computes its stage in that class. The caller has checked that it uses the pool's weights.
     pub backend: Arc<dyn Backend>,
+    /// What computes it in `exact`, for the tickets that ask for that.
+    pub exact: Arc<dyn Backend>,
+    /// The speed of that, as a share of the speed of `backend`.
+    pub exact_speed: f32,
     /// Where the stage before it delivers.
     pub listen: Listen,
     /// The address to give out, if not the one that it listens on.
@@ -76,7 +80,7 @@ impl Config {
         pool: Arc<Pool>,
         invitation: Invitation,
         class: Class,
-        backend: Arc<dyn Backend>,
+        [backend, exact]: [Arc<dyn Backend>; 2],
     ) -> Self {
         Self {
             // Enough for every kept hop to be of the largest size.
@@ -86,12 +90,20 @@ impl Config {
             invitation,
             class,
             backend,
+            exact,
+            exact_speed: 1.0,
             listen: Listen::Tcp(([127, 0, 0, 1], 0).into()),
             advertise: None,
             hops_dir: None,
             conduct: Arc::new(Honest),
             wire: None,
         }
+    }
+
+    /// None unless it serves `class`: signing as another than it computes in would get it flagged.
+    fn backend(&self, class: Class) -> Option<&dyn Backend> {
+        let exact = (class == Class::Exact).then_some(&*self.exact);
+        (class == self.class).then_some(&*self.backend).or(exact)
     }
 
     fn stage(&self) -> Stage {
@@ -155,6 +167,7 @@ impl Volunteer {
             model: config.pool.model,
             seal_key: SealKey::of(&config.identity),
             sessions_max: config.backend.sessions_max(),
+            exact_speed: config.exact_speed,
         };
         let (queue, inbox) = Queue::new(&config.pool);
         let node = Arc::new(Node {

@@ -14,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{RequestId, RunningDigest, Ticket};
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -24,6 +25,8 @@ pub const IDLE_MAX: Duration = Duration::from_secs(60);
 /// One attempt, as this volunteer sees it.
 pub struct Session {
     pub request: RequestId,
+    /// What its first ticket asked for. A session that changes class comes as a new attempt.
+    pub class: Class,
     /// Its name at the backend. Random, so that volunteers can share one.
     pub number: u64,
     /// Of the rows that were taken.
@@ -53,7 +56,7 @@ pub struct Sessions(Mutex<HashMap<RequestId, Open>>);
 
 impl Sessions {
     /// The session of the step that `ticket` orders. None unless that is its first or its next.
-    pub fn take_step(&self, ticket: &Ticket) -> Option<Arc<Session>> {
+    pub fn take_step(&self, ticket: &Ticket, class: Class) -> Option<Arc<Session>> {
         let (mut all, used) = (self.0.lock(), Instant::now());
         if ticket.position > 0 {
             let open = all.get_mut(&ticket.request).filter(|open| open.rows == ticket.position)?;
@@ -62,6 +65,7 @@ impl Sessions {
         }
         let session = Arc::new(Session {
             request: ticket.request,
+            class,
             // JSON readers may have only doubles.
             number: rand::random_range(1..1 << 53),
             input: Mutex::default(),

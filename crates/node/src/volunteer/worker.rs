@@ -15,7 +15,7 @@ use std::{
 };
 
 use hearthmesh_engine::{BackendError, Step};
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     Pool, Receipt, SealKey, SealedTicket, Ticket, encode,
     message::{Failure, Job, ToVolunteer},
@@ -182,9 +182,12 @@ impl Worker<'_> {
     }
 
     fn serve(&self, batch: Vec<Task>) {
+        let class = batch[0].session.class;
+        let (batch, others): (Vec<_>, Vec<_>) =
+            batch.into_iter().partition(|task| task.session.class == class);
         let (finite, broken): (Vec<_>, Vec<_>) =
             batch.into_iter().partition(|task| task.arrival.job.input.is_finite());
-        let computed = self.compute(&finite).into_iter().map(Some);
+        let computed = self.compute(class, &finite).into_iter().map(Some);
         let nothing = broken.into_iter().map(|task| (task, None));
         for (task, computed) in finite.into_iter().zip(computed).chain(nothing) {
             let (session, is_only_step) = (task.session.clone(), task.ticket().is_only_step);
@@ -195,15 +198,18 @@ impl Worker<'_> {
                 self.node.config.conduct.closed(session.request);
             }
         }
+        if !others.is_empty() {
+            self.serve(others);
+        }
     }
 
-    fn compute(&self, batch: &[Task]) -> Vec<Result<Tensor, BackendError>> {
+    fn compute(&self, class: Class, batch: &[Task]) -> Vec<Result<Tensor, BackendError>> {
         let step = |task: &Task| Step {
             session: task.session.number,
             position: task.ticket().position as usize,
             input: task.arrival.job.input.clone(),
         };
-        let backend = &self.node.config.backend;
+        let backend = self.node.config.backend(class).expect("other classes are not queued");
         match batch {
             [] => Vec::new(),
             [task] if task.ticket().is_only_step => vec![backend.run(&task.arrival.job.input)],
@@ -235,8 +241,9 @@ impl Worker<'_> {
             };
         let Some(mut output) = config.conduct.output(&task.arrival, computed) else { return false };
         // One hash runs over all steps, so all are stored alike.
-        if !ticket.is_only_step && output.element() != config.class.element() {
-            output = Tensor::round(&output.unpack(), config.class.element());
+        let element = task.session.class.element();
+        if !ticket.is_only_step && output.element() != element {
+            output = Tensor::round(&output.unpack(), element);
         }
         let mut receipts = job.receipts.clone();
         self.sign_and_keep(&task, &output, &mut receipts);
@@ -277,7 +284,7 @@ impl Worker<'_> {
     }
 
     fn free(&self, session: &Session) {
-        self.node.config.backend.close(session.number);
+        self.node.config.backend(session.class).inspect(|backend| backend.close(session.number));
         self.node.config.conduct.closed(session.request);
     }
 

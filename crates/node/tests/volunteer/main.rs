@@ -136,6 +136,8 @@ impl Rig {
             width: WIDTH,
             max_rows: 256,
             verification,
+            exact: false,
+            reference: Default::default(),
             relay: None,
             gateways: vec![gateway.peer()],
             auditors: vec![auditor.peer()],
@@ -148,8 +150,10 @@ impl Rig {
         let terms = Terms { serial: rand::random(), stage, index: None };
         let invitation = Invitation::issue(&self.authority, terms);
         let block = self.model.block(stage.position());
-        let backend = Arc::new(Builtin { block, arithmetic: Arithmetic::noisiest(CLASS) });
-        Config::new(Identity::generate(), self.pool.clone(), invitation, CLASS, backend)
+        let backends = [CLASS, Class::Exact].map(|class| {
+            Arc::new(Builtin { block: block.clone(), arithmetic: Arithmetic::noisiest(class) }) as _
+        });
+        Config::new(Identity::generate(), self.pool.clone(), invitation, CLASS, backends)
     }
 
     async fn join(&mut self, config: Config) -> Member {

@@ -72,6 +72,22 @@ async fn trips_that_cannot_go_on_are_reported() {
     assert!(trip.output == infinite && trip.receipts.is_empty());
 }
 
+#[tokio::test]
+async fn a_coarse_volunteer_signs_the_reference_when_its_ticket_asks_for_exact() {
+    let mut rig = Rig::new(true).await;
+    let member = rig.join(rig.config(stage(1))).await;
+    let exact = Waypoint { class: Class::Exact, ..member.waypoint.clone() };
+    let x = Tensor::round(&input(5).unpack(), Element::Bf16);
+    let reference = Tensor::round(&rig.model.block(0).reference(&x.unpack()), Element::F32);
+    for (waypoint, is_only_step) in [(&exact, true), (&exact, false), (&member.waypoint, false)] {
+        let ticket = rig.seal(Ticket { is_only_step, ..rig.ticket(&[waypoint], &x) });
+        deliver(&member.gateway, &Job { ticket, receipts: Vec::new(), input: x.clone() });
+        let Job { ticket, receipts, input: y } = rig.passed_on().await;
+        ticket.ticket.check(rig.pool.model, stage(1), &receipts).unwrap();
+        assert_eq!(y == reference, waypoint.class == Class::Exact);
+    }
+}
+
 /// Returns its input, whenever the test lets it.
 struct Held(Mutex<std::sync::mpsc::Receiver<()>>);
 

@@ -6,6 +6,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Enrolment, Peer, PublicKey, Report, VolunteerId, decode, encode,
     message::{Hello, Refusal, ToGateway, Welcome},
@@ -106,7 +107,8 @@ impl Door {
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return refuse(reply, Refusal::OtherModel);
         }
-        if !self.gateway.node.model.classes().contains(&hello.class) {
+        let is_allowed = !pool.exact || hello.class == Class::Exact;
+        if !(is_allowed && self.gateway.node.model.has_class(hello.class)) {
             return refuse(reply, Refusal::OtherClass);
         }
         let (class, address) = (hello.class, hello.address.clone());

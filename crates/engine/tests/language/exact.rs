@@ -1,0 +1,124 @@
+//! The class `exact`, its known answers, and `--check-hops`.
+
+use std::{fs, os::unix::fs::FileExt, sync::Arc};
+
+use hearthmesh_engine::{Checked, OpenError, Options, open, open_exact};
+use hearthmesh_model::{Block, KnownAnswers, language::Transformer};
+
+use super::{builtin::interleaved, *};
+
+fn exact(model: &Model, position: usize) -> Arc<dyn Backend> {
+    open(model, position, Class::Exact, &Options::default()).unwrap()
+}
+
+#[test]
+fn batched_sessions_are_the_reference_bit_for_bit_on_any_threads() {
+    let model = Model::tiny(2);
+    let sessions = [7, 33, 130, 300, 8].map(|rows| input(&model, 1, rows, rows as u64));
+    let expected = sessions.each_ref().map(|x| model.block(1).reference(x));
+    for threads in [1, 3] {
+        let options = Options { threads: Some(threads), ..Options::default() };
+        let backend = open_exact(&model, 1, &options, 0).unwrap();
+        assert!(interleaved(&*backend, &sessions, 6) == expected);
+        assert!(backend.run(&Tensor::pack(&sessions[3])).unwrap().unpack() == expected[3]);
+    }
+}
+
+#[test]
+fn a_step_needs_every_earlier_row_and_room() {
+    let model = Model::tiny(8);
+    let sized = |mib, sessions| {
+        open_exact(&model, 0, &Options { cache_mib: Some(mib), ..Options::default() }, sessions)
+    };
+    assert!(matches!(sized(1, 0), Err(OpenError::CacheTooSmall { mib: 2 })));
+    let (x, other) = (input(&model, 0, 2048, 1), input(&model, 0, 40, 2));
+    for backend in [sized(2, 0).unwrap(), sized(1, 1).unwrap()] {
+        let run = |step| run(&*backend, step);
+        run(step(1, &x, 0..10)).unwrap();
+        run(step(1, &other, 10..30)).unwrap();
+        let y = run(step(1, &x, 10..15)).unwrap();
+        assert_eq!(y, model.block(0).reference(&x.slice(0..15)).slice(10..15));
+        assert!(matches!(run(step(1, &x, 16..17)), Err(BackendError::MissingRows)));
+        let outputs = backend.run_steps(&[step(2, &x, 0..2033), step(1, &x, 15..16)]);
+        assert!(matches!(outputs[..], [Ok(_), Err(BackendError::Full)]));
+        backend.close(2);
+        run(step(1, &x, 15..16)).unwrap();
+        assert!(matches!(run(step(2, &x, 2033..2034)), Err(BackendError::MissingRows)));
+    }
+}
+
+#[test]
+fn a_bit_that_flips_in_any_matrix_is_never_signed_and_the_weights_are_read_again() {
+    let folder = tempfile::tempdir().unwrap();
+    Model::tiny(16).save(folder.path()).unwrap();
+    let (model, path) = (Model::open(folder.path()).unwrap(), folder.path().join("stage-1.gguf"));
+    let (backend, x, sound) = (exact(&model, 0), input(&model, 0, 9, 1), fs::read(&path).unwrap());
+    let expected = model.block(0).reference(&x);
+    let file = hearthmesh_model::language::Gguf::parse(sound.clone().into()).unwrap();
+    for (name, tensor) in file.tensors.iter().filter(|(_, tensor)| tensor.rows() > 1) {
+        let at = sound.windows(64).position(|bytes| bytes == &tensor.bytes()[..64]).unwrap() + 700;
+        // The engine has this file mapped.
+        let mapped = fs::File::options().write(true).open(&path).unwrap();
+        mapped.write_at(&[sound[at] ^ 1], at as u64).unwrap();
+        assert!(
+            matches!(run(&*backend, step(1, &x, 0..9)), Err(BackendError::Declined(_))),
+            "{name}"
+        );
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, &sound).unwrap();
+        assert!(run(&*backend, step(1, &x, 0..9)).is_err());
+        assert_eq!(run(&*backend, step(1, &x, 0..9)).unwrap(), expected);
+    }
+}
+
+#[test]
+fn another_version_or_another_answer_is_refused() {
+    for model in [Model::tiny(2), Model::generate_stages(1, 32, 2)] {
+        let known = KnownAnswers::of(&model).unwrap();
+        known.check(&model, 1).unwrap();
+        let later = KnownAnswers { version: known.version + 1, ..known.clone() };
+        assert!(later.check(&model, 1).unwrap_err().to_string().contains("version"));
+        let swapped = KnownAnswers { stages: known.stages.into_iter().rev().collect(), ..known };
+        assert!(swapped.check(&model, 1).unwrap_err().to_string().contains("known answer"));
+    }
+}
+
+/// The reference, with every row pushed to a drift of `drift` in `class`.
+struct Pushed(Arc<dyn Backend>, Transformer, Class, f32);
+
+impl Backend for Pushed {
+    fn run(&self, input: &Tensor) -> Result<Tensor, BackendError> {
+        self.run_steps(&[Step { session: 99, position: 0, input: input.clone() }]).remove(0)
+    }
+
+    fn run_steps(&self, steps: &[Step]) -> Vec<Result<Tensor, BackendError>> {
+        let Self(exact, stage, class, drift) = self;
+        let push = |(step, y): (&Step, Result<Tensor, _>)| {
+            let mut y = y?.unpack();
+            let limits = stage.least_limits(&step.input.unpack(), &y, *class);
+            y.values_mut().iter_mut().zip(limits.values()).for_each(|(y, by)| *y += drift * by);
+            Ok(Tensor::round(&y, Element::F32))
+        };
+        steps.iter().zip(exact.run_steps(steps)).map(push).collect()
+    }
+}
+
+#[test]
+fn no_backend_whose_hops_are_checked_can_have_a_hit() {
+    let model = Model::tiny(8);
+    let (stage, x) = (model.language().unwrap().stage(2).unwrap(), [input(&model, 2, 150, 1)]);
+    for class in Class::LANGUAGE {
+        let mut reference = stage.reference(&x[0]);
+        class.round(reference.values_mut());
+        for drift in [0.2, 0.4, 0.49, 0.6, 0.8, 0.99, 30.0, f32::NAN] {
+            let coarse = Arc::new(Pushed(exact(&model, 2), stage.clone(), class, drift));
+            let checked = Checked { coarse, exact: exact(&model, 2), stage: stage.clone(), class };
+            let y = interleaved(&checked, &x, 40).remove(0);
+            assert_eq!(stage.measure(&x[0], &y, class).beyond, None, "{class} at {drift}");
+            let whole = checked.run(&Tensor::pack(&x[0])).unwrap().unpack();
+            assert_eq!(stage.measure(&x[0], &whole, class).beyond, None, "{class} at {drift}");
+            assert!(drift != 0.2 || y != reference, "{class}: a sound step is the backend's");
+            assert!(drift < 0.5 || y == reference, "{class} at {drift}");
+        }
+    }
+}

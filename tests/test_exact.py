@@ -1,0 +1,46 @@
+"""Real volunteers in the class `exact`, and a pool that takes no other."""
+
+import shutil
+
+import pytest
+import requests
+from by_hand import Pool
+from common import BINARY, eventually, hearthmesh
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    with Pool(tmp_path_factory.mktemp("exact"), options=["--model", "tiny", "--stages", 2, "--exact"]) as pool:
+        yield pool
+
+
+def test_a_processor_serves_exact_by_default(pool):
+    assert "class is exact" in hearthmesh("self-test", "--model", pool.files / "model").stdout
+
+
+def test_an_exact_pool_turns_a_coarse_volunteer_away(pool):
+    pool.volunteer("coarse", pool.invite(1), "--class", "q8").says("does not take that class")
+
+
+@pytest.mark.parametrize("part, complaint", [("version = ", "of the reference"), ('stages = ["', "known answer")])
+def test_volunteers_and_auditors_of_another_reference_decline_to_start(pool, tmp_path, part, complaint):
+    shutil.copytree(pool.files, tmp_path, dirs_exist_ok=True)
+    file = tmp_path / "pool.toml"
+    file.write_text(file.read_text().replace(part, part + "1"))
+    auditor = ["auditor", "--key", "keys/auditor-0.key", "--data-dir", "data"]
+    for command in (["volunteer", "--invitation", pool.invite(1)], auditor):
+        assert complaint in hearthmesh(*command, cwd=tmp_path, expect=2).stderr
+
+
+def test_an_answer_has_the_same_bits_each_time_and_is_checked(pool):
+    for stage, vectors in [(1, "avx2"), (2, "none")]:
+        command = ["env", f"HEARTHMESH_SIMD={vectors}", BINARY, "volunteer", "--join", pool.url]
+        pool.run(f"stage-{stage}", *command, "--invitation", pool.invite(stage)).says("Joined")
+    asked = {"model": "tiny", "prompt": "Once upon a time " * 30, "max_tokens": 12, "ignore_eos": True}
+    asked |= {"temperature": 0, "logprobs": 5, "hearthmesh": {"check": True}}
+    headers = {"Authorization": f"Bearer {pool.token}"}
+    ask = lambda: requests.post(pool.url + "/v1/completions", json=asked, headers=headers, timeout=60)
+    eventually(lambda: ask() and pool.get("/v1/status").get("auditing"), "both serve, and are audited")
+    first, second = ask().json(), ask().json()
+    assert first["choices"] == second["choices"]
+    assert first["hearthmesh"]["integrity"] == "checked"
