@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import re
+import signal
 import subprocess
 from types import SimpleNamespace
 
@@ -16,6 +18,7 @@ from up import Gateway
 DEPLOY = ROOT / "deploy"
 ROLES = ["verifier", "auditor", "gateway"]
 RULES = yaml.safe_load((DEPLOY / "alerts.yml").read_text())["groups"][0]["rules"]
+GUIDE = re.findall("```sh\n(.*?)```", (ROOT / "docs" / "operating.md").read_text(), re.S)
 
 
 def as_systemd_would(role, root, extra):
@@ -57,6 +60,55 @@ def pool(tmp_path_factory):
         eventually(lambda: sum(gateway.get("/v1/status")["reachable"]) == 9, "all have joined", 120)
         eventually(lambda: gateway.get("/v1/status")["auditing"], "auditing starts")
         yield SimpleNamespace(**locals())
+
+
+def guide_commands(holding):
+    return next(block for block in GUIDE if holding in block).replace("MODEL.gguf", "tiny")
+
+
+@pytest.fixture
+def shell(tmp_path, monkeypatch):
+    """Runs lines in a folder that looks like the repository's root, with `hearthmesh` on the path."""
+    (tmp_path / "deploy").symlink_to(DEPLOY)
+    monkeypatch.setenv("PATH", f"{BINARY.parent}:{os.environ['PATH']}")
+    return lambda lines: subprocess.check_output(["bash", "-ec", lines], cwd=tmp_path, text=True)
+
+
+def test_the_guides_three_commands_run_a_pool_on_one_machine_and_again_after_a_stop(shell, tmp_path):
+    init, token, run = guide_commands("run-here").splitlines()
+    shell(init)
+    pool_file, host = tmp_path / "pool" / "pool.toml", own_loopback_address()
+    pool_file.write_text(pool_file.read_text().replace("127.0.0.1", host))
+    gateway, routes = Gateway(f"http://{host}:8100", shell(token).strip()), set()
+    for _ in range(2):
+        pool = Process(tmp_path, "bash", "-c", f"exec {run}")
+        try:
+            pool.says(f"The pool is up: {gateway.url}/", 240)
+            eventually(lambda: gateway.get("/v1/status")["auditing"], "auditing starts")
+            answer = gateway.call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2}).json()
+            routes.add(answer["hearthmesh"]["route"])
+        finally:
+            assert pool.stop(signal.SIGTERM) == 0
+        with pytest.raises(requests.ConnectionError):
+            gateway.get("/v1/status")
+    assert routes == {"s1-0,s2-0,s3-0,s4-0"}
+
+
+@pytest.mark.parametrize("has_model", [True, False], ids=["language", "stand-in"])
+def test_the_guides_commands_install_a_gateway_that_starts(shell, tmp_path, has_model):
+    host = own_loopback_address()
+    init = re.sub(r"\w+\.example\.org", host, guide_commands("--https"))
+    shell(init if has_model else init.replace("--model tiny", ""))
+    # What takes root is left out, and the system's folders are moved.
+    shell("mkdir -p usr/local/bin etc/systemd/system")
+    install = re.sub(r" /(etc|usr)/", r" \1/", guide_commands("useradd"))
+    shell("useradd() { :; }; chown() { :; }; systemctl() { :; }\n" + install)
+    node = Process(tmp_path / "gateway", *as_systemd_would("gateway", tmp_path, [f"HEARTHMESH_HTTP={host}:8080"]))
+    try:
+        node.says("serving HTTP")
+        assert (Gateway(f"http://{host}:8080", None).get("/v1/status")["language_model"] is not None) == has_model
+    finally:
+        node.stop()
 
 
 def test_users_are_served_over_tls_only(pool):

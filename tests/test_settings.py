@@ -19,6 +19,7 @@ def folder(tmp_path_factory):
     "command, advice",
     [
         ("init . " + " ".join(HOSTS), "choose another folder"),
+        ("init new --gateways a --verifiers c", "--auditors"),
         ("init new --gateways http://a:1 --auditors b --verifiers c", "no scheme and no port"),
         ("token ada --pool nowhere.toml", "give --pool"),
         ("token ada --secret other/pool.secret", "another pool's secret"),

@@ -18,13 +18,16 @@ pub struct Args {
     /// The folder to write to
     dir: PathBuf,
     /// The gateways' hosts; links take port 7100 and HTTP 8100
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    #[arg(long, value_delimiter = ',', value_name = "HOST,..")]
+    #[arg(default_value = "127.0.0.1", requires = "auditors")]
     gateways: Vec<String>,
     /// The auditors' hosts; links take port 7200 and HTTP 8200
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    #[arg(long, value_delimiter = ',', value_name = "HOST,..")]
+    #[arg(default_value = "127.0.0.1", requires = "verifiers")]
     auditors: Vec<String>,
     /// The verifiers' hosts, best five; links take port 7300 and HTTP 8300
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST,..")]
+    #[arg(long, value_delimiter = ',', value_name = "HOST,..")]
+    #[arg(default_value = "127.0.0.1", requires = "gateways")]
     verifiers: Vec<String>,
     /// The gateways will serve HTTPS
     #[arg(long)]
