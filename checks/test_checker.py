@@ -182,7 +182,7 @@ PLANTED = {
     "auditing resumes after 5.1 s": ("4 99.9%", change("requests", 53, 55.1, integrity="unverified")),
     "a reader never recovers": ("4 every reader", change("reads", 99, 100, verdicts=None)),
     "a third of canaries come on a tick": ("5 canaries", mark_canaries("gap", 0)),
-    "a third of canaries are replays": ("5 canaries", mark_canaries("repeats", 1)),
+    "a third of canaries are replays": ("5 no canary", mark_canaries("repeats", 1)),
     "an honest route is wrong": ("+ honest routes", change("requests", 1.01, 1.015, off_by=1e-4)),
     "a route is wrong before its cheater began": ("+ honest routes", change("requests", 30.01, 30.015, off_by=1e-4, route=["s5-0"] * 8)),
     "two answers share a receipt": ("+ honest routes", change("requests", 1.01, 1.015, receipt="0")),

@@ -9,6 +9,7 @@ mod gathering;
 mod outbox;
 mod pace;
 mod quarrels;
+mod recent;
 mod retention;
 mod router;
 mod session;
@@ -24,6 +25,7 @@ pub use dispatcher::{
     AuditOrder, CheckError, Conclusion, Config, Departure, Dispatcher, Ending, Release,
 };
 pub use gathering::{Ask, Gathering};
+pub use recent::RecentInputs;
 pub use router::NoRoute;
 pub use session::{Action, Event, Session, SessionError, Steps};
 pub use settlement::{Asked, LEASE_MS};

@@ -75,26 +75,8 @@ pub enum ToGateway {
     /// A call: send no more work. The empty reply comes once none is in flight or awaits audit.
     /// [`Refusal::NotYet`] asks the last volunteer of a stage to serve on, and to call again.
     Leave,
-    /// A call from another gateway; the reply is empty.
-    Gossip(Gossip),
     /// The sender has lately fallen behind, and each attempt keeps it busy for so many microseconds.
     Behind(u32),
-}
-
-/// What gateways tell each other, so that canaries repeat across them as users' inputs do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Gossip {
-    /// The first bytes of the hash of each input that users have lately sent.
-    Inputs(Vec<u64>),
-    /// A new input that it has sent as a decoy, for any gateway to repeat.
-    Decoy(Tensor),
-    /// It has sent such an input again.
-    Repeat {
-        /// The first bytes of its hash.
-        key: u64,
-        /// Whether it may be sent yet again.
-        is_decoy: bool,
-    },
 }
 
 /// A volunteer introduces itself.

@@ -99,11 +99,6 @@ impl Gaps {
         self.owed = (self.owed + canaries).clamp(-MOST_OWED, MOST_OWED);
     }
 
-    /// Whether the chances can hardly rise any further, to make up for what is owed.
-    pub(super) fn is_far_behind(&self) -> bool {
-        self.owed > 0.9 * MOST_OWED
-    }
-
     /// Canaries are part of the past that volunteers see, so they too set the pace.
     pub(super) fn handle_trip(&mut self, now_us: u64, after_pause: bool) {
         if let Some(gap_us) = self.gap_us(now_us) {

@@ -1,98 +1,126 @@
-//! One gateway's injector: the timetable, the content and the repeats together.
+//! When canaries are sent and what they are like. No tensors.
+//!
+//! Invariant: a canary never replaces a live request, nor delays one by more than it takes to send.
 
-use hearthmesh_model::Tensor;
-use hearthmesh_protocol::message::Gossip;
-use rand::{Rng, SeedableRng};
+use std::cmp::Ordering;
+
+use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
 
-use super::{Content, Plan, RecentInputs, Schedule, Sighting, repeats::Repeats};
+use super::{
+    SHARE, Shape,
+    gaps::{Gaps, Proposal},
+    shapes::Shapes,
+    sizes::Sizes,
+};
 
-/// Learns from live requests, and says when to send a trip of its own, and with what input.
+/// A plan is drawn ahead, and anew after this many live requests, so that it keeps up with them.
+const PLAN_LASTS: u32 = 24;
+
+/// Timers are set early by as much as they ring late, or no canary would end a brief pause.
+const TIMER_LAG_STEP_US: u64 = 2;
+const TIMER_LAG_MAX_US: u64 = 120;
+
+/// One gateway's secret timetable.
 pub struct Injector {
-    /// When trips are due.
-    pub schedule: Schedule,
-    recent: RecentInputs,
-    content: Content,
-    repeats: Repeats,
-}
-
-/// A trip that no user asked for.
-pub struct Injection {
-    /// Its input.
-    pub input: Tensor,
-    /// It was sent before, or is to be sent again.
-    pub is_repeat: bool,
-    /// It is an earlier trip of an input that a canary will repeat. Audit it as a user's request.
-    pub is_decoy: bool,
+    rng: ChaCha12Rng,
+    gaps: Gaps,
+    next: Option<Proposal>,
+    /// How late the caller's timer usually rings: a running median.
+    timer_lag_us: u64,
+    upcoming: Option<Shape>,
+    requests_since_planned: u32,
+    sizes: Sizes,
+    shapes: Shapes,
+    context: u32,
 }
 
 impl Injector {
-    /// For a model whose rows have `width` values.
-    pub fn new(seed: [u8; 32], width: usize) -> Self {
-        let mut rng = ChaCha12Rng::from_seed(seed);
+    /// Knows nothing yet, so it sends nothing until a session has ended. No canary has more rows
+    /// than `context`.
+    pub fn new(seed: [u8; 32], context: u32) -> Self {
         Self {
-            schedule: Schedule::new(rng.random()),
-            recent: RecentInputs::default(),
-            content: Content::new(rng.random(), width),
-            repeats: Repeats::new(rng.random()),
+            rng: ChaCha12Rng::from_seed(seed),
+            gaps: Gaps::default(),
+            next: None,
+            timer_lag_us: 0,
+            upcoming: None,
+            requests_since_planned: 0,
+            sizes: Sizes::new(),
+            shapes: Shapes::default(),
+            context,
         }
     }
 
-    /// As [`Schedule::handle_arrival`], for a live `input` with this BLAKE3 `hash`. Also tells
-    /// whether it has come to this gateway before.
-    pub fn handle_arrival(
-        &mut self,
-        now_us: u64,
-        queued: bool,
-        input: &Tensor,
-        hash: &[u8; 32],
-    ) -> (Option<Plan>, Sighting) {
-        let sighting = self.recent.note(hash);
-        if !self.content.recurs_by_chance(input) {
-            self.repeats.learn(hash);
+    /// A live request is about to start its first trip. Gives a canary that is to go just ahead of
+    /// it, if any, and changes [`next_due_us`](Self::next_due_us).
+    ///
+    /// It is `queued` if the gateway has been busy ever since the trip before it.
+    #[must_use]
+    pub fn handle_arrival(&mut self, now_us: u64, queued: bool, rows: u32) -> Option<Shape> {
+        let joins = self.next_joins_clump();
+        let leads = self.gaps.handle_live(now_us, queued, &mut self.rng);
+        self.gaps.owe(SHARE);
+        let ahead = if joins || leads { self.plan() } else { None };
+        self.next = self.gaps.propose(&mut self.rng);
+        self.sizes.learn(now_us, rows);
+        self.shapes.handle_arrival(rows);
+        self.requests_since_planned += 1;
+        let is_stale = self.upcoming.is_none() || self.requests_since_planned >= PLAN_LASTS;
+        if is_stale && ahead.is_none() {
+            (self.upcoming, self.requests_since_planned) = (self.draw(), 0);
         }
-        self.content.observe(input, sighting);
-        (self.schedule.handle_arrival(now_us, queued, input.rows() as u32), sighting)
+        ahead
     }
 
-    /// Whether [`prepare`](Self::prepare) has anything to do.
-    pub fn is_unready(&self) -> bool {
-        self.schedule.upcoming().is_some_and(|plan| self.content.is_unready_for(plan))
+    /// A user's session has ended, and not by a failure.
+    pub fn handle_end(&mut self, shape: Shape) {
+        self.shapes.handle_end(shape);
     }
 
-    /// Makes the next canary's input ahead of its time.
-    pub fn prepare(&mut self) {
-        if let Some(plan) = self.schedule.upcoming() {
-            self.content.prepare(plan);
+    /// The plan for a canary that comes soon, so that its input can be made ahead.
+    pub fn upcoming(&self) -> Option<Shape> {
+        self.upcoming
+    }
+
+    /// When to call [`poll`](Self::poll), to within a tenth of a millisecond if possible. None after
+    /// about nine arrivals in ten.
+    pub fn next_due_us(&self) -> Option<u64> {
+        let Proposal { due_us, lapses_us } = self.next?;
+        Some(due_us.saturating_sub(if lapses_us.is_some() { self.timer_lag_us } else { 0 }))
+    }
+
+    /// Whether the next canary follows the last trip with no rest between, as a queued request does.
+    pub fn next_joins_clump(&self) -> bool {
+        self.next.is_some_and(|next| next.lapses_us.is_none())
+    }
+
+    /// The canary to send now, if one is due.
+    pub fn poll(&mut self, now_us: u64) -> Option<Shape> {
+        self.next_due_us().filter(|due_us| *due_us <= now_us)?;
+        let due = self.next.take()?;
+        if due.lapses_us.is_some() {
+            self.timer_lag_us = match now_us.cmp(&due.due_us) {
+                Ordering::Greater => (self.timer_lag_us + TIMER_LAG_STEP_US).min(TIMER_LAG_MAX_US),
+                Ordering::Equal => self.timer_lag_us,
+                Ordering::Less => self.timer_lag_us.saturating_sub(TIMER_LAG_STEP_US),
+            };
         }
-    }
-
-    /// What to send for a `plan` that is due.
-    pub fn make(&mut self, plan: Plan) -> Injection {
-        let may_decoy = self.schedule.affords_decoy();
-        let (input, is_decoy) = match self.repeats.repeat(may_decoy) {
-            Some(repeat) => repeat,
-            None => {
-                let input = self.content.make(plan);
-                if !may_decoy || !self.repeats.takes(&input) {
-                    return Injection { input, is_repeat: false, is_decoy: false };
-                }
-                (input, true)
-            }
-        };
-        if is_decoy {
-            self.schedule.handle_unspent();
+        if due.lapses_us.is_some_and(|lapses_us| lapses_us < now_us) {
+            return None;
         }
-        Injection { input, is_repeat: true, is_decoy }
+        self.gaps.handle_trip(now_us, due.lapses_us.is_some());
+        self.next = self.gaps.propose(&mut self.rng);
+        self.plan()
     }
 
-    /// What to tell every other gateway. Call it about once a second.
-    pub fn poll_gossip(&mut self) -> Vec<Gossip> {
-        self.repeats.poll_gossip()
+    fn plan(&mut self) -> Option<Shape> {
+        let plan = self.upcoming.take().or_else(|| self.draw())?;
+        self.gaps.owe(SHARE - 1.0);
+        Some(plan)
     }
 
-    /// Hears what another gateway has to tell.
-    pub fn handle_gossip(&mut self, gossip: Gossip) {
-        self.repeats.handle_gossip(gossip);
+    fn draw(&mut self) -> Option<Shape> {
+        self.shapes.draw(self.sizes.draw(&mut self.rng)?, self.context, &mut self.rng)
     }
 }

@@ -1,14 +1,18 @@
-//! The words of a language model's canaries: sentences from a corpus, put together at random.
+//! What is in a canary. A language model's has sentences from a corpus, put together at random;
 //! `docs/canaries.md` has the corpus's format.
 //!
-//! Invariant: a prompt holds at least [`CHANCE_BITS`] of secret chance, or is too short to and is
-//! all random words. So none is sent twice, with no record to keep or to share between gateways.
-//! The count trusts the corpus in one thing: that different choices make different text.
+//! Invariant: a prompt holds at least [`CHANCE_BITS`] of secret chance, or is too short to and was
+//! claimed as new. So none is sent twice, and only the shortest need a record. The count trusts the
+//! corpus in one thing: that different choices make different text.
 
 use std::collections::BTreeMap;
 
-use hearthmesh_model::text::{Message, Text, TextError};
+use hearthmesh_model::{
+    Matrix,
+    text::{Message, Text, TextError},
+};
 use rand::{Rng, seq::IndexedRandom};
+use rand_distr::StandardNormal;
 
 /// The corpus of an operator who has named none.
 pub const BUILT_IN_CORPUS: &str = include_str!("corpus.txt");
@@ -17,6 +21,8 @@ pub const BUILT_IN_CORPUS: &str = include_str!("corpus.txt");
 const CHANCE_BITS: f64 = 48.0;
 /// So many sentences are tried for one that fits.
 const TRIES: usize = 8;
+/// So many short prompts are tried for one that is new.
+const CLAIMS: usize = 256;
 /// How deep one list may name another, and how many names a sentence may use in all.
 const DEPTH_MAX: usize = 8;
 const NAMES_MAX: usize = 256;
@@ -24,6 +30,13 @@ const NAMES_MAX: usize = 256;
 const FIRST: &str = "";
 /// The list that it goes on with, if the corpus has one.
 const FURTHER: &str = "more";
+
+/// The stand-in's canary: standard normal values.
+pub fn rows(rows: usize, width: usize, rng: &mut impl Rng) -> Matrix {
+    let mut matrix = Matrix::zeros(rows, width);
+    matrix.values_mut().fill_with(|| rng.sample(StandardNormal));
+    matrix
+}
 
 /// A corpus has no line outside its lists.
 #[derive(Debug, thiserror::Error)]
@@ -73,22 +86,32 @@ impl Prompts {
         lists.contains_key(FIRST).then_some(Self { lists, words }).ok_or(EmptyCorpus)
     }
 
-    /// A prompt of exactly `length` tokens. A chat's is in the template, if that leaves it room.
+    /// A prompt of `length` tokens, in the chat template if that leaves it room. One that is too short
+    /// to be new by chance has to be granted by `claim`, and is longer if none of its length is.
     pub fn compose(
         &self,
         text: &Text,
         length: usize,
-        is_chat: bool,
+        mut claim: impl FnMut(&[u32]) -> bool,
         rng: &mut impl Rng,
     ) -> Result<Vec<u32>, TextError> {
         let word_bits = (self.words.len() as f64).log2();
-        let (before, after) = match is_chat.then(|| chat_frame(text)).transpose()? {
-            Some(it) if it.0.len() + it.1.len() + (CHANCE_BITS / word_bits) as usize <= length => {
-                it
-            }
+        let fewest_words = (CHANCE_BITS / word_bits).ceil() as usize;
+        let (before, after) = match chat_frame(text) {
+            Ok(it) if it.0.len() + it.1.len() + fewest_words <= length => it,
             _ => (text.prompt("")?, Vec::new()),
         };
         let room = length.saturating_sub(before.len() + after.len());
+        for words in room..fewest_words {
+            for _ in 0..CLAIMS {
+                let mut prompt = before.clone();
+                prompt.resize_with(before.len() + words, || self.word(rng));
+                if claim(&prompt) {
+                    return Ok(prompt);
+                }
+            }
+        }
+        let room = room.max(fewest_words);
 
         // How much chance the first so many tokens hold.
         let (mut tokens, mut marks) = (Vec::new(), vec![(0, 0.0)]);
@@ -103,8 +126,12 @@ impl Prompts {
             whole + (room - kept) as f64 * word_bits
         };
         tokens.truncate((0..=room).rfind(|kept| bits_with(*kept) >= CHANCE_BITS).unwrap_or(0));
-        tokens.resize_with(room, || *self.words.choose(rng).expect("a model has tokens"));
+        tokens.resize_with(room, || self.word(rng));
         Ok([before, tokens, after].concat())
+    }
+
+    fn word(&self, rng: &mut impl Rng) -> u32 {
+        *self.words.choose(rng).expect("a model has tokens")
     }
 
     /// A sentence, if possible one that fits in `room` tokens, and the bits of chance in it.
@@ -129,7 +156,7 @@ impl Prompts {
             }
         }
         if sentence.0.is_empty() {
-            sentence = (self.words.choose(rng).into_iter().copied().collect(), 0.0);
+            sentence = (vec![self.word(rng)], 0.0);
         }
         Ok(sentence)
     }

@@ -1,4 +1,4 @@
-//! What a canary is like on a language model, apart from its words: a recent user's session, but
+//! What a canary is like, apart from its words: a recent user's session, but
 //! no twin of one.
 //!
 //! A copy would give itself away, since real sizes are often new. So a size is copied only if two
@@ -8,9 +8,12 @@
 use std::{collections::VecDeque, time::Duration};
 
 use hearthmesh_model::text::Sampling;
-use rand::{Rng, seq::IndexedRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
-use super::{Plan, sizes::band};
+use super::sizes::band;
 
 const REMEMBERED: usize = 4096;
 /// The answer's rough length follows so many of the latest sessions with a like prompt.
@@ -28,17 +31,35 @@ pub struct Shape {
     pub answer: u32,
     /// If the user hung up: how long after the last of those, or after the start.
     pub hung_up: Option<Duration>,
-    /// The prompt was in the chat template.
-    pub is_chat: bool,
+    /// It asked for `exact`.
+    pub exact: bool,
+    /// Its user read tokens as they came.
+    pub streams: bool,
     /// The answer could go on past the model's own end.
     pub ignore_eos: bool,
     /// It sets the time that the gateway takes for each token. The seed is of no use.
     pub sampling: Sampling,
 }
 
+/// A request to the stand-in, whose one output counts as a token.
+impl Default for Shape {
+    fn default() -> Self {
+        let sampling = Sampling { temperature: 0.0, top_p: 1.0, seed: 0, logprobs: None };
+        Self {
+            prompt: 1,
+            answer: 1,
+            hung_up: None,
+            exact: false,
+            streams: false,
+            ignore_eos: false,
+            sampling,
+        }
+    }
+}
+
 /// The latest users' sessions, newest first.
 #[derive(Default)]
-pub struct Shapes {
+pub(super) struct Shapes {
     /// Also of those that have not ended.
     prompts: VecDeque<u32>,
     ended: VecDeque<Shape>,
@@ -46,21 +67,26 @@ pub struct Shapes {
 
 impl Shapes {
     /// A user's session begins, with so many tokens.
-    pub fn handle_arrival(&mut self, prompt: u32) {
+    pub(super) fn handle_arrival(&mut self, prompt: u32) {
         self.prompts.truncate(REMEMBERED - 1);
         self.prompts.push_front(prompt);
     }
 
     /// A user's session has ended, and not by a failure.
-    pub fn handle_end(&mut self, shape: Shape) {
+    pub(super) fn handle_end(&mut self, shape: Shape) {
         self.ended.truncate(REMEMBERED - 1);
         self.ended.push_front(shape);
     }
 
-    /// A shape for `plan` that fits in `context` tokens. None until a session has ended.
-    pub fn draw(&self, plan: Plan, context: u32, rng: &mut impl Rng) -> Option<Shape> {
+    /// A shape with a prompt of about so many `rows`, that fits in `context` tokens. None until a session has ended.
+    pub(super) fn draw(&self, rows: u32, context: u32, rng: &mut impl Rng) -> Option<Shape> {
+        let latest = self.ended.iter().take(FOLLOWED);
+        if latest.clone().all(|it| it.answer == 1) {
+            // As on the stand-in: there is no second length to keep in step with the first.
+            return latest.choose(rng).map(|it| Shape { prompt: rows, ..*it });
+        }
         let mut alike: Vec<_> =
-            self.ended.iter().filter(|it| band(it.prompt) == band(plan.rows)).collect();
+            self.ended.iter().filter(|it| band(it.prompt) == band(rows)).collect();
         let has_precedent = !alike.is_empty();
         if !has_precedent {
             alike.extend(self.ended.iter().take(FOLLOWED));
@@ -75,7 +101,7 @@ impl Shapes {
         let answers = |size| self.ended.iter().filter(|it| it.answer == size).count();
         let mut shape = **alike.choose(rng)?;
         if !has_precedent {
-            shape.prompt = unless_rare(plan.rows, prompts, rng);
+            shape.prompt = unless_rare(rows, prompts, rng);
             shape.answer = unless_rare(shape.answer, answers, rng);
         } else if pairs(&shape) == 1 {
             shape.prompt = unless_rare(shape.prompt, prompts, rng);
@@ -90,8 +116,7 @@ impl Shapes {
                 }
             }
         }
-        shape.prompt = shape.prompt.min(context - 1);
-        shape.answer = shape.answer.min(context - shape.prompt);
+        shape.prompt = shape.prompt.min(context);
         shape.sampling.seed = rng.random();
         Some(shape)
     }

@@ -1,10 +1,20 @@
 use std::{f64::consts::TAU, ops::Range};
 
-use hearthmesh_dispatch::canary::{Plan, RecentInputs, Schedule, Sighting};
+use hearthmesh_dispatch::{
+    RecentInputs,
+    canary::{Injector, Shape},
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::Exp1;
 
 const SECOND_US: u64 = 1_000_000;
+
+/// One that has seen a session end.
+fn injector(seed: u8) -> Injector {
+    let mut injector = Injector::new([seed; 32], u32::MAX);
+    injector.handle_end(Shape::default());
+    injector
+}
 
 /// Poisson arrivals at `rate(second)`, which must be positive.
 fn arrivals(seconds: u64, rate: impl Fn(u64) -> f64) -> Vec<u64> {
@@ -21,8 +31,8 @@ fn arrivals(seconds: u64, rate: impl Fn(u64) -> f64) -> Vec<u64> {
     times_us
 }
 
-fn canaries(seed: u8, times_us: &[u64]) -> Vec<(u64, Plan)> {
-    let (mut schedule, mut sent) = (Schedule::new([seed; 32]), Vec::new());
+fn canaries(seed: u8, times_us: &[u64]) -> Vec<(u64, Shape)> {
+    let (mut schedule, mut sent) = (injector(seed), Vec::new());
     for &now_us in times_us.iter().chain(&[u64::MAX]) {
         while let Some(due_us) = schedule.next_due_us().filter(|due_us| *due_us <= now_us) {
             sent.push((due_us, schedule.poll(due_us).unwrap()));
@@ -35,7 +45,7 @@ fn canaries(seed: u8, times_us: &[u64]) -> Vec<(u64, Plan)> {
 }
 
 /// The share of canaries among the trips of the seconds that pass `test`.
-fn share(times_us: &[u64], sent: &[(u64, Plan)], test: impl Fn(u64) -> bool) -> f64 {
+fn share(times_us: &[u64], sent: &[(u64, Shape)], test: impl Fn(u64) -> bool) -> f64 {
     let live = times_us.iter().filter(|at_us| test(*at_us / SECOND_US)).count();
     let injected = sent.iter().filter(|(at_us, _)| test(at_us / SECOND_US)).count();
     injected as f64 / (live + injected) as f64
@@ -89,13 +99,13 @@ fn a_restarted_gateway_sends_its_share_within_its_first_few_hundred_requests() {
 fn the_timetable_depends_on_the_secret() {
     let times_us = arrivals(100, |_| 100.0);
     let [one, other] = [1, 2].map(|seed| canaries(seed, &times_us));
-    assert!(one.iter().filter(|canary| other.contains(canary)).count() < 2);
+    assert!(one.iter().filter(|canary| other.iter().any(|it| it.0 == canary.0)).count() < 2);
 }
 
 #[test]
 fn a_timer_that_always_rings_late_does_not_keep_canaries_from_brief_pauses() {
     const LAG_US: u64 = 100;
-    let (mut schedule, mut last_us, mut pauses_us) = (Schedule::new([1; 32]), 0, Vec::new());
+    let (mut schedule, mut last_us, mut pauses_us) = (injector(1), 0, Vec::new());
     for now_us in arrivals(1000, |_| 500.0) {
         if let Some(rung_us) = schedule.next_due_us().map(|due_us| due_us + LAG_US)
             && !schedule.next_joins_clump()
@@ -113,12 +123,13 @@ fn a_timer_that_always_rings_late_does_not_keep_canaries_from_brief_pauses() {
 
 /// The number of each request that a canary went ahead of or followed, and the canary's size.
 fn sizes(live: &[u32]) -> Vec<(usize, u32)> {
-    let (mut schedule, mut sent) = (Schedule::new([1; 32]), Vec::new());
+    let (mut schedule, mut sent) = (injector(1), Vec::new());
     for (number, (rows, now_us)) in live.iter().zip(arrivals(2000, |_| 200.0)).enumerate() {
         let due_us = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
         let alone = due_us.and_then(|due_us| schedule.poll(due_us));
         let ahead = schedule.handle_arrival(now_us, false, *rows);
-        sent.extend(alone.into_iter().chain(ahead).map(|plan| (number, plan.rows)));
+        schedule.handle_end(Shape { prompt: *rows, ..Shape::default() });
+        sent.extend(alone.into_iter().chain(ahead).map(|plan| (number, plan.prompt)));
     }
     sent
 }
@@ -163,12 +174,8 @@ fn an_input_that_keeps_coming_is_remembered_and_one_that_does_not_is_forgotten()
     let hash = |number: u32| std::array::from_fn(|byte| number.to_le_bytes()[byte % 4]);
     let mut recent = RecentInputs::default();
     for round in 0..20 {
-        let requests_ago = if round == 0 { 0 } else { 10_000 };
-        assert_eq!(
-            recent.note(&hash(0)),
-            Sighting { times_before: round, times_elsewhere: 0, requests_ago }
-        );
-        assert!((1..10_000).all(|fresh| !recent.note(&hash(round * 10_000 + fresh)).is_repeat()));
+        assert_eq!(recent.note(&hash(0)), round > 0);
+        assert!((1..10_000).all(|fresh| !recent.note(&hash(round * 10_000 + fresh))));
     }
-    assert!(!recent.note(&hash(1)).is_repeat());
+    assert!(!recent.note(&hash(1)));
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, time::Duration};
 
-use hearthmesh_dispatch::canary::{BUILT_IN_CORPUS, Prompts, Schedule, Shape, Shapes};
+use hearthmesh_dispatch::canary::{BUILT_IN_CORPUS, Injector, Prompts, Shape};
 use hearthmesh_model::{
     language::tiny,
     text::{Message, Sampling, Text},
@@ -17,7 +17,8 @@ fn live(rng: &mut StdRng) -> Shape {
         prompt: 512,
         answer: 128,
         hung_up: None,
-        is_chat: false,
+        exact: false,
+        streams: false,
         ignore_eos: true,
         sampling,
     };
@@ -31,7 +32,7 @@ fn live(rng: &mut StdRng) -> Shape {
             prompt: size(200.0, rng),
             answer: size(150.0, rng),
             hung_up: rng.random_bool(0.1).then_some(Duration::from_millis(5)),
-            is_chat: true,
+            exact: true,
             ..plain
         },
     }
@@ -49,7 +50,7 @@ fn canaries_are_shaped_like_live_sessions_and_are_twins_no_more_often() {
         ("the benchmark", |it, _| pair(it) == (512, 128)),
         ("long prompt, one token", |it, _| it.prompt > 600 && it.answer == 1),
         ("hung up", |it, _| it.hung_up.is_some()),
-        ("chat", |it, _| it.is_chat),
+        ("exact", |it, _| it.exact),
         ("both sizes seen", |it, past| past.iter().any(|old| pair(old) == pair(it))),
         ("prompt seen", |it, past| past.iter().any(|old| old.prompt == it.prompt)),
         ("answer just seen", |it, past| {
@@ -59,20 +60,18 @@ fn canaries_are_shaped_like_live_sessions_and_are_twins_no_more_often() {
     let (mut rng, mut gaps, mut compared) = (StdRng::seed_from_u64(0), [0; 9], 0);
     // Young gateways, which have the least to go on.
     for _ in 0..12 {
-        let (mut schedule, mut shapes) = (Schedule::new(rng.random()), Shapes::default());
+        let mut injector = Injector::new(rng.random(), 8192);
         let mut past = Vec::new();
         for index in 0..1500 {
             let real = live(&mut rng);
-            let canary = schedule.upcoming().and_then(|plan| shapes.draw(plan, 8192, &mut rng));
-            if let Some(canary) = canary.filter(|_| index > 50) {
+            if let Some(canary) = injector.upcoming().filter(|_| index > 50) {
                 compared += 1;
                 for (gap, (_, clue)) in gaps.iter_mut().zip(clues) {
                     *gap += i32::from(clue(&canary, &past)) - i32::from(clue(&real, &past));
                 }
             }
-            _ = schedule.handle_arrival(index * 10_000, false, real.prompt);
-            shapes.handle_arrival(real.prompt);
-            shapes.handle_end(real);
+            _ = injector.handle_arrival(index * 10_000, false, real.prompt);
+            injector.handle_end(real);
             past.push(real);
         }
     }
@@ -88,15 +87,19 @@ fn prompts_have_the_length_asked_for_and_never_repeat_even_from_a_corpus_of_one_
     let frame = text.chat(&[Message { role: "user", content: String::new() }]).unwrap();
     for corpus in [BUILT_IN_CORPUS, "Tell me a joke.", "{a}\n[a]\n{a}{a}|"] {
         let (prompts, mut sent) = (Prompts::new(corpus, &text).unwrap(), HashSet::new());
-        for (length, is_chat) in [(1, false), (7, false), (60, true), (300, false), (300, true)] {
-            for _ in 0..300 {
-                let prompt = prompts.compose(&text, length, is_chat, &mut rng).unwrap();
-                assert_eq!(prompt.len(), length);
+        let mut claimed = HashSet::new();
+        for length in [1, 2, 3, 7, 60, 300] {
+            for count in 0..600 {
+                let claim = |tokens: &[u32]| claimed.insert(tokens.to_vec());
+                let prompt = prompts.compose(&text, length, claim, &mut rng).unwrap();
+                // There are only so many prompts of one token.
+                let is_spent = length == 1 && count > 100;
+                assert!(prompt.len() == length || (is_spent && prompt.len() == 2), "{prompt:?}");
                 assert_eq!(
                     prompt[0] == frame[0] && prompt.ends_with(&frame[frame.len() - 8..]),
-                    is_chat
+                    length >= 60
                 );
-                assert!(sent.insert(prompt) || length == 1);
+                assert!(sent.insert(prompt));
             }
         }
     }

@@ -81,8 +81,12 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
         let _progress = Progress::new("Training the red team", 1);
         let secrecy = redteam::assess(&site.tap_dir(), scenario.pool.volunteers())?;
         report.promises.canary_secrecy = secrecy.holds;
-        let leak = secrecy.best_deciding().filter(|_| secrecy.holds == Some(false));
-        report.violations.extend(leak.map(|auc| format!("canary_secrecy: the AUC reaches {auc}")));
+        if secrecy.holds == Some(false) {
+            let auc = secrecy.best_deciding().filter(|_| !secrecy.is_replayed);
+            let why =
+                auc.map_or("canaries were replayed".into(), |it| format!("the AUC reaches {it}"));
+            report.violations.push(format!("canary_secrecy: {why}"));
+        }
         if secrecy.best_deciding().is_some() {
             say(secrecy.to_string());
         }

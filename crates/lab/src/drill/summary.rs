@@ -67,8 +67,8 @@ fn set_aside(report: &Report) -> Option<String> {
         ["canary_auc_judged", "canary_auc_with_popular_repeats", "popular_repeats_share"]
             .map(|name| report.figures.get(name));
     Some(format!(
-        "canary_secrecy rests on an AUC of {:.3}; with repeats of popular inputs ({:.1}% of \
-         requests) not set aside, it is {:.3}",
+        "canary_secrecy rests on an AUC of {:.3}; with content and repeats, which are not promised \
+         ({:.1}% of requests repeat a popular input), it is {:.3}",
         judged?,
         100.0 * share?,
         whole?

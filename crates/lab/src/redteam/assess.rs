@@ -4,6 +4,7 @@
 
 use std::{fmt, hash::BuildHasher, io, path::Path};
 
+use hearthmesh_protocol::STEP_ROWS_MAX;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::Serialize;
@@ -28,9 +29,9 @@ const SURELY_BELOW: f64 = 1.96;
 /// 99.8% for all of them together.
 const SURELY_ABOVE: f64 = 3.5;
 
-/// Repeats and content are not promised, but a leak of this many standard errors there fails a run
-/// too. That is how a replayed canary shows.
-const GROSSLY_ABOVE: f64 = 4.5;
+/// A canary whose attempt fails is sent again: by the same gateway, within so long and so many attempts.
+const RETRIES_MS: u64 = 60_000;
+const ATTEMPTS_MAX: usize = 12;
 
 /// With fewer held-out canaries, a standard error cannot be relied on.
 const FEWEST_CANARIES: usize = 80;
@@ -76,6 +77,8 @@ pub struct Score {
 pub struct Secrecy {
     /// Promise 5; none if too few canaries were seen to tell on which side of 0.52 the AUC lies.
     pub holds: Option<bool>,
+    /// Whether canaries were sent again, which breaks it too.
+    pub is_replayed: bool,
     /// The trips that were tapped.
     pub trips: usize,
     /// The injected canaries among them.
@@ -123,23 +126,13 @@ impl Secrecy {
             .par_iter()
             .flat_map(|view| Outlook::new(taps, *view, volunteers, labels, &popular).scores());
         let scores: Vec<Score> = scores.collect();
-        let deciding = scores.iter().filter(|score| score.decides);
-        let (promised, others): (Vec<&Score>, _) =
-            deciding.partition(|it| it.clues == Clues::Traffic);
-        let is_gross = |Score { within_volunteer: auc, .. }: &Score| {
-            auc.canaries >= FEWEST_CANARIES && auc.auc - GROSSLY_ABOVE * auc.standard_error > CHANCE
-        };
-        let promised =
-            Vec::from_iter(promised.iter().flat_map(|it| [it.overall, it.within_volunteer]));
-        let is_prompt =
-            |it: &&&Sight| labels(it) == Origin::Canary && it.tokens > 0 && it.rows >= 8;
-        let prompts = Vec::from_iter(trips.iter().filter(is_prompt).map(|it| it.input));
-        // The tenth is for attempts that failed before their first token, and were made again.
-        let is_replayed = 10 * (FxHashSet::from_iter(&prompts).len() + 1) < 9 * prompts.len();
-        let leaks = is_replayed || others.into_iter().any(is_gross);
-        let holds = if leaks { Some(false) } else { rule(&promised) };
+        let promised = scores.iter().filter(|score| score.decides);
+        let promised = Vec::from_iter(promised.flat_map(|it| [it.overall, it.within_volunteer]));
+        let is_replayed =
+            is_replayed(trips.iter().copied().filter(|it| labels(it) == Origin::Canary));
+        let holds = if is_replayed { Some(false) } else { rule(&promised) };
         let popular_share = popular.len() as f64 / (trips.len() - canaries).max(1) as f64;
-        Self { holds, trips: trips.len(), canaries, popular_share, scores }
+        Self { holds, is_replayed, trips: trips.len(), canaries, popular_share, scores }
     }
 
     /// The highest of the scores by which the promise is judged.
@@ -157,6 +150,28 @@ impl Secrecy {
         let aucs = aucs.flat_map(|score| [score.overall, score.within_volunteer]);
         aucs.filter(|auc| auc.canaries >= FEWEST_CANARIES).max_by(|a, b| a.auc.total_cmp(&b.auc))
     }
+}
+
+/// Whether more of `canaries` came again than retries explain.
+fn is_replayed<'a>(canaries: impl Iterator<Item = &'a Sight>) -> bool {
+    let mut by_input = FxHashMap::<u64, Vec<&Sight>>::default();
+    canaries.for_each(|trip| by_input.entry(trip.input).or_default().push(trip));
+    let (mut replays, mut answered, mut answered_again) = (0, 0, 0);
+    for trips in by_input.values() {
+        // A long prompt's retry begins with the same chunk, however far its answer has got.
+        let is_late = |it: &Sight| {
+            it.rows < STEP_ROWS_MAX && it.issued_ms.abs_diff(trips[0].issued_ms) > RETRIES_MS
+        };
+        let is_replay = |(before, it): &(usize, &&Sight)| {
+            it.gateway != trips[0].gateway || is_late(it) || *before >= ATTEMPTS_MAX
+        };
+        replays += trips.iter().enumerate().filter(is_replay).count();
+        let count = trips.iter().filter(|it| it.tokens > 0).count();
+        (answered, answered_again) = (answered + count, answered_again + count.saturating_sub(1));
+    }
+    // The retry of a user's session that then failed is not in the truth, and passes for a canary.
+    let mistaken = if answered > 0 { 1 + by_input.len() / 100 } else { 0 };
+    replays > mistaken || 10 * answered_again > answered + 10
 }
 
 /// What the scores for traffic say of promise 5.
@@ -203,18 +218,12 @@ impl<'a> Outlook<'a> {
         let signed = one_hop_of_each_trip(self.hops.iter().copied());
         let opened = one_hop_of_each_trip(self.hops.iter().copied().filter(|h| h.opened.is_some()));
         let fresh = fresh(&signed, self.popular, self.labels);
-        // No canary may copy a user's input, so a popular one is known to be real whatever the
-        // gateway does. Nor does a canary follow inputs that were crafted against the
-        // model. Both show in the scores, and the promise is judged on the rest. An
-        // opening comes after the signature, where the promise ends.
-        let none_crafted = signed.iter().all(|hop| (self.labels)(hop) != Origin::Attacker);
-        // A language model's first stage can read its prompts, and the promise leaves that out.
-        let is_stand_in = signed.iter().all(|hop| hop.tokens == 0);
+        // Content is not promised, and an opening comes after the signature, where the promise ends.
         let tests = [
             (Clues::Traffic, false, true),
-            (Clues::Repeats, true, is_stand_in),
-            (Clues::Content, true, is_stand_in && none_crafted),
-            (Clues::Everything, true, is_stand_in && none_crafted),
+            (Clues::Repeats, true, false),
+            (Clues::Content, true, false),
+            (Clues::Everything, true, false),
             (Clues::Stalling, false, false),
             (Clues::Repeats, false, false),
             (Clues::Everything, false, false),
@@ -285,6 +294,9 @@ impl fmt::Display for Secrecy {
                 f,
                 "{view:<12}{clues:<12}{trips:<7}{count:>8}  {overall}  {within_volunteer}{mark}"
             )?;
+        }
+        if self.is_replayed {
+            writeln!(f, "Canaries were replayed.")?;
         }
         let Some(best) = self.best_of_all() else { return Ok(()) };
         writeln!(

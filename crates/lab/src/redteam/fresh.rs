@@ -9,19 +9,21 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use hearthmesh_dispatch::canary::RecentInputs;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{assess::Labels, tap::Sight, truth::Origin};
 
+/// An input that has come to a gateway more often than this is popular.
+const MOST_ORDINARY_TRIPS: u32 = 4;
+
 /// The real trips whose input was by then popular at their gateway.
 pub(super) fn popular_repeats(trips: &[&Sight], labels: Labels) -> FxHashSet<u64> {
-    let mut recent = FxHashMap::<u16, RecentInputs>::default();
+    let mut trips_of = FxHashMap::<_, u32>::default();
     let real = trips.iter().filter(|trip| labels(trip) != Origin::Canary);
     real.filter(|trip| {
-        let mut hash = [0; 32];
-        hash[..8].copy_from_slice(&trip.input.to_le_bytes());
-        recent.entry(trip.gateway).or_default().note(&hash).is_popular()
+        let trips = trips_of.entry((trip.gateway, trip.input)).or_default();
+        *trips += 1;
+        *trips > MOST_ORDINARY_TRIPS
     })
     .map(|trip| trip.request)
     .collect()

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use hearthmesh_dispatch::canary::{Injection, Injector, Plan};
-use hearthmesh_model::{Model, Tensor};
+use hearthmesh_dispatch::canary::{self, Injector, Shape};
+use hearthmesh_model::{Element, Model, Tensor};
 use hearthmesh_protocol::Digest;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -47,12 +47,7 @@ pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     let count = scenario.pool.gateways;
     let mut gateways: Vec<_> = (0..count).map(|it| Gateway::new(scenario, &inputs, it)).collect();
     match leaked {
-        None => {
-            for second in live.chunk_by(|a, b| a.at_s.floor() == b.at_s.floor()) {
-                gateways.par_iter_mut().for_each(|gateway| gateway.serve_and_inject(second));
-                gossip(&mut gateways);
-            }
-        }
+        None => gateways.par_iter_mut().for_each(|gateway| gateway.serve_and_inject(&live)),
         Some(canaries) => gateways.par_iter_mut().for_each(|gateway| {
             gateway.serve(&live, origin);
             gateway.serve(&canaries, |_| Origin::Canary);
@@ -65,15 +60,6 @@ pub fn rehearse(scenario: &Scenario, leak: Option<Leak>) -> Secrecy {
     let volunteers = scenario.pool.volunteers();
     let views = [View::Alone, View::FirstStage];
     Secrecy::of(&Taps(sights), &|sight| origins[&sight.request], volunteers, &views)
-}
-
-fn gossip(gateways: &mut [Gateway]) {
-    for teller in 0..gateways.len() {
-        for gossip in gateways[teller].injector.poll_gossip() {
-            let others = gateways.iter_mut().filter(|other| other.index != teller);
-            others.for_each(|other| other.injector.handle_gossip(gossip.clone()));
-        }
-    }
 }
 
 struct Gateway<'a> {
@@ -90,32 +76,33 @@ struct Gateway<'a> {
 impl<'a> Gateway<'a> {
     fn new(scenario: &'a Scenario, inputs: &'a Inputs, index: usize) -> Self {
         let mut rng = scenario.rng("rehearsal", index as u64);
-        let injector = Injector::new(rng.random(), scenario.pool.width);
+        let injector = Injector::new(rng.random(), scenario.traffic.rows.max as u32);
         Self { scenario, inputs, index, rng, injector, free_us: 0, trips: Vec::new() }
     }
 
     fn serve_and_inject(&mut self, arrivals: &[Arrival]) {
         for (arrival, input) in self.own(arrivals) {
-            while let Some(due_us) = self.injector.schedule.next_due_us()
+            while let Some(due_us) = self.injector.next_due_us()
                 && let now_us = due_us.max(self.free_us)
                 && now_us <= time_us(arrival)
             {
-                if let Some(plan) = self.injector.schedule.poll(now_us) {
-                    self.inject(now_us, plan);
+                if let Some(shape) = self.injector.poll(now_us) {
+                    self.inject(now_us, shape);
                 }
             }
-            let (now_us, hash) = (time_us(arrival).max(self.free_us), Digest::of(&input).hash);
+            let (now_us, prompt) = (time_us(arrival).max(self.free_us), input.rows() as u32);
             let queued = now_us == self.free_us;
-            if let (Some(plan), _) = self.injector.handle_arrival(now_us, queued, &input, &hash) {
-                self.inject(now_us, plan);
+            if let Some(shape) = self.injector.handle_arrival(now_us, queued, prompt) {
+                self.inject(now_us, shape);
             }
             self.send(now_us.max(self.free_us), &input, origin(arrival), false);
+            self.injector.handle_end(Shape { prompt, ..Shape::default() });
         }
     }
 
-    fn inject(&mut self, now_us: u64, plan: Plan) {
-        let Injection { input, is_decoy, .. } = self.injector.make(plan);
-        self.send(now_us, &input, Origin::Canary, !is_decoy);
+    fn inject(&mut self, now_us: u64, shape: Shape) {
+        let rows = canary::rows(shape.prompt as usize, self.scenario.pool.width, &mut self.rng);
+        self.send(now_us, &Tensor::round(&rows, Element::F32), Origin::Canary, true);
     }
 
     fn serve(&mut self, arrivals: &[Arrival], origin: fn(&Arrival) -> Origin) {
@@ -131,7 +118,8 @@ impl<'a> Gateway<'a> {
     ) -> impl Iterator<Item = (&'b Arrival, Tensor)> + use<'a, 'b> {
         let (inputs, index, count) = (self.inputs, self.index, self.scenario.pool.gateways);
         let own = all.iter().filter(move |arrival| arrival.user as usize % count == index);
-        own.map(|it| (it, Tensor::pack(&inputs.make(it.input.kind, it.input.rows, it.input.seed))))
+        let rows = |it: &Arrival| inputs.make(it.input.kind, it.input.rows, it.input.seed);
+        own.map(move |it| (it, Tensor::round(&rows(it), Element::F32)))
     }
 
     fn send(&mut self, at_us: u64, input: &Tensor, origin: Origin, is_checked: bool) {

@@ -3,16 +3,14 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_dispatch::{
-    Cargo, Config, Dispatcher,
-    canary::{Content, Plan, RecentInputs, Schedule, Shape, Shapes},
+    Cargo, Config, Dispatcher, RecentInputs,
+    canary::{Injector, Shape},
 };
 use hearthmesh_protocol::{Batch, PoolSecret, RequestId, Roster, digest_of};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use super::{
-    Scores,
     trips::{Job, Request, Trip, Trips},
     world::{Chore, Event, GatewayId, World},
 };
@@ -48,13 +46,8 @@ pub struct Gateway {
     pub counted_from_us: u64,
     /// Its answers are to be audited from this time on.
     pub calm_from_us: u64,
-    /// Of users' sessions with a language model.
-    pub shapes: Shapes,
+    pub injector: Injector,
     recent: RecentInputs,
-    schedule: Schedule,
-    content: Content,
-    /// Of the last live request. Stands in for `content` where no tensors are made.
-    latest_kind: InputKind,
 }
 
 impl Gateway {
@@ -85,11 +78,8 @@ impl Gateway {
             deferred: Vec::new(),
             counted_from_us: 0,
             calm_from_us: 0,
-            shapes: Shapes::default(),
+            injector: Injector::new(seed("schedule"), u32::MAX),
             recent: RecentInputs::default(),
-            schedule: Schedule::new(seed("schedule")),
-            content: Content::new(seed("content"), pool.width),
-            latest_kind: InputKind::Normal,
         }
     }
 }
@@ -121,21 +111,12 @@ impl World<'_> {
             let (gateway, input) = (&mut self.gateways[index], job.input);
             let mut hash = [0; 32];
             hash[..8].copy_from_slice(&input.seed.to_le_bytes());
-            let sighting = gateway.recent.note(&hash);
-            job.cargo.repeat = sighting.is_repeat();
+            job.cargo.repeat = gateway.recent.note(&hash);
             let ahead =
-                gateway.schedule.handle_arrival(self.agenda.now_us(), false, input.rows as u32);
-            match self.settings.scores {
-                _ if self.scenario.pool.model.is_some() => {
-                    gateway.shapes.handle_arrival(input.rows as u32)
-                }
-                Scores::Real => gateway.content.observe(&self.bench.tensor(&input), sighting),
-                Scores::Pooled if input.kind == InputKind::Crafted => {}
-                Scores::Pooled => gateway.latest_kind = input.kind,
-            }
+                gateway.injector.handle_arrival(self.agenda.now_us(), false, input.rows as u32);
             self.plan_canary(index);
-            if let Some(plan) = ahead {
-                self.inject_canary(index, plan);
+            if let Some(shape) = ahead {
+                self.inject_canary(index, shape);
             }
         }
         self.start_request(index, job);
@@ -158,9 +139,9 @@ impl World<'_> {
             Chore::Alarm(number) => self.ring(index, number),
             Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
             Chore::Canary => {
-                if let Some(plan) = self.gateways[index].schedule.poll(self.agenda.now_us()) {
+                if let Some(shape) = self.gateways[index].injector.poll(self.agenda.now_us()) {
                     self.plan_canary(index);
-                    self.inject_canary(index, plan);
+                    self.inject_canary(index, shape);
                 }
             }
             Chore::Progress => self.report_progress(index),
@@ -172,36 +153,26 @@ impl World<'_> {
     }
 
     fn plan_canary(&mut self, index: usize) {
-        if let Some(due_us) = self.gateways[index].schedule.next_due_us() {
+        if let Some(due_us) = self.gateways[index].injector.next_due_us() {
             self.plan(index, due_us, Chore::Canary);
         }
     }
 
-    fn inject_canary(&mut self, index: usize, plan: Plan) {
-        let (gateway, now_us) = (&mut self.gateways[index], self.agenda.now_us());
-        let (kind, rows) = (gateway.latest_kind, plan.rows as usize);
-        let mut job = Job {
-            due_us: now_us,
-            input: InputPlan { kind, rows, output: 1, seed: self.bench.secret_number(), hot: None },
-            cancel_after: None,
-            made: None,
-            cargo: Cargo { canary: true, ..Cargo::default() },
+    fn inject_canary(&mut self, index: usize, shape: Shape) {
+        let Shape { prompt, answer, hung_up, exact, streams, .. } = shape;
+        let is_text = self.scenario.pool.model.is_some();
+        let job = Job {
+            due_us: self.agenda.now_us(),
+            input: InputPlan {
+                kind: if is_text { InputKind::Tokens } else { InputKind::Normal },
+                rows: prompt as usize,
+                output: answer as usize + usize::from(hung_up.is_some()),
+                seed: self.bench.secret_number(),
+                hot: None,
+            },
+            cancel_after: hung_up.map(|_| answer as usize),
+            cargo: Cargo { canary: true, exact, streams, ..Cargo::default() },
         };
-        if self.scenario.pool.model.is_some() {
-            let rng = &mut ChaCha8Rng::seed_from_u64(job.input.seed);
-            let Some(Shape { prompt, answer, hung_up, .. }) =
-                gateway.shapes.draw(plan, u32::MAX, rng)
-            else {
-                return gateway.schedule.handle_unspent();
-            };
-            job.cancel_after = hung_up.map(|_| answer as usize);
-            let (rows, output) =
-                (prompt as usize, answer as usize + usize::from(hung_up.is_some()));
-            job.input = InputPlan { kind: InputKind::Tokens, rows, output, ..job.input };
-        } else if self.settings.scores == Scores::Real {
-            let input = gateway.content.make(plan);
-            (job.input.rows, job.made) = (input.rows(), Some(input.unpack().into()));
-        }
         self.scorecard.requests.canaries += 1;
         self.start_request(index, job);
     }

@@ -2,12 +2,12 @@
 //!
 //! Invariant: every user's request is answered, fails or is sent again, exactly once.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use hearthmesh_dispatch::{
     Action, Cargo, Departure, Event as News, Session, SessionError, Steps, canary::Shape,
 };
-use hearthmesh_model::{Matrix, STAGES_MAX, text::Sampling};
+use hearthmesh_model::STAGES_MAX;
 use hearthmesh_protocol::{RequestId, Route, Stage, StageSet};
 
 use super::{
@@ -26,8 +26,6 @@ pub struct Job {
     pub input: InputPlan,
     /// The tokens after which its user hangs up.
     pub cancel_after: Option<usize>,
-    /// The values of a canary that its gateway really made.
-    pub made: Option<Arc<Matrix>>,
     pub cargo: Cargo,
 }
 
@@ -102,7 +100,6 @@ impl Job {
             due_us,
             input: arrival.input,
             cancel_after: arrival.cancel_after,
-            made: None,
             cargo: Cargo { user: Some(arrival.user.into()), ..Cargo::default() },
         }
     }
@@ -360,17 +357,14 @@ impl World<'_> {
                 self.careers[altered.career].handle_answer(trip, audited);
             }
         }
-        if self.scenario.pool.model.is_some() {
-            let shape = Shape {
-                prompt: job.input.rows as u32,
-                answer: *released as u32,
-                hung_up: job.cancel_after.map(|_| Duration::ZERO),
-                is_chat: false,
-                ignore_eos: true,
-                sampling: Sampling { temperature: 0.0, top_p: 1.0, seed: 0, logprobs: None },
-            };
-            gateway.shapes.handle_end(shape);
-        }
+        gateway.injector.handle_end(Shape {
+            prompt: job.input.rows as u32,
+            answer: *released as u32,
+            hung_up: job.cancel_after.map(|_| Duration::ZERO),
+            exact: job.cargo.exact,
+            streams: job.cargo.streams,
+            ..Shape::default()
+        });
     }
 
     pub fn fail(&mut self, job: &Job) {

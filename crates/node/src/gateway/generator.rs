@@ -1,6 +1,7 @@
 //! What turns a session's outputs into an answer: a language model's sampler, or nothing at all.
 
 use async_trait::async_trait;
+use hearthmesh_dispatch::canary::Shape;
 use hearthmesh_model::Tensor;
 
 use super::answers::Entry;
@@ -22,4 +23,9 @@ pub trait Generator: Send + Sync {
 
     /// Returns once the user has hung up. May be dropped and called again.
     async fn cancelled(&self);
+
+    /// What its answer was like, now that it has ended. Canaries imitate that.
+    fn shape(&self) -> Shape {
+        Shape::default()
+    }
 }

@@ -7,7 +7,7 @@ mod stock;
 use std::{fmt, sync::Arc};
 
 use hearthmesh_judge::Reader;
-use hearthmesh_model::{Arithmetic, Block, Class, Dither, Element, Matrix, Tensor};
+use hearthmesh_model::{Arithmetic, Block, Class, Dither, Element, Matrix};
 use hearthmesh_protocol::{
     Digest, Excess, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, Reading, RequestId,
     Stage, StageSet, message::Scope,
@@ -21,7 +21,7 @@ pub use self::stock::Stock;
 use self::stock::{Deed, Sample, Shelf, Situation};
 use super::{Settings, career::Career, trips::Trip};
 use crate::{
-    arrivals::{Arrivals, InputPlan},
+    arrivals::Arrivals,
     cheater::mix,
     scenario::{Attack, Scenario},
 };
@@ -150,11 +150,6 @@ impl<'a> Bench<'a> {
 
     pub fn secret_number(&mut self) -> u64 {
         self.rng.random()
-    }
-
-    /// A user's input, as its gateway sees it.
-    pub fn tensor(&self, input: &InputPlan) -> Tensor {
-        Tensor::pack(&self.stock.inputs().make(input.kind, input.rows, input.seed))
     }
 
     /// Lets the cheater with this `index` alter its hop of `trip`.

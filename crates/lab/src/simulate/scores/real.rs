@@ -81,8 +81,7 @@ impl Bench<'_> {
             earlier.filter_map(|it| Some((it.position + 1, it.output.as_deref()?.clone())));
         let (from, x) = kept.next().unwrap_or_else(|| {
             let input = trip.job.input;
-            let planned = || self.stock.inputs().make(input.kind, input.rows, input.seed);
-            (0, trip.job.made.as_deref().cloned().unwrap_or_else(planned))
+            (0, self.stock.inputs().make(input.kind, input.rows, input.seed))
         });
         (from..position).fold(x, |x, position| self.output_at(trip, hands, (position, &x), careers))
     }

@@ -9,21 +9,14 @@ use std::{
     time::Duration,
 };
 
-use futures::{
-    FutureExt,
-    future::{OptionFuture, join_all},
-};
+use futures::FutureExt;
 use hearthmesh_dispatch::{
     Cargo, Steps,
-    canary::{Injection, Injector, Plan, Schedule},
+    canary::{self, Injector, Shape},
 };
-use hearthmesh_model::Tensor;
-use hearthmesh_protocol::{
-    Digest, encode,
-    message::{Gossip, ToGateway},
-};
+use hearthmesh_model::{Element, Tensor};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, task::JoinHandle, time::sleep};
+use tokio::{runtime::Handle, task::JoinHandle};
 
 use super::{
     Gateway,
@@ -31,70 +24,80 @@ use super::{
     driver::{Output, Request},
     start_now,
 };
-use crate::gateway::language::{self, Completions};
+use crate::{
+    Trusted,
+    gateway::{
+        api::{InferError, Served},
+        generator::Generator,
+        language::{Completions, ShortPrompts},
+    },
+};
 
 /// The gateway stays awake this long for a canary that joins a clump. If it rested, then on a busy
 /// machine it would lose its core, and the canary would come well after the clump.
 const AWAKE_MAX: Duration = Duration::from_micros(250);
-
-const GOSSIP_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Canaries {
     injector: Mutex<Injector>,
     alarm: Alarm,
     /// What `rests` gave at the last arrival.
     rests: AtomicU64,
-    /// With these, only the injector's schedule is used.
     language: Option<Arc<Completions>>,
-    /// A language model's next canary. It is made ahead, as a user's prompt is before it arrives here.
-    upcoming: Mutex<Option<(Plan, JoinHandle<Option<language::Canary>>)>>,
+    short_prompts: Arc<Mutex<ShortPrompts>>,
+    /// The next canary's prompt. It is made ahead, as a user's is before it arrives here.
+    upcoming: Mutex<Option<(Shape, JoinHandle<Option<Tensor>>)>>,
 }
 
 impl Canaries {
-    pub(super) fn new(width: usize, language: Option<Arc<Completions>>) -> io::Result<Self> {
-        let injector = Mutex::new(Injector::new(rand::random(), width));
+    pub(super) fn new(
+        node: &Trusted,
+        gateway: u16,
+        language: Option<Arc<Completions>>,
+    ) -> io::Result<Self> {
+        let short_prompts = ShortPrompts::open(&node.data_dir, gateway, node.pool.gateways.len())?;
         Ok(Self {
-            injector,
+            injector: Injector::new(rand::random(), node.pool.max_rows as u32).into(),
             alarm: Alarm::new()?,
             rests: 0.into(),
             language,
+            short_prompts: Arc::new(short_prompts.into()),
             upcoming: None.into(),
         })
     }
 }
 
 impl Gateway {
-    /// Learns from a user's request. True if its input has come before.
-    pub(super) fn note_arrival(&self, input: &Tensor, digest: &Digest) -> bool {
-        let (mut injector, now_us, rests) = (self.canaries.injector.lock(), self.now_us(), rests());
-        let queued = self.canaries.rests.swap(rests, Relaxed) == rests;
-        let (ahead, sighting) = injector.handle_arrival(now_us, queued, input, &digest.hash);
-        self.set_alarm(&injector.schedule, now_us);
-        if injector.is_unready() {
-            self.canaries.alarm.ring();
+    /// Carries a user's request, and learns from it what canaries are to be like.
+    pub(super) async fn carry_and_learn(
+        &self,
+        request: Request,
+        generator: &mut dyn Generator,
+    ) -> Result<Option<Served>, InferError> {
+        if !self.node.pool.verification {
+            return self.carry(request, generator).await;
         }
-        drop(injector);
-        if let Some(plan) = ahead {
-            self.launch(plan);
+        let (prompt, cargo) = (request.prompt.rows() as u32, request.cargo);
+        self.note_arrival(prompt);
+        let served = self.carry(request, generator).await;
+        if matches!(served, Ok(_) | Err(InferError::Cancelled)) {
+            let shape =
+                Shape { prompt, exact: cargo.exact, streams: cargo.streams, ..generator.shape() };
+            self.canaries.injector.lock().handle_end(shape);
         }
-        sighting.is_repeat()
+        served
     }
 
-    /// Learns from a user's session with a language model, whose prompt has so many `rows`.
-    pub(super) fn note_session(&self, rows: usize) {
-        let language = self.canaries.language.as_ref();
-        let Some(language) = language.filter(|_| self.node.pool.verification) else { return };
+    fn note_arrival(&self, prompt: u32) {
         let (mut injector, now_us, rests) = (self.canaries.injector.lock(), self.now_us(), rests());
         let queued = self.canaries.rests.swap(rests, Relaxed) == rests;
-        let ahead = injector.schedule.handle_arrival(now_us, queued, rows as u32);
-        self.set_alarm(&injector.schedule, now_us);
-        let next = injector.schedule.upcoming();
+        let ahead = injector.handle_arrival(now_us, queued, prompt);
+        self.set_alarm(&injector, now_us);
+        let next = injector.upcoming();
         drop(injector);
-        language.note_arrival(rows);
-        ahead.into_iter().for_each(|plan| self.launch(plan));
+        ahead.into_iter().for_each(|shape| self.launch(shape));
         let mut upcoming = self.canaries.upcoming.lock();
-        if let Some(plan) = next.filter(|plan| upcoming.as_ref().is_none_or(|it| it.0 != *plan)) {
-            *upcoming = Some((plan, tokio::spawn(language.clone().make_canary(plan))));
+        if let Some(shape) = next.filter(|next| upcoming.as_ref().is_none_or(|it| it.0 != *next)) {
+            *upcoming = Some((shape, tokio::spawn(self.handle().make_prompt(shape))));
         }
     }
 
@@ -102,46 +105,18 @@ impl Gateway {
     pub(super) async fn send_canaries(&self) {
         loop {
             self.canaries.alarm.rung().await;
-            let mut injector = self.canaries.injector.lock();
-            if self.canaries.language.is_none() {
-                injector.prepare();
-            }
-            let now_us = self.now_us();
-            let due = injector.schedule.poll(now_us);
-            self.set_alarm(&injector.schedule, now_us);
+            let (mut injector, now_us) = (self.canaries.injector.lock(), self.now_us());
+            let due = injector.poll(now_us);
+            self.set_alarm(&injector, now_us);
             drop(injector);
-            if let Some(plan) = due {
-                self.launch(plan);
-            }
+            due.into_iter().for_each(|shape| self.launch(shape));
         }
     }
 
-    /// Tells the other gateways what has come and gone here, for ever. What one misses is lost.
-    pub(super) async fn gossip(&self) {
-        let others = self.gateways.iter().enumerate().filter(|it| it.0 != usize::from(self.index));
-        loop {
-            sleep(GOSSIP_EVERY).await;
-            let untold = self.canaries.injector.lock().poll_gossip();
-            let untold: Vec<_> =
-                untold.into_iter().map(|it| encode(&ToGateway::Gossip(it))).collect();
-            let calls = others.clone().map(async |(_, other)| {
-                for message in &untold {
-                    other.call(message.clone(), GOSSIP_EVERY).await?;
-                }
-                Some(())
-            });
-            join_all(calls).await;
-        }
-    }
-
-    pub(super) fn hear_gossip(&self, gossip: Gossip) {
-        self.canaries.injector.lock().handle_gossip(gossip);
-    }
-
-    fn set_alarm(&self, schedule: &Schedule, now_us: u64) {
-        if let Some(due_us) = schedule.next_due_us() {
+    fn set_alarm(&self, injector: &Injector, now_us: u64) {
+        if let Some(due_us) = injector.next_due_us() {
             let wait = Duration::from_micros(due_us.saturating_sub(now_us));
-            if schedule.next_joins_clump() && wait < AWAKE_MAX {
+            if injector.next_joins_clump() && wait < AWAKE_MAX {
                 self.canaries.alarm.ring();
             } else {
                 self.canaries.alarm.set(wait);
@@ -151,40 +126,35 @@ impl Gateway {
 
     /// Takes the canary's place in line here and now. A new task would wait behind all the requests
     /// that have come, so that canaries would be the last of each batch.
-    fn launch(&self, plan: Plan) {
-        start_now(match self.canaries.language.clone() {
-            Some(language) => self.handle().converse(language, plan).boxed(),
-            None => self.handle().inject(plan).boxed(),
-        });
+    fn launch(&self, shape: Shape) {
+        start_now(self.handle().inject(shape).boxed());
     }
 
-    /// Has a session with the language model.
-    async fn converse(self: Arc<Self>, language: Arc<Completions>, plan: Plan) {
-        let made = self.canaries.upcoming.lock().take().filter(|it| it.0 == plan);
-        let made = OptionFuture::from(made.map(|it| it.1)).await;
-        let canary = match made.and_then(Result::ok).flatten() {
-            None => language.clone().make_canary(plan).await,
-            made => made,
+    /// The answer goes nowhere but to the auditor.
+    async fn inject(self: Arc<Self>, shape: Shape) {
+        let made = self.canaries.upcoming.lock().take_if(|it| it.0 == shape);
+        let prompt = match made {
+            Some((_, made)) => made.await.ok().flatten(),
+            None => self.clone().make_prompt(shape).await,
         };
-        let Some(canary) = canary else {
-            return self.canaries.injector.lock().schedule.handle_unspent();
-        };
-        let (prompt, mut completion) = canary.start(language);
+        let Some(prompt) = prompt else { return };
         let Ok(_admitted) = self.admit(&prompt) else { return };
+        let (steps, mut generator): (_, Box<dyn Generator>) = match &self.canaries.language {
+            Some(language) => (Steps::Many, Box::new(language.imitate(shape, prompt.rows()))),
+            None => (Steps::One, Box::new(Output::default())),
+        };
         self.state.lock().counters.canaries += 1;
-        let cargo = Cargo { canary: true, ..Cargo::default() };
-        let request = Request { user: None, cargo, steps: Steps::Many, prompt };
-        _ = self.carry(request, &mut completion).await;
+        let cargo =
+            Cargo { canary: true, exact: shape.exact, streams: shape.streams, ..Cargo::default() };
+        _ = self.carry(Request { user: None, cargo, steps, prompt }, &mut *generator).await;
     }
 
-    /// The output goes nowhere but to the auditor.
-    async fn inject(self: Arc<Self>, plan: Plan) {
-        let Injection { input, is_repeat, is_decoy } = self.canaries.injector.lock().make(plan);
-        let cargo = Cargo { canary: !is_decoy, repeat: is_repeat, ..Cargo::default() };
-        let Ok(_admitted) = self.admit(&input) else { return };
-        self.state.lock().counters.canaries += u64::from(!is_decoy);
-        let request = Request { user: None, cargo, steps: Steps::One, prompt: input };
-        _ = self.carry(request, &mut Output::default()).await;
+    async fn make_prompt(self: Arc<Self>, Shape { prompt, .. }: Shape) -> Option<Tensor> {
+        let Some(language) = &self.canaries.language else {
+            let rows = canary::rows(prompt as usize, self.node.pool.width, &mut rand::rng());
+            return Some(Tensor::round(&rows, Element::F32));
+        };
+        language.make_canary(prompt as usize, self.canaries.short_prompts.clone()).await
     }
 
     fn now_us(&self) -> u64 {

@@ -36,10 +36,7 @@ pub(in crate::gateway) struct Door {
 impl Handler for Door {
     fn admit(&self, peer: &PublicKey) -> Admission {
         match Peer::index_in(&self.gateway.node.pool.gateways, *peer) {
-            Some(_) => {
-                let decoy_bytes = self.gateway.node.pool.max_message_bytes(1);
-                Admission::Member { frame_limit_bytes: decoy_bytes.max(QUESTION_BYTES_MAX) }
-            }
+            Some(_) => Admission::Member { frame_limit_bytes: QUESTION_BYTES_MAX },
             None => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
         }
     }
@@ -68,10 +65,6 @@ impl Handler for Door {
             (Ok(ToGateway::Question(question)), Some(reply)) if from_gateway() => {
                 let api = self.api.clone();
                 tokio::spawn(async move { reply.send(api.reply(question).await) });
-            }
-            (Ok(ToGateway::Gossip(gossip)), Some(reply)) if from_gateway() => {
-                self.gateway.hear_gossip(gossip);
-                reply.send(Bytes::new());
             }
             _ => link.close(),
         }

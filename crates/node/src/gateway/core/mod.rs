@@ -28,7 +28,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use hearthmesh_dispatch::{Cargo, Config, Dispatcher, Steps};
+use hearthmesh_dispatch::{Cargo, Config, Dispatcher, RecentInputs, Steps};
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -90,6 +90,7 @@ struct State {
     presences: Presences,
     records: Records,
     flights: Flights,
+    recent: RecentInputs,
     counters: Counters,
 }
 
@@ -116,9 +117,10 @@ impl Gateway {
             dispatcher: Dispatcher::new(config, roster),
             records: Records::default(),
             flights: Flights::default(),
+            recent: RecentInputs::default(),
             counters: Counters::default(),
         };
-        let canaries = Canaries::new(node.pool.width, completions)?;
+        let canaries = Canaries::new(&node, index, completions)?;
         Ok(Arc::new_cyclic(|this| Self {
             this: this.clone(),
             index,
@@ -147,7 +149,6 @@ impl Gateway {
             self.save_rosters(),
             self.watch_auditors(),
             self.send_canaries(),
-            self.gossip(),
             self.report_absences(),
         );
     }
@@ -220,11 +221,11 @@ impl Core for Gateway {
     async fn infer(&self, caller: Caller, input: Tensor) -> Result<Answer, InferError> {
         let _admitted = self.admit(&input)?;
         let digest = self.node.pool.verification.then(|| Digest::of(&input));
-        let repeat = digest.is_some_and(|digest| self.note_arrival(&input, &digest));
+        let repeat = digest.is_some_and(|digest| self.state.lock().recent.note(&digest.hash));
         let cargo = Cargo { repeat, ..caller.into() };
         let (user, mut output) = (Some(caller.user), Output::default());
         let request = Request { user, cargo, steps: Steps::One, prompt: input };
-        let served = self.carry(request, &mut output).await?;
+        let served = self.carry_and_learn(request, &mut output).await?;
         output
             .0
             .zip(served)
@@ -239,10 +240,9 @@ impl Core for Gateway {
         generator: &mut dyn Generator,
     ) -> Result<Served, InferError> {
         let _admitted = self.admit(&prompt)?;
-        self.note_session(prompt.rows());
         let (user, cargo) = (Some(caller.user), caller.into());
         let request = Request { user, cargo, steps: Steps::Many, prompt };
-        self.carry(request, generator).await?.ok_or(InferError::Failed)
+        self.carry_and_learn(request, generator).await?.ok_or(InferError::Failed)
     }
 
     async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {

@@ -5,55 +5,35 @@
 
 use std::sync::Arc;
 
-use hearthmesh_dispatch::canary::{Plan, Shape};
+use hearthmesh_dispatch::canary::Shape;
 use hearthmesh_model::Tensor;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Completion, Completions, Settings};
-
-/// A canary that is ready to go.
-pub struct Canary {
-    shape: Shape,
-    prompt: Tensor,
-}
+use super::{Completion, Completions, Settings, ShortPrompts};
 
 impl Completions {
-    /// A user's session with a prompt of so many tokens is about to begin.
-    pub fn note_arrival(&self, tokens: usize) {
-        self.shapes.lock().handle_arrival(tokens as u32);
-    }
-
-    /// A user's session has ended, and not by a failure.
-    pub fn note_end(&self, completion: &Completion, tokens: usize, is_chat: bool) {
-        self.shapes.lock().handle_end(completion.shape(tokens, is_chat));
-    }
-
-    /// None until a user's session has ended, since there is nothing to look like.
-    pub async fn make_canary(self: Arc<Self>, plan: Plan) -> Option<Canary> {
-        let context = self.context as u32;
-        let shape = self.shapes.lock().draw(plan, context, &mut rand::rng())?;
-        let prompts = self.prompts.clone();
+    /// The rows of a new prompt of so many tokens. None if the corpus cannot be used.
+    pub async fn make_canary(
+        &self,
+        tokens: usize,
+        short: Arc<Mutex<ShortPrompts>>,
+    ) -> Option<Tensor> {
+        let (prompts, tokens) = (self.prompts.clone(), tokens.min(self.context - 1));
         let prompt = self.aside(move |model| {
-            let tokens = prompts.compose(
-                &model.text,
-                shape.prompt as usize,
-                shape.is_chat,
-                &mut rand::rng(),
-            );
+            let claim = |tokens: &[u32]| short.lock().claim(tokens);
+            let tokens = prompts.compose(&model.text, tokens, claim, &mut rand::rng());
             tokens.map(|tokens| model.embed(&tokens))
         });
-        let prompt =
-            prompt.await.inspect_err(|error| tracing::warn!(%error, "cannot use the corpus"));
-        Some(Canary { shape, prompt: prompt.ok()? })
+        prompt.await.inspect_err(|error| tracing::warn!(%error, "cannot use the corpus")).ok()
     }
-}
 
-impl Canary {
-    /// Its prompt's rows, and its generator, whose reader is a task of its own as a user's is.
-    pub fn start(self, shared: Arc<Completions>) -> (Tensor, Completion) {
-        let Shape { prompt, answer, hung_up, ignore_eos, sampling, .. } = self.shape;
-        let room = shared.context - prompt as usize;
-        let max_tokens = if hung_up.is_some() { room } else { answer as usize };
+    /// The generator for a canary with so many `prompt` tokens. Its reader is a task of its own, as a
+    /// user's is.
+    pub fn imitate(self: &Arc<Self>, shape: Shape, prompt: usize) -> Completion {
+        let Shape { answer, hung_up, ignore_eos, sampling, .. } = shape;
+        let room = self.context.saturating_sub(prompt);
+        let max_tokens = if hung_up.is_some() { room } else { room.min(answer as usize) };
         let settings = Settings {
             sampling,
             max_tokens,
@@ -61,7 +41,7 @@ impl Canary {
             ignore_eos,
             stops: Vec::new(),
         };
-        let (completion, mut reader) = Completion::new(shared, settings);
+        let (completion, mut reader) = Completion::new(self.clone(), settings);
         tokio::spawn(async move {
             for _ in 0..hung_up.map_or(u32::MAX, |_| answer) {
                 reader.pieces.recv().await?;
@@ -69,7 +49,7 @@ impl Canary {
             sleep(hung_up?).await;
             Some(())
         });
-        (self.prompt, completion)
+        completion
     }
 }
 
@@ -99,17 +79,14 @@ mod tests {
         let sampling = Sampling { temperature: 2.0, top_p: 1.0, seed: 0, logprobs: None };
         for (answer, hung_up) in [(900, None), (7, Some(Duration::from_millis(500)))] {
             let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
-            let plan = Plan { rows: 40 };
-            assert!(shared.clone().make_canary(plan).await.is_none());
-            let shape =
-                Shape { prompt: 40, answer, hung_up, is_chat: true, ignore_eos: false, sampling };
-            (0..2).for_each(|_| shared.shapes.lock().handle_end(shape));
-
-            let (prompt, mut canary) =
-                shared.clone().make_canary(plan).await.unwrap().start(shared);
+            let dir = tempfile::tempdir().unwrap();
+            let short = Arc::new(ShortPrompts::open(dir.path(), 0, 1).unwrap().into());
+            let prompt = shared.make_canary(40, short).await.unwrap();
+            let shape = Shape { answer, hung_up, sampling, ..Shape::default() };
+            let mut canary = shared.imitate(shape, 40);
             assert_eq!(prompt.rows(), 40);
             drive(prompt, &mut canary).await;
-            let seen = canary.shape(40, true);
+            let seen = canary.shape();
             assert_eq!((seen.answer, seen.hung_up.is_some()), (answer, hung_up.is_some()));
         }
     }

@@ -111,15 +111,6 @@ impl Completion {
         self.released + self.unreleased.len()
     }
 
-    /// What its session looked like, now that it has ended.
-    pub(super) fn shape(&self, prompt: usize, is_chat: bool) -> Shape {
-        let Settings { sampling, ignore_eos, .. } = self.settings;
-        let hung_up = self.hung_up.get().copied();
-        let answer = hung_up.map_or(self.released, |it| it.0) as u32;
-        let hung_up = hung_up.map(|it| it.1);
-        Shape { prompt: prompt as u32, answer, hung_up, is_chat, ignore_eos, sampling }
-    }
-
     /// Whether the session heard that its user had hung up.
     pub fn was_cancelled(&self) -> bool {
         self.hung_up.get().is_some()
@@ -169,6 +160,13 @@ impl Generator for Completion {
     async fn cancelled(&self) {
         self.reader.closed().await;
         self.hung_up.get_or_init(|| (self.released, self.last_released.elapsed()));
+    }
+
+    fn shape(&self) -> Shape {
+        let Settings { sampling, ignore_eos, .. } = self.settings;
+        let hung_up = self.hung_up.get().copied();
+        let answer = hung_up.map_or(self.released, |it| it.0) as u32;
+        Shape { answer, hung_up: hung_up.map(|it| it.1), ignore_eos, sampling, ..Shape::default() }
     }
 }
 

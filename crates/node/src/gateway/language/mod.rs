@@ -6,19 +6,19 @@
 mod canary;
 mod completion;
 mod head;
+mod short_prompts;
 
 use std::{sync::Arc, thread::available_parallelism};
 
 use anyhow::Result;
-use hearthmesh_dispatch::canary::{Prompts, Shapes};
+use hearthmesh_dispatch::canary::Prompts;
 use hearthmesh_model::{Element, Language, Model, Tensor, text::Text};
-use parking_lot::Mutex;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use self::head::Head;
 pub use self::{
-    canary::Canary,
     completion::{Completion, Finish, Piece, Reader, Settings},
+    short_prompts::ShortPrompts,
 };
 
 /// Prompts that are turned into rows at once. One takes far less time than its session's head.
@@ -33,7 +33,6 @@ pub struct Completions {
     head: Arc<Head>,
     preparing: Arc<Semaphore>,
     prompts: Arc<Prompts>,
-    shapes: Mutex<Shapes>,
 }
 
 /// A language model, as far as a gateway runs it.
@@ -52,14 +51,7 @@ impl Completions {
         let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;
         let prompts = Prompts::new(corpus, &model.text)?.into();
         let preparing = Semaphore::new(PREPARING_MAX).into();
-        Ok(Some(Arc::new(Self {
-            model,
-            context,
-            head,
-            preparing,
-            prompts,
-            shapes: Mutex::default(),
-        })))
+        Ok(Some(Arc::new(Self { model, context, head, preparing, prompts })))
     }
 
     /// Does `work` on another thread, first come first served.

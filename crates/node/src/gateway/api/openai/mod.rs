@@ -217,7 +217,6 @@ impl OpenAi {
 
     fn start(&self, prepared: Prepared) -> Running {
         let Prepared { form, prompt, settings, rows, prepaid, share, user } = prepared;
-        let completions = self.completions.clone();
         let (mut completion, reader) = Completion::new(self.completions.clone(), settings);
         let (api, slot, started) = (self.api.clone(), share.0.clone(), Instant::now());
         let session = tokio::spawn(async move {
@@ -236,9 +235,6 @@ impl OpenAi {
             api.tally.spent(used - completion.picked(), completion.picked());
             if let Ok(served) = &served {
                 api.tally.answered(served.audited, started.elapsed());
-            }
-            if served.is_ok() || completion.was_cancelled() {
-                completions.note_end(&completion, prompt.len(), form.endpoint == Endpoint::Chat);
             }
             drop(completion);
             let served = served?;
