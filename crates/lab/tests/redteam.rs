@@ -1,5 +1,7 @@
 //! The red team finds every planted leak, and none in the gateways' own injector.
 
+use std::sync::Arc;
+
 use hearthmesh_lab::{
     redteam::{Clues, Leak, Secrecy, Spotter, View, rehearse},
     scenario::Scenario,
@@ -23,13 +25,52 @@ fn shows_leak(secrecy: &Secrecy) -> Option<bool> {
 
 #[test]
 fn each_leaky_injector_scores_above_0_7_and_the_control_passes() {
-    for leak in Leak::ALL {
+    for leak in Leak::ALL.into_iter().filter(|leak| *leak != Leak::Neighbours) {
         let secrecy = rehearse(&scenario(250, ""), Some(leak));
         assert_eq!(shows_leak(&secrecy), Some(leak != Leak::None), "{leak}\n{secrecy}");
         assert_eq!(secrecy.is_replayed, leak == Leak::Replays, "{leak}\n{secrecy}");
         let fresh = secrecy.scores.iter().filter(|score| score.decides || score.fresh_only);
         let best = fresh.map(|score| score.within_volunteer.auc).fold(0.0, f64::max);
         assert_eq!(best > 0.7, leak != Leak::None, "{leak}\n{secrecy}");
+    }
+}
+
+/// What the whole first stage scores with these `clues`.
+fn first_stage(secrecy: &Secrecy, clues: Clues) -> f64 {
+    let score = secrecy.scores.iter().find(|it| it.view == View::FirstStage && it.clues == clues);
+    score.unwrap().overall.auc
+}
+
+fn sessions(duration_s: u32, traffic: &str) -> Scenario {
+    scenario(duration_s, &format!("{traffic}\n[pool]\nmodel = 'tiny'"))
+}
+
+#[test]
+fn lengths_just_beside_a_recent_sessions_are_found_where_the_old_score_saw_little() {
+    let sizes = "{ median = 200, p99 = 900, max = 1000 }";
+    let scenario = sessions(150, &format!("rows = {sizes}\noutput_tokens = {sizes}"));
+    let secrecy = rehearse(&scenario, Some(Leak::Neighbours));
+    assert!(first_stage(&secrecy, Clues::Traffic) > 0.9, "{secrecy}");
+    assert!(first_stage(&secrecy, Clues::OldTraffic) < 0.8, "{secrecy}");
+    assert_eq!(secrecy.holds, Some(false));
+}
+
+#[test]
+fn holding_out_parts_of_a_looped_trace_neither_fakes_a_leak_nor_hides_one() {
+    let (mut rng, mut at_s) = (StdRng::seed_from_u64(1), 0.0);
+    let mut csv = String::from("TIMESTAMP,ContextTokens\n");
+    for _ in 0..1500 {
+        at_s -= rng.random::<f64>().ln();
+        csv += &format!("{at_s},1\n");
+    }
+    let mut scenario = sessions(300, "");
+    scenario.traffic.recorded = Some(csv.parse().map(Arc::new).unwrap());
+    let secrecy = rehearse(&scenario, Some(Leak::None));
+    let old = secrecy.scores.iter().filter(|score| score.clues == Clues::OldTraffic);
+    assert!(old.map(|score| score.decides).eq([false; 2]), "{secrecy}");
+    assert_eq!(shows_leak(&secrecy), Some(false), "{secrecy}");
+    for leak in [Leak::FixedTimer, Leak::OneSource] {
+        assert_eq!(rehearse(&scenario, Some(leak)).holds, Some(false), "{leak}");
     }
 }
 
@@ -73,8 +114,8 @@ fn popular_inputs_give_away_half_their_share_and_the_report_says_so() {
 }
 
 #[test]
-fn a_run_with_few_canaries_does_not_test_the_promise() {
-    assert_eq!(rehearse(&scenario(20, ""), Some(Leak::OddSizes)).holds, None);
+fn a_run_with_few_canaries_can_break_the_promise_but_not_keep_it() {
+    assert_eq!(rehearse(&scenario(20, ""), Some(Leak::OddSizes)).holds, Some(false));
     assert_eq!(rehearse(&scenario(100, ""), Some(Leak::None)).holds, None);
     assert_eq!(rehearse(&scenario(1, "rate = 3"), None).holds, None);
 }

@@ -17,7 +17,7 @@ pub struct Args {
     /// The taps that a drill of the scenario left [default: tap its traffic in virtual time]
     #[arg(long, value_name = "DIR")]
     taps: Option<PathBuf>,
-    /// Use an injector with this flaw: bursts, fixed-timer, odd-sizes, one-source, replays or none
+    /// Use an injector with this flaw: bursts, fixed-timer, odd-sizes, one-source, replays, neighbours or none
     #[arg(long, conflicts_with = "taps")]
     leak: Option<Leak>,
 }
@@ -25,7 +25,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<Outcome> {
     let scenario = Scenario::load(&args.scenario)?;
     let secrecy = match &args.taps {
-        Some(dir) => assess(dir, scenario.pool.volunteers())
+        Some(dir) => assess(dir, &scenario)
             .with_context(|| format!("cannot read the taps in {}", dir.display()))?,
         None => rehearse(&scenario, args.leak),
     };

@@ -202,6 +202,7 @@ impl Load {
     /// Sends each request when it is due. Gives them all, in order, once they have ended, and what
     /// is then left to do: checking the last of their answers.
     pub async fn run(self: &Arc<Self>, supply: Supply, clock: Clock) -> Result<Unchecked> {
+        self.truth.record_zero(clock.zero_unix_s())?;
         let (ended, mut endings) = mpsc::channel::<Ending>(MOST_IN_FLIGHT);
         let (load, runtime) = (self.clone(), Handle::current());
         // The runtime's timers tick in milliseconds, which would add to latencies and mark real

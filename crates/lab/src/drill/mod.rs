@@ -79,7 +79,7 @@ pub async fn run(cluster: &Cluster) -> Result<(Report, Record)> {
     report.figures.extend(figures.into_iter().filter_map(|(name, it)| Some((name.into(), *it?))));
     if site.tapped {
         let _progress = Progress::new("Training the red team", 1);
-        let secrecy = redteam::assess(&site.tap_dir(), scenario.pool.volunteers())?;
+        let secrecy = redteam::assess(&site.tap_dir(), scenario)?;
         report.promises.canary_secrecy = secrecy.holds;
         if secrecy.holds == Some(false) {
             let auc = secrecy.best_deciding().filter(|_| !secrecy.is_replayed);

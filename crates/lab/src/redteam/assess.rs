@@ -10,30 +10,21 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use serde::Serialize;
 
 use super::{
-    classifier::{Auc, Example, held_out},
+    classifier::{Auc, CHANCE, Example, held_out},
     features::{Case, Clues},
     fresh::{fresh, lot, popular_repeats},
     history::History,
+    split::Split,
     tap::{Sight, Taps},
     truth::{Origin, Truth},
 };
-
-/// The most that still counts as chance.
-const CHANCE: f64 = 0.52;
-
-/// The promise holds if the upper end of every 95% interval for traffic is within `CHANCE`.
-/// All have to be, so their number needs no allowance.
-const SURELY_BELOW: f64 = 1.96;
-
-/// It is broken if the lower end of any is beyond. There are six, so these intervals are wider: over
-/// 99.8% for all of them together.
-const SURELY_ABOVE: f64 = 3.5;
+use crate::scenario::Scenario;
 
 /// A canary whose attempt fails is sent again: by the same gateway, within so long and so many attempts.
 const RETRIES_MS: u64 = 60_000;
 const ATTEMPTS_MAX: usize = 12;
 
-/// With fewer held-out canaries, a standard error cannot be relied on.
+/// With fewer held-out canaries, a score is quoted only if it breaks the promise.
 const FEWEST_CANARIES: usize = 80;
 
 /// Real trips kept for each canary. More would cost time and narrow the interval by under 5%.
@@ -41,6 +32,22 @@ const REAL_FOR_EACH_CANARY: usize = 10;
 
 /// How long a stalling volunteer waits. Much longer, and the gateway would take another route.
 const STALL_US: u64 = 20_000;
+
+/// Each classifier's clues, and whether popular repeats are set aside. Content is not promised, and an
+/// opening comes after the signature, where the promise ends.
+pub(super) const CLASSIFIERS: [(Clues, bool); 9] = [
+    (Clues::Traffic, false),
+    (Clues::OldTraffic, false),
+    (Clues::Stalling, false),
+    (Clues::Repeats, true),
+    (Clues::Content, true),
+    (Clues::Everything, true),
+    (Clues::Repeats, false),
+    (Clues::Everything, false),
+    (Clues::Opening, false),
+];
+/// So many of those need no tensors.
+pub(super) const WITHOUT_TENSORS: usize = 3;
 
 /// Who pools what they see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -90,10 +97,23 @@ pub struct Secrecy {
     pub scores: Vec<Score>,
 }
 
-/// Assesses the taps and the truth in `dir`, from a pool of `volunteers`.
-pub fn assess(dir: &Path, volunteers: usize) -> io::Result<Secrecy> {
+/// Assesses the taps and the truth that a drill of `scenario` left in `dir`.
+pub fn assess(dir: &Path, scenario: &Scenario) -> io::Result<Secrecy> {
     let (taps, truth) = (Taps::read(dir)?, Truth::open(dir)?);
-    Ok(Secrecy::of(&taps, &|sight| truth.origin(sight.input), volunteers, &View::ALL))
+    let split = Split::of(scenario, 1e3 * Truth::zero_unix_s(dir)?);
+    let labels = &|sight: &Sight| truth.origin(sight.input);
+    let run = Run { taps: &taps, labels, volunteers: scenario.pool.volunteers(), split };
+    Ok(Secrecy::of(&run, &View::ALL, &CLASSIFIERS))
+}
+
+/// What there is to assess.
+pub(super) struct Run<'a> {
+    pub taps: &'a Taps,
+    pub labels: Labels<'a>,
+    /// In the whole pool.
+    pub volunteers: usize,
+    /// None if holding out later times is enough for the data to be fresh.
+    pub split: Option<Split>,
 }
 
 /// Gives the true label of a trip.
@@ -118,13 +138,14 @@ impl View {
 }
 
 impl Secrecy {
-    pub(super) fn of(taps: &Taps, labels: Labels, volunteers: usize, views: &[View]) -> Self {
+    pub(super) fn of(run: &Run, views: &[View], classifiers: &[(Clues, bool)]) -> Self {
+        let Run { taps, labels, .. } = *run;
         let trips = one_hop_of_each_trip(taps.0.iter());
         let canaries = trips.iter().filter(|trip| labels(trip) == Origin::Canary).count();
         let popular = popular_repeats(&trips, labels);
         let scores = views
             .par_iter()
-            .flat_map(|view| Outlook::new(taps, *view, volunteers, labels, &popular).scores());
+            .flat_map(|view| Outlook::new(run, *view, &popular).scores(classifiers));
         let scores: Vec<Score> = scores.collect();
         let promised = scores.iter().filter(|score| score.decides);
         let promised = Vec::from_iter(promised.flat_map(|it| [it.overall, it.within_volunteer]));
@@ -148,7 +169,8 @@ impl Secrecy {
     fn best(&self, counts: impl Fn(&Score) -> bool) -> Option<Auc> {
         let aucs = self.scores.iter().filter(|score| counts(score));
         let aucs = aucs.flat_map(|score| [score.overall, score.within_volunteer]);
-        aucs.filter(|auc| auc.canaries >= FEWEST_CANARIES).max_by(|a, b| a.auc.total_cmp(&b.auc))
+        aucs.filter(|auc| auc.canaries >= FEWEST_CANARIES || is_broken(auc))
+            .max_by(|a, b| a.auc.total_cmp(&b.auc))
     }
 }
 
@@ -174,16 +196,18 @@ fn is_replayed<'a>(canaries: impl Iterator<Item = &'a Sight>) -> bool {
     replays > mistaken || 10 * answered_again > answered + 10
 }
 
-/// What the scores for traffic say of promise 5.
+/// What the scores for traffic say of promise 5: broken if any whole interval is above the limit, and
+/// kept if all are within it.
 fn rule(aucs: &[Auc]) -> Option<bool> {
-    let end = |auc: &Auc, errors: f64| {
-        (auc.canaries >= FEWEST_CANARIES).then_some(auc.auc + errors * auc.standard_error)
-    };
-    if aucs.iter().any(|auc| end(auc, -SURELY_ABOVE).is_some_and(|lower| lower > CHANCE)) {
+    if aucs.iter().any(is_broken) {
         return Some(false);
     }
-    let is_below = |auc| end(auc, SURELY_BELOW).is_some_and(|upper| upper <= CHANCE);
-    (!aucs.is_empty() && aucs.iter().all(is_below)).then_some(true)
+    let is_kept = |auc: &Auc| auc.canaries >= FEWEST_CANARIES && auc.auc + auc.margin <= CHANCE;
+    (!aucs.is_empty() && aucs.iter().all(is_kept)).then_some(true)
+}
+
+fn is_broken(auc: &Auc) -> bool {
+    auc.auc - auc.margin > CHANCE
 }
 
 /// The taps as one view divides them.
@@ -193,17 +217,13 @@ struct Outlook<'a> {
     coalitions: FxHashMap<u32, usize>,
     histories: FxHashMap<usize, History<'a>>,
     labels: Labels<'a>,
+    split: Option<&'a Split>,
     popular: &'a FxHashSet<u64>,
 }
 
 impl<'a> Outlook<'a> {
-    fn new(
-        taps: &'a Taps,
-        view: View,
-        volunteers: usize,
-        labels: Labels<'a>,
-        popular: &'a FxHashSet<u64>,
-    ) -> Self {
+    fn new(run: &'a Run, view: View, popular: &'a FxHashSet<u64>) -> Self {
+        let Run { taps, labels, volunteers, .. } = *run;
         let coalitions = view.coalitions(taps, volunteers);
         let hops: Vec<_> =
             taps.0.iter().filter(|hop| coalitions.contains_key(&hop.volunteer())).collect();
@@ -211,25 +231,17 @@ impl<'a> Outlook<'a> {
         hops.iter()
             .for_each(|hop| shared.entry(coalitions[&hop.volunteer()]).or_default().push(*hop));
         let histories = shared.into_iter().map(|(id, hops)| (id, History::new(hops))).collect();
-        Self { view, hops, coalitions, histories, labels, popular }
+        Self { view, hops, coalitions, histories, labels, split: run.split.as_ref(), popular }
     }
 
-    fn scores(&self) -> Vec<Score> {
+    fn scores(&self, classifiers: &[(Clues, bool)]) -> Vec<Score> {
         let signed = one_hop_of_each_trip(self.hops.iter().copied());
         let opened = one_hop_of_each_trip(self.hops.iter().copied().filter(|h| h.opened.is_some()));
         let fresh = fresh(&signed, self.popular, self.labels);
-        // Content is not promised, and an opening comes after the signature, where the promise ends.
-        let tests = [
-            (Clues::Traffic, false, true),
-            (Clues::Repeats, true, false),
-            (Clues::Content, true, false),
-            (Clues::Everything, true, false),
-            (Clues::Stalling, false, false),
-            (Clues::Repeats, false, false),
-            (Clues::Everything, false, false),
-            (Clues::Opening, false, false),
-        ];
-        let scores = tests.into_par_iter().filter_map(|(clues, fresh_only, decides)| {
+        let scores = classifiers.par_iter().filter_map(|&(clues, fresh_only)| {
+            // The old score is on fresh data too, unless a trace is looped.
+            let decides =
+                clues == Clues::Traffic || (clues == Clues::OldTraffic && self.split.is_none());
             let hops = match clues {
                 Clues::Opening => &opened,
                 _ if fresh_only => &fresh,
@@ -250,13 +262,18 @@ impl<'a> Outlook<'a> {
             Origin::User => lot(hop) < share,
             Origin::Attacker => false,
         });
-        kept.map(|hop| {
-            let signed_us = hop.signed_us + if clues == Clues::Stalling { STALL_US } else { 0 };
-            let past = self.histories[&self.coalitions[&hop.volunteer()]].past(hop, signed_us);
-            let features = Case { hop, past, is_canary: &is_canary }.features(clues);
-            Example { features, is_canary: is_canary(hop), volunteer: hop.volunteer() }
-        })
-        .collect()
+        let mut kept: Vec<_> = kept.collect();
+        if let Some(split) = self.split.filter(|_| clues != Clues::OldTraffic) {
+            kept.sort_by_cached_key(|hop| split.place(hop.issued_ms));
+        }
+        kept.into_iter()
+            .map(|hop| {
+                let signed_us = hop.signed_us + if clues == Clues::Stalling { STALL_US } else { 0 };
+                let past = self.histories[&self.coalitions[&hop.volunteer()]].past(hop, signed_us);
+                let features = Case { hop, past, is_canary: &is_canary }.features(clues);
+                Example { features, is_canary: is_canary(hop), volunteer: hop.volunteer() }
+            })
+            .collect()
     }
 }
 
@@ -283,7 +300,7 @@ impl fmt::Display for Secrecy {
         writeln!(f, "{} canaries in {} tapped trips; * decides", self.canaries, self.trips)?;
         writeln!(
             f,
-            "view        clues       trips  held out  AUC (95%)             in one volunteer"
+            "view        clues       trips  held out  AUC                   in one volunteer"
         )?;
         for score in &self.scores {
             let (view, clues) = (format!("{:?}", score.view), format!("{:?}", score.clues));
@@ -311,7 +328,7 @@ impl fmt::Display for Secrecy {
 
 impl fmt::Display for Auc {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let margin = 1.96 * self.standard_error;
+        let margin = self.margin;
         write!(f, "{:.3} ({:.3}-{:.3}) ", self.auc, self.auc - margin, self.auc + margin)
     }
 }
@@ -322,7 +339,8 @@ mod tests {
 
     #[test]
     fn the_promise_is_kept_only_if_every_interval_rules_out_a_leak() {
-        let auc = |auc, standard_error, canaries| Auc { auc, standard_error, canaries };
+        let auc =
+            |auc, standard_error, canaries| Auc::new(auc, standard_error, standard_error, canaries);
         let sure = auc(0.505, 0.004, 8000);
         assert_eq!(rule(&[sure, sure]), Some(true));
         assert_eq!(rule(&[sure, auc(0.50, 0.025, 150)]), None, "0.63 would have passed too");
@@ -330,6 +348,14 @@ mod tests {
         assert_eq!(rule(&[sure, auc(0.5, 0.0, 3)]), None);
         assert_eq!(rule(&[sure, auc(0.535, 0.004, 8000)]), Some(false));
         assert_eq!(rule(&[auc(0.63, 0.028, 120)]), Some(false));
+        assert_eq!(rule(&[sure, auc(0.529, 0.004, 8000)]), Some(false));
+        assert_eq!(rule(&[sure, auc(0.569, 0.0143, 440)]), Some(false));
+        assert_eq!(rule(&[sure, auc(0.95, 0.09, 12)]), Some(false));
+        assert_eq!(
+            rule(&[sure, Auc::new(1.0, 0.0, 0.3, 1)]),
+            None,
+            "one canary can be first by luck"
+        );
         assert_eq!(rule(&[]), None);
     }
 }

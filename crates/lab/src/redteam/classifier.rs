@@ -1,6 +1,6 @@
 //! Gradient-boosted trees, and how well they do on trips that they have not seen.
 //!
-//! Invariant: a trip is scored only by trees grown on earlier trips. So if canaries cannot be told
+//! Invariant: a trip is scored only by trees grown on trips before it in the order. So if canaries cannot be told
 //! apart, each canary's rank among real trips is uniform whatever was learned, and the interval
 //! holds.
 
@@ -11,6 +11,13 @@ use serde::Serialize;
 
 /// The run is cut into this many periods, and all but the first are held out in turn.
 const PERIODS: usize = 5;
+
+/// The most that still counts as chance.
+pub(super) const CHANCE: f64 = 0.52;
+/// Standard errors to either side of a 95% interval.
+const ERRORS: f64 = 1.96;
+/// Guessing scores so many of its standard errors above 0.5 once in 30,000 tries.
+const BEYOND_LUCK: f64 = 4.0;
 
 /// One trip.
 pub(super) struct Example {
@@ -25,14 +32,25 @@ pub(super) struct Example {
 pub struct Auc {
     /// The estimate.
     pub auc: f64,
-    /// Its 95% interval is 1.96 times this to either side.
+    /// DeLong's estimate, which is too small if canaries are few.
     pub standard_error: f64,
+    /// Its interval reaches this far to either side: 95%, but wider with under about 900 canaries,
+    /// so that luck all but never puts the whole of it above 0.52.
+    pub margin: f64,
     /// The held-out canaries that it rests on.
     pub canaries: usize,
 }
 
+impl Auc {
+    /// `luck` is the standard error that guessing would have on the same trips.
+    pub(super) fn new(auc: f64, standard_error: f64, luck: f64, canaries: usize) -> Self {
+        let margin = (ERRORS * standard_error).max(BEYOND_LUCK * luck - (CHANCE - 0.5));
+        Self { auc, standard_error, margin, canaries }
+    }
+}
+
 /// The AUC over all pairs of trips, and over pairs that the same volunteer saw. None if no canary
-/// could be scored. `examples` are in order of time.
+/// could be scored. Each part of `examples` is scored by trees grown on the parts before it.
 pub(super) fn held_out(examples: &[Example]) -> Option<[Auc; 2]> {
     let edge = |period: usize| examples.len() * period / PERIODS;
     let periods = (1..PERIODS).into_par_iter().filter_map(|period| {
@@ -87,6 +105,8 @@ struct Ranks {
     of_canaries: Vec<f64>,
     /// What the real trips add to the variance of the sum of `of_canaries`.
     variance_of_real: f64,
+    /// The variance of that sum if scores were guesses: Mann and Whitney's.
+    variance_by_luck: f64,
 }
 
 impl Ranks {
@@ -100,13 +120,17 @@ impl Ranks {
         let of_real: Vec<f64> = real.iter().map(|score| rank(*score, &canaries)).collect();
         let (_, variance) = mean_and_variance(&of_real);
         self.variance_of_real += variance * (canaries.len() as f64).powi(2) / real.len() as f64;
+        let (canaries, real) = (canaries.len() as f64, real.len() as f64);
+        self.variance_by_luck += canaries * (canaries + real + 1.0) / (12.0 * real);
     }
 
     fn auc(&self) -> Option<Auc> {
         let canaries = self.of_canaries.len();
         let (auc, variance) = mean_and_variance(&self.of_canaries);
         let deviation = (variance * canaries as f64 + self.variance_of_real).sqrt();
-        (canaries > 0).then(|| Auc { auc, standard_error: deviation / canaries as f64, canaries })
+        let [error, luck] =
+            [deviation, self.variance_by_luck.sqrt()].map(|it| it / canaries as f64);
+        (canaries > 0).then(|| Auc::new(auc, error, luck, canaries))
     }
 }
 

@@ -11,13 +11,19 @@ use super::{
 /// How many earlier hops are searched for a twin or a near copy.
 const SEARCHED: usize = 1024;
 
+/// Lengths that differ by at most these shares are twins, near neighbours and far ones.
+const NEIGHBOURS: [f64; 3] = [0.0, 0.04, 0.2];
+
 /// Which features the classifier gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Clues {
-    /// Size, gaps, local rate, source, route and ids.
+    /// Sizes with their twins and neighbours, class, gaps, local rate, source, route and ids.
     Traffic,
-    /// The same, for a volunteer that puts off signing, to see what comes next.
+    /// The same without the class and most twins and neighbours, and held out by time even where a
+    /// trace is looped. Earlier versions judged by this.
+    OldTraffic,
+    /// Traffic, for a volunteer that puts off signing, to see what comes next.
     Stalling,
     /// Exact and near repeats.
     Repeats,
@@ -41,6 +47,11 @@ impl Case<'_> {
     pub(super) fn features(&self, clues: Clues) -> Vec<f64> {
         match clues {
             Clues::Traffic | Clues::Stalling => {
+                let likeness = [&self.past.stream, &self.past.stage].map(|a| self.likeness(a));
+                let class = vec![u8::from(self.hop.is_exact).into()];
+                [self.features(Clues::OldTraffic), likeness.concat(), class].concat()
+            }
+            Clues::OldTraffic => {
                 let rhythm = [&self.past.stream, &self.past.stage].map(|a| self.rhythm(a)).concat();
                 [self.size(), self.answer(), self.timing(), rhythm, self.source(), self.ids()]
                     .concat()
@@ -103,6 +114,35 @@ impl Case<'_> {
             closed_us,
             closed_us - last_us,
         ]
+    }
+
+    /// How near other sessions come to this one: in the prompt's length, the answer's, and both.
+    fn likeness(&self, around: &Around) -> Vec<f64> {
+        let apart = |a: u32, b: u32| f64::from(a.abs_diff(b)) / f64::from(a.max(b).max(1));
+        let distances = |other: &Sight| {
+            let (prompt, answer) =
+                (apart(other.rows, self.hop.rows), apart(other.tokens, self.hop.tokens));
+            [prompt, answer, prompt.max(answer)]
+        };
+        let before: Vec<_> = around.latest(SEARCHED).map(distances).collect();
+        let after: Vec<_> = around.after.iter().map(|other| distances(other)).collect();
+        let mut features = Vec::new();
+        for length in 0..3 {
+            let latest = |count| before.iter().take(count).map(|it| it[length]);
+            features.extend([4, 32, SEARCHED].map(|count| latest(count).fold(f64::NAN, f64::min)));
+            features.push(after.iter().map(|it| it[length]).fold(f64::NAN, f64::min));
+            for reach in NEIGHBOURS {
+                let are_near = |count| latest(count).map(|distance| distance <= reach);
+                features
+                    .push(or_nan(are_near(SEARCHED).position(|it| it).map(|steps| steps as f64)));
+                features.extend([16, 128, SEARCHED].map(|count| mean(are_near(count))));
+            }
+        }
+        // A later turn's prompt holds an earlier session, and a little more.
+        let added = |other: &Sight| self.hop.rows.checked_sub(other.rows + other.tokens + 1);
+        let least_added = |count| around.latest(count).filter_map(added).min().map(f64::from);
+        features.extend([16, 256].map(|count| or_nan(least_added(count))));
+        features
     }
 
     fn timing(&self) -> Vec<f64> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const ROWS: usize = 64;
 
 /// What the first rows of a tensor are like.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Glimpse {
     /// Of the first two rows; NaN where there is none. The first is the logarithm of the first
     /// row's root mean square.

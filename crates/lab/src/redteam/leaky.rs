@@ -30,17 +30,20 @@ pub enum Leak {
     OneSource,
     /// They come from a small set that is used again and again.
     Replays,
+    /// Both their lengths are just beside those of a session that has lately begun.
+    Neighbours,
 }
 
 impl Leak {
     /// The control and every flaw.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::None,
         Self::Bursts,
         Self::FixedTimer,
         Self::OddSizes,
         Self::OneSource,
         Self::Replays,
+        Self::Neighbours,
     ];
 
     /// The canaries that this injector adds to `live`, in no order. But for its flaw, each has the
@@ -63,6 +66,12 @@ impl Leak {
                 Self::Replays if index >= REPLAYED => {
                     canary.input = canaries[index % REPLAYED].input
                 }
+                Self::Neighbours => {
+                    let before = &live[..live.partition_point(|it| it.at_s <= canary.at_s)];
+                    let like = before[before.len().saturating_sub(STRETCH)..].choose(rng);
+                    let like = like.expect("no canary comes before the first request").input;
+                    (canary.input.rows, canary.input.output) = (like.rows + 1, like.output + 1);
+                }
                 Self::None | Self::Bursts | Self::Replays => {}
             }
             canaries.push(canary);
@@ -78,6 +87,7 @@ impl Leak {
             Self::OddSizes => "odd-sizes",
             Self::OneSource => "one-source",
             Self::Replays => "replays",
+            Self::Neighbours => "neighbours",
         }
     }
 }
@@ -88,13 +98,8 @@ fn flawless(live: &[Arrival], rng: &mut impl Rng) -> Arrival {
     let last = (place + STRETCH).min(live.len() - 1);
     let at_s = rng.random_range(live[place].at_s..=live[last].at_s);
     let mut any = || *live.choose(rng).expect("there is traffic");
-    let (user, like) = (any().user, any().input);
-    Arrival {
-        at_s,
-        user,
-        input: InputPlan { seed: rng.random(), hot: None, ..like },
-        cancel_after: None,
-    }
+    let (user, like) = (any().user, any());
+    Arrival { at_s, user, input: InputPlan { seed: rng.random(), hot: None, ..like.input }, ..like }
 }
 
 impl fmt::Display for Leak {

@@ -2,8 +2,8 @@
 //!
 //! Volunteers write all that they see to a [`Tap`], and the load generator writes what it sends to
 //! the [`Truth`]; a trip whose input it did not send is a canary, so gateways give nothing away.
-//! [`assess()`] then trains a gradient-boosted classifier on the earlier trips and scores it on the
-//! later ones. The [`Spotter`] is what a cheater can learn as it goes, without labels.
+//! [`assess()`] then trains a gradient-boosted classifier on some of the trips and scores it on
+//! fresh ones. The [`Spotter`] is what a cheater can learn as it goes, without labels.
 
 mod assess;
 mod classifier;
@@ -13,6 +13,7 @@ mod glimpse;
 mod history;
 mod leaky;
 mod rehearsal;
+mod split;
 mod spotter;
 mod tap;
 mod truth;

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use hearthmesh_model::Tensor;
+use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     RequestId, encode,
     message::{Job, Open},
@@ -52,6 +52,8 @@ pub(super) struct Sight {
     pub later_us: [u64; 3],
     /// Of each value in the ticket's input, and in the tensor that came.
     pub value_bytes: [u8; 2],
+    /// The ticket asks for `exact` at every stage.
+    pub is_exact: bool,
     pub glimpse: Glimpse,
     /// Filled in when the tap is read.
     #[serde(skip)]
@@ -183,6 +185,7 @@ impl Event {
             tokens: 0,
             later_us: [at_us; 3],
             value_bytes: [input.element, job.input.element()].map(|element| element.size() as u8),
+            is_exact: ticket.route.iter().all(|waypoint| waypoint.class == Class::Exact),
             glimpse: Glimpse::of(&job.input, &computed),
             opened: None,
         })))

@@ -4,9 +4,9 @@
 //! has come knows that job's label.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Write},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use hearthmesh_model::{Element, Matrix, Tensor};
@@ -16,6 +16,8 @@ use rustc_hash::FxHashMap;
 use crate::record::fingerprint;
 
 const FILE_NAME: &str = "truth";
+/// Holds the date at which the traffic began, in seconds.
+const ZERO_FILE_NAME: &str = "zero";
 /// An input's fingerprint, and a byte that says whether it was hostile.
 const RECORD_BYTES: usize = 9;
 
@@ -29,13 +31,22 @@ pub(super) enum Origin {
 }
 
 /// The load generator's end.
-pub struct TruthWriter(File);
+pub struct TruthWriter {
+    file: File,
+    dir: PathBuf,
+}
 
 impl TruthWriter {
     /// Adds to the record in `dir`, the directory of the taps.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        std::fs::create_dir_all(dir)?;
-        File::options().create(true).append(true).open(dir.join(FILE_NAME)).map(Self)
+        fs::create_dir_all(dir)?;
+        let file = File::options().create(true).append(true).open(dir.join(FILE_NAME))?;
+        Ok(Self { file, dir: dir.into() })
+    }
+
+    /// Notes when the scenario's time began.
+    pub fn record_zero(&self, unix_s: f64) -> io::Result<()> {
+        fs::write(self.dir.join(ZERO_FILE_NAME), unix_s.to_string())
     }
 
     /// Call it before sending `input`. `hostile` marks one that was crafted to attack the pool.
@@ -48,7 +59,7 @@ impl TruthWriter {
             records.extend(fingerprint(&Digest::of(tensor).hash).to_le_bytes());
             records.push(hostile.into());
         }
-        (&self.0).write_all(&records)
+        (&self.file).write_all(&records)
     }
 }
 
@@ -73,6 +84,11 @@ impl Truth {
     pub fn is_canary(&mut self, input: &Digest) -> io::Result<bool> {
         self.catch_up()?;
         Ok(self.origin(fingerprint(&input.hash)) == Origin::Canary)
+    }
+
+    /// What [`TruthWriter::record_zero`] noted in `dir`.
+    pub(super) fn zero_unix_s(dir: &Path) -> io::Result<f64> {
+        fs::read_to_string(dir.join(ZERO_FILE_NAME))?.parse().map_err(io::Error::other)
     }
 
     pub(super) fn origin(&self, input: u64) -> Origin {

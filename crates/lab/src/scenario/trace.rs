@@ -21,6 +21,11 @@ pub struct Recorded {
 }
 
 impl Trace {
+    /// How many requests it has.
+    pub fn length(&self) -> usize {
+        self.requests.len()
+    }
+
     /// The request at `place` of the looped trace.
     pub fn at(&self, place: usize) -> Recorded {
         self.requests[place % self.requests.len()]
