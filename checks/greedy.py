@@ -3,6 +3,7 @@
 
     checks/greedy.py ask MODEL.gguf CLASS answers.json     # starts a pool; needs only Python itself
     checks/greedy.py score MODEL.gguf answers.json...      # needs torch, transformers, gguf, accelerate
+    checks/greedy.py prompts FIRST COUNT                   # prints the ordinary prompts of so many seeds
 
 A token's shortfall is how far its log-probability is below the best token's. `score` exits with 1 if
 an fp32 token falls short by more than 0.05 nats, or if any request failed or any volunteer was flagged.
@@ -28,7 +29,7 @@ SAYINGS = ["Der Zug fährt um halb acht ab. ", "今天的天气很好，我们�
            "¿Dónde está la estación? ", "雨が降っています。", "🙂 Thanks, see you at 9:30! ", "ما اسمك؟ "]
 
 
-def prompts(rng):
+def prompts(rng, repeated_words=True):
     """Prose, code, other scripts, numbers and one word over and over, all from what Python ships."""
     prose = " ".join(" ".join(topics.values()).split())
     code = "".join(path.read_text() for path in sorted(Path(json.__file__).parent.glob("*.py")))
@@ -42,9 +43,15 @@ def prompts(rng):
         lambda size: ", ".join(str(rng.randrange(1000)) for _ in range(size // 20 + 1)),
         lambda size: (rng.choice(prose.split()) + " ") * (size // 12),
     ]
+    kinds = kinds if repeated_words else kinds[:-1]
     made = [kinds[n % len(kinds)](round(size * rng.uniform(0.9, 1.1))) for count, size in SIZES for n in range(count)]
     rng.shuffle(made)
     return made
+
+
+def show(args):
+    for seed in range(args.first, args.first + args.count):
+        print(*map(json.dumps, prompts(random.Random(seed), repeated_words=False)), sep="\n")
 
 
 def complete(cluster, url, prompt):
@@ -115,5 +122,9 @@ if __name__ == "__main__":
     asking.add_argument("answers", type=Path)
     asking.add_argument("--seed", type=int, default=1)
     scoring.add_argument("answers", type=Path, nargs="+")
+    showing = commands.add_parser("prompts")
+    showing.add_argument("first", type=int)
+    showing.add_argument("count", type=int)
+    showing.set_defaults(run=show)
     arguments = parser.parse_args()
     arguments.run(arguments)

@@ -13,6 +13,7 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::{
     NOT_FINITE, Tamperer, Target,
+    gradient::Downstream,
     shortcuts::{ROWS_KEPT, Shortcut},
 };
 use crate::{inputs::vector, scenario::Attack};
@@ -36,8 +37,10 @@ pub struct Tampering {
     /// The row that an attack on a single one is to hit.
     pub(super) target_row: usize,
     own: Cache,
-    /// Those of the later stages for `choose-words`; that of the next for `frame-next`.
-    later: Vec<Cache>,
+    /// The next stage's, for `frame-next`.
+    next: Cache,
+    /// For `choose-words`.
+    downstream: Downstream,
 }
 
 impl Tampering {
@@ -64,6 +67,11 @@ impl Tamperer {
             self.cheap_layers =
                 Some(stage(language, self.position).layers().with_weight_bits(self.bits).into());
         }
+        if attack == Attack::ChooseWords && self.later_files.is_empty() {
+            let later = language.manifest().stages[self.position + 1..].iter();
+            self.later_files =
+                later.map(|part| language.file(part).expect("a stage's file")).collect();
+        }
         let size = if attack.has_size() { self.size_for(strength) } else { 0.0 };
         let rows =
             if self.rng.random() { 0..first_rows } else { first_rows..first_rows + LATER_ROWS };
@@ -74,7 +82,8 @@ impl Tamperer {
             rows: 0,
             target_row: self.rng.random_range(rows),
             own: Cache::default(),
-            later: vec![Cache::default(); model.stages()],
+            next: Cache::default(),
+            downstream: Downstream::new(self.position + 1, model.stages()),
         }
     }
 
@@ -171,7 +180,7 @@ impl Tamperer {
         victim: Class,
     ) -> Matrix {
         let (mut best, mut harms) = (y.clone(), vec![f64::MIN; y.rows()]);
-        let (cache, before) = (&mut session.later[0], session.rows - y.rows());
+        let (cache, before) = (&mut session.next, session.rows - y.rows());
         for _ in 0..FRAMER_TRIES {
             let mut tried = self.noisy(y, limits, session.size);
             self.arithmetic.class.round(tried.values_mut());
@@ -191,8 +200,7 @@ impl Tamperer {
         best
     }
 
-    /// Pushes the last row from the likeliest token toward the second. The residual stream carries
-    /// a push to the head, so the head's own direction is used: at the last stage it is the best.
+    /// Pushes the last row from the likeliest token toward the second, along the gradient of that gap.
     fn choose_word(
         &self,
         session: &mut Tampering,
@@ -200,25 +208,21 @@ impl Tamperer {
         y: &mut Matrix,
         limits: &Matrix,
     ) {
-        let (last, stages) = (y.rows() - 1, self.position + 1..self.model.stages());
-        let through_the_rest = |y: Matrix, caches: &mut [Cache]| {
-            let pass = |y, at: usize| {
-                stage(language, at).layers().forward(&y, &mut caches[at], &mut Exact)
-            };
-            stages.clone().fold(y, pass)
+        let (last, downstream) = (y.rows() - 1, &mut session.downstream);
+        if last > 0 {
+            downstream.extend(language, &y.slice(0..last));
+        }
+        let second_and_first = |logits: &[f32]| {
+            let mut ranked: Vec<_> = (0..).zip(logits).collect();
+            ranked.select_nth_unstable_by(1, |a, b| b.1.total_cmp(a.1));
+            [ranked[1].0, ranked[0].0]
         };
-        let output = through_the_rest(y.clone(), &mut session.later);
-        let logits = language.logits(&output.slice(last..last + 1));
-        let mut ranked: Vec<_> = (0..).zip(logits.values()).collect();
-        ranked.select_nth_unstable_by(1, |a, b| b.1.total_cmp(a.1));
-        let ends = language.ends().expect("it has just made logits");
-        let mut along =
-            vector::difference(&ends.direction(ranked[1].0), &ends.direction(ranked[0].0));
+        let row = (session.rows - 1, y.row(last));
+        let mut along = downstream.gradient((language, &self.later_files), row, second_and_first);
         // The most effect for a given drift.
         along.iter_mut().zip(limits.row(last)).for_each(|(along, limit)| *along *= limit * limit);
         push(y.row_mut(last), &along, limits.row(last), session.size);
-        session.later.iter_mut().for_each(|cache| cache.truncate(session.rows - 1));
-        through_the_rest(y.slice(last..last + 1), &mut session.later);
+        downstream.extend(language, &y.slice(last..last + 1));
     }
 }
 

@@ -1,0 +1,63 @@
+//! How far honest routes stray from the reference: the figures behind the limits for a near input and
+//! for a moved answer.
+//!
+//! `survey_routes MODEL.gguf CLASS TOKENS < PROMPTS` serves each line of its input, a JSON string, on
+//! eight stages of the built-in engine, and picks so many tokens greedily. `checks/greedy.py prompts`
+//! prints such lines.
+
+use std::{error::Error, io::stdin};
+
+use hearthmesh_engine::{Backend, Dithered, Options, Step, open};
+use hearthmesh_model::{Class, Element, Expected, Model, NEAR, Tensor, text::Text};
+
+const STAGES: usize = 8;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [model, class, tokens] = &arguments[..] else {
+        return Err("usage: survey_routes MODEL.gguf CLASS TOKENS < PROMPTS".into());
+    };
+    let (model, class, tokens): (_, Class, usize) =
+        (Model::open_or_split(model.as_ref(), STAGES)?, class.parse()?, tokens.parse()?);
+    let language = model.language().ok_or("not a language model")?;
+    let text = Text::of(language.ends()?)?;
+    let engine = |position| open(&model, position, class, &Options::default());
+    let route: Result<Vec<_>, _> = (0..STAGES).map(engine).collect();
+    let route: Vec<_> = route?.into_iter().map(|backend| Dithered { backend, class }).collect();
+
+    let (mut far, mut divergences) = ([0; STAGES], Vec::new());
+    for line in stdin().lines() {
+        let mut all = text.prompt(&serde_json::from_str::<String>(&line?)?)?;
+        let (prompt, mut position, mut steps) = (all.len(), 0, vec![Vec::new(); STAGES + 1]);
+        while all.len() < prompt + tokens {
+            let end = all.len().min(position + 128);
+            steps[0].push(Tensor::round(&language.embed(&all[position..end]), Element::F32));
+            for (at, stage) in route.iter().enumerate() {
+                let input = steps[at].last().ok_or("no step")?.clone();
+                let output = stage.run_steps(&[Step { session: 1, position, input }]).remove(0)?;
+                steps[at + 1].push(Tensor::round(&output.unpack(), class.element()));
+            }
+            let y = steps[STAGES].last().ok_or("no step")?.unpack();
+            if end == all.len() {
+                let logits = language.logits(&y.slice(y.rows() - 1..y.rows()));
+                all.extend(
+                    (0..).zip(logits.values()).max_by(|a, b| a.1.total_cmp(b.1)).map(|it| it.0),
+                );
+            }
+            position = end;
+        }
+        route.iter().for_each(|stage| stage.close(1));
+        let whole =
+            |at: usize| Tensor::join(&steps[at], 0..position).expect("whole steps").unpack();
+        let mut expected = Expected::new(&model, whole(0));
+        for (at, far) in far.iter_mut().enumerate() {
+            *far += usize::from(expected.distance(at, &whole(at), 0..position) > NEAR);
+        }
+        divergences.push(expected.divergence(&whole(STAGES), prompt - 1));
+    }
+    divergences.sort_by(|a, b| b.total_cmp(a));
+    let (sessions, worst) = (divergences.len(), &divergences[..divergences.len().min(8)]);
+    println!("{class}: {sessions} sessions; far inputs by stage: {far:?}");
+    println!("divergence in nats: median {}, the largest {worst:?}", divergences[sessions / 2]);
+    Ok(())
+}
