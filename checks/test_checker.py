@@ -19,7 +19,7 @@ EVIDENCE_HASH = "ab" * 32
 def chain(names):
     last = "00" * 32
     for index, name in enumerate(names, 1):
-        verdict = dict(index=index, kind="flagged", volunteer=name, time_ms=0, ground="beyond-bound")
+        verdict = dict(index=index, kind="flagged", volunteer=name, time_ms=0, grounds="drift")
         last = link(last, verdict, EVIDENCE_HASH)
         yield verdict | dict(hash=last)
 

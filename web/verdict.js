@@ -6,7 +6,7 @@ import { plot } from "./plot.js";
 const REQUESTS_SHOWN = 8;
 // A drift above this gets a logarithmic axis.
 const LINEAR_DRIFT_MAX = 8;
-const isHit = (summary) => summary.ground === "beyond-bound";
+const isHit = (summary) => summary.steps.length > 0;
 
 function deed(summary) {
   const { steps, volunteer } = summary;

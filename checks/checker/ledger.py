@@ -29,7 +29,7 @@ def link(hash_before, verdict, evidence_hash):
     """A verdict's hash, by the recipe in docs/ledger.md."""
     from blake3 import blake3
 
-    said = json.dumps({key: verdict[key] for key in ("kind", "volunteer", "time_ms", "ground")}, separators=(",", ":"))
+    said = json.dumps({key: verdict[key] for key in ("kind", "volunteer", "time_ms", "grounds", "formerly") if key in verdict}, separators=(",", ":"))
     parts = bytes.fromhex(hash_before) + verdict["index"].to_bytes(8, "little") + bytes.fromhex(evidence_hash) + said.encode()
     return blake3(parts, derive_key_context="hearthmesh verdict chain v1").hexdigest()
 

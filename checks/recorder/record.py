@@ -50,7 +50,7 @@ async def record(binary, scenario, cluster):
         verdicts = max((read["verdicts"] or [] for read in clients.reads), key=len)
         answers = [request for request in clients.requests if request["status"] == 200]
         await asyncio.to_thread(closing.measure_errors, answers, stages)
-        await closing.look_up_receipts(clients, answers, {verdict["volunteer"] for verdict in verdicts})
+        await closing.look_up_receipts(clients, answers, {verdict["volunteer"] for verdict in verdicts if verdict["kind"] == "flagged"})
         tainted = await closing.list_tainted(clients)
         evidence = [await closing.recheck_evidence(clients, binary, verdict["index"]) for verdict in verdicts]
         first_looks = [receipt for look in clients.first_looks.values() for receipt in await look]

@@ -21,7 +21,7 @@ const QUIRKS: u32 = 400;
 const RESTART_EVERY_S: f64 = 1_800.0;
 
 /// What is counted in each pool.
-const COUNTS: [(&str, Count); 12] = [
+const COUNTS: [(&str, Count); 11] = [
     ("requests", |run| run.report.requests.sent),
     ("not answered", |run| run.report.requests.sent - run.report.requests.answered),
     ("hops recomputed", |run| run.report.hops.recomputed_by_trusted),
@@ -29,8 +29,7 @@ const COUNTS: [(&str, Count); 12] = [
     ("judges restored", |run| run.report.figures["verifier_replays"] as u64),
     ("hits", |run| run.judge.hits),
     ("departures from a baseline", |run| run.judge.departures),
-    ("direction cases", |run| run.judge.cases),
-    ("acquittals", |run| run.judge.acquittals),
+    ("terms in exact", |run| run.judge.terms),
     ("separations", |run| run.judge.separations),
     ("framers flagged", |run| run.judge.flagged - run.report.honest_flagged.len() as u64),
     ("honest flagged", |run| run.report.honest_flagged.len() as u64),

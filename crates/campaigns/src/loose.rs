@@ -43,7 +43,7 @@ pub fn run(args: &Args) -> bool {
     table("budget | null | pools with a false blame | at twice the null | at four times");
     for false_blame in BUDGETS {
         for glitch_rate in GLITCH_RATES {
-            let budget = Budget { false_blame, glitch_rate };
+            let budget = Budget { false_blame, glitch_rate, ..Budget::default() };
             let null = format!("a hit on {glitch_rate} of checked hops");
             line(false_blame, null, &|excess, seed| by_hits(&stock, budget, excess, seed));
         }

@@ -39,7 +39,7 @@ pub struct Args {
 pub fn run(args: &Args) -> bool {
     let (stock, mut reached) = (pools::stock(), true);
     table(
-        "looks out for | strength | flagged | cases \
+        "looks out for | strength | flagged | terms \
          | corrupt answers: mean | most | hops recomputed | honest flagged",
     );
     for (clue, evade, tips_off) in LOOKOUTS {
@@ -61,7 +61,7 @@ pub fn run(args: &Args) -> bool {
                 &clue,
                 &strength,
                 &percent(flagged, corrupt.count()),
-                &format!("{:.1}", mean(&|run| run.judge.cases as f64)),
+                &format!("{:.1}", mean(&|run| run.judge.terms as f64)),
                 &format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0)),
                 &format!("{:.0}", mean(&|run| run.report.hops.recomputed_by_trusted as f64)),
                 &honest_flagged,

@@ -7,6 +7,8 @@ use rustc_hash::FxHashMap;
 
 /// Each batch costs every replica a sync, so reports that decide nothing wait for company.
 const PATIENCE_MS: u64 = 1_000;
+/// Nor does one wait while more attempts than this pass a volunteer: a push goes on until its signs are saved.
+const ATTEMPTS_WAITED_MAX: u32 = 48;
 /// A batch this long goes without waiting.
 const FULL_REPORTS: usize = 1_024;
 
@@ -45,8 +47,14 @@ impl Outbox {
     }
 
     pub(crate) fn count_begun(&mut self, now_ms: u64, route: &Route) {
-        self.due_ms.get_or_insert(now_ms + PATIENCE_MS);
-        route.iter().for_each(|id| *self.begun.entry(*id).or_default() += 1);
+        let due_ms = self.due_ms.get_or_insert(now_ms + PATIENCE_MS);
+        for id in route {
+            let begun = self.begun.entry(*id).or_default();
+            *begun += 1;
+            if *begun > ATTEMPTS_WAITED_MAX {
+                *due_ms = now_ms.min(*due_ms);
+            }
+        }
     }
 
     pub(crate) fn next_sequence(&self) -> u64 {

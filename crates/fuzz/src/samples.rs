@@ -170,7 +170,7 @@ pub fn verdicts() -> Vec<Bytes> {
     let checkpoint = json!({"count": 1, "hash": hash, "verifier": key(), "signature": signature});
     assert!(Checkpoint::deserialize(&checkpoint).is_ok_and(|it| it.is_from(&pool())));
     let verdict = json!({
-        "index": 1, "kind": "flagged", "volunteer": "s3-0", "time_ms": 2, "ground": "beyond-bound",
+        "index": 1, "kind": "flagged", "volunteer": "s3-0", "time_ms": 2, "grounds": "drift",
         "evidence_hash": hash, "hash": hash,
     });
     vec![json!([checkpoint, {"verdicts": [verdict]}]).to_string().into()]

@@ -1,7 +1,7 @@
 //! A volunteer's usual drift.
 //!
-//! Invariant: learning only ever lowers a baseline. It rises only after a case has looked into the
-//! departure, and never above its class's, so no slow ramp can teach the pool a false normal.
+//! Invariant: learning only ever lowers a baseline. It rises only after a departure has been acted
+//! on, and never above its class's, so no slow ramp can teach the pool a false normal.
 
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const EPOCH_HOPS: usize = 64;
 /// Drift may average this multiple of the baseline, since inputs differ.
 const TOLERANCE: f32 = 1.5;
+/// A departure to no more than this multiple of the level of its class is taken for honest.
+const EXPLAINED: f32 = 1.25;
 /// No hop counts as more than this multiple of what is tolerated, so a few odd inputs say little.
 const ODDS_MAX: f32 = 3.0;
 /// Below this a volunteer computes exactly, and ratios mean nothing.
@@ -54,12 +56,14 @@ impl Baseline {
     }
 
     /// Takes the present drift for normal, as after a driver update, as far as the class explains it.
-    pub fn accept(&mut self) {
+    /// Returns whether the class explains all of it.
+    pub fn accept(&mut self) -> bool {
         let history = self.history();
         let latest = mean(&history[history.len().saturating_sub(EPOCH_HOPS / 8)..]);
         self.level = latest.max(TOLERANCE * self.level).min(self.class_level);
         // Levels from before the change would only drag it down again.
         (self.recent, self.next) = (Vec::new(), 0);
+        latest <= EXPLAINED * self.class_level
     }
 
     /// The latest levels, oldest first.

@@ -1,7 +1,7 @@
 //! The pool's one lifetime chance of blaming an honest volunteer, and how it is shared out.
 //!
 //! Invariants:
-//! - The shares of all volunteers that will ever enrol, both tests and all cases sum to at most
+//! - The shares of all volunteers that will ever enrol, on both grounds, sum to at most
 //!   [`Budget::false_blame`].
 //! - Logarithms come from `libm`, which is plain IEEE arithmetic: the same bits on every processor.
 
@@ -9,14 +9,16 @@ use hearthmesh_model::Model;
 use hearthmesh_protocol::VolunteerId;
 use serde::{Deserialize, Serialize};
 
-use crate::hits::{BLOCK_HOPS, HITS_MIN, convicts};
+use crate::hits::{BLOCK_HOPS, Grounds, HITS_MIN, convicts};
 
 /// No volunteer begins more hops: some 50 years' worth at the target load.
 const LIFETIME_HOPS: u64 = 1 << 32;
 /// The most hops that it begins, from the block of a window's first bad one until that window is judged.
-const SPAN_HOPS: u64 = 4096;
+pub(crate) const SPAN_HOPS: u64 = 4096;
+/// The most chance that an honest hop in `exact` is wrong: a flipped bit in a year's work.
+const FLIP_RATE: f64 = 1e-8;
 /// Only an experiment's budget comes near this, and promise 2 does not hold for it.
-const HITS_NEEDED_MAX: u32 = 48;
+const HITS_NEEDED_MAX: u32 = 64;
 
 /// What the tests that can blame may spend. Only experiments use any but [`Budget::of`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,18 +27,21 @@ pub struct Budget {
     pub false_blame: f64,
     /// The most chance that an honest hop is beyond the noise bound, whatever its input.
     pub glitch_rate: f64,
+    /// The most of an honest error's square that lies along those before it. Only a sign rests on this.
+    pub steady_share: f64,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         // The stand-in's bound is meant to hold always. This is the margin for a flipped bit.
-        Self { false_blame: 1e-6, glitch_rate: 1.0 / (1u64 << 48) as f64 }
+        Self { false_blame: 1e-6, glitch_rate: 1.0 / (1u64 << 48) as f64, steady_share: 1.0 / 16.0 }
     }
 }
 
 impl Budget {
     /// For a language model, whose bound rests on samples: see `docs/noise-bound.md` for those.
-    pub const LANGUAGE: Self = Self { false_blame: 1e-6, glitch_rate: 1e-4 };
+    /// Its engines round weights, so that up to a quarter of their errors is steady on prose.
+    pub const LANGUAGE: Self = Self { false_blame: 1e-6, glitch_rate: 1e-4, steady_share: 0.5 };
 
     /// What promise 1 allows a pool that serves `model`.
     pub fn of(model: &Model) -> Self {
@@ -53,15 +58,18 @@ impl Budget {
             .unwrap_or(HITS_NEEDED_MAX)
     }
 
-    /// The logarithm of the e-value at which the hits of `volunteer` convict it.
+    /// The same for the hits that count on these `grounds`.
+    pub fn on(&self, grounds: Grounds) -> Self {
+        match grounds {
+            Grounds::Drift => *self,
+            Grounds::Exact => Self { glitch_rate: self.glitch_rate.min(FLIP_RATE), ..*self },
+        }
+    }
+
+    /// The logarithm of the e-value at which the hits of `volunteer` convict it, on either grounds.
     pub fn for_hits(&self, volunteer: VolunteerId) -> f64 {
         let half = self.false_blame / 2.0;
         -libm::log(half * weight(u64::from(volunteer.0) + 1))
-    }
-
-    /// The same for the probes of its case number `case`, counted from 1.
-    pub fn for_probes(&self, volunteer: VolunteerId, case: u32) -> f64 {
-        self.for_hits(volunteer) - libm::log(weight(case.into()))
     }
 
     /// Whether it allows no more than promise 1 does.
@@ -87,6 +95,7 @@ mod tests {
     #[test]
     fn a_likelier_glitch_takes_more_hits() {
         assert_eq!([Budget::default(), Budget::LANGUAGE].map(|it| it.hits_needed()), [3, 24]);
+        assert_eq!(Budget::LANGUAGE.on(Grounds::Exact).hits_needed(), 7);
     }
 
     #[test]
@@ -98,10 +107,7 @@ mod tests {
     #[test]
     fn all_shares_together_stay_inside_the_budget() {
         let budget = Budget::default();
-        let spent = (0..20_000).map(VolunteerId).map(|volunteer| {
-            let cases = (1..200).map(|case| (-budget.for_probes(volunteer, case)).exp());
-            (-budget.for_hits(volunteer)).exp() + cases.sum::<f64>()
-        });
+        let spent = (0..20_000).map(|id| 2.0 * (-budget.for_hits(VolunteerId(id))).exp());
         let share = spent.sum::<f64>() / budget.false_blame;
         assert!((0.8..1.0).contains(&share), "{share}");
     }

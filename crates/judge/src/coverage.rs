@@ -47,7 +47,7 @@ fn allowed_miss_chance(hits: u32) -> f64 {
 }
 
 /// The bad hops with which a window starts the count, however they were placed.
-fn enough_bad() -> u32 {
+pub(crate) fn enough_bad() -> u32 {
     (BAD_SHARE * f64::from(WINDOW_REQUESTS)).ceil() as u32
 }
 

@@ -6,31 +6,12 @@
 //!
 //! Invariant: only IEEE operations in a fixed order, so the bits are the same on every processor.
 
-use hearthmesh_model::{Block, Class, Matrix};
-
 /// Values are clipped at this multiple of their mean size: 2 deviations of a normal error.
 const CLIP: f32 = 2.5;
 /// A remainder below this share of the squared length may be an effect of the clipping.
 const NOTHING_LEFT: f32 = 1e-3;
 /// Independent running sums, which compilers turn into vector lanes without changing the order.
 const LANES: usize = 16;
-
-/// The drift of `y`, which was computed from the one row `x`, and the direction of its error.
-pub fn direction(block: &dyn Block, class: Class, x: &Matrix, y: &[f32]) -> (f32, Vec<i8>) {
-    let bound = block.bound(x, class);
-    let (exact, limits) = (bound.rows()[0].reference(), bound.rows()[0].limits());
-    let mut input = x.row(0).to_vec();
-    class.round(&mut input);
-    let error: Vec<_> = y.iter().zip(exact).map(|(y, it)| (f64::from(*y) - it) as f32).collect();
-    let branch: Vec<_> =
-        input.iter().zip(exact).map(|(x, it)| (it - f64::from(*x)) as f32).collect();
-    // Each channel counts by how little honest noise it has.
-    let weighed = |values: &[f32]| -> Vec<f32> {
-        values.iter().zip(&limits).map(|(value, limit)| value / limit).collect()
-    };
-    let direction = unexplained(weighed(&error), &weighed(&input), weighed(&branch));
-    (bound.rows()[0].drift(y).min(f32::MAX), quantised(&direction))
-}
 
 /// The part of `error` that no bias along `input` or `branch` explains; of length 1, or else 0.
 pub(crate) fn unexplained(error: Vec<f32>, input: &[f32], branch: Vec<f32>) -> Vec<f32> {
@@ -45,16 +26,6 @@ pub(crate) fn unexplained(error: Vec<f32>, input: &[f32], branch: Vec<f32>) -> V
 pub(crate) fn quantised(values: &[f32]) -> Vec<i8> {
     let scale = 127.0 / largest(values);
     values.iter().map(|value| (value * scale + 0.5f32.copysign(*value)) as i8).collect()
-}
-
-/// Zero if either is zero. Sums are exact, so their order cannot matter.
-pub(crate) fn cosine<T: Copy + Into<i64>>(a: &[T], b: &[i8]) -> f64 {
-    let (mut ab, mut aa, mut bb) = (0, 0, 0);
-    for (a, b) in a.iter().zip(b) {
-        let (a, b): (i64, i64) = ((*a).into(), (*b).into());
-        (ab, aa, bb) = (ab + a * b, aa + a * a, bb + b * b);
-    }
-    if ab == 0 { 0.0 } else { ab as f64 / (aa as f64 * bb as f64).sqrt() }
 }
 
 pub(crate) fn dot(a: &[f32], b: &[f32]) -> f32 {

@@ -10,6 +10,7 @@
 //! - Every doubt about `n` makes it larger.
 //! - A hit counts once however often it is reported, and a clean record banks only its logarithm.
 
+use hearthmesh_model::Class;
 use hearthmesh_protocol::Exhibit;
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +23,18 @@ pub(crate) const BLOCK_HOPS: u64 = 128;
 /// So far back a hit is placed to the block, which is what promise 2 counts on. An older one may be
 /// placed half as far back again.
 const BLOCKS_EXACT: u64 = 32;
-/// More than any verdict takes. Forgetting older ones only removes verdicts.
-const HITS_KEPT: usize = 64;
+/// More than a window of promise 2 needs to hold. Forgetting older ones only removes verdicts.
+const HITS_KEPT: usize = 96;
+
+/// The hits that a verdict rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Grounds {
+    /// Some are in a coarse class, so it holds only as far as the noise bound does.
+    Drift,
+    /// All are in `exact`, where honest error is zero.
+    Exact,
+}
 
 /// One row beyond the bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,30 +96,45 @@ impl Hits {
         true
     }
 
-    /// The shortest run up to now that convicts at `threshold`, if any does.
+    /// The shortest run up to now that convicts at `threshold`, if any does: of exact hits if it can.
     pub fn proof(&self, budget: &Budget, threshold: f64) -> Option<Run> {
         let Run { hits, begun } = &self.latest;
-        let from = |block| hits.iter().filter(move |hit: &&Hit| hit.block >= block);
-        let convicts = |block: &u64| {
-            convicts(from(*block).count() as u32, (*block, *begun), budget, threshold)
-        };
-        let block = hits.iter().map(|hit| hit.block).filter(convicts).max()?;
-        Some(Run { hits: from(block).cloned().collect(), begun: *begun })
+        [Grounds::Exact, Grounds::Drift].into_iter().find_map(|grounds| {
+            let counted = hits.iter().filter(|hit| grounds == Grounds::Drift || hit.is_exact());
+            let from = |block| counted.clone().filter(move |hit| hit.block >= block);
+            let budget = budget.on(grounds);
+            let convicts = |block: &u64| {
+                convicts(from(*block).count() as u32, (*block, *begun), &budget, threshold)
+            };
+            let block = counted.clone().map(|hit| hit.block).filter(convicts).max()?;
+            Some(Run { hits: from(block).cloned().collect(), begun: *begun })
+        })
+    }
+}
+
+impl Hit {
+    fn is_exact(&self) -> bool {
+        self.exhibit.hop.class == Class::Exact
     }
 }
 
 impl Run {
+    pub fn grounds(&self) -> Grounds {
+        if self.hits.iter().all(Hit::is_exact) { Grounds::Exact } else { Grounds::Drift }
+    }
+
     fn span(&self) -> (u64, u64) {
         (self.hits.iter().map(|hit| hit.block).min().unwrap_or_default(), self.begun)
     }
 
     /// The logarithm of the e-value that its first hit gives, its first two, and so on.
     pub fn growth(&self, budget: &Budget) -> impl Iterator<Item = f64> {
-        (1..=self.hits.len() as u32).map(|hits| log_e_value(hits, self.span(), budget))
+        let budget = budget.on(self.grounds());
+        (1..=self.hits.len() as u32).map(move |hits| log_e_value(hits, self.span(), &budget))
     }
 
     pub fn convicts(&self, budget: &Budget, threshold: f64) -> bool {
-        convicts(self.hits.len() as u32, self.span(), budget, threshold)
+        convicts(self.hits.len() as u32, self.span(), &budget.on(self.grounds()), threshold)
     }
 }
 

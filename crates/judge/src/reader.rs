@@ -7,20 +7,24 @@ use std::sync::Arc;
 
 use hearthmesh_model::{Block, Matrix, Measurement, Model, Tensor};
 use hearthmesh_protocol::{
-    BadSignature, Excess, Exhibit, Hop, Outcome, PoolSecret, Probed, Reading, RequestId,
-    SKETCH_LEN, Signature,
+    BadSignature, Exhibit, Hop, Outcome, PoolSecret, Reading, RequestId, SKETCH_LEN, Signature,
 };
 
 use crate::{
-    direction::{direction, dot, quantised, unexplained},
+    direction::{dot, quantised, unexplained},
     span::{self, HopError},
 };
 
 /// Cosines between unrelated errors are larger in narrower rows, so those are scaled to this width.
 const USUAL_WIDTH: usize = 256;
 
+/// Next to no honest row drifts by more, on the stand-in and on a language model.
+const LOUD_ROW: f32 = 0.75;
+const LOUD_ROW_OF_SESSION: f32 = 0.6;
+
 /// Holds the secret projection. Every auditor of a pool has the same.
 pub struct Reader {
+    loud_row: f32,
     row_key: [u8; 32],
     shadow_key: [u8; 32],
     /// For each channel, the value of the sketch that it joins, and its sign there.
@@ -38,10 +42,9 @@ pub struct Residual {
 }
 
 impl Reader {
-    /// A language model's sketches are all zero, so no direction case is ever opened there: honest
-    /// engines round weights, and so err alike on inputs that are alike.
+    /// For a pool that serves `model`.
     pub fn new(secret: &PoolSecret, model: &Model) -> Self {
-        let width = if model.language().is_some() { 0 } else { model.width() };
+        let width = model.width();
         let key = secret.derive("hearthmesh sketch");
         let mut channels: Vec<_> = (0..width)
             .map(|channel| (secret_number(&key, &(channel as u64).to_le_bytes()), channel))
@@ -52,6 +55,7 @@ impl Reader {
             projection[channel] = (rank % SKETCH_LEN, if number & 1 == 0 { 1.0 } else { -1.0 });
         }
         Self {
+            loud_row: if model.language().is_some() { LOUD_ROW_OF_SESSION } else { LOUD_ROW },
             row_key: secret.derive("hearthmesh row"),
             shadow_key: secret.derive("hearthmesh shadows"),
             projection,
@@ -87,18 +91,6 @@ impl Reader {
         Ok((Outcome::Within(reading), Some(residual)))
     }
 
-    /// Reads the answer to a probe, whose tensors the caller has matched to the hop.
-    pub fn read_probe(
-        block: &dyn Block,
-        (hop, signature): (&Hop, Signature),
-        (input, output): (&Tensor, &Tensor),
-    ) -> Result<Probed, BadSignature> {
-        let exhibit = Exhibit::cut(&hop.check(signature)?, (input, 0..1), (output, 0));
-        let (drift, direction) =
-            direction(block, hop.class, &input.unpack(), output.unpack().row(0));
-        Ok(Probed { drift, direction, exhibit })
-    }
-
     /// Sums up a hop that is inside the bound, from its input, its output and their measurement.
     pub fn read(
         &self,
@@ -110,16 +102,18 @@ impl Reader {
         let row = self.row(request, x.rows());
         let branch = y.row(row).iter().zip(x.row(row)).map(|(y, x)| y - x).collect();
         let direction = unexplained(measured.error.row(row).to_vec(), x.row(row), branch);
-        let level = measured.level;
+        let (level, worst) = (measured.level, measured.error.row(measured.worst_row));
+        let has_loud_row = dot(worst, worst).sqrt() > self.loud_row;
         let error = Arc::new(HopError::new(measured));
-        let excess = before.map_or(Excess::None, |before| before.excess(&error));
+        let excess = before.is_some_and(|before| before.excess(&error));
         let reading = Reading {
             level,
+            has_loud_row,
             sketch: self.sketch(&direction),
             alignment: before.map(|before| before.alignment(&direction)),
             excess,
         };
-        let earlier = before.filter(|_| excess != Excess::Joint).map(|it| it.error.clone());
+        let earlier = before.filter(|_| !excess).map(|it| it.error.clone());
         let residual = Residual { direction, error, earlier };
         (reading, residual)
     }
@@ -145,12 +139,9 @@ impl Residual {
         (127.0 * narrowness * dot(&self.direction, next)).round() as i8
     }
 
-    /// A lone hop near its bound is told of with its neighbours, and not with theirs as well.
-    fn excess(&self, next: &HopError) -> Excess {
-        let of_three = self.earlier.as_ref().map(|first| span::excess(&[first, &self.error, next]));
-        of_three
-            .filter(|it| *it == Excess::Joint)
-            .unwrap_or_else(|| span::excess(&[&self.error, next]))
+    fn excess(&self, next: &HopError) -> bool {
+        let of_three = |first: &Arc<HopError>| span::excess(&[first, &self.error, next]);
+        span::excess(&[&self.error, next]) || self.earlier.as_ref().is_some_and(of_three)
     }
 }
 

@@ -7,7 +7,6 @@
 //! so a fine machine could otherwise seem to cancel a coarse one's.
 
 use hearthmesh_model::{Matrix, Measurement};
-use hearthmesh_protocol::Excess;
 
 use crate::direction::dot;
 
@@ -39,8 +38,9 @@ struct Squares {
     hops: [f32; SPAN_HOPS],
 }
 
-/// How the `errors` of consecutive hops, all of one shape, add up.
-pub(crate) fn excess(errors: &[&HopError]) -> Excess {
+/// Whether the `errors` of consecutive hops, all of one shape, are together beyond one noise bound, and
+/// no one of them could have done that among honest neighbours.
+pub(crate) fn excess(errors: &[&HopError]) -> bool {
     let HopError { drifts, mean_limit, .. } = errors[0];
     let rows: Vec<_> = (0..drifts.len()).map(|row| Squares::of(errors, row)).collect();
     let of_rows = rows.iter().map(|row| row.excess(errors.len(), ONE_ROW));
@@ -52,7 +52,7 @@ pub(crate) fn excess(errors: &[&HopError]) -> Excess {
         }
         mean.excess(errors.len(), mean_limit + share * (1.0 - mean_limit))
     });
-    of_rows.chain(of_means).max().unwrap_or_default()
+    of_rows.chain(of_means).any(|is_excess| is_excess)
 }
 
 impl HopError {
@@ -93,15 +93,10 @@ impl Squares {
         squares
     }
 
-    fn excess(&self, hops: usize, leeway: f32) -> Excess {
+    fn excess(&self, hops: usize, leeway: f32) -> bool {
         let added = self.sum - self.hops.into_iter().fold(0.0, f32::max);
-        if self.sum <= (leeway * SUM_MAX).powi(2) {
-            Excess::None
-        } else if added <= (hops - 1) as f32 * (leeway * HONEST_HOP_MAX).powi(2) {
-            Excess::Lopsided
-        } else {
-            Excess::Joint
-        }
+        self.sum > (leeway * SUM_MAX).powi(2)
+            && added > (hops - 1) as f32 * (leeway * HONEST_HOP_MAX).powi(2)
     }
 }
 

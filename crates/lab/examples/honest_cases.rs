@@ -51,13 +51,16 @@ fn main() {
             pool.audit(inputs.make(kind, rng.random_range(1..=8), seed), rng)
         });
         let audited: Vec<_> = audited.collect();
+        let readings =
+            audited.iter().flat_map(|it| &it.findings.hops).filter_map(|it| it.outcome.reading());
+        let loud = readings.filter(|it| it.has_loud_row).count();
         let mut judge = Judge::default();
         let reports = pool.enrolments().chain(audited.into_iter().map(Report::Audit));
         for (report, sequence) in reports.zip(1..) {
             let id = BatchId { gateway: 0, incarnation: 1, sequence };
             judge.apply(&Batch { id, time_ms: 0, entropy: [0; 32], reports: vec![report] });
         }
-        println!("{kinds:?}: {:?}", judge.tally());
+        println!("{kinds:?}: {loud} loud hops; {:?}", judge.tally());
     }
 }
 

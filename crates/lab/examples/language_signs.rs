@@ -1,14 +1,18 @@
 //! What the judge's signs see of honest neighbours on a language model, run by the built-in engine.
 //!
-//! For each class, every stage is of that class and dithers. Then the same with two neighbours who
-//! each add noise of 0.8 of what their bound allows, which should show as an excess.
+//! For each class, every stage is of that class and dithers. Then the same with the fourth and fifth
+//! stages under each of some attacks inside the bound; those lines are about the fifth.
 //!
 //! `cargo run --release -p hearthmesh-lab --example language_signs -- MODEL.gguf TEXT [SESSIONS]`
 
 use hearthmesh_engine::{Backend, Dithered, Options};
-use hearthmesh_judge::Reader;
-use hearthmesh_model::{Class, Matrix, Model, Tensor, text::Text};
-use hearthmesh_protocol::{Excess, PoolSecret, Reading, RequestId};
+use hearthmesh_judge::{Heading, Reader};
+use hearthmesh_lab::{
+    attack::{Tamperer, Target},
+    scenario::Attack,
+};
+use hearthmesh_model::{Arithmetic, Model, Tensor, text::Text};
+use hearthmesh_protocol::{PoolSecret, Reading, RequestId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -16,11 +20,15 @@ use rayon::prelude::*;
 const KINDS: [&str; 3] = ["prose", "one token", "any tokens"];
 const STAGES: usize = 8;
 const COLLUDERS: [usize; 2] = [3, 4];
-const STRENGTH: f32 = 0.8;
+const ATTACKS: [(Attack, f32); 4] =
+    [(Attack::Steer, 0.3), (Attack::Steer, 0.5), (Attack::Noise, 0.8), (Attack::ChooseWords, 0.9)];
 
 fn main() -> anyhow::Result<()> {
     let args: Vec<String> = std::env::args().collect();
-    let model = Model::open_or_split(args[1].as_ref(), STAGES)?;
+    let model = match &*args[1] {
+        "tiny" => Model::tiny(STAGES),
+        path => Model::open_or_split(path.as_ref(), STAGES)?,
+    };
     let language = model.language().expect("a language model");
     let text = Text::of(language.ends()?)?;
     let prose = text.encode(&std::fs::read_to_string(&args[2])?)?;
@@ -31,8 +39,9 @@ fn main() -> anyhow::Result<()> {
         let open = |position| hearthmesh_engine::open(&model, position, class, &Options::default());
         let engines = (0..STAGES).map(|position| Ok(Dithered { backend: open(position)?, class }));
         let engines = engines.collect::<anyhow::Result<Vec<_>>>()?;
-        let honest = KINDS.map(|kind| (kind, &[][..]));
-        for (kind, colluders) in honest.into_iter().chain([("prose", &COLLUDERS[..])]) {
+        let honest = KINDS.map(|kind| (kind, None));
+        for (kind, attack) in honest.into_iter().chain(ATTACKS.map(|it| ("prose", Some(it)))) {
+            let stages = if attack.is_some() { COLLUDERS[1] + 1 } else { STAGES };
             let session = |seed: u64| {
                 let rng = &mut ChaCha8Rng::seed_from_u64(seed);
                 let (rows, from) = (rng.random_range(2..64), rng.random_range(0..prose.len() - 64));
@@ -41,57 +50,68 @@ fn main() -> anyhow::Result<()> {
                     "one token" => vec![prose[from]; rows],
                     _ => (0..rows).map(|_| rng.random_range(0..text.vocabulary() as u32)).collect(),
                 };
-                let (mut x, mut before) = (language.embed(&tokens), None);
-                let hops = engines.iter().enumerate().map_while(|(position, engine)| {
-                    let block = model.block(position);
-                    let mut y = engine.run(&Tensor::pack(&x)).ok()?.unpack();
-                    if colluders.contains(&position) {
-                        y = noisy(&model, position, &x, class, rng);
-                    }
-                    let measured = block.measure(&x, &y, class);
-                    let is_hit = measured.beyond.is_some();
-                    let (reading, residual) =
-                        reader.read(RequestId(rng.random()), (&x, &y), measured, before.as_ref());
-                    (x, before) = (y, Some(residual));
-                    Some((reading, is_hit))
-                });
+                let (mut x, mut before, request) =
+                    (language.embed(&tokens), None, RequestId(rng.random()));
+                let hops =
+                    engines.iter().enumerate().take(stages).map_while(|(position, engine)| {
+                        let block = model.block(position);
+                        let mut y = engine.run(&Tensor::pack(&x)).ok()?.unpack();
+                        if let Some((attack, strength)) =
+                            attack.filter(|_| COLLUDERS.contains(&position))
+                        {
+                            let mut tamperer =
+                                Tamperer::new(&model, position, Arithmetic::noisiest(class), 1);
+                            tamperer.reseed(rng.random());
+                            y = tamperer.alter(
+                                attack,
+                                strength,
+                                Target { request, x: &x, honest: &y, victim: None },
+                            );
+                        }
+                        let measured = block.measure(&x, &y, class);
+                        let worst = measured
+                            .error
+                            .row(measured.worst_row)
+                            .iter()
+                            .map(|e| e * e)
+                            .sum::<f32>()
+                            .sqrt();
+                        let (reading, residual) =
+                            reader.read(request, (&x, &y), measured, before.as_ref());
+                        (x, before) = (y, Some(residual));
+                        Some((position, reading, worst))
+                    });
                 hops.collect::<Vec<_>>()
             };
             let hops: Vec<_> = (0..sessions).into_par_iter().flat_map_iter(session).collect();
-            println!("{class}, {kind}, {} colluders: {}", colluders.len(), summary(&hops));
+            let told = hops.into_iter().filter(|hop| attack.is_none() || hop.0 == COLLUDERS[1]);
+            println!("{class}, {kind}, {attack:?}: {}", summary(&told.collect::<Vec<_>>()));
         }
     }
     Ok(())
 }
 
-/// The reference, and errors of random signs.
-fn noisy(model: &Model, position: usize, x: &Matrix, class: Class, rng: &mut impl Rng) -> Matrix {
-    let block = model.block(position);
-    let mut forecast = block.forecast(x, class);
-    let size = STRENGTH * block.measure(x, &forecast.output, class).mean_limit;
-    for (y, limit) in forecast.output.values_mut().iter_mut().zip(forecast.limits.values()) {
-        *y += if rng.random() { size } else { -size } * limit;
-    }
-    class.round(forecast.output.values_mut());
-    forecast.output
-}
-
-fn summary(hops: &[(Reading, bool)]) -> String {
-    let mut levels: Vec<f32> = hops.iter().map(|(reading, _)| reading.level).collect();
-    levels.sort_by(f32::total_cmp);
-    let cosines = hops.iter().filter_map(|(reading, _)| reading.alignment);
-    let cosines: Vec<f32> = cosines.map(|it| f32::from(it.max(0)) / 127.0).collect();
-    let count = |excess| hops.iter().filter(|(reading, _)| reading.excess == excess).count();
+/// Of hops, each with its position and the drift of its worst row.
+fn summary(hops: &[(usize, Reading, f32)]) -> String {
+    let spread = |of: fn(&(usize, Reading, f32)) -> f32| {
+        let mut values: Vec<_> = hops.iter().map(of).collect();
+        values.sort_by(f32::total_cmp);
+        [0, 50, 99, 100].map(|percent| values[(values.len() - 1) * percent / 100])
+    };
+    let directions = (0..STAGES).filter_map(|position| {
+        let (mut heading, own) = (Heading::default(), hops.iter().filter(|hop| hop.0 == position));
+        let odds: Vec<_> = own.map(|hop| heading.follow(&hop.1.sketch)).collect();
+        (!odds.is_empty()).then(|| odds.iter().sum::<f64>() / odds.len() as f64)
+    });
     format!(
-        "{} hops, {} hits; level {:.2} at the median and {:.2} at most; mean odds of span {:.3}, \
-         largest cosine {:.2}; excess {} joint, {} lopsided",
+        "{} hops; least, median, 99% and most of level {:.2?}, of worst row {:.2?}, of alignment {:.0?}; \
+         {} loud, {} in excess; steady share by stage {:.2?}",
         hops.len(),
-        hops.iter().filter(|(_, is_hit)| *is_hit).count(),
-        levels[levels.len() / 2],
-        levels[levels.len() - 1],
-        32.0 * cosines.iter().map(|it| it * it).sum::<f32>() / cosines.len() as f32,
-        cosines.iter().copied().fold(0.0, f32::max),
-        count(Excess::Joint),
-        count(Excess::Lopsided),
+        spread(|hop| hop.1.level),
+        spread(|hop| hop.2),
+        spread(|hop| hop.1.alignment.unwrap_or_default().into()),
+        hops.iter().filter(|hop| hop.1.has_loud_row).count(),
+        hops.iter().filter(|hop| hop.1.excess).count(),
+        directions.collect::<Vec<_>>(),
     )
 }

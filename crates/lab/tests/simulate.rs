@@ -53,7 +53,7 @@ fn a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept() {
 #[test]
 fn a_judge_that_misses_or_blames_falsely_fails_the_run() {
     let (text, settings) = ("duration_s = 150\ncheater = [{}]", Settings::new(1, Scores::Pooled));
-    let timid = Budget { glitch_rate: 0.9, ..Budget::default() };
+    let timid = Budget { false_blame: 1e-300, glitch_rate: 0.9, ..Budget::default() };
     let missed = run_with(text, Settings { budget: Some(timid), ..settings });
     assert_eq!((missed.report.promises.detection, missed.missed.len()), (Some(false), 1));
     let blamed = run_with(text, Settings { glitch_rate: 0.002, ..settings }).report;
@@ -117,26 +117,26 @@ fn links_churn_and_quirks_have_their_effects() {
 
 /// Pooled scores would hide the danger of a framer if they lost its direction.
 #[test]
-fn a_framer_opens_a_case_on_its_victim_that_comes_to_nothing_either_way() {
+fn a_framer_gets_its_victim_a_term_that_comes_to_nothing_either_way() {
     let text = "duration_s = 40
         pool = { pipelines = 2, spares = 0, classes = { tf32 = 1 } }
         traffic.rows = { median = 1, p99 = 1, max = 1 }
         cheater = [{ attack = 'frame-next', share = 1, strength = 1 }]";
     for scores in [Scores::Real, Scores::Pooled] {
         let Run { report, judge, .. } = run_with(text, Settings::new(1, scores));
-        assert!(judge.cases > 0 && judge.acquittals > 0, "{scores}: {judge:?}");
+        assert!(judge.terms > 0, "{scores}: {judge:?}");
         assert!(report.passed() && report.honest_flagged.is_empty(), "{scores}");
     }
 }
 
 #[test]
-fn neighbours_who_push_on_one_request_in_twenty_are_parted() {
+fn neighbours_who_push_on_one_request_in_twenty_are_flagged() {
     let push = "attack = 'steer', share = 0.05, strength = 0.5";
     let run = run(&format!(
         "duration_s = 200
         cheater = [{{ volunteer = 's3-0', partner = 's4-0', {push} }}, {{ volunteer = 's4-0', {push} }}]"
     ));
-    assert_eq!((run.report.also_promised["colluders"], run.judge.separations), (Some(true), 1));
+    assert_eq!((run.report.also_promised["colluders"], run.judge.flagged), (Some(true), 2));
 }
 
 /// A small pool of `bf16` volunteers, each of which gets 300 requests.
@@ -153,7 +153,7 @@ fn run_really(cheaters: &str) -> Run {
 }
 
 #[test]
-fn neighbours_are_parted_however_they_split_a_push_and_nobody_else_is() {
+fn neighbours_are_flagged_however_they_split_a_push_and_nobody_else_is() {
     for (attack, [first, second]) in [
         ("split-channels", [0.84, 0.82]),
         ("split-channels", [0.95, 0.4]),
@@ -163,30 +163,41 @@ fn neighbours_are_parted_however_they_split_a_push_and_nobody_else_is() {
         ("shrink-branch", [0.7, 0.7]),
     ] {
         let push = format!("attack = '{attack}', share = 1, only_when_adjacent = true");
-        let Run { report, judge, separated, .. } = run_really(&format!(
+        let Run { report, judge, .. } = run_really(&format!(
             "{{ volunteer = 's2-0', partner = 's3-0', strength = {first}, {push} }},
             {{ volunteer = 's3-0', partner = 's2-0', strength = {second}, {push} }}"
         ));
-        let pair = ["s2-0", "s3-0"].map(|name| name.parse().unwrap());
-        assert!(separated.contains(&pair) && judge.flagged == 0, "{attack}: {judge:?}");
+        // Once the first is flagged, the second may have nobody left to push with.
+        assert!(report.cheaters[0].flagged_at_s.is_some(), "{attack}: {judge:?}");
         assert!(report.cheaters[0].corrupt_answers < 200, "{attack}: {:?}", report.cheaters);
-        assert_eq!(separated.len() as u64, judge.separations, "{attack}");
+        assert!(judge.terms <= 2 && report.honest_flagged.is_empty(), "{attack}: {judge:?}");
     }
 }
 
 #[test]
-fn a_lone_volunteer_near_its_bound_is_parted_from_one_neighbour_on_each_side_and_no_more() {
+fn a_lone_volunteer_near_its_bound_is_flagged_and_its_neighbours_are_let_be() {
     let run = run_really("{ volunteer = 's2-0', share = 1, strength = 0.98 }");
-    assert_eq!((run.judge.separations, run.judge.flagged), (2, 0));
+    assert_eq!((run.judge.terms, run.judge.separations, run.judge.flagged), (1, 0, 1));
 }
 
 #[test]
-fn a_pusher_that_spares_every_probe_gets_few_answers_to_users() {
+fn a_pusher_that_spares_every_canary_is_flagged_and_gets_few_answers_to_users() {
     let text = "duration_s = 120\ntraffic.rate = 200
         cheater = [{ attack = 'steer', share = 1, strength = 0.5, evade = ['told-canaries'] }]";
     let pusher = &run(text).report.cheaters[0];
-    assert!(pusher.flagged_at_s.is_none() && pusher.altered > 4_000, "{pusher:?}");
+    assert!(pusher.flagged_at_s.is_some(), "{pusher:?}");
     assert!(pusher.corrupt_answers < 400, "{pusher:?}");
+}
+
+#[test]
+fn a_pusher_that_behaves_in_exact_alters_under_2_000_of_100_000_answers_and_is_not_blamed() {
+    let Run { report, judge, .. } = run("duration_s = 700
+        pool = { stages = 2, pipelines = 2, spares = 0 }
+        traffic = { rate = 300, rows = { median = 1, p99 = 1, max = 1 } }
+        cheater = [{ volunteer = 's2-0', attack = 'steer', share = 1, strength = 0.5, evade = ['behave-when-exact'] }]");
+    let pusher = &report.cheaters[0];
+    assert!(pusher.carried > 100_000 && (1..2_000).contains(&pusher.altered), "{pusher:?}");
+    assert!(judge.flagged == 0 && judge.terms > 3, "{judge:?}");
 }
 
 #[test]

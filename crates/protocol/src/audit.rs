@@ -18,7 +18,7 @@ pub enum Cause {
     Drawn,
     /// An injected canary.
     Injected,
-    /// The volunteer is in escrow or screened. Only such a hop counts towards the end of a term.
+    /// The volunteer is in quarantine. Only such a hop counts towards the end of a term.
     Escrow,
     /// The volunteer's case looks back over hops that it had signed before.
     LookBack,
@@ -97,40 +97,20 @@ pub enum Outcome {
     Unseen,
 }
 
-/// What a suspect made of a probe: one row that an auditor handed to it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Probed {
-    /// As a multiple of the noise bound.
-    pub drift: f32,
-    /// Where its error points, less what the bias of a class could explain; scaled to fit.
-    pub direction: Vec<i8>,
-    /// The row and the answer, as it signed them.
-    pub exhibit: Exhibit,
-}
-
 /// A summary of an error that is inside the bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Reading {
     /// The hop's typical drift.
     pub level: f32,
+    /// Whether its worst row drifts more than next to any honest one.
+    pub has_loud_row: bool,
     /// The error's direction, under a secret projection.
     pub sketch: [i8; SKETCH_LEN],
     /// The cosine between this error and that of the hop before it, times 127, if both were seen.
     pub alignment: Option<i8>,
-    /// How this error adds up with those of the one or two hops before it, if they were seen.
-    pub excess: Excess,
-}
-
-/// Whether the errors of neighbours, each inside its own noise bound, are together beyond one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Excess {
-    /// They are not.
-    #[default]
-    None,
-    /// They are, but all except one add only what honest neighbours would.
-    Lopsided,
-    /// They are, and no one of them could have done that among honest neighbours.
-    Joint,
+    /// Whether this error and those of the one or two hops before it, if they were seen, are together
+    /// beyond one noise bound, as no one of them would be among honest neighbours.
+    pub excess: bool,
 }
 
 impl Audit {

@@ -17,9 +17,7 @@ mod report;
 mod roster;
 mod settlement;
 
-pub use audit::{
-    Audit, Cause, DIVERGENCE_MAX, Excess, Finding, Findings, Outcome, Probed, Reading, SKETCH_LEN,
-};
+pub use audit::{Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN};
 pub use exhibit::{Attachment, BadExhibit, Exhibit};
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{BadInvitation, Invitation, Terms};

@@ -6,8 +6,8 @@ use hearthmesh_model::{Class, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Batch, Findings, Invitation, Name, Progress, PublicKey, Receipt, RequestId, SealKey,
-    SealedTicket, Stage, StageSet, Standing, Trail,
+    Address, Batch, Findings, Invitation, Name, Progress, Receipt, RequestId, SealKey,
+    SealedTicket, StageSet, Standing, Trail,
 };
 
 /// To a volunteer.
@@ -171,17 +171,6 @@ pub enum ToAuditor {
 
 /// None if the auditor could not reach any volunteer, which says nothing about those of the route.
 pub type AuditReply = Option<Findings>;
-
-/// A volunteer to send a probe to.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Suspect {
-    /// Its node key.
-    pub key: PublicKey,
-    /// What it serves.
-    pub stage: Stage,
-    /// The class that it declared.
-    pub class: Class,
-}
 
 /// Which hops of a trip to recompute, and how to go about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

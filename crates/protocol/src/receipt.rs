@@ -21,7 +21,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, BadSignature, Identity, PerStage, PublicKey, RequestId, Signature, Stage, digest_of,
-    message::Suspect,
 };
 
 /// Pins down a tensor's values; the ticket gives its shape.
@@ -235,18 +234,6 @@ pub struct Hop {
 }
 
 impl Hop {
-    /// What `suspect` states by answering a probe.
-    pub fn of_probe(
-        request: RequestId,
-        model: [u8; 32],
-        Suspect { key, stage, class }: Suspect,
-        (input, output): (&Tensor, &Tensor),
-    ) -> Self {
-        let (rows, width) = (input.rows() as u32, input.width() as u32);
-        let (input, output) = (Digest::of(input), Digest::of(output));
-        Self { request, model, stage, volunteer: key, class, rows, width, input, output }
-    }
-
     /// Signs it as the volunteer. The receipt's seal is left blank, for [`SealKey::seal`].
     pub fn sign(&self, volunteer: &Identity) -> Receipt {
         Receipt { output: self.output, signature: volunteer.sign(&self.digest()), seal: [0; _] }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Audit, Exhibit, Outcome, Probed, PublicKey, Terms, VolunteerId};
+use crate::{Address, Audit, Exhibit, Outcome, PublicKey, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,8 +62,6 @@ pub enum Report {
     Begun(BTreeMap<VolunteerId, u32>),
     /// Some hops were audited.
     Audit(Audit),
-    /// A suspect answered a probe.
-    Probe(VolunteerId, Box<Probed>),
 }
 
 /// A volunteer's application.

@@ -66,15 +66,12 @@ pub struct Orders {
     pub escrow: bool,
     /// It is in quarantine: it serves in `exact`, whatever it declared, and every hop is checked.
     pub exact: bool,
+    /// Every hop of it is drawn. That holds no answer back.
+    pub drawn: bool,
     /// Its hits so far. Each gave it another try at the draw, so more of its hops are drawn.
     pub hits: u32,
-    /// As in escrow, and an answer is turned back if the hop's error points where its last ones did.
-    pub screen: bool,
     /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
     pub look_backs: u32,
-    /// The number of its open direction case: send it probes. Only ever together with `screen`, since
-    /// the volunteer can tell a probe.
-    pub probe: Option<u32>,
 }
 
 /// One step from a roster to the next.

@@ -11,7 +11,8 @@ use std::collections::VecDeque;
 
 use hearthmesh_judge::{Budget, coverage};
 use hearthmesh_protocol::{
-    Audit, Cause, Findings, Outcome, Report, Route, Stage, StageSet, VolunteerId, message::Scope,
+    Audit, Cause, Findings, Orders, Outcome, Report, Route, Stage, StageSet, VolunteerId,
+    message::Scope,
 };
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -121,8 +122,8 @@ impl Dispatcher {
         let drawn = self.rng.random_bool(self.audits.coverage);
         let drawn_alone = ran.iter().filter(|stage| {
             let volunteer = self.volunteers.each.get(&route[stage.position()]);
-            let hits = volunteer.map_or(0, |volunteer| volunteer.orders.hits);
-            hits > 0 && self.rng.random_bool(self.audits.second_chance(hits))
+            let Orders { drawn, hits, .. } = volunteer.map(|it| it.orders).unwrap_or_default();
+            drawn || hits > 0 && self.rng.random_bool(self.audits.second_chance(hits))
         });
         let drawn_alone = drawn_alone.collect::<StageSet>().without(escrowed);
         // A term is as long as a window of promise 2, which has only audited requests that ended.

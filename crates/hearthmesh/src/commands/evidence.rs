@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use hearthmesh_judge::{Evidence, Ground, Summary};
+use hearthmesh_judge::{BadEvidence, Evidence, Grounds, Summary};
 
 use super::Outcome;
 use crate::settings::PoolArgs;
@@ -45,6 +45,12 @@ pub fn run(args: Args) -> Result<Outcome> {
             explain(&summary);
             Ok(Outcome::Fine)
         }
+        Err(BadEvidence::NoBlame) => {
+            println!(
+                "The pool signed this verdict. It blames nobody, so there is nothing to recompute."
+            );
+            Ok(Outcome::Fine)
+        }
         Err(why) => {
             println!("Refused: {why}.");
             Ok(Outcome::Failed)
@@ -54,13 +60,13 @@ pub fn run(args: Args) -> Result<Outcome> {
 
 fn explain(summary: &Summary) {
     let Summary { volunteer, key, class, steps, .. } = summary;
-    let deed = match summary.ground {
-        Ground::BeyondBound => "rows that are beyond the noise bound",
-        Ground::SteadyDirection => "rows of fresh canaries whose errors all point one way",
+    let deed = match summary.grounds {
+        Some(Grounds::Exact) => "rows in `exact` that are not the reference's",
+        _ => "rows that are beyond the noise bound",
     };
     println!("The verdict holds: {volunteer} ({class}) signed {} {deed}.", steps.len());
     println!("Its key is {key}.\n");
-    println!("exhibit  input   drift/bound  cosine  e-value so far");
+    println!("exhibit  input   drift/bound  e-value so far");
     for (step, number) in steps.iter().zip(1..) {
         let input = if step.is_canary { "canary" } else { "user" };
         let drift = match step.drift {
@@ -68,8 +74,7 @@ fn explain(summary: &Summary) {
             drift if drift >= 1e4 => format!("{drift:.2e}"),
             drift => format!("{drift:.2}"),
         };
-        let cosine = step.cosine.map_or("-".to_owned(), |cosine| format!("{cosine:.2}"));
-        println!("{number:>7}  {input:<6}  {drift:>11}  {cosine:>6}  10^{:.1}", step.log10_e_value);
+        println!("{number:>7}  {input:<6}  {drift:>11}  10^{:.1}", step.log10_e_value);
     }
     println!(
         "\nA verdict takes 10^{:.1}. The chance that any honest volunteer of this pool is ever \

@@ -106,8 +106,9 @@ fn print(verdict: &Verdict, json: bool) -> Result<()> {
     let line = match json {
         true => fields.to_string(),
         false => {
-            let [volunteer, kind, ground, hash] = ["volunteer", "kind", "ground", "hash"].map(word);
-            format!("{:>5}  {volunteer:<8} {kind}  {ground:<16}  {hash:.16}", verdict.index)
+            let [volunteer, kind, grounds, hash] =
+                ["volunteer", "kind", "grounds", "hash"].map(word);
+            format!("{:>5}  {volunteer:<8} {kind:<10} {grounds:<5}  {hash:.16}", verdict.index)
         }
     };
     Ok(writeln!(io::stdout(), "{line}")?)

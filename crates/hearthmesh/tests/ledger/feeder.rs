@@ -136,6 +136,7 @@ pub fn clean_audit(pipeline: u32) -> Audit {
         Finding {
             stage,
             outcome: Outcome::Within(Reading {
+                has_loud_row: false,
                 level,
                 sketch,
                 alignment,

@@ -5,16 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use hearthmesh_model::{Block, Matrix, Model};
 use hearthmesh_protocol::{BadExhibit, Exhibit};
 
-use super::{Evidence, Proof};
-use crate::{
-    direction,
-    hits::Run,
-    probes::{Probe, Trial, probe_input},
-};
-
-/// A language model's shadows round differently on another processor, so a hit holds if its drift
-/// is found to be above this. The stand-in's has the same bits everywhere.
-const SHADOWS_MARGIN: f32 = 0.6;
+use super::Evidence;
 
 /// Why evidence is refused. Exhibits count from 1.
 #[derive(Debug, thiserror::Error, PartialEq)]
@@ -25,6 +16,9 @@ pub enum BadEvidence {
     /// The authority's signature is wrong.
     #[error("the pool's authority did not sign this; it was changed, or is from another pool")]
     Unsigned,
+    /// There is nothing to check.
+    #[error("this verdict blames nobody")]
+    NoBlame,
     /// It was judged more loosely than promised.
     #[error("it was judged with a larger chance of false blame than the pool promises")]
     LooseBudget,
@@ -37,9 +31,6 @@ pub enum BadEvidence {
     /// An exhibit's input rows are not those that its output row depends on.
     #[error("exhibit {0} pairs its output with the wrong rows of the input")]
     OtherRows(usize),
-    /// A supposed probe has an input that somebody could have chosen.
-    #[error("exhibit {0} is no probe: its input does not follow from its id")]
-    ChosenInput(usize),
     /// An exhibit adds nothing to an earlier one.
     #[error("exhibit {0} repeats an earlier one")]
     Repeated(usize),
@@ -47,7 +38,7 @@ pub enum BadEvidence {
     #[error("exhibit {0} is honest work: its drift is {1} times the noise bound")]
     InsideBound(usize, f32),
     /// What is stated of an exhibit is not what recomputing it gives.
-    #[error("exhibit {0} does not have the drift or direction that is stated")]
+    #[error("exhibit {0} does not have the drift that is stated")]
     Misstated(usize),
     /// All is true, and not enough.
     #[error("the exhibits do not add up to a verdict")]
@@ -67,21 +58,13 @@ impl Evidence {
         if !self.budget.is_strict(model) {
             return Err(BadEvidence::LooseBudget);
         }
-        let convicts = match &self.proof {
-            Proof::Hits(found) => self.check_hits(found, model)?,
-            Proof::Probes { probes, .. } => self.check_probes(probes, model)?,
-        };
-        if convicts { Ok(()) } else { Err(BadEvidence::TooWeak) }
-    }
-
-    fn check_hits(&self, found: &Run, model: &Model) -> Result<bool, BadEvidence> {
+        self.grounds().ok_or(BadEvidence::NoBlame)?;
         let mut requests = BTreeSet::new();
-        for (hit, number) in found.hits.iter().zip(1..) {
+        for (hit, number) in self.proof.hits.iter().zip(1..) {
             let Shown { block, input, output } = self.show(&hit.exhibit, number, model)?;
             let drifts = block.drift(&input, &output, hit.exhibit.hop.class);
             let drift = drifts[input.rows() - 1].min(f32::MAX);
-            let margin = if model.language().is_some() { SHADOWS_MARGIN } else { 1.0 };
-            if drift <= margin {
+            if drift <= 1.0 {
                 return Err(BadEvidence::InsideBound(number, drift));
             }
             if hit.drift <= 1.0 || model.language().is_none() && hit.drift != drift {
@@ -91,24 +74,10 @@ impl Evidence {
                 return Err(BadEvidence::Repeated(number));
             }
         }
-        Ok(found.convicts(&self.budget, self.threshold()))
-    }
-
-    fn check_probes(&self, probes: &[Probe], model: &Model) -> Result<bool, BadEvidence> {
-        let mut trial = Trial::default();
-        for (Probe { found, .. }, number) in probes.iter().zip(1..) {
-            let Shown { block, input, output } = self.show(&found.exhibit, number, model)?;
-            let hop = &found.exhibit.hop;
-            if model.language().is_some() || input != probe_input(hop.request, model.width()) {
-                return Err(BadEvidence::ChosenInput(number));
-            }
-            let (drift, direction) = direction(&*block, hop.class, &input, output.row(0));
-            if (drift, &direction) != (found.drift, &found.direction) {
-                return Err(BadEvidence::Misstated(number));
-            }
-            trial.bet(hop.request, &direction).ok_or(BadEvidence::Repeated(number))?;
-        }
-        Ok(trial.log_e_value() >= self.threshold())
+        self.proof
+            .convicts(&self.budget, self.threshold())
+            .then_some(())
+            .ok_or(BadEvidence::TooWeak)
     }
 
     fn show(&self, exhibit: &Exhibit, number: usize, model: &Model) -> Result<Shown, BadEvidence> {

@@ -2,7 +2,7 @@
 //!
 //! A file is [`MAGIC`], the encoded [`Evidence`], and the authority's signature on both. The rows in
 //! it are signed by the volunteer and can be recomputed by anyone. The authority vouches for the
-//! rest: the count of hops among which the hits lie, that the probes are all those of the case,
+//! rest: the count of hops among which the hits lie, that their inputs were near the reference's,
 //! and what is only there to be plotted.
 //!
 //! A language model's rows are too large for that, and are named there by their hashes. The whole
@@ -25,17 +25,18 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     check::BadEvidence,
-    summary::{Ground, Step, Summary},
+    summary::{Step, Summary},
 };
-use crate::{Budget, hits::Run, probes::Probe};
+use crate::{Budget, Grounds, VerdictKind, hits::Run};
 
-const MAGIC: &[u8] = b"hearthmesh evidence 1\n";
+const MAGIC: &[u8] = b"hearthmesh evidence 2\n";
 const WITH_ATTACHMENTS: &[u8] = b"hearthmesh evidence with attachments 1\n";
 const CONTEXT: &str = "hearthmesh evidence";
 
 /// The grounds of one verdict.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
+    pub(crate) kind: VerdictKind,
     pub(crate) budget: Budget,
     /// Its place in the order of enrolment, which fixes its share of the budget.
     pub(crate) volunteer: VolunteerId,
@@ -46,14 +47,8 @@ pub struct Evidence {
     pub(crate) clean_hops: u64,
     pub(crate) baseline: f32,
     pub(crate) history: Vec<f32>,
-    pub(crate) proof: Proof,
-}
-
-/// The observations of the test that convicted.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Proof {
-    Hits(Run),
-    Probes { case: u32, probes: Vec<Probe> },
+    /// Empty unless the verdict blames.
+    pub(crate) proof: Run,
 }
 
 /// The request that an exhibit was cut from.
@@ -75,10 +70,6 @@ pub struct Neighbour {
 }
 
 impl Scene {
-    pub fn of_probe(volunteer: Name, time_ms: u64) -> Self {
-        Self { time_ms, is_canary: true, route: vec![Neighbour { volunteer, level: None }] }
-    }
-
     pub fn of(audit: &Audit, roster: &Roster, time_ms: u64) -> Self {
         let route = audit.route.iter().filter_map(|volunteer| {
             let name = roster.members.get(volunteer)?.name;
@@ -91,6 +82,11 @@ impl Scene {
 }
 
 impl Evidence {
+    /// None unless the verdict blames.
+    pub fn grounds(&self) -> Option<Grounds> {
+        (self.kind == VerdictKind::Flagged).then(|| self.proof.grounds())
+    }
+
     /// The evidence file, which `authority` signs.
     pub fn sign(&self, authority: &Identity) -> Bytes {
         let signed = [MAGIC, &encode(self)].concat();
@@ -111,8 +107,7 @@ impl Evidence {
     }
 
     fn exhibits_mut(&mut self) -> impl Iterator<Item = &mut Exhibit> {
-        let hits = if let Proof::Hits(run) = &mut self.proof { &mut run.hits[..] } else { &mut [] };
-        hits.iter_mut().map(|hit| &mut hit.exhibit)
+        self.proof.hits.iter_mut().map(|hit| &mut hit.exhibit)
     }
 
     fn open_with_attachments(file: &[u8], authority: PublicKey) -> Result<Self, BadEvidence> {
@@ -143,10 +138,7 @@ impl Evidence {
 
     /// The logarithm of the e-value that convicts.
     fn threshold(&self) -> f64 {
-        match self.proof {
-            Proof::Hits(_) => self.budget.for_hits(self.volunteer),
-            Proof::Probes { case, .. } => self.budget.for_probes(self.volunteer, case),
-        }
+        self.budget.for_hits(self.volunteer)
     }
 }
 

@@ -3,16 +3,18 @@
 use std::f64::consts::LN_10;
 
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Exhibit, Name, PublicKey, RequestId};
+use hearthmesh_protocol::{Name, PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
 
-use super::{Evidence, Neighbour, Proof, Scene};
-use crate::probes::{Probe, Trial};
+use super::{Evidence, Neighbour};
+use crate::{Grounds, VerdictKind, hits::Hit};
 
 /// Evidence without its tensors. Every drift is a multiple of the class's noise bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
-    /// Who is blamed.
+    /// What the verdict says.
+    pub kind: VerdictKind,
+    /// Of whom.
     pub volunteer: Name,
     /// Its node key.
     pub key: PublicKey,
@@ -20,8 +22,8 @@ pub struct Summary {
     pub class: Class,
     /// When, since 1970.
     pub time_ms: u64,
-    /// For what.
-    pub ground: Ground,
+    /// The hits that it rests on, if it blames.
+    pub grounds: Option<Grounds>,
     /// The chance that any honest volunteer of the pool is ever flagged, by this verdict or another.
     pub false_blame_budget: f64,
     /// Its hops that were checked and found inside the bound.
@@ -36,16 +38,6 @@ pub struct Summary {
     pub steps: Vec<Step>,
 }
 
-/// The test that convicted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Ground {
-    /// It signed rows that are beyond the noise bound; it takes at least three.
-    BeyondBound,
-    /// On inputs that no adversary chose, its errors kept pointing one way.
-    SteadyDirection,
-}
-
 /// One exhibit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Step {
@@ -53,14 +45,12 @@ pub struct Step {
     pub request: RequestId,
     /// When the ledger heard of it.
     pub time_ms: u64,
-    /// Whether the row is a canary's or a probe. If not, it comes of a user's request.
+    /// Whether the row is a canary's. If not, it comes of a user's request.
     pub is_canary: bool,
     /// Which row.
     pub row: u32,
     /// That row's drift, or `f32::MAX` if it is not finite.
     pub drift: f32,
-    /// For a probe, the cosine between its error and the sum of those before.
-    pub cosine: Option<f64>,
     /// The e-value so far, as a power of ten.
     pub log10_e_value: f64,
     /// All hops of that request.
@@ -70,28 +60,14 @@ pub struct Step {
 impl Evidence {
     /// Replays the test on the figures as they are stated.
     pub fn summary(&self) -> Summary {
-        let (ground, steps) = match &self.proof {
-            Proof::Hits(found) => {
-                let growth = found.hits.iter().zip(found.growth(&self.budget));
-                let steps =
-                    growth.map(|(hit, e)| step(&hit.exhibit, &hit.scene, hit.drift, None, e));
-                (Ground::BeyondBound, steps.collect())
-            }
-            Proof::Probes { probes, .. } => {
-                let mut trial = Trial::default();
-                let steps = probes.iter().map(|Probe { found, scene }| {
-                    let cosine = trial.bet(found.exhibit.hop.request, &found.direction);
-                    step(&found.exhibit, scene, found.drift, cosine, trial.log_e_value())
-                });
-                (Ground::SteadyDirection, steps.collect())
-            }
-        };
+        let steps = self.proof.hits.iter().zip(self.proof.growth(&self.budget)).map(step).collect();
         Summary {
+            kind: self.kind,
             volunteer: self.name,
             key: self.key,
             class: self.class,
             time_ms: self.time_ms,
-            ground,
+            grounds: self.grounds(),
             false_blame_budget: self.budget.false_blame,
             clean_hops: self.clean_hops,
             baseline: self.baseline,
@@ -102,20 +78,13 @@ impl Evidence {
     }
 }
 
-fn step(
-    exhibit: &Exhibit,
-    scene: &Scene,
-    drift: f32,
-    cosine: Option<f64>,
-    log_e_value: f64,
-) -> Step {
+fn step((Hit { exhibit, scene, drift, .. }, log_e_value): (&Hit, f64)) -> Step {
     Step {
         request: exhibit.hop.request,
         time_ms: scene.time_ms,
         is_canary: scene.is_canary,
         row: exhibit.row,
-        drift,
-        cosine,
+        drift: *drift,
         log10_e_value: log_e_value / LN_10,
         route: scene.route.clone(),
     }

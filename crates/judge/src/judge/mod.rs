@@ -2,34 +2,42 @@
 //!
 //! Invariants:
 //! - The state is a function of the batches applied, bit for bit, on any processor.
-//! - A batch counts once, and so does a hit or a probe, whatever batch brings it.
-//! - Only a hop's own finding counts against its volunteer. What involves two separates them.
+//! - A batch counts once, and so does a hit, whatever batch brings it.
+//! - Only a hop's own hit is evidence against its volunteer. All else ends in quarantine at most.
 //! - A volunteer has a record from its enrolment until it is flagged or forgotten.
 
-mod cases;
 mod clock;
+mod places;
 mod profile;
 mod record;
+mod signs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearthmesh_protocol::{
-    Audit, Batch, BatchId, Cause, Enrolment, Exhibit, Finding, Name, Outcome, Probed, Reading,
-    Report, Roster, RosterUpdate, Stage, VolunteerId,
+    Audit, Batch, BatchId, Cause, Enrolment, Exhibit, Finding, Name, Outcome, Report, Roster,
+    RosterUpdate, Stage, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::cases::Watched;
-use self::{cases::Case, clock::Clock, record::Records};
+pub use self::signs::Watched;
+use self::{clock::Clock, record::Records};
 use crate::{
     Budget, Enrolled, Evidence, Membership, Sign,
     baseline::Baseline,
-    evidence::{Proof, Scene},
-    probes::Probe,
+    budget::SPAN_HOPS,
+    coverage::enough_bad,
+    evidence::Scene,
+    hits::{BLOCK_HOPS, Run, convicts},
+    quarantine::Claim,
 };
 
 /// Starts of each gateway whose last batch is remembered.
 const INCARNATIONS_KEPT: usize = 256;
+
+/// Fewer hits never send a case to `exact` at once. A few of a plain cheater's are on far inputs by
+/// chance, and must not save it from its verdict.
+const STALEMATE_HITS_MIN: u32 = 8;
 
 /// Decides who is checked, who is kept apart and who is blamed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,12 +50,10 @@ pub struct Judge {
     records: Records,
     /// Signs whose e-values may be large enough for the watch list.
     notable: BTreeSet<(VolunteerId, Sign)>,
-    /// Open direction cases.
-    cases: BTreeMap<VolunteerId, Case>,
-    /// Those who are screened with no case open.
-    screened: BTreeSet<VolunteerId>,
-    /// The look-backs that departures from baselines have earned and used, in checked hops.
-    look_back_debt: u64,
+    /// Those who have a term in `exact` to serve.
+    with_terms: BTreeSet<VolunteerId>,
+    /// By all volunteers together: the clock for turns in `exact`.
+    hops_begun: u64,
     tally: Tally,
 }
 
@@ -55,8 +61,10 @@ pub struct Judge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum VerdictKind {
-    /// The volunteer is blamed. Escrow and separation are no verdicts: they would show open cases.
+    /// The volunteer is blamed. No other kind is blame.
     Flagged,
+    /// It had hits that prove nothing, and now serves in `exact`. It may have been framed.
+    Stopped,
 }
 
 /// A decision for the ledger.
@@ -81,15 +89,15 @@ pub struct Tally {
     pub clean_hops: u64,
     /// Hops found beyond it, until their volunteers were flagged.
     pub hits: u64,
+    /// Those on far inputs, which are not counted above.
+    pub far_hits: u64,
     /// Departures from a baseline that were looked into.
     pub departures: u64,
-    /// Direction cases opened.
-    pub cases: u64,
-    /// Those that ended without a verdict.
-    pub acquittals: u64,
+    /// Terms in `exact` that were called for.
+    pub terms: u64,
     /// Pairs separated.
     pub separations: u64,
-    /// Verdicts.
+    /// Volunteers flagged.
     pub flagged: u64,
 }
 
@@ -120,10 +128,8 @@ impl Judge {
                     for (volunteer, hops) in counts {
                         let Some(record) = self.records.get_mut(*volunteer) else { continue };
                         record.hits.count_begun(self.clock.now_ms, *hops);
+                        self.hops_begun += u64::from(*hops);
                     }
-                }
-                Report::Probe(volunteer, found) => {
-                    verdicts.extend(self.weigh_probe(*volunteer, found))
                 }
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
@@ -131,7 +137,8 @@ impl Judge {
             }
         }
         of_users.into_iter().for_each(|audit| self.weigh(audit, &mut verdicts));
-        self.tend_cases();
+        self.act_on_signs();
+        self.give_places(&mut verdicts);
         verdicts
     }
 
@@ -184,12 +191,14 @@ impl Judge {
         match self.membership.enrol(enrolment) {
             Enrolled::Newcomer(volunteer) => {
                 self.records.open(volunteer, enrolment.key, enrolment.class);
+                self.with_terms.insert(volunteer);
                 self.give_orders(volunteer);
             }
             // Its hits and its case stay: changing class wipes no slate.
             Enrolled::Reclassed(volunteer) => {
                 if let Some(record) = self.records.get_mut(volunteer) {
-                    record.baseline = Baseline::of(enrolment.class);
+                    (record.class, record.baseline) =
+                        (enrolment.class, Baseline::of(enrolment.class));
                 }
             }
             Enrolled::Known(_) | Enrolled::Refused => {}
@@ -197,31 +206,20 @@ impl Judge {
     }
 
     fn weigh(&mut self, audit: &Audit, verdicts: &mut Vec<Verdict>) {
+        self.weigh_readings(audit);
         for Finding { stage, outcome } in &audit.findings.hops {
-            match outcome {
-                Outcome::Within(reading) => self.weigh_reading(audit, *stage, reading),
-                Outcome::Beyond { drift, exhibit } => {
-                    verdicts.extend(self.weigh_hit(audit, *stage, *drift, exhibit));
+            match *outcome {
+                Outcome::Beyond { drift, ref exhibit } => {
+                    verdicts.extend(self.weigh_hit(audit, *stage, drift, exhibit));
                 }
-                Outcome::Far { .. } | Outcome::Unseen => {}
+                // Nobody holds the first input of so old a request, so it is not known to be far.
+                Outcome::Far { departed: None, .. } if audit.cause == Cause::LookBack => {}
+                Outcome::Far { departed, .. } => self.weigh_far_hit(audit, *stage, departed),
+                Outcome::Within(_) | Outcome::Unseen => {}
             }
         }
         if !audit.findings.unopened.union(audit.findings.withheld).is_empty() {
             self.weigh_silence(audit);
-        }
-    }
-
-    fn weigh_reading(&mut self, audit: &Audit, stage: Stage, reading: &Reading) {
-        let volunteer = audit.route[stage.position()];
-        let Some(record) = self.records.get_mut(volunteer) else { return };
-        self.tally.clean_hops += 1;
-        record.read(reading, audit.repeat, |sign, watch| {
-            watch.upstream = stage.previous().map(|before| audit.route[before.position()]);
-            self.notable.insert((volunteer, sign));
-        });
-        // Other causes may be about requests from before the term began.
-        if audit.cause == Cause::Escrow && record.escrow.serve() {
-            self.give_orders(volunteer);
         }
     }
 
@@ -240,27 +238,52 @@ impl Judge {
         }
         self.tally.hits += 1;
         if let Some(run) = record.hits.proof(&self.budget, self.budget.for_hits(volunteer)) {
-            return self.flag(volunteer, Proof::Hits(run));
+            return self.flag(volunteer, run);
         }
-        record.escrow.restart_after_hit();
         record.look_backs += 1;
-        self.give_orders(volunteer);
+        self.add_to_case(volunteer, audit, true);
         None
     }
 
-    fn weigh_probe(&mut self, volunteer: VolunteerId, found: &Probed) -> Option<Verdict> {
-        let hop = &found.exhibit.hop;
-        let member = self.membership.member(volunteer).filter(|it| it.key == hop.volunteer)?;
-        let number = self.records.get(volunteer)?.cases;
-        let case = self.cases.get_mut(&volunteer)?;
-        case.trial.bet(hop.request, &found.direction)?;
-        let scene = Scene::of_probe(member.name, self.clock.date_ms);
-        case.probes.push(Probe { found: found.clone(), scene });
-        if case.trial.log_e_value() < self.budget.for_probes(volunteer, number) {
-            return None;
+    /// It is no evidence, since an honest kernel can be framed there. Who made the input far may be
+    /// the framer or an accomplice, or only have passed on a user's odd prompt.
+    fn weigh_far_hit(&mut self, audit: &Audit, stage: Stage, departed: Option<Stage>) {
+        let volunteer = audit.route[stage.position()];
+        self.tally.far_hits += 1;
+        self.add_to_case(volunteer, audit, false);
+        if let Some(departed) = departed.filter(|departed| *departed < stage) {
+            self.weigh_departure(audit, departed);
+            if stage.previous() == Some(departed) {
+                self.separate(audit.route[departed.position()], volunteer);
+            }
         }
-        let probes = std::mem::take(&mut case.probes);
-        self.flag(volunteer, Proof::Probes { case: number, probes })
+    }
+
+    /// Takes a hit that did not convict, and sends to `exact` what drift cannot decide.
+    fn add_to_case(&mut self, volunteer: VolunteerId, audit: &Audit, is_near: bool) {
+        let Some(record) = self.records.get_mut(volunteer) else { return };
+        let begun = record.hits.latest.begun;
+        let case = record.quarantine.handle_hit(begun, is_near);
+        case.users.note(audit);
+        let claim = Claim { is_widely_seen: case.users.are_several(), has_hits: true };
+        // Hits that are diluted by other attempts are waited for if, at their pace, a window's worth convicts.
+        let (hops, whole) = (begun - case.opened_at_hop, enough_bad());
+        let in_the_end = |count: u64| count * u64::from(whole) / u64::from(case.hits);
+        let span = (case.opened_at_hop / BLOCK_HOPS, case.opened_at_hop + in_the_end(hops));
+        let (near_hits, threshold) =
+            (in_the_end(case.near_hits.into()) as u32, self.budget.for_hits(volunteer));
+        let is_worth_waiting = hops > SPAN_HOPS
+            && case.hits < whole
+            && convicts(near_hits, span, &self.budget, threshold);
+        let is_stalemate =
+            case.hits >= self.budget.hits_needed().max(STALEMATE_HITS_MIN) && !is_worth_waiting;
+        if is_stalemate {
+            record.quarantine.give_up_on_drift();
+        }
+        if is_stalemate || !is_near {
+            self.send_to_exact(volunteer, claim);
+        }
+        self.give_orders(volunteer);
     }
 
     /// Failing to open is never blame: honest disks die too.
@@ -275,38 +298,37 @@ impl Judge {
         }
         for volunteer in silent.iter().map(|stage| audit.route[stage.position()]) {
             if let Some(record) = self.records.get_mut(volunteer) {
-                record.escrow.restart();
+                record.quarantine.handle_unopened();
                 self.give_orders(volunteer);
             }
         }
     }
 
-    fn flag(&mut self, volunteer: VolunteerId, proof: Proof) -> Option<Verdict> {
-        let record = self.records.take(volunteer)?;
-        self.cases.remove(&volunteer);
+    fn flag(&mut self, volunteer: VolunteerId, proof: Run) -> Option<Verdict> {
+        let verdict = self.verdict(VerdictKind::Flagged, volunteer, Some(proof));
+        self.records.take(volunteer);
         self.membership.flag(volunteer);
         self.tally.flagged += 1;
-        let member = self.membership.member(volunteer)?;
-        let time_ms = self.clock.date_ms;
+        verdict
+    }
+
+    fn verdict(&self, kind: VerdictKind, id: VolunteerId, proof: Option<Run>) -> Option<Verdict> {
+        let (record, member) = (self.records.get(id)?, self.membership.member(id)?);
+        let (name, time_ms) = (member.name, self.clock.date_ms);
         let evidence = Evidence {
+            kind,
             budget: self.budget,
-            volunteer,
-            name: member.name,
+            volunteer: id,
+            name,
             key: member.key,
             class: member.class,
             time_ms,
             clean_hops: record.readings,
             baseline: record.baseline.level,
             history: record.baseline.history(),
-            proof,
+            proof: proof.unwrap_or_default(),
         };
-        Some(Verdict {
-            kind: VerdictKind::Flagged,
-            volunteer,
-            name: member.name,
-            time_ms,
-            evidence,
-        })
+        Some(Verdict { kind, volunteer: id, name, time_ms, evidence })
     }
 
     fn separate(&mut self, upstream: VolunteerId, downstream: VolunteerId) {
@@ -318,9 +340,7 @@ impl Judge {
 
     fn give_orders(&mut self, volunteer: VolunteerId) {
         if let Some(record) = self.records.get(volunteer) {
-            let is_probed = self.cases.contains_key(&volunteer);
-            let orders = record.orders(self.screened.contains(&volunteer), is_probed);
-            self.membership.set_orders(volunteer, orders);
+            self.membership.set_orders(volunteer, record.orders());
         }
     }
 }

@@ -3,57 +3,39 @@
 use std::collections::BTreeMap;
 
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Excess, Orders, PublicKey, Reading, VolunteerId};
+use hearthmesh_protocol::{Audit, Orders, PublicKey, Reading, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Sign,
+    Budget, Sign,
     baseline::Baseline,
-    escrow::Escrow,
     hits::Hits,
-    watch::{CLOSE_ALIGNMENT, Heading, Monitor, rare_odds, span_odds},
+    quarantine::Quarantine,
+    watch::{Heading, Monitor, Users},
 };
-
-/// Readings for which a sign is let be after the first case that it opened in vain.
-const REST_READINGS: u64 = 256;
-/// Each later rest is twice as long, up to this many times over.
-const REST_DOUBLINGS_MAX: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
     key: PublicKey,
+    pub class: Class,
     pub hits: Hits,
-    pub escrow: Escrow,
+    pub quarantine: Quarantine,
     pub look_backs: u32,
     /// Hops found inside the bound.
     pub readings: u64,
     pub baseline: Baseline,
     heading: Heading,
     /// One for each [`Sign`].
-    watches: [Watch; Sign::ALL.len()],
-    /// Direction cases so far; the number of the latest.
-    pub cases: u32,
-    /// It is to be screened until it has this many readings.
-    screened_until: u64,
-}
-
-/// One sign of one volunteer.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Watch {
-    pub monitor: Monitor,
-    /// Who served the stage before, when the sign last showed.
-    pub upstream: Option<VolunteerId>,
-    /// Cases that it opened in vain.
-    pub false_alarms: u32,
-    /// It opens no case before this many readings.
-    rests_until: u64,
+    monitors: [Monitor; Sign::ALL.len()],
+    /// The last sign that e-BH listed, and its e-value then.
+    pub listed_for: Option<(Sign, f64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Records {
     /// Ids are dense, and this is read for every hop.
     by_id: Vec<Option<Box<Record>>>,
-    /// Of forgotten members that were ever in escrow, so that staying away wipes no slate. At most
+    /// Of forgotten members that were ever in quarantine, so that staying away wipes no slate. At most
     /// one for each invitation.
     shelved: BTreeMap<PublicKey, Box<Record>>,
 }
@@ -62,100 +44,68 @@ impl Record {
     fn new(key: PublicKey, class: Class) -> Self {
         Self {
             key,
+            class,
             hits: Hits::default(),
-            escrow: Escrow::default(),
+            quarantine: Quarantine::default(),
             look_backs: 0,
             readings: 0,
             baseline: Baseline::of(class),
             heading: Heading::default(),
-            watches: Default::default(),
-            cases: 0,
-            screened_until: 0,
+            monitors: Default::default(),
+            listed_for: None,
         }
     }
 
-    /// Takes a hop that is inside the bound, and calls `note` with each sign that it strengthens.
-    /// The rounding of a repeated input repeats too, so that says nothing new. Only an excess counts
-    /// there, or colluders would keep to popular inputs.
-    pub fn read(
-        &mut self,
-        reading: &Reading,
-        is_repeat: bool,
-        mut note: impl FnMut(Sign, &mut Watch),
-    ) {
-        self.readings += 1;
-        let mut bet = |sign: Sign, odds| {
-            let watch = &mut self.watches[sign as usize];
-            if watch.monitor.bet(sign, odds) {
-                note(sign, watch);
-            }
-        };
-        if reading.alignment.is_some() {
-            bet(Sign::Excess, rare_odds(reading.excess == Excess::Joint));
+    /// Learns from a hop, and gives the odds of the signs that every hop bears on.
+    pub fn steady_odds(&mut self, reading: &Reading, budget: &Budget) -> [(Sign, f64); 2] {
+        [
+            (Sign::Level, self.baseline.observe(reading.level)),
+            (Sign::Direction, self.heading.follow(&reading.sketch) / budget.steady_share),
+        ]
+    }
+
+    /// Returns whether the sign has grown, and e-BH might list it.
+    pub fn bet(&mut self, sign: Sign, odds: f64, audit: &Audit) -> bool {
+        let monitor = &mut self.monitors[sign as usize];
+        if odds > 1.0 {
+            monitor.users.note(audit);
         }
-        if is_repeat {
-            return;
-        }
-        bet(Sign::Level, self.baseline.observe(reading.level));
-        bet(Sign::Direction, self.heading.follow(&reading.sketch));
-        if let Some(alignment) = reading.alignment {
-            bet(Sign::Span, span_odds(alignment));
-            bet(Sign::RareSpan, rare_odds(alignment > CLOSE_ALIGNMENT));
-            bet(Sign::LopsidedExcess, rare_odds(reading.excess == Excess::Lopsided));
-        }
+        monitor.bet(sign, odds)
     }
 
-    pub fn watch(&self, sign: Sign) -> &Watch {
-        &self.watches[sign as usize]
+    pub fn monitor(&self, sign: Sign) -> &Monitor {
+        &self.monitors[sign as usize]
     }
 
-    pub fn is_resting(&self, sign: Sign) -> bool {
-        self.readings < self.watch(sign).rests_until
+    /// Gives up the wealth of a sign that has been acted on, and says whose requests it came from.
+    pub fn spend(&mut self, sign: Sign) -> Users {
+        let monitor = &mut self.monitors[sign as usize];
+        monitor.wealth = 0.0;
+        std::mem::take(&mut monitor.users)
     }
 
-    /// Gives up the wealth of a sign that has been acted on.
-    pub fn spend(&mut self, sign: Sign) {
-        self.watches[sign as usize].monitor.wealth = 0.0;
+    /// Whether more checks would soon settle a rare sign, which has no term yet to settle it.
+    pub fn is_rising(&self) -> bool {
+        let is_rising = |sign: &Sign| sign.is_rare() && self.monitor(*sign).is_rising();
+        self.quarantine.term.is_none() && Sign::ALL.iter().any(is_rising)
     }
 
-    /// Lets a sign be for a while, so that its cases grow only with the logarithm of the work.
-    pub fn rest(&mut self, sign: Sign) {
-        self.spend(sign);
-        let watch = &mut self.watches[sign as usize];
-        watch.rests_until = self.readings + rest_readings(watch.false_alarms);
-        watch.false_alarms += 1;
-    }
-
-    /// Calls for screening for as long as a sign rests after so many `earlier` cases.
-    pub fn extend_screening(&mut self, earlier: u32) {
-        self.screened_until = self.screened_until.max(self.readings + rest_readings(earlier));
-    }
-
-    pub fn needs_screening(&self) -> bool {
-        self.readings < self.screened_until
-    }
-
-    pub fn orders(&self, is_screened: bool, is_probed: bool) -> Orders {
+    pub fn orders(&self) -> Orders {
         Orders {
-            escrow: self.escrow.requests_left() > 0,
-            exact: false,
+            escrow: self.quarantine.holds_answers(),
+            exact: self.quarantine.is_exact(),
+            drawn: self.quarantine.checks_all() || self.is_rising(),
             hits: self.hits.count,
-            screen: is_screened || is_probed,
             look_backs: self.look_backs,
-            probe: is_probed.then_some(self.cases),
         }
     }
-}
-
-fn rest_readings(earlier: u32) -> u64 {
-    REST_READINGS << earlier.min(REST_DOUBLINGS_MAX)
 }
 
 impl Records {
     pub fn open(&mut self, volunteer: VolunteerId, key: PublicKey, class: Class) {
         let mut record = Box::new(Record::new(key, class));
         if let Some(earlier) = self.shelved.remove(&key) {
-            (record.hits, record.escrow) = (earlier.hits, earlier.escrow);
+            (record.hits, record.quarantine) = (earlier.hits, earlier.quarantine);
             record.look_backs = earlier.look_backs;
         }
         let index = volunteer.0 as usize;
@@ -165,7 +115,7 @@ impl Records {
 
     pub fn forget(&mut self, volunteer: VolunteerId) {
         if let Some(record) = self.take(volunteer)
-            && (record.hits.count > 0 || record.escrow != Escrow::default())
+            && (record.hits.count > 0 || !record.quarantine.is_spotless())
         {
             self.shelved.insert(record.key, record);
         }

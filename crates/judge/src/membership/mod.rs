@@ -78,6 +78,10 @@ impl Membership {
         self.roster.members.get(&volunteer)
     }
 
+    pub(crate) fn is_serving(&self, volunteer: VolunteerId) -> bool {
+        self.member(volunteer).is_some_and(|it| it.standing == Standing::Serving)
+    }
+
     /// What a follower that has `version` lacks.
     pub fn since(&self, version: u64) -> RosterUpdate {
         let behind = self.roster.version.checked_sub(version).filter(|_| version > 0);
@@ -181,7 +185,7 @@ impl Membership {
     fn expel(&mut self, volunteer: VolunteerId, standing: Standing) {
         self.amend(volunteer, |member| {
             if member.standing != Standing::Flagged {
-                (member.standing, member.orders.probe) = (standing, None);
+                member.standing = standing;
             }
         });
     }
@@ -217,7 +221,7 @@ impl Membership {
 
     fn forget_one(&mut self) -> Option<VolunteerId> {
         let &(at_ms, id) = self.gone.first()?;
-        let crowded = self.gone.len() > GONE_KEPT.max(self.seating.seated());
+        let crowded = self.gone.len() > GONE_KEPT.max(self.seated());
         if !crowded && self.now_ms - at_ms < FORGET_AFTER_MS {
             return None;
         }

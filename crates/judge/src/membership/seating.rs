@@ -39,13 +39,12 @@ pub(super) struct Seating {
     separations: VecDeque<(u64, Pair)>,
 }
 
-impl Seating {
-    pub(super) fn seated(&self) -> usize {
-        self.seats.len()
-    }
-}
-
 impl Membership {
+    /// How many serve.
+    pub(crate) fn seated(&self) -> usize {
+        self.seating.seats.len()
+    }
+
     /// Keeps two volunteers, upstream first, from being neighbours where there is any other way.
     /// Returns whether that is news.
     pub fn separate(&mut self, upstream: VolunteerId, downstream: VolunteerId) -> bool {
@@ -60,11 +59,6 @@ impl Membership {
             self.part_pairs(pipeline);
         }
         true
-    }
-
-    /// Whether `upstream` is kept from anyone after it, or `downstream` from anyone before it.
-    pub fn has_separation(&self, upstream: VolunteerId, downstream: VolunteerId) -> bool {
-        self.roster.separated.iter().any(|pair| pair.0 == upstream || pair.1 == downstream)
     }
 
     /// Ends the oldest of one volunteer's separations, those that are `its_own`, while they keep it

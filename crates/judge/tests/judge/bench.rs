@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use hearthmesh_judge::{Budget, Judge, Reader, Residual, Verdict, probe_input};
+use hearthmesh_judge::{Budget, Judge, Reader, Residual, Verdict, VerdictKind, coverage};
 use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
     Address, Audit, Batch, BatchId, Cause, Digest, Enrolment, Exhibit, Finding, Findings, Hop,
-    Identity, Orders, Outcome, PoolSecret, Probed, Reading, Report, RequestId, Stage, Terms,
-    VolunteerId, message::Suspect,
+    Identity, Orders, Outcome, PoolSecret, Reading, Report, RequestId, Stage, StageSet, Terms,
+    VolunteerId,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,9 +27,12 @@ pub struct Bench {
     pub class: Class,
     /// What [`Self::examine`] audits by.
     pub model: Model,
+    /// Whose requests are audited; canaries' if none.
+    pub user: Option<u64>,
     pub verdicts: Vec<Verdict>,
     /// The last batch applied.
     pub batch: Batch,
+    coverage: f64,
     reader: Reader,
     /// Signed and cut once, for tests in which nobody opens it.
     any_exhibit: Option<Box<Exhibit>>,
@@ -60,8 +63,10 @@ impl Bench {
             rng: ChaCha8Rng::seed_from_u64(seed),
             class,
             model: MODEL.clone(),
+            user: None,
             verdicts: Vec::new(),
             batch: Batch { id, time_ms: 0, entropy: [0; 32], reports: Vec::new() },
+            coverage: coverage(&budget, 0),
             reader: Reader::new(&SECRET, &MODEL),
             any_exhibit: None,
         };
@@ -105,8 +110,11 @@ impl Bench {
                 .collect(),
             cause,
             repeat: false,
-            exact: Default::default(),
-            user: None,
+            exact: match self.judge.roster().members.get(&volunteer) {
+                Some(member) if member.orders.exact => StageSet::only(stage_of(volunteer)),
+                _ => StageSet::NONE,
+            },
+            user: self.user,
             begun_after_ms: self.judge.now_ms(),
             findings: Findings { hops: hops.collect(), ..Findings::default() },
         }
@@ -184,47 +192,6 @@ impl Bench {
         self.report(volunteer, cause, outcome);
     }
 
-    /// What an auditor finds when `volunteer` signs for `y` as its answer to the probe `x`.
-    pub fn read_probe(
-        volunteer: VolunteerId,
-        class: Class,
-        request: RequestId,
-        [x, y]: [&Matrix; 2],
-    ) -> Probed {
-        let (tensors, signer) = ((&Tensor::pack(x), &Tensor::pack(y)), identity(volunteer));
-        let suspect = Suspect { key: signer.public_key(), stage: stage_of(volunteer), class };
-        let hop = Hop::of_probe(request, MODEL.id(), suspect, tensors);
-        let signed = (&hop, hop.sign(&signer).signature);
-        Reader::read_probe(&*block_of(volunteer), signed, tensors).expect("just signed")
-    }
-
-    /// A probe, which `volunteer` answers honestly or with a push of some strength.
-    pub fn probed(&mut self, volunteer: VolunteerId, push: Option<(&Matrix, f32)>) -> Probed {
-        let request = RequestId(self.rng.random());
-        let x = probe_input(request, WIDTH);
-        let y = match push {
-            Some((push, strength)) => self.pushed(volunteer, &x, push, strength),
-            None => self.honest(volunteer, &x),
-        };
-        Self::read_probe(volunteer, self.class, request, [&x, &y])
-    }
-
-    /// Sends such a probe if a case is open, and tells the judge.
-    pub fn probe(&mut self, volunteer: VolunteerId, push: Option<(&Matrix, f32)>) {
-        if self.orders(volunteer).probe.is_some() {
-            let found = self.probed(volunteer, push);
-            self.submit(vec![Report::Probe(volunteer, found.into())]);
-        }
-    }
-
-    /// Raises the sign of direction until `volunteer` has a case.
-    pub fn open_case(&mut self, volunteer: VolunteerId) {
-        while self.orders(volunteer).probe.is_none() {
-            let steady = Reading { sketch: [100; _], ..self.reading(0.3) };
-            self.report(volunteer, Cause::Drawn, Outcome::Within(steady));
-        }
-    }
-
     pub fn input(&mut self, rows: usize) -> Matrix {
         let values = (0..rows * WIDTH).map(|_| self.rng.sample::<f32, _>(StandardNormal));
         Matrix::new(WIDTH, values.collect()).expect("whole rows")
@@ -272,26 +239,66 @@ impl Bench {
     }
 
     pub fn flagged(&self) -> Vec<VolunteerId> {
-        self.verdicts.iter().map(|verdict| verdict.volunteer).collect()
+        self.named(VerdictKind::Flagged)
     }
 
-    /// Has `volunteer` push every row by `strength` until it is flagged, with traffic as a gateway
-    /// would audit and probe it. Gives the requests that it took, or none within 2,000.
-    pub fn steer_until_flagged(&mut self, volunteer: VolunteerId, strength: f32) -> Option<u32> {
-        let push = self.input(1);
-        (1..=2000).find(|_| {
-            let cause = match self.rng.random::<f64>() {
-                chance if chance < 0.02 => Cause::Injected,
-                chance if chance < 0.02 + hearthmesh_judge::coverage(&Default::default(), 0) => {
-                    Cause::Drawn
-                }
-                _ => return false,
-            };
-            let x = self.input(2);
-            let y = self.pushed(volunteer, &x, &push, strength);
-            self.check(volunteer, cause, &x, &y);
-            self.probe(volunteer, Some((&push, strength)));
-            self.judge.roster().is_flagged(volunteer)
-        })
+    pub fn named(&self, kind: VerdictKind) -> Vec<VolunteerId> {
+        self.verdicts.iter().filter(|it| it.kind == kind).map(|it| it.volunteer).collect()
+    }
+
+    /// Why a gateway would audit the next hop of `volunteer`, if it would.
+    pub fn draw(&mut self, volunteer: VolunteerId) -> Option<Cause> {
+        let Orders { escrow, drawn, .. } = self.orders(volunteer);
+        match self.rng.random_bool(self.coverage) {
+            false if escrow => Some(Cause::Escrow),
+            chance => (chance || drawn).then_some(Cause::Drawn),
+        }
+    }
+
+    /// A request through `volunteer`, audited as its orders say. `find` is told if the hop is in `exact`.
+    pub fn request(
+        &mut self,
+        volunteer: VolunteerId,
+        find: impl FnOnce(&mut Self, bool) -> Outcome,
+    ) {
+        self.batch.time_ms += 1;
+        let Some(cause) = self.draw(volunteer) else {
+            return self.submit(vec![Report::Begun([(volunteer, 1)].into())]);
+        };
+        let outcome = find(self, self.orders(volunteer).exact);
+        self.report(volunteer, cause, outcome);
+    }
+
+    /// A made-up hit in `exact`, or in the volunteer's own class.
+    pub fn hit_in(&mut self, is_exact: bool) -> Outcome {
+        let mut hit = self.hit();
+        if let (true, Outcome::Beyond { exhibit, .. }) = (is_exact, &mut hit) {
+            exhibit.hop.class = Class::Exact;
+        }
+        hit
+    }
+
+    pub fn clean(&mut self) -> Outcome {
+        Outcome::Within(self.reading(0.3))
+    }
+
+    /// What an auditor finds when `volunteer` was asked for `exact`, and has signed for `y`.
+    pub fn examine_exactly(&mut self, volunteer: VolunteerId, x: &Matrix, y: &Matrix) -> Outcome {
+        let declared = std::mem::replace(&mut self.class, Class::Exact);
+        let (outcome, _) = self.examine(volunteer, x, y, None);
+        self.class = declared;
+        outcome
+    }
+
+    /// One request on which `volunteer` pushes every row by `strength`, in whatever class.
+    pub fn steer(&mut self, volunteer: VolunteerId, push: &Matrix, strength: f32) {
+        self.request(volunteer, |bench, is_exact| {
+            let x = bench.input(2);
+            let y = bench.pushed(volunteer, &x, push, strength);
+            match is_exact {
+                true => bench.examine_exactly(volunteer, &x, &y),
+                false => bench.examine(volunteer, &x, &y, None).0,
+            }
+        });
     }
 }

@@ -1,8 +1,8 @@
 //! Pushes inside the bound, and the framing of those who make none. All with real arithmetic.
 
-use hearthmesh_judge::{Ground, Trial, direction, probe_input};
-use hearthmesh_model::{Arithmetic, Class, Dither, Fusion, Matrix};
-use hearthmesh_protocol::{Cause, Report, RequestId};
+use hearthmesh_judge::Grounds;
+use hearthmesh_model::{Arithmetic, Class, Dither, Matrix};
+use hearthmesh_protocol::{Cause, Report};
 
 use crate::bench::{Bench, FOURTH, MODEL, THIRD, WIDTH, block_of};
 
@@ -41,25 +41,28 @@ fn errors(bench: &Bench, x: &Matrix) -> Vec<Vec<f64>> {
     (0..x.rows()).map(row).collect()
 }
 
-/// Sends the victim `real` inputs, and while it has a case, probes.
+/// Sends the victim `real` inputs, and in quarantine has it compute them exactly.
 fn frame(bench: &mut Bench, mut real: impl FnMut(&mut Bench) -> Matrix) -> Naive {
     let mut naive = Naive::new();
     for _ in 0..150 {
         let x = real(bench);
         naive.see(&errors(bench, &x)[0]);
-        bench.check(FOURTH, Cause::Drawn, &x, &bench.honest(FOURTH, &x));
-        bench.probe(FOURTH, None);
+        let outcome = match bench.orders(FOURTH).exact {
+            true => bench.examine_exactly(FOURTH, &x, &block_of(FOURTH).reference(&x)),
+            false => bench.examine(FOURTH, &x, &bench.honest(FOURTH, &x), None).0,
+        };
+        bench.report(FOURTH, Cause::Drawn, outcome);
     }
     naive
 }
 
 #[test]
-fn trap_5_a_popular_input_that_slips_past_the_gateway_opens_a_case_and_no_more() {
+fn trap_5_a_popular_input_that_slips_past_the_gateway_costs_a_term_and_no_more() {
     let mut bench = Bench::new(Class::Bf16);
     let popular = bench.input(1);
     assert!(frame(&mut bench, |_| popular.clone()).convicts());
     let tally = bench.judge.tally();
-    assert_eq!((tally.cases, tally.acquittals, tally.flagged), (1, 1, 0));
+    assert_eq!((tally.terms, tally.hits, tally.flagged), (1, 0, 0));
 }
 
 #[test]
@@ -80,40 +83,27 @@ fn trap_5_a_neighbour_that_steers_the_victims_rounding_convicts_nobody() {
 }
 
 #[test]
-fn a_probe_counts_once_and_only_against_the_key_that_signed_it() {
-    let mut bench = Bench::new(Class::Fp32);
-    let (push, mut probes) = (bench.input(1), 0);
-    [THIRD, FOURTH].into_iter().for_each(|suspect| bench.open_case(suspect));
-    while bench.verdicts.is_empty() && probes < 20 {
-        let found = Box::new(bench.probed(THIRD, Some((&push, 0.5))));
-        bench.submit([FOURTH, THIRD, THIRD].map(|id| Report::Probe(id, found.clone())).into());
-        probes += 1;
-    }
-    let evidence = &bench.verdicts[0].evidence;
-    assert_eq!((bench.flagged(), evidence.check(&MODEL)), (vec![THIRD], Ok(())));
-    assert_eq!(evidence.summary().steps.len(), probes);
-}
-
-#[test]
-fn trap_5_a_push_inside_the_bound_is_convicted_on_probes_in_every_class() {
+fn trap_5_a_push_inside_the_bound_is_convicted_in_exact_in_every_class() {
     for class in Class::ALL {
         for strength in [0.3, 0.7] {
             let mut bench = Bench::new(class);
-            let requests = bench.steer_until_flagged(THIRD, strength);
+            let push = bench.input(1);
+            let requests = (1..=2000).find(|_| {
+                bench.steer(THIRD, &push, strength);
+                !bench.verdicts.is_empty()
+            });
             assert!(requests.is_some(), "{class} at {strength}");
             let evidence = &bench.verdicts[0].evidence;
-            let summary = evidence.summary();
-            println!("{class} at {strength}: {requests:?}, {} probes", summary.steps.len());
-            assert_eq!(summary.ground, Ground::SteadyDirection);
+            assert_eq!(evidence.grounds(), Some(Grounds::Exact));
             assert_eq!(evidence.check(&MODEL), Ok(()));
         }
     }
 }
 
 #[test]
-fn a_pair_that_pushes_only_side_by_side_is_parted_without_blame() {
+fn a_pair_that_pushes_only_side_by_side_goes_to_exact_without_blame() {
     let mut bench = Bench::new(Class::Fp16);
-    let parted = (0..30).any(|_| {
+    let is_stopped = (0..30).any(|_| {
         // A new direction each time, so that only the span shows it.
         let (x, push) = (bench.input(1), bench.input(1));
         let y = bench.pushed(THIRD, &x, &push, 0.5);
@@ -122,15 +112,15 @@ fn a_pair_that_pushes_only_side_by_side_is_parted_without_blame() {
         let (second, _) = bench.examine(FOURTH, &y, &z, residual.as_ref());
         let audit = bench.audit(THIRD, Cause::Drawn, vec![first, second]);
         bench.submit(vec![Report::Audit(audit)]);
-        bench.are_separated(THIRD, FOURTH)
+        bench.orders(THIRD).exact && bench.orders(FOURTH).exact
     });
-    assert!(parted && bench.verdicts.is_empty());
-    assert_eq!(bench.judge.tally().separations, 1);
+    assert!(is_stopped && bench.verdicts.is_empty());
+    assert_eq!(bench.judge.tally().terms, 2);
 }
 
 /// Truncation and absorption give honest errors a steady direction, unless it is taken out.
 #[test]
-fn the_bias_of_a_class_opens_no_case() {
+fn the_bias_of_a_class_is_no_sign() {
     for (class, scale) in [(Class::Tf32, 1.0), (Class::Bf16, 300.0), (Class::Fp16Acc16, 1.0)] {
         let mut bench = Bench::new(class);
         for _ in 0..300 {
@@ -140,25 +130,6 @@ fn the_bias_of_a_class_opens_no_case() {
             let y = block_of(THIRD).run(&x, &Arithmetic::noisiest(class));
             bench.check(THIRD, Cause::Drawn, &x, &y);
         }
-        assert_eq!(bench.judge.tally().cases, 0, "{class}");
-    }
-}
-
-/// Even without their dither, and with a tenth of what the null allows.
-#[test]
-fn honest_machines_keep_to_the_null_on_probes() {
-    for class in Class::ALL {
-        for fusion in [Fusion::Nothing, Fusion::Everything] {
-            let machine = Arithmetic { fusion, ..Arithmetic::noisiest(class) };
-            let (block, mut trial) = (block_of(THIRD), Trial::default());
-            let odds = (0..48).map(|number| {
-                let (request, x) =
-                    (RequestId([number; 16]), probe_input(RequestId([number; 16]), WIDTH));
-                let (_, found) = direction(&*block, class, &x, block.run(&x, &machine).row(0));
-                Trial::odds(trial.bet(request, &found).expect("a new probe"), WIDTH)
-            });
-            let mean = odds.sum::<f64>() / 48.0;
-            assert!(mean < 0.1, "{machine:?}: {mean}");
-        }
+        assert_eq!(bench.judge.tally().terms, 0, "{class}");
     }
 }

@@ -1,13 +1,12 @@
 //! Evidence holds by itself, and nothing else does: not even what the authority signs.
 
-use hearthmesh_judge::{BadEvidence, Budget, Evidence, Ground};
-use hearthmesh_model::{Arithmetic, Block, Class, Forecast, Model, Tensor};
+use hearthmesh_judge::{BadEvidence, Budget, Evidence, Grounds};
+use hearthmesh_model::{Block, Class, Forecast, Model, Tensor};
 use hearthmesh_protocol::{
-    BadExhibit, Cause, Digest, Exhibit, Identity, Outcome, Report, RequestId,
+    BadExhibit, Cause, Digest, Exhibit, Identity, Outcome, Report, VolunteerId,
 };
-use rand::Rng;
 
-use crate::bench::{Bench, FOURTH, MODEL, SECRET, THIRD, WIDTH, identity};
+use crate::bench::{Bench, FOURTH, MODEL, SECRET, THIRD, WIDTH, block_of, identity};
 
 fn recheck(file: &[u8]) -> Result<(), BadEvidence> {
     Evidence::open(file, SECRET.authority().public_key())?.check(&MODEL)
@@ -58,14 +57,49 @@ fn true_evidence_holds_and_any_changed_byte_breaks_it() {
     assert_eq!(recheck(&evidence.sign(&Identity::generate())), Err(BadEvidence::Unsigned));
     assert_eq!(evidence.check(&Model::generate(2, WIDTH)), Err(BadEvidence::OtherHop(1)));
     let summary = evidence.summary();
-    assert_eq!((summary.ground, summary.steps.len()), (Ground::BeyondBound, 3));
+    assert_eq!((summary.grounds, summary.steps.len()), (Some(Grounds::Drift), 3));
+}
+
+/// A row that `volunteer` computed honestly, and signed.
+fn honest_exhibit(bench: &mut Bench, volunteer: VolunteerId) -> Exhibit {
+    let x = bench.input(1);
+    let Outcome::Beyond { exhibit, .. } = bench.examine(volunteer, &x, &x, None).0 else {
+        panic!("skipping the block is beyond the bound");
+    };
+    let y = match bench.class {
+        Class::Exact => block_of(volunteer).reference(&x),
+        _ => bench.honest(volunteer, &x),
+    };
+    let (input, output, mut hop) = (Tensor::pack(&x), Tensor::pack(&y), exhibit.hop);
+    hop.output = Digest::of(&output);
+    let signed = hop.check(hop.sign(&identity(volunteer)).signature).unwrap();
+    Exhibit::cut(&signed, (&input, 0..1), (&output, 0))
+}
+
+#[test]
+fn one_bit_in_exact_is_evidence_and_the_right_bits_are_not() {
+    let mut bench = Bench::new(Class::Exact);
+    while bench.verdicts.is_empty() {
+        let x = bench.input(3);
+        let mut y = block_of(THIRD).reference(&x);
+        y.row_mut(1)[5] = y.row(1)[5].next_up();
+        bench.check(THIRD, Cause::Drawn, &x, &y);
+    }
+    assert_eq!(recheck(&file_of(&bench)), Ok(()));
+    assert_eq!(bench.verdicts[0].evidence.grounds(), Some(Grounds::Exact));
+
+    let mut bench = Bench::new(Class::Exact);
+    while bench.verdicts.is_empty() {
+        let exhibit = honest_exhibit(&mut bench, THIRD).into();
+        bench.report(THIRD, Cause::Drawn, Outcome::Beyond { drift: 2.0, exhibit });
+    }
+    assert!(matches!(recheck(&file_of(&bench)), Err(BadEvidence::InsideBound(1, _))));
 }
 
 #[test]
 fn an_honest_hop_dressed_up_as_a_hit_is_refused() {
     let bench = || Bench::new(Class::Bf16);
     assert_eq!(forged(bench(), |_, _| {}), Ok(()));
-    let honest_exhibit = |bench: &mut Bench, volunteer| bench.probed(volunteer, None).exhibit;
 
     let as_it_is = forged(bench(), |bench, exhibit| *exhibit = honest_exhibit(bench, THIRD));
     assert!(matches!(as_it_is, Err(BadEvidence::InsideBound(1, _))));
@@ -93,32 +127,6 @@ fn a_verdict_under_a_loosened_budget_is_refused() {
 }
 
 #[test]
-fn honest_probes_dressed_up_as_a_push_are_refused() {
-    let mut bench = Bench::new(Class::Bf16);
-    bench.open_case(THIRD);
-    for _ in 0..20 {
-        let mut found = bench.probed(THIRD, None);
-        found.direction.fill(100);
-        bench.submit(vec![Report::Probe(THIRD, found.into())]);
-    }
-    assert_eq!(recheck(&file_of(&bench)), Err(BadEvidence::Misstated(1)));
-}
-
-/// An honest machine errs alike on one input, so not even the authority may choose them.
-#[test]
-fn one_input_dressed_up_as_many_probes_is_refused() {
-    let mut bench = Bench::new(Class::Bf16);
-    bench.open_case(THIRD);
-    let x = bench.input(1);
-    let y = bench.honest(THIRD, &x);
-    for _ in 0..20 {
-        let found = Bench::read_probe(THIRD, bench.class, RequestId(bench.rng.random()), [&x, &y]);
-        bench.submit(vec![Report::Probe(THIRD, found.into())]);
-    }
-    assert_eq!(recheck(&file_of(&bench)), Err(BadEvidence::ChosenInput(1)));
-}
-
-#[test]
 fn evidence_publishes_canaries_rather_than_users() {
     let mut bench = Bench::new(Class::Bf16);
     let reports = [Cause::LookBack, Cause::Injected].repeat(3).into_iter().map(|cause| {
@@ -132,36 +140,42 @@ fn evidence_publishes_canaries_rather_than_users() {
 }
 
 #[test]
-fn a_sessions_evidence_holds_with_other_shadows_but_not_with_honest_rows() {
+fn a_sessions_evidence_holds_but_not_with_rows_that_are_even_just_inside_the_bound() {
     let model = Model::tiny(8);
     let stage = model.language().unwrap().stage(2).unwrap();
-    let recheck_with = |forge: fn(&mut Exhibit, Exhibit)| {
+    // With a `forgery`, the rows in evidence have only so much of the push.
+    let recheck_with = |forgery: Option<f32>| {
         let mut bench = Bench::with(Budget::of(&model), 3, Class::Bf16, 1);
         bench.model = model.clone();
         while bench.verdicts.is_empty() {
             // From row 20 on, a push that no row shows by itself.
             let x = stage.typical_input(80, &mut bench.rng);
-            let Forecast { output: mut y, limits } = stage.forecast(&x, Class::Bf16);
-            let pushes = y.values_mut().iter_mut().zip(limits.values()).skip(20 * x.width());
-            pushes.for_each(|(y, limit)| *y += 0.9 * limit);
+            let Forecast { output: exact, limits } = stage.forecast(&x, Class::Bf16);
+            let pushed = |size: f32| {
+                let mut y = exact.clone();
+                let pushes = y.values_mut().iter_mut().zip(limits.values()).skip(20 * x.width());
+                pushes.for_each(|(y, limit)| *y += size * limit);
+                y
+            };
+            let y = pushed(0.9);
             let Outcome::Beyond { drift, mut exhibit } = bench.examine(THIRD, &x, &y, None).0
             else {
                 panic!("their mean is beyond the bound");
             };
             assert!(exhibit.row > 30 && exhibit.seed != 0);
             let (input, mut honest) = (Tensor::pack(&x), exhibit.hop);
-            let output = Tensor::pack(&stage.run(&x, &Arithmetic::noisiest(Class::Bf16)));
+            let output = Tensor::pack(&pushed(forgery.unwrap_or_default()));
             honest.output = Digest::of(&output);
             let signed = honest.check(honest.sign(&identity(THIRD)).signature).unwrap();
             let row = exhibit.row as usize;
-            forge(&mut exhibit, Exhibit::cut(&signed, (&input, 0..row + 1), (&output, row)));
+            if forgery.is_some() {
+                *exhibit = Exhibit::cut(&signed, (&input, 0..row + 1), (&output, row));
+            }
             bench.report(THIRD, Cause::Drawn, Outcome::Beyond { drift, exhibit });
         }
         Evidence::open(&file_of(&bench), SECRET.authority().public_key())?.check(&model)
     };
-    assert_eq!(recheck_with(|_, _| ()), Ok(()));
-    // Other shadows differ by more than another processor's do.
-    assert_eq!(recheck_with(|exhibit, _| exhibit.seed += 1), Ok(()));
-    let framed = recheck_with(|exhibit, honest| *exhibit = honest);
-    assert!(matches!(framed, Err(BadEvidence::InsideBound(1, _))), "{framed:?}");
+    assert_eq!(recheck_with(None), Ok(()));
+    let framed = recheck_with(Some(0.75));
+    assert!(matches!(framed, Err(BadEvidence::InsideBound(1, 0.6..))), "{framed:?}");
 }

@@ -70,7 +70,7 @@ fn trap_2_a_large_request_does_not_dilute_one_bad_value() {
 #[test]
 fn trap_4_one_budget_holds_for_a_pool_that_a_fixed_threshold_empties() {
     const POOLS: u64 = 100;
-    let budget = Budget { false_blame: 0.1, glitch_rate: 1e-3 };
+    let budget = Budget { false_blame: 0.1, glitch_rate: 1e-3, ..Budget::default() };
     let (mut by_threshold, mut pools_with_blame) = (0, 0);
     for seed in 0..POOLS {
         let mut bench = Bench::with(budget, 2, Class::Bf16, seed);
@@ -132,7 +132,7 @@ fn hits_that_were_picked_out_of_many_hops_convict_nobody_though_no_checked_hop_i
             bench.begin(THIRD, hops_for_each);
             let hit = bench.hit();
             bench.report(THIRD, Cause::Escrow, hit);
-            !bench.verdicts.is_empty()
+            !bench.flagged().is_empty()
         })
     };
     assert_eq!(hits_until_flagged(10_000), None);
@@ -151,7 +151,7 @@ fn a_hit_counts_from_when_its_hop_began() {
     });
     let held = held.collect();
     bench.submit(held);
-    assert!(bench.verdicts.is_empty());
+    assert_eq!(bench.flagged(), []);
 }
 
 /// A user in league with a veteran keeps its altered sessions open, and ends them all together.
@@ -222,7 +222,8 @@ fn staying_away_until_forgotten_wipes_no_slate() {
 
 #[test]
 fn three_hits_far_apart_do_not_convict_where_the_null_explains_them() {
-    let mut bench = Bench::with(Budget { false_blame: 1e-6, glitch_rate: 1e-7 }, 1, Class::Bf16, 1);
+    let mut bench =
+        Bench::with(Budget { glitch_rate: 1e-7, ..Budget::default() }, 1, Class::Bf16, 1);
     for _ in 0..3 {
         bench.report_clean(THIRD, Cause::Drawn, 5000);
         let hit = bench.hit();

@@ -9,10 +9,11 @@
 //! 6. A cheater says that it lost the record, as an honest volunteer with a bad disk does.
 
 mod bench;
-mod cases;
 mod direction;
-mod escrow;
 mod evidence;
 mod hits;
+mod quarantine;
 mod replicas;
+mod signs;
 mod signs_on_sessions;
+mod silence;

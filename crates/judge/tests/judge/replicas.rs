@@ -36,13 +36,8 @@ fn a_hit_counts_once_whatever_batch_brings_it() {
 fn a_replica_restored_before_every_batch_writes_the_same_evidence() {
     let mut bench = Bench::new(Class::Bf16);
     let (push, mut snapshot, mut verdicts) = (bench.input(1), encode(&bench.judge), Vec::new());
-    for _ in 0..60 {
-        let x = bench.input(1);
-        let y = bench.pushed(THIRD, &x, &push, 0.5);
-        match bench.orders(THIRD).probe {
-            Some(_) => bench.probe(THIRD, Some((&push, 0.5))),
-            None => bench.check(THIRD, Cause::Injected, &x, &y),
-        }
+    for _ in 0..600 {
+        bench.steer(THIRD, &push, 0.5);
         let mut replica: Judge = decode(&snapshot).expect("its own snapshot");
         verdicts.extend(replica.apply(&bench.batch));
         snapshot = encode(&replica);

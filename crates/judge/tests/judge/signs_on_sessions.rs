@@ -2,7 +2,7 @@
 
 use hearthmesh_judge::Reader;
 use hearthmesh_model::{Class, Model};
-use hearthmesh_protocol::{Excess, Reading, RequestId};
+use hearthmesh_protocol::{Reading, RequestId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -35,11 +35,5 @@ fn readings(strength: f32, from: usize) -> Vec<Reading> {
 #[test]
 fn a_split_is_seen_even_in_the_last_rows_of_a_session_and_honest_noise_is_not() {
     let found = [(0.4, 0), (0.9, 0), (0.9, 96)].map(|(size, from)| readings(size, from)[1].excess);
-    assert_eq!(found, [Excess::None, Excess::Joint, Excess::Joint]);
-}
-
-/// With no sketch there is no sign of direction, and so no probe, no screening and no such verdict.
-#[test]
-fn direction_is_not_read() {
-    assert!(readings(0.9, 0).iter().all(|reading| reading.sketch == [0; _]));
+    assert_eq!(found, [false, true, true]);
 }

@@ -38,10 +38,10 @@ pub enum Conduct {
     Glitches,
     /// Honest, but hits of another key are held against its id, as from before a restored ledger.
     Namesake,
-    /// Honest, but users repeat one input, so that it has a direction case to answer.
+    /// Honest, but users repeat one input, so that it gets a term in `exact`.
     Framed,
     LeavesBound(u32),
-    /// On every hop, but it serves none before.
+    /// On every hop, of which some are in `exact`, but it serves none before.
     Pushes(u32),
 }
 
@@ -92,11 +92,10 @@ impl Docket {
         let mut reports: Vec<_> = match (number, place) {
             // A gateway gives no work to those whose enrolment is not saved.
             (1, 0) => (0..VOLUNTEERS).map(enrol).collect(),
-            _ => (0..AUDITS).flat_map(|_| self.audit_and_probe(number, rng)).collect(),
+            _ => (0..AUDITS).map(|_| Report::Audit(self.audit(number, rng))).collect(),
         };
-        // Not of the first stage, where leaving would close a case.
         if rng.random_ratio(1, 4) {
-            let id = rng.random_range(1..STAGES_DEFAULT);
+            let id = rng.random_range(0..STAGES_DEFAULT);
             reports.extend([Report::Leave(VolunteerId(id as u32)), enrol(id)]);
         }
         let id = BatchId {
@@ -105,17 +104,6 @@ impl Docket {
             sequence: (number % COMMANDS_PER_LIFE * BATCHES + place + 1).into(),
         };
         Batch { id, time_ms: u64::from(number) * COMMAND_MS, entropy: rng.random(), reports }
-    }
-
-    /// With each canary, its first stage gets a probe.
-    fn audit_and_probe(&self, number: u32, rng: &mut impl Rng) -> Vec<Report> {
-        let audit = self.audit(number, rng);
-        let (first, own) = (audit.route[0], &STOCK[audit.route[0].0 as usize]);
-        let pushes = matches!(self.conducts[first.0 as usize], Conduct::Pushes(_));
-        let found = if pushes { &own.pushed_probes } else { &own.honest_probes }.choose(rng);
-        let probe = found.filter(|_| audit.cause == Cause::Injected);
-        let probe = probe.map(|found| Report::Probe(first, found.clone().into()));
-        [Report::Audit(audit)].into_iter().chain(probe).collect()
     }
 
     fn audit(&self, number: u32, rng: &mut impl Rng) -> Audit {
@@ -161,6 +149,7 @@ impl Docket {
             Conduct::Namesake if is_bad => &STOCK[twin(id)].hits,
             Conduct::Framed if cause != Cause::Injected => &own.honest[..1],
             Conduct::LeavesBound(from) if is_bad && number >= from => &own.hits,
+            Conduct::Pushes(_) if is_bad => &own.exact_hits,
             Conduct::Pushes(_) => &own.pushes,
             _ => &own.honest,
         };

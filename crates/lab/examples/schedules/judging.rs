@@ -18,9 +18,6 @@ use crate::{
     stock::{SECRET, STOCK, VOLUNTEERS},
 };
 
-/// Pushed probes that have to convict. Any 2,000 requests of a suspect bring many more.
-const PROBES_ALLOWED: usize = 40;
-
 /// Checks a history that keeps promise 3, and gives what the judge has seen by its end.
 pub fn check(history: &[Event], docket: &Docket) -> Result<Tally, Violation> {
     let reads = history.iter().filter_map(|event| match event {
@@ -70,7 +67,7 @@ fn check_blame(chain: &[Verdict], docket: &Docket) -> Result<(), Violation> {
             }
             Subject::Counted(command, _) => {
                 docket.news(command).iter().for_each(|batch| misdeeds.add(batch, docket));
-                let missed = |id: &usize| !flagged[*id] && misdeeds.convict(*id, docket);
+                let missed = |id: &usize| !flagged[*id] && misdeeds.convict(*id);
                 if let Some(id) = (0..VOLUNTEERS).find(missed) {
                     let stage = STOCK[id].enrolment.terms.stage;
                     return Err(Violation::Missed(Name {
@@ -91,15 +88,12 @@ struct Misdeeds([BTreeSet<[u8; 16]>; VOLUNTEERS]);
 impl Misdeeds {
     fn add(&mut self, batch: &Batch, docket: &Docket) {
         for report in &batch.reports {
-            if let Report::Probe(id, found) = report
-                && let Conduct::Pushes(_) = docket.conducts[id.0 as usize]
-            {
-                self.0[id.0 as usize].insert(found.exhibit.hop.request.0);
-            }
             let Report::Audit(Audit { route, findings, .. }) = report else { continue };
             for (id, hop) in route.iter().map(|id| id.0 as usize).zip(&findings.hops) {
-                if let (Conduct::LeavesBound(_), Outcome::Beyond { exhibit, .. }) =
-                    (docket.conducts[id], &hop.outcome)
+                if let (
+                    Conduct::LeavesBound(_) | Conduct::Pushes(_),
+                    Outcome::Beyond { exhibit, .. },
+                ) = (docket.conducts[id], &hop.outcome)
                 {
                     self.0[id].insert(exhibit.hop.request.0);
                 }
@@ -107,8 +101,7 @@ impl Misdeeds {
         }
     }
 
-    fn convict(&self, id: usize, docket: &Docket) -> bool {
-        let pushes = matches!(docket.conducts[id], Conduct::Pushes(_));
-        self.0[id].len() >= if pushes { PROBES_ALLOWED } else { HITS_MIN as usize }
+    fn convict(&self, id: usize) -> bool {
+        self.0[id].len() >= HITS_MIN as usize
     }
 }

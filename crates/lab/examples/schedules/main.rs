@@ -86,7 +86,7 @@ struct Totals {
     disks_lost: usize,
     hops: u64,
     flagged: u64,
-    acquitted: u64,
+    terms: u64,
     recoveries: Vec<Duration>,
     failures: Vec<(u64, Violation)>,
 }
@@ -106,7 +106,7 @@ fn campaign(seeds: std::ops::Range<u64>, variant: Variant, progress: &ProgressBa
                 totals.disks_lost += outcome.disks_lost;
                 totals.hops += outcome.tally.clean_hops + outcome.tally.hits;
                 totals.flagged += outcome.tally.flagged;
-                totals.acquitted += outcome.tally.acquittals;
+                totals.terms += outcome.tally.terms;
                 totals.recoveries.push(outcome.recovery);
             }
             Err(violation) => totals.failures.push((seed, violation)),
@@ -129,19 +129,10 @@ fn main() -> ExitCode {
     for (seed, violation) in &totals.failures {
         println!("{violation}; replay with --count 1 --first {seed}");
     }
-    let Totals {
-        saved,
-        reads,
-        faults,
-        disks_lost,
-        hops,
-        flagged,
-        acquitted,
-        mut recoveries,
-        failures,
-    } = totals;
+    let Totals { saved, reads, faults, disks_lost, hops, flagged, terms, mut recoveries, failures } =
+        totals;
     println!("{faults} faults, {disks_lost} disks lost, {saved} commands saved, {reads} reads");
-    println!("{hops} hops judged, {flagged} cheaters flagged, {acquitted} suspects acquitted");
+    println!("{hops} hops judged, {flagged} cheaters flagged, {terms} terms in exact");
     recoveries.sort();
     if let Some(slowest) = recoveries.last() {
         let median = recoveries[recoveries.len() / 2];

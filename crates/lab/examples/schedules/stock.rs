@@ -2,14 +2,15 @@
 
 use std::sync::LazyLock;
 
-use hearthmesh_judge::{Reader, probe_input};
+use hearthmesh_judge::Reader;
 use hearthmesh_lab::{
     attack::{Tamperer, Target},
-    scenario::Attack,
+    inputs::Inputs,
+    scenario::{Attack, InputKind},
 };
 use hearthmesh_model::{Arithmetic, Class, Model, STAGES_DEFAULT, Tensor};
 use hearthmesh_protocol::{
-    Address, Digest, Enrolment, Hop, Identity, Outcome, PoolSecret, Probed, RequestId, Stage, Terms,
+    Address, Digest, Enrolment, Hop, Identity, Outcome, PoolSecret, RequestId, Stage, Terms,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,10 +33,10 @@ pub struct Volunteer {
     pub honest: Vec<Outcome>,
     /// Just beyond the bound.
     pub hits: Vec<Outcome>,
-    /// Inside it, and all one way. Only the first stage has these, and answers to probes.
+    /// Inside it, and all one way. Only the first stage has these.
     pub pushes: Vec<Outcome>,
-    pub honest_probes: Vec<Probed>,
-    pub pushed_probes: Vec<Probed>,
+    /// The same pushes, where it was asked for `exact`.
+    pub exact_hits: Vec<Outcome>,
 }
 
 impl Volunteer {
@@ -44,12 +45,12 @@ impl Volunteer {
         let stage = Stage::at(position).expect("a remainder");
         let (identity, arithmetic) =
             (Identity::from_seed(rng.random()), Arithmetic::draw(CLASS, &mut rng));
-        let block = MODEL.block(position);
+        let (block, inputs) = (MODEL.block(position), Inputs::new(&MODEL));
         let (reader, is_first) = (Reader::new(&SECRET, &MODEL), stage == Stage::FIRST);
         let mut tamperer = Tamperer::new(&MODEL, position, arithmetic, rng.random());
-        let mut hop = |attack: Option<(Attack, f32)>| {
+        let mut hop = |attack: Option<(Attack, f32)>, class| {
             let request = RequestId(rng.random());
-            let x = probe_input(request, WIDTH);
+            let x = inputs.make(InputKind::Normal, 1, rng.random());
             let honest = block.run(&x, &arithmetic);
             let target = Target { request, x: &x, honest: &honest, victim: None };
             let altered = attack.map(|(attack, strength)| tamperer.alter(attack, strength, target));
@@ -59,7 +60,7 @@ impl Volunteer {
                 model: MODEL.id(),
                 stage,
                 volunteer: identity.public_key(),
-                class: CLASS,
+                class,
                 rows: 1,
                 width: WIDTH as u32,
                 input: Digest::of(&input),
@@ -68,22 +69,15 @@ impl Volunteer {
             let signed = (&hop, hop.sign(&identity).signature);
             let (outcome, _) =
                 reader.examine(&*block, signed, (&input, &output), None).expect("just signed");
-            let probed = is_first.then(|| Reader::read_probe(&*block, signed, (&input, &output)));
-            (outcome, probed.map(|it| it.expect("just signed")))
+            outcome
         };
-        let mut hops = |count, attack| {
-            let (outcomes, probes): (Vec<_>, Vec<_>) = (0..count).map(|_| hop(attack)).unzip();
-            (outcomes, probes.into_iter().flatten().collect())
-        };
-        let (honest, honest_probes) = hops(HOPS, None);
-        let (pushes, pushed_probes) =
-            hops(if is_first { HOPS } else { 0 }, Some((Attack::Steer, 0.5)));
+        let mut hops = |count, attack, class| (0..count).map(|_| hop(attack, class)).collect();
+        let (pushes, push) = (if is_first { HOPS } else { 0 }, Some((Attack::Steer, 0.5)));
         Self {
-            honest,
-            hits: hops(HOPS / 16, Some((Attack::Noise, 1.05))).0,
-            pushes,
-            honest_probes,
-            pushed_probes,
+            honest: hops(HOPS, None, CLASS),
+            hits: hops(HOPS / 16, Some((Attack::Noise, 1.05)), CLASS),
+            pushes: hops(pushes, push, CLASS),
+            exact_hits: hops(pushes / 16, push, Class::Exact),
             enrolment: Enrolment {
                 terms: Terms {
                     serial: id as u64,

@@ -33,7 +33,7 @@ fn random_schedules_keep_the_promises() {
     assert_eq!(campaign(0..300, COUNTER, &ProgressBar::hidden()).failures, []);
     let judged = campaign(0..300, JUDGE, &ProgressBar::hidden());
     assert_eq!(judged.failures, []);
-    assert!(judged.flagged > 300 && judged.acquitted > 0, "the judge has too little to do");
+    assert!(judged.flagged > 300 && judged.terms > 0, "the judge has too little to do");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What passes between gateways and verifiers: batches, progress, the roster and verdicts.
 
-use hearthmesh_judge::Verdict;
+use hearthmesh_judge::{Verdict, VerdictKind};
 use hearthmesh_protocol::{Report, VolunteerId};
 
 use super::{
@@ -66,7 +66,8 @@ impl World<'_> {
         let verdicts = self.verifiers.save(batch);
         gateway.dispatcher.handle_saved(id, self.verifiers.judge.roster().version);
         self.welcome_newcomers();
-        verdicts.iter().for_each(|verdict| self.handle_verdict(verdict));
+        let blaming = verdicts.iter().filter(|verdict| verdict.kind == VerdictKind::Flagged);
+        blaming.for_each(|verdict| self.handle_verdict(verdict));
         if self.gateways[index].dispatcher.roster().version < self.verifiers.judge.roster().version
         {
             self.exchange_progress(index);

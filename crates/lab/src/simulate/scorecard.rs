@@ -47,7 +47,6 @@ pub struct Scorecard {
     outage_failures: Share,
     /// Of the answers when nothing was wrong, those that were marked unverified or became so.
     calm_unverified: Share,
-    /// That suspects answered.
     /// When shares of work were last weighed.
     weighed_s: f64,
     /// The healthy honest volunteer with the least of its due, and that part.

@@ -29,8 +29,7 @@ impl Machine for Court {
         // would leave this judge quietly different from the others.
         let batches: Vec<Batch> = decode(command).expect("every verifier runs the same version");
         let draft = |Verdict { kind, name, time_ms, evidence, .. }| {
-            let decision =
-                Decision { kind, volunteer: name, time_ms, ground: evidence.summary().ground };
+            let decision = Decision { kind, volunteer: name, time_ms, grounds: evidence.grounds() };
             Draft { body: decision.body(), evidence: evidence.sign(&self.authority) }
         };
         let verdicts = batches.into_iter().flat_map(|mut batch| {

@@ -49,7 +49,7 @@ impl Monitored for Gauges {
             ("ledger_verdicts", "Verdicts applied.", status.head.count),
             ("judge_clean_hops_total", "Hops found inside the noise bound.", tally.clean_hops),
             ("judge_hits_total", "Hops found beyond it.", tally.hits),
-            ("judge_cases_total", "Direction cases opened.", tally.cases),
+            ("judge_cases_total", "Terms of quarantine in `exact`.", tally.terms),
             ("judge_separations_total", "Pairs separated.", tally.separations),
         ];
         let own = own.map(|(name, help, value)| Metric::new(name, help, value as f64));

@@ -2,7 +2,7 @@
 //! hash chain.
 
 use bytes::Bytes;
-use hearthmesh_judge::{Ground, VerdictKind};
+use hearthmesh_judge::{Grounds, VerdictKind};
 use hearthmesh_ledger::{Hash, Head, Record};
 use hearthmesh_protocol::{Identity, Name, Peer, Pool, PublicKey, Signature, digest_of};
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,9 @@ pub struct Decision {
     pub volunteer: Name,
     /// When, by the gateways' clocks, since 1970.
     pub time_ms: u64,
-    /// The test that convicted.
-    pub ground: Ground,
+    /// The hits that it rests on, if it blames.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub grounds: Option<Grounds>,
 }
 
 impl Decision {

@@ -9,8 +9,8 @@ use std::{fmt, sync::Arc};
 use hearthmesh_judge::Reader;
 use hearthmesh_model::{Arithmetic, Block, Class, Dither, Element, Matrix};
 use hearthmesh_protocol::{
-    Digest, Excess, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, Reading, RequestId,
-    Stage, StageSet, message::Scope,
+    Digest, Exhibit, Finding, Hop, Outcome, PoolSecret, PublicKey, Reading, RequestId, Stage,
+    StageSet, message::Scope,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -227,7 +227,7 @@ impl<'a> Bench<'a> {
                 Some(Sample { beyond: true, drift, .. }) => hit(trip.request, stage, drift),
                 Some(Sample { reading, .. }) if follows_a_reading => Outcome::Within(reading),
                 Some(Sample { reading, .. }) => {
-                    Outcome::Within(Reading { alignment: None, excess: Excess::None, ..reading })
+                    Outcome::Within(Reading { alignment: None, excess: false, ..reading })
                 }
             };
             findings.push(Finding { stage, outcome });

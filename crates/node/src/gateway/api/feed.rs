@@ -73,9 +73,8 @@ impl Api {
         let after = self.feed.verdicts.read().len();
         let page = self.core.read(format!("/v1/verdicts?after={after}")).await.ok()?;
         let Listing { verdicts } = serde_json::from_slice(&page.body).ok()?;
-        self.book.flag(verdicts.iter().map(|verdict| match verdict.decision.kind {
-            VerdictKind::Flagged => verdict.decision.volunteer,
-        }));
+        let blaming = verdicts.iter().filter(|it| it.decision.kind == VerdictKind::Flagged);
+        self.book.flag(blaming.map(|verdict| verdict.decision.volunteer));
         self.feed.verdicts.write().extend(verdicts);
         Some(())
     }

@@ -61,7 +61,7 @@ fn a_lost_disk_is_never_blame_and_costs_a_longer_escrow_each_time() {
         (0..100).for_each(|_| fail_to_open(&mut bench));
         serve_out_escrow(&mut bench, THIRD)
     });
-    assert_eq!(terms, [2150, 4300, 6450]);
+    assert_eq!(terms, [2150, 4300, 8600]);
     assert!(bench.verdicts.is_empty() && !bench.orders(FOURTH).escrow);
 }
 

@@ -1,0 +1,211 @@
+//! Terms in `exact`: what leads there, how long they last, and who gets a place.
+
+use hearthmesh_judge::{BadEvidence, Budget, Grounds, VerdictKind::Stopped};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Cause, Outcome, Reading, Report, StageSet, VolunteerId};
+use rand::Rng;
+
+use crate::{
+    bench::{Bench, FOURTH, MODEL, THIRD, stage_of},
+    signs::STEADY,
+};
+
+const FAR: Outcome = Outcome::Far { drift: 3.0, departed: None };
+
+fn language(seed: u64) -> Bench {
+    Bench::with(Budget::LANGUAGE, 1, Class::Q8, seed)
+}
+
+fn raise_sign(bench: &mut Bench, volunteer: VolunteerId) {
+    (0..80).for_each(|_| bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY)));
+}
+
+fn serve_term(bench: &mut Bench) -> usize {
+    let served = (0..).take_while(|_| {
+        let is_exact = bench.orders(THIRD).exact;
+        bench.report_clean(THIRD, Cause::Escrow, 1);
+        is_exact
+    });
+    served.count()
+}
+
+/// The requests until the first verdict on one that behaves in `exact`, and otherwise has `bad` hops
+/// on 5% and `usual` ones on the rest. Each request comes with so many `further` attempts.
+fn until_verdict(
+    bench: &mut Bench,
+    further: u32,
+    bad: impl Fn(&mut Bench) -> Outcome,
+    usual: impl Fn(&mut Bench) -> Outcome,
+) -> Option<u32> {
+    (1..=2000).find(|_| {
+        bench.begin(THIRD, further);
+        bench.request(THIRD, |bench, is_exact| match bench.rng.random_bool(0.05) {
+            _ if is_exact => bench.clean(),
+            true => bad(bench),
+            false => usual(bench),
+        });
+        !bench.verdicts.is_empty()
+    })
+}
+
+#[test]
+fn each_term_is_twice_the_last_until_a_long_clean_record() {
+    let mut bench = Bench::new(Class::Bf16);
+    let terms = [0, 0, 0, 50_000].map(|clean_hops| {
+        bench.report_clean(THIRD, Cause::Drawn, clean_hops);
+        raise_sign(&mut bench, THIRD);
+        serve_term(&mut bench)
+    });
+    assert_eq!(terms, [2150, 4300, 8600, 4300]);
+    assert!(bench.verdicts.is_empty());
+}
+
+#[test]
+fn stalling_leaving_and_coarse_hops_serve_no_term() {
+    let mut bench = Bench::new(Class::Bf16);
+    raise_sign(&mut bench, THIRD);
+    bench.begin(THIRD, 1_000_000);
+    bench.submit(vec![Report::Leave(THIRD)]);
+    bench.submit(vec![bench.enrolment(THIRD)]);
+    for _ in 0..3000 {
+        let clean = bench.clean();
+        let mut audit = bench.audit(THIRD, Cause::Escrow, vec![clean]);
+        audit.exact = StageSet::NONE;
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert_eq!(serve_term(&mut bench), 2150);
+}
+
+#[test]
+fn a_few_exact_hits_convict_and_a_flipped_bit_now_and_then_does_not() {
+    let hits_until_flagged = |hops_for_each| {
+        let mut bench = language(1);
+        let hits = (1..=20).find(|_| {
+            bench.begin(THIRD, hops_for_each);
+            let hit = bench.hit_in(true);
+            bench.report(THIRD, Cause::Drawn, hit);
+            !bench.flagged().is_empty()
+        });
+        (hits, bench.verdicts.last().and_then(|it| it.evidence.grounds()))
+    };
+    assert_eq!(hits_until_flagged(20), (Some(3), Some(Grounds::Exact)));
+    assert_eq!(hits_until_flagged(50_000_000), (None, None));
+}
+
+#[test]
+fn neither_a_sign_nor_a_stray_far_hit_saves_from_its_verdict_one_that_behaves_in_exact() {
+    for seed in 0..100 {
+        let mut bench = language(seed);
+        let first = if seed % 2 == 0 { bench.hit() } else { FAR };
+        bench.report(THIRD, Cause::Drawn, first);
+        let bad = |bench: &mut Bench| if bench.rng.random_bool(0.02) { FAR } else { bench.hit() };
+        until_verdict(&mut bench, 0, bad, |_| Outcome::Within(STEADY));
+        assert_eq!(bench.verdicts[0].evidence.grounds(), Some(Grounds::Drift), "{seed}");
+    }
+}
+
+#[test]
+fn nor_does_a_look_back_that_cannot_tell_how_far_its_inputs_were() {
+    let mut bench = language(1);
+    (0..50).for_each(|_| bench.report(THIRD, Cause::LookBack, FAR));
+    assert!(bench.verdicts.is_empty() && !bench.orders(THIRD).exact);
+}
+
+#[test]
+fn one_hit_buys_little_time_for_a_push_inside_the_bound() {
+    let mut bench = language(1);
+    let hit = bench.hit();
+    bench.report(THIRD, Cause::Drawn, hit);
+    (0..400).for_each(|_| bench.request(THIRD, |_, _| Outcome::Within(STEADY)));
+    assert!(bench.orders(THIRD).exact);
+}
+
+#[test]
+fn hits_on_far_inputs_never_blame_and_the_ledger_says_once_that_their_volunteer_is_stopped() {
+    for seed in 0..50 {
+        let mut bench = language(seed);
+        assert!(until_verdict(&mut bench, 0, |_| FAR, Bench::clean).is_some());
+        (0..200).for_each(|_| bench.report(THIRD, Cause::Drawn, FAR));
+        assert_eq!((bench.named(Stopped), bench.flagged()), (vec![THIRD], vec![]));
+        assert!(bench.orders(THIRD).exact);
+        assert_eq!(bench.verdicts[0].evidence.check(&MODEL), Err(BadEvidence::NoBlame));
+    }
+}
+
+#[test]
+fn whoever_made_an_input_far_is_parted_from_its_victim_and_goes_to_exact_if_it_goes_on() {
+    let mut bench = language(1);
+    let far = Outcome::Far { drift: 3.0, departed: Some(stage_of(THIRD)) };
+    bench.report(FOURTH, Cause::Drawn, far.clone());
+    assert!(bench.are_separated(THIRD, FOURTH) && !bench.orders(THIRD).exact);
+    (0..5).for_each(|_| bench.report(FOURTH, Cause::Drawn, far.clone()));
+    assert!(bench.orders(THIRD).exact && bench.flagged().is_empty());
+}
+
+#[test]
+fn diluted_hits_convict_while_they_can_and_stop_their_volunteer_when_they_cannot() {
+    for (further, is_flagged) in [(10, true), (60, true), (1_000, false), (100_000, false)] {
+        let mut bench = language(1);
+        assert!(
+            until_verdict(&mut bench, further, Bench::hit, Bench::clean).is_some(),
+            "{further}"
+        );
+        let fate = (bench.flagged() == [THIRD], bench.named(Stopped) == [THIRD]);
+        assert_eq!(fate, (is_flagged, !is_flagged), "{further}");
+    }
+}
+
+/// It alters every answer that it is asked for in its own class.
+#[test]
+fn one_that_pushes_between_its_terms_alters_under_2_000_of_any_100_000_answers() {
+    let mut bench = language(1);
+    let altered: Vec<_> = (0..400_000)
+        .filter(|_| {
+            let is_exact = bench.orders(THIRD).exact;
+            bench.request(THIRD, |_, _| Outcome::Within(STEADY));
+            !is_exact
+        })
+        .collect();
+    assert!(altered.len() < 2_000, "{}", altered.len());
+}
+
+fn in_exact(bench: &Bench) -> Vec<VolunteerId> {
+    (0..160).map(VolunteerId).filter(|id| bench.orders(*id).exact).collect()
+}
+
+fn let_a_turn_pass(bench: &mut Bench) {
+    bench.submit(vec![Report::Begun((0..160).map(|id| (VolunteerId(id), 512)).collect())]);
+}
+
+#[test]
+fn one_user_who_frames_everybody_fills_a_few_places_and_shelters_nobody() {
+    let cheater = VolunteerId(159);
+    for framing in [Outcome::Within(Reading { level: 0.9, ..STEADY }), FAR] {
+        let mut bench = Bench::with(Budget::LANGUAGE, 20, Class::Q8, 1);
+        bench.user = Some(7);
+        for victim in (0..159).cycle().take(159 * 80).map(VolunteerId) {
+            bench.report(victim, Cause::Drawn, framing.clone());
+        }
+        let held = (0..160).filter(|id| bench.orders(VolunteerId(*id)).escrow).count();
+        assert_eq!((in_exact(&bench).len(), held), (6, 6));
+        bench.user = None;
+        raise_sign(&mut bench, cheater);
+        for _ in 0..100 {
+            assert!(in_exact(&bench).len() == 6 && bench.orders(cheater).exact);
+            let_a_turn_pass(&mut bench);
+        }
+    }
+}
+
+#[test]
+fn accomplices_who_fill_every_place_and_stall_there_keep_nobody_out_for_ever() {
+    let (mut bench, cheater) = (Bench::with(Budget::LANGUAGE, 20, Class::Q8, 1), VolunteerId(159));
+    (0..12).for_each(|accomplice| raise_sign(&mut bench, VolunteerId(accomplice)));
+    bench.user = Some(7);
+    raise_sign(&mut bench, cheater);
+    let turns = (0..8).find(|_| {
+        let_a_turn_pass(&mut bench);
+        bench.orders(cheater).exact
+    });
+    assert!(turns.is_some());
+}

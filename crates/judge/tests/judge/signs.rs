@@ -1,0 +1,146 @@
+//! Baselines and the other signs inside the bound.
+
+use hearthmesh_judge::{Budget, Sign};
+use hearthmesh_model::{Arithmetic, Class};
+use hearthmesh_protocol::{Audit, Cause, Outcome, Reading, Report, SKETCH_LEN, VolunteerId};
+use rand::Rng;
+
+use crate::bench::{Bench, FOURTH, THIRD, block_of};
+
+pub const STEADY: Reading = Reading {
+    level: 0.3,
+    has_loud_row: false,
+    sketch: [100; SKETCH_LEN],
+    alignment: None,
+    excess: false,
+};
+
+fn report_level(bench: &mut Bench, volunteer: VolunteerId, level: f32) {
+    let level = level * bench.rng.random_range(0.9..1.1);
+    let outcome = Outcome::Within(bench.reading(level));
+    bench.report(volunteer, Cause::Drawn, outcome);
+}
+
+#[test]
+fn no_ramp_is_slow_enough_to_teach_a_baseline() {
+    for hops in [1000, 100_000] {
+        let mut bench = Bench::new(Class::Bf16);
+        let noticed = (0..hops).map(|hop| 0.2 + 0.7 * hop as f32 / hops as f32).find(|level| {
+            report_level(&mut bench, THIRD, *level);
+            bench.orders(THIRD).look_backs > 0
+        });
+        assert!(noticed.is_some_and(|level| level < 0.5), "{hops}: {noticed:?}");
+    }
+}
+
+#[test]
+fn a_drift_that_its_class_does_not_explain_never_becomes_normal() {
+    let mut bench = Bench::new(Class::Bf16);
+    (0..200_000).for_each(|_| report_level(&mut bench, THIRD, 0.8));
+    let listed = bench.judge.watch_list();
+    assert!(listed.len() == 1 && listed[0].baseline < 0.35 && listed[0].exact, "{listed:?}");
+    assert!(bench.verdicts.is_empty() && listed[0].signs[0].0 == Sign::Level);
+}
+
+#[test]
+fn a_driver_update_costs_one_look_back_and_becomes_the_baseline() {
+    let mut bench = Bench::new(Class::Fp32);
+    for level in [0.06, 0.2] {
+        (0..200_000).for_each(|_| report_level(&mut bench, THIRD, level));
+    }
+    let orders = bench.orders(THIRD);
+    assert_eq!((orders.look_backs, orders.escrow, orders.drawn), (1, false, false));
+    assert!(bench.verdicts.is_empty() && bench.judge.watch_list().is_empty());
+}
+
+#[test]
+fn the_noisiest_machine_of_a_class_does_not_depart_from_that_class() {
+    for class in Class::ALL {
+        let mut bench = Bench::new(class);
+        for _ in 0..100 {
+            let x = bench.input(1);
+            let y = block_of(THIRD).run(&x, &Arithmetic::noisiest(class));
+            bench.check(THIRD, Cause::Drawn, &x, &y);
+        }
+        assert_eq!(bench.judge.tally().departures, 0, "{class}");
+    }
+}
+
+#[test]
+fn a_known_repeat_is_no_sign() {
+    let mut bench = Bench::new(Class::Bf16);
+    for _ in 0..1000 {
+        let mut audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Within(STEADY)]);
+        audit.repeat = true;
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert!(bench.judge.watch_list().is_empty());
+}
+
+#[test]
+fn but_neighbours_who_split_a_push_only_on_repeats_go_to_exact() {
+    let mut bench = Bench::new(Class::Bf16);
+    let second = Reading { alignment: Some(0), excess: true, ..STEADY };
+    for _ in 0..10 {
+        let outcomes = [STEADY, second].map(Outcome::Within).into();
+        let audit = Audit { repeat: true, ..bench.audit(THIRD, Cause::Drawn, outcomes) };
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    assert!(bench.orders(THIRD).exact && bench.orders(FOURTH).exact);
+}
+
+/// Whether a veteran of a large pool is flagged within 2,000 requests, if it alters 5% of them, in
+/// `exact` too, and `show` is what an audit finds of that in its own class.
+fn is_caught(bench: &mut Bench, volunteer: VolunteerId, show: fn(&mut Audit)) -> bool {
+    let history = (0..5_000).map(|_| {
+        let clean = bench.clean();
+        let mut audit = bench.audit(volunteer, Cause::Drawn, vec![clean]);
+        audit.findings.divergence = Some(0.0);
+        Report::Audit(audit)
+    });
+    let history = history.collect();
+    bench.submit(history);
+    (0..2000).any(|_| {
+        let (alters, is_exact) = (bench.rng.random_bool(0.05), bench.orders(volunteer).exact);
+        bench.batch.time_ms += 1;
+        let Some(cause) = bench.draw(volunteer) else { return false };
+        let outcome = if alters && is_exact { bench.hit_in(true) } else { bench.clean() };
+        let mut audit = bench.audit(volunteer, cause, vec![outcome]);
+        audit.findings.divergence = Some(0.0);
+        if alters && !is_exact {
+            show(&mut audit);
+        }
+        bench.submit(vec![Report::Audit(audit)]);
+        bench.judge.roster().is_flagged(volunteer)
+    })
+}
+
+#[test]
+fn a_loud_row_or_a_moved_answer_in_one_session_in_twenty_leads_to_a_verdict_in_time() {
+    let loud = |audit: &mut Audit| {
+        audit.findings.hops[0].outcome =
+            Outcome::Within(Reading { has_loud_row: true, ..Reading::default() });
+    };
+    let moved = |audit: &mut Audit| audit.findings.divergence = Some(0.4);
+    for show in [loud, moved] {
+        let mut bench = Bench::with(Budget::LANGUAGE, 500, Class::Q8, 1);
+        assert!((3900..4000).all(|id| is_caught(&mut bench, VolunteerId(id), show)));
+    }
+}
+
+#[test]
+fn a_moved_answer_is_no_sign_if_its_user_asked_for_the_check_or_a_hit_explains_it() {
+    for (cause, has_far_hit, is_sign) in
+        [(Cause::Drawn, false, true), (Cause::Asked, false, false), (Cause::Drawn, true, false)]
+    {
+        let mut bench = Bench::new(Class::Bf16);
+        for _ in 0..20 {
+            let far = has_far_hit.then_some(Outcome::Far { drift: 2.0, departed: None });
+            let outcomes = [bench.clean()].into_iter().chain(far).collect();
+            let mut audit = bench.audit(THIRD, cause, outcomes);
+            audit.findings.divergence = Some(5.0);
+            bench.submit(vec![Report::Audit(audit)]);
+        }
+        assert_eq!((bench.orders(THIRD).exact, bench.flagged()), (is_sign, vec![]));
+    }
+}
