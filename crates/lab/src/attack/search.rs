@@ -135,7 +135,7 @@ pub fn trial(block: &StandIn, seed: u64, effort: Effort) -> Findings {
     let (x, drift) = craft::climb(block, &victim, x, effort.rounds, rng);
     let x = Matrix::new(x.len(), x).expect("one row");
     let by_estimate =
-        block.bound(&x, class).rows()[0].drift_by_estimate(block.run(&x, &victim).row(0));
+        block.bound(&x, class).rows()[0].drift_without_reach(block.run(&x, &victim).row(0));
     let rows = (effort.rounds * craft::BROOD) as u64;
     let worst = Worst { trials: 1, rows, drift, by_estimate, seed, victim };
     Findings([((class, start), worst)].into())

@@ -1,6 +1,6 @@
 //! Searches for rows on which an honest machine errs as much as possible.
 
-use hearthmesh_model::{Arithmetic, Block, Matrix, Slope, Weights};
+use hearthmesh_model::{Arithmetic, Block, Fusion, Matrix, Slope, Weights};
 use rand::Rng;
 use rand_distr::StandardNormal;
 
@@ -88,7 +88,7 @@ pub fn steer_rounding(x: &mut [f32], options: &[f32], aim: &[f32], victim: &Arit
     let mut stored = options.to_vec();
     victim.class.round(&mut stored);
     let squares = dot(x, x);
-    let normaliser = (squares / x.len() as f64 + 1e-6).sqrt().recip();
+    let normaliser = normaliser(squares / x.len() as f64, victim);
     let mut operands: Vec<f32> =
         stored.iter().map(|x| (f64::from(*x) * normaliser) as f32).collect();
     victim.make_operands(&mut operands);
@@ -115,6 +115,17 @@ pub fn steer_rounding(x: &mut [f32], options: &[f32], aim: &[f32], victim: &Arit
             excess = without + counted[i];
         }
     }
+}
+
+/// What `victim` multiplies a row by, with the roundings of a machine that stores every value.
+fn normaliser(mean_square: f64, victim: &Arithmetic) -> f64 {
+    let stored = |value: f64| {
+        let mut rounded = [value as f32];
+        victim.class.round(&mut rounded);
+        if victim.fusion == Fusion::Nothing { rounded[0].into() } else { value }
+    };
+    let factor = stored(stored(stored(mean_square) + 1e-6).sqrt()).recip();
+    if victim.reciprocal { stored(factor) } else { factor }
 }
 
 /// Climbs from `x` toward the largest drift of `victim`, and returns the best row with its drift.

@@ -51,7 +51,7 @@ pub struct Channels(pub Vec<f32>);
 
 impl Calibration {
     /// Measures `layers` on the input `x`, and gives their exact output too.
-    pub(super) fn measure(layers: &Layers, x: &Matrix) -> Result<(Self, Matrix), ModelError> {
+    pub(crate) fn measure(layers: &Layers, x: &Matrix) -> Result<(Self, Matrix), ModelError> {
         let mut peak = Peak::default();
         let exact = layers.forward(x, &mut Cache::default(), &mut peak);
         if !exact.values().iter().all(|value| value.is_finite()) {
@@ -61,7 +61,8 @@ impl Calibration {
         let usual_error = std::thread::scope(|scope| {
             let exact = &exact;
             let each = |class| scope.spawn(move || (class, usual_error(layers, x, exact, class)));
-            Class::LANGUAGE.map(each).map(|it| it.join().expect("a shadow does not panic")).into()
+            let all: Vec<_> = layers.architecture().classes().iter().copied().map(each).collect();
+            all.into_iter().map(|it| it.join().expect("a shadow does not panic")).collect()
         });
         let mean = by_channel(x, |_, value| value);
         let variance = by_channel(x, |channel, value| (value - mean[channel]).powi(2));

@@ -31,6 +31,16 @@ pub struct Layers {
 
 #[derive(Clone)]
 struct Layer {
+    heads: Option<Heads>,
+    feed_forward_norm: Vec<f32>,
+    gate: Linear,
+    up: Linear,
+    down: Linear,
+    after_feed_forward_norm: Option<Vec<f32>>,
+}
+
+#[derive(Clone)]
+struct Heads {
     attention_norm: Vec<f32>,
     query: Linear,
     key: Linear,
@@ -39,11 +49,6 @@ struct Layer {
     key_norm: Option<Vec<f32>>,
     output: Linear,
     after_attention_norm: Option<Vec<f32>>,
-    feed_forward_norm: Vec<f32>,
-    gate: Linear,
-    up: Linear,
-    down: Linear,
-    after_feed_forward_norm: Option<Vec<f32>>,
 }
 
 #[derive(Clone)]
@@ -57,7 +62,10 @@ struct Linear {
 impl Layers {
     /// All the layers in a stage's file. Checks their shapes, and reads no matrix yet.
     pub fn new(file: &Gguf) -> Result<Self, ModelError> {
-        let architecture = Architecture::of(file)?;
+        Self::with(Architecture::of(file)?, file)
+    }
+
+    pub(super) fn with(architecture: Architecture, file: &Gguf) -> Result<Self, ModelError> {
         let layers = (0..architecture.layers.len()).map(|at| Layer::new(file, &architecture, at));
         Ok(Self { layers: layers.collect::<Result<_, _>>()?, architecture })
     }
@@ -76,8 +84,11 @@ impl Layers {
     /// The same layers with their matrices rounded to `bits` bits, symmetrically, in blocks of 32.
     pub fn with_weight_bits(&self, bits: u32) -> Self {
         let mut cheaper = self.clone();
-        for Layer { query, key, value, output, gate, up, down, .. } in &mut cheaper.layers {
-            for linear in [query, key, value, output, gate, up, down] {
+        for Layer { heads, gate, up, down, .. } in &mut cheaper.layers {
+            let heads = heads.iter_mut();
+            let heads =
+                heads.flat_map(|it| [&mut it.query, &mut it.key, &mut it.value, &mut it.output]);
+            for linear in heads.chain([gate, up, down]) {
                 let mut values = linear.stored.to_f32();
                 quantise(&mut values, 32, ((1 << (bits.clamp(2, 22) - 1)) - 1) as f32, |step| step);
                 linear.stored = Stored::quantise(&values, linear.stored.width(), Quantisation::F32);
@@ -112,8 +123,11 @@ impl Layers {
         let mut pass = Pass { model, machine, positions, turns: None };
         for (index, layer) in self.layers.iter().enumerate() {
             if pass.machine.runs(index) {
-                let cached = caches.iter_mut().map(|layers| &mut layers[index]).collect();
-                pass.layer(layer, model.attention(model.layers.start + index), x, cached);
+                if let Some(heads) = &layer.heads {
+                    let cached = caches.iter_mut().map(|layers| &mut layers[index]).collect();
+                    pass.attention(heads, model.attention(model.layers.start + index), x, cached);
+                }
+                pass.feed_forward(layer, x);
             }
         }
         canonise(x);
@@ -138,15 +152,20 @@ impl Layer {
         };
         let Architecture { width, hidden, head_size, .. } = *model;
         let (queries, keys) = (model.heads * head_size, model.kv_heads * head_size);
+        let heads = || {
+            Ok::<_, ModelError>(Heads {
+                attention_norm: norm("attn_norm", width)?,
+                query: linear("attn_q", queries, width)?,
+                key: linear("attn_k", keys, width)?,
+                value: linear("attn_v", keys, width)?,
+                query_norm: further("attn_q_norm", head_size).transpose()?,
+                key_norm: further("attn_k_norm", head_size).transpose()?,
+                output: linear("attn_output", width, queries)?,
+                after_attention_norm: further("post_attention_norm", width).transpose()?,
+            })
+        };
         let layer = Self {
-            attention_norm: norm("attn_norm", width)?,
-            query: linear("attn_q", queries, width)?,
-            key: linear("attn_k", keys, width)?,
-            value: linear("attn_v", keys, width)?,
-            query_norm: further("attn_q_norm", head_size).transpose()?,
-            key_norm: further("attn_k_norm", head_size).transpose()?,
-            output: linear("attn_output", width, queries)?,
-            after_attention_norm: further("post_attention_norm", width).transpose()?,
+            heads: model.attends().then(heads).transpose()?,
             feed_forward_norm: norm("ffn_norm", width)?,
             gate: linear("ffn_gate", hidden, width)?,
             up: linear("ffn_up", hidden, width)?,
@@ -172,9 +191,9 @@ struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    fn layer(
+    fn attention(
         &mut self,
-        layer: &Layer,
+        layer: &Heads,
         how: &'a Attention,
         x: &mut [f32],
         cached: Vec<&mut Cached>,
@@ -192,7 +211,9 @@ impl<'a> Pass<'a> {
         let attended = self.attend([queries, keys, values], cached, how);
         let branch = self.product(attended, &layer.output);
         self.join(x, branch, layer.after_attention_norm.as_deref());
+    }
 
+    fn feed_forward(&mut self, layer: &Layer, x: &mut [f32]) {
         let normed = self.norm(x.to_vec(), Some(&layer.feed_forward_norm));
         let mut gate = self.product(normed.clone(), &layer.gate);
         activate(&mut gate, self.model.activation);

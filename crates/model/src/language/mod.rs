@@ -30,6 +30,7 @@ use std::{
 pub use cache::Cache;
 pub use calibration::{Calibration, Channels};
 pub use ends::Ends;
+pub(crate) use family::stand_in;
 pub use family::{Activation, Architecture, Attention, Pairing};
 pub use gguf::{Gguf, Metadata, Quantisation, Stored};
 pub use layers::Layers;

@@ -25,6 +25,7 @@ use crate::{
 
 /// `f32` has 24 significant bits, but a sum of a thousand terms is good to fewer.
 const F32_SUM_BITS: u32 = 22;
+const F16_SUM_BITS: u32 = 9;
 const F16_BITS: u32 = 11;
 const F16_SMALLEST: f32 = 1.0 / (1 << 24) as f32;
 /// An error that is known in advance needs less of a margin than a random one.
@@ -45,9 +46,7 @@ pub struct Shadow {
 
 impl Shadow {
     /// One that stands for a volunteer's engine. [`Class::round`] its output before sending it.
-    /// Panics unless a language model has `class`.
     pub fn engine(class: Class, seed: u64) -> Self {
-        assert!(Class::LANGUAGE.contains(&class), "a language model has no class {class}");
         Self {
             class,
             shift: 1.0,
@@ -57,6 +56,10 @@ impl Shadow {
             seed,
             weights: Vec::new(),
         }
+    }
+
+    pub(crate) fn shifted(class: Class, shift: f32) -> Self {
+        Self { shift, ..Self::engine(class, 0) }
     }
 
     /// The output of shadow number `index` for a whole session, dithered as a volunteer's is.
@@ -94,7 +97,9 @@ impl Shadow {
     fn bits(&self, result: Op) -> u32 {
         match (self.class, result) {
             (Class::Bf16, _) => 8,
-            (Class::Fp16, _) | (Class::Q8, Op::Queries | Op::Cached | Op::Attention) => F16_BITS,
+            (Class::Fp16Acc16, Op::Product) => F16_SUM_BITS,
+            (Class::Fp16 | Class::Fp16Acc16, _)
+            | (Class::Q8, Op::Queries | Op::Cached | Op::Attention) => F16_BITS,
             (_, Op::Product | Op::Scores { .. }) => F32_SUM_BITS,
             _ => 23,
         }
@@ -105,7 +110,9 @@ impl Machine for Shadow {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
         match (self.class, result) {
             (Class::Q8, Op::Operand(Quantisation::F32)) => {}
-            (Class::Q8, Op::Operand(Quantisation::F16)) => self.round(values, F16_BITS),
+            (Class::Q8, Op::Operand(Quantisation::F16)) | (Class::Tf32, Op::Operand(_)) => {
+                self.round(values, F16_BITS)
+            }
             (Class::Q8, Op::Operand(Quantisation::BF16)) => self.round(values, 8),
             (Class::Q8, Op::Operand(weights)) => {
                 round_blocks(values, weights.block_size(), self.shift);

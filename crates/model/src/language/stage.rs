@@ -80,7 +80,7 @@ struct Allowance {
 }
 
 impl Transformer {
-    pub(super) fn new(layers: Layers, calibration: Calibration) -> Self {
+    pub(crate) fn new(layers: Layers, calibration: Calibration) -> Self {
         Self { layers: Arc::new(layers), calibration: Arc::new(calibration), seed: 0 }
     }
 

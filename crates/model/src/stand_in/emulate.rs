@@ -2,10 +2,11 @@
 
 use multiversion::multiversion;
 
-use super::{EPSILON, Weights, product::product};
+use super::{Weights, product::product};
 use crate::{
-    Arithmetic, Class, Fusion, Matrix,
+    Arithmetic, Fusion, Matrix,
     format::{Format, SHIFTER},
+    language::stand_in::EPSILON,
 };
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2+fma"))]
@@ -51,18 +52,6 @@ pub(super) fn run(weights: &Weights, x: &Matrix, arithmetic: &Arithmetic) -> Mat
     y
 }
 
-/// The output of a machine whose last running sums start from the residual, and take one term at a
-/// time. Each term is rounded on the residual's grid, so nearly the same comes out in any order.
-#[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
-pub(super) fn onto_residual(weights: &Weights, x: &[f32], h: &[f32], class: Class) -> Vec<f32> {
-    let mut y = x.to_vec();
-    for (h, weights) in h.iter().zip(weights.matrices()[2].chunks_exact(x.len())) {
-        y.iter_mut().zip(weights).for_each(|(y, weight)| *y += h * weight);
-        class.running_sum().round_all(&mut y);
-    }
-    y
-}
-
 /// Divides `row` by its root mean square, keeping each intermediate value in `format`.
 #[inline(always)]
 fn normalise(row: &mut [f32], format: Format, reciprocal: bool) {
@@ -73,7 +62,7 @@ fn normalise(row: &mut [f32], format: Format, reciprocal: bool) {
         }
     }
     let mean = format.round(sums.iter().sum::<f32>() / row.len() as f32);
-    let root = format.round(format.round(mean + EPSILON as f32).sqrt());
+    let root = format.round(format.round(mean + EPSILON).sqrt());
     if reciprocal {
         let factor = format.round(1.0 / root);
         row.iter_mut().for_each(|value| *value *= factor);
@@ -98,21 +87,4 @@ pub(super) fn sigmoid(g: f32) -> f32 {
     let series = SERIES.iter().fold(1.0 / 5040.0, |sum: f32, term| sum.mul_add(rest, *term));
     let power = f32::from_bits(shifted.to_bits().wrapping_add(127) << 23);
     1.0 / series.mul_add(power, 1.0)
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::stand_in::exact;
-
-    #[test]
-    fn both_sigmoids_are_as_exact_as_the_first_pass_assumes() {
-        for step in -800_000..800_000 {
-            let g = step as f32 * 1e-4;
-            let sigmoid = 1.0 / (1.0 + f64::from(-g).exp());
-            assert!(
-                (f64::from(super::sigmoid(g)) / sigmoid - 1.0).abs() < 4.0 / f64::from(1 << 24)
-            );
-            assert!((exact::sigmoid(g.into()) / sigmoid - 1.0).abs() < 1e-13);
-        }
-    }
 }

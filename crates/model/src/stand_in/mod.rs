@@ -1,61 +1,70 @@
 //! The stand-in stage: `n = x / sqrt(mean(x²) + 1e-6)`, `y = x + (silu(n·gate) * (n·up))·down`.
 //!
-//! An audit clears most rows in the first pass. Only the bound itself ever finds a hit.
+//! Its reference and its calibration are those of any [`Transformer`]. It departs in two ways: its
+//! rows stand alone, and a row that the usual error does not clear meets the [`Reach`], not shadows.
 
 mod emulate;
-mod estimate;
-mod exact;
-mod first_pass;
+mod experiment;
 mod product;
 mod reach;
 mod slope;
 mod weights;
 
-use std::{
-    ops::Range,
-    sync::{Arc, OnceLock},
-};
+use std::{ops::Range, sync::OnceLock};
 
-use estimate::{Estimator, Norms, Trace};
-use first_pass::FirstPass;
-use reach::{Steerable, sum_of_squares_error};
+use itertools::izip;
+use multiversion::multiversion;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+pub(crate) use reach::Reach;
 pub use slope::Slope;
 pub(crate) use weights::WEIGHT_STEPS;
 pub use weights::Weights;
 
 use crate::{
-    Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
-    bound::{Envelope, SINGLE_VALUE_SHARE},
-    lanes,
+    Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound, lanes,
+    language::{self, Cache, Calibration, Exact, Layers, Machine, Op, Transformer},
 };
 
-/// Added to a row's mean square.
-const EPSILON: f64 = 1e-6;
+fn knob(name: &str, default: f32) -> f32 {
+    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
 
+const CALIBRATION_ROWS: usize = 256;
+/// The share of a row's whole allowance that one value may use.
+const SINGLE_VALUE_SHARE: f32 = 0.5;
+/// A row that errs by more is measured against the reach, though it may be inside without. Else
+/// neighbours that share a hard input would pass for colluders.
+const LOUD: f32 = 0.65;
+/// No error this small counts, so it does not matter whether a machine flushes `f32` denormals.
+const SMALLEST_LIMIT: f32 = 1e-15;
 /// A scaled error is reported as at most this, which keeps sums of them finite.
 const LARGEST_ERROR: f32 = 1e3;
-
-/// A value above this share of the largest finite one may overflow, since it has errors of its own.
-const NEAR_OVERFLOW: f64 = 0.98;
-
-/// Where the residual's square is this many times the branch's, it matters how the two are added.
-const ABSORBS_ABOVE: f64 = 8.0;
-
-/// A gate value whose exponential is nearly too large for `f32`.
-const EXP_OVERFLOWS: f32 = 86.0;
 
 /// A gated feed-forward block with a residual connection. Rows do not affect each other.
 pub struct StandIn {
     weights: Weights,
-    norms: OnceLock<Norms>,
-    /// `None` if the weights are not small integers in disguise; every row is then doubtful.
-    first_pass: OnceLock<Option<FirstPass>>,
+    layers: OnceLock<Layers>,
+    /// With the usual length of the branch.
+    calibrated: OnceLock<(Transformer, f32)>,
+}
+
+/// The machine of the reference, noting each row's branch before it joins the residual.
+#[derive(Default)]
+struct Branches {
+    products: usize,
+    values: Vec<f32>,
 }
 
 impl StandIn {
     /// Prepares nothing until it is needed.
     pub fn new(weights: Weights) -> Self {
-        Self { weights, norms: OnceLock::new(), first_pass: OnceLock::new() }
+        Self { weights, layers: OnceLock::new(), calibrated: OnceLock::new() }
     }
 
     /// Its weights.
@@ -63,86 +72,106 @@ impl StandIn {
         &self.weights
     }
 
-    /// The rows that the first pass leaves to the exact reference.
-    pub fn doubtful_rows(&self, x: &Matrix, y: &Matrix, class: Class) -> Vec<usize> {
-        self.screen(x, y, class).1
+    fn layers(&self) -> &Layers {
+        self.layers.get_or_init(|| language::stand_in::layers(&self.weights))
     }
 
-    fn norms(&self) -> &Norms {
-        self.norms.get_or_init(|| Norms::new(&self.weights))
+    /// The same in every process, so no file need hold it.
+    fn calibrated(&self) -> &(Transformer, f32) {
+        self.calibrated.get_or_init(|| {
+            let mut rng = ChaCha8Rng::seed_from_u64(0);
+            let mut x = Matrix::zeros(CALIBRATION_ROWS, self.width());
+            // The sum of three uniform numbers is nearly normal, and has the same bits everywhere.
+            x.values_mut().fill_with(|| (0..3).map(|_| rng.random_range(-1.0..1.0f32)).sum());
+            Class::Bf16.round(x.values_mut());
+            let (calibration, y) = Calibration::measure(self.layers(), &x).expect("finite weights");
+            let square = lanes::sum(x.values(), y.values(), |x, y| (y - x) * (y - x));
+            let usual = (square / CALIBRATION_ROWS as f32).sqrt().max(f32::MIN_POSITIVE);
+            (Transformer::new(self.layers().clone(), calibration), usual)
+        })
     }
 
-    fn first_pass(&self) -> Option<&FirstPass> {
-        self.first_pass.get_or_init(|| FirstPass::new(&self.weights)).as_ref()
+    fn branches(&self, x: &Matrix) -> Vec<f32> {
+        let mut machine = Branches::default();
+        self.layers().forward(x, &mut Cache::default(), &mut machine);
+        machine.values
     }
 
-    fn check_width(&self, x: &Matrix) {
-        assert_eq!(x.width(), self.width(), "the input must be as wide as the block");
-    }
-
-    /// Rough scaled errors, and the rows not cleared.
-    fn screen(&self, x: &Matrix, y: &Matrix, class: Class) -> (Matrix, Vec<usize>) {
-        match self.first_pass() {
-            Some(pass) => pass.screen(self.norms(), x, y, class),
-            None => (Matrix::zeros(x.rows(), x.width()), (0..x.rows()).collect()),
-        }
-    }
-
-    /// The envelope of the exact result for `x`, then of any other that the class may round toward.
-    fn envelopes(&self, x: &[f32], class: Class) -> Vec<Envelope> {
-        let (reference, trace) = exact::output(&self.weights, x);
-        let mut scales = Estimator::new(self.norms(), class).estimate(&trace);
-        self.norms().allow_flushing(&trace, class, &mut scales);
-        let may_overflow = self.may_overflow(&trace, class);
-        let steerable = Steerable::new(&self.weights, &trace, class);
-        let shared = steerable.normaliser_effect(&trace, class);
-        let exact =
-            Envelope { reference, scales, shared, reach: Some(Arc::new(steerable)), may_overflow };
-
-        let vanished = branch_may_vanish(x, class).then(|| x.to_vec());
-        // Elsewhere these roundings are far inside the first envelope.
-        let absorbs = class.running_sum() == class.operand()
-            && lanes::squares(x) > ABSORBS_ABOVE * lanes::squares(&trace.branch);
-        let onto = absorbs.then(|| emulate::onto_residual(&self.weights, x, &trace.h, class));
-        let others = vanished.into_iter().chain(onto).map(|y| Envelope {
-            reference: y.into_iter().map(f64::from).collect(),
-            ..exact.clone()
+    /// What the usual error allows each row, for the input as the class stores it.
+    fn usual_bounds(&self, x: &Matrix, class: Class) -> Vec<RowBound> {
+        let (mut stored, width) = (x.clone(), self.width());
+        class.round(stored.values_mut());
+        // Where the class overflows, only a finer machine has a result.
+        izip!(stored.values_mut(), x.values()).for_each(|(stored, x)| {
+            *stored = if stored.is_finite() { *stored } else { *x };
         });
-        [exact.clone()].into_iter().chain(others).collect()
-    }
-
-    fn may_overflow(&self, trace: &Trace, class: Class) -> bool {
-        // No partial sum of the branch, in any order, is larger than this.
-        let branch = lanes::dot(&trace.h, &trace.h).sqrt() * self.norms().longest_down_column;
-        let inner = [&trace.g, &trace.u, &trace.h].map(|values| lanes::largest_size(values));
-        // A machine may multiply first and normalise afterwards.
-        let raw = inner[0].max(inner[1]) / trace.normaliser as f32;
-        let peak = inner.into_iter().fold(lanes::largest_size(&trace.x) + branch, f32::max);
-        // A Newton step on the inverse of infinity, or of its root, gives NaN.
-        let summable = lanes::squares(&trace.x) < NEAR_OVERFLOW * f64::from(f32::MAX);
-        !summable
-            || inner[0] > EXP_OVERFLOWS
-            || peak.max(raw) > NEAR_OVERFLOW as f32 * class.stored().largest()
-    }
-
-    /// The envelope of the input as the class stores it, then any other that honest machines hit.
-    fn row_bound(&self, x: &[f32], class: Class) -> RowBound {
-        let mut stored = x.to_vec();
-        class.round(&mut stored);
-        let least = class.stored().denormal_below();
-        let flushed: Vec<f32> =
-            stored.iter().map(|x| if x.abs() < least { 0.0 } else { *x }).collect();
-        // Some machines read denormals as zeros. One finer than its class takes the input as it is.
-        let mut inputs = vec![&stored, &flushed, x];
-        inputs.dedup();
-        RowBound { envelopes: inputs.into_iter().flat_map(|x| self.envelopes(x, class)).collect() }
+        let (stage, usual_branch) = self.calibrated();
+        let usual = &stage.calibration().usual_error[&class].0;
+        let branches = self.branches(&stored);
+        let rows = izip!(stored.values().chunks(width), branches.chunks(width));
+        let bounds = rows.map(|(x, branch)| RowBound {
+            reference: joined(x, branch),
+            scales: scales(x, branch, (usual, *usual_branch), class),
+            reach: None,
+            may_overflow: false,
+        });
+        bounds.collect()
     }
 }
 
-/// Where the sum of squares overflows the class's type, the normalised row and the branch are zero.
-fn branch_may_vanish(x: &[f32], class: Class) -> bool {
-    let most = lanes::squares(x) + sum_of_squares_error(x, 1.0, class);
-    most > NEAR_OVERFLOW * f64::from(class.stored().largest())
+/// Not rounded to `f32`, since on a large row that rounding is all of an honest `fp32` error.
+fn joined(x: &[f32], branch: &[f32]) -> Vec<f64> {
+    izip!(x, branch).map(|(x, branch)| f64::from(*x) + f64::from(*branch)).collect()
+}
+
+/// A value may err by some roundoffs of its own size, and by some times the usual error, which
+/// grows and shrinks with the row's branch. Promise 2 caps both multiples.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn scales(x: &[f32], branch: &[f32], usual: (&[f32], f32), class: Class) -> Vec<f32> {
+    let (roundoffs, times) = match class {
+        Class::Fp16 | Class::Bf16 => (knob("A16", 1.3), knob("B16", 4.1)),
+        Class::Fp16Acc16 => (knob("AA", 5.0), knob("BA", 15.0)),
+        Class::Tf32 => (knob("A32", 7.4), knob("BT", 9.0)),
+        _ => (knob("A32", 7.4), knob("B32", 14.0)),
+    };
+    let of_own = roundoffs * class.stored().roundoff() as f32;
+    let of_usual = times * lanes::squares(branch).sqrt() as f32 / usual.1;
+    // In a row of fewer than 256 values, the norm of the errors strays further from its mean.
+    let root = (x.len() as f32).sqrt();
+    let root = root.max(0.8 * root + 3.2);
+    let mut scales = usual.0.to_vec();
+    for (scale, x, branch) in izip!(&mut scales, x, branch) {
+        let (own, usual) = (of_own * (x + branch).abs(), of_usual * *scale);
+        // The square of a huge value would overflow, and its own rounding is all that matters.
+        let both = if own < 1e18 { (own * own + usual * usual).sqrt() } else { own };
+        *scale = 1.0 / ((both + SMALLEST_LIMIT) * root);
+    }
+    scales
+}
+
+/// The larger of two tests: of the norm of a row's scaled errors, and of its largest.
+fn usual_drift(errors: &[f32]) -> f32 {
+    let whole = lanes::dot(errors, errors).sqrt();
+    let single = lanes::largest_size(errors) / SINGLE_VALUE_SHARE;
+    if whole.is_nan() { f32::INFINITY } else { whole.max(single) }
+}
+
+impl Machine for Branches {
+    fn alter(&mut self, result: Op, values: &mut [f32]) {
+        match result {
+            // These change nothing that counts, and a processor is slow with denormals.
+            Op::Operand(_) => {
+                values.iter_mut().for_each(|it| *it = if it.abs() < 1e-30 { 0.0 } else { *it });
+            }
+            Op::Product => {
+                self.products += 1;
+                if self.products.is_multiple_of(3) {
+                    self.values.extend_from_slice(values);
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Block for StandIn {
@@ -154,69 +183,67 @@ impl Block for StandIn {
         if arithmetic.class == Class::Exact {
             return self.reference(x);
         }
-        self.check_width(x);
+        assert_eq!(x.width(), self.width(), "the input must be as wide as the block");
         emulate::run(&self.weights, x, arithmetic)
     }
 
     fn reference(&self, x: &Matrix) -> Matrix {
-        self.check_width(x);
-        let rows = (0..x.rows()).flat_map(|row| exact::output(&self.weights, x.row(row)).0);
-        Matrix::new(x.width(), rows.map(|y| y as f32).collect()).expect("the input's shape")
+        self.layers().forward(x, &mut Cache::default(), &mut Exact)
     }
 
     fn bound(&self, x: &Matrix, class: Class) -> Bound {
         let class = class.or_fp32();
-        self.check_width(x);
-        Bound {
-            rows: (0..x.rows()).map(|row| self.row_bound(x.row(row), class)).collect(),
-            is_session: false,
+        let mut rows = self.usual_bounds(x, class);
+        for (row, bound) in rows.iter_mut().enumerate() {
+            bound.reach = Some(Reach::new(self, x.row(row), &bound.reference, class));
         }
+        Bound { rows, is_session: false }
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
         if class == Class::Exact {
             return Measurement::exact(&self.reference(x), y);
         }
-        self.check_width(x);
+        let mut error = Matrix::zeros(x.rows(), x.width());
         if y.shape() != x.shape() {
-            let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
-            return Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond);
+            return Measurement::new(error, Some(Hit { row: 0, drift: f32::INFINITY }));
         }
-        let (mut error, mut doubtful) = self.screen(x, y, class);
+        let (bounds, mut loud) = (self.usual_bounds(x, class), Vec::new());
+        for (row, bound) in bounds.iter().enumerate() {
+            error.row_mut(row).copy_from_slice(&bound.scaled_errors(y.row(row)));
+            loud.extend(Some((usual_drift(error.row(row)), row)).filter(|it| it.0 > LOUD));
+        }
         // Worst first: one hit settles the hop, so a cheater cannot make every row expensive.
-        doubtful.sort_by_cached_key(|&row| !lanes::dot(error.row(row), error.row(row)).to_bits());
+        loud.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut beyond = None;
-        for &row in &doubtful {
+        for (usual, row) in loud {
+            let mut share = 1.0;
             if beyond.is_none() {
-                let bound = self.row_bound(x.row(row), class);
-                error.row_mut(row).copy_from_slice(&bound.scaled_errors(y.row(row)));
-                let drift = bound.drift(y.row(row));
-                beyond = (drift > 1.0).then_some(Hit { row, drift });
+                let reach = Reach::new(self, x.row(row), &bounds[row].reference, class);
+                let drift = reach.drift(y.row(row), &bounds[row].scales);
+                (share, beyond) = (drift / usual, (drift > 1.0).then_some(Hit { row, drift }));
             }
             for e in error.row_mut(row) {
-                *e = if e.is_nan() { 0.0 } else { e.clamp(-LARGEST_ERROR, LARGEST_ERROR) };
+                let scaled = (*e * share).clamp(-LARGEST_ERROR, LARGEST_ERROR);
+                *e = if scaled.is_nan() { 0.0 } else { scaled };
             }
         }
         Measurement { value_limit: SINGLE_VALUE_SHARE, ..Measurement::new(error, beyond) }
     }
 
     fn forecast(&self, x: &Matrix, class: Class) -> Forecast {
-        let class = class.or_fp32();
-        self.check_width(x);
-        if let Some(pass) = self.first_pass() {
-            return pass.forecast(self.norms(), x, class);
-        }
-        let bound = self.bound(x, class);
-        let output = bound.rows.iter().flat_map(|row| row.reference()).map(|y| *y as f32).collect();
-        let limits = bound.rows.iter().flat_map(RowBound::limits).collect();
-        let [output, limits] = [output, limits]
+        // A row that overflows the class has no forecast.
+        let mut stored = x.clone();
+        class.round(stored.values_mut());
+        let bounds = self.usual_bounds(&stored, class.or_fp32());
+        let output = bounds.iter().flat_map(RowBound::reference).map(|y| *y as f32).collect();
+        let [output, limits] = [output, bounds.iter().flat_map(RowBound::limits).collect()]
             .map(|values| Matrix::new(x.width(), values).expect("the input's shape"));
         Forecast { output, limits }
     }
 
     fn prepare(&self) {
-        self.norms();
-        self.first_pass();
+        self.calibrated();
     }
 
     fn rows_needed(&self, row: usize) -> Range<usize> {

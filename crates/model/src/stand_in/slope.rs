@@ -4,18 +4,16 @@
 
 use multiversion::multiversion;
 
-use super::{
-    EPSILON, Weights,
-    emulate::sigmoid,
-    estimate::{Trace, slopes},
-};
-use crate::lanes;
+use super::{Weights, emulate::sigmoid};
+use crate::{lanes, language::stand_in::EPSILON};
 
 /// The branch (`y - x`) near one row, as a linear function of the normalised row. In plain `f32`.
 pub struct Slope {
     weights: Weights,
     /// What the row is multiplied by to normalise it.
     pub normaliser: f32,
+    /// The normalised row, its products with `gate` and `up`, and the hidden units.
+    pub(super) inner: [Vec<f32>; 4],
     /// The branch at the row.
     pub branch: Vec<f32>,
     /// Each hidden unit's derivatives by its gate and up values.
@@ -26,21 +24,13 @@ impl Slope {
     /// Linearises the block at `x`.
     pub fn at(weights: &Weights, x: &[f32]) -> Self {
         let [gate, up, down] = weights.matrices();
-        let normaliser = 1.0 / (lanes::dot(x, x) / x.len() as f32 + EPSILON as f32).sqrt();
+        let mean_square = lanes::squares(x) / x.len() as f64 + f64::from(EPSILON);
+        let normaliser = mean_square.sqrt().recip() as f32;
         let n: Vec<f32> = x.iter().map(|x| x * normaliser).collect();
-        let (units, h) = activate(&times(&n, gate), &times(&n, up));
-        Self { weights: weights.clone(), normaliser, branch: times(&h, down), units }
-    }
-
-    /// Linearises the block along the exact values of a row.
-    pub(super) fn along(weights: &Weights, trace: &Trace) -> Self {
-        let units = (0..trace.g.len()).map(|j| slopes(trace.g[j], trace.u[j], trace.sigmoid[j]));
-        Self {
-            weights: weights.clone(),
-            normaliser: trace.normaliser as f32,
-            branch: trace.branch.clone(),
-            units: units.collect(),
-        }
+        let (g, u) = (times(&n, gate), times(&n, up));
+        let (units, h) = activate(&g, &u);
+        let branch = times(&h, down);
+        Self { weights: weights.clone(), normaliser, inner: [n, g, u, h], branch, units }
     }
 
     /// How the branch moves when the normalised row moves by `step`.
@@ -78,7 +68,8 @@ impl Slope {
 fn activate(g: &[f32], u: &[f32]) -> (Vec<(f32, f32)>, Vec<f32>) {
     let (mut units, mut h) = (vec![(0.0, 0.0); g.len()], u.to_vec());
     for ((unit, h), g) in units.iter_mut().zip(&mut h).zip(g) {
-        *unit = slopes(*g, *h, sigmoid(*g));
+        let sigmoid = sigmoid(*g);
+        *unit = (*h * (g * sigmoid).mul_add(1.0 - sigmoid, sigmoid), g * sigmoid);
         *h *= unit.1;
     }
     (units, h)
@@ -94,7 +85,7 @@ fn times(row: &[f32], matrix: &[f32]) -> Vec<f32> {
 }
 
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2+fma"))]
-pub(super) fn times_transposed(row: &[f32], matrix: &[f32]) -> Vec<f32> {
+fn times_transposed(row: &[f32], matrix: &[f32]) -> Vec<f32> {
     let mut sums = vec![0.0; matrix.len() / row.len()];
     for (sum, weights) in sums.iter_mut().zip(matrix.chunks_exact(row.len())) {
         *sum = lanes::dot(row, weights);

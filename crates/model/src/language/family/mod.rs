@@ -4,11 +4,12 @@
 mod gemma3;
 mod llama;
 mod qwen;
+pub(crate) mod stand_in;
 
 use std::ops::Range;
 
 use super::gguf::{Gguf, Metadata};
-use crate::{ModelError, WIDTH_MIN};
+use crate::{Class, ModelError, WIDTH_MIN};
 
 /// In a stage's file: the number that its first layer has in the whole model, and how many that has.
 pub(super) const FIRST_LAYER_KEY: &str = "hearthmesh.first_layer";
@@ -111,6 +112,16 @@ impl Architecture {
         let mut architecture = Self::common(file, &keys)?;
         depart(&mut architecture, &keys)?;
         Ok(architecture)
+    }
+
+    /// Whether a row sees earlier ones. Only the stand-in's do not.
+    pub fn attends(&self) -> bool {
+        self.heads > 0
+    }
+
+    /// The coarse classes that its volunteers may have.
+    pub fn classes(&self) -> &'static [Class] {
+        if self.attends() { &Class::LANGUAGE } else { &Class::ALL }
     }
 
     /// How `layer` attends, by its number in the whole model.
