@@ -10,8 +10,8 @@ use hearthmesh_lab::{
     inputs::{Inputs, answer_error},
     scenario::{Attack, InputKind},
 };
-use hearthmesh_model::{Arithmetic, Block, Class, Matrix, Model, STAGES_DEFAULT, StandIn};
-use rand::{SeedableRng, seq::IndexedRandom};
+use hearthmesh_model::{Arithmetic, Class, Forecast, Matrix, Model, STAGES_DEFAULT, StandIn};
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
@@ -162,20 +162,54 @@ fn steered_roundings_break_an_estimate_alone_but_not_the_bound() {
     }
 }
 
-/// A row that the first pass leaves in doubt costs fifty times as much.
+/// A row that the usual error leaves in doubt costs fifty times as much.
 #[test]
-fn the_first_pass_clears_nearly_all_honest_rows_of_every_kind() {
-    let (block, rng) = (StandIn::new(MODEL.weights(0).clone()), &mut ChaCha8Rng::seed_from_u64(1));
+fn the_usual_error_clears_nearly_all_honest_rows_of_every_kind() {
+    let (block, rng) = (MODEL.block(0), &mut ChaCha8Rng::seed_from_u64(1));
     for kind in InputKind::STANDARD {
         let doubtful = Class::ALL.map(|class| {
             let hops = (0..100).map(|seed| {
                 let x = INPUTS.make(kind, 10, seed);
-                block.doubtful_rows(&x, &block.run(&x, &Arithmetic::draw(class, rng)), class).len()
+                let y = block.run(&x, &Arithmetic::draw(class, rng));
+                let Forecast { output, limits } = block.forecast(&x, class);
+                let is_loud = |row: &usize| {
+                    let values = y.row(*row).iter().zip(output.row(*row)).zip(limits.row(*row));
+                    let squares = values.map(|((y, exact), limit)| ((y - exact) / limit).powi(2));
+                    (squares.sum::<f32>() / 256.0).sqrt() > 0.65
+                };
+                (0..10).filter(is_loud).count()
             });
             hops.sum::<usize>()
         });
         println!("{kind:?}: of 1,000 rows in each class, {doubtful:?} are doubtful");
         let most = if kind == InputKind::Crafted { 250 } else { 25 };
         assert!(doubtful.iter().sum::<usize>() < most, "{kind:?}");
+    }
+}
+
+/// Promise 2's tightness, on each row's own scale, against a kernel of middling noise.
+#[test]
+fn a_random_error_of_the_promised_size_is_beyond_the_bound_on_every_kind_of_input() {
+    let (block, rng) = (MODEL.block(0), &mut ChaCha8Rng::seed_from_u64(2));
+    for class in Class::ALL {
+        let times = if matches!(class, Class::Fp16 | Class::Bf16) { 4.0 } else { 20.0 };
+        let block_size = if class == Class::Fp16Acc16 { 8 } else { 64 };
+        let machine = Arithmetic { block_size, truncates: false, ..Arithmetic::noisiest(class) };
+        for kind in InputKind::STANDARD {
+            let (x, noise) =
+                (INPUTS.make(kind, 40, 3), INPUTS.make(InputKind::Normal, 40, rng.random()));
+            let (bound, honest) = (block.bound(&x, class), block.run(&x, &machine));
+            let beyond = bound.rows().iter().enumerate().filter(|(row, bound)| {
+                let errors = bound.reference().iter().zip(honest.row(*row));
+                let square: f64 = errors.map(|(exact, y)| (f64::from(*y) - exact).powi(2)).sum();
+                let size = times * (square / 256.0).sqrt();
+                let values = bound.reference().iter().zip(noise.row(*row));
+                let y = values.map(|(exact, noise)| (exact + size * f64::from(*noise)) as f32);
+                bound.drift(&y.collect::<Vec<_>>()) > 1.0
+            });
+            let beyond = beyond.count();
+            println!("{class} {kind:?}: {beyond} of 40");
+            assert!(beyond > 20, "{class} {kind:?}");
+        }
     }
 }

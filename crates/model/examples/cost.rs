@@ -4,7 +4,7 @@
 //!
 //! As in an auditor, each request is audited at all eight stages in turn, so no stage's weights are
 //! still in the nearer caches. Times are in microseconds: `measure` audits a hop, `run` computes it
-//! as a volunteer does, and `exact` holds one row against the bound itself, with no first pass.
+//! as a volunteer does, and `exact` holds one row against the reach of its roundings.
 
 use std::time::Instant;
 

@@ -56,16 +56,15 @@ fn main() {
         }
     }
 
-    println!("class        hops    rows  doubtful  us a hop  us a row");
+    println!("class        hops    rows  us a hop  us a row");
     let hops = || requests.iter().flat_map(|request| blocks.iter().zip(request));
     for class in Class::ALL {
-        let (mut count, mut rows, mut doubtful, mut us) = (0, 0, 0, 0.0);
-        for (block, hop) in hops().filter(|(_, hop)| hop.class == class) {
+        let (mut count, mut rows, mut us) = (0, 0, 0.0);
+        for (_, hop) in hops().filter(|(_, hop)| hop.class == class) {
             (count, rows, us) = (count + 1, rows + hop.x.rows(), us + hop.median_us());
-            doubtful += block.doubtful_rows(&hop.x, &hop.y, class).len();
         }
         let (hop_us, row_us) = (us / f64::from(count), us / rows as f64);
-        println!("{class:<11} {count:>5} {rows:>7} {doubtful:>9} {hop_us:>9.1} {row_us:>9.2}");
+        println!("{class:<11} {count:>5} {rows:>7} {hop_us:>9.1} {row_us:>9.2}");
     }
     let audit_us = hops().map(|(_, hop)| hop.median_us()).sum::<f64>() / REQUESTS as f64;
     println!("{audit_us:.0} us an audit, {:.1} us a request", audit_us * AUDITED_SHARE);

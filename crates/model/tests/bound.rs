@@ -194,5 +194,5 @@ fn drift_is_the_same_bits_in_every_batch_and_on_every_processor() {
             hasher.update(&drift.to_le_bytes());
         }
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "f4aeacb41a734e34");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "b81f10a7bd4862f7");
 }

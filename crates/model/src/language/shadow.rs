@@ -58,10 +58,6 @@ impl Shadow {
         }
     }
 
-    pub(crate) fn shifted(class: Class, shift: f32) -> Self {
-        Self { shift, ..Self::engine(class, 0) }
-    }
-
     /// The output of shadow number `index` for a whole session, dithered as a volunteer's is.
     pub(super) fn run(
         layers: &Layers,

@@ -4,7 +4,6 @@
 //! rows stand alone, and a row that the usual error does not clear meets the [`Reach`], not shadows.
 
 mod emulate;
-mod experiment;
 mod product;
 mod reach;
 mod slope;
@@ -26,15 +25,6 @@ use crate::{
     language::{self, Cache, Calibration, Exact, Layers, Machine, Op, Transformer},
 };
 
-fn knob(name: &str, default: f32) -> f32 {
-    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
-
 const CALIBRATION_ROWS: usize = 256;
 /// The share of a row's whole allowance that one value may use.
 const SINGLE_VALUE_SHARE: f32 = 0.5;
@@ -50,15 +40,20 @@ const LARGEST_ERROR: f32 = 1e3;
 pub struct StandIn {
     weights: Weights,
     layers: OnceLock<Layers>,
-    /// With the usual length of the branch.
+    /// With the usual length of the vector of hidden units.
     calibrated: OnceLock<(Transformer, f32)>,
 }
 
-/// The machine of the reference, noting each row's branch before it joins the residual.
+/// The machine of the reference, noting what each row has on its way.
 #[derive(Default)]
-struct Branches {
+struct Trace {
+    /// The number of hidden units, and of the products begun.
+    units: usize,
     products: usize,
-    values: Vec<f32>,
+    /// The length of the vector of hidden units.
+    hidden: Vec<f32>,
+    /// What the block adds to its input.
+    branches: Vec<f32>,
 }
 
 impl StandIn {
@@ -84,39 +79,44 @@ impl StandIn {
             // The sum of three uniform numbers is nearly normal, and has the same bits everywhere.
             x.values_mut().fill_with(|| (0..3).map(|_| rng.random_range(-1.0..1.0f32)).sum());
             Class::Bf16.round(x.values_mut());
-            let (calibration, y) = Calibration::measure(self.layers(), &x).expect("finite weights");
-            let square = lanes::sum(x.values(), y.values(), |x, y| (y - x) * (y - x));
-            let usual = (square / CALIBRATION_ROWS as f32).sqrt().max(f32::MIN_POSITIVE);
+            let (calibration, _) = Calibration::measure(self.layers(), &x).expect("finite weights");
+            let lengths = self.trace(&x).hidden.into_iter().sum::<f32>();
+            let usual = (lengths / CALIBRATION_ROWS as f32).max(f32::MIN_POSITIVE);
             (Transformer::new(self.layers().clone(), calibration), usual)
         })
     }
 
-    fn branches(&self, x: &Matrix) -> Vec<f32> {
-        let mut machine = Branches::default();
-        self.layers().forward(x, &mut Cache::default(), &mut machine);
-        machine.values
+    fn trace(&self, x: &Matrix) -> Trace {
+        let mut trace = Trace { units: self.weights.hidden(), ..Trace::default() };
+        self.layers().forward(x, &mut Cache::default(), &mut trace);
+        trace
     }
 
     /// What the usual error allows each row, for the input as the class stores it.
     fn usual_bounds(&self, x: &Matrix, class: Class) -> Vec<RowBound> {
-        let (mut stored, width) = (x.clone(), self.width());
-        class.round(stored.values_mut());
-        // Where the class overflows, only a finer machine has a result.
-        izip!(stored.values_mut(), x.values()).for_each(|(stored, x)| {
-            *stored = if stored.is_finite() { *stored } else { *x };
-        });
-        let (stage, usual_branch) = self.calibrated();
-        let usual = &stage.calibration().usual_error[&class].0;
-        let branches = self.branches(&stored);
-        let rows = izip!(stored.values().chunks(width), branches.chunks(width));
-        let bounds = rows.map(|(x, branch)| RowBound {
+        let width = self.width();
+        let stored = Matrix::new(width, stored(x.values(), class)).expect("the input's shape");
+        let (stage, usual_hidden) = self.calibrated();
+        // No pool gives it `q8`, whose operands have as many bits as `bf16`.
+        let like = if class == Class::Q8 { Class::Bf16 } else { class };
+        let usual = &stage.calibration().usual_error[&like].0;
+        let Trace { hidden, branches, .. } = self.trace(&stored);
+        let rows = izip!(stored.values().chunks(width), branches.chunks(width), hidden);
+        let bounds = rows.map(|(x, branch, hidden)| RowBound {
             reference: joined(x, branch),
-            scales: scales(x, branch, (usual, *usual_branch), class),
+            scales: scales(x, branch, usual, hidden / usual_hidden, class),
             reach: None,
             may_overflow: false,
         });
         bounds.collect()
     }
+}
+
+/// `x` as the class stores it. Where that overflows, only a finer machine has a result.
+fn stored(x: &[f32], class: Class) -> Vec<f32> {
+    let mut rounded = x.to_vec();
+    class.round(&mut rounded);
+    izip!(rounded, x).map(|(rounded, x)| if rounded.is_finite() { rounded } else { *x }).collect()
 }
 
 /// Not rounded to `f32`, since on a large row that rounding is all of an honest `fp32` error.
@@ -125,21 +125,21 @@ fn joined(x: &[f32], branch: &[f32]) -> Vec<f64> {
 }
 
 /// A value may err by some roundoffs of its own size, and by some times the usual error, which
-/// grows and shrinks with the row's branch. Promise 2 caps both multiples.
+/// has the `share` in this row that its hidden units have. Promise 2 caps both multiples.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn scales(x: &[f32], branch: &[f32], usual: (&[f32], f32), class: Class) -> Vec<f32> {
+fn scales(x: &[f32], branch: &[f32], usual: &[f32], share: f32, class: Class) -> Vec<f32> {
     let (roundoffs, times) = match class {
-        Class::Fp16 | Class::Bf16 => (knob("A16", 1.3), knob("B16", 4.1)),
-        Class::Fp16Acc16 => (knob("AA", 5.0), knob("BA", 15.0)),
-        Class::Tf32 => (knob("A32", 7.4), knob("BT", 9.0)),
-        _ => (knob("A32", 7.4), knob("B32", 14.0)),
+        Class::Fp16 | Class::Bf16 | Class::Q8 => (1.3, 4.0),
+        Class::Fp16Acc16 => (5.0, 15.0),
+        Class::Tf32 => (7.4, 9.0),
+        Class::Fp32 | Class::Exact => (7.4, 14.0),
     };
     let of_own = roundoffs * class.stored().roundoff() as f32;
-    let of_usual = times * lanes::squares(branch).sqrt() as f32 / usual.1;
+    let of_usual = times * share;
     // In a row of fewer than 256 values, the norm of the errors strays further from its mean.
     let root = (x.len() as f32).sqrt();
     let root = root.max(0.8 * root + 3.2);
-    let mut scales = usual.0.to_vec();
+    let mut scales = usual.to_vec();
     for (scale, x, branch) in izip!(&mut scales, x, branch) {
         let (own, usual) = (of_own * (x + branch).abs(), of_usual * *scale);
         // The square of a huge value would overflow, and its own rounding is all that matters.
@@ -156,19 +156,18 @@ fn usual_drift(errors: &[f32]) -> f32 {
     if whole.is_nan() { f32::INFINITY } else { whole.max(single) }
 }
 
-impl Machine for Branches {
+impl Machine for Trace {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
-        match result {
+        if let Op::Operand(_) = result {
+            self.products += 1;
             // These change nothing that counts, and a processor is slow with denormals.
-            Op::Operand(_) => {
-                values.iter_mut().for_each(|it| *it = if it.abs() < 1e-30 { 0.0 } else { *it });
+            values.iter_mut().for_each(|it| *it = if it.abs() < 1e-30 { 0.0 } else { *it });
+        }
+        match (result, self.products % 3) {
+            (Op::Operand(_), 0) => {
+                self.hidden.extend(values.chunks(self.units).map(|it| lanes::dot(it, it).sqrt()));
             }
-            Op::Product => {
-                self.products += 1;
-                if self.products.is_multiple_of(3) {
-                    self.values.extend_from_slice(values);
-                }
-            }
+            (Op::Product, 0) => self.branches.extend_from_slice(values),
             _ => {}
         }
     }

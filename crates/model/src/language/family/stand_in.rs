@@ -4,6 +4,7 @@ use super::{Activation, Architecture, Attention, Pairing};
 use crate::{
     Weights,
     language::{Gguf, Layers, Quantisation, Stored},
+    stand_in::WEIGHT_STEPS,
 };
 
 /// Added to a row's mean square.
@@ -22,8 +23,12 @@ pub(crate) fn layers(weights: &Weights) -> Layers {
     ] {
         let outputs = matrix.len() / inputs;
         let columns = (0..outputs).flat_map(|column| matrix[column..].iter().step_by(outputs));
+        let values: Vec<f32> = columns.copied().collect();
+        // An audit waits mostly for memory, so weights that are bytes in disguise are kept as bytes.
+        let stored = |kind| Stored::in_steps(&values, inputs, kind, |_| WEIGHT_STEPS.recip());
+        let bytes = inputs.is_multiple_of(32).then(|| stored(Quantisation::Q8_0));
         let stored =
-            Stored::quantise(&columns.copied().collect::<Vec<_>>(), inputs, Quantisation::F32);
+            bytes.filter(|it| it.to_f32() == values).unwrap_or_else(|| stored(Quantisation::F32));
         file.tensors.insert(format!("blk.0.ffn_{name}.weight"), stored);
     }
     let architecture = Architecture {

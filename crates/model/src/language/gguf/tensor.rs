@@ -68,8 +68,18 @@ impl Entry {
 impl Stored {
     /// Stores rows of `width` values as `F32`, or as `Q8_0` if they are whole blocks. Else panics.
     pub fn quantise(values: &[f32], width: usize, quantisation: Quantisation) -> Self {
+        Self::in_steps(values, width, quantisation, |block| lanes::largest_size(block) / 127.0)
+    }
+
+    /// The same, where `step` gives each block's.
+    pub(crate) fn in_steps(
+        values: &[f32],
+        width: usize,
+        quantisation: Quantisation,
+        step: fn(&[f32]) -> f32,
+    ) -> Self {
         let eight_bits = |block: &[f32]| {
-            let step = lanes::largest_size(block) / 127.0;
+            let step = step(block);
             let steps = block.iter().map(|value| (value * step.recip()).round() as i8 as u8);
             encode(&[step], Element::F16).into_iter().chain(steps).collect::<Vec<_>>()
         };
