@@ -70,6 +70,15 @@ def test_open_cases_take_an_operators_token(pool, page):
     look(page, "cases")
 
 
+def test_a_verdict_without_blame_is_not_shown_as_blame(pool, page):
+    stopped = pool.gateways[0].get("/v1/verdicts/1") | {"kind": "stopped", "volunteer": "s5-1", "grounds": None, "steps": []}
+    page.route("**/v1/verdicts/2", lambda route: route.fulfill(json=stopped))
+    page.goto(pool.gateways[0].url + "/#/verdicts/2")
+    expect(page.locator("h1")).to_have_text("s5-1 is stopped, without blame")
+    expect(page.locator("main .bad")).to_have_count(0)
+    look(page, "stopped")
+
+
 def pretend(page, pool, each_stage):
     """Replaces the list of volunteers; all else still comes from the real gateway."""
     standing = lambda n: "flagged" if n % 97 == 3 else "away" if n % 23 == 5 else "serving"

@@ -67,6 +67,10 @@ def test_an_answer_streams_in_with_its_route_and_can_be_checked(demo, page):
     expect(reply.locator(".mark")).to_have_text("Sampled, not recomputedaudited")
     button(reply, "Check this answer").click()
     expect(reply).to_have_attribute("data-status", "checked", timeout=PATIENCE_MS)
+    button(reply, "Ask again in exact").click()
+    again = page.locator(".reply").nth(1)
+    expect(again).to_have_attribute("data-status", "checked", timeout=PATIENCE_MS)
+    expect(again.locator(".trust")).to_contain_text("got the same bits")
     look(page, "chat")
 
     page.get_by_role("link", name="Pool", exact=True).click()
@@ -115,7 +119,7 @@ def test_the_pool_and_its_volunteers_are_plotted(demo, page):
     expect(page.locator("figure")).to_have_count(3)
     # A line that leaves the floor, for requests and for tokens.
     page.wait_for_function("""() => [...document.querySelectorAll("figure")].slice(0, 2).every((figure) =>
-        [...figure.querySelector("polyline").points].some((point) => point.y < figure.querySelector(".grid").y1.baseVal.value))""")
+        [...figure.querySelector("polyline")?.points ?? []].some((point) => point.y < figure.querySelector(".grid").y1.baseVal.value))""")
     look(page, "demo-pool")
 
     operator = {"Authorization": "Bearer " + demo.http.get(demo.url + "/demo/state").json()["tokens"]["operator"]}

@@ -4,14 +4,14 @@ import { call } from "./gateway.js";
 import { tokenField } from "./token.js";
 
 const REFRESH_MS = 2000;
-const HEADS = ["Volunteer", "Signs (e-value)", "Rows beyond the bound", "Requests left in escrow", "Probes", "Baseline"];
+const HEADS = ["Volunteer", "Signs (e-value)", "Rows beyond the bound", "Requests left in quarantine", "In exact", "Baseline"];
 
 const row = (one) => [
   h("a", { href: `#/volunteers/${one.volunteer}` }, one.volunteer),
   h("div", { class: "route" }, one.signs.map(([sign, e]) => badge("warn", `${sign} ${number(e)}`))),
   number(one.hits),
-  one.hits ? "all" : one.escrow_requests ? number(one.escrow_requests) : one.screened ? "screened" : "–",
-  one.probes ?? "–",
+  number(one.escrow_requests),
+  one.exact ? "yes" : "no",
   number(one.baseline),
 ];
 

@@ -156,7 +156,7 @@ export class Reply {
     const isChecking = check?.state === "running";
     const status = this.#isLive ? undefined : this.status;
     const caught = this.route.filter(verdictOn);
-    this.#redraw("route", [this.route, caught, this.labels, pool.status?.stages], () => this.#stages());
+    this.#redraw("route", [this.route, this.#isLive, caught, this.labels, pool.status?.stages], () => this.#stages());
     this.#redraw("trust", [this.#isLive, status, check, current, caught, this.#trouble], () => {
       if (!status) return this.#isLive ? [note("Volunteers are working on it…")] : [];
       const why = this.#trouble ?? check?.reason;

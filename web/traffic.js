@@ -56,7 +56,7 @@ function plots() {
     samples.slice(1).map((to, i) => [to.s - now, figure(samples[Math.max(0, i + 1 - PERIODS_AVERAGED)], to)]).filter(([, y]) => y !== undefined);
   const rate = (field) => points((from, to) => (to[field] - from[field]) / (to.s - from.s));
   const x = { label: "seconds ago", from: -60, to: 0, format: (s) => number(Math.abs(s)) };
-  const one = (label, ...series) => plot({ x, y: { label }, height: 170, series: series.map((it) => ({ kind: "line", tone: "calm", ...it })) });
+  const one = (label, ...series) => plot({ x, y: { label }, height: 170, series: series.map((it) => ({ kind: it.points.length > 1 ? "line" : "dots", tone: "calm", ...it })) });
   const waits = (share) => points((from, to) => quantile(share, from, to));
   return [
     one("requests a second", { points: rate("answers") }),

@@ -6,31 +6,44 @@ import { plot } from "./plot.js";
 const REQUESTS_SHOWN = 8;
 // A drift above this gets a logarithmic axis.
 const LINEAR_DRIFT_MAX = 8;
-const isHit = (summary) => summary.steps.length > 0;
+const BLAMELESS = {
+  stopped: ["is stopped, without blame", "Some of its results were wrong, but that proves nothing, since an honest machine can be framed with strange inputs. " +
+    "Those answers are tainted. It now works in exact arithmetic, and all its work is recomputed."],
+  readmitted: ["is let back in", "It was flagged under another name, for results beyond the noise bound. The operator has invited it back, in exact arithmetic only."],
+};
+// An exact result has no noise bound. Its drift is 1 more than the number of its values that are wrong.
+const isExact = (summary) => summary.grounds === "exact";
 
 function deed(summary) {
   const { steps, volunteer } = summary;
-  if (!isHit(summary)) {
-    return `${volunteer} stayed inside the noise bound, but on ${count(steps.length, "secret test input")} ` +
-      "its errors kept pointing the same way. Rounding has no steady direction; a purposeful push has.";
-  }
   const worst = Math.max(...steps.map((step) => step.drift));
-  const size = isInfinite(worst)
-    ? "At least one was not a finite number."
-    : `The worst was off by ${number(worst)} times the most that honest ${summary.class} arithmetic can be.`;
+  const size = isExact(summary) ? "They were in exact arithmetic, where an honest machine gets every bit right."
+    : isInfinite(worst) ? "At least one was not a finite number."
+    : `The worst was off by ${number(worst)} times the most that honest rounding in ${summary.class} can explain.`;
   return `${volunteer} signed ${count(steps.length, "result")} that trusted machines recomputed, ` +
     `from the very input that it signed for, and found wrong. ${size}`;
 }
 
-function certainty({ steps, log10_threshold, false_blame_budget, class: hardware }) {
+function certainty(summary) {
+  const { steps, log10_threshold, false_blame_budget } = summary;
   const odds = powerOfTen(Math.floor(steps.at(-1).log10_e_value));
   return [
-    p(`An honest ${hardware} machine would build up this much evidence with a chance below 1 in ${odds}. ` +
+    p(`An honest machine would build up this much evidence with a chance below 1 in ${odds}. ` +
       `A verdict needs about 1 in ${powerOfTen(Math.round(log10_threshold))}, which keeps the chance that any ` +
       `honest volunteer of this pool is ever flagged below 1 in ${number(1 / false_blame_budget)}.`),
-    note("That assumes that honest arithmetic stays inside the published noise bound. The verdict says " +
-      "that this machine's results were wrong; it cannot tell tampering from broken hardware."),
+    note(isExact(summary)
+      ? "That assumes that a sound machine only rarely flips a bit. "
+      : "That assumes that honest rounding stays inside the published noise bound, so the operator may invite it back, in exact arithmetic only. ",
+    "The verdict says that this machine's results were wrong; it cannot tell tampering from broken hardware."),
   ];
+}
+
+function exactPlot({ steps }) {
+  return plot({
+    x: { label: "wrong results found", whole: true },
+    y: { label: "numbers that differ from the right ones" },
+    series: [{ tone: "bad", kind: "dots", points: steps.map((step, i) => [i + 1, step.drift - 1]) }],
+  });
 }
 
 function driftPlot(summary) {
@@ -38,7 +51,7 @@ function driftPlot(summary) {
   const exhibits = steps.map((step, i) => [history.length + i + 1, step.drift]);
   const log = steps.some((step) => step.drift > LINEAR_DRIFT_MAX);
   return plot({
-    x: { label: "latest checked hops, then the evidence", whole: true },
+    x: { label: "latest results, then the evidence", whole: true },
     y: { label: "drift, as a multiple of the noise bound", log },
     series: [
       { name: "inside the bound", tone: "calm", kind: "dots", points: history.map((drift, i) => [i + 1, drift]) },
@@ -54,7 +67,7 @@ function driftPlot(summary) {
 function evidencePlot(summary) {
   const points = [[0, 0], ...summary.steps.map((step, i) => [i + 1, step.log10_e_value])];
   return plot({
-    x: { label: isHit(summary) ? "wrong results found" : "test inputs", whole: true },
+    x: { label: "wrong results found", whole: true },
     y: { label: "odds against honest noise (e-value)", whole: true, format: (n) => powerOfTen(Math.round(n)) },
     series: [{ tone: "bad", kind: "dotted-line", points }],
     rules: [{ y: summary.log10_threshold, label: "threshold", tone: "warn" }],
@@ -71,7 +84,7 @@ function hopsAround(summary) {
     );
   const picture = plot({
     x: { label: "stage", whole: true, from: 1, to: Math.max(2, ...steps.flatMap((step) => step.route.map((hop) => stageOf(hop.volunteer)))) },
-    y: { label: "drift, as a multiple of each one's noise bound", log: steps.some((step) => step.drift > LINEAR_DRIFT_MAX) },
+    y: { label: "drift; honest work is at most 1", log: steps.some((step) => step.drift > LINEAR_DRIFT_MAX) },
     series: [
       { name: "other volunteers", tone: "calm", kind: "dots", points: points((hop) => !own(hop)) },
       { name: summary.volunteer, tone: "bad", kind: "dots", points: points(own) },
@@ -79,15 +92,15 @@ function hopsAround(summary) {
     rules: [{ y: 1, label: "the bound", tone: "warn" }],
   });
   const row = (step) => [
-    step.is_canary ? "canary" : "a user's",
+    step.is_canary ? "a test" : "a user's",
     h("div", { class: "route" }, step.route.map((hop) => badge(own(hop) ? "bad" : hop.level == null ? "plain" : "calm", hop.volunteer))),
     number(step.drift),
   ];
   return h("div", { class: "halves" },
-    card("The hops around it", note("Each hop is recomputed from its own input, so a fault shows at its own stage and at no later one."), picture),
+    card("The volunteers around it", note("Each one's result is recomputed from its own input, so a fault shows at its own stage and at no later one."), picture),
     card(steps.length < summary.steps.length ? "The last requests in evidence" : "The requests in evidence",
       table(["Request", "Route", "Drift"], steps.map(row)),
-      note("Grey: no figure is published for that hop.")),
+      note("Grey: no figure is published for that volunteer.")),
   );
 }
 
@@ -111,16 +124,24 @@ function recheck(index, summary) {
 
 export async function verdict(_signal, index) {
   const summary = await call(`v1/verdicts/${index}`);
-  const record = `Verdict ${index}, ${when(summary.time_ms)}. Before it, ${count(summary.clean_hops, "checked hop")} had been inside the noise bound.`;
+  const date = `Verdict ${index}, ${when(summary.time_ms)}.`;
+  if (summary.kind in BLAMELESS) {
+    const [state, words] = BLAMELESS[summary.kind];
+    const page = h("a", { href: `#/volunteers/${summary.volunteer}` }, "See how it stands now");
+    return [banner("plain", `${summary.volunteer} ${state}`, p(words), p(page), note(date))];
+  }
+  const record = `${date} Before it, ${count(summary.clean_hops, "result")} had passed.`;
   return [
     banner("bad", `${summary.volunteer} is flagged`, p(deed(summary)),
       p("It gets no more work, and every answer that went through it is tainted."), note(record)),
     card("How sure is this?", certainty(summary)),
     h("div", { class: "halves" },
-      card("Its drift against its baseline and the bound", driftPlot(summary),
-        note("Drift is how far a result is from the exact one. A baseline starts from its class's, and is learned from hops inside the bound.")),
+      isExact(summary)
+        ? card("How wrong it was", exactPlot(summary), note("For one token of each result. An honest machine has none."))
+        : card("Its drift against its baseline and the bound", driftPlot(summary),
+          note("Drift is how far a result is from the exact one. The noise bound is the most that honest rounding can explain, and the baseline is this volunteer's usual drift.")),
       card("The evidence, growing to the verdict", evidencePlot(summary),
-        isHit(summary) && note("However strong the odds, a verdict takes at least three, so that a stray glitch leads to nothing."))),
+        note("However strong the odds, a verdict takes at least three, so that a stray glitch leads to nothing."))),
     hopsAround(summary),
     recheck(index, summary),
   ];

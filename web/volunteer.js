@@ -1,5 +1,5 @@
 // One volunteer: its standing and uptime for anyone, and its work and drift for an operator.
-import { banner, card, count, h, note, number, p, tile } from "./dom.js";
+import { banner, card, h, note, number, p, tile } from "./dom.js";
 import { call, pause, stageOf, tokenOf, verdictOn } from "./gateway.js";
 import { plot } from "./plot.js";
 import { tokenField } from "./token.js";
@@ -20,14 +20,14 @@ function headline({ name, standing, uptime_s }) {
 }
 
 function duration(s) {
-  const [size, unit] = [[86400, "day"], [3600, "hour"], [60, "minute"]].find(([size]) => s >= 2 * size) ?? [1, "second"];
-  return count(Math.floor(s / size), unit);
+  const [size, unit] = [[86400, "days"], [3600, "hours"], [60, "min"]].find(([size]) => s >= 2 * size) ?? [1, "s"];
+  return `${number(Math.floor(s / size))} ${unit}`;
 }
 
 function tiles(known, work) {
   return [
     tile(`Stage ${stageOf(known.name)}`, `in the arithmetic ${known.class}`),
-    tile(known.uptime_s === null ? "–" : duration(known.uptime_s), known.uptime_s === null ? "not connected" : "up, without a break"),
+    tile(known.uptime_s === null ? "–" : duration(known.uptime_s), known.uptime_s === null ? "not connected" : "uptime"),
     work && tile(number(work.hops), "requests worked on"),
     work && tile(number(work.clean_hops), "recomputed, and passed"),
     work && tile(number(work.hits), "recomputed, and failed", work.hits ? "bad" : ""),
@@ -38,12 +38,12 @@ function drift({ history, baseline, quarantined }) {
   return [
     note("Drift is how far its results are from the exact ones. Honest rounding stays under the noise bound, and near the volunteer's own baseline."),
     plot({
-      x: { label: "its latest results that were recomputed and passed", whole: true, to: 10 },
+      x: { label: "its latest results that passed", whole: true, to: 10 },
       y: { label: "drift, as a multiple of the noise bound" },
       series: [{ tone: "calm", kind: "dots", points: history.map((level, i) => [i + 1, level]) }],
       rules: [{ y: 1, label: "the noise bound", tone: "warn" }, { y: baseline, label: "its baseline", tone: "good" }],
     }),
-    quarantined && note("It is in quarantine: all its work is recomputed before a user sees it. That is no blame."),
+    quarantined && note("It is in quarantine: all its work is recomputed. That is no blame."),
   ].filter(Boolean);
 }
 
