@@ -92,3 +92,4 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [fault-campaign](fault-campaign.md) | Random faults on real processes found nothing; random pools found three bugs. |
 | [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
 | [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |
+| [the-demo](the-demo.md) | The visitor's controls live in the demo's own process; its cheater skips its layers, since 3-bit weights gave a better answer. |

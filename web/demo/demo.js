@@ -48,13 +48,14 @@ async function watchCase(name, node) {
   for (; !verdictOn(name); await pause(POLL_MS)) {
     const work = await call(`v1/cases/${name}`, { token: tokenOf("operator") }).catch(() => null);
     if (!work) continue;
-    const share = Math.min(1, work.log10_e_value / work.log10_threshold);
+    // However strong the odds, a verdict takes several results.
+    const share = Math.min(0.9, work.log10_e_value / work.log10_threshold);
     show(work.quarantined || work.hits ? 1 : 0, share,
       "The pool has not been told. It recomputes a secret sample of everybody's work, as other users' requests come in." +
         (work.hits ? "" : " Until it draws one of the cheater's, even nonsense is marked audited."),
       work.hits ? `Found wrong so far: ${count(work.hits, "result")}. From now on all its work is recomputed.` : "After one wrong result, all its work is recomputed.",
       "A verdict takes several, so that a glitch is never blamed.");
-    odds.textContent = !work.hits ? "No evidence yet." : `The odds against an honest machine doing this: ${powerOfTen(Math.floor(work.log10_e_value))} to 1. A verdict takes ${powerOfTen(Math.ceil(work.log10_threshold))} to 1.`;
+    odds.textContent = !work.hits ? "No evidence yet." : `The odds against an honest machine doing this: at least ${powerOfTen(Math.floor(work.log10_e_value))} to 1. A verdict takes ${powerOfTen(Math.ceil(work.log10_threshold))} to 1.`;
   }
   const { index } = verdictOn(name);
   const seconds = count(Math.round((performance.now() - began) / 1e3), "second");

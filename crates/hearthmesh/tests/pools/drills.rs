@@ -201,6 +201,16 @@ fn ctrl_c_ends_the_demo_and_is_no_crash() {
     assert!(demo.wait().unwrap().success() && !said.contains("verdict 2"), "{said}");
 }
 
+/// The demo itself looks only for false blame, crashes and failed requests.
+#[test]
+fn the_demos_pool_keeps_every_promise_on_the_real_model() {
+    let scenario = include_str!("../../../../scenarios/demo-llm.toml");
+    let (report, _) =
+        drill(&format!("duration_s = 10\n{}", scenario.replace("rate = 3", "rate = 2")));
+    assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
+    assert_eq!(report["also_promised"]["right_answers"], true);
+}
+
 #[test]
 fn a_bad_scenario_exits_with_2_and_names_the_line() {
     let dir = tempfile::tempdir().unwrap();
