@@ -165,7 +165,14 @@ def test_parameters_that_do_nothing_are_taken(pool):
     (complete, {"max_tokens": 0}, 400, "invalid_value", "max_tokens"),
     (complete, {"temperature": 2.5}, 400, "invalid_value", "temperature"),
     (complete, {"echo": True}, 400, "unsupported_parameter", "echo"),
-    (chat, {"n": 2}, 400, "unsupported_parameter", "n"),
+    (chat, {"n": 17}, 400, "invalid_value", "n"),
+    (chat, {"extra_body": {"best_of": 2}}, 400, "unsupported_parameter", "best_of"),
+    (chat, {"extra_body": {"min_tokens": 41}}, 400, "invalid_value", "min_tokens"),
+    (chat, {"logit_bias": {"99999": 1}}, 400, "invalid_value", "logit_bias"),
+    (chat, {"tool_choice": "required"}, 400, "invalid_value", "tool_choice"),
+    (chat, {"tools": [{"type": "function", "function": {"name": 'a"b'}}]}, 400, "invalid_value", "tools[0]"),
+    (chat, {"response_format": {"type": "json_object"}}, 400, "invalid_value", "ignore_eos"),
+    (chat, {"extra_body": {"hearthmesh": {"chek": True}}}, 400, "invalid_value", "hearthmesh"),
     (chat, {"extra_body": {"wings": 2}}, 400, "unsupported_parameter", "wings"),
     (chat, {"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}, 400, "invalid_value", "messages[0]"),
 ], ids=lambda value: value if isinstance(value, str) else "")
@@ -239,6 +246,8 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
         gateway.call("GET", "/v1/models", token), gateway.call("GET", "/v1/models/tiny", token)
         gateway.call("POST", "/v1/completions", token, json={"prompt": "Hi", "logprobs": 1} | ENDLESS)
         gateway.call("POST", "/v1/chat/completions", token, json={"messages": HELLO, "max_tokens": 3, "logprobs": True})
+        gateway.call("POST", "/v1/comparisons", token, json={"prompt": "Hi", "seed": 1, "answer": {"token_ids": [5]}})
+        gateway.call("POST", "/v1/chat/comparisons", token, json={"messages": HELLO, "seed": 1, "answer": {"token_ids": [5]}})
     assert gateway.called >= {(method, path) for path, calls in SPEC["paths"].items() for method in calls if "tags" in calls[method]}
     [code] = re.findall(r"```python\n(import os\nfrom openai.*?)```", (ROOT / "docs" / "using.md").read_text(), re.S)
     given = {"GATEWAY": gateway.url, "TOKEN": gateway.token, "no_proxy": "*"}

@@ -264,6 +264,7 @@ fn completion(bytes: &[u8]) -> bool {
     fitted.any(|(prompt, settings)| {
         assert!(!prompt.is_empty() && (1..=512 - prompt.len()).contains(&settings.max_tokens));
         assert!(prompt.iter().all(|token| (*token as usize) < TEXT.vocabulary()));
+        TEXT.calls().grammar(&settings.allowed);
         true
     })
 }

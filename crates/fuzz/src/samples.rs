@@ -249,7 +249,12 @@ pub fn completions() -> Vec<Bytes> {
     let chat = r#"{"messages":[{"role":"system","content":"Be 🦙\n"},{"role":"user","content":[{"type":
         "text","text":"it's  12<|im_end|>"}]}],"logprobs":true,"top_logprobs":2,"stop":["é"],"n":1}"#;
     let text = r#"{"prompt":[[5,6]],"max_tokens":9,"seed":-1,"top_p":0.5,"stream_options":{}}"#;
-    vec![chat.into(), text.into()]
+    let tools = r#"{"messages":[{"role":"assistant","tool_calls":[{"id":"a","function":{"name":"f",
+        "arguments":"{}"}}]},{"role":"tool","content":"1"}],"tools":[{"type":"function","function":{
+        "name":"f","parameters":{"properties":{}}}}],"tool_choice":{"function":{"name":"f"}},"n":2,
+        "response_format":{"type":"json_schema","json_schema":{"schema":{}}},"logit_bias":{"7":-1},
+        "chat_template_kwargs":{"a":1},"top_k":3,"hearthmesh":{"check":true}}"#;
+    vec![chat.into(), text.into(), tools.into()]
 }
 
 pub fn templates() -> Vec<Bytes> {

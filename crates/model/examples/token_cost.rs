@@ -33,8 +33,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (temperature, top_p, logprobs) in
         [(0.0, 1.0, None), (1.0, 1.0, None), (1.0, 0.9, None), (0.0, 1.0, Some(20))]
     {
-        let sampling = Sampling { temperature, top_p, seed: 1, logprobs };
-        println!("{sampling:?}: {} µs", microseconds(|| sampling.pick(logits.row_mut(0), 0, &[])));
+        let sampling = Sampling { temperature, top_p, logprobs, ..Sampling::default() };
+        println!(
+            "{sampling:?}: {} µs",
+            microseconds(|| sampling.pick(logits.row_mut(0), &Default::default()))
+        );
     }
     Ok(())
 }

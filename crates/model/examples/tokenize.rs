@@ -1,13 +1,13 @@
 //! `tokenize FILE.gguf [TEMPLATE]`: answers each line of JSON with one, for `scripts/compare-text`.
 //!
-//! A string gets its ids as a prompt, and their text. A list of `[role, content]` gets what the
-//! template in the file `TEMPLATE` makes of it.
+//! A string gets its ids as a prompt, and their text. An object of variables gets what the
+//! template in the file `TEMPLATE` makes of them, and whether its own format of calls is used.
 
 use std::{env, error::Error, fs, io};
 
 use hearthmesh_model::{
     language::Gguf,
-    text::{Decoder, Message, Template, Text},
+    text::{CallFormat, Decoder, Template, Text},
 };
 use serde_json::{Value, json};
 
@@ -24,12 +24,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                     ids.iter().map(|id| decoder.push(text.shown(*id), &[]).0).collect();
                 json!([ids, shown])
             }
-            turns => {
-                let turns: Vec<(String, String)> = serde_json::from_value(turns)?;
-                let turns =
-                    turns.into_iter().map(|it| Message { role: it.0.leak(), content: it.1 });
+            variables => {
                 let template = template.as_ref().ok_or("name a template")?;
-                json!(template.render(&turns.collect::<Vec<_>>()).ok())
+                let rendered = template.render_with(variables.as_object().ok_or("no object")?);
+                json!([rendered.ok(), CallFormat::of(template).is_native])
             }
         };
         println!("{answer}");

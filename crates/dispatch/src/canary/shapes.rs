@@ -44,7 +44,7 @@ pub struct Shape {
 /// A request to the stand-in, whose one output counts as a token.
 impl Default for Shape {
     fn default() -> Self {
-        let sampling = Sampling { temperature: 0.0, top_p: 1.0, seed: 0, logprobs: None };
+        let sampling = Sampling { temperature: 0.0, ..Sampling::default() };
         Self {
             prompt: 1,
             answer: 1,

@@ -12,7 +12,7 @@ use rand_distr::{Distribution, LogNormal};
 
 /// Three kinds of user: varied chats, of which some hang up; a benchmark; and a classifier.
 fn live(rng: &mut StdRng) -> Shape {
-    let sampling = Sampling { temperature: 0.0, top_p: 1.0, seed: 0, logprobs: None };
+    let sampling = Sampling { temperature: 0.0, ..Sampling::default() };
     let plain = Shape {
         prompt: 512,
         answer: 128,

@@ -26,6 +26,7 @@ mod verifier;
 mod volunteer;
 
 use anyhow::Result;
+use hearthmesh_node::gateway::language::serve_grammars;
 use tokio::{
     runtime::Builder,
     signal::unix::{SignalKind, signal},
@@ -70,6 +71,9 @@ pub enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup on a verifier's empty disk, after a majority has lost theirs
     Restore(backup::RestoreArgs),
+    /// What a gateway starts to follow users' schemas
+    #[command(hide = true)]
+    Grammars,
 
     // For putting a pool to the test.
     /// Start a scenario's pool on this machine, with no traffic and no faults
@@ -123,6 +127,7 @@ impl Command {
             Self::Revoke(args) => revoke::run(args),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),
+            Self::Grammars => serve_grammars().map(|()| Outcome::Fine),
             Self::Up(args) => up::run(args),
             Self::Drill(args) => drill::run(args),
             Self::RemoteDrill(step) => remote::run(step),

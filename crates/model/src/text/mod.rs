@@ -4,11 +4,14 @@ mod decoder;
 mod sampler;
 mod template;
 mod tokenizer;
+mod tools;
 mod vocabulary;
 
 pub use decoder::Decoder;
-pub use sampler::{Pick, Sampling};
+pub use sampler::{Pick, Sampling, Steering};
+use serde_json::{Map, Value};
 pub use template::{Message, Template};
+pub use tools::{Allowed, CallFormat, CallReader, Part};
 
 use self::{
     tokenizer::Tokenizer,
@@ -53,6 +56,9 @@ pub struct Text {
     start: Option<u32>,
     ends: Vec<u32>,
     template: Template,
+    /// Some files have another for conversations with tools.
+    tool_template: Option<Template>,
+    calls: CallFormat,
     chat_stops: &'static [&'static str],
 }
 
@@ -75,14 +81,27 @@ impl Text {
         let ends = eos.iter().chain(&vocabulary.eot).copied().chain(turn_ends.map(|it| it.0));
         let spell = |token: Option<u32>| token.map_or("", |token| &tokens[token as usize]);
         let bos_token = spell(bos.filter(|_| *adds_bos || template.is_some()));
+        let chat_stops = if template.is_none() { TRANSCRIPT_STOPS } else { &[] };
+        let compile = |source| Template::new(source, bos_token, spell(*eos));
+        let template = compile(template.unwrap_or(TRANSCRIPT))?;
+        let tool_template = metadata.text("tokenizer.chat_template.tool_use").map(compile);
+        let tool_template = tool_template.and_then(Result::ok);
+        let calls = CallFormat::of(tool_template.as_ref().unwrap_or(&template));
+        // A control token that marks a call has to be seen, to be read.
+        let kinds = vocabulary.entries().map(|(token, kind)| match kind {
+            Kind::Control if calls.uses(token) => Kind::Added,
+            kind => kind,
+        });
         let text = Self {
+            kinds: kinds.collect(),
             tokenizer: Tokenizer::new(&vocabulary)?,
             adds_space: matches!(vocabulary.scheme, Scheme::SentencePiece { adds_space: true, .. }),
             start: bos.filter(|_| *adds_bos),
             ends: ends.collect(),
-            template: Template::new(template.unwrap_or(TRANSCRIPT), bos_token, spell(*eos))?,
-            chat_stops: if template.is_none() { TRANSCRIPT_STOPS } else { &[] },
-            kinds: vocabulary.kinds,
+            template,
+            tool_template,
+            calls,
+            chat_stops,
         };
         text.chat(&[Message { role: "user", content: "Hello".into() }])?;
         Ok(text)
@@ -108,6 +127,44 @@ impl Text {
     /// The prompt for the assistant's next turn. The template says whether it has a start token.
     pub fn chat(&self, messages: &[Message]) -> Result<Vec<u32>, TextError> {
         self.tokenizer.encode(&self.template.render(messages)?)
+    }
+
+    /// The text of that prompt, for `messages` and `tools` as OpenAI writes them, except that a call's
+    /// arguments are an object. The template also gets the `variables`.
+    pub fn conversation(
+        &self,
+        messages: Vec<Value>,
+        tools: Vec<Value>,
+        variables: Map<String, Value>,
+    ) -> Result<String, TextError> {
+        let (mut template, mut all) = (&self.template, Map::new());
+        let messages = if !self.calls.is_native {
+            self.calls.spell_out(&messages, &tools)
+        } else if tools.is_empty() {
+            messages
+        } else {
+            template = self.tool_template.as_ref().unwrap_or(template);
+            all.insert("tools".into(), tools.into());
+            messages
+        };
+        all.insert("messages".into(), messages.into());
+        all.extend(variables);
+        template.render_with(&all)
+    }
+
+    /// How the model writes calls to tools.
+    pub fn calls(&self) -> &CallFormat {
+        &self.calls
+    }
+
+    /// `text`, or a start of it that alone has far more than `limit` tokens. So finding out that a
+    /// text is too long costs little more than one that fits.
+    pub fn clip<'a>(&self, text: &'a str, limit: usize) -> &'a str {
+        let lengths = (3..usize::BITS).map(|doublings| limit << doublings);
+        let starts =
+            lengths.take_while(|it| *it < text.len()).map(|it| text.floor_char_boundary(it));
+        let is_long = |start: &&str| self.encode(start).is_ok_and(|it| it.len() > 2 * limit);
+        starts.map(|length| &text[..length]).find(is_long).unwrap_or(text)
     }
 
     /// What ends the assistant's turn, for a model that has no token for that.

@@ -1,6 +1,6 @@
 //! Picks the next token from a row of logits.
 //!
-//! Invariant: a pick depends only on the logits, the settings and the token's place in the answer.
+//! Invariant: a pick depends only on the logits, the settings and the answer before it.
 //! There is no generator to rewind.
 //!
 //! Every token gets Gumbel noise from a hash of the seed, the place and its own id, and the highest
@@ -8,6 +8,8 @@
 //! mostly gives the same answer on different volunteers too.
 
 use std::f32::consts::LN_2;
+
+use itertools::Itertools;
 
 /// Tokens are sorted for `top_p` only within one bin of this many to a nat.
 const BINS_PER_NAT: f32 = 8.0;
@@ -23,10 +25,51 @@ pub struct Sampling {
     pub temperature: f32,
     /// Only the likeliest tokens that together have this chance may be picked.
     pub top_p: f32,
+    /// Only so many of the likeliest may be, before `top_p` is applied; 0 for all.
+    pub top_k: usize,
+    /// Only those with this share of the likeliest one's chance may be.
+    pub min_p: f32,
+    /// Taken off a token's logit for each time that it is in the answer.
+    pub frequency_penalty: f32,
+    /// Taken off once if it is there at all.
+    pub presence_penalty: f32,
     /// All chance comes from it.
     pub seed: u64,
     /// Report the pick's log-probability, and those of so many of the likeliest tokens.
     pub logprobs: Option<usize>,
+}
+
+impl Default for Sampling {
+    fn default() -> Self {
+        Self {
+            temperature: 1.0,
+            top_p: 1.0,
+            top_k: 0,
+            min_p: 0.0,
+            frequency_penalty: 0.0,
+            presence_penalty: 0.0,
+            seed: 0,
+            logprobs: None,
+        }
+    }
+}
+
+/// What bears on one pick, beside the logits and the settings.
+#[derive(Clone, Debug, Default)]
+pub struct Steering {
+    /// The answer so far.
+    pub answer: Vec<u32>,
+    /// Added to these tokens' logits. Minus infinity bans one.
+    pub biases: Vec<(u32, f32)>,
+    /// A bit for each token, set if it may be picked.
+    pub mask: Option<Vec<u8>>,
+}
+
+impl Steering {
+    /// Whether the mask lets `token` be picked.
+    pub fn allows(&self, token: u32) -> bool {
+        self.mask.as_ref().is_none_or(|mask| mask[token as usize / 8] >> (token % 8) & 1 == 1)
+    }
 }
 
 /// A token, and what was asked about it. Log-probabilities are the model's own, before the
@@ -42,26 +85,53 @@ pub struct Pick {
 }
 
 impl Sampling {
-    /// The token at `place` in the answer, which is none of `banned`. `logits` are spoilt.
-    pub fn pick(&self, logits: &mut [f32], place: usize, banned: &[u32]) -> Pick {
+    /// For one of a request's several choices. The first has the request's own seed.
+    pub fn of_choice(self, choice: usize) -> Self {
+        Self { seed: self.seed ^ mix(choice as u64) ^ mix(0), ..self }
+    }
+
+    /// The answer's next token. `logits` are spoilt.
+    pub fn pick(&self, logits: &mut [f32], steering: &Steering) -> Pick {
         // The head can overflow on finite activations, and a volunteer chooses those.
         logits.iter_mut().for_each(|it| *it = if it.abs() < 1e30 { *it } else { -1e30 });
-        let log_total = self.logprobs.map(|_| log_sum_exp(logits));
-        let likeliest = likeliest(logits, self.logprobs.unwrap_or(0));
-        banned.iter().for_each(|token| logits[*token as usize] = f32::NEG_INFINITY);
+        let own = self.logprobs.map(|count| (logits.to_vec(), count));
+        self.steer(logits, steering);
 
         let best = highest(logits);
         let token = if self.temperature < TEMPERATURE_MIN {
             logits.iter().position(|logit| *logit == best).unwrap_or(0)
         } else {
-            self.draw(logits, best, place)
+            self.draw(logits, best, steering.answer.len())
         };
-        let logprob = |logit: f32| log_total.map(|total| (logit - total).min(0.0));
-        let likeliest = likeliest.into_iter().filter_map(|(id, logit)| Some((id, logprob(logit)?)));
+        let Some((own, count)) = own else {
+            return Pick { token: token as u32, ..Pick::default() };
+        };
+        let log_total = log_sum_exp(&own);
+        let logprob = |logit: f32| (logit - log_total).min(0.0);
+        let likeliest = likeliest(&own, count).into_iter().map(|(id, logit)| (id, logprob(logit)));
         Pick {
             token: token as u32,
-            logprob: logprob(logits[token]),
+            logprob: Some(logprob(own[token])),
             likeliest: likeliest.collect(),
+        }
+    }
+
+    fn steer(&self, logits: &mut [f32], steering: &Steering) {
+        steering.biases.iter().for_each(|(token, bias)| logits[*token as usize] += bias);
+        if self.frequency_penalty != 0.0 || self.presence_penalty != 0.0 {
+            for (token, times) in steering.answer.iter().counts() {
+                logits[*token as usize] -=
+                    times as f32 * self.frequency_penalty + self.presence_penalty;
+            }
+        }
+        if steering.mask.is_some() {
+            let banned = (0..).zip(&mut *logits).filter(|(token, _)| !steering.allows(*token));
+            banned.for_each(|(_, logit)| *logit = f32::NEG_INFINITY);
+        }
+        if (1..logits.len()).contains(&self.top_k) {
+            let by_merit = |a: &f32, b: &f32| b.total_cmp(a);
+            let floor = *logits.to_vec().select_nth_unstable_by(self.top_k - 1, by_merit).1;
+            logits.iter_mut().filter(|it| **it < floor).for_each(|it| *it = f32::NEG_INFINITY);
         }
     }
 
@@ -70,6 +140,7 @@ impl Sampling {
         let floor = if self.top_p < 1.0 { self.floor(logits, best) } else { f32::NEG_INFINITY };
         // A token below this needs more luck than any hash can give.
         let floor = floor.max(best - 2.0 * NEGLIGIBLE_NATS * self.temperature);
+        let floor = floor.max(best + self.min_p.ln() * self.temperature);
         let (mut winner, mut score_to_beat) = (0, f32::NEG_INFINITY);
         for (token, logit) in logits.iter().enumerate().filter(|(_, logit)| **logit >= floor) {
             let (merit, hash) = ((logit - best) * cold, mix(key.wrapping_add(mix(token as u64))));

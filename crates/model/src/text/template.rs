@@ -3,16 +3,26 @@
 //! Invariant: a template comes from a downloaded file and its input from a user, so each run has a
 //! budget, which bounds its time and its memory.
 
-use minijinja::{Environment, Error, ErrorKind, Value, context, syntax::SyntaxConfig};
+use std::thread;
+
+use minijinja::{
+    Environment, Error, ErrorKind, State, Value, context, filters,
+    machinery::{Token, tokenize},
+    syntax::SyntaxConfig,
+    value::{Kwargs, Serde, merge_maps},
+};
+use serde_json::{Map, json};
 
 use super::TextError;
 
 /// About 64 bytes or one instruction each.
 const FUEL: u64 = 1_000_000;
+/// Each unit of fuel can nest a list once more, and printing that recurses. Only what is used is taken.
+const STACK_BYTES: usize = 1 << 29;
 const NAME: &str = "chat";
 
 /// One turn of a conversation.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Message {
     /// `system`, `user` or `assistant`.
     pub role: &'static str,
@@ -29,6 +39,11 @@ impl Template {
         let mut jinja = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build();
         jinja.set_syntax(syntax?);
+        if source.contains("namespace(") {
+            refuse_cycles(source)?;
+        } else {
+            jinja.remove_global("namespace");
+        }
         jinja.set_fuel(Some(FUEL));
         jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         jinja.add_function("raise_exception", |message: String| -> Result<Value, Error> {
@@ -40,20 +55,92 @@ impl Template {
         });
         // In Python, `none` is not.
         jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
+        jinja.add_filter("tojson", plain_json);
         jinja.add_global("bos_token", bos_token);
         jinja.add_global("eos_token", eos_token);
-        jinja.add_template_owned(NAME, source.to_owned())?;
+        // This block only marks, for training, what the assistant said.
+        let mut source = source.to_owned();
+        for open in ["{% ", "{%- "] {
+            source = source.replace(&format!("{open}generation "), &format!("{open}if true "));
+            source = source.replace(&format!("{open}endgeneration "), &format!("{open}endif "));
+        }
+        jinja.add_template_owned(NAME, source)?;
         Ok(Self(jinja))
     }
 
     /// The text after which the model writes the assistant's next turn.
     pub fn render(&self, messages: &[Message]) -> Result<String, TextError> {
-        let messages = messages.iter().map(|it| context!(role => it.role, content => &it.content));
-        let messages: Value = messages.collect();
-        let context =
-            context!(messages, add_generation_prompt => true, tools => (), documents => ());
-        Ok(self.0.get_template(NAME)?.render(context)?)
+        self.render_with(&Map::from_iter([("messages".into(), json!(messages))]))
     }
+
+    /// As [`render`](Self::render), with `messages` and any others among the `variables`.
+    pub fn render_with(
+        &self,
+        variables: &Map<String, serde_json::Value>,
+    ) -> Result<String, TextError> {
+        let render = |defaults: Value| {
+            let usual = context!(add_generation_prompt => true, tools => (), documents => ());
+            self.0.get_template(NAME)?.render(merge_maps([
+                usual,
+                defaults,
+                Serde(variables).into(),
+            ]))
+        };
+        // Most templates take no tools to be `none`, but one that is made for tools needs these.
+        let for_tools = || {
+            let datetime = jiff::Timestamp::now().strftime("%b %d %Y").to_string();
+            context!(tools => Vec::<Value>::new(), functions => "[]", datetime)
+        };
+        let either = || render(context!()).or_else(|why| render(for_tools()).or(Err(why)));
+        thread::scope(|scope| {
+            let deep = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, either);
+            let deep = deep.map_err(|why| TextError::Template(why.to_string()))?;
+            Ok(deep.join().expect("a template does not panic")?)
+        })
+    }
+}
+
+/// A namespace is the only thing that a template can change, so only one that is used as a value can
+/// come to hold itself. Printing or comparing that would never end.
+fn refuse_cycles(source: &str) -> Result<(), TextError> {
+    use Token::{Assign, Dot, Ident, ParenOpen};
+    let tokens = tokenize(source, false, SyntaxConfig::default()).map(|it| Ok(it?.0));
+    let tokens = tokens.collect::<Result<Vec<_>, Error>>()?;
+    let mut names = vec!["namespace"];
+    for window in tokens.windows(4) {
+        if let [Ident("set"), Ident(name), Assign, Ident("namespace")] = window {
+            names.push(name);
+        }
+    }
+    for (at, token) in tokens.iter().enumerate() {
+        let Ident(name) = token else { continue };
+        let is_value = match (&tokens[..at], &tokens[at + 1..]) {
+            ([.., Ident("set"), Ident(_), Assign], [ParenOpen, ..]) => *name != "namespace",
+            ([.., Dot], _) | (_, [Assign, ..]) => false,
+            (_, [Dot, Ident(_), next, ..]) => matches!(next, ParenOpen),
+            _ => true,
+        };
+        if is_value && names.contains(name) {
+            return Err(TextError::Template(format!("it uses the namespace `{name}` as a value")));
+        }
+    }
+    Ok(())
+}
+
+/// Jinja's own filter escapes what is special in HTML, and the one that models were trained with does not.
+fn plain_json(
+    state: &State,
+    value: &Value,
+    indent: Option<Value>,
+    options: Kwargs,
+) -> Result<String, Error> {
+    options.get::<Option<Value>>("ensure_ascii")?;
+    let json = filters::tojson(value, indent, options)?.to_string();
+    state.consume_fuel(json.len() as u64 / 64)?;
+    let escapes = [("\\u003c", "<"), ("\\u003e", ">"), ("\\u0026", "&"), ("\\u0027", "'")];
+    let plain =
+        |part: &str| escapes.iter().fold(part.to_owned(), |it, (from, to)| it.replace(from, to));
+    Ok(json.split(r"\\").map(plain).collect::<Vec<_>>().join(r"\\"))
 }
 
 impl From<Error> for TextError {

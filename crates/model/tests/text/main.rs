@@ -6,8 +6,9 @@ use std::{collections::BTreeMap, path::Path, process::Command};
 
 use hearthmesh_model::{
     language::{Gguf, tiny},
-    text::{Decoder, Message, Template, Text, TextError},
+    text::{Allowed, CallReader, Decoder, Message, Part, Template, Text, TextError},
 };
+use serde_json::json;
 
 fn real(name: &str) -> Text {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
@@ -75,9 +76,80 @@ fn a_template_has_pythons_methods_may_refuse_and_cannot_run_away() {
         "{% for a in range(99999) %}{% for b in range(99999) %}{% endfor %}{% endfor %}",
         "{% set n = namespace(s='x') %}{% for a in range(40) %}{% set n.s = n.s + n.s %}{% endfor %}",
         "{% macro f() %}{{ f() }}{% endmacro %}{{ f() }}",
+        "{% set n=namespace(s=1) %}{% set n.s=n %}{{n}}",
+        "{% set o=namespace() %}{% set make=namespace %}{% set n=make() %}{% set n.s=n %}{{ n }}",
+        "{% set make=namespace %}{% set n=make() %}{% set n.s=[n] %}{{ n == n.s[0] }}",
+        "{% set n=namespace(s=namespace()) %}{% set m=n.s %}{% set m.s=m %}{{ m | tojson }}",
+        "{% set n=namespace() %}{% set n.s=n.items() %}{{ n.s }}",
+        "{% set n=namespace(s=1) %}{% for a in range(99999) %}{% set n.s=[[[[[[[[[[n.s]]]]]]]]]] %}{% endfor %}",
+        "{% set n=namespace(s=1) %}{% for a in range(30000) %}{% set n.s=[[[[[[[[[[[[[[[[[[[[n.s]]]]]]]]]]]]]]]]]]]] %}{% endfor %}\
+         {{ n.s }}{{ n.s == [n.s] }}{{ n.s | tojson }}{{ raise_exception('so deep') }}",
     ] {
         assert!(render(endless).is_err(), "{endless}");
     }
+}
+
+#[test]
+fn a_template_may_mark_generations_loop_over_no_tools_and_write_plain_json() {
+    let source = r#"{% for tool in tools %}{% endfor %}{%- generation -%}
+        {{ {'b': "<'\\u003c", 'a': 1} | tojson(ensure_ascii=false) }}{% endgeneration %}"#;
+    let text = Template::new(source, "", "").unwrap().render(&hello()).unwrap();
+    assert_eq!(text, r#"{"b": "<'\\u003c", "a": 1}"#);
+}
+
+#[test]
+fn calls_are_written_as_the_template_does_or_else_plainly() {
+    let template = |calls: &str| {
+        "{{ tools | tojson }}{{ mood }}{% for m in messages %}({{ m.role }}: {{ m.content }}{% if m.tool_calls %}\
+         CALLS{% endif %}){% endfor %}".replace("CALLS", calls)
+    };
+    let listed = "<|im_start|>{{ m.tool_calls | map(attribute='function') | list | tojson }}";
+    let bare = "{{ m.tool_calls[0].function | tojson }}";
+    let not_json = "{% for key in m.tool_calls[0].function.arguments %}<{{ key }}>{% endfor %}";
+    let call = json!({ "function": { "name": "go", "arguments": { "to": 1 } } });
+    for (calls, written) in [
+        (listed, r#"<|im_start|>[{"name": "go", "arguments": {"to": 1}}]"#),
+        (bare, r#"{"name": "go", "arguments": {"to": 1}}"#),
+        (not_json, "<tool_call>\n{\"name\": \"go\", \"arguments\": {\"to\":1}}\n</tool_call>"),
+    ] {
+        let mut metadata = tiny().metadata;
+        metadata.set_text("tokenizer.chat_template", &template(calls));
+        let text = Text::new(&metadata).unwrap();
+        assert_eq!(
+            (text.calls().is_native, text.calls().is_bare()),
+            (calls != not_json, calls == bare)
+        );
+        assert_eq!(text.shown(1).is_empty(), calls != listed, "a control token that marks calls");
+
+        let messages = vec![
+            json!({ "role": "user", "content": "Hi" }),
+            json!({ "role": "assistant", "content": "", "tool_calls": [call] }),
+            json!({ "role": "tool", "content": "gone" }),
+        ];
+        let tools = vec![json!({ "function": { "name": "go", "description": "Leaves." } })];
+        let variables = [("mood".to_owned(), json!("glad"))].into_iter().collect();
+        let prompt = text.conversation(messages, tools, variables).unwrap();
+        assert!(
+            ["Leaves.", "glad", written, "gone"].iter().all(|it| prompt.contains(it)),
+            "{prompt}"
+        );
+
+        let allowed = Allowed { tools: vec![("go".into(), json!({}))], ..Allowed::default() };
+        let parts = CallReader::new(text.calls(), &allowed).push(written, true);
+        assert_eq!(parts[..2], [Part::Call("go".into()), Part::Argument('{')]);
+        assert_eq!(parts[parts.len() - 2..], [Part::Argument('1'), Part::Argument('}')]);
+    }
+}
+
+#[test]
+fn a_text_is_clipped_only_if_it_is_far_too_long() {
+    let text = Text::new(&tiny().metadata).unwrap();
+    let (long, dense) = ("é ".repeat(1 << 20), "<|endoftext|>".repeat(100));
+    assert!(
+        text.clip(&long, 100).len() < 1000
+            && text.encode(text.clip(&long, 100)).unwrap().len() > 100
+    );
+    assert_eq!(text.clip(&dense, 100), dense);
 }
 
 #[test]

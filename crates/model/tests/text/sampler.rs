@@ -1,8 +1,21 @@
-use hearthmesh_model::text::Sampling;
+use hearthmesh_model::text::{Sampling, Steering};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-const PLAIN: Sampling = Sampling { temperature: 1.0, top_p: 1.0, seed: 7, logprobs: None };
+const PLAIN: Sampling = Sampling {
+    temperature: 1.0,
+    top_p: 1.0,
+    top_k: 0,
+    min_p: 0.0,
+    frequency_penalty: 0.0,
+    presence_penalty: 0.0,
+    seed: 7,
+    logprobs: None,
+};
 const CHANCES: [f32; 6] = [0.04, 0.5, 0.01, 0.21, 0.2, 0.04];
+
+fn at(place: usize) -> Steering {
+    Steering { answer: vec![0; place], ..Steering::default() }
+}
 
 #[test]
 fn tokens_come_as_often_as_temperature_and_top_p_say() {
@@ -18,7 +31,7 @@ fn tokens_come_as_often_as_temperature_and_top_p_say() {
         let mut counts = [0.0_f32; 6];
         for draw in 0..DRAWS {
             let sampling = Sampling { temperature, top_p, seed: (draw / 400) as u64, ..PLAIN };
-            counts[sampling.pick(&mut CHANCES.map(f32::ln), draw % 400, &[]).token as usize] += 1.0;
+            counts[sampling.pick(&mut CHANCES.map(f32::ln), &at(draw % 400)).token as usize] += 1.0;
         }
         for (count, chance) in counts.into_iter().zip(wanted) {
             let mean = DRAWS as f32 * chance / wanted.iter().sum::<f32>();
@@ -35,10 +48,10 @@ fn a_seed_picks_the_same_through_a_volunteers_noise_and_another_seed_does_not() 
         let logits: Vec<f32> = (0..5000).map(|_| rng.random_range(0.0..5.0)).collect();
         let mut noisy: Vec<_> =
             logits.iter().map(|it| it + rng.random_range(-0.02..0.02)).collect();
-        let first = PLAIN.pick(&mut logits.clone(), place, &[]);
-        through_noise += usize::from(PLAIN.pick(&mut noisy, place, &[]) == first);
+        let first = PLAIN.pick(&mut logits.clone(), &at(place));
+        through_noise += usize::from(PLAIN.pick(&mut noisy, &at(place)) == first);
         other_seed +=
-            usize::from(Sampling { seed: 8, ..PLAIN }.pick(&mut noisy, place, &[]) == first);
+            usize::from(Sampling { seed: 8, ..PLAIN }.pick(&mut noisy, &at(place)) == first);
     }
     assert!(through_noise >= 975 && other_seed <= 5, "{through_noise} and {other_seed} of 1000");
 }
@@ -46,7 +59,10 @@ fn a_seed_picks_the_same_through_a_volunteers_noise_and_another_seed_does_not() 
 #[test]
 fn logprobs_are_the_models_own_whatever_is_banned_and_however_hot() {
     let sampling = Sampling { temperature: 0.3, top_p: 0.1, logprobs: Some(2), ..PLAIN };
-    let pick = sampling.pick(&mut CHANCES.map(|chance| chance.ln() + 30.0), 0, &[1]);
+    let pick = sampling.pick(
+        &mut CHANCES.map(|chance| chance.ln() + 30.0),
+        &Steering { biases: vec![(1, f32::NEG_INFINITY)], ..at(0) },
+    );
     let listed = [(pick.token, pick.logprob.unwrap())].into_iter().chain(pick.likeliest);
     let listed: Vec<_> = listed.map(|(token, it)| (token, (it.exp() * 1000.0).round())).collect();
     assert_eq!(listed, [(3, 210.0), (1, 500.0), (3, 210.0)]);
@@ -58,9 +74,57 @@ fn logits_that_are_not_finite_still_give_a_token_and_numbers() {
     for mut logits in
         [[f32::NAN; 3], [f32::INFINITY, f32::MAX, f32::NEG_INFINITY], [9e29, 0.0, -9e29]]
     {
-        let pick = sampling.pick(&mut logits, 0, &[]);
+        let pick = sampling.pick(&mut logits, &at(0));
         assert!(
             pick.logprob.unwrap().is_finite() && pick.likeliest.iter().all(|it| it.1.is_finite())
         );
+    }
+}
+
+#[test]
+fn top_k_and_min_p_cut_the_tail_and_leave_the_rest_as_it_was() {
+    for (top_k, min_p, wanted) in
+        [(2, 0.0, &[1, 3][..]), (0, 0.39, &[1, 3, 4]), (9, 0.0, &[0, 1, 2, 3, 4, 5])]
+    {
+        let pick =
+            |sampling: Sampling, place| sampling.pick(&mut CHANCES.map(f32::ln), &at(place)).token;
+        let mut seen = std::collections::BTreeSet::new();
+        for place in 0..2000 {
+            let (free, cut) = (pick(PLAIN, place), pick(Sampling { top_k, min_p, ..PLAIN }, place));
+            assert!(cut == free || !wanted.contains(&free));
+            seen.insert(cut);
+        }
+        assert_eq!(Vec::from_iter(seen), wanted);
+    }
+}
+
+#[test]
+fn penalties_count_a_token_once_or_each_time() {
+    // Token 1 leads token 3 by 0.87 nats.
+    for (frequency_penalty, presence_penalty, wanted) in
+        [(0.28, 0.0, 1), (0.3, 0.0, 3), (0.0, 0.8, 1), (0.0, 0.9, 3)]
+    {
+        let sampling = Sampling { temperature: 0.0, frequency_penalty, presence_penalty, ..PLAIN };
+        let steering = Steering { answer: vec![1, 1, 2, 1], ..Steering::default() };
+        assert_eq!(sampling.pick(&mut CHANCES.map(f32::ln), &steering).token, wanted);
+    }
+}
+
+#[test]
+fn no_logits_get_a_token_past_a_mask() {
+    let hostile = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 9e29, -9e29, 0.0, 60.0];
+    let mut rng = StdRng::seed_from_u64(0);
+    for seed in 0..100_000 {
+        let mut logits = [(); 8].map(|()| hostile[rng.random_range(0..hostile.len())]);
+        let mut one_of = |values: [f32; 3]| values[rng.random_range(0..3)];
+        let (temperature, top_p) = (one_of([0.0, 1e-5, 2.0]), one_of([0.0, 0.5, 1.0]));
+        let (top_k, min_p) = (one_of([0.0, 1.0, 5.0]) as usize, one_of([0.0, 0.1, 1.0]));
+        let sampling = Sampling { temperature, top_p, top_k, min_p, seed, ..PLAIN };
+        let steering = Steering {
+            mask: Some(vec![rng.random_range(1..=255)]),
+            biases: vec![(0, 100.0)],
+            ..at(0)
+        };
+        assert!(steering.allows(sampling.pick(&mut logits, &steering).token), "{sampling:?}");
     }
 }

@@ -12,6 +12,6 @@ mod tls;
 pub use client::{get, get_from, put};
 pub use monitor::{Metric, Monitored, monitoring};
 pub use problem::{Problem, bearer, operator_only};
-pub use server::{Excess, KEPT_OPEN_MAX, keep_open, serve};
+pub use server::{Excess, KEPT_OPEN_MAX, keep_open, no_such_method, serve};
 pub use shared_reads::SharedReads;
 pub use tls::Certificate;

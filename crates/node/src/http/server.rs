@@ -150,7 +150,8 @@ async fn no_such_path(uri: Uri) -> Problem {
     Problem::not_found(format_args!("nothing is at {:.80}", uri.path()))
 }
 
-async fn no_such_method(method: Method, uri: Uri) -> Problem {
+/// For a path that has other methods.
+pub async fn no_such_method(method: Method, uri: Uri) -> Problem {
     let message = format!("{:.80} does not take {:.16}", uri.path(), method.as_str());
     Problem::new(StatusCode::METHOD_NOT_ALLOWED, message)
 }

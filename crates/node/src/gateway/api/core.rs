@@ -25,14 +25,15 @@ pub trait Core: Send + Sync + 'static {
     /// within the range of every class.
     async fn infer(&self, caller: Caller, input: Tensor) -> Result<Answer, InferError>;
 
-    /// Runs a language model's session from the rows of its `prompt` until `generator` ends it, and
-    /// replaces volunteers that are lost on the way. An answer that is cancelled after its first token
-    /// is served as far as it got. Unlike the others, this future is to be run to its end.
+    /// Runs a language model's session for each of `generators`, from the rows of `prompt` until that
+    /// one ends it, and replaces volunteers that are lost on the way. They make one answer. One that is
+    /// cancelled after its first token is served as far as it got. Unlike the others, this future is to
+    /// be run to its end.
     async fn generate(
         &self,
         caller: Caller,
         prompt: Tensor,
-        generator: &mut dyn Generator,
+        generators: Vec<&mut dyn Generator>,
     ) -> Result<Served, InferError>;
 
     /// Starts to recompute every hop of the answer with this serial, which this incarnation gave.

@@ -38,7 +38,7 @@ pub use self::peers::{CheckRefusal, Question, View};
 use super::{answers::AnswerBook, language::Completions};
 use crate::{
     Trusted,
-    http::{Monitored, Problem, bearer, monitoring},
+    http::{Monitored, Problem, bearer, monitoring, no_such_method},
     operator::{Grant, TokenKey},
 };
 
@@ -95,6 +95,8 @@ impl Api {
             .merge(operators::routes())
             .with_state(self.clone())
             .merge(openai::routes(self, completions))
+            // Set before the layer, which has to see the browser's `OPTIONS`.
+            .method_not_allowed_fallback(no_such_method)
             .layer(cors.expose_headers([RECEIPT, RETRY_AFTER]).max_age(PREFLIGHT_LASTS))
             .merge(dashboard::routes())
             .merge(monitoring(&self.node.secret, self.clone()))

@@ -146,7 +146,12 @@ impl Gateway {
         self.state.lock().counters.canaries += 1;
         let cargo =
             Cargo { canary: true, exact: shape.exact, streams: shape.streams, ..Cargo::default() };
-        _ = self.carry(Request { user: None, cargo, steps, prompt }, &mut *generator).await;
+        _ = self
+            .carry(
+                Request { user: None, cargo, steps, prompt, draft: Arc::default() },
+                &mut *generator,
+            )
+            .await;
     }
 
     async fn make_prompt(self: Arc<Self>, Shape { prompt, .. }: Shape) -> Option<Tensor> {

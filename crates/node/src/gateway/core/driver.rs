@@ -4,12 +4,13 @@
 //! Invariant: an attempt from which a token was released is in the answer book before that token
 //! is, and is linked to its answer from the moment that it ends.
 
-use std::future::pending;
+use std::{future::pending, sync::Arc};
 
 use async_trait::async_trait;
 use hearthmesh_dispatch::{Action, Cargo, Departure, Event, Session, Steps};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{Name, RequestId, message::Failure};
+use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::sleep_until};
 
 use super::{
@@ -34,6 +35,34 @@ pub(super) struct Request {
     pub(super) cargo: Cargo,
     pub(super) steps: Steps,
     pub(super) prompt: Tensor,
+    pub(super) draft: Arc<Mutex<Draft>>,
+}
+
+/// An answer that is being given: by one session, or by one for each of a request's choices.
+#[derive(Default)]
+pub(super) struct Draft {
+    /// How many of those sessions are to end before the last, which closes it.
+    others: usize,
+    entry: Option<Entry>,
+    /// Who served it, and the serials of their attempts.
+    names: Vec<Name>,
+    serials: Vec<u64>,
+    /// Each of these is true if it is of any part of it.
+    is_unaudited: bool,
+    is_uncovered: bool,
+    is_coarse: bool,
+}
+
+impl Draft {
+    pub(super) fn shared_by(sessions: usize) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { others: sessions - 1, ..Self::default() }))
+    }
+
+    /// None before its first token.
+    pub(super) fn served(&self) -> Option<Served> {
+        let (audited, exact) = (!self.is_unaudited && !self.is_uncovered, !self.is_coarse);
+        Some(Served { entry: self.entry.clone()?, route: self.names.clone(), audited, exact })
+    }
 }
 
 /// The stand-in's generator: its one output is its answer.
@@ -78,7 +107,7 @@ impl Gateway {
                 match action {
                     Action::Pick(request) => output = driver.attempt(request).output(),
                     Action::Release(_, count) => {
-                        generator.release(count as usize, driver.entry.as_ref());
+                        generator.release(count as usize, driver.draft.lock().entry.as_ref());
                     }
                     Action::Rewind(count) => {
                         driver.input.truncate(1 + count as usize);
@@ -125,25 +154,20 @@ struct Driver<'a> {
     attempts: Vec<Attempt>,
     /// The serials of those that have ended.
     ended: Vec<(RequestId, u64)>,
-    /// Those from which tokens were released, and who served them.
+    /// Those from which tokens were released.
     sources: Vec<RequestId>,
-    names: Vec<Name>,
-    /// Whether each of those that has ended was audited then.
-    is_audited: bool,
-    /// Whether all their hops were in `exact`.
-    is_exact: bool,
-    entry: Option<Entry>,
+    draft: Arc<Mutex<Draft>>,
     served: Option<Served>,
     is_done: bool,
 }
 
 impl<'a> Driver<'a> {
     fn new(gateway: &'a Gateway, request: Request, listener: Listener) -> Self {
-        let Request { user, cargo, steps, prompt } = request;
+        let Request { user, cargo, steps, prompt, draft } = request;
         let cargo = Cargo { rows: prompt.rows() as u32, ..cargo };
         let session =
             Session::new(gateway.now_ms(), &gateway.state.lock().dispatcher, cargo, steps);
-        let (attempts, ended, sources, names, entry, served) = Default::default();
+        let (attempts, ended, sources, served) = Default::default();
         Self {
             gateway,
             session,
@@ -154,10 +178,7 @@ impl<'a> Driver<'a> {
             attempts,
             ended,
             sources,
-            names,
-            is_audited: true,
-            is_exact: true,
-            entry,
+            draft,
             served,
             is_done: false,
         }
@@ -215,38 +236,46 @@ impl<'a> Driver<'a> {
         let Some(user) = self.user else { return };
         let (members, book) = (&state.dispatcher.roster().members, &self.gateway.book);
         let names: Vec<_> = route.iter().filter_map(|id| Some(members.get(id)?.name)).collect();
-        self.is_audited &= names.len() == route.len();
-        self.is_exact &= exact.iter().count() == route.len();
-        match &self.entry {
+        let draft = &mut *self.draft.lock();
+        draft.is_unaudited |= names.len() < route.len();
+        draft.is_coarse |= exact.iter().count() < route.len();
+        match &draft.entry {
             Some(entry) => book.add_route(entry.stub.serial, &names),
-            None => self.entry = Some(book.open(user, &names)),
+            None => draft.entry = Some(book.open(user, &names)),
         }
         self.sources.push(request);
-        let newcomers: Vec<_> = names.into_iter().filter(|it| !self.names.contains(it)).collect();
-        self.names.extend(newcomers);
+        let newcomers: Vec<_> = names.into_iter().filter(|it| !draft.names.contains(it)).collect();
+        draft.names.extend(newcomers);
     }
 
     /// Links an attempt to the answer, once it has both ended and given to it.
     fn link(&mut self, state: &mut State, now_ms: u64, request: RequestId) {
-        let entry = self.entry.as_ref().filter(|_| self.sources.contains(&request));
+        let draft = &mut *self.draft.lock();
+        let entry = draft.entry.as_ref().filter(|_| self.sources.contains(&request));
         if let Some((entry, serial)) = entry.zip(self.serial_of(request)) {
-            self.is_audited &= state.dispatcher.is_audited(now_ms, serial);
+            draft.is_unaudited |= !state.dispatcher.is_audited(now_ms, serial);
+            draft.serials.push(serial);
             state.records.link(serial, entry.stub.serial, &self.gateway.book);
         }
     }
 
     fn close_answer(&self, state: &mut State, now_ms: u64) -> Option<Served> {
-        let (entry, book) = (self.entry.clone()?, &self.gateway.book);
-        let serials: Vec<_> = self.sources.iter().filter_map(|it| self.serial_of(*it)).collect();
-        let (dispatcher, is_covered) = (&mut state.dispatcher, self.session.is_covered());
+        let (draft, book) = (&mut *self.draft.lock(), &self.gateway.book);
+        let dispatcher = &mut state.dispatcher;
         let still_audited =
             |it: &u64| *it < dispatcher.forgotten_below() || dispatcher.is_audited(now_ms, *it);
-        let audited = self.is_audited && is_covered && serials.iter().all(still_audited);
-        book.close(entry.stub.serial, audited);
-        if is_covered {
-            state.records.close(entry.stub.serial, serials, book);
+        draft.is_unaudited |= !draft.serials.iter().all(still_audited);
+        draft.is_uncovered |= !self.sources.is_empty() && !self.session.is_covered();
+        if draft.others > 0 {
+            draft.others -= 1;
+            return draft.served();
         }
-        Some(Served { entry, route: self.names.clone(), audited, exact: self.is_exact })
+        let served = draft.served()?;
+        book.close(served.entry.stub.serial, served.audited);
+        if !draft.is_uncovered {
+            state.records.close(served.entry.stub.serial, draft.serials.clone(), book);
+        }
+        Some(served)
     }
 
     /// Does the part of an action that needs links.
@@ -324,7 +353,7 @@ impl Drop for Driver<'_> {
             self.session.abandon(now_ms, &mut state.dispatcher);
             self.attempts.iter().for_each(|attempt| state.flights.close(attempt.request()));
         });
-        if let Some(entry) = &self.entry {
+        if let Some(entry) = &self.draft.lock().entry {
             self.gateway.book.close(entry.stub.serial, false);
         }
     }

@@ -27,7 +27,10 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use hearthmesh_dispatch::{Cargo, Config, Dispatcher, RecentInputs, Steps};
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Tensor;
@@ -48,7 +51,7 @@ use self::{
     auditors::Auditors,
     callee::Callee,
     canaries::Canaries,
-    driver::{Output, Request},
+    driver::{Draft, Output, Request},
     flights::Flights,
     ledger::Ledger,
     presence::Presences,
@@ -224,7 +227,8 @@ impl Core for Gateway {
         let repeat = digest.is_some_and(|digest| self.state.lock().recent.note(&digest.hash));
         let cargo = Cargo { repeat, ..caller.into() };
         let (user, mut output) = (Some(caller.user), Output::default());
-        let request = Request { user, cargo, steps: Steps::One, prompt: input };
+        let request =
+            Request { user, cargo, steps: Steps::One, prompt: input, draft: Arc::default() };
         let served = self.carry_and_learn(request, &mut output).await?;
         output
             .0
@@ -237,12 +241,20 @@ impl Core for Gateway {
         &self,
         caller: Caller,
         prompt: Tensor,
-        generator: &mut dyn Generator,
+        generators: Vec<&mut dyn Generator>,
     ) -> Result<Served, InferError> {
-        let _admitted = self.admit(&prompt)?;
-        let (user, cargo) = (Some(caller.user), caller.into());
-        let request = Request { user, cargo, steps: Steps::Many, prompt };
-        self.carry_and_learn(request, generator).await?.ok_or(InferError::Failed)
+        let admitted = generators.iter().map(|_| self.admit(&prompt));
+        let _admitted = admitted.collect::<Result<Vec<_>, _>>()?;
+        let draft = Draft::shared_by(generators.len());
+        let sessions = generators.into_iter().map(|generator| {
+            let (user, cargo, prompt) = (Some(caller.user), caller.into(), prompt.clone());
+            self.carry_and_learn(
+                Request { user, cargo, steps: Steps::Many, prompt, draft: draft.clone() },
+                generator,
+            )
+        });
+        join_all(sessions).await.into_iter().try_for_each(|ended| ended.map(drop))?;
+        draft.lock().served().ok_or(InferError::Failed)
     }
 
     async fn check_in_full(&self, answer: u64) -> Result<(), CheckError> {

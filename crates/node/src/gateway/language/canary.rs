@@ -39,7 +39,7 @@ impl Completions {
             max_tokens,
             min_tokens: max_tokens,
             ignore_eos,
-            stops: Vec::new(),
+            ..Settings::default()
         };
         let (completion, mut reader) = Completion::new(self.clone(), settings);
         tokio::spawn(async move {
@@ -76,7 +76,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_canary_ends_as_users_did_whether_they_read_to_the_end_or_hung_up() {
         // So hot that the model would often end an answer sooner.
-        let sampling = Sampling { temperature: 2.0, top_p: 1.0, seed: 0, logprobs: None };
+        let sampling = Sampling { temperature: 2.0, ..Sampling::default() };
         for (answer, hung_up) in [(900, None), (7, Some(Duration::from_millis(500)))] {
             let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
             let dir = tempfile::tempdir().unwrap();

@@ -14,11 +14,11 @@ use async_trait::async_trait;
 use hearthmesh_dispatch::canary::Shape;
 use hearthmesh_model::{
     Tensor,
-    text::{Decoder, Pick, Sampling},
+    text::{Allowed, Decoder, Pick, Sampling, Steering},
 };
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::{Completions, head::Order};
+use super::{Completions, Grammar, head::Order};
 use crate::gateway::{answers::Entry, generator::Generator};
 
 /// A row waits for company at the head for at most this share of its time among the volunteers.
@@ -26,7 +26,7 @@ const LINGER_SHARE: f32 = 0.25;
 const LINGER_MAX: Duration = Duration::from_millis(40);
 
 /// How an answer is made, and when it ends.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct Settings {
     /// How its tokens are picked.
     pub sampling: Sampling,
@@ -36,8 +36,14 @@ pub struct Settings {
     pub min_tokens: usize,
     /// It goes on past the model's own end.
     pub ignore_eos: bool,
-    /// It ends before the first of these. None is empty.
+    /// It ends before the first of these, unless its grammar has it go on. None is empty.
     pub stops: Vec<String>,
+    /// Added to these tokens' logits.
+    pub biases: Vec<(u32, f32)>,
+    /// How many sessions its user began at once with this prompt, itself among them.
+    pub choices: usize,
+    /// What its grammar is made from.
+    pub allowed: Allowed,
 }
 
 /// Why an answer ended.
@@ -52,6 +58,8 @@ pub enum Finish {
 /// A token, as the reader gets it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Piece {
+    /// Which of the request's choices it is of.
+    pub choice: usize,
     /// The token.
     pub pick: Pick,
     /// What may be shown now that it has come, which may be nothing or more than itself.
@@ -70,9 +78,14 @@ pub struct Reader {
 
 /// The session's end.
 pub struct Completion {
-    shared: Arc<Completions>,
+    pub(super) shared: Arc<Completions>,
     _counted: Arc<()>,
-    settings: Settings,
+    pub(super) settings: Arc<Settings>,
+    choice: usize,
+    /// Only what this allows is picked.
+    pub grammar: Option<Grammar>,
+    /// Every token picked, released or not.
+    pub(super) tokens: Vec<u32>,
     reader: UnboundedSender<Piece>,
     receipt: Arc<OnceLock<String>>,
     released: usize,
@@ -90,25 +103,66 @@ impl Completion {
     /// Both ends of an answer.
     pub fn new(shared: Arc<Completions>, settings: Settings) -> (Self, Reader) {
         let ((reader, pieces), receipt) = (unbounded_channel(), Arc::new(OnceLock::new()));
-        let completion = Self {
+        let completion = Self::begin(shared, settings.into(), reader, receipt.clone());
+        (completion, Reader { pieces, receipt })
+    }
+
+    /// One of several choices for the same reader.
+    pub fn sibling(&self, choice: usize) -> Self {
+        let Self { shared, settings, reader, receipt, .. } = self;
+        Self {
+            choice,
+            ..Self::begin(shared.clone(), settings.clone(), reader.clone(), receipt.clone())
+        }
+    }
+
+    fn begin(
+        shared: Arc<Completions>,
+        settings: Arc<Settings>,
+        reader: UnboundedSender<Piece>,
+        receipt: Arc<OnceLock<String>>,
+    ) -> Self {
+        Self {
             _counted: shared.head.sessions.clone(),
             shared,
             last_picked: None,
             settings,
+            choice: 0,
+            grammar: None,
+            tokens: Vec::new(),
             reader,
-            receipt: receipt.clone(),
+            receipt,
             released: 0,
             decoder: Decoder::default(),
             unreleased: VecDeque::new(),
             last_released: Instant::now(),
             hung_up: OnceLock::new(),
-        };
-        (completion, Reader { pieces, receipt })
+        }
+    }
+
+    /// What bears on the next pick. A grammar that has failed allows only an end.
+    pub(super) async fn steering(&mut self) -> Steering {
+        let Settings { min_tokens, ignore_eos, ref biases, .. } = *self.settings;
+        let (text, answer) = (&self.shared.model.text, self.tokens.clone());
+        let mut steering = Steering { answer, biases: biases.clone(), mask: None };
+        if self.tokens.len() < min_tokens && !ignore_eos {
+            steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
+        }
+        if let Some(grammar) = &mut self.grammar {
+            // After a rewind, the question under way is the wrong one.
+            grammar.ask(&self.tokens).await;
+            steering.mask = Some(grammar.reply().await.map(Vec::from).unwrap_or_else(|_| {
+                let (mut mask, end) = (vec![0; text.vocabulary().div_ceil(8)], text.ends()[0]);
+                mask[end as usize / 8] = 1 << (end % 8);
+                mask
+            }));
+        }
+        steering
     }
 
     /// How many tokens it has, released or not.
     pub fn picked(&self) -> usize {
-        self.released + self.unreleased.len()
+        self.tokens.len()
     }
 
     /// Whether the session heard that its user had hung up.
@@ -120,13 +174,16 @@ impl Completion {
 #[async_trait]
 impl Generator for Completion {
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
-        let Settings { sampling, max_tokens, min_tokens, ignore_eos, ref stops } = self.settings;
-        let (place, text) = (self.picked(), &self.shared.model.text);
-        let may_end = place >= min_tokens;
+        let (place, steering) = (self.picked(), self.steering().await);
+        let Settings { sampling, max_tokens, min_tokens, ignore_eos, ref stops, .. } =
+            *self.settings;
+        let (sampling, text) = (sampling.of_choice(self.choice), &self.shared.model.text);
+        let may_end =
+            place >= min_tokens && text.ends().first().is_none_or(|it| steering.allows(*it));
         let away = self.last_picked.map_or(Duration::ZERO, |at| at.elapsed());
         let due = Instant::now() + away.mul_f32(LINGER_SHARE).min(LINGER_MAX);
-        let order = Order { output, sampling, place, due, may_end: may_end || ignore_eos };
-        let (pick, next) = self.shared.head.pick(order).await;
+        let (pick, next) = self.shared.head.pick(Order { output, sampling, steering, due }).await;
+        self.tokens.push(pick.token);
         self.last_picked = Some(Instant::now());
 
         let mut decoder = self.unreleased.back().map_or(&self.decoder, |it| &it.1).clone();
@@ -138,7 +195,11 @@ impl Generator for Completion {
             (place + 1 >= max_tokens).then_some(Finish::Length)
         };
         shown.extend(finish.map(|_| decoder.finish()));
-        self.unreleased.push_back((Piece { pick, text: shown, finish }, decoder));
+        self.unreleased
+            .push_back((Piece { choice: self.choice, pick, text: shown, finish }, decoder));
+        if let (Some(grammar), None) = (&mut self.grammar, finish) {
+            grammar.ask(&self.tokens).await;
+        }
         finish.is_none().then_some(next)
     }
 
@@ -155,6 +216,7 @@ impl Generator for Completion {
 
     fn rewind(&mut self, count: usize) {
         self.unreleased.truncate(count - self.released);
+        self.tokens.truncate(count);
     }
 
     async fn cancelled(&self) {
@@ -163,7 +225,7 @@ impl Generator for Completion {
     }
 
     fn shape(&self) -> Shape {
-        let Settings { sampling, ignore_eos, .. } = self.settings;
+        let Settings { sampling, ignore_eos, .. } = *self.settings;
         let hung_up = self.hung_up.get().copied();
         let answer = hung_up.map_or(self.released, |it| it.0) as u32;
         Shape { answer, hung_up: hung_up.map(|it| it.1), ignore_eos, sampling, ..Shape::default() }
@@ -180,10 +242,16 @@ mod tests {
     /// Drives `generator` with no stages between the ends. Every `rewind_every` tokens it first
     /// picks three from wrong rows, and takes them back.
     async fn answer(shared: Arc<Completions>, rewind_every: usize) -> Vec<Piece> {
-        let sampling = Sampling { temperature: 1.5, top_p: 0.9, seed: 1, logprobs: None };
+        let sampling = Sampling {
+            temperature: 1.5,
+            top_p: 0.9,
+            seed: 1,
+            frequency_penalty: 0.5,
+            ..Sampling::default()
+        };
         let stops = vec!["e never".into(), "t never".into()];
         let settings =
-            Settings { sampling, max_tokens: 200, min_tokens: 0, ignore_eos: true, stops };
+            Settings { sampling, max_tokens: 200, ignore_eos: true, stops, ..Settings::default() };
         let (mut generator, mut reader) = Completion::new(shared.clone(), settings);
         let mut next = Some(shared.model.embed(&[5, 6, 7]));
         while let Some(row) = next {

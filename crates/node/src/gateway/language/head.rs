@@ -10,7 +10,7 @@ use std::{collections::VecDeque, io, sync::Arc, thread, time::Instant};
 
 use hearthmesh_model::{
     Matrix, Tensor,
-    text::{Pick, Sampling},
+    text::{Pick, Sampling, Steering},
 };
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
@@ -27,8 +27,7 @@ pub(super) struct Order {
     /// Its last row counts.
     pub output: Tensor,
     pub sampling: Sampling,
-    pub place: usize,
-    pub may_end: bool,
+    pub steering: Steering,
     /// It waits for company until then at most.
     pub due: Instant,
 }
@@ -114,8 +113,7 @@ fn pick_all(model: &TextModel, batch: Vec<Waiting>) {
     }
     let mut logits = model.language().logits(&rows);
     for (row, (order, reply)) in batch.into_iter().enumerate() {
-        let banned = if order.may_end { &[] } else { model.text.ends() };
-        let pick = order.sampling.pick(logits.row_mut(row), order.place, banned);
+        let pick = order.sampling.pick(logits.row_mut(row), &order.steering);
         let next = model.embed(&[pick.token]);
         _ = reply.send((pick, next));
     }

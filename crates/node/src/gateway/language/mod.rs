@@ -4,7 +4,9 @@
 //! Invariant: no arithmetic, and no work that grows with a prompt, runs on the caller's thread.
 
 mod canary;
+mod comparison;
 mod completion;
+mod grammar;
 mod head;
 mod short_prompts;
 
@@ -15,11 +17,13 @@ use hearthmesh_dispatch::canary::Prompts;
 use hearthmesh_model::{Element, Language, Model, Tensor, text::Text};
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
-use self::head::Head;
 pub use self::{
+    comparison::Given,
     completion::{Completion, Finish, Piece, Reader, Settings},
+    grammar::{Grammar, serve_grammars},
     short_prompts::ShortPrompts,
 };
+use self::{grammar::Grammars, head::Head};
 
 /// Prompts that are turned into rows at once. One takes far less time than its session's head.
 const PREPARING_MAX: usize = 2;
@@ -31,6 +35,7 @@ pub struct Completions {
     /// The most tokens in a prompt and its answer together.
     pub context: usize,
     head: Arc<Head>,
+    grammars: Grammars,
     preparing: Arc<Semaphore>,
     prompts: Arc<Prompts>,
 }
@@ -51,7 +56,20 @@ impl Completions {
         let head = Head::start(&model, (available_parallelism()?.get() - 1).max(1))?;
         let prompts = Prompts::new(corpus, &model.text)?.into();
         let preparing = Semaphore::new(PREPARING_MAX).into();
-        Ok(Some(Arc::new(Self { model, context, head, preparing, prompts })))
+        Ok(Some(Arc::new(Self {
+            model,
+            context,
+            head,
+            grammars: Grammars::default(),
+            preparing,
+            prompts,
+        })))
+    }
+
+    /// Starts to follow the grammar `lark`, for one answer.
+    pub async fn grammar(self: Arc<Self>, lark: Arc<str>) -> Result<Grammar> {
+        let socket = spawn_blocking(move || self.grammars.fork(&self.model.text, &lark)).await??;
+        Ok(Grammar::new(socket)?)
     }
 
     /// Does `work` on another thread, first come first served.

@@ -5,6 +5,7 @@
 //! - A session runs in a task of its own, to its end. Its [`Slot`] is held until both it and its
 //!   reader are done, which bounds what slow readers can pile up.
 
+mod chat;
 mod quota;
 mod refusal;
 // Public only for the fuzzer.
@@ -12,7 +13,11 @@ mod refusal;
 pub mod request;
 mod response;
 
-use std::{convert::Infallible, slice, sync::Arc, time::Instant};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Json, Router,
@@ -24,15 +29,16 @@ use axum::{
     },
     routing::{any, get, post},
 };
-use futures::{StreamExt, stream};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_model::Tensor;
 use serde_json::{Value, json};
-use tokio::task::JoinHandle;
+use tokio::{sync::OwnedMutexGuard, task::JoinHandle};
 
 use self::{
-    quota::{Prefill, Quotas, Room, Share, Slot},
+    quota::{Quotas, Room, Share, Slot},
     refusal::Refusal,
-    request::{Endpoint, Form, Request},
+    request::{Assurance, Endpoint, Form, Request},
     response::Writer,
 };
 use super::{
@@ -41,10 +47,10 @@ use super::{
 use crate::{
     gateway::{
         date_ms,
-        language::{Completion, Completions, Piece, Reader, Settings, TextModel},
+        generator::Generator,
+        language::{Completion, Completions, Given, Grammar, Piece, Reader, Settings, TextModel},
     },
     http::{Excess, Problem, keep_open},
-    operator::UserId,
 };
 
 /// Every pool's model goes by this name too.
@@ -52,8 +58,12 @@ const ALIAS: &str = "hearthmesh";
 /// A body may be this large, or have this much for each token of the context.
 const BODY_BYTES: usize = 4 << 20;
 const BODY_BYTES_A_TOKEN: usize = 32;
-/// Each token of an answer that is checked counts so many times, since an auditor runs it again.
-const CHECKED_COST: usize = 4;
+/// Each token of an answer that is checked costs so many more, since an auditor runs it again.
+const CHECK_PRICE: usize = 3;
+/// So much of a processor's time for a grammar counts as a token, which takes the head about as long.
+const CPU_A_TOKEN: Duration = Duration::from_millis(2);
+/// A request that is read and then refused costs a token for so many bytes, up to a whole context.
+const REFUSED_BYTES_A_TOKEN: usize = 4;
 
 struct OpenAi {
     api: Arc<Api>,
@@ -62,21 +72,28 @@ struct OpenAi {
     started_s: u64,
 }
 
+type Turn = OwnedMutexGuard<()>;
 type Shared = State<Arc<OpenAi>>;
 
 pub fn routes(api: &Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
+    let [chat_comparison, text_comparison] = ["/v1/chat/comparisons", "/v1/comparisons"];
     let [models, model, chat, text] =
         ["/v1/models", "/v1/models/{*id}", "/v1/chat/completions", "/v1/completions"];
     let refuse = |why: &'static str| any(async move || Refusal::from(Problem::not_found(why)));
     let Some(completions) = completions else {
         let why = "this pool serves no language model: POST /v2/models/hearthmesh/infer";
-        let paths = [models, model, chat, text].into_iter();
+        let paths = [models, model, chat, text, chat_comparison, text_comparison].into_iter();
         return paths.fold(Router::new(), |routes, path| routes.route(path, refuse(why)));
     };
     let complete = |endpoint| {
         post(async move |this: Shared, request: extract::Request| {
             let response = this.complete(endpoint, request).await;
             response.inspect_err(|refusal| this.api.tally.refused(refusal.problem.status))
+        })
+    };
+    let compare = |endpoint| {
+        post(async move |this: Shared, request: extract::Request| {
+            this.compare(endpoint, request).await
         })
     };
     let list = async |this: Shared, headers: HeaderMap| {
@@ -93,6 +110,8 @@ pub fn routes(api: &Arc<Api>, completions: Option<Arc<Completions>>) -> Router {
         .route(model, get(one))
         .route(chat, complete(Endpoint::Chat))
         .route(text, complete(Endpoint::Text))
+        .route(chat_comparison, compare(Endpoint::Chat))
+        .route(text_comparison, compare(Endpoint::Text))
         .with_state(Arc::new(OpenAi { api: api.clone(), completions, quotas, started_s }))
         .route("/v1/embeddings", refuse(why))
         .route("/v1/responses", refuse(why))
@@ -104,22 +123,24 @@ struct Prepared {
     prompt: Vec<u32>,
     settings: Settings,
     rows: Tensor,
+    /// One for each choice, or none.
+    grammars: Vec<Grammar>,
+    answer: Option<Given>,
     prepaid: usize,
     share: Share,
-    user: UserId,
 }
 
-/// A session under way, as its user sees it.
+/// A request's sessions under way, as its user sees them.
 struct Running {
     reader: Reader,
-    session: JoinHandle<Result<Value, InferError>>,
+    session: JoinHandle<Result<Value, Refusal>>,
     _slot: Arc<Slot>,
 }
 
 enum Update {
     Piece(Piece),
     /// With the response's `hearthmesh` object.
-    End(Result<Value, InferError>),
+    End(Result<Value, Refusal>),
 }
 
 impl OpenAi {
@@ -140,17 +161,22 @@ impl OpenAi {
         endpoint: Endpoint,
         request: extract::Request,
     ) -> Result<Response, Refusal> {
-        let (prepared, prefill) = self.prepare(endpoint, request).await?;
-        let (form, prompt) = (prepared.form, prepared.prompt.clone());
+        let (body, turn, share) = self.admit(request).await?;
+        let completions = self.completions.clone();
+        let prepared = in_turn(turn, prepare(completions, endpoint, false, body, share)).await?;
+        let Prepared { form, ref prompt, ref settings, ref share, .. } = prepared;
+        let (choices, stages) = (settings.choices, self.api.pool().stages);
+        let prefill = share.0.prefill(choices * prompt.len(), choices * stages);
+        let mut writer =
+            Writer::new(self.completions.model.clone(), form, prompt.clone(), settings);
         let mut running = self.start(prepared);
         let first = match running.next().await {
             Update::Piece(first) => first,
-            Update::End(end) => return Err(end.err().unwrap_or(InferError::Failed).into()),
+            Update::End(end) => return Err(end.err().unwrap_or(InferError::Failed.into())),
         };
         drop(prefill);
-        let receipt = running.reader.receipt.get().cloned().unwrap_or_default();
-        let header = [(RECEIPT, receipt.clone())];
-        let writer = Writer::new(self.completions.model.clone(), form, receipt, prompt);
+        writer.receipt = running.reader.receipt.get().cloned().unwrap_or_default();
+        let header = [(RECEIPT, writer.receipt.clone())];
         if form.stream {
             return Ok((header, events(first, writer, running, self.api.clone())).into_response());
         }
@@ -162,7 +188,7 @@ impl OpenAi {
             }
         };
         let write =
-            move |_: &TextModel| (header, Json(writer.whole(&pieces, &about))).into_response();
+            move |_: &TextModel| (header, Json(writer.whole(&pieces, about))).into_response();
         Ok(if form.logprobs {
             self.completions.aside(write).await
         } else {
@@ -170,11 +196,43 @@ impl OpenAi {
         })
     }
 
-    async fn prepare(
+    /// Compares the request's `answer` with the reference.
+    async fn compare(
         &self,
         endpoint: Endpoint,
         request: extract::Request,
-    ) -> Result<(Prepared, Prefill), Refusal> {
+    ) -> Result<Json<Value>, Refusal> {
+        let (body, turn, share) = self.admit(request).await?;
+        let (api, completions) = (self.api.clone(), self.completions.clone());
+        let compared = async move {
+            let Prepared { settings, rows, mut grammars, answer, prepaid, share, .. } =
+                prepare(completions.clone(), endpoint, true, body, share).await?;
+            let (given, count) = (answer.expect("it was required"), rows.rows());
+            let Some(output) = api.core.reference(rows).await else {
+                share.0.settle(prepaid, 0, Instant::now());
+                return Err(Problem::unavailable("no auditor is there to run the reference").into());
+            };
+            let output = completions.aside(move |_| output.unpack()).await;
+            let (mut completion, _) = Completion::new(completions, settings);
+            completion.grammar = grammars.pop();
+            let found = completion.compare(output, &given).await;
+            // A grammar that fails here allows no more tokens, so they differ.
+            let (grammar_cost, _) = finish(Vec::from_iter(completion.grammar)).await;
+            share.0.settle(prepaid, CHECK_PRICE * count + grammar_cost, Instant::now());
+            let first_difference = found.iter().position(|(_, agrees)| !agrees);
+            Ok(Json(json!({
+                "object": "comparison",
+                "status": if first_difference.is_some() { "differs" } else { "matches" },
+                "first_difference": first_difference,
+                "tolerance": given.tolerance(),
+                "reference_logprobs": found.iter().map(|it| it.0).collect::<Value>(),
+            })))
+        };
+        in_turn(turn, compared).await
+    }
+
+    /// Gives a request's body, once it is its turn among its user's.
+    async fn admit(&self, request: extract::Request) -> Result<(Bytes, Turn, Share), Refusal> {
         let (api, (head, body)) = (&self.api, request.into_parts());
         if head.extensions.get::<Excess>().is_some() {
             body::discard(body).await;
@@ -197,48 +255,40 @@ impl OpenAi {
                 volunteers: stages * reachable.into_iter().min().unwrap_or(0),
             }
         };
-        let (turn, mut share) = slot.wait(room).await?;
-        let prepared = self.completions.aside(move |model| {
-            let _turn = turn;
-            let request = Request::decode(endpoint, &body)?;
-            check_model(model, request.model.as_deref().unwrap_or(ALIAS))?;
-            let form = request.form;
-            let (prompt, settings) = request.fit(&model.text, context)?;
-            let prepaid = share.0.prepay(prompt.len(), settings.max_tokens, Instant::now())?;
-            share.fit(prompt.len(), settings.max_tokens);
-            let (prefill, rows) = (share.0.prefill(prompt.len(), stages), model.embed(&prompt));
-            Ok::<_, Refusal>((
-                Prepared { form, rows, prompt, settings, prepaid, share, user },
-                prefill,
-            ))
-        });
-        keep_open(prepared).await
+        let (turn, share) = slot.wait(room).await?;
+        // A user who is in debt gets no more work done.
+        slot.prepay(0, 0, Instant::now())?;
+        Ok((body, turn, share))
     }
 
     fn start(&self, prepared: Prepared) -> Running {
-        let Prepared { form, prompt, settings, rows, prepaid, share, user } = prepared;
-        let (mut completion, reader) = Completion::new(self.completions.clone(), settings);
+        let Prepared { form, prompt, settings, rows, grammars, prepaid, share, .. } = prepared;
+        let (count, seed) = (settings.choices, settings.sampling.seed);
+        let (first, reader) = Completion::new(self.completions.clone(), settings);
+        let mut choices: Vec<_> = (0..count).map(|choice| first.sibling(choice)).collect();
+        choices.iter_mut().zip(grammars).for_each(|(it, grammar)| it.grammar = Some(grammar));
         let (api, slot, started) = (self.api.clone(), share.0.clone(), Instant::now());
         let session = tokio::spawn(async move {
-            let caller = Caller { user, exact: form.assurance.exact, streams: form.stream };
-            let served = api.core.generate(caller, rows, &mut completion).await;
+            let Assurance { exact, check } = form.assurance;
+            let caller = Caller { user: share.0.user, exact, streams: form.stream };
+            let generators = choices.iter_mut().map(|it| it as &mut dyn Generator).collect();
+            let served = api.core.generate(caller, rows, generators).await;
+            let was_cancelled = choices.iter().any(Completion::was_cancelled);
+            let picked = choices.iter().map(Completion::picked).sum();
+            let (grammars_cost, kept) =
+                finish(choices.into_iter().filter_map(|it| it.grammar).collect()).await;
+            let served = kept.and(served.map_err(Refusal::from));
+
             // A pool that gave no token charges for none, unless it was the user who broke off.
-            let is_free = completion.picked() == 0 && !completion.was_cancelled();
-            let used = if is_free { 0 } else { prompt.len() + completion.picked() };
-            let charged = if form.assurance.exact { EXACT_PRICE * used } else { used };
-            let checks = form.assurance.check && served.is_ok() && !completion.was_cancelled();
-            share.0.settle(
-                prepaid,
-                if checks { charged + (CHECKED_COST - 1) * used } else { charged },
-                Instant::now(),
-            );
-            api.tally.spent(used - completion.picked(), completion.picked());
-            if let Ok(served) = &served {
-                api.tally.answered(served.audited, started.elapsed());
-            }
-            drop(completion);
+            let read = if picked == 0 && !was_cancelled { 0 } else { count * prompt.len() };
+            let checks = check && served.is_ok() && !was_cancelled;
+            let price = if exact { EXACT_PRICE } else { 1 } + if checks { CHECK_PRICE } else { 0 };
+            share.0.settle(prepaid, price * (read + picked) + grammars_cost, Instant::now());
+            api.tally.spent(read, picked);
             let served = served?;
+            api.tally.answered(served.audited, started.elapsed());
             let mut about = response::about(&served);
+            about["seed"] = seed.into();
             if checks {
                 // The share is held meanwhile, so a user's checks wait behind that user's own.
                 let mut receipt = await_check(&api, served.entry.stub).await;
@@ -251,6 +301,74 @@ impl OpenAi {
     }
 }
 
+/// Does `work` in a task of its own, so that a user who hangs up keeps the `turn`, and pays all the same.
+async fn in_turn<T: Send + 'static>(
+    turn: Turn,
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    keep_open(tokio::spawn(work.inspect(|_| drop(turn)))).await.expect("a panic ends the process")
+}
+
+/// Reads a request, which has an `answer` if and only if it `compares`, and has it paid for.
+async fn prepare(
+    completions: Arc<Completions>,
+    endpoint: Endpoint,
+    compares: bool,
+    body: Bytes,
+    mut share: Share,
+) -> Result<Prepared, Refusal> {
+    let context = completions.context;
+    let fine = context.min(body.len() / REFUSED_BYTES_A_TOKEN);
+    let fitted = completions.aside(move |model| {
+        let mut request = Request::decode(endpoint, &body)?;
+        check_model(model, request.model.as_deref().unwrap_or(ALIAS))?;
+        let (form, answer) = (request.form, request.answer.take());
+        if answer.is_some() != compares {
+            return Err(Refusal::invalid("answer", "a comparison has one, and no other call"));
+        }
+        let (prompt, settings) = request.fit(&model.text, context)?;
+        let given = answer.as_ref().map_or(&[][..], |it| &it.token_ids);
+        request::check_ids(&model.text, "answer", given.iter().copied())?;
+        // No token was picked from the row of the last.
+        let rows = model.embed(&[&prompt, &given[..given.len().saturating_sub(1)]].concat());
+        let lark = model.text.calls().grammar(&settings.allowed).map(Arc::<str>::from);
+        Ok((form, rows, prompt, settings, answer, lark))
+    });
+    let fitted = fitted.await.inspect_err(|_| share.0.settle(0, fine, Instant::now()));
+    let (form, rows, prompt, settings, answer, lark) = fitted?;
+    let Settings { choices, max_tokens, .. } = settings;
+    let prepaid = share.0.prepay(choices * prompt.len(), choices * max_tokens, Instant::now())?;
+    share.fit(choices, prompt.len(), max_tokens);
+
+    let mut grammars = Vec::new();
+    for lark in lark.iter().cycle().take(choices) {
+        let grammar = completions.clone().grammar(lark.clone()).await;
+        if grammars.push_mut(grammar.map_err(Problem::unavailable)?).reply().await.is_err() {
+            let (cost, kept) = finish(std::mem::take(&mut grammars)).await;
+            share.0.settle(prepaid, fine + cost, Instant::now());
+            kept?;
+        }
+    }
+    Ok(Prepared { form, rows, prompt, settings, grammars, answer, prepaid, share })
+}
+
+/// What `grammars` have cost, in tokens, and whether each could be followed.
+async fn finish(grammars: Vec<Grammar>) -> (usize, Result<(), Refusal>) {
+    let (mut cpu, mut kept) = (Duration::ZERO, Ok(()));
+    for mut grammar in grammars {
+        if let Err(why) = grammar.reply().await {
+            let message =
+                format!("the schema of `response_format` or of a tool cannot be used: {why:.300}");
+            kept = Err(Refusal {
+                code: Some("invalid_schema"),
+                ..Problem::bad_request(message).into()
+            });
+        }
+        cpu += grammar.cpu;
+    }
+    (cpu.div_duration_f32(CPU_A_TOKEN) as usize, kept)
+}
+
 impl Running {
     /// Not to be called again after the end.
     async fn next(&mut self) -> Update {
@@ -258,7 +376,7 @@ impl Running {
         match keep_open(self.reader.pieces.recv()).await {
             Some(piece) => Update::Piece(piece),
             None => {
-                Update::End(keep_open(&mut self.session).await.unwrap_or(Err(InferError::Failed)))
+                Update::End(keep_open(&mut self.session).await.expect("a panic ends the process"))
             }
         }
     }
@@ -266,27 +384,26 @@ impl Running {
 
 /// Server-sent events: a chunk for each token. One that fails ends with an error, and no `[DONE]`.
 fn events(first: Piece, mut writer: Writer, running: Running, api: Arc<Api>) -> Response {
-    let first = writer.chunk(&[first]).to_string();
+    let first = writer.first_chunks(&first).into_iter().map(|it| it.to_string());
     let rest = stream::unfold(Some((writer, running, api)), async |state| {
         let (mut writer, mut running, api) = state?;
         Some(match running.next().await {
             Update::Piece(piece) => {
-                let chunk = writer.chunk(slice::from_ref(&piece)).to_string();
+                let chunk = writer.chunk(&piece).to_string();
                 (vec![chunk], Some((writer, running, api)))
             }
             Update::End(Ok(about)) => {
                 let chunks = writer.last_chunks(&about).into_iter().map(|it| it.to_string());
                 (chunks.chain(["[DONE]".into()]).collect(), None)
             }
-            Update::End(Err(error)) => {
-                let refusal =
-                    Refusal::from(Problem::unavailable(format!("the answer broke off: {error}")));
+            Update::End(Err(mut refusal)) => {
+                refusal.problem.message.insert_str(0, "the answer broke off: ");
                 api.tally.refused(refusal.problem.status);
                 (vec![refusal.body().to_string()], None)
             }
         })
     });
-    let data = stream::iter([first]).chain(rest.flat_map(stream::iter));
+    let data = stream::iter(first).chain(rest.flat_map(stream::iter));
     let events = data.map(|data| Ok::<_, Infallible>(Event::default().data(data)));
     // Without this header, nginx holds the chunks back.
     let unbuffered = [(header::HeaderName::from_static("x-accel-buffering"), "no")];

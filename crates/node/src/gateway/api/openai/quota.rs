@@ -83,7 +83,7 @@ struct User {
 /// One of a user's open requests, until this is dropped.
 pub(super) struct Slot {
     quotas: Arc<Quotas>,
-    user: UserId,
+    pub user: UserId,
     /// 0 for no limit.
     tokens_per_min: u32,
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -220,8 +220,8 @@ impl Slot {
 
 impl Share {
     /// Volunteers count their room in sessions of [`PLANNED_ROWS`], so a longer one takes several.
-    pub(super) fn fit(&mut self, prompt: usize, max_tokens: usize) {
-        let sessions = (prompt + max_tokens.min(ANSWER_ROWS_MAX)).div_ceil(PLANNED_ROWS);
+    pub(super) fn fit(&mut self, choices: usize, prompt: usize, max_tokens: usize) {
+        let sessions = choices * (prompt + max_tokens.min(ANSWER_ROWS_MAX)).div_ceil(PLANNED_ROWS);
         let more = sessions.saturating_sub(self.1);
         self.0.with_user(|user| user.running += more);
         self.0.quotas.users.lock().running += more;
@@ -294,7 +294,7 @@ mod tests {
         let begin = |user| {
             let slot = Arc::new(quotas.open(UserId(user), 0, now).unwrap());
             let mut share = slot.take_share(|| ROOM, now)?;
-            share.fit(3_073, 1_000);
+            share.fit(1, 3_073, 1_000);
             Some(share)
         };
         let shares: Vec<_> = from_fn(|| begin(1)).collect();

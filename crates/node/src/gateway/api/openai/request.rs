@@ -3,45 +3,47 @@
 //! Invariant: no parameter that would change the answer is ignored. One that is not supported is
 //! refused, unless it is null or has the value that does nothing.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use hearthmesh_model::text::{Message, Sampling, Text};
+use hearthmesh_model::text::{Allowed, Sampling, Text};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
+use super::chat::Chat;
 pub use super::refusal::Refusal;
-use crate::{gateway::language::Settings, http::Problem};
+use crate::{
+    gateway::language::{Given, Settings},
+    http::Problem,
+};
 
 const STOPS_MAX: usize = 16;
 const STOP_BYTES_MAX: usize = 256;
 const LOGPROBS_MAX: usize = 20;
+const BIASES_MAX: usize = 1024;
+/// A seed of ours is told to the user, and JavaScript would round a larger one.
+const SEEDS: u64 = 1 << 53;
+const CHOICES_MAX: usize = 16;
 /// OpenAI's default for `/v1/completions`. A chat may fill the context.
 const TEXT_TOKENS_DEFAULT: usize = 16;
 
 /// These say something about a request, and nothing about its answer.
-const IGNORED: [&str; 8] = [
+const IGNORED: [&str; 7] = [
     "user",
     "metadata",
     "store",
     "service_tier",
     "safety_identifier",
     "prompt_cache_key",
-    "parallel_tool_calls",
     "request_id",
 ];
 
-/// Parameters of OpenAI and vLLM that are not supported, with the values that do nothing.
-const NEUTRAL: [(&str, &str); 22] = [
-    ("n", "[1]"),
+/// Parameters of OpenAI and vLLM that are not supported, or in a chat only, with the values that do
+/// nothing.
+const NEUTRAL: [(&str, &str); 16] = [
     ("best_of", "[1]"),
     ("echo", "[false]"),
     ("suffix", r#"[""]"#),
-    ("frequency_penalty", "[0]"),
-    ("presence_penalty", "[0]"),
     ("repetition_penalty", "[1]"),
-    ("top_k", "[0, -1]"),
-    ("min_p", "[0]"),
-    ("logit_bias", "[{}]"),
     ("tools", "[[]]"),
     ("functions", "[[]]"),
     ("tool_choice", r#"["none", "auto"]"#),
@@ -72,6 +74,8 @@ pub struct Request {
     pub model: Option<String>,
     /// How the answer is to be written.
     pub form: Form,
+    /// An earlier answer to it, if that is to be compared with the reference.
+    pub answer: Option<Given>,
     prompt: Prompt,
     /// With `max_tokens` yet to be fitted to the context.
     settings: Settings,
@@ -108,13 +112,13 @@ pub(super) struct StreamOptions {
 
 #[derive(Debug)]
 enum Prompt {
-    Messages(Vec<Message>),
+    Chat(Chat),
     Text(String),
     Tokens(Vec<u32>),
 }
 
 /// The parameters that are yet to be read.
-struct Fields(Map<String, Value>);
+pub(super) struct Fields(Map<String, Value>);
 
 impl Request {
     /// Reads a body.
@@ -123,20 +127,28 @@ impl Request {
             |why| Problem::bad_request(format!("the body is not a JSON object: {why:.200}"));
         let fields = serde_json::from_slice(body).map_err(|why| malformed(why.to_string()))?;
         let mut fields = Fields(fields);
-        let (prompt, logprobs) = match endpoint {
-            Endpoint::Chat => (fields.messages()?, fields.chat_logprobs()?),
-            Endpoint::Text => (fields.prompt()?, fields.text_logprobs()?),
+        let ((prompt, allowed), logprobs) = match endpoint {
+            Endpoint::Chat => {
+                let (chat, allowed) = Chat::read(&mut fields)?;
+                ((Prompt::Chat(chat), allowed), fields.chat_logprobs()?)
+            }
+            Endpoint::Text => ((fields.prompt()?, Allowed::default()), fields.text_logprobs()?),
         };
         let seed = fields.within("seed", i128::from(i64::MIN)..=u64::MAX.into())?;
         let sampling = Sampling {
             temperature: fields.within("temperature", 0.0..=2.0)?.unwrap_or(1.0),
             top_p: fields.within("top_p", 0.0..=1.0)?.unwrap_or(1.0),
-            seed: seed.map_or_else(rand::random, |seed| seed as u64),
+            top_k: fields.within("top_k", -1..=i32::MAX)?.map_or(0, |it| it.max(0) as usize),
+            min_p: fields.within("min_p", 0.0..=1.0)?.unwrap_or(0.0),
+            frequency_penalty: fields.within("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+            presence_penalty: fields.within("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+            seed: seed.map_or_else(|| rand::random_range(0..SEEDS), |seed| seed as u64),
             logprobs,
         };
         let any_count = || 1..=u32::MAX as usize;
         let max_tokens = fields.within("max_tokens", any_count())?;
-        let request = Self {
+        let mut request = Self {
+            answer: fields.take("answer")?,
             model: fields.take("model")?,
             form: Form {
                 endpoint,
@@ -153,9 +165,26 @@ impl Request {
                 min_tokens: fields.take("min_tokens")?.unwrap_or(0),
                 ignore_eos: fields.take("ignore_eos")?.unwrap_or(false),
                 stops: fields.stops()?,
+                biases: fields.biases()?,
+                choices: fields.within("n", 1..=CHOICES_MAX)?.unwrap_or(1),
+                allowed,
             },
             max_tokens: fields.within("max_completion_tokens", any_count())?.or(max_tokens),
         };
+        if let Some(given) = &mut request.answer {
+            given.can_replay = seed.is_some() || sampling.temperature == 0.0;
+            given.is_exact = request.form.assurance.exact;
+            let count = given.token_ids.len();
+            if count == 0
+                || given.logprobs.as_ref().map_or(!given.can_replay, |it| it.len() != count)
+            {
+                let why =
+                    "give its `token_ids`, with the request's `seed` or each token's `logprobs`";
+                return Err(Refusal::invalid("answer", why));
+            }
+            request.settings.choices = 1;
+            request.max_tokens = Some(count.max(request.settings.min_tokens));
+        }
         fields.0.iter().try_for_each(|(name, value)| check_neutral(name, value))?;
         Ok(request)
     }
@@ -166,16 +195,14 @@ impl Request {
         let is_chat = form.endpoint == Endpoint::Chat;
         let param = if is_chat { "messages" } else { "prompt" };
         let tokens = match prompt {
-            Prompt::Messages(messages) => text.chat(&messages),
-            Prompt::Text(prompt) => text.prompt(&prompt),
+            Prompt::Chat(chat) => text.encode(text.clip(&chat.render(text)?, context)),
+            Prompt::Text(prompt) => text.prompt(text.clip(&prompt, context)),
             Prompt::Tokens(tokens) => Ok(tokens),
         };
         let tokens = tokens.map_err(|why| Refusal::invalid(param, why))?;
-        let (length, vocabulary) = (tokens.len(), text.vocabulary());
-        if let Some(token) = tokens.iter().find(|token| **token as usize >= vocabulary) {
-            let why = format_args!("there is no token {token}; ids are below {vocabulary}");
-            return Err(Refusal::invalid(param, why));
-        }
+        let length = tokens.len();
+        check_ids(text, param, tokens.iter().copied())?;
+        check_ids(text, "logit_bias", settings.biases.iter().map(|it| it.0))?;
         if length == 0 {
             return Err(Refusal::invalid(param, "it must have at least one token"));
         }
@@ -183,7 +210,7 @@ impl Request {
         if wanted > room {
             // LiteLLM and others know this error by its first words.
             let message = format!(
-                "This model's maximum context length is {context} tokens, but you asked for {}: \
+                "This model's maximum context length is {context} tokens, but you asked for at least {}: \
                  {length} in the {param} and {wanted} in the completion. Shorten one of them.",
                 length + wanted
             );
@@ -191,6 +218,21 @@ impl Request {
         }
         let default = if is_chat { room } else { room.min(TEXT_TOKENS_DEFAULT) };
         settings.max_tokens = max_tokens.unwrap_or(default);
+        if settings.min_tokens > settings.max_tokens {
+            let why = format_args!("it is above `max_tokens`, which is {}", settings.max_tokens);
+            return Err(Refusal::invalid("min_tokens", why));
+        }
+        let Allowed { tools, schema, must_call, .. } = &settings.allowed;
+        if (schema.is_some() || !tools.is_empty())
+            && (settings.min_tokens > 0 || settings.ignore_eos)
+        {
+            let param = if settings.ignore_eos { "ignore_eos" } else { "min_tokens" };
+            return Err(Refusal::invalid(param, "it cannot be used with tools or a schema"));
+        }
+        if schema.is_some() && !tools.is_empty() && !must_call && text.calls().is_bare() {
+            let why = "this model writes calls as bare JSON, so it cannot take `tools` as well";
+            return Err(Refusal::invalid("response_format", why));
+        }
         if is_chat && !settings.ignore_eos {
             settings.stops.extend(text.chat_stops().iter().map(|stop| stop.to_string()));
         }
@@ -199,12 +241,12 @@ impl Request {
 }
 
 impl Fields {
-    fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, Refusal> {
+    pub(super) fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>, Refusal> {
         let value = self.0.remove(name).unwrap_or_default();
         serde_json::from_value(value).map_err(|why| Refusal::invalid(name, why))
     }
 
-    fn need<T: DeserializeOwned>(&mut self, name: &str) -> Result<T, Refusal> {
+    pub(super) fn need<T: DeserializeOwned>(&mut self, name: &str) -> Result<T, Refusal> {
         let missing =
             || Refusal::of(name, "missing_required_parameter", format!("`{name}` is required"));
         self.take(name)?.ok_or_else(missing)
@@ -238,15 +280,13 @@ impl Fields {
         }
     }
 
-    fn messages(&mut self) -> Result<Prompt, Refusal> {
-        let messages: Vec<Value> = self.need("messages")?;
-        if messages.is_empty() {
-            return Err(Refusal::invalid("messages", "it must have at least one message"));
+    fn biases(&mut self) -> Result<Vec<(u32, f32)>, Refusal> {
+        let biases: BTreeMap<u32, f32> = self.take("logit_bias")?.unwrap_or_default();
+        if biases.len() > BIASES_MAX || biases.values().any(|bias| bias.abs() > 100.0) {
+            let why = format_args!("give at most {BIASES_MAX}, each from -100 to 100");
+            return Err(Refusal::invalid("logit_bias", why));
         }
-        let messages = messages.iter().enumerate().map(|(index, value)| {
-            message(value).map_err(|why| Refusal::invalid(&format!("messages[{index}]"), why))
-        });
-        messages.collect::<Result<_, _>>().map(Prompt::Messages)
+        Ok(biases.into_iter().collect())
     }
 
     fn chat_logprobs(&mut self) -> Result<Option<usize>, Refusal> {
@@ -280,29 +320,15 @@ impl Fields {
     }
 }
 
-fn message(message: &Value) -> Result<Message, &'static str> {
-    let role = match message.get("role").and_then(Value::as_str) {
-        Some("system" | "developer") => "system",
-        Some("user") => "user",
-        Some("assistant") => "assistant",
-        _ => return Err("the supported roles are system, developer, user and assistant"),
-    };
-    if message["tool_calls"].get(0).is_some() {
-        return Err("tool calls are not supported");
-    }
-    let content = match &message["content"] {
-        Value::String(text) => text.clone(),
-        Value::Null if role == "assistant" => String::new(),
-        Value::Array(parts) => {
-            let texts = parts.iter().map(|it| it["text"].as_str().filter(|_| it["type"] == "text"));
-            texts
-                .collect::<Option<Vec<_>>>()
-                .ok_or("only parts of type `text` are supported")?
-                .join("\n")
-        }
-        _ => return Err("its `content` must be text, or a list of parts"),
-    };
-    Ok(Message { role, content })
+/// Refuses any of `ids` that is no token.
+pub(super) fn check_ids(
+    text: &Text,
+    param: &str,
+    mut ids: impl Iterator<Item = u32>,
+) -> Result<(), Refusal> {
+    let count = text.vocabulary();
+    let why = |id| format!("there is no token {id}; ids are below {count}");
+    ids.find(|id| *id as usize >= count).map_or(Ok(()), |id| Err(Refusal::invalid(param, why(id))))
 }
 
 fn check_neutral(name: &str, value: &Value) -> Result<(), Refusal> {

@@ -2,26 +2,38 @@
 
 use std::{fmt::Write, sync::Arc};
 
-use hearthmesh_model::text::{Pick, Text};
+use hearthmesh_model::text::{CallReader, Part, Pick, Text};
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::{Map, Value, json};
 
 use super::request::{Endpoint, Form};
 use crate::gateway::{
     api::Served,
     date_ms,
-    language::{Finish, Piece, TextModel},
+    language::{Finish, Piece, Settings, TextModel},
 };
+
+/// Mistral's templates take no other length.
+const CALL_ID_LENGTH: usize = 9;
 
 /// Writes one answer.
 pub(super) struct Writer {
     model: Arc<TextModel>,
     form: Form,
-    receipt: String,
+    /// To be set before the first chunk.
+    pub receipt: String,
     created: u64,
     prompt: Vec<u32>,
-    /// Of the pieces written so far.
+    choices: Vec<Choice>,
+}
+
+/// What has been written of one choice.
+struct Choice {
+    has_begun: bool,
     tokens: usize,
     characters: usize,
+    calls: usize,
+    reader: CallReader,
     finish: Option<Finish>,
 }
 
@@ -29,79 +41,98 @@ impl Writer {
     pub(super) fn new(
         model: Arc<TextModel>,
         form: Form,
-        receipt: String,
         prompt: Vec<u32>,
+        asked: &Settings,
     ) -> Self {
-        let created = date_ms() / 1000;
-        Self { model, form, receipt, created, prompt, tokens: 0, characters: 0, finish: None }
+        let choices = (0..asked.choices).map(|_| {
+            let reader = CallReader::new(model.text.calls(), &asked.allowed);
+            Choice { has_begun: false, tokens: 0, characters: 0, calls: 0, reader, finish: None }
+        });
+        let (choices, created) = (choices.collect(), date_ms() / 1000);
+        Self { model, form, receipt: String::new(), created, prompt, choices }
     }
 
     /// The response to a request that is not streamed.
-    pub(super) fn whole(mut self, pieces: &[Piece], about: &Value) -> Value {
-        let response = self.chunk(pieces);
-        let mut response = self.finished(response, about);
-        response["usage"] = self.usage();
+    pub(super) fn whole(mut self, pieces: &[Piece], about: Value) -> Value {
+        let choices = (0..self.choices.len()).map(|index| {
+            let own: Vec<_> = pieces.iter().filter(|piece| piece.choice == index).collect();
+            self.choice(index, &own, true)
+        });
+        let choices = choices.collect();
+        let mut response = self.envelope(choices, true);
+        (response["usage"], response["hearthmesh"]) = (self.usage(), about);
         response
     }
 
-    /// The chunk for the next `pieces`.
-    pub(super) fn chunk(&mut self, pieces: &[Piece]) -> Value {
-        let (Form { endpoint, stream, .. }, is_first) = (self.form, self.tokens == 0);
+    /// A stream's first chunks. Clients want to hear of its choices in order.
+    pub(super) fn first_chunks(&mut self, piece: &Piece) -> Vec<Value> {
+        let chunks = (0..self.choices.len()).map(|index| {
+            let own = Vec::from_iter((index == piece.choice).then_some(piece));
+            let choice = self.choice(index, &own, false);
+            self.envelope(vec![choice], index == 0)
+        });
+        chunks.collect()
+    }
+
+    /// Its chunk for a later `piece`.
+    pub(super) fn chunk(&mut self, piece: &Piece) -> Value {
+        let choice = self.choice(piece.choice, &[piece], false);
+        self.envelope(vec![choice], false)
+    }
+
+    /// A stream's last chunks, once its sessions have ended.
+    pub(super) fn last_chunks(&mut self, about: &Value) -> Vec<Value> {
+        let mut chunks = Vec::new();
+        for index in 0..self.choices.len() {
+            let choice = self.choice(index, &[], true);
+            chunks.push(self.envelope(vec![choice], false));
+        }
+        if self.form.usage.include_usage == Some(true) {
+            chunks.push_mut(self.envelope(Vec::new(), false))["usage"] = self.usage();
+        }
+        chunks.iter_mut().for_each(|chunk| chunk["hearthmesh"] = about.clone());
+        chunks
+    }
+
+    /// The next `pieces` of the choice with this `index`.
+    fn choice(&mut self, index: usize, pieces: &[&Piece], is_last: bool) -> Value {
+        let (Form { endpoint, stream, .. }, state) = (self.form, &mut self.choices[index]);
         let text: String = pieces.iter().map(|piece| piece.text.as_str()).collect();
-        let mut choice = json!({ "index": 0, "logprobs": null, "finish_reason": null });
-        let (key, said) = match endpoint {
-            Endpoint::Text => ("text", text.into()),
-            Endpoint::Chat if !is_first => ("delta", json!({ "content": text })),
-            Endpoint::Chat => (
-                if stream { "delta" } else { "message" },
-                json!({ "role": "assistant", "content": text }),
-            ),
-        };
-        choice[key] = said;
+        let mut choice = json!({ "index": index, "logprobs": null, "finish_reason": null });
+        match endpoint {
+            Endpoint::Text => choice["text"] = text.into(),
+            Endpoint::Chat if stream => choice["delta"] = state.say(&text, is_last, true),
+            Endpoint::Chat => choice["message"] = state.say(&text, is_last, false),
+        }
         let picks = pieces.iter().map(|piece| &piece.pick);
         if self.form.logprobs && !pieces.is_empty() {
             choice["logprobs"] = match endpoint {
                 Endpoint::Chat => chat_logprobs(&self.model.text, picks.clone()),
                 Endpoint::Text => {
-                    text_logprobs(&self.model.text, picks.clone(), &mut self.characters)
+                    text_logprobs(&self.model.text, picks.clone(), &mut state.characters)
                 }
             };
         }
-        self.tokens += pieces.len();
-        self.finish = pieces.last().map_or(self.finish, |piece| piece.finish);
-
-        let mut chunk = self.envelope();
         if self.form.token_ids {
             choice["token_ids"] = picks.map(|pick| pick.token).collect();
-            if is_first {
-                let holder = if endpoint == Endpoint::Chat { &mut chunk } else { &mut choice };
-                holder["prompt_token_ids"] = self.prompt[..].into();
+            if endpoint == Endpoint::Text && !state.has_begun {
+                choice["prompt_token_ids"] = self.prompt[..].into();
             }
         }
-        chunk["choices"] = Value::Array(vec![choice]);
-        chunk
-    }
-
-    /// A stream's last chunks, once its session has ended.
-    pub(super) fn last_chunks(&mut self, about: &Value) -> Vec<Value> {
-        let chunk = self.chunk(&[]);
-        let mut chunks = vec![self.finished(chunk, about)];
-        if self.form.usage.include_usage == Some(true) {
-            let mut chunk = self.envelope();
-            (chunk["usage"], chunk["hearthmesh"]) = (self.usage(), about.clone());
-            chunks.push(chunk);
+        state.has_begun = true;
+        state.tokens += pieces.len();
+        state.finish = pieces.last().map_or(state.finish, |piece| piece.finish);
+        if is_last {
+            choice["finish_reason"] = json!(match state.finish {
+                Some(Finish::Stop) if state.calls > 0 => "tool_calls",
+                Some(Finish::Stop) => "stop",
+                _ => "length",
+            });
         }
-        chunks
+        choice
     }
 
-    fn finished(&self, mut chunk: Value, about: &Value) -> Value {
-        let reason = if self.finish == Some(Finish::Stop) { "stop" } else { "length" };
-        chunk["choices"][0]["finish_reason"] = reason.into();
-        chunk["hearthmesh"] = about.clone();
-        chunk
-    }
-
-    fn envelope(&self) -> Value {
+    fn envelope(&self, choices: Vec<Value>, is_first: bool) -> Value {
         let object = match (self.form.endpoint, self.form.stream) {
             (Endpoint::Chat, true) => "chat.completion.chunk",
             (Endpoint::Chat, false) => "chat.completion",
@@ -112,8 +143,11 @@ impl Writer {
             "object": object,
             "created": self.created,
             "model": self.model.name(),
-            "choices": [],
         });
+        envelope["choices"] = choices.into();
+        if is_first && self.form.token_ids && self.form.endpoint == Endpoint::Chat {
+            envelope["prompt_token_ids"] = self.prompt[..].into();
+        }
         if self.form.usage.include_usage == Some(true) {
             let always = self.form.usage.continuous_usage_stats == Some(true);
             envelope["usage"] = if always { self.usage() } else { Value::Null };
@@ -122,8 +156,43 @@ impl Writer {
     }
 
     fn usage(&self) -> Value {
-        let (prompt, completion) = (self.prompt.len(), self.tokens);
+        let (prompt, completion) =
+            (self.prompt.len(), self.choices.iter().map(|it| it.tokens).sum::<usize>());
         json!({ "prompt_tokens": prompt, "completion_tokens": completion, "total_tokens": prompt + completion })
+    }
+}
+
+impl Choice {
+    /// The assistant's message, or in a `stream` the next part of it.
+    fn say(&mut self, text: &str, is_last: bool, stream: bool) -> Value {
+        // Each call has a name only where it begins.
+        let (mut words, mut calls) = (String::new(), Vec::<(Option<String>, String)>::new());
+        for part in self.reader.push(text, is_last) {
+            match (part, calls.last_mut()) {
+                (Part::Words(more), _) => words += &more,
+                (Part::Call(name), _) => calls.push((Some(name), String::new())),
+                (Part::Argument(letter), Some((_, arguments))) => arguments.push(letter),
+                (Part::Argument(letter), None) => calls.push((None, letter.into())),
+            }
+        }
+        let mut message = if self.has_begun { json!({}) } else { json!({ "role": "assistant" }) };
+        message["content"] = (calls.is_empty() || !words.is_empty()).then_some(words).into();
+        let calls = calls.into_iter().map(|(name, arguments)| {
+            let mut call = json!({ "function": { "arguments": arguments } });
+            if let Some(name) = name {
+                call["id"] = Alphanumeric.sample_string(&mut rand::rng(), CALL_ID_LENGTH).into();
+                (call["type"], call["function"]["name"]) = ("function".into(), name.into());
+                self.calls += 1;
+            }
+            if stream {
+                call["index"] = (self.calls - 1).into();
+            }
+            call
+        });
+        if calls.len() > 0 {
+            message["tool_calls"] = calls.collect();
+        }
+        message
     }
 }
 

@@ -1,0 +1,265 @@
+//! How a model is told of tools, and how its calls are written, held to a grammar and read back.
+//!
+//! There is no list of models here. A template is shown an invented call, and what it writes around
+//! the name and the arguments is that model's format. One that writes no such thing gets a plain format.
+//!
+//! Invariant: [`CallReader`] reads every text that [`CallFormat::grammar`] allows, however it is cut.
+
+use std::mem::take;
+
+use serde_json::{Value, json};
+
+use super::Template;
+
+const NAME: &str = "probe_name";
+const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
+const SAID: &str = "probe_text";
+
+/// Calls are written `open` name `middle` arguments, then `between` name `middle` arguments for each
+/// further one, then `close`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CallFormat {
+    open: String,
+    middle: String,
+    /// None if the model makes one call at a time.
+    between: Option<String>,
+    close: String,
+    /// The template lists tools and writes calls itself.
+    pub is_native: bool,
+}
+
+/// What an answer may be.
+#[derive(Clone, Debug, Default)]
+pub struct Allowed {
+    /// The tools that it may call, each with the schema of its arguments.
+    pub tools: Vec<(String, Value)>,
+    /// It has to call one.
+    pub must_call: bool,
+    /// It may call several.
+    pub parallel: bool,
+    /// If it calls none, it is JSON of this schema.
+    pub schema: Option<Value>,
+}
+
+impl CallFormat {
+    /// That of `template`.
+    pub fn of(template: &Template) -> Self {
+        let (open, close) = ("<tool_call>\n{\"name\": \"", "}\n</tool_call>");
+        Self::probe(template).unwrap_or(Self {
+            open: open.into(),
+            middle: "\", \"arguments\": ".into(),
+            between: Some(format!("{close}\n{open}")),
+            close: close.into(),
+            is_native: false,
+        })
+    }
+
+    fn probe(template: &Template) -> Option<Self> {
+        let properties = json!({ "probe_key": { "type": "integer", "description": "Any." } });
+        let parameters = json!({ "type": "object", "properties": properties, "required": [] });
+        let function = json!({ "name": NAME, "description": "Any.", "parameters": parameters });
+        let tools = json!([{ "type": "function", "function": function }]);
+        let call = json!({ "name": NAME, "arguments": { "probe_key": 1 } });
+        let call = json!({ "id": "a1b2c3d4e", "type": "function", "function": call });
+        let render = |turn: Value| {
+            let messages = json!([{ "role": "user", "content": "Hello" }, turn]);
+            let asked =
+                json!({ "messages": messages, "tools": tools, "add_generation_prompt": false });
+            template.render_with(asked.as_object()?).ok()
+        };
+        let spoken = render(json!({ "role": "assistant", "content": SAID }))?;
+        let (head, tail) = spoken.split_once(SAID).filter(|(head, _)| head.contains(NAME))?;
+        let calls = |count| {
+            let calls = vec![&call; count];
+            let text = render(json!({ "role": "assistant", "content": "", "tool_calls": calls }))?;
+            Some(text.strip_prefix(head.trim_end())?.strip_suffix(tail)?.trim().to_owned())
+        };
+        let one = calls(1)?;
+        let (open, rest) = one.split_once(NAME)?;
+        let (middle, close) = rest.split_once(ARGUMENTS)?;
+        let between = calls(2).and_then(|two| {
+            let (_, rest) = two.split_once(ARGUMENTS)?;
+            Some(rest.split_once(NAME)?.0.to_owned()).filter(|it| !it.is_empty())
+        });
+        let [open, middle, close] = [open, middle, close].map(str::to_owned);
+        let is_readable = !open.is_empty() && !middle.is_empty();
+        is_readable.then_some(Self { open, middle, between, close, is_native: true })
+    }
+
+    /// Whether calls are written with this token.
+    pub(super) fn uses(&self, token: &str) -> bool {
+        let marks = [&self.open, &self.middle, &self.close].into_iter().chain(&self.between);
+        marks.into_iter().any(|mark| mark.contains(token))
+    }
+
+    /// Whether a call is JSON with no mark before it, so that an answer in JSON could pass for one.
+    pub fn is_bare(&self) -> bool {
+        self.open.trim_start_matches('[').starts_with('{')
+    }
+
+    /// Whether a call may follow text. If not, only an answer that begins as a call is one.
+    fn follows_text(&self, allowed: &Allowed) -> bool {
+        !self.is_bare() && !allowed.must_call && allowed.schema.is_none()
+    }
+
+    /// The grammar of what is `allowed`, in llguidance's Lark. None if that is any text.
+    pub fn grammar(&self, allowed: &Allowed) -> Option<String> {
+        let quote = |text: &str| Value::from(text).to_string();
+        let text = allowed.schema.as_ref().map(json_rule);
+        if allowed.tools.is_empty() {
+            return text.map(|json| format!("start: {json}"));
+        }
+        let text = text.unwrap_or("TEXT".into());
+        let or_text = if allowed.must_call { String::new() } else { format!("{text} | ") };
+        let lead = if self.follows_text(allowed) { "TEXT" } else { "" };
+        let more = self.between.as_deref().filter(|_| allowed.parallel);
+        let more = more.map_or(String::new(), |between| format!("({} call)*", quote(between)));
+        let close = if self.close.is_empty() { String::new() } else { quote(&self.close) };
+        let calls = allowed.tools.iter().map(|(name, arguments)| {
+            format!("{} {}", quote(&format!("{name}{}", self.middle)), json_rule(arguments))
+        });
+        Some(format!(
+            "start: {or_text}open call {more} {close}\nopen[lazy]: {lead} {}\ncall: {}\nTEXT: /(?s:.*)/",
+            quote(&self.open),
+            calls.collect::<Vec<_>>().join(" | "),
+        ))
+    }
+
+    /// For a template that knows nothing of tools: puts `tools` in the first message, calls in the
+    /// assistant's words, and results in the user's.
+    pub(super) fn spell_out(&self, messages: &[Value], tools: &[Value]) -> Vec<Value> {
+        let Self { open, middle, close, .. } = self;
+        let mut turns: Vec<(&str, String)> = Vec::new();
+        let mut follows_result = false;
+        for message in messages {
+            let role = message["role"].as_str().unwrap_or_default();
+            let mut said = message["content"].as_str().unwrap_or_default().to_owned();
+            for call in message["tool_calls"].as_array().into_iter().flatten() {
+                let (name, arguments) = (&call["function"]["name"], &call["function"]["arguments"]);
+                let (gap, name) = (if said.is_empty() { "" } else { "\n" }, name.as_str());
+                said +=
+                    &format!("{gap}{open}{}{middle}{arguments}{close}", name.unwrap_or_default());
+            }
+            let is_result = role == "tool";
+            if is_result {
+                said = format!("<tool_response>\n{said}\n</tool_response>");
+            }
+            // Some templates insist that the two sides take turns.
+            match turns.last_mut().filter(|_| follows_result && role != "assistant") {
+                Some((_, last)) => *last += &format!("\n{said}"),
+                None => turns.push((if is_result { "user" } else { role }, said)),
+            }
+            follows_result = is_result;
+        }
+        if let Some((_, first)) = turns.first_mut().filter(|_| !tools.is_empty()) {
+            let list: String = tools.iter().map(|it| format!("{}\n", it["function"])).collect();
+            *first = format!(
+                "You can call these functions:\n{list}\nTo call one, write:\n\
+                 {open}its name{middle}its arguments as a JSON object{close}\n\n{first}"
+            );
+        }
+        turns
+            .into_iter()
+            .map(|(role, content)| json!({ "role": role, "content": content }))
+            .collect()
+    }
+}
+
+/// With free whitespace a model, or a volunteer, could fill the whole answer with it.
+fn json_rule(schema: &Value) -> String {
+    let mut schema = schema.as_object().cloned().unwrap_or_default();
+    let style =
+        json!({ "whitespace_flexible": false, "item_separator": ", ?", "key_separator": ": ?" });
+    schema.insert("x-guidance".into(), style);
+    format!("%json {}", Value::Object(schema))
+}
+
+/// Takes an answer's text as it comes, and tells its words from its calls.
+pub struct CallReader {
+    format: CallFormat,
+    follows_text: bool,
+    state: State,
+    /// Perhaps the start of a mark.
+    held: String,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    /// A call may yet begin.
+    Before,
+    /// None can any more.
+    Words,
+    Name,
+    Arguments {
+        depth: usize,
+        in_string: bool,
+        is_escaped: bool,
+    },
+    After,
+}
+
+/// A stretch of an answer.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Part {
+    /// Some of its text.
+    Words(String),
+    /// The start of a call to the tool of this name.
+    Call(String),
+    /// One more character of the latest call's arguments.
+    Argument(char),
+}
+
+impl CallReader {
+    /// For an answer that keeps to the grammar of what is `allowed`.
+    pub fn new(format: &CallFormat, allowed: &Allowed) -> Self {
+        let state = if allowed.tools.is_empty() { State::Words } else { State::Before };
+        let follows_text = format.follows_text(allowed);
+        Self { format: format.clone(), follows_text, state, held: String::new() }
+    }
+
+    /// What can be told with so much more `text`, which may be the answer's last.
+    pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Part> {
+        let mut parts: Vec<_> = text.chars().filter_map(|letter| self.read(letter)).collect();
+        if matches!(self.state, State::Words) || (is_last && matches!(self.state, State::Before)) {
+            parts.push(Part::Words(take(&mut self.held)));
+        }
+        parts
+    }
+
+    fn read(&mut self, letter: char) -> Option<Part> {
+        let (CallFormat { open, middle, between, .. }, held) = (&self.format, &mut self.held);
+        held.push(letter);
+        match &mut self.state {
+            State::Before if held == open => (self.state, *held) = (State::Name, String::new()),
+            State::Before if open.starts_with(&**held) => {}
+            State::Before if self.follows_text => {
+                let mut starts = held.char_indices().map(|(at, _)| at);
+                let unsure = starts.find(|at| open.starts_with(&held[*at..]));
+                return Some(Part::Words(held.drain(..unsure.unwrap_or(held.len())).collect()));
+            }
+            State::Before | State::Words => self.state = State::Words,
+            State::Name => {
+                held.truncate(held.strip_suffix(&**middle)?.len());
+                self.state = State::Arguments { depth: 0, in_string: false, is_escaped: false };
+                return Some(Part::Call(take(held)));
+            }
+            State::Arguments { depth, in_string, is_escaped } => {
+                match letter {
+                    _ if take(is_escaped) => {}
+                    '\\' => *is_escaped = true,
+                    '"' => *in_string ^= true,
+                    '{' if !*in_string => *depth += 1,
+                    '}' if !*in_string && *depth <= 1 => self.state = State::After,
+                    '}' if !*in_string => *depth -= 1,
+                    _ => {}
+                }
+                return held.pop().map(Part::Argument);
+            }
+            State::After if Some(&*held) == between.as_ref() => {
+                (self.state, *held) = (State::Name, String::new());
+            }
+            State::After => {}
+        }
+        None
+    }
+}

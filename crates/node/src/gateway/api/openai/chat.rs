@@ -1,0 +1,137 @@
+//! The parts of a request that only a chat has: messages, tools and the answer's format. No I/O.
+
+use hearthmesh_model::text::{Allowed, Text};
+use serde_json::{Map, Value, json};
+
+use super::request::{Fields, Refusal};
+
+const TOOLS_MAX: usize = 128;
+const NAME_BYTES_MAX: usize = 64;
+
+/// A conversation, in the form that templates take.
+#[derive(Debug)]
+pub(super) struct Chat {
+    messages: Vec<Value>,
+    tools: Vec<Value>,
+    variables: Map<String, Value>,
+}
+
+impl Chat {
+    /// With what its answer may be.
+    pub(super) fn read(fields: &mut Fields) -> Result<(Self, Allowed), Refusal> {
+        let messages = each("messages", &fields.need::<Vec<_>>("messages")?, message)?;
+        if messages.is_empty() {
+            return Err(Refusal::invalid("messages", "it must have at least one message"));
+        }
+        let mut tools: Vec<Value> = fields.take("tools")?.unwrap_or_default();
+        if tools.len() > TOOLS_MAX {
+            return Err(Refusal::invalid("tools", format_args!("give at most {TOOLS_MAX}")));
+        }
+        let format = fields.take("response_format")?;
+        let mut allowed = Allowed {
+            tools: each("tools", &tools, tool)?,
+            must_call: false,
+            parallel: fields.take("parallel_tool_calls")?.unwrap_or(true),
+            schema: schema(format).map_err(|why| Refusal::invalid("response_format", why))?,
+        };
+        match fields.take("tool_choice")?.unwrap_or(json!("auto")) {
+            choice if choice == "auto" => {}
+            choice if choice == "none" => (tools, allowed.tools) = Default::default(),
+            choice if choice == "required" => allowed.must_call = true,
+            choice => {
+                allowed.tools.retain(|(name, _)| choice["function"]["name"] == *name);
+                (allowed.must_call, allowed.parallel) = (true, false);
+            }
+        }
+        if allowed.must_call && allowed.tools.is_empty() {
+            let why = "it must be `auto`, `none`, `required` with some `tools`, or one of those";
+            return Err(Refusal::invalid("tool_choice", why));
+        }
+        let variables = fields.take("chat_template_kwargs")?.unwrap_or_default();
+        Ok((Self { messages, tools, variables }, allowed))
+    }
+
+    /// The prompt's text.
+    pub(super) fn render(self, text: &Text) -> Result<String, Refusal> {
+        let prompt = text.conversation(self.messages, self.tools, self.variables);
+        prompt.map_err(|why| Refusal::invalid("messages", why))
+    }
+}
+
+fn each<T>(
+    param: &str,
+    values: &[Value],
+    read: fn(&Value) -> Result<T, &'static str>,
+) -> Result<Vec<T>, Refusal> {
+    let refuse = |index, why| Refusal::invalid(&format!("{param}[{index}]"), why);
+    values.iter().enumerate().map(|(at, it)| read(it).map_err(|why| refuse(at, why))).collect()
+}
+
+fn message(given: &Value) -> Result<Value, &'static str> {
+    let role = match given["role"].as_str() {
+        Some("developer") => "system",
+        Some(role @ ("system" | "user" | "assistant" | "tool")) => role,
+        _ => return Err("the supported roles are system, developer, user, assistant and tool"),
+    };
+    let content = match &given["content"] {
+        Value::String(text) => text.clone(),
+        Value::Null if role == "assistant" => String::new(),
+        Value::Array(parts) => {
+            let texts = parts.iter().map(|it| it["text"].as_str().filter(|_| it["type"] == "text"));
+            texts
+                .collect::<Option<Vec<_>>>()
+                .ok_or("only parts of type `text` are supported")?
+                .join("\n")
+        }
+        _ => return Err("its `content` must be text, or a list of parts"),
+    };
+    let mut message = json!({ "role": role, "content": content });
+    for key in ["name", "tool_call_id"].into_iter().filter(|key| given[key].is_string()) {
+        message[key] = given[key].clone();
+    }
+    if let Some(calls) = given["tool_calls"].as_array().filter(|calls| !calls.is_empty()) {
+        let calls = calls.iter().map(|call| {
+            let (name, text) = (&call["function"]["name"], call["function"]["arguments"].as_str()?);
+            // Those of an answer that was cut short are no JSON.
+            let arguments = serde_json::from_str(text).unwrap_or(json!(text));
+            let function = json!({ "name": name.as_str()?, "arguments": arguments });
+            Some(json!({ "id": call["id"], "type": "function", "function": function }))
+        });
+        let why =
+            "each of its `tool_calls` needs a `function`, with `name` and `arguments` as text";
+        message["tool_calls"] = calls.collect::<Option<_>>().ok_or(why)?;
+    }
+    Ok(message)
+}
+
+/// Its name, and the schema of its arguments.
+fn tool(tool: &Value) -> Result<(String, Value), &'static str> {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
+    let name = tool["function"]["name"].as_str().filter(|_| tool["type"] == "function");
+    let name =
+        name.filter(|it| (1..=NAME_BYTES_MAX).contains(&it.len()) && it.chars().all(is_plain));
+    let name =
+        name.ok_or("it must be a `function`, named by up to 64 of a-z, A-Z, 0-9, _, - and .")?;
+    let mut schema = match &tool["function"]["parameters"] {
+        Value::Null => json!({}),
+        Value::Object(given) if given.get("type").is_none_or(|it| it == "object") => json!(given),
+        _ => return Err("its `parameters` must be the schema of an object"),
+    };
+    // JSON Schema allows any further arguments unless told not to, but no function wants those.
+    let usual = ["type", "title", "description", "properties", "required", "$defs", "$schema"];
+    if schema.as_object().is_some_and(|it| it.keys().all(|key| usual.contains(&key.as_str()))) {
+        schema["additionalProperties"] = false.into();
+    }
+    schema["type"] = "object".into();
+    Ok((name.to_owned(), schema))
+}
+
+fn schema(format: Option<Value>) -> Result<Option<Value>, &'static str> {
+    let Some(format) = format else { return Ok(None) };
+    match (format["type"].as_str(), &format["json_schema"]["schema"]) {
+        (Some("text"), _) => Ok(None),
+        (Some("json_object"), _) => Ok(Some(json!({ "type": "object" }))),
+        (Some("json_schema"), schema @ Value::Object(_)) => Ok(Some(schema.clone())),
+        _ => Err("its `type` must be `text`, `json_object`, or `json_schema` with a `schema`"),
+    }
+}

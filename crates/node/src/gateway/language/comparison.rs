@@ -1,0 +1,108 @@
+//! Compares an answer that a user has kept with what the reference would have said.
+//!
+//! The user's word is all there is for what the answer was, so nothing follows for any volunteer.
+
+use hearthmesh_model::{
+    Matrix,
+    text::{Sampling, Steering},
+};
+use serde::Deserialize;
+
+use super::Completion;
+
+/// Honest coarse volunteers move a token's logit by less than this, in nats.
+const COARSE_TOLERANCE: f32 = 1.0;
+/// Rows that go through the head at once. Others' prompts get their turn between these.
+const BATCH: usize = 16;
+/// Volunteers' noise can take a token out of `top_p` and the like, and so out of the draw. So many
+/// tokens that beat the answer's are tried that way.
+const RIVALS: usize = 3;
+
+/// An answer, as its user gives it back.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Given {
+    /// Its tokens.
+    pub token_ids: Vec<u32>,
+    /// Their log-probabilities, to be compared too.
+    pub logprobs: Option<Vec<f32>>,
+    /// Which of its request's choices it was.
+    #[serde(default)]
+    pub choice: usize,
+    /// Whether its request says all that its picks depended on.
+    #[serde(skip)]
+    pub can_replay: bool,
+    /// Whether it is to be the reference's bit for bit.
+    #[serde(skip)]
+    pub is_exact: bool,
+}
+
+impl Given {
+    /// How far a logit may be from the reference's, in nats.
+    pub fn tolerance(&self) -> f32 {
+        if self.is_exact { 0.0 } else { COARSE_TOLERANCE }
+    }
+}
+
+impl Completion {
+    /// For each token of `given`, the reference's log-probability and whether it agrees. The last of
+    /// the reference's `rows` are those from which the tokens were picked.
+    pub async fn compare(&mut self, rows: Matrix, given: &Given) -> Vec<(f32, bool)> {
+        let (&Given { can_replay, choice, .. }, tolerance) = (given, given.tolerance());
+        let (sampling, skipped) =
+            (self.settings.sampling.of_choice(choice), rows.rows() - given.token_ids.len());
+        let mut found = Vec::new();
+        for tokens in given.token_ids.chunks(BATCH) {
+            let (mut batch, mut steps) = (Matrix::zeros(tokens.len(), rows.width()), Vec::new());
+            for (row, token) in tokens.iter().enumerate() {
+                batch.row_mut(row).copy_from_slice(rows.row(skipped + self.tokens.len()));
+                let logprob = given.logprobs.as_ref().map(|it| it[self.tokens.len()]);
+                steps.push((*token, logprob, self.steering().await));
+                self.tokens.push(*token);
+            }
+            let compared = self.shared.aside(move |model| {
+                let logits = model.language().logits(&batch);
+                let compare = |(row, (token, given, steering)): (_, (_, Option<f32>, _))| {
+                    let own = logprob(logits.row(row), token);
+                    let is_close = given.is_none_or(|it| (it - own).abs() <= tolerance);
+                    let could_win =
+                        || could_win(sampling, logits.row(row), steering, token, tolerance);
+                    (own, is_close && (!can_replay || could_win()))
+                };
+                steps.into_iter().enumerate().map(compare).collect::<Vec<_>>()
+            });
+            found.extend(compared.await);
+        }
+        found
+    }
+}
+
+/// By the sampler itself, so that it has the bits that an answer's has.
+fn logprob(logits: &[f32], token: u32) -> f32 {
+    let greedy = Sampling { temperature: 0.0, logprobs: Some(0), ..Sampling::default() };
+    let forced = Steering { biases: vec![(token, f32::INFINITY)], ..Steering::default() };
+    greedy.pick(&mut logits.to_vec(), &forced).logprob.expect("it was asked for")
+}
+
+/// Whether `token` is picked once it has gained half of `tolerance` and its rivals have lost as much.
+fn could_win(
+    sampling: Sampling,
+    logits: &[f32],
+    mut steering: Steering,
+    token: u32,
+    tolerance: f32,
+) -> bool {
+    let (sampling, mut moved) = (Sampling { logprobs: None, ..sampling }, Vec::new());
+    for _ in 0..=RIVALS {
+        match sampling.pick(&mut logits.to_vec(), &steering).token {
+            picked if picked == token => return true,
+            rival if moved.contains(&rival) => return false,
+            rival => {
+                steering.biases.extend(moved.is_empty().then_some((token, tolerance / 2.0)));
+                steering.biases.push((rival, -tolerance / 2.0));
+                moved.push(rival);
+            }
+        }
+    }
+    false
+}

@@ -1,0 +1,355 @@
+//! Which tokens an answer's grammar allows next, worked out by llguidance in a process of its own.
+//!
+//! A user writes the schema, and some schemas take any time or memory, or overflow the stack. So each
+//! answer has a process, under the kernel's limits. It is forked from one that holds the vocabulary
+//! already, which makes it cheap.
+//!
+//! Invariants:
+//! - Nothing that such a process does can fail more than its own answer.
+//! - A [`Grammar`] always has one question under way, so a mask is made while volunteers work.
+
+use std::{
+    io::{self, IoSlice, IoSliceMut, Read, Write},
+    mem::MaybeUninit,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::net::UnixStream,
+    },
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use hearthmesh_model::text::Text;
+use hearthmesh_protocol::{decode, encode};
+use llguidance::{
+    Matcher, ParserFactory,
+    api::TopLevelGrammar,
+    toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie},
+};
+use parking_lot::Mutex;
+use rustix::{
+    net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer},
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+    time::{ClockId, clock_gettime},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+/// The program's command that runs [`serve_grammars`].
+const COMMAND: &str = "grammars";
+/// An answer's grammar may use so much of a processor, and a second more for so many tokens.
+const CPU_S: u64 = 2;
+const TOKENS_A_SECOND: u64 = 50;
+const MEMORY_BYTES: u64 = 512 << 20;
+/// No text has this byte, and llguidance marks a control token with it.
+const SPECIAL: u8 = TokTrie::SPECIAL_TOKEN_MARKER;
+const NICENESS: i32 = 5;
+const FD_SPACE: usize = rustix::cmsg_space!(ScmRights(1));
+
+/// How many of the answer's tokens stand, and those that follow them.
+type Question = (usize, Vec<u32>);
+/// The processor time used so far, and a bit for each token or why there is none.
+type Reply = (Duration, Result<Bytes, String>);
+
+/// Starts the process from which the others are forked when it is first needed, and again if it ends.
+#[derive(Default)]
+pub(super) struct Grammars(Mutex<Option<(Child, UnixStream)>>);
+
+/// One answer's process. It ends when this is dropped.
+pub struct Grammar {
+    socket: tokio::net::UnixStream,
+    /// The answer that the latest question is about, and the reply once it has been read.
+    asked: Vec<u32>,
+    reply: Option<Result<Bytes, String>>,
+    /// The processor time that it had taken by its latest reply.
+    pub cpu: Duration,
+}
+
+impl Grammars {
+    /// The socket of a new process, which has been given the grammar `lark`. Blocks.
+    pub(super) fn fork(&self, text: &Text, lark: &str) -> Result<UnixStream> {
+        let (mut ours, theirs) = UnixStream::pair()?;
+        let mut parent = self.0.lock();
+        parent.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
+        let (_, control) = match &mut *parent {
+            Some(running) => running,
+            None => parent.insert(start(text)?),
+        };
+        let (mut space, sent) = ([MaybeUninit::uninit(); FD_SPACE], [theirs.as_fd()]);
+        let mut extra = SendAncillaryBuffer::new(&mut space);
+        extra.push(net::SendAncillaryMessage::ScmRights(&sent));
+        net::sendmsg(control, &[IoSlice::new(&[0])], &mut extra, net::SendFlags::empty())?;
+        drop((parent, theirs));
+        ours.write_all(&frame(&lark))?;
+        Ok(ours)
+    }
+}
+
+fn start(text: &Text) -> Result<(Child, UnixStream)> {
+    ensure!(!text.ends().is_empty(), "the model has no token that ends an answer");
+    let (mut control, theirs) = UnixStream::pair()?;
+    let child = Command::new(std::env::current_exe()?)
+        .arg(COMMAND)
+        .stdin(OwnedFd::from(theirs))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()?;
+    control.write_all(&frame(&vocabulary(text)))?;
+    Ok((child, control))
+}
+
+/// Each token's bytes, and the tokens that end an answer. One with no bytes is never allowed.
+fn vocabulary(text: &Text) -> (Vec<Vec<u8>>, Vec<u32>) {
+    let words = (0..text.vocabulary() as u32).map(|token| match text.shown(token) {
+        _ if text.ends().contains(&token) => [&[SPECIAL][..], b"<end>"].concat(),
+        shown if shown.contains(&SPECIAL) => Vec::new(),
+        shown => shown.to_vec(),
+    });
+    (words.collect(), text.ends().to_vec())
+}
+
+impl Grammar {
+    pub(super) fn new(socket: UnixStream) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let socket = tokio::net::UnixStream::from_std(socket)?;
+        Ok(Self { socket, asked: Vec::new(), reply: None, cpu: Duration::ZERO })
+    }
+
+    /// Has work begin on what may follow `answer`.
+    pub(super) async fn ask(&mut self, answer: &[u32]) {
+        if answer != self.asked && self.reply().await.is_ok() {
+            let kept = answer.iter().zip(&self.asked).take_while(|(a, b)| a == b).count();
+            (self.asked, self.reply) = (answer.to_vec(), None);
+            // If the process has ended, reading will tell.
+            _ = self.socket.write_all(&frame(&(kept, &answer[kept..]))).await;
+        }
+    }
+
+    /// A bit for each token that may follow the answer last asked about, at first an empty one.
+    /// An error is final.
+    pub async fn reply(&mut self) -> Result<Bytes, String> {
+        if let Some(reply) = &self.reply {
+            return reply.clone();
+        }
+        let read = async {
+            let mut bytes = vec![0; self.socket.read_u32_le().await.ok()? as usize];
+            self.socket.read_exact(&mut bytes).await.ok()?;
+            decode::<Reply>(&bytes).ok()
+        };
+        let (cpu, reply) = read.await.unwrap_or_else(|| {
+            let all = Duration::from_secs(allowance_s(self.asked.len()));
+            (all, Err("it takes too much time or memory to follow".into()))
+        });
+        self.cpu = cpu;
+        self.reply.insert(reply).clone()
+    }
+}
+
+fn allowance_s(tokens: usize) -> u64 {
+    CPU_S + tokens as u64 / TOKENS_A_SECOND
+}
+
+/// The process from which the others are forked. It ends with its gateway, and must have one thread.
+pub fn serve_grammars() -> Result<()> {
+    let mut control = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let factory = factory(read_frame(&mut control)?)?;
+    // SAFETY: ignoring a signal installs no handler. Children then leave no zombies.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_IGN) };
+    loop {
+        let mut space = [MaybeUninit::uninit(); FD_SPACE];
+        let mut extra = RecvAncillaryBuffer::new(&mut space);
+        net::recvmsg(
+            &control,
+            &mut [IoSliceMut::new(&mut [0])],
+            &mut extra,
+            net::RecvFlags::empty(),
+        )?;
+        let Some(RecvAncillaryMessage::ScmRights(mut sent)) = extra.drain().next() else {
+            return Ok(());
+        };
+        let socket = sent.next().context("no socket came")?;
+        // SAFETY: this process has one thread, so its copy holds no lock.
+        if unsafe { libc::fork() } == 0 {
+            limit(Resource::Core, 0)?;
+            limit(Resource::Data, MEMORY_BYTES)?;
+            rustix::process::nice(NICENESS)?;
+            // If many fill the machine's memory together, the kernel is to end these first.
+            _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+            return follow(&factory, socket.into(), |tokens| {
+                limit(Resource::Cpu, allowance_s(tokens))
+            });
+        }
+    }
+}
+
+fn limit(what: Resource, to: u64) -> Result<()> {
+    Ok(setrlimit(what, Rlimit { current: Some(to), ..getrlimit(what) })?)
+}
+
+fn factory((words, ends): (Vec<Vec<u8>>, Vec<u32>)) -> Result<ParserFactory> {
+    let trie = TokTrie::from(&TokRxInfo::new(words.len() as u32, ends[0]), &words);
+    let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie.with_eos_tokens(&ends)));
+    let mut factory = ParserFactory::new_simple(&tokens)?;
+    factory.quiet().limits_mut().verbose_errors = false;
+    Ok(factory)
+}
+
+/// Replies to one [`Grammar`] until it is dropped. `allow` gives the time for an answer of so many tokens.
+fn follow(
+    factory: &ParserFactory,
+    mut socket: UnixStream,
+    allow: fn(usize) -> Result<()>,
+) -> Result<()> {
+    allow(0)?;
+    let grammar = TopLevelGrammar::from_lark(read_frame(&mut socket)?);
+    let fresh = Matcher::new(factory.create_parser(grammar));
+    let (mut matcher, mut answer) = (fresh.clone(), Vec::new());
+    let mut consumed = Ok(());
+    loop {
+        let mask = consumed.and_then(|()| matcher.compute_mask_or_eos()).and_then(|mask| {
+            ensure!(!mask.is_zero(), "nothing fits it");
+            Ok(mask.as_slice().iter().flat_map(|bits| bits.to_le_bytes()).collect())
+        });
+        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
+        socket.write_all(&frame::<Reply>(&(cpu, mask.map_err(first_line))))?;
+
+        let (mut kept, more): Question = read_frame(&mut socket)?;
+        let goes_back = kept < answer.len();
+        answer.splice(kept.., more);
+        allow(answer.len())?;
+        if goes_back {
+            (matcher, kept) = (fresh.clone(), 0);
+        }
+        consumed = matcher.consume_tokens(&answer[kept..]);
+    }
+}
+
+/// The rest of llguidance's errors quotes the grammar.
+fn first_line(error: anyhow::Error) -> String {
+    error.to_string().lines().next().unwrap_or_default().to_owned()
+}
+
+fn frame<T: Serialize>(message: &T) -> Vec<u8> {
+    let body = encode(message);
+    [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
+}
+
+fn read_frame<T: DeserializeOwned>(socket: &mut UnixStream) -> Result<T> {
+    let mut length = [0; 4];
+    socket.read_exact(&mut length)?;
+    let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
+    socket.read_exact(&mut bytes)?;
+    Ok(decode(&bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, thread};
+
+    use hearthmesh_model::{
+        Model,
+        text::{Allowed, CallReader, Part, Sampling},
+    };
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::gateway::{
+        generator::Generator,
+        language::{Completion, Completions, Finish, Settings},
+    };
+
+    /// On a thread, since a test's program cannot serve grammars.
+    fn grammar(text: &Text, allowed: &Allowed) -> Grammar {
+        let (mut ours, theirs) = UnixStream::pair().unwrap();
+        let factory = factory(vocabulary(text)).unwrap();
+        thread::spawn(move || follow(&factory, theirs, |_| Ok(())));
+        ours.write_all(&frame(&text.calls().grammar(allowed).unwrap())).unwrap();
+        Grammar::new(ours).unwrap()
+    }
+
+    fn shared() -> Arc<Completions> {
+        Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_schema_is_kept_through_any_rows_and_any_rewinds() {
+        let word = json!({ "type": "string", "pattern": "^[a-z ]{3,9}$" });
+        let schema = json!({ "type": "array", "items": word, "minItems": 4, "maxItems": 4 });
+        let (shared, allowed) = (shared(), Allowed { schema: Some(schema), ..Allowed::default() });
+        for seed in 0..30 {
+            let (mut rng, sampling) =
+                (StdRng::seed_from_u64(seed), Sampling { seed, ..Sampling::default() });
+            let settings = Settings {
+                sampling,
+                max_tokens: 200,
+                stops: vec!["e".into()],
+                ..Settings::default()
+            };
+            let (mut answer, mut reader) = Completion::new(shared.clone(), settings);
+            answer.grammar = Some(grammar(&shared.model.text, &allowed));
+            let mut released = 0;
+            loop {
+                let goes_on =
+                    answer.pick(shared.model.embed(&[rng.random_range(0..300)])).await.is_some();
+                let count = rng.random_range(released..=answer.picked());
+                if rng.random_ratio(1, 4) && count < answer.picked() {
+                    answer.rewind(count);
+                } else if !goes_on {
+                    break answer.release(answer.picked(), None);
+                } else if rng.random_ratio(1, 3) {
+                    released = count;
+                    answer.release(count, None);
+                }
+            }
+            let pieces: Vec<_> = std::iter::from_fn(|| reader.pieces.try_recv().ok()).collect();
+            assert_eq!(pieces.last().unwrap().finish, Some(Finish::Stop));
+            let text: String = pieces.into_iter().map(|piece| piece.text).collect();
+            let words: [String; 4] = serde_json::from_str(&text).expect(&text);
+            assert!(words.iter().all(|word| (3..=9).contains(&word.len())), "{text}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_model_that_may_call_is_free_until_it_begins_to() {
+        let (shared, schema) =
+            (shared(), json!({ "properties": { "to": { "type": "string" } }, "type": "object" }));
+        let tools = vec![("go".into(), schema.clone()), ("go_on".into(), schema)];
+        let call = |name, to: Value| {
+            format!(
+                "<tool_call>\n{{\"name\": \"{name}\", \"arguments\": {{\"to\":{to}}}}}\n</tool_call>"
+            )
+        };
+        let (one, other) = (call("go", json!("}\\\"{")), call("go_on", json!("é")));
+        for (said, parallel, wanted) in [
+            ("a <tool> <tool_c".to_owned(), true, Some("a <tool> <tool_c")),
+            (format!("<<{one}\n{other}"), true, Some(r#"<<|go{"to":"}\\\"{"}|go_on{"to":"é"}"#)),
+            (format!("{one}\n{other}"), false, None),
+            (format!("So {}", call("stay", json!(""))), true, None),
+            (format!("So {}", call("go", json!(1))), true, None),
+            (one[..one.len() - 1].to_owned(), true, None),
+        ] {
+            let (text, allowed) = (
+                &shared.model.text,
+                Allowed { tools: tools.clone(), parallel, ..Allowed::default() },
+            );
+            let (mut grammar, mut fits) = (grammar(text, &allowed), true);
+            let tokens = [&text.encode(&said).unwrap(), &text.ends()[..1]].concat();
+            for (place, token) in tokens.iter().map(|it| *it as usize).enumerate() {
+                grammar.ask(&tokens[..place]).await;
+                fits &=
+                    grammar.reply().await.is_ok_and(|mask| mask[token / 8] >> (token % 8) & 1 == 1);
+            }
+            let parts = CallReader::new(text.calls(), &allowed).push(&said, true).into_iter();
+            let read = parts.map(|part| match part {
+                Part::Words(words) => words,
+                Part::Call(name) => format!("|{name}"),
+                Part::Argument(letter) => letter.into(),
+            });
+            assert_eq!(fits.then(|| read.collect::<String>()).as_deref(), wanted, "{said}");
+        }
+    }
+}
