@@ -113,7 +113,7 @@ def test_the_users_guide_works_as_written(pool, tmp_path):
     given |= {"RECEIPT": pool.bad[0]["receipt"], "PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
     said = ""
     for language, code in re.findall(r"```(\w+)\n(.*?)```", (ROOT / "docs" / "using.md").read_text(), re.S):
-        if "openai" in code:
+        if "openai" in code.lower():
             continue
         program = {"python": [sys.executable, "-c"], "sh": ["bash", "-ec"]}[language]
         said += subprocess.check_output([*program, code], cwd=tmp_path, env=os.environ | given, text=True)

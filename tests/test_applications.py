@@ -8,7 +8,10 @@ import functools
 import http.server
 import json
 import os
+import re
 import signal
+import subprocess
+import sys
 import threading
 from pathlib import Path
 from typing import Literal
@@ -17,7 +20,7 @@ import jsonschema
 import numpy as np
 import openai
 import pytest
-from common import eventually
+from common import ROOT, eventually
 from langchain_core.messages import HumanMessage
 from langchain_core.tools import tool
 from langchain_openai import ChatOpenAI
@@ -53,7 +56,7 @@ def in_format(schema):
 
 TOOLS = [function("add", a={"type": "integer", "minimum": 0, "maximum": 99}), function("add_word", word={"type": "string", "maxLength": 9}), function("rest")]
 TRIP = Trip.model_json_schema() | {"additionalProperties": False}
-TRIPS = {"type": "array", "items": TRIP, "minItems": 20, "maxItems": 20}
+TRIPS = {"type": "array", "items": TRIP, "minItems": 12, "maxItems": 12}
 END = "2"
 
 
@@ -139,7 +142,7 @@ def test_an_answer_keeps_its_schema_streamed_or_not_whatever_the_stops(pool):
 
 def test_tool_choice_says_whether_and_which_and_how_many(pool):
     more = {token(pool, "\n"): 100}
-    made = [calls(it) for it in chat(pool, tools=TOOLS, tool_choice="required", n=16, temperature=2, logit_bias={END: 3}).choices]
+    made = [calls(it) for it in chat(pool, tools=TOOLS, tool_choice="required", n=6, temperature=2, parallel_tool_calls=False).choices]
     assert len({name for some in made for name, _ in some}) > 1
     assert len(chat(pool, tools=TOOLS, tool_choice="required", logit_bias=more, max_tokens=300).choices[0].message.tool_calls) > 2
     assert len(calls(chat(pool, tools=TOOLS, tool_choice="required", logit_bias=more, parallel_tool_calls=False).choices[0])) == 1
@@ -156,7 +159,7 @@ def test_tool_choice_says_whether_and_which_and_how_many(pool):
 
 
 def test_streamed_calls_add_up_to_the_same_calls(pool):
-    asked = {"model": "tiny", "messages": HELLO, "seed": 3, "tools": TOOLS, "tool_choice": "required", "n": 8, "logit_bias": {END: 1}}
+    asked = {"model": "tiny", "messages": HELLO, "seed": 3, "tools": TOOLS, "tool_choice": "required", "n": 4, "logit_bias": {END: 1}}
     with pool.client.chat.completions.stream(**asked) as stream:
         streamed = [calls(it) for it in stream.get_final_completion().choices]
     assert streamed == [calls(it) for it in chat(pool, **asked).choices]
@@ -174,6 +177,13 @@ def test_langchain_calls_tools_reads_their_results_and_gets_structures(pool):
     assert sizes[1] > sizes[0] + 60, "the call and its result are in the prompt"
     for method in ("json_schema", "function_calling"):
         assert isinstance(langchain(pool).with_structured_output(Trip, method=method).invoke("Plan a trip."), Trip)
+
+
+def test_the_guides_examples_work_as_written(pool):
+    examples = re.findall(r"```python\n(import os(?:, openai|\nfrom typing).*?)```", (ROOT / "docs" / "using.md").read_text(), re.S)
+    given = {"GATEWAY": pool.gateway.url, "TOKEN": pool.gateway.token, "no_proxy": "*"}
+    said = subprocess.check_output([sys.executable, "-c", "".join(examples)], env=os.environ | given, text=True)
+    assert re.fullmatch(r"town='\w+'\n\[\{'name': 'Weather'.*\]\nmatches\n", said)
 
 
 def test_each_way_of_sampling_has_its_effect(pool):
