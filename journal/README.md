@@ -9,6 +9,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | --- | --- |
 | [framing](framing.md) | Faithful kernels could be framed. The bound now covers each operator, and a volunteer attacks its own backend; it checks every hop only if that fails. |
 | [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
+| [exact-reference](exact-reference.md) | Sixteen lanes in a fixed tree give the same bits everywhere, about as fast as before; `exact` is the default on a processor, and every pass carries a known answer. |
 | [shadows](shadows.md) | A transformer's bound is 4.5 times the worst of 48 shadows, half of them on the class's own grid; its mean is held tighter. |
 | [reference](reference.md) | One forward pass on `gemm` serves every family, the reference and the shadows; a model's id leaves out its calibration. |
 | [hits-and-coverage](hits-and-coverage.md) | Three hits convict, hits are never forgotten, and the coverage is derived from the draw alone. |

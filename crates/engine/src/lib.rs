@@ -29,4 +29,4 @@ pub use remote::{Remote, read_answer as read_backend_answer};
 pub use room::PLANNED_ROWS;
 pub use self_test::{Fit, SelfTest};
 pub use sequences::Sequences;
-pub use stage_test::{Finding, test_stage};
+pub use stage_test::{Finding, affordable_rows, test_stage};

@@ -1,9 +1,12 @@
 //! The self-test for a stage of a language model: drives a backend as the pool will, and audits it.
 //!
-//! Invariant: a class suits only if the auditors' own test passes every row with its error
-//! multiplied by [`MARGIN`].
+//! Invariant: a class suits only if the auditors' own test passes every row of the short sessions
+//! with its error multiplied by [`MARGIN`], and most rows in each part of the longest one.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    ops::{Range, RangeInclusive},
+    thread,
+};
 
 use hearthmesh_model::{Block, Class, Element, Matrix, Tensor, language::Transformer};
 use rand::{SeedableRng, rngs::StdRng};
@@ -22,6 +25,8 @@ const MARGIN: f32 = 1.5;
 /// is as long as the stage's window, or `LONG_ROWS`, and then some.
 const PROMPT_ROWS: [usize; 3] = [1, 9, 40];
 const LONG_ROWS: RangeInclusive<usize> = 256..=4096;
+/// The longest session is judged in parts of so many rows, and without shadows, each of which would cost as much.
+const PART_ROWS: usize = 32;
 const CHUNK_ROWS: usize = 128;
 const TOKENS: usize = 8;
 /// How many rows a session has whose rows grow, or shrink, one after another.
@@ -47,11 +52,26 @@ struct Session {
     exact: Matrix,
 }
 
+/// The longest session that costs at most so many `billions` of multiply-adds.
+pub fn affordable_rows(stage: &Transformer, billions: usize) -> usize {
+    let model = stage.layers().architecture();
+    let seen = |layer, row: usize| model.attention(layer).window.map_or(row, |most| row.min(most));
+    let mut spent = 0;
+    let is_affordable = |row: &usize| {
+        let seen: usize = model.layers.clone().map(|layer| seen(layer, *row)).sum();
+        spent += stage.layers().weights() + 2 * seen * model.heads * model.head_size;
+        spent <= billions * 1_000_000_000
+    };
+    (0..model.context_length).take_while(is_affordable).count()
+}
+
 /// Tries `wanted`, or else each class, the tightest first. The findings end at the first that suits.
+/// The longest session has `longest_rows`, or as many of those as the backend answers.
 pub fn test_stage(
     backend: &dyn Backend,
     stage: &Transformer,
     wanted: Option<Class>,
+    longest_rows: usize,
 ) -> Result<Vec<Finding>, BackendError> {
     // Fixed, so that a machine gets the same result each time.
     let rng = &mut StdRng::seed_from_u64(0);
@@ -74,7 +94,8 @@ pub fn test_stage(
     let growing = ladder(backend, stage, &typical, 2f32.sqrt(), FIRST_SESSION + 1)?;
     let shrinking = ladder(backend, stage, &typical, 0.5, FIRST_SESSION + 2)?;
     let needed = size(typical.row(1)) / 8.0..=size(typical.values());
-    let judge = |class| {
+    let mut longest = None;
+    let mut judge = |class| {
         if sessions.iter().any(|it| it.rows_inside(stage, class) < it.x.rows()) {
             return Err("a row is beyond the noise bound, or too near it");
         }
@@ -84,7 +105,15 @@ pub fn test_stage(
         let least = inside(&shrinking).into_iter().fold(f32::MAX, f32::min);
         let most = inside(&growing).into_iter().fold(0.0, f32::max);
         let covers = least <= *needed.start() && *needed.end() <= most;
-        covers.then_some(least..=most).ok_or("it errs on rows of sizes that this stage meets")
+        if !covers {
+            return Err("it errs on rows of sizes that this stage meets");
+        }
+        let rows = longest_rows.clamp(TOKENS, model.context_length.max(TOKENS));
+        let longest = longest.get_or_insert_with(|| {
+            as_far_as_it_goes(backend, stage, stage.typical_input(rows, rng))
+        });
+        let holds = longest.as_ref().is_some_and(|it| it.mostly_holds(stage, class));
+        holds.then_some(least..=most).ok_or("it errs in long sessions")
     };
 
     // A machine that keeps few bits errs in proportion to a value's size, which `q8` does not allow.
@@ -99,8 +128,7 @@ pub fn test_stage(
             .iter()
             .flat_map(|it| least_drifts(stage, class, [&it.x, &it.y, &it.exact]))
             .collect();
-        drifts.sort_by(f32::total_cmp);
-        let drift = drifts[drifts.len() / 2];
+        let drift = median(&mut drifts);
         let sizes = if !crate::open::holds(class, stage.calibration()) {
             Err("this stage's values overflow it")
         } else if drift * MARGIN > 1.0 {
@@ -127,8 +155,7 @@ fn side_by_side(
     loop {
         let (mut steps, mut forgotten) = (Vec::new(), Vec::new());
         for ((x, (at, _)), session) in inputs.iter().zip(&outputs).zip(first_session..) {
-            let end = (at + CHUNK_ROWS).min(x.rows().saturating_sub(TOKENS)).max(at + 1);
-            steps.extend((*at < x.rows()).then(|| step(session, x, *at..end)));
+            steps.extend((*at < x.rows()).then(|| step(session, x, next_rows(*at, x))));
             if at + TOKENS / 2 == x.rows() {
                 forgotten.push(Step { position: *at, ..step(session, x, 1..3) });
             }
@@ -142,6 +169,34 @@ fn side_by_side(
             *at += place(step, output, y)?;
         }
     }
+}
+
+/// A prompt in chunks, then single rows, up to the first step that fails: a volunteer signs nothing
+/// from there on. The reference is computed meanwhile.
+fn as_far_as_it_goes(backend: &dyn Backend, stage: &Transformer, x: Matrix) -> Option<Session> {
+    let (mut y, mut at, session) = (x.clone(), 0, FIRST_SESSION);
+    let exact = thread::scope(|scope| {
+        let exact = scope.spawn(|| stage.reference(&x));
+        while at < x.rows() {
+            let next = [step(session, &x, next_rows(at, &x))];
+            let Ok(rows) = place(&next[0], backend.run_steps(&next).remove(0), &mut y) else {
+                break;
+            };
+            at += rows;
+        }
+        backend.close(session);
+        exact.join().expect("the reference does not panic")
+    });
+    (at > 0).then(|| Session { x: x.slice(0..at), y: y.slice(0..at), exact: exact.slice(0..at) })
+}
+
+/// The step of `x` that begins `at` that row.
+fn next_rows(at: usize, x: &Matrix) -> Range<usize> {
+    at..(at + CHUNK_ROWS).min(x.rows().saturating_sub(TOKENS)).max(at + 1)
+}
+
+fn median(drifts: &mut [f32]) -> f32 {
+    *drifts.select_nth_unstable_by(drifts.len() / 2, f32::total_cmp).1
 }
 
 /// Else a backend that restarts would go on without its caches, and be flagged. Rows that it was to
@@ -209,6 +264,17 @@ fn place(
 impl Session {
     fn new(stage: &Transformer, x: Matrix, y: Matrix) -> Self {
         Self { exact: stage.reference(&x), x, y }
+    }
+
+    /// Whether most rows of each part pass with the margin. At far positions an honest `fp32` needs
+    /// shadows, for its angles, so there an audit decides all but gross errors.
+    fn mostly_holds(&self, stage: &Transformer, class: Class) -> bool {
+        let is_calm = |class| {
+            let mut drifts = least_drifts(stage, class, [&self.x, &self.y, &self.exact]);
+            drifts.chunks_mut(PART_ROWS).all(|part| median(part) * MARGIN <= 1.0)
+        };
+        let passes_audit = || stage.measure(&self.x, &self.y, class).beyond.is_none();
+        is_calm(class) || class == Class::Fp32 && is_calm(Class::Fp16) && passes_audit()
     }
 
     /// How many rows pass, with the margin, before one does not.

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use hearthmesh_engine::{Guarded, Options, classes, open, test_stage};
+use hearthmesh_engine::{Guarded, Options, affordable_rows, classes, open, test_stage};
 use hearthmesh_model::language::{Attention, Cache, Exact, Layers, Machine, Op, Shadow};
 use parking_lot::Mutex;
 
@@ -18,6 +18,8 @@ pub enum Fault {
     NeverForgets,
     GoesOnWithoutRows,
     KeepsOnly64Rows,
+    /// Positions stop at this one, as when a table of angles ends.
+    LastPosition(usize),
     SkipsALayer,
     FourBitWeights,
     /// Above this mean square a norm gives zeros, as one does whose sum overflows.
@@ -54,7 +56,8 @@ impl Machine for Faulty {
 
     fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
         let lost = if self.fault == Some(Fault::WrongPositions) { self.position } else { 0 };
-        self.machine.angles(position - lost, attention)
+        let last = if let Some(Fault::LastPosition(last)) = self.fault { last } else { usize::MAX };
+        self.machine.angles(last.min(position - lost), attention)
     }
 
     fn runs(&self, layer: usize) -> bool {
@@ -120,7 +123,7 @@ type Passed = (Class, std::ops::RangeInclusive<f32>);
 
 pub fn passes(backend: &dyn Backend, model: &Model, position: usize) -> Option<Passed> {
     let stage = model.language().unwrap().stage(position).unwrap();
-    let findings = test_stage(backend, stage, None).ok()?;
+    let findings = test_stage(backend, stage, None, affordable_rows(stage, 10)).ok()?;
     findings.into_iter().find_map(|it| Some((it.class, it.sizes.ok()?)))
 }
 
@@ -156,6 +159,15 @@ fn it_finds_the_class_of_the_built_in_engine() {
 fn it_refuses_broken_backends() {
     let model = Model::tiny(8);
     Class::LANGUAGE.into_iter().for_each(|class| refuses_each_fault(&model, 2, class));
+}
+
+#[test]
+fn it_refuses_a_backend_that_errs_only_near_the_end_of_the_context() {
+    let model = Model::tiny(8);
+    let broken = Emulated::new(&model, 2, Class::Fp32, Some(Fault::LastPosition(4_000)));
+    assert_eq!(passes(&broken, &model, 2), None);
+    let findings = test_stage(&broken, model.language().unwrap().stage(2).unwrap(), None, 584);
+    assert!(findings.unwrap()[0].sizes.is_ok(), "short sessions do not show it");
 }
 
 #[test]

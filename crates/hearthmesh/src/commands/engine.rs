@@ -3,11 +3,18 @@
 use std::{num::NonZero, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, BackendError, Finding, Guarded, Options, Sequences, test_stage};
+use hearthmesh_engine::{
+    Backend, BackendError, Finding, Guarded, Options, Sequences, affordable_rows, test_stage,
+};
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
 
 use super::self_test::ComputeArgs;
+
+/// The multiply-adds of the longest session, before joining and in a self-test for its own sake.
+/// A core does some 30 billion a second, and both the backend and the reference must do them.
+const BILLIONS_AT_START: usize = 80;
+pub const BILLIONS_ALONE: usize = 320;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "For a language model")]
@@ -21,6 +28,9 @@ pub struct EngineArgs {
     /// How many of the stage's layers it puts on a GPU [default: all, if it finds one]
     #[arg(long, env = "HEARTHMESH_GPU_LAYERS", value_name = "N")]
     gpu_layers: Option<usize>,
+    /// The length of the self-test's longest session [default: the context, or as much of it as is cheap]
+    #[arg(long, env = "HEARTHMESH_TEST_ROWS", value_name = "N")]
+    pub test_rows: Option<usize>,
     /// How many sessions the server at --backend can keep open
     #[arg(long, env = "HEARTHMESH_BACKEND_SESSIONS", default_value = "64", value_name = "N")]
     backend_sessions: NonZero<u32>,
@@ -57,7 +67,14 @@ pub fn ready(
     let passed = if skip_self_test {
         wanted.map(|class| (class, Guarded::ASSUMED_SIZES))
     } else {
-        let findings = match test_stage(&*backend, language.stage(stage.position())?, wanted) {
+        let (tested, context) =
+            (language.stage(stage.position())?, language.manifest().context_length);
+        let rows =
+            compute.engine.test_rows.unwrap_or_else(|| affordable_rows(tested, BILLIONS_AT_START));
+        if rows < context {
+            println!("Sessions are tried up to {rows} rows. For all, give --test-rows {context}.");
+        }
+        let findings = match test_stage(&*backend, tested, wanted, rows) {
             Err(error @ BackendError::Failed(_)) if compute.backend.is_some() => {
                 return Err(error)
                     .context("the self-test could not run; is the server at --backend up?");

@@ -3,7 +3,9 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Coverage, Options, Remote, SelfTest, default_class};
+use hearthmesh_engine::{
+    Backend, Coverage, Options, Remote, SelfTest, affordable_rows, default_class,
+};
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
 
@@ -116,7 +118,7 @@ impl ComputeArgs {
     }
 }
 
-pub fn run(Args { model, stage, stages, compute }: Args) -> Result<Outcome> {
+pub fn run(Args { model, stage, stages, mut compute }: Args) -> Result<Outcome> {
     let model = Model::open_or_split(&model, stages).with_context(|| {
         format!("cannot use {}; give --model the pool's model file", model.display())
     })?;
@@ -126,7 +128,9 @@ pub fn run(Args { model, stage, stages, compute }: Args) -> Result<Outcome> {
         println!("Its known answer is in the pool file, and is checked by `hearthmesh volunteer`.");
         return Ok(Outcome::Fine);
     }
-    if model.language().is_some() {
+    if let Some(language) = model.language() {
+        let rows = affordable_rows(language.stage(stage.position())?, engine::BILLIONS_ALONE);
+        compute.engine.test_rows.get_or_insert(rows);
         return Ok(Outcome::of(engine::ready(&compute, &model, stage, false)?.is_some()));
     }
     let class = compute.test(&*compute.backend(&model, stage)?, &model, stage)?;

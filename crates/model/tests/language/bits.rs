@@ -69,6 +69,23 @@ fn pinned_gemma() {
     have_their_bits(&REAL[1..]);
 }
 
+/// Processors differ most in denormals and in the NaNs that they make.
+#[test]
+fn pinned_rows_of_every_size() {
+    let outputs = ["llama", "gemma3"].map(|name| {
+        let (layers, ends) = open(name);
+        let sizes = [1e-42, -1e-38, 0.0, 1e-20, 1.0, 1e20, 1e38, f32::INFINITY, 1.0];
+        let mut x = session(&ends, sizes.len(), 2);
+        for (row, size) in sizes.into_iter().enumerate() {
+            x.row_mut(row).iter_mut().for_each(|value| *value *= size);
+        }
+        let y = one_pass(&layers, &x);
+        assert!(y.row(0).iter().all(|value| *value != 0.0) && y.row(8)[0].is_nan());
+        [ends.logits(&y), y]
+    });
+    assert_eq!(hash(outputs.as_flattened()), "796493dc611aad3b");
+}
+
 #[test]
 fn a_shadow_too_does_not_depend_on_steps() {
     let (layers, ends) = open("gemma3");
