@@ -9,8 +9,10 @@ accelerate and gguf.
 import argparse
 import contextlib
 import copy
+import functools
 import random
 import re
+import sys
 import warnings
 from pathlib import Path
 
@@ -20,9 +22,13 @@ from transformers import AutoModelForCausalLM, AutoTokenizer, DynamicCache
 
 warnings.simplefilter("ignore", FutureWarning)
 ROOT = Path(__file__).resolve().parents[2]
+sys.path.append(str(ROOT / "checks"))
+from greedy import prompts  # noqa: E402
+
 TYPES = {"fp32": torch.float32, "fp16": torch.float16, "bf16": torch.bfloat16, "q8": torch.float32}
+CHUNK_ROWS = 1024
 TEXTS = {"prose": "docs/*.md", "code": "crates/*/src/*.rs"}
-TOKEN_KINDS = [*TEXTS, "random", "one-token", "phrase"]
+TOKEN_KINDS = [*TEXTS, "ordinary", "random", "one-token", "phrase"]
 
 
 def one_row(x):
@@ -73,7 +79,7 @@ def stage_of(model, layers, dtype=torch.float32, attention="eager"):
 
 def run(stage, x, step=None):
     x, cache = x.to(stage.layers[0].mlp.up_proj.weight.dtype), DynamicCache(config=stage.config)
-    steps = [stage(inputs_embeds=rows[None], past_key_values=cache) for rows in x.split(step or len(x))]
+    steps = [stage(inputs_embeds=rows[None], past_key_values=cache) for rows in x.split(step or CHUNK_ROWS)]
     return torch.cat([it.last_hidden_state[0] for it in steps])
 
 
@@ -181,10 +187,21 @@ def ways(model, layers, cheats):
     return found
 
 
+@functools.cache
+def ordinary_prompts():
+    """Those of `checks/greedy.py`, less its repeated words."""
+    made = [prompt for seed in range(8) for prompt in prompts(random.Random(seed))]
+    return [prompt for prompt in made if len(set(prompt.split())) > 1]
+
+
 def tokens_of(kind, rows, tokenizer):
     anything = lambda count: [random.randrange(len(tokenizer)) for _ in range(count)]
     if kind in ("random", "one-token", "phrase"):
         tokens = anything({"random": rows, "one-token": 1, "phrase": 7}[kind]) * rows
+    elif kind == "ordinary":
+        tokens = []
+        while len(tokens) < rows:
+            tokens += tokenizer.encode(random.choice(ordinary_prompts()), add_special_tokens=False)
     else:
         files = sorted(ROOT.glob(TEXTS.get(kind, TEXTS["prose"])))
         text = "".join(file.read_text() for file in files)
@@ -225,6 +242,8 @@ def main():
                 tensors = {f"output.{way}": compute(x) for way, compute in machines.items()}
                 file = args.folder / f"{kind}.{args.rows}.{args.seed}-{n}.stage{number}.safetensors"
                 save_file({"input": x, **tensors}, file, {"layers": f"{layers.start}..{layers.stop}"})
+        if number == max(args.only or [args.stages]):
+            break
         exact = stage_of(model, layers, attention="sdpa")
         sessions = {key: run(exact, x) for key, x in sessions.items()}
 

@@ -48,6 +48,8 @@ pub(crate) struct Trip {
     pub(crate) audited: bool,
     /// It did not end with its answer's last token.
     pub(crate) is_broken_off: bool,
+    /// It ended in values that are not finite, and nobody has paid for that yet.
+    pub(crate) is_spoilt: bool,
     /// The hops that came back signed.
     pub(crate) ran: StageSet,
     /// The hops that were recomputed, or are about to be.

@@ -1,9 +1,11 @@
 //! Holds recorded sessions, and the built-in engine on their inputs, to the noise bound.
 //!
-//! `survey_bound MODEL.gguf STAGES DITHERS RECORDING...` prints a line of JSON for each class of each
-//! recording. The engine runs each input `DITHERS` times. `scripts/sessions/summarise.py` adds up.
+//! `survey_bound audit|whole MODEL.gguf STAGES DITHERS RECORDING...` prints a line of JSON for each
+//! hop. The engine runs each input `DITHERS` times. With `audit` each hop has fresh shadows, and only
+//! as many as an auditor would run. With `whole` an input's hops share one whole bound.
+//! `scripts/sessions/summarise.py` adds up.
 
-use std::{collections::BTreeMap, error::Error};
+use std::error::Error;
 
 use hearthmesh_engine::{Backend, Dithered, Options, Step, open};
 use hearthmesh_model::{Block, Element, Matrix, Model, Recording, Tensor};
@@ -24,15 +26,17 @@ fn run(engine: &dyn Backend, x: &Matrix) -> Option<Matrix> {
         .ok()
 }
 
-fn median_and_worst(mut drifts: Vec<f32>) -> [f32; 2] {
+/// The median, the mean and the worst.
+fn summary(mut drifts: Vec<f32>) -> [f32; 3] {
     drifts.sort_by(f32::total_cmp);
-    [drifts[drifts.len() / 2], drifts[drifts.len() - 1]].map(|drift| drift.min(f32::MAX))
+    let mean = drifts.iter().sum::<f32>() / drifts.len() as f32;
+    [drifts[drifts.len() / 2], mean, drifts[drifts.len() - 1]].map(|drift| drift.min(f32::MAX))
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [model, stages, dithers, files @ ..] = &arguments[..] else {
-        return Err("usage: survey_bound MODEL.gguf STAGES DITHERS RECORDING...".into());
+    let [mode, model, stages, dithers, files @ ..] = &arguments[..] else {
+        return Err("usage: survey_bound audit|whole MODEL.gguf STAGES DITHERS RECORDING...".into());
     };
     let model = Model::open_or_split(model.as_ref(), stages.parse()?)?;
     let (language, dithers) = (model.language().ok_or("not a language model")?, dithers.parse()?);
@@ -46,22 +50,25 @@ fn main() -> Result<(), Box<dyn Error>> {
         for (class, ways) in outputs {
             let backend = open(&model, position, class, &Options::default())?;
             let engine = Dithered { backend, class };
-            let bound = block.seeded(rand::random()).expect("it has shadows").bound(&x, class);
-            let mut hops = BTreeMap::<String, Vec<_>>::new();
+            let fresh = || block.with_seed(rand::random());
+            let whole = (mode == "whole").then(|| fresh().bound(&x, class));
             let ours = (0..dithers).filter_map(|_| Some(("built-in".into(), run(&engine, &x)?)));
-            let sample = ways.get("dithered").cloned();
             for (way, y) in ways.into_iter().chain(ours) {
-                let alone = bound.rows().iter().enumerate().map(|(at, it)| it.drift(y.row(at)));
-                let [by_row, with_mean] = [alone.collect(), bound.drift(&y)].map(median_and_worst);
-                let finite = y.values().iter().all(|value| value.is_finite());
-                hops.entry(way).or_default().push((by_row[0], with_mean[0], with_mean[1], finite));
+                let (drifts, is_hit, computed) = if let Some(bound) = &whole {
+                    let alone = bound.rows().iter().enumerate().map(|(at, it)| it.drift(y.row(at)));
+                    (alone.collect(), bound.drift(&y).iter().any(|drift| *drift > 1.0), 0)
+                } else {
+                    let (found, computed) = fresh().audit(&x, &y, class);
+                    let norm = |row| found.error.row(row).iter().map(|e| e * e).sum::<f32>().sqrt();
+                    ((0..x.rows()).map(norm).collect(), found.beyond.is_some(), computed)
+                };
+                let hop = json!({
+                    "file": file, "class": class, "way": way, "rows": x.rows(), "hit": is_hit,
+                    "finite": y.values().iter().all(|value| value.is_finite()),
+                    "drifts": summary(drifts), "passes": 1.0 + computed as f32 / x.rows() as f32,
+                });
+                println!("{hop}");
             }
-            let shadows = sample.map(|y| block.audit(&x, &y, class).1);
-            let rows = x.rows();
-            println!(
-                "{}",
-                json!({"file": file, "class": class, "rows": rows, "shadows": shadows, "hops": hops})
-            );
         }
     }
     Ok(())

@@ -28,13 +28,19 @@ type Computed = Result<Tensor, BackendError>;
 
 impl Checked {
     /// The first that is safe of `coarse` and `exact`, rounded as the volunteer will sign it.
-    fn choose(&self, input: &Tensor, coarse: Computed, exact: &Tensor) -> Option<Tensor> {
+    fn choose(
+        &self,
+        position: usize,
+        input: &Tensor,
+        coarse: Computed,
+        exact: &Tensor,
+    ) -> Option<Tensor> {
         let (x, exact) = (input.unpack(), exact.unpack());
         let outputs = coarse.iter().map(Tensor::unpack).chain([exact.clone()]);
         let mut rounded = outputs.map(|y| Tensor::round(&y, self.class.element()));
         rounded.find(|y| {
             let y = y.unpack();
-            let drifts = || least_drifts(&self.stage, self.class, [&x, &y, &exact]);
+            let drifts = || least_drifts(&self.stage, self.class, position, [&x, &y, &exact]);
             y.shape() == x.shape() && drifts().into_iter().all(|drift| drift <= DRIFT_MAX)
         })
     }
@@ -44,14 +50,14 @@ impl Backend for Checked {
     fn run(&self, input: &Tensor) -> Computed {
         let exact = self.exact.run(input)?;
         // A lone step need not have its class's type, so it can hold what overflows that.
-        Ok(self.choose(input, self.coarse.run(input), &exact).unwrap_or(exact))
+        Ok(self.choose(0, input, self.coarse.run(input), &exact).unwrap_or(exact))
     }
 
     fn run_steps(&self, steps: &[Step]) -> Vec<Computed> {
         let both = self.coarse.run_steps(steps).into_iter().zip(self.exact.run_steps(steps));
         let chosen = steps.iter().zip(both).map(|(step, (coarse, exact))| {
             let too_large = BackendError::Declined("its class's type cannot hold the output");
-            self.choose(&step.input, coarse, &exact?).ok_or(too_large)
+            self.choose(step.position, &step.input, coarse, &exact?).ok_or(too_large)
         });
         chosen.collect()
     }
@@ -70,9 +76,10 @@ impl Backend for Checked {
 pub(crate) fn least_drifts(
     stage: &Transformer,
     class: Class,
+    position: usize,
     [x, y, exact]: [&Matrix; 3],
 ) -> Vec<f32> {
-    let limits = stage.least_limits(x, exact, class);
+    let limits = stage.least_limits(position, x, exact, class);
     let drift = |row| {
         let values = y.row(row).iter().zip(exact.row(row)).zip(limits.row(row));
         let squares: f32 = values.map(|((y, exact), limit)| ((y - exact) / limit).powi(2)).sum();

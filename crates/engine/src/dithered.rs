@@ -28,8 +28,10 @@ impl Dithered {
         }
         dither.undo(&mut y);
         // A machine that keeps more bits than its class does not lose them here.
-        let finer = output.element() == Element::F32;
-        Ok(Tensor::round(&y, if finer { Element::F32 } else { self.class.element() }))
+        // But one that goes beyond the class's range must be seen to, before it is signed.
+        let stored = Tensor::round(&y, self.class.element());
+        let finer = output.element() == Element::F32 && stored.is_finite();
+        Ok(if finer { Tensor::round(&y, Element::F32) } else { stored })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearthmesh_model::{Arithmetic, Class, Model, ModelError, language::Calibration};
+use hearthmesh_model::{Arithmetic, Class, Model, ModelError};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{Backend, Builtin, exact::Exact, transformer::Transformer};
@@ -54,14 +54,7 @@ pub fn classes(model: &Model) -> Vec<Class> {
     let Some(language) = model.language() else { return Class::ALL.into() };
     let stages = &language.manifest().calibration;
     let classes = [Class::Q8, Class::Fp32, Class::Bf16, Class::Fp16].into_iter();
-    classes.filter(|class| stages.iter().all(|stage| holds(*class, stage))).collect()
-}
-
-/// Whether the values that are usual in a stage are within the range of `class`.
-pub(crate) fn holds(class: Class, stage: &Calibration) -> bool {
-    let mut peak = [stage.peak];
-    class.round(&mut peak);
-    peak[0].is_finite()
+    classes.filter(|class| stages.iter().all(|stage| stage.is_held_by(*class))).collect()
 }
 
 /// `exact`, unless the stage is to run on a GPU, which only coarse classes can.

@@ -126,10 +126,10 @@ pub fn test_stage(
     for &class in if wanted.is_some() { wanted.as_slice() } else { classes } {
         let mut drifts: Vec<_> = sessions
             .iter()
-            .flat_map(|it| least_drifts(stage, class, [&it.x, &it.y, &it.exact]))
+            .flat_map(|it| least_drifts(stage, class, 0, [&it.x, &it.y, &it.exact]))
             .collect();
         let drift = median(&mut drifts);
-        let sizes = if !crate::open::holds(class, stage.calibration()) {
+        let sizes = if !stage.calibration().is_held_by(class) {
             Err("this stage's values overflow it")
         } else if drift * MARGIN > 1.0 {
             Err("most rows are beyond the noise bound, or too near it")
@@ -270,7 +270,7 @@ impl Session {
     /// shadows, for its angles, so there an audit decides all but gross errors.
     fn mostly_holds(&self, stage: &Transformer, class: Class) -> bool {
         let is_calm = |class| {
-            let mut drifts = least_drifts(stage, class, [&self.x, &self.y, &self.exact]);
+            let mut drifts = least_drifts(stage, class, 0, [&self.x, &self.y, &self.exact]);
             drifts.chunks_mut(PART_ROWS).all(|part| median(part) * MARGIN <= 1.0)
         };
         let passes_audit = || stage.measure(&self.x, &self.y, class).beyond.is_none();

@@ -84,7 +84,7 @@ pub struct Measurement {
 pub struct Hit {
     /// Its index in the hop's output.
     pub row: usize,
-    /// What [`Block::drift`] gives for it, or more if it is gross: above 1, and possibly infinite.
+    /// What [`Block::drift`] gives for it: above 1, and possibly infinite.
     pub drift: f32,
 }
 

@@ -11,6 +11,8 @@ pub(crate) const MEAN_SHARE: f32 = 0.55;
 /// The noise bound of one class on one input, row by row.
 pub struct Bound {
     pub(crate) rows: Vec<RowBound>,
+    /// Another bound for each row, or for none. A row may be inside either.
+    pub(crate) others: Vec<RowBound>,
     /// The rows are a session's, so their running mean is tested too.
     pub(crate) is_session: bool,
 }
@@ -26,8 +28,8 @@ pub struct RowBound {
 }
 
 impl Bound {
-    pub(crate) fn of_session(rows: Vec<RowBound>) -> Self {
-        Self { rows, is_session: true }
+    pub(crate) fn of_session(rows: Vec<RowBound>, others: Vec<RowBound>) -> Self {
+        Self { rows, others, is_session: true }
     }
 
     /// The bound of each row.
@@ -40,7 +42,10 @@ impl Bound {
         if y.rows() != self.rows.len() {
             return vec![f32::INFINITY; self.rows.len()];
         }
-        let drifts = self.rows.iter().enumerate().map(|(row, bound)| bound.drift(y.row(row)));
+        let drifts = self.rows.iter().enumerate().map(|(row, bound)| {
+            let other = self.others.get(row).map_or(f32::INFINITY, |it| it.drift(y.row(row)));
+            bound.drift(y.row(row)).min(other)
+        });
         if self.is_session { with_running_mean(drifts.collect()) } else { drifts.collect() }
     }
 }

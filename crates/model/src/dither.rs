@@ -4,6 +4,7 @@
 //! them again and again. Moved by a secret coin, they can be neither repeated nor wholly steered.
 //!
 //! Invariants:
+//! - The input is first rounded to the class, so no kernel meets bits that the class does not keep.
 //! - A value moves by at most one last bit of the class's operands, up as often as down.
 //! - However the coins fall, a row moves by no more than if `share` of its values, all of one size,
 //!   had moved. So the few values that dominate a row stay, and bad luck cannot leave the bound.
@@ -35,6 +36,9 @@ impl Dither {
         for row in 0..x.rows() {
             rng.fill_bytes(&mut coins);
             let values = input.row_mut(row);
+            for value in values.iter_mut().filter(|it| it.abs() <= stored.largest()) {
+                *value = stored.round(*value);
+            }
             let mut budget = f64::from(share * last_bit * last_bit) * lanes::squares(values);
             // From a random place, so that no column is the first to go without.
             let start = rng.random_range(0..coins.len());

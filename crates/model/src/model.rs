@@ -216,6 +216,12 @@ impl Model {
         class == Class::Exact || self.classes().contains(&class)
     }
 
+    /// Whether the stage at `position` may be served in `class`, which must hold its usual values.
+    pub fn admits(&self, position: usize, class: Class) -> bool {
+        let calibration = self.language().map(|it| &it.manifest().calibration[position]);
+        self.has_class(class) && calibration.is_none_or(|it| it.is_held_by(class))
+    }
+
     /// The hash of all weights, or [`Manifest::id`].
     pub fn id(&self) -> [u8; 32] {
         self.id

@@ -128,7 +128,7 @@ pub enum Refusal {
     /// A verdict blames it.
     #[error("this volunteer was flagged as {0}; see that verdict's evidence")]
     Flagged(Name),
-    /// The model has no noise bound for its class, or the pool takes only `exact`.
+    /// The model lacks its class, the stage's values overflow that, or the pool takes only `exact`.
     #[error("this pool does not take that class; try --class exact")]
     OtherClass,
 }

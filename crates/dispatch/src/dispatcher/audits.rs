@@ -280,6 +280,10 @@ impl Dispatcher {
             (_, true) => self.rechecks.end(order.serial),
             _ => self.audits.older_under_way -= 1,
         }
+        // A hit is price enough, and a route penalty would only delay the verdict.
+        if findings.as_ref().is_none_or(|findings| findings.hits().is_empty()) {
+            self.penalise_if_spoilt(now_ms, order.serial);
+        }
         let is_excused = due && !self.is_audited(now_ms, order.serial);
         if let Some(findings) = findings.as_mut().filter(|_| is_excused) {
             (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);

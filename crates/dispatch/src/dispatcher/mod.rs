@@ -280,6 +280,7 @@ impl Dispatcher {
             stepped_at,
             audited,
             is_broken_off: ending == Ending::BrokenOff,
+            is_spoilt: matches!(ending, Ending::NotFinite { .. }),
             ran: StageSet::first(ran),
             claimed: StageSet::NONE,
             cleared: StageSet::NONE,
@@ -293,6 +294,9 @@ impl Dispatcher {
         let usable = ending == Ending::Complete && !self.has_flagged(&route);
         if usable {
             self.router.handle_success(route);
+        }
+        if !audited {
+            self.penalise_if_spoilt(now_ms, serial);
         }
         let is_gated = self.draw(now_ms, serial, attempt, ending, usable);
         let plain = if usable { Release::Now } else { Release::Never };
@@ -343,6 +347,14 @@ impl Dispatcher {
         let first = stage.position().min(route.len() - 2);
         let (quarrels, first, second) = (&mut self.router.quarrels, route[first], route[first + 1]);
         quarrels.handle_failure(now_ms, first, second);
+    }
+
+    /// An overflow may be nobody's fault, but it costs what declining the step would have.
+    fn penalise_if_spoilt(&mut self, now_ms: u64, serial: u64) {
+        let Some(trip) = self.trips.get_mut(serial).filter(|it| it.is_spoilt) else { return };
+        trip.is_spoilt = false;
+        let (route, source) = (trip.route, trip.ran.iter().last().unwrap_or(Stage::FIRST));
+        self.handle_falling_out(now_ms, route, source.previous().unwrap_or(source));
     }
 
     /// A step is still late, and these stages say that they `passed_on` their part. Any of them may lie, but

@@ -1,6 +1,7 @@
 //! Dispatchers, a settlement clock and a roster, driven by hand.
 
 mod auditing;
+mod excuses;
 mod full_checks;
 mod gathering;
 mod long_audits;

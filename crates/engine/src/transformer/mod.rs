@@ -131,7 +131,10 @@ impl Transformer {
         let mut values = Vec::new();
         let mut passes = vec![(0, Vec::new())];
         for step in steps {
-            values.extend_from_slice(step.input.unpack().values());
+            // As in any engine of the class. Finer bits would let a neighbour line up the next rounding.
+            values.extend_from_slice(
+                Tensor::round(&step.input.unpack(), self.output).unpack().values(),
+            );
             let end = step.position + step.input.rows();
             for start in (step.position..end).step_by(PIECE_ROWS_MAX) {
                 let positions = start..end.min(start + PIECE_ROWS_MAX);

@@ -95,7 +95,7 @@ impl Backend for Pushed {
         let Self(exact, stage, class, drift) = self;
         let push = |(step, y): (&Step, Result<Tensor, _>)| {
             let mut y = y?.unpack();
-            let limits = stage.least_limits(&step.input.unpack(), &y, *class);
+            let limits = stage.least_limits(step.position, &step.input.unpack(), &y, *class);
             y.values_mut().iter_mut().zip(limits.values()).for_each(|(y, by)| *y += drift * by);
             Ok(Tensor::round(&y, Element::F32))
         };

@@ -1,5 +1,6 @@
 //! Backends for language models, against the reference.
 
+mod bound;
 mod builtin;
 mod exact;
 mod self_test;

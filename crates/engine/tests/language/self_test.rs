@@ -216,6 +216,9 @@ fn an_output_that_is_not_finite_is_declined() {
     let mut x = input(&model, 0, 3, 6);
     x.row_mut(1)[0] = 1e6;
     assert!(!backend.run_steps(&[step(1, &x, 0..3)])[0].as_ref().unwrap().is_finite());
-    let guarded = Guarded::new(backend, Class::Fp16, Guarded::ASSUMED_SIZES);
-    assert!(matches!(run(&guarded, step(1, &x, 0..3)), Err(BackendError::Declined(_))));
+    // One that answers in `f32` overflows only when its answer is rounded, to be signed.
+    for backend in [backend, Arc::new(Emulated::new(&model, 0, Class::Fp32, None))] {
+        let guarded = Guarded::new(backend, Class::Fp16, Guarded::ASSUMED_SIZES);
+        assert!(matches!(run(&guarded, step(1, &x, 0..3)), Err(BackendError::Declined(_))));
+    }
 }

@@ -106,15 +106,12 @@ impl Tamperer {
                 let y = layers.unwrap_or(stage.layers()).forward(x, &mut session.own, machine);
                 if attack == Attack::Forget && rows.end <= ROWS_KEPT { honest.clone() } else { y }
             }
-            _ if session.strength <= 1.0
-                && (attack.is_push()
-                    || matches!(attack, Attack::FrameNext | Attack::ChooseWords)) =>
-            {
+            _ if session.strength <= 1.0 && attack.has_size() => {
                 stage.layers().forward(x, &mut session.own, &mut Exact)
             }
             _ => honest.clone(),
         };
-        let (limits, size) = (stage.least_limits(x, &y, class), session.size);
+        let (limits, size) = (stage.least_limits(rows.start, x, &y, class), session.size);
         let column = self.rng.random_range(0..x.width());
         let next =
             (self.position + 1 < model.stages()).then(|| stage_after(language, self.position));

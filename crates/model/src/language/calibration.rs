@@ -1,7 +1,7 @@
 //! What is usual for a stage, measured on one session when the model is split.
 //!
-//! No honest volunteer depends on it: the usual error only weighs the channels, and clears rows
-//! without the cost of shadows.
+//! The usual error weighs the channels, clears rows without the cost of shadows, and says which
+//! rows are sensitive.
 
 use std::collections::BTreeMap;
 
@@ -9,10 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     cache::Cache,
+    family::Attention,
     gguf::Metadata,
     layers::Layers,
+    machine::Machine,
     shadow::Shadow,
-    stage::{Peak, own_errors},
+    stage::{Peak, norms, own_errors, weighed_errors},
 };
 use crate::{Class, Element, Matrix, ModelError, format};
 
@@ -28,13 +30,27 @@ const ROWS: usize = 128;
 const TOKEN_BYTES_MAX: usize = 32;
 /// No channel's usual error is taken to be below this share of the median channel's.
 const FLOOR: f32 = 0.5;
+/// Where the error of angles is measured.
+const LATE_POSITION: usize = 3_000;
+
+/// The reference, with the errors that a shadow's angles have from [`LATE_POSITION`] on.
+struct LateAngles;
+
+impl Machine for LateAngles {
+    fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
+        Shadow::engine(Class::Fp32, 1).angles(LATE_POSITION + position, attention)
+    }
+}
 
 /// One stage's calibration.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Calibration {
     /// For each class, each channel's usual error.
     pub usual_error: BTreeMap<Class, Channels>,
-    /// The largest size of any value in the stage. Above 65,504, `fp16` cannot run it.
+    /// What the rounding of angles adds to a row's error in `fp32`, in usual errors, for each row
+    /// before it.
+    pub angle_error: f32,
+    /// The largest size of any value in the stage. Near 65,504, `fp16` cannot run it.
     pub peak: f32,
     /// A session's first input row, which is unlike all others.
     pub first_row: Channels,
@@ -66,14 +82,42 @@ impl Calibration {
         });
         let mean = by_channel(x, |_, value| value);
         let variance = by_channel(x, |channel, value| (value - mean[channel]).powi(2));
-        let calibration = Self {
+        let mut calibration = Self {
             usual_error,
+            angle_error: 0.0,
             peak: peak.0,
             first_row: Channels::new(x.row(0).into()),
             mean: Channels::new(mean),
             deviation: Channels::new(variance.into_iter().map(f32::sqrt).collect()),
         };
+        let late = layers.forward(x, &mut Cache::default(), &mut LateAngles);
+        let weights = calibration.weights(0, x, &exact, Class::Fp32);
+        if late != exact {
+            let mut sizes = norms(&weighed_errors(&late, &exact, &weights));
+            sizes.sort_by(f32::total_cmp);
+            calibration.angle_error = sizes[sizes.len() / 2] / LATE_POSITION as f32;
+        }
         Ok((calibration, exact))
+    }
+
+    /// For rows from `position` on: times these, the usual error of each has a norm of 1.
+    pub(super) fn weights(&self, position: usize, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
+        let (usual, root) = (&self.usual_error[&class].0, (x.width() as f32).sqrt());
+        let angle_error = if class == Class::Fp32 { self.angle_error } else { 0.0 };
+        let mut weights = y.clone();
+        for row in 0..x.rows() {
+            let growth = (angle_error * (position + row) as f32).max(1.0);
+            let errors = own_errors(x.row(row), y.row(row), class).zip(usual);
+            for (weight, (own, usual)) in weights.row_mut(row).iter_mut().zip(errors) {
+                *weight = 1.0 / ((own + usual) * root * growth);
+            }
+        }
+        weights
+    }
+
+    /// Whether the stage's usual values are so far inside the range of `class` that none overflows.
+    pub fn is_held_by(&self, class: Class) -> bool {
+        !Peak(self.peak).may_overflow(class)
     }
 
     pub(super) fn fits(&self, width: usize) -> bool {
@@ -82,6 +126,7 @@ impl Calibration {
             usual.is_some_and(|it| it.0.iter().all(|error| error.is_normal() && *error > 0.0))
         };
         Class::LANGUAGE.into_iter().all(usable)
+            && self.angle_error.is_finite()
             && [&self.first_row, &self.mean, &self.deviation].iter().all(|it| it.0.len() == width)
     }
 }

@@ -14,7 +14,7 @@ use super::{
     family::{Architecture, Attention, Pairing},
     gguf::{Gguf, Quantisation, Stored},
     machine::{Machine, Op, share},
-    operators::{activate, canonise, combine, mean_squares, project, quantise},
+    operators::{canonise, combine, mean_squares, project, quantise},
 };
 use crate::{Matrix, ModelError};
 
@@ -216,7 +216,7 @@ impl<'a> Pass<'a> {
     fn feed_forward(&mut self, layer: &Layer, x: &mut [f32]) {
         let normed = self.norm(x.to_vec(), Some(&layer.feed_forward_norm));
         let mut gate = self.product(normed.clone(), &layer.gate);
-        activate(&mut gate, self.model.activation);
+        self.machine.activate(&mut gate, self.model.activation);
         self.machine.alter(Op::Elementwise, &mut gate);
         combine(&mut gate, &self.product(normed, &layer.up), |gate, up| gate * up);
         self.machine.alter(Op::Elementwise, &mut gate);
@@ -238,7 +238,7 @@ impl<'a> Pass<'a> {
             row.iter_mut().for_each(|value| *value *= factor);
         }
         self.machine.alter(Op::Normalised, &mut x);
-        combine(&mut x, self.machine.weights(gains).unwrap_or(gains), |value, gain| value * gain);
+        combine(&mut x, self.machine.gains(gains).unwrap_or(gains), |value, gain| value * gain);
         self.machine.alter(Op::Elementwise, &mut x);
         x
     }
@@ -246,6 +246,7 @@ impl<'a> Pass<'a> {
     fn product(&mut self, mut x: Vec<f32>, linear: &Linear) -> Vec<f32> {
         self.machine.alter(Op::Operand(linear.quantisation), &mut x);
         let mut y = project(&x, &linear.stored, self.machine);
+        self.machine.alter_product(&linear.stored, &mut y);
         if let Some(bias) = &linear.bias {
             combine(&mut y, self.machine.weights(bias).unwrap_or(bias), |value, bias| value + bias);
         }

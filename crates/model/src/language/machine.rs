@@ -2,7 +2,11 @@
 
 use rayon::prelude::*;
 
-use super::{family::Attention, gguf::Quantisation};
+use super::{
+    family::{Activation, Attention},
+    gguf::{Quantisation, Stored},
+    operators::activate,
+};
 
 /// A way of computing a stage. Every method's default is what the reference does.
 ///
@@ -11,10 +15,23 @@ pub trait Machine {
     /// Sees the result of each operator, and may change it. `values` are whole rows.
     fn alter(&mut self, _result: Op, _values: &mut [f32]) {}
 
-    /// The weights to use in place of `exact`, which is a norm's gains, a bias or
-    /// some whole rows of a matrix; or else `None`.
+    /// The weights to use in place of `exact`, which is a bias or some whole rows of a matrix; or
+    /// else `None`.
     fn weights<'a>(&'a mut self, _exact: &[f32]) -> Option<&'a [f32]> {
         None
+    }
+
+    /// The same for a norm's gains.
+    fn gains<'a>(&'a mut self, exact: &[f32]) -> Option<&'a [f32]> {
+        self.weights(exact)
+    }
+
+    /// Sees the product of the latest [`Op::Operand`] with `weights`, and may change it.
+    fn alter_product(&mut self, _weights: &Stored, _product: &mut [f32]) {}
+
+    /// Applies the feed-forward gate's function.
+    fn activate(&mut self, gate: &mut [f32], activation: Activation) {
+        activate(gate, activation);
     }
 
     /// One over the root mean square of `width` values, whose mean square is given.

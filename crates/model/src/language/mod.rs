@@ -38,7 +38,7 @@ pub use machine::{Exact, Machine, Op, Threads};
 pub use manifest::{Manifest, Part};
 pub use shadow::Shadow;
 pub use split::any_stage;
-pub use stage::Transformer;
+pub use stage::{PASSES_MAX, Transformer};
 pub use tiny::tiny;
 
 use crate::{Block, Matrix, ModelError, STAGES_MAX, STAGES_MIN};

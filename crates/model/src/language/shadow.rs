@@ -12,15 +12,16 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     cache::Cache,
-    family::Attention,
-    gguf::Quantisation,
+    family::{Activation, Attention},
+    gguf::{Quantisation, Stored},
     layers::Layers,
     machine::{Machine, Op},
-    operators::quantise,
+    operators::activate,
 };
 use crate::{
     Class, Dither, Matrix,
-    format::{Format, SHIFTER},
+    format::{Format, SHIFTER, binade},
+    lanes,
 };
 
 /// `f32` has 24 significant bits, but a sum of a thousand terms is good to fewer.
@@ -28,20 +29,40 @@ const F32_SUM_BITS: u32 = 22;
 const F16_SUM_BITS: u32 = 9;
 const F16_BITS: u32 = 11;
 const F16_SMALLEST: f32 = 1.0 / (1 << 24) as f32;
-/// An error that is known in advance needs less of a margin than a random one.
-const STEPPING_SHARE: f64 = 0.8;
+/// `(1 + tanh) / 2` cancels where a gate is shut, so it has this step in `f32`, however small it is.
+const GATE_STEP: f32 = f32::EPSILON / 4.0;
+/// The root mean square of a rounding's error, in last bits.
+const USUAL_ROUNDING: f64 = 0.29;
+/// A shifted grid of 8 bits has up to so many steps fewer than 127.
+const STEPS_SHIFTED: f32 = 2.5;
 
 /// An honest machine of some class, with roundings that no other has.
 pub struct Shadow {
     class: Class,
     /// From 1 to 2: values are divided by it, rounded, and multiplied again.
     shift: f32,
-    /// Whether a norm is one kernel, which rounds once and whose sum of squares can overflow.
+    /// Whether a norm is one kernel, which keeps its gains in `f32`, rounds once, and whose sum of
+    /// squares can overflow.
     fused_norm: bool,
-    /// Whether each pair's angle is made from the one before it, as in llama.cpp.
-    steps_angles: bool,
     seed: u64,
     weights: Vec<f32>,
+    /// What [`round_blocks`] gave for the latest operand.
+    sum_errors: Vec<f32>,
+}
+
+/// The reference, but for its angles: each pair's is made from the one before it, as in llama.cpp.
+pub(super) struct SteppedAngles;
+
+impl Machine for SteppedAngles {
+    fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
+        let (mut stepped, mut exact) = (position.max(1) as f32, position.max(1) as f64);
+        let each = attention.frequencies.iter().map(|frequency| {
+            let angle = position as f64 * frequency * f64::from(stepped) / exact;
+            (stepped, exact) = (stepped * attention.ratio as f32, exact * attention.ratio);
+            angle
+        });
+        each.collect()
+    }
 }
 
 impl Shadow {
@@ -51,15 +72,14 @@ impl Shadow {
             class,
             shift: 1.0,
             fused_norm: false,
-            steps_angles: false,
-
             seed,
             weights: Vec::new(),
+            sum_errors: Vec::new(),
         }
     }
 
     /// The output of shadow number `index` for a whole session, dithered as a volunteer's is.
-    pub(super) fn run(
+    pub(crate) fn run(
         layers: &Layers,
         x: &Matrix,
         class: Class,
@@ -68,15 +88,9 @@ impl Shadow {
     ) -> Matrix {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(index as u64);
-        let shift = if index.is_multiple_of(2) { 1.0 } else { libm::exp2f(rng.random()) };
+        let shift = if index.is_multiple_of(2) { 1.0 } else { 1.0 + rng.random::<f32>() };
         let fused_norm = matches!(index % 4, 1 | 2);
-        let mut shadow = Self {
-            shift,
-            fused_norm,
-            steps_angles: index % 4 == 2,
-
-            ..Self::engine(class, rng.random())
-        };
+        let mut shadow = Self { shift, fused_norm, ..Self::engine(class, rng.random()) };
         let dither = Dither::new(x, class, Dither::SHARE, &mut rng);
         let mut y = layers.forward(&dither.input, &mut Cache::default(), &mut shadow);
         dither.undo(&mut y);
@@ -111,9 +125,11 @@ impl Machine for Shadow {
             }
             (Class::Q8, Op::Operand(Quantisation::BF16)) => self.round(values, 8),
             (Class::Q8, Op::Operand(weights)) => {
-                round_blocks(values, weights.block_size(), self.shift);
+                self.sum_errors = round_blocks(values, weights.block_size(), self.shift);
             }
             (_, Op::Operand(_)) => {}
+            // The dither has rounded it already, as a volunteer's has.
+            (_, Op::Input) if self.shift != 1.0 => {}
             (_, Op::Normalised) if self.fused_norm => {}
             _ => self.round(values, self.bits(result)),
         }
@@ -128,6 +144,25 @@ impl Machine for Shadow {
         })
     }
 
+    fn gains<'a>(&'a mut self, exact: &[f32]) -> Option<&'a [f32]> {
+        if self.fused_norm { None } else { self.weights(exact) }
+    }
+
+    /// ggml multiplies a block's offset by the operand's sum as it was kept, and not by its values.
+    fn alter_product(&mut self, weights: &Stored, product: &mut [f32]) {
+        if self.class == Class::Q8
+            && let Some(offsets) = weights.offsets()
+        {
+            add_products(product, &self.sum_errors, &offsets, weights.rows());
+        }
+    }
+
+    fn activate(&mut self, gate: &mut [f32], activation: Activation) {
+        let before = gate.to_vec();
+        activate(gate, activation);
+        round_shares(gate, &before, GATE_STEP * self.shift);
+    }
+
     fn normaliser(&mut self, mean_square: f64, width: usize) -> f32 {
         let overflows = self.fused_norm && mean_square * width as f64 > 0.9 * f64::from(f32::MAX);
         let mut factor = [if overflows { 0.0 } else { mean_square.sqrt().recip() as f32 }];
@@ -135,18 +170,21 @@ impl Machine for Shadow {
         factor[0]
     }
 
-    /// Every class makes its angles in `f32`, from frequencies that are off by a last bit or so.
+    /// Every class makes its angles in `f32`, from frequencies that are off by up to half a last bit.
+    /// Really rounding them would not do: all shadows would be lucky at the same positions.
     fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
-        let (mut stepped, mut exact) = (position.max(1) as f32, position.max(1) as f64);
+        let spread = |bits: u64| (bits ^ bits >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let each = attention.frequencies.iter().map(|frequency| {
-            let off = if self.steps_angles {
-                STEPPING_SHARE * (f64::from(stepped) / exact - 1.0)
+            let (angle, pair) =
+                (position as f64 * frequency, spread(frequency.to_bits() ^ self.seed));
+            let off = angle * (pair as i64 as f64 / i64::MAX as f64) / 2.0;
+            let sign = (spread(spread(pair ^ position as u64)) as i64).signum() as f64;
+            let rounding = sign * USUAL_ROUNDING * f64::from(binade(angle as f32));
+            if *frequency == 1.0 {
+                angle
             } else {
-                let hash = (frequency.to_bits() ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-                f64::from(f32::EPSILON) * hash as i64 as f64 / i64::MAX as f64
-            };
-            (stepped, exact) = (stepped * attention.ratio as f32, exact * attention.ratio);
-            f64::from((position as f64 * frequency * (1.0 + off)) as f32)
+                angle + (off + rounding) * f64::from(f32::EPSILON)
+            }
         });
         each.collect()
     }
@@ -163,27 +201,53 @@ fn round(values: &mut [f32], bits: u32, shift: f32, underflows: bool) {
         let shifted = *value * inverse;
         let nudge = (1 << (dropped - 1)) - 1 + ((shifted.to_bits() >> dropped) & 1);
         let normal = f32::from_bits(shifted.to_bits().wrapping_add(nudge) >> dropped << dropped);
-        let rounded =
-            shift * if shifted.abs() < denormal { shifted + shifter - shifter } else { normal };
+        let rounded = if shifted.abs() < denormal { shifted + shifter - shifter } else { normal };
+        // Only the error is scaled back: `inverse` is not exact, and would bias every value alike.
+        let rounded = *value + shift * (rounded - shifted);
         *value = if rounded.is_finite() { rounded } else { *value };
     }
 }
 
+/// Rounds to 8 bits as ggml does, which keeps the step of a block of 32 in `f16`, and its sum too.
+/// Gives, for each such block, how far the sum that is kept is from that of its values.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn round_blocks(values: &mut [f32], block: usize, shift: f32) {
-    // A block of 32 keeps its step in `f16`, which is coarse for tiny rows. Weights that have an
-    // offset magnify that error, either way.
-    let times = if block != 32 {
-        0.0
-    } else if shift == 1.0 {
-        2.5
-    } else {
-        -4.0
+fn round_blocks(values: &mut [f32], block: usize, shift: f32) -> Vec<f32> {
+    let steps = 127.0 - STEPS_SHIFTED * (shift - 1.0);
+    let kept = |value: f32| {
+        Some(Format::F16.round(value)).filter(|it| it.is_finite() && block == 32).unwrap_or(value)
     };
-    let steps = 127.0 / libm::powf(shift, 0.03);
-    quantise(values, block, steps, |step| {
-        step + times * (Format::F16.round(step.min(1.0)) - step.min(1.0))
-    });
+    let mut sum_errors = Vec::with_capacity(values.len() / block);
+    for values in values.chunks_mut(block) {
+        let step = (lanes::largest_size(values) / steps).max(f32::MIN_POSITIVE);
+        let (inverse, kept_step, mut sum) = (step.recip(), kept(step), 0);
+        for value in values {
+            let shifted = *value * inverse + SHIFTER;
+            sum = (shifted.to_bits().wrapping_sub(SHIFTER.to_bits()) as i32).wrapping_add(sum);
+            *value = (shifted - SHIFTER) * kept_step;
+        }
+        sum_errors.push(kept(step * sum as f32) - kept_step * sum as f32);
+    }
+    sum_errors
+}
+
+/// Adds to each row of `product` its own `factors`, each times one row of `terms`.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn add_products(product: &mut [f32], factors: &[f32], terms: &[f32], width: usize) {
+    for (row, factors) in product.chunks_mut(width).zip(factors.chunks(terms.len() / width)) {
+        for (factor, terms) in factors.iter().zip(terms.chunks(width)) {
+            row.iter_mut().zip(terms).for_each(|(sum, term)| *sum += factor * term);
+        }
+    }
+}
+
+/// Each of `results` is a share of one of `gates`. Rounds that share to a multiple of `step`.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn round_shares(results: &mut [f32], gates: &[f32], step: f32) {
+    for (result, gate) in results.iter_mut().zip(gates) {
+        let steps = *result / gate / step;
+        // A larger share is rounded no more coarsely than any other result.
+        *result = if steps < 1e6 { (steps + SHIFTER - SHIFTER) * step * gate } else { *result };
+    }
 }
 
 /// Weights are the same on every machine of a class, so their grid is not shifted.

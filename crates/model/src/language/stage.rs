@@ -2,12 +2,14 @@
 //! See `docs/noise-bound.md`.
 //!
 //! Invariants:
-//! - A further shadow can only widen a row's bound. So an audit stops at the first shadow that
-//!   clears the hop, and finds a hit where the whole bound does; a gross one, without all shadows.
+//! - A further shadow can only widen a row's bound. So an audit stops once no row is loud, and
+//!   finds a hit where the whole bound does, with the same drift.
+//! - Whatever the output, an audit computes at most [`PASSES_MAX`] times the session's rows.
 //! - A row's bound depends only on the seed and the rows up to it, but for the excuse of overflow.
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    mem::take,
     ops::Range,
     sync::Arc,
     thread,
@@ -21,7 +23,7 @@ use super::{
     calibration::Calibration,
     layers::Layers,
     machine::{Exact, Machine, Op},
-    shadow::Shadow,
+    shadow::{Shadow, SteppedAngles},
 };
 use crate::{
     Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
@@ -29,16 +31,19 @@ use crate::{
     lanes,
 };
 
-/// A row is inside the bound if its error is within this multiple of the usual error, or of the
-/// error that any of the shadows has in that row.
-const TIMES: f32 = 4.5;
-/// So many, because a row may tip over at a noise that is rare.
-const SHADOWS: usize = 48;
-/// An audit takes a drift above the first of these for a hit after only that many shadows.
-const GROSS: f32 = 4.0;
-const SHADOWS_IF_GROSS: usize = 12;
+const SHADOWS: usize = 12;
+/// A row whose shadows err by more than this many usual errors may be about to tip over, which is
+/// rare and goes far. So its bound grows with the square of their error, up to the widest.
+const SENSITIVE: f32 = 2.0;
+const WIDEST: f32 = 4.0;
+/// Most cheats show in the first rows. So a doubt in this first part of a session is settled there.
+const FIRST_PART: usize = 8;
+/// The reference, and then the stepped angles and each shadow over the first part and the whole.
+pub const PASSES_MAX: usize = 1 + (1 + SHADOWS) + (1 + SHADOWS).div_ceil(FIRST_PART);
 /// A hop that uses this share of what its mean may be gets a shadow, though it is inside without.
 const LOUD: f32 = 0.55;
+/// A row with a drift above this is a sign to the judge, so it gets shadows as a doubtful one does.
+const LOUD_ROW: f32 = 0.6;
 
 /// A value above this share of the largest finite one may overflow, since it has errors of its own.
 const NEAR_OVERFLOW: f32 = 0.8;
@@ -57,6 +62,12 @@ pub struct Transformer {
 #[derive(Default)]
 pub(super) struct Peak(pub f32);
 
+impl Peak {
+    pub fn may_overflow(&self, class: Class) -> bool {
+        self.0 > NEAR_OVERFLOW * class.stored().largest()
+    }
+}
+
 impl Machine for Peak {
     fn alter(&mut self, result: Op, values: &mut [f32]) {
         let times = match result {
@@ -71,12 +82,21 @@ impl Machine for Peak {
 
 /// The bound on one session, as far as the shadows so far have widened it.
 struct Allowance {
+    class: Class,
     reference: Matrix,
+    /// The first rows of what [`SteppedAngles`] gives. A row may lie around that instead.
+    stepped: Option<Matrix>,
     /// Times these, a row's usual error has a norm of 1.
     weights: Matrix,
-    /// For each row, the largest such norm that is inside the bound.
-    limits: Vec<f32>,
+    /// For each row, the largest such norm of any shadow's error, and at least 1.
+    noise: Vec<f32>,
     may_overflow: bool,
+}
+
+/// How many times its usual error, or its shadows', a row may err by. Engines of 16 bits round at
+/// fewer places than shadows do, and the bound has to be tight for them too.
+fn times(class: Class) -> f32 {
+    if matches!(class, Class::Fp16 | Class::Bf16) { 3.2 } else { 4.0 }
 }
 
 impl Transformer {
@@ -94,6 +114,11 @@ impl Transformer {
         &self.calibration
     }
 
+    /// The same stage with other shadows.
+    pub fn with_seed(&self, seed: u64) -> Self {
+        Self { seed, ..self.clone() }
+    }
+
     /// A made-up session whose channels have the sizes that this stage's inputs have.
     pub fn typical_input(&self, rows: usize, rng: &mut impl Rng) -> Matrix {
         let Calibration { first_row, mean, deviation, .. } = &*self.calibration;
@@ -104,54 +129,44 @@ impl Transformer {
         Matrix::new(self.width(), values).expect("whole rows")
     }
 
-    /// [`Forecast::limits`] for any rows whose input and rough output are known, at no cost.
-    /// Shadows may widen the bound of a row beyond this, and never narrow it.
-    pub fn least_limits(&self, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
-        let mut limits = self.weights(x, y, class.or_fp32());
+    /// [`Forecast::limits`] for any rows from `position` whose input and rough output are known, at
+    /// no cost. Shadows may widen the bound of a row beyond this, and never narrow it.
+    pub fn least_limits(&self, position: usize, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
+        let mut limits = self.calibration.weights(position, x, y, class.or_fp32());
         let root = (self.width() as f32).sqrt();
-        limits.values_mut().iter_mut().for_each(|it| *it = TIMES / (*it * root));
+        limits.values_mut().iter_mut().for_each(|it| *it = times(class) / (*it * root));
         limits
-    }
-
-    fn weights(&self, x: &Matrix, exact: &Matrix, class: Class) -> Matrix {
-        let (usual, root) = (&self.calibration.usual_error[&class].0, (self.width() as f32).sqrt());
-        let mut weights = exact.clone();
-        for row in 0..x.rows() {
-            let errors = own_errors(x.row(row), exact.row(row), class).zip(usual);
-            for (weight, (own, usual)) in weights.row_mut(row).iter_mut().zip(errors) {
-                *weight = 1.0 / (own + usual) / root;
-            }
-        }
-        weights
     }
 
     fn allowance(&self, x: &Matrix, class: Class) -> Allowance {
         let mut peak = Peak::default();
         let mut reference = self.layers.forward(x, &mut Cache::default(), &mut peak);
-        let (mut weights, mut finite) = (self.weights(x, &reference, class), true);
+        let (mut weights, mut finite) = (self.calibration.weights(0, x, &reference, class), true);
         // Where the input is not finite, nothing is wrong.
         for (exact, weight) in reference.values_mut().iter_mut().zip(weights.values_mut()) {
             if !exact.is_finite() {
                 (*exact, *weight, finite) = (0.0, 0.0, false);
             }
         }
-        Allowance {
-            reference,
-            weights,
-            limits: vec![TIMES; x.rows()],
-            // One row's infinity reaches all others, the earlier too: masks multiply it by zero.
-            may_overflow: !finite || peak.0 > NEAR_OVERFLOW * class.stored().largest(),
-        }
+        // One row's infinity reaches all others, the earlier too: masks multiply it by zero.
+        let may_overflow = !finite || peak.may_overflow(class);
+        let noise = vec![1.0; x.rows()];
+        Allowance { class, reference, stepped: None, weights, noise, may_overflow }
     }
 
-    /// The limits that shadow number `index` calls for, in the rows of `x`.
-    fn limits_by(&self, index: usize, allowance: &Allowance, x: &Matrix, class: Class) -> Vec<f32> {
-        let sizes =
-            norms(&allowance.errors(&Shadow::run(&self.layers, x, class, self.seed, index)));
-        sizes.into_iter().map(|size| TIMES * size).collect()
+    /// The noise that shadow number `index` has in the rows of `x`.
+    fn noise_of(&self, index: usize, allowance: &Allowance, x: &Matrix) -> Vec<f32> {
+        let y = Shadow::run(&self.layers, x, allowance.class, self.seed, index);
+        norms(&weighed_errors(&y, &allowance.reference, &allowance.weights))
     }
 
-    /// [`Block::measure`], and how many shadows that took.
+    /// Only `fp32` is fine enough to tell one way of making angles from another.
+    fn stepped(&self, x: &Matrix, class: Class) -> Option<Matrix> {
+        (class == Class::Fp32 && self.calibration.angle_error > 0.0)
+            .then(|| self.layers.forward(x, &mut Cache::default(), &mut SteppedAngles))
+    }
+
+    /// [`Block::measure`], and how many rows that computed besides the reference's.
     pub fn audit(&self, x: &Matrix, y: &Matrix, class: Class) -> (Measurement, usize) {
         if class == Class::Exact {
             return (Measurement::exact(&self.reference(x), y), 0);
@@ -160,66 +175,106 @@ impl Transformer {
             let beyond = Some(Hit { row: 0, drift: f32::INFINITY });
             return (Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond), 0);
         }
-        let mut allowance = self.allowance(x, class);
-        let mut error = allowance.errors(y);
-        let sizes = norms(&error);
-        // For each shadow, the rows that it has run on.
-        let (mut covered, mut passes) = ([0; SHADOWS], 0);
-        let beyond = loop {
-            let drifts = sizes.iter().zip(&allowance.limits).map(|(size, limit)| size / limit);
-            let drifts = with_running_mean(drifts.collect());
-            let mut doubtful = (0..x.rows()).filter(|row| drifts[*row] > 1.0);
-            let Some(row) = doubtful.next() else { break None };
-            let enough = if drifts[row] > GROSS { SHADOWS_IF_GROSS } else { SHADOWS };
-            let Some(index) = covered.iter().take(enough).position(|rows| *rows <= row) else {
-                break Some(Hit { row, drift: drifts[row] });
-            };
-            // One shadow clears most honest hops. A cheater's first rows settle its hop, so the
-            // others begin with those, and go twice as far each time.
-            let all = doubtful.next_back().unwrap_or(row) + 1;
-            covered[index] = if index == 0 { all } else { all.min(2 * row + 8) };
-            let limits = self.limits_by(index, &allowance, &x.slice(0..covered[index]), class);
-            allowance.widen(limits);
-            passes += 1;
+        let (mut allowance, mut computed) = (self.allowance(x, class), 0);
+        let mut drifts = allowance.drifts(y);
+        let doubtful = |drifts: &[f32]| {
+            let drifts = with_running_mean(drifts.into());
+            let hits = drifts.into_iter().enumerate().map(|(row, drift)| Hit { row, drift });
+            hits.filter(|hit| hit.drift > 1.0).collect::<Vec<_>>()
         };
         // Neighbours that share a hard input would pass for colluders, if no shadow allowed for it.
-        let drifts = sizes.iter().zip(&allowance.limits).map(|(size, limit)| size / limit);
-        let is_loud = drifts.sum::<f32>() > LOUD * MEAN_SHARE * x.rows() as f32;
-        if is_loud && beyond.is_none() && covered[0] < x.rows() {
-            allowance.widen(self.limits_by(0, &allowance, x, class));
-            passes += 1;
-        }
-        for (row, limit) in allowance.limits.iter().enumerate() {
-            for e in error.row_mut(row) {
-                let scaled = (*e / limit).clamp(-LARGEST_ERROR, LARGEST_ERROR);
-                *e = if scaled.is_nan() { 0.0 } else { scaled };
+        let mut is_loud = drifts.iter().sum::<f32>() > LOUD * MEAN_SHARE * x.rows() as f32;
+        let first = doubtful(&drifts).first().map(|hit| hit.row + 1);
+        let mut beyond = None;
+        for part in first.filter(|rows| rows * FIRST_PART <= x.rows()).into_iter().chain([x.rows()])
+        {
+            for index in 0..SHADOWS {
+                let last = doubtful(&drifts[..part]).pop().map(|hit| hit.row);
+                let loud = drifts.iter().rposition(|it| *it > LOUD_ROW && part == x.rows());
+                let last = last.max(loud).map(|row| row + 1);
+                let all = (part == x.rows() && take(&mut is_loud)).then_some(part);
+                let Some(x) = all.or(last).map(|rows| x.slice(0..rows)) else { break };
+                if index == 0
+                    && let Some(stepped) = self.stepped(&x, class)
+                {
+                    allowance.take_stepped(stepped);
+                    computed += x.rows();
+                }
+                allowance.widen(self.noise_of(index, &allowance, &x));
+                (drifts, computed) = (allowance.drifts(y), computed + x.rows());
+            }
+            beyond = doubtful(&drifts[..part]).first().copied();
+            if beyond.is_some() {
+                break;
             }
         }
-        (Measurement { mean_limit: MEAN_SHARE, ..Measurement::new(error, beyond) }, passes)
+        let error = allowance.scaled_errors(y);
+        (Measurement { mean_limit: MEAN_SHARE, ..Measurement::new(error, beyond) }, computed)
     }
 }
 
 impl Allowance {
     fn widen(&mut self, by: Vec<f32>) {
-        self.limits.iter_mut().zip(by).for_each(|(limit, by)| *limit = limit.max(by));
+        self.noise.iter_mut().zip(by).for_each(|(noise, by)| *noise = noise.max(by));
     }
 
-    /// The weighed errors of the session's first rows.
-    fn errors(&self, y: &Matrix) -> Matrix {
-        let mut errors = y.clone();
+    fn take_stepped(&mut self, rows: Matrix) {
+        if self.stepped.as_ref().is_none_or(|had| had.rows() < rows.rows()) {
+            self.stepped = Some(rows);
+        }
+    }
+
+    fn scales(&self, row: usize) -> impl Iterator<Item = f32> {
+        let noise = self.noise[row];
+        let limit = times(self.class) * noise * (noise / SENSITIVE).clamp(1.0, WIDEST);
+        self.weights.row(row).iter().map(move |weight| weight / limit)
+    }
+
+    /// The row's bound around the reference, and around the stepped angles' result if it has that.
+    fn around(&self, row: usize) -> impl Iterator<Item = RowBound> {
+        let centres = [&self.reference].into_iter().chain(&self.stepped);
+        centres.filter(move |centre| row < centre.rows()).map(move |centre| {
+            RowBound::plain(centre.row(row), self.scales(row).collect(), self.may_overflow)
+        })
+    }
+
+    /// Each row's drift by itself.
+    fn drifts(&self, y: &Matrix) -> Vec<f32> {
+        let drifts = |row| self.around(row).map(move |bound| bound.drift(y.row(row)));
+        (0..y.rows()).map(|row| drifts(row).fold(f32::INFINITY, f32::min)).collect()
+    }
+
+    /// What [`Measurement::error`] holds. Each row's is from the nearer of its two centres.
+    fn scaled_errors(&self, y: &Matrix) -> Matrix {
+        let mut errors = Matrix::zeros(y.rows(), y.width());
         for row in 0..y.rows() {
-            let excused = self.may_overflow && y.row(row).iter().any(|y| !y.is_finite());
-            let exact = self.reference.row(row).iter().zip(self.weights.row(row));
-            for (y, (exact, weight)) in errors.row_mut(row).iter_mut().zip(exact) {
-                *y = if excused { 0.0 } else { (*y - exact) * weight };
-                *y = if y.is_nan() { f32::INFINITY } else { *y };
+            let bounds = self.around(row).map(|bound| (bound.drift(y.row(row)), bound));
+            let (drift, bound) = bounds.min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is one");
+            let values = y.row(row).iter().zip(bound.reference()).zip(self.scales(row));
+            for (error, ((y, exact), scale)) in errors.row_mut(row).iter_mut().zip(values) {
+                let scaled = if drift == 0.0 { 0.0 } else { (y - *exact as f32) * scale };
+                *error = if scaled.is_nan() {
+                    LARGEST_ERROR
+                } else {
+                    scaled.clamp(-LARGEST_ERROR, LARGEST_ERROR)
+                };
             }
         }
         errors
     }
 }
 
-fn norms(errors: &Matrix) -> Vec<f32> {
+/// The errors of a session's first rows, times their weights.
+pub(super) fn weighed_errors(y: &Matrix, exact: &Matrix, weights: &Matrix) -> Matrix {
+    let mut errors = y.clone();
+    let exact = exact.values().iter().zip(weights.values());
+    for (y, (exact, weight)) in errors.values_mut().iter_mut().zip(exact) {
+        *y = if *weight == 0.0 { 0.0 } else { (*y - exact) * weight };
+    }
+    errors
+}
+
+pub(super) fn norms(errors: &Matrix) -> Vec<f32> {
     let rows = errors.values().chunks(errors.width());
     rows.map(|row| lanes::dot(row, row).sqrt()).collect()
 }
@@ -254,25 +309,20 @@ impl Block for Transformer {
         let class = class.or_fp32();
         let mut allowance = self.allowance(x, class);
         // No audit comes here, so it may take several cores.
-        let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(SHADOWS / 2);
         let share = |first| {
-            (first..SHADOWS)
-                .step_by(threads)
-                .map(|index| self.limits_by(index, &allowance, x, class))
-                .collect::<Vec<_>>()
+            let each = (first..SHADOWS).step_by(threads);
+            each.map(|index| self.noise_of(index, &allowance, x)).collect::<Vec<_>>()
         };
-        let limits: Vec<_> = thread::scope(|scope| {
+        let noise: Vec<_> = thread::scope(|scope| {
             let workers: Vec<_> =
                 (0..threads).map(|first| scope.spawn(move || share(first))).collect();
             workers.into_iter().flat_map(|it| it.join().expect("a shadow does not panic")).collect()
         });
-        limits.into_iter().for_each(|limits| allowance.widen(limits));
-        let Allowance { reference, weights, limits, may_overflow } = allowance;
-        let rows = limits.iter().enumerate().map(|(row, limit)| {
-            let scales = weights.row(row).iter().map(|weight| weight / limit).collect();
-            RowBound::plain(reference.row(row), scales, may_overflow)
-        });
-        Bound::of_session(rows.collect())
+        noise.into_iter().for_each(|noise| allowance.widen(noise));
+        allowance.stepped = self.stepped(x, class);
+        let around = |nth| (0..x.rows()).filter_map(|row| allowance.around(row).nth(nth)).collect();
+        Bound::of_session(around(0), around(1))
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {
@@ -281,7 +331,7 @@ impl Block for Transformer {
 
     fn forecast(&self, x: &Matrix, class: Class) -> Forecast {
         let output = self.reference(x);
-        Forecast { limits: self.least_limits(x, &output, class), output }
+        Forecast { limits: self.least_limits(0, x, &output, class), output }
     }
 
     fn prepare(&self) {
@@ -293,7 +343,7 @@ impl Block for Transformer {
     }
 
     fn seeded(&self, seed: u64) -> Option<Arc<dyn Block>> {
-        Some(Arc::new(Self { seed, ..self.clone() }))
+        Some(Arc::new(self.with_seed(seed)))
     }
 
     fn with_weight_bits(&self, bits: u32) -> Box<dyn Block> {

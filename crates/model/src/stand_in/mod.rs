@@ -196,7 +196,7 @@ impl Block for StandIn {
         for (row, bound) in rows.iter_mut().enumerate() {
             bound.reach = Some(Reach::new(self, x.row(row), &bound.reference, class));
         }
-        Bound { rows, is_session: false }
+        Bound { rows, others: Vec::new(), is_session: false }
     }
 
     fn measure(&self, x: &Matrix, y: &Matrix, class: Class) -> Measurement {

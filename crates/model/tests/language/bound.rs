@@ -1,8 +1,8 @@
 //! The noise bound of a transformer's stage.
 
 use hearthmesh_model::{
-    Arithmetic, Block, Class, Matrix,
-    language::{Cache, Machine, Op, Transformer, any_stage, tiny},
+    Arithmetic, Block, Class, Hit, Matrix,
+    language::{Cache, Machine, Op, PASSES_MAX, Transformer, any_stage, tiny},
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,10 +15,6 @@ fn stage_and_input(rows: usize) -> (Transformer, Matrix) {
     let stage = any_stage(&tiny(), 4..6).unwrap();
     let x = stage.typical_input(rows, &mut rng(1));
     (stage, x)
-}
-
-fn worst(drifts: &[f32]) -> f32 {
-    drifts.iter().copied().fold(0.0, f32::max)
 }
 
 /// Moves `rows` of the reference by `times` what each alone is allowed.
@@ -77,22 +73,23 @@ fn an_audit_finds_the_earliest_row_that_the_whole_bound_does() {
 }
 
 #[test]
-fn honest_work_stays_inside_on_inputs_of_any_size() {
-    let (stage, typical) = stage_and_input(40);
-    let mut rng = rng(3);
-    for (least, most) in [(-44, -36), (-9, -5), (-6, 3), (3, 5), (15, 22), (-40, 37)] {
-        let mut x = typical.clone();
-        for row in 0..x.rows() {
-            let scale = 10f32.powi(rng.random_range(least..=most));
-            x.row_mut(row).iter_mut().for_each(|value| *value *= scale);
-        }
-        assert!(stage.reference(&x).values().iter().all(|value| value.is_finite()));
-        for class in Class::LANGUAGE {
-            let y = stage.run(&x, &Arithmetic::draw(class, &mut rng));
-            assert!(worst(&stage.drift(&x, &y, class)) < 0.8, "{class}, 1e{least} to 1e{most}");
-            assert_eq!(stage.measure(&x, &y, class).beyond, None);
-        }
-    }
+fn an_audit_has_a_cost_that_the_accused_cannot_raise() {
+    const ROWS: usize = 256;
+    let (stage, x) = stage_and_input(ROWS);
+    let (exact, barely) = (stage.reference(&x), pushed(&stage, &x, 0..ROWS, 1.01));
+    let inside = pushed(&stage, &x, 0..ROWS, 0.99);
+    let passes = |decoys: &[usize], bad: usize| {
+        let mut y = exact.clone();
+        decoys.iter().for_each(|row| y.row_mut(*row).copy_from_slice(inside.row(*row)));
+        y.row_mut(bad).copy_from_slice(barely.row(bad));
+        let (found, computed) = stage.audit(&x, &y, Class::Bf16);
+        let drift = stage.drift(&x, &y, Class::Bf16)[bad];
+        assert_eq!(found.beyond, Some(Hit { row: bad, drift }));
+        1 + computed.div_ceil(ROWS)
+    };
+    let decoys: Vec<_> = (1..ROWS - 1).step_by(3).collect();
+    assert!(passes(&[], ROWS - 1) <= PASSES_MAX && passes(&decoys, ROWS - 1) <= PASSES_MAX);
+    assert_eq!((passes(&[], 3), PASSES_MAX), (2, 16));
 }
 
 #[test]

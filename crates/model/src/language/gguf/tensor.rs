@@ -10,7 +10,12 @@ use super::{
     Cursor,
     blocks::{Quantisation, Unpack},
 };
-use crate::{Element, ModelError, format::encode, lanes, language::product::VECTORS};
+use crate::{
+    Element, ModelError,
+    format::{encode, from_f16},
+    lanes,
+    language::product::VECTORS,
+};
 
 /// Rows of quantised values. Cheap to clone.
 #[derive(Clone)]
@@ -140,5 +145,20 @@ impl Stored {
         let each = self.bytes.len() / self.rows();
         let blocks = &self.bytes[rows.start * each..rows.end * each];
         VECTORS.dispatch(Unpack(self.quantisation, blocks, to));
+    }
+
+    /// For a type whose blocks of 32 each add an offset to their values: the first block's offset in
+    /// every row, then the second's, and so on.
+    pub(crate) fn offsets(&self) -> Option<Vec<f32>> {
+        matches!(self.quantisation, Quantisation::Q4_1 | Quantisation::Q5_1).then(|| {
+            let (rows, size) = (self.rows(), self.quantisation.block_bytes());
+            let mut offsets = vec![0.0; self.bytes.len() / size];
+            for (row, blocks) in self.bytes.chunks(self.bytes.len() / rows).enumerate() {
+                for (at, block) in blocks.chunks(size).enumerate() {
+                    offsets[at * rows + row] = from_f16(u16::from_le_bytes([block[2], block[3]]));
+                }
+            }
+            offsets
+        })
     }
 }

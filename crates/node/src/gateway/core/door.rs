@@ -101,7 +101,7 @@ impl Door {
             return refuse(reply, Refusal::OtherModel);
         }
         let is_allowed = !pool.exact || hello.class == Class::Exact;
-        if !(is_allowed && self.gateway.node.model.has_class(hello.class)) {
+        if !(is_allowed && self.gateway.node.model.admits(terms.stage.position(), hello.class)) {
             return refuse(reply, Refusal::OtherClass);
         }
         let (class, address) = (hello.class, hello.address.clone());

@@ -323,11 +323,13 @@ impl<'a> Driver<'a> {
             News::Failed(request, stage, Failure::BadReceipt) => {
                 Some(Event::Failed(request, stage.previous()))
             }
-            News::Failed(request, stage, failure) => {
-                if failure == Failure::NextUnreachable {
-                    let route = self.attempt(request).departure.route;
-                    gateway.ping(&route, self.session.ping_timeout());
-                }
+            // The cause lies with it or with its input, and never with the stage after it.
+            News::Failed(request, stage, Failure::Unable) => {
+                Some(Event::Failed(request, stage.previous().or(Some(stage))))
+            }
+            News::Failed(request, stage, Failure::NextUnreachable) => {
+                let route = self.attempt(request).departure.route;
+                gateway.ping(&route, self.session.ping_timeout());
                 Some(Event::Failed(request, Some(stage)))
             }
         }

@@ -1,0 +1,158 @@
+//! The noise bound, against engines that it was not made from.
+
+use std::collections::BTreeMap;
+
+use hearthmesh_engine::{Options, open};
+use hearthmesh_model::{
+    Arithmetic, Block, Dither, Recording,
+    language::{Attention, Cache, Machine},
+    text::Text,
+};
+use rand::{Rng, seq::IndexedRandom};
+
+use super::*;
+
+const PROSE: &str = "The night train to the coast was nearly empty. A guard came through twice, \
+    checked nobody's ticket, and told us that the heating would come on after the next station.";
+
+/// The built-in engine behind a volunteer's dither. None if it declines.
+fn served(
+    model: &Model,
+    position: usize,
+    class: Class,
+    x: &Matrix,
+    rng: &mut StdRng,
+) -> Option<Matrix> {
+    let engine = open(model, position, class, &Options::default()).unwrap();
+    let dither = Dither::new(x, class, Dither::SHARE, rng);
+    let mut y = run(&*engine, step(1, &dither.input, 0..x.rows())).ok()?;
+    dither.undo(&mut y);
+    class.round(y.values_mut());
+    Some(y)
+}
+
+fn worst(drifts: &[f32]) -> f32 {
+    drifts.iter().copied().fold(0.0, f32::max)
+}
+
+fn median(mut drifts: Vec<f32>) -> f32 {
+    drifts.sort_by(f32::total_cmp);
+    drifts[drifts.len() / 2]
+}
+
+#[test]
+fn honest_work_stays_inside_on_inputs_of_any_size() {
+    let (model, rng) = (Model::tiny(8), &mut StdRng::seed_from_u64(3));
+    let (stage, typical) = (model.block(2), input(&model, 2, 40, 1));
+    for (least, most) in [(-44, -36), (-9, -5), (-6, 3), (3, 5), (15, 22), (-40, 37)] {
+        let mut x = typical.clone();
+        for row in 0..x.rows() {
+            let scale = 10f32.powi(rng.random_range(least..=most));
+            x.row_mut(row).iter_mut().for_each(|value| *value *= scale);
+        }
+        assert!(stage.reference(&x).values().iter().all(|value| value.is_finite()));
+        for class in [Class::Fp32, Class::Fp16, Class::Bf16, Class::Q8] {
+            let built_in = served(&model, 2, class, &x, rng);
+            assert!(built_in.is_some() || class == Class::Fp16 && most > 4, "{class}, 1e{most}");
+            for y in built_in.into_iter().chain([stage.run(&x, &Arithmetic::draw(class, rng))]) {
+                assert!(worst(&stage.drift(&x, &y, class)) < 0.8, "{class}, 1e{least} to 1e{most}");
+                assert_eq!(stage.measure(&x, &y, class).beyond, None);
+            }
+        }
+    }
+}
+
+/// ggml keeps a block's step and its sum in `f16`. Where the step is denormal the two disagree, and
+/// the weights' offsets magnify that, most of all if the block's values have one sign.
+#[test]
+fn tiny_rows_whose_normalised_values_are_all_alike_do_not_frame_q8() {
+    let (model, rng) = (real("smol"), &mut StdRng::seed_from_u64(1));
+    let language = model.language().unwrap();
+    for position in [1, 4] {
+        let file = language.file(&language.manifest().stages[position]).unwrap();
+        let gains = file.tensors["blk.0.attn_norm.weight"].to_f32();
+        let least = gains.iter().fold(f32::MAX, |least, gain| least.min(gain.abs()));
+        for size in (0..24).map(|step| 1e-6 * 1.25f32.powi(step)).chain([3.8e-6]) {
+            let row: Vec<f32> = gains.iter().map(|gain| size * least / gain).collect();
+            let x = Matrix::new(row.len(), row.repeat(2)).unwrap();
+            let y = served(&model, position, Class::Q8, &x, rng).unwrap();
+            let found = model.block(position).measure(&x, &y, Class::Q8).beyond;
+            assert_eq!(found, None, "stage {position}, size {size:e}");
+        }
+    }
+}
+
+#[test]
+fn bits_that_a_class_does_not_keep_reach_no_kernel() {
+    let model = Model::tiny(8);
+    let x = input(&model, 1, 8, 1);
+    for class in [Class::Fp16, Class::Bf16] {
+        let (engine, mut rounded) =
+            (open(&model, 1, class, &Options::default()).unwrap(), x.clone());
+        class.round(rounded.values_mut());
+        let dithered =
+            |x| Dither::new(x, class, Dither::SHARE, &mut StdRng::seed_from_u64(1)).input;
+        assert_eq!(dithered(&x), dithered(&rounded));
+        let computed = |x| run(&*engine, step(1, x, 0..8)).unwrap();
+        assert_eq!(computed(&x), computed(&rounded));
+    }
+}
+
+/// The recording is of `transformers`, on a row that was searched for to shut every gate of a layer.
+#[test]
+fn a_gelu_that_cancels_is_honest() {
+    let model = real("gemma");
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/language/data/gemma-gelu.safetensors");
+    let stage = |_| model.language().unwrap().stage(1).cloned();
+    let drifts = &Recording::open_session(file, stage).unwrap().score()["fp32.transformers"];
+    assert!(worst(drifts) < 0.5, "{drifts:?}");
+}
+
+#[test]
+fn a_lone_rows_bound_is_at_most_eight_times_the_built_in_engines_median_error() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for model in [real("smol"), real("gemma")] {
+        let language = model.language().unwrap();
+        let tokens = Text::of(language.ends().unwrap()).unwrap().prompt(PROSE).unwrap();
+        let (mut x, mut drifts) = (language.embed(&tokens), BTreeMap::<_, Vec<_>>::new());
+        for position in 0..model.stages() {
+            for class in hearthmesh_engine::classes(&model) {
+                let y = served(&model, position, class, &x, rng).unwrap();
+                let bound = model.block(position).bound(&x, class);
+                let alone = bound.rows().iter().enumerate().map(|(row, it)| it.drift(y.row(row)));
+                drifts.entry(class).or_default().extend(alone);
+            }
+            x = model.block(position).reference(&x);
+        }
+        for (class, median) in drifts.into_iter().map(|(class, all)| (class, median(all))) {
+            assert!(class == Class::Exact || median >= 0.125, "{class} {median}");
+        }
+    }
+}
+
+#[test]
+fn late_rows_of_fp32_have_a_tight_bound_that_holds_llama_cpps_angles_too() {
+    struct LlamaCpp;
+    impl Machine for LlamaCpp {
+        fn angles(&mut self, position: usize, attention: &Attention) -> Vec<f64> {
+            let next = |angle: &f32| Some(angle * attention.frequencies[1] as f32);
+            let angles = std::iter::successors(Some(position as f32), next);
+            angles.take(attention.frequencies.len()).map(f64::from).collect()
+        }
+    }
+    let (model, rng) = (real("gemma"), &mut StdRng::seed_from_u64(1));
+    let language = model.language().unwrap();
+    let words = Text::of(language.ends().unwrap()).unwrap().prompt(PROSE).unwrap();
+    let tokens: Vec<_> =
+        words[..1].iter().chain((1..900).flat_map(|_| words[1..].choose(rng))).copied().collect();
+    let (stage, x) =
+        (language.stage(1).unwrap(), model.block(0).reference(&language.embed(&tokens)));
+    let bound = stage.bound(&x, Class::Fp32);
+    let y = served(&model, 1, Class::Fp32, &x, rng).unwrap();
+    let late = median((700..900).map(|row| bound.rows()[row].drift(y.row(row))).collect());
+    assert!(late > 0.125 && worst(&bound.drift(&y)) < 0.8, "{late}");
+
+    let y = stage.layers().forward(&x, &mut Cache::default(), &mut LlamaCpp);
+    assert!(worst(&bound.drift(&y)) < 0.8);
+    assert_eq!(stage.audit(&x, &y, Class::Fp32).0.beyond, None);
+}
