@@ -126,7 +126,7 @@ def test_the_pool_and_its_volunteers_are_plotted(demo, page):
     names = [it["name"] for it in demo.http.get(demo.url + "/v1/volunteers").json()["volunteers"]]
     works = {name: demo.http.get(f"{demo.url}/v1/cases/{name}", headers=operator).json() for name in names}
     assert works["s3-0"] is None and demo.http.get(f"{demo.url}/v1/cases/s1-1").status_code == 401
-    name = max(filter(works.get, names), key=lambda name: len(works[name]["history"]) if name.startswith("s1") else -1)
+    name = max(filter(works.get, names), key=lambda name: len(works[name]["history"]))
     page.goto(f"{demo.url}/#/volunteers/{name}")
     expect(page.locator(".dot").first).to_be_visible()
     expect(page.get_by_text("its baseline", exact=True)).to_be_visible()

@@ -33,7 +33,7 @@ function certainty(summary) {
       `honest volunteer of this pool is ever flagged below 1 in ${number(1 / false_blame_budget)}.`),
     note(isExact(summary)
       ? "That assumes that a sound machine only rarely flips a bit. "
-      : "That assumes that honest rounding stays inside the published noise bound, so the operator may invite it back, in exact arithmetic only. ",
+      : "That assumes that honest rounding stays inside the published noise bound. In case that is ever wrong, the operator can invite it back, in exact arithmetic only. ",
     "The verdict says that this machine's results were wrong; it cannot tell tampering from broken hardware."),
   ];
 }

@@ -124,11 +124,12 @@ function draw() {
   const names = Object.keys(demo.roles);
   const stages = [...new Set(names.map(stageOf))].map((stage) => names.filter((name) => stageOf(name) === stage));
   const honest = stages.map((crew) => crew.filter((name) => state(name) === "honest"));
+  const free = honest.filter((crew) => crew.length > 1).flat();
   // What comes through quarantine is checked first, so a cheater there could show the visitor nothing.
-  const free = honest.filter((crew) => crew.length > 1).flat().filter((name) => !quarantined.has(name));
-  if (!free.includes(chosen)) chosen = free.find((name) => stageOf(name) === 2) ?? free[0];
+  const unwatched = free.filter((name) => !quarantined.has(name));
+  if (!free.includes(chosen)) chosen = unwatched.find((name) => stageOf(name) === 2) ?? unwatched[0] ?? free[0];
 
-  const facts = JSON.stringify([names.map(state), free, chosen]);
+  const facts = JSON.stringify([names.map(state), unwatched, chosen]);
   if (facts === drawn) return;
   drawn = facts;
   const cell = (name) => {
@@ -143,8 +144,9 @@ function draw() {
   const isGone = (name) => ["caught", "killed"].includes(state(name));
   const column = (crew, i) => h("div", {}, h("span", { class: "note" }, `Stage ${i + 1}`), crew.filter((name) => !isGone(name) || name === crew.findLast(isGone)).map(cell));
   grid.replaceChildren(...stages.map(column));
-  const labels = [`Make ${chosen ?? "one"} cheat`, `Kill ${chosen ?? "one"} in mid-answer`];
-  buttons.forEach((button, i) => Object.assign(button, { textContent: labels[i], disabled: !chosen }));
+  const textContent = quarantined.has(chosen) ? `${chosen} is too closely watched to cheat` : `Make ${chosen ?? "one"} cheat`;
+  Object.assign(buttons[0], { textContent, disabled: !unwatched.includes(chosen) });
+  Object.assign(buttons[1], { textContent: `Kill ${chosen ?? "one"} in mid-answer`, disabled: !chosen });
 
   const [first, verdict] = [demo.first_cheater, verdictOn(demo.first_cheater)];
   news.replaceChildren(verdict
@@ -172,5 +174,6 @@ if (demo.is_smol) {
   setup.suggestions = ["What is a volcano?", "What is a volunteer?", "Write a short poem about the sea."];
 }
 await import("/web/app.js");
+await refresh();
 watch(["volunteers", "verdicts"], undefined, draw);
 setInterval(() => document.hidden || refresh().catch(() => {}), 1000);
