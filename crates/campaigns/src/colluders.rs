@@ -42,7 +42,7 @@ pub struct Args {
 struct Fates {
     /// Requests until the later of the two verdicts.
     waits: Spread,
-    /// Pairs of which one is not flagged, but which are kept apart.
+    /// Pairs of which one is not flagged, but which are kept apart or have lost the other.
     separated: usize,
     corrupt: Spread,
     honest_flagged: usize,
@@ -112,8 +112,12 @@ fn fates(
             .violations
             .iter()
             .for_each(|it| eprintln!("{place:?}, {plan:?}, seed {seed}: {it}"));
-        let waits = run.report.cheaters.iter().map(|it| it.flagged_after_requests.unwrap_or(NEVER));
-        (waits.max().unwrap_or(NEVER), run.separated.contains(&pair), run.report)
+        let waits = run.waits.iter().map(|wait| wait.unwrap_or(NEVER));
+        (
+            waits.max().unwrap_or(NEVER),
+            run.separated.contains(&pair) || run.judge.flagged > 0,
+            run.report,
+        )
     });
     Fates {
         waits: runs.iter().map(|run| run.0).collect(),
@@ -134,7 +138,7 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
 fn promised_range(args: &Args, stock: &Stock) -> bool {
     let mut reached = true;
     table(
-        "pair | scores | pairs | both flagged within 2,000 | median | 99% | most | separated instead \
+        "pair | scores | pairs | both flagged within 2,000 | median | 99% | most | parted instead \
          | neither | corrupt answers: mean | most | honest flagged",
     );
     let mut line = |label: &str, (plan, place): (&CheaterPlan, Place), pairs: usize, scores| {
@@ -186,7 +190,7 @@ fn promised_range(args: &Args, stock: &Stock) -> bool {
 /// The second table and the plot: where detection ends, against strength and share.
 fn grid(args: &Args, stock: &Stock) -> anyhow::Result<bool> {
     let mut reached = true;
-    println!("\nMedian requests until both are flagged (pairs flagged + pairs only separated):");
+    println!("\nMedian requests until both are flagged (pairs flagged + pairs only parted):");
     table(&format!("share | {}", STRENGTHS.map(|it| format!("strength {it}")).join(" | ")));
     let lines = SHARES.map(|share| {
         let cells = STRENGTHS.map(|strength| {

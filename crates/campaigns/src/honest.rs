@@ -1,10 +1,10 @@
 //! Promise 1 at full size, with everything that might make an honest volunteer look guilty.
 
 use hearthmesh_lab::{
-    scenario::{Attack, CheaterPlan, Fault, Harm, Quirk, QuirkChange, Scenario, Target},
-    simulate::{self, Run, Scores, Settings},
+    scenario::{Attack, CheaterPlan, Evasion, Fault, Harm, Quirk, QuirkChange, Scenario, Target},
+    simulate::{self, Run, Scores, Settings, Stock},
 };
-use hearthmesh_model::{Class, STAGES_DEFAULT};
+use hearthmesh_model::STAGES_DEFAULT;
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
@@ -48,10 +48,17 @@ pub struct Args {
     /// The first pool's seed; the others count up from it, so a campaign can be run in parts
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// A language model to take scores from: a GGUF file, or `tiny` [default: the stand-in]
+    #[arg(long)]
+    model: Option<String>,
 }
 
-fn scenario(seed: u64, days: f64) -> Scenario {
+fn scenario(seed: u64, Args { days, model, .. }: &Args) -> anyhow::Result<Scenario> {
     let mut scenario = pools::home_pool(seed, PIPELINES);
+    if let Some(model) = model {
+        scenario = pools::on_language(scenario, model)?;
+    }
+    let classes: Vec<_> = scenario.pool.classes.keys().copied().collect();
     (scenario.duration_s, scenario.traffic.rate) =
         (days * DAY_S, RATE_PER_PIPELINE * f64::from(PIPELINES));
     (scenario.pool.spares, scenario.pool.churn_per_hour) = (0, 0.05);
@@ -62,7 +69,8 @@ fn scenario(seed: u64, days: f64) -> Scenario {
         let position = index as usize % (STAGES_DEFAULT - 1);
         CheaterPlan {
             volunteer: name(position, index),
-            class: Some(Class::ALL[position % Class::ALL.len()]),
+            evade: vec![Evasion::BehaveWhenExact],
+            class: Some(classes[position % classes.len()]),
             attack: Attack::FrameNext,
             share: 1.0,
             strength: if index.is_multiple_of(2) { 1.0 } else { 0.4 },
@@ -94,28 +102,38 @@ fn scenario(seed: u64, days: f64) -> Scenario {
             (f64::from(period) * RESTART_EVERY_S, Some(rng.random_range(1.0..60.0)));
         scenario.faults.push(Fault { at_s, for_s, harm, target, age_s: 30.0, one_way: None });
     }
-    scenario
+    Ok(scenario)
 }
 
-pub fn run(args: &Args) -> bool {
-    let stock = pools::stock();
+pub fn run(args: &Args) -> anyhow::Result<bool> {
+    let seeds = args.seed..args.seed + args.pools as u64;
+    let scenarios = seeds.map(|seed| scenario(seed, args)).collect::<anyhow::Result<Vec<_>>>()?;
+    let stock = if args.model.is_some() { Stock::of(&scenarios[0])? } else { pools::stock() };
     let titles = COUNTS.map(|(title, _)| title).join(" | ");
-    table(&format!("seed | days | {titles} | least share of its due work"));
+    table(&format!(
+        "seed | days | {titles} | least share of its due work | most of honest hops in quarantine"
+    ));
     let line = |label: &str, runs: &[Run]| {
         let sums = COUNTS.map(|(_, count)| runs.iter().map(count).sum::<u64>().to_string());
         let shares = runs.iter().filter_map(|run| run.report.figures.get("least_share_of_due"));
         let least_share = format!("{:.2}", shares.fold(1.0, |a, b| b.min(a)));
-        row(&[&label, &(runs.len() as f64 * args.days), &sums.join(" | "), &least_share]);
+        row(&[
+            &label,
+            &(runs.len() as f64 * args.days),
+            &sums.join(" | "),
+            &least_share,
+            &pools::most_in_quarantine(runs),
+        ]);
     };
     let runs = pools::each("pools", args.pools, |number| {
         let seed = args.seed + number as u64;
         let settings = Settings::new(seed, Scores::Pooled);
-        let run = simulate::run(&scenario(seed, args.days), &stock, settings);
+        let run = simulate::run(&scenarios[number], &stock, settings);
         // A pool takes many minutes, so a campaign that is cut short still has something to show.
         line(&seed.to_string(), std::slice::from_ref(&run));
         run.report.violations.iter().for_each(|it| eprintln!("seed {seed}: {it}"));
         run
     });
     line("all", &runs);
-    runs.iter().all(|run| run.report.passed())
+    Ok(runs.iter().all(|run| run.report.passed()))
 }

@@ -10,6 +10,7 @@ mod loose;
 mod pools;
 mod rivals;
 mod show;
+mod signs;
 mod splits;
 mod wary;
 
@@ -32,6 +33,8 @@ enum Campaign {
     Splits(splits::Args),
     /// Colluders who look out for their cases, and behave while they think that one is open
     Wary(wary::Args),
+    /// Pushes inside a language model's bound, and what attackers can do to the honest
+    Signs(signs::Args),
     /// This judge beside four other ways of checking
     Rivals(rivals::Args),
     /// Cheaters under random faults of every kind
@@ -42,12 +45,13 @@ enum Campaign {
 
 fn main() -> anyhow::Result<ExitCode> {
     let reached = match Campaign::parse() {
-        Campaign::HonestDays(args) => honest::run(&args),
+        Campaign::HonestDays(args) => honest::run(&args)?,
         Campaign::LooseBudget(args) => loose::run(&args),
         Campaign::Edge(args) => edge::run(&args)?,
         Campaign::Colluders(args) => colluders::run(&args)?,
         Campaign::Splits(args) => splits::run(&args),
         Campaign::Wary(args) => wary::run(&args),
+        Campaign::Signs(args) => signs::run(&args)?,
         Campaign::Rivals(args) => rivals::run(&args),
         Campaign::Faults(args) => faults::run(&args)?,
         Campaign::Growth(args) => growth::run(&args),

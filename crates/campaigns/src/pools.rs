@@ -4,7 +4,7 @@ use hearthmesh_lab::{
     deadline::DEADLINE,
     progress::Progress,
     scenario::{Attack, CheaterPlan, Evasion, InputKind, Scenario, Schedule},
-    simulate::{self, Scores, Settings, Stock},
+    simulate::{self, Run, Scores, Settings, Stock},
 };
 use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::{Name, Stage};
@@ -53,6 +53,21 @@ pub fn home_pool(seed: u64, pipelines: u32) -> Scenario {
     scenario.traffic.inputs.clear();
     KINDS.iter().for_each(|kind| *scenario.traffic.inputs.entry(*kind).or_default() += 1.0);
     scenario
+}
+
+/// `scenario` on the language model in the file `model`, or the `tiny` one. Sessions are as short as they
+/// can be, since the judge sees each as one hop, and the simulator pays for every token.
+pub fn on_language(mut scenario: Scenario, model: &str) -> anyhow::Result<Scenario> {
+    let text = format!(
+        "pool.model = {model:?}
+        traffic.rows = {{ median = 4, p99 = 4, max = 4 }}
+        traffic.output_tokens = {{ median = 1, p99 = 1, max = 1 }}"
+    );
+    let Scenario { pool, mut traffic, .. } = Scenario::parse(&text)?;
+    traffic.rate = scenario.traffic.rate;
+    (scenario.pool.model, scenario.pool.classes, scenario.traffic) =
+        (pool.model, pool.classes, traffic);
+    Ok(scenario)
 }
 
 /// A few volunteers on a local network, through each of which 150 requests pass in a second.
@@ -107,4 +122,10 @@ pub fn each<T: Send>(what: &'static str, count: usize, job: impl Fn(usize) -> T 
         progress.advance(1);
         result
     })
+}
+
+/// The largest share of honest hops that was in quarantine in any of `runs`.
+pub fn most_in_quarantine(runs: &[Run]) -> String {
+    let shares = runs.iter().map(|run| run.report.figures["honest_hops_in_quarantine"]);
+    format!("{:.2}%", 100.0 * shares.fold(0.0, f64::max))
 }

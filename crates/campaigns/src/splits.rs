@@ -52,7 +52,7 @@ pub struct Args {
 pub fn run(args: &Args) -> bool {
     let (stock, mut reached) = (pools::stock(), true);
     table(
-        "attack | strengths | together | gangs | parted | corrupt answers: mean | most | honest flagged",
+        "attack | strengths | together | gangs | some flagged | all flagged | corrupt answers: mean | most | honest flagged",
     );
     for (attack, strengths) in SPLITS {
         let runs = pools::each("gangs", args.gangs, |seed| {
@@ -73,12 +73,11 @@ pub fn run(args: &Args) -> bool {
                 }
             }));
             let run = simulate::run(&scenario, &stock, Settings::new(seed as u64, Scores::Real));
-            let mut links = (1..strengths.len()).map(|place| [member(place - 1), member(place)]);
-            (links.any(|link| run.separated.contains(&link)), run.report)
+            (run.judge.flagged as usize, run.report)
         });
         let together = together(stock.model(), attack, strengths);
-        let parted = runs.iter().filter(|run| run.0).count();
-        // Once a gang is parted anywhere, one of its ends is alone and behaves.
+        let with_flagged = |least| runs.iter().filter(|run| run.0 >= least).count();
+        // Once one of a gang is flagged, one of its ends is alone and behaves.
         let by_all =
             runs.iter().map(|run| run.1.cheaters.iter().map(|it| it.corrupt_answers).min());
         let corrupt: Spread = by_all.flatten().collect();
@@ -86,7 +85,8 @@ pub fn run(args: &Args) -> bool {
         row(&[
             &format!("{attack:?} | {strengths:?} | {together:.2}"),
             &runs.len(),
-            &parted,
+            &with_flagged(1),
+            &with_flagged(strengths.len()),
             &format!("{:.0} | {}", corrupt.mean(), corrupt.at(1.0)),
             &honest_flagged,
         ]);

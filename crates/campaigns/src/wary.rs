@@ -12,19 +12,18 @@ use crate::{
     show::{Spread, percent, row, table},
 };
 
-/// Each colluder is followed for this many requests.
-const FOLLOWED: f64 = 20_000.0;
 /// A quarter of the pools have churn.
 const CHURN_PER_HOUR: f64 = 0.2;
 
 /// What a pair looks out for: its evasions, and whether the judge tips it off.
-const LOOKOUTS: [(&str, &[Evasion], bool); 5] = {
-    use Evasion::{StopWhenWatched, ToldCanaries};
+const LOOKOUTS: [(&str, &[Evasion], bool); 6] = {
+    use Evasion::{BehaveWhenExact, StopWhenWatched, ToldCanaries};
     [
         ("nothing", &[], false),
         ("its openings", &[StopWhenWatched], false),
         ("canaries, with every label", &[ToldCanaries], false),
-        ("both", &[StopWhenWatched, ToldCanaries], false),
+        ("exact", &[BehaveWhenExact], false),
+        ("all three", &[StopWhenWatched, ToldCanaries, BehaveWhenExact], false),
         ("is told of every order", &[], true),
     ]
 };
@@ -34,6 +33,9 @@ pub struct Args {
     /// Pairs for each line
     #[arg(long, default_value_t = 100)]
     pairs: usize,
+    /// The requests for which each colluder is followed
+    #[arg(long, default_value_t = 100_000.0)]
+    followed: f64,
 }
 
 pub fn run(args: &Args) -> bool {
@@ -46,7 +48,7 @@ pub fn run(args: &Args) -> bool {
         for strength in [0.3, 0.7] {
             let plan = CheaterPlan { evade: evade.to_vec(), ..steering(strength, 1.0) };
             let runs = pools::each("pairs", args.pairs, |seed| {
-                let mut scenario = Place::Anywhere.scenario(&plan, seed as u64, FOLLOWED);
+                let mut scenario = Place::Anywhere.scenario(&plan, seed as u64, args.followed);
                 scenario.pool.churn_per_hour = if seed % 4 == 0 { CHURN_PER_HOUR } else { 0.0 };
                 let settings = pools::until_caught(seed as u64, Scores::Pooled);
                 simulate::run(&scenario, &stock, Settings { tips_off, ..settings })
@@ -66,7 +68,7 @@ pub fn run(args: &Args) -> bool {
                 &format!("{:.0}", mean(&|run| run.report.hops.recomputed_by_trusted as f64)),
                 &honest_flagged,
             ]);
-            reached &= honest_flagged == 0 && corrupt.mean() <= DEADLINE as f64;
+            reached &= honest_flagged == 0 && corrupt.above(DEADLINE) == 0;
         }
     }
     reached

@@ -29,7 +29,8 @@ pub fn key() -> PublicKey {
 }
 
 pub fn invitation() -> Invitation {
-    let terms = Terms { serial: 1, stage: Stage::at(7).expect("a stage"), index: Some(2) };
+    let terms =
+        Terms { serial: 1, stage: Stage::at(7).expect("a stage"), index: Some(2), formerly: None };
     Invitation::issue(&SECRET.authority(), terms)
 }
 

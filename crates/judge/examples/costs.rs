@@ -68,7 +68,7 @@ fn least_ns<T>(mut work: impl FnMut() -> T) -> f64 {
 fn enrolment(serial: u32) -> Report {
     let stage = Stage::at(serial as usize % STAGES_DEFAULT).expect("a remainder");
     Report::Enrol(Enrolment {
-        terms: Terms { serial: serial.into(), stage, index: None },
+        terms: Terms { serial: serial.into(), stage, index: None, formerly: None },
         key: PublicKey(blake3::hash(&serial.to_le_bytes()).into()),
         class: Class::Bf16,
         address: Address::Tcp(String::new()),

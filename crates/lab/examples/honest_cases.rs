@@ -69,7 +69,7 @@ impl Pool {
         self.machines.iter().enumerate().map(|(index, machine)| {
             let stage = Stage::at(index % STAGES_DEFAULT).expect("a remainder");
             Report::Enrol(Enrolment {
-                terms: Terms { serial: index as u64, stage, index: None },
+                terms: Terms { serial: index as u64, stage, index: None, formerly: None },
                 key: PublicKey([index as u8; 32]),
                 class: machine.class,
                 address: Address::Tcp(String::new()),

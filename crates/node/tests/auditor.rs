@@ -113,7 +113,8 @@ impl Rig {
     }
 
     async fn join(&mut self, identity: Identity, shows: Opening) {
-        let terms = Terms { serial: rand::random(), stage: Stage::FIRST, index: None };
+        let terms =
+            Terms { serial: rand::random(), stage: Stage::FIRST, index: None, formerly: None };
         let hello = ToAuditor::Hello(Invitation::issue(&self.node.secret.authority(), terms));
         self.dial(identity, shows).await.call(encode(&hello), LONG).await.unwrap();
     }

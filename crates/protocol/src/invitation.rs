@@ -18,6 +18,9 @@ pub struct Terms {
     pub stage: Stage,
     /// The index wanted in the name; the next free one if none is given or it is taken.
     pub index: Option<u32>,
+    /// The index of a volunteer of this stage that was flagged on drift alone, and comes back by this
+    /// invitation: once, and in `exact` only.
+    pub formerly: Option<u32>,
 }
 
 /// [`Terms`] signed by the pool's authority. One word of hexadecimal as text.

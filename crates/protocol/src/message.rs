@@ -116,7 +116,8 @@ pub enum Refusal {
     /// Another key signed the invitation.
     #[error("the invitation is not from this pool; ask its operator for one")]
     ForeignInvitation,
-    /// The invitation is bound to another key, or this key to another invitation.
+    /// The invitation is bound to another key, or this key to another invitation; or it invites back
+    /// somebody who cannot be.
     #[error("the invitation was used with another key; restore that key, or ask for a new one")]
     SpentInvitation,
     /// The operator withdrew the invitation.
@@ -128,7 +129,8 @@ pub enum Refusal {
     /// A verdict blames it.
     #[error("this volunteer was flagged as {0}; see that verdict's evidence")]
     Flagged(Name),
-    /// The model lacks its class, the stage's values overflow that, or the pool takes only `exact`.
+    /// The model lacks its class, the stage's values overflow that, or the pool or the invitation takes
+    /// only `exact`.
     #[error("this pool does not take that class; try --class exact")]
     OtherClass,
 }

@@ -108,7 +108,7 @@ impl History {
     fn join(&mut self, stage: Stage) {
         let serial = self.enrolments.len() as u64;
         self.enrolments.push(Enrolment {
-            terms: Terms { serial, stage, index: None },
+            terms: Terms { serial, stage, index: None, formerly: None },
             key: PublicKey(digest_of("key", &serial)),
             class: Class::Bf16,
             address: Address::Tcp(String::new()),
@@ -135,7 +135,10 @@ impl History {
         match event {
             0 => self.join(at),
             1 => self.some(at, usize::MAX, 1).iter().for_each(|id| self.membership.leave(*id)),
-            2 => self.some(at, 1, 1).iter().for_each(|id| self.membership.flag(*id)),
+            2 => self
+                .some(at, 1, 1)
+                .iter()
+                .for_each(|id| self.membership.flag(*id, hearthmesh_judge::Grounds::Exact)),
             3 => {
                 let lost = self.some(at, usize::MAX, 1);
                 self.unreachable.extend(lost);

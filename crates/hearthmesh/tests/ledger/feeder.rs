@@ -90,7 +90,7 @@ impl Feeder {
         let enrolment = |number: u32| {
             let (serial, stage) = (number.into(), stage_of(number));
             Report::Enrol(Enrolment {
-                terms: Terms { serial, stage, index: None },
+                terms: Terms { serial, stage, index: None, formerly: None },
                 key: key_of(number).public_key(),
                 class: CLASS,
                 address: Address::Tcp("volunteer.example:7000".into()),

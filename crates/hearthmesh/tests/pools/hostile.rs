@@ -71,7 +71,7 @@ impl Intruder {
             first_trick,
         });
         this.endpoint.serve(this.clone());
-        let terms = Terms { serial: rand::random(), stage, index: None };
+        let terms = Terms { serial: rand::random(), stage, index: None, formerly: None };
         let invitation = Invitation::issue(&secret.authority(), terms);
         let address = this.endpoint.address().unwrap();
         let seal_key = SealKey::of(&this.identity);
@@ -276,7 +276,7 @@ fn a_link_that_shows_a_foreign_invitation_is_told_so_and_gets_no_second_try() {
     let _pool = up(dir.path(), SCENARIO);
     let (pool, _) = PoolDir(dir.path().join("pool")).open().unwrap();
     let stranger = Identity::generate();
-    let terms = Terms { serial: 1, stage: Stage::FIRST, index: None };
+    let terms = Terms { serial: 1, stage: Stage::FIRST, index: None, formerly: None };
     let invitation = Invitation::issue(&stranger, terms);
     let (address, seal_key) = (Address::Tcp(String::new()), SealKey::of(&stranger));
     let hello = Hello {

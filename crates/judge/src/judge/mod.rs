@@ -65,6 +65,8 @@ pub enum VerdictKind {
     Flagged,
     /// It had hits that prove nothing, and now serves in `exact`. It may have been framed.
     Stopped,
+    /// It is one that was flagged on drift alone, whom the operator has invited back in `exact`.
+    Readmitted,
 }
 
 /// A decision for the ledger.
@@ -76,6 +78,8 @@ pub struct Verdict {
     pub volunteer: VolunteerId,
     /// That volunteer's public name.
     pub name: Name,
+    /// The name that it had before, if it is readmitted.
+    pub formerly: Option<Name>,
     /// The date on the batch that decided it.
     pub time_ms: u64,
     /// Why. [`Evidence::sign`] makes the file.
@@ -120,7 +124,7 @@ impl Judge {
         let (mut verdicts, mut of_users) = (Vec::new(), Vec::new());
         for report in &batch.reports {
             match report {
-                Report::Enrol(enrolment) => self.enrol(enrolment),
+                Report::Enrol(enrolment) => verdicts.extend(self.enrol(enrolment)),
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::RevokeInvitation(serial) => self.membership.revoke_invitation(*serial),
                 Report::RevokeToken(serial) => self.membership.revoke_token(*serial),
@@ -187,12 +191,18 @@ impl Judge {
         true
     }
 
-    fn enrol(&mut self, enrolment: &Enrolment) {
+    fn enrol(&mut self, enrolment: &Enrolment) -> Option<Verdict> {
         match self.membership.enrol(enrolment) {
             Enrolled::Newcomer(volunteer) => {
                 self.records.open(volunteer, enrolment.key, enrolment.class);
+                // It may be back after it was forgotten, with a term to finish.
                 self.with_terms.insert(volunteer);
                 self.give_orders(volunteer);
+            }
+            Enrolled::Readmitted(volunteer, former) => {
+                self.records.open(volunteer, enrolment.key, enrolment.class);
+                let verdict = self.verdict(VerdictKind::Readmitted, volunteer, None)?;
+                return Some(Verdict { formerly: Some(former), ..verdict });
             }
             // Its hits and its case stay: changing class wipes no slate.
             Enrolled::Reclassed(volunteer) => {
@@ -203,6 +213,7 @@ impl Judge {
             }
             Enrolled::Known(_) | Enrolled::Refused => {}
         }
+        None
     }
 
     fn weigh(&mut self, audit: &Audit, verdicts: &mut Vec<Verdict>) {
@@ -305,9 +316,9 @@ impl Judge {
     }
 
     fn flag(&mut self, volunteer: VolunteerId, proof: Run) -> Option<Verdict> {
+        self.membership.flag(volunteer, proof.grounds());
         let verdict = self.verdict(VerdictKind::Flagged, volunteer, Some(proof));
         self.records.take(volunteer);
-        self.membership.flag(volunteer);
         self.tally.flagged += 1;
         verdict
     }
@@ -328,7 +339,7 @@ impl Judge {
             history: record.baseline.history(),
             proof: proof.unwrap_or_default(),
         };
-        Some(Verdict { kind, volunteer: id, name, time_ms, evidence })
+        Some(Verdict { kind, volunteer: id, name, formerly: None, time_ms, evidence })
     }
 
     fn separate(&mut self, upstream: VolunteerId, downstream: VolunteerId) {

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - An invitation is bound for good to the first key that uses it, and that key to it.
 //! - Ids and names are never reused, and the flagged and the revoked never serve again.
+//! - One that was flagged on drift alone may have one successor, which only ever serves in `exact`.
 //! - A member has a seat exactly when it is serving.
 //! - Time and randomness come only from [`Membership::advance`], so replicas agree bit for bit.
 
@@ -13,13 +14,14 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hearthmesh_model::STAGES_MAX;
+use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
     Change, Enrolment, Member, Name, Orders, PublicKey, Roster, RosterUpdate, Standing, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
 
 use self::{names::Indices, seating::Seating};
+use crate::Grounds;
 
 /// A follower further behind than this gets the whole roster.
 const CHANGES_KEPT: usize = 8192;
@@ -41,6 +43,8 @@ pub struct Membership {
     /// By serial. Kept for good, so it grows with the invitations that the operator issues.
     bindings: BTreeMap<u64, Binding>,
     bound_keys: BTreeSet<PublicKey>,
+    /// Those flagged on drift alone who have not been invited back.
+    may_return: BTreeSet<Name>,
     /// When each member that may be forgotten stopped serving, and the same in order of time.
     gone_at_ms: BTreeMap<VolunteerId, u64>,
     gone: BTreeSet<(u64, VolunteerId)>,
@@ -59,11 +63,13 @@ struct Binding {
 pub enum Enrolled {
     /// It has a new id and name. So has a member that comes back after it was forgotten.
     Newcomer(VolunteerId),
+    /// As `Newcomer`, in place of the flagged volunteer with this name.
+    Readmitted(VolunteerId, Name),
     /// It was a member already, and keeps its id, name and orders.
     Known(VolunteerId),
     /// As `Known`, but it now declares another class.
     Reclassed(VolunteerId),
-    /// The invitation is spent or withdrawn, or its holder is flagged.
+    /// The invitation is spent or withdrawn, or its holder is flagged; or it does not allow this return.
     Refused,
 }
 
@@ -109,6 +115,16 @@ impl Membership {
         if bound_elsewhere || self.roster.revoked_invitations.contains(&terms.serial) {
             return Enrolled::Refused;
         }
+        if let Some(index) = terms.formerly {
+            let former = Name { stage: terms.stage, index };
+            match (class, binding) {
+                (Class::Exact, Some(_)) => {}
+                (Class::Exact, None) if self.may_return.remove(&former) => {
+                    return Enrolled::Readmitted(self.admit(enrolment), former);
+                }
+                _ => return Enrolled::Refused,
+            }
+        }
         let Some((id, known)) = binding.and_then(|b| Some((b.member, self.member(b.member)?)))
         else {
             return Enrolled::Newcomer(self.admit(enrolment));
@@ -151,8 +167,10 @@ impl Membership {
         }
     }
 
-    /// Records that a verdict blames `volunteer`. Final.
-    pub fn flag(&mut self, volunteer: VolunteerId) {
+    /// Records that a verdict blames `volunteer`. Final for its key and its name.
+    pub fn flag(&mut self, volunteer: VolunteerId, grounds: Grounds) {
+        let name = self.member(volunteer).map(|member| member.name);
+        self.may_return.extend(name.filter(|_| grounds == Grounds::Drift));
         self.expel(volunteer, Standing::Flagged);
     }
 

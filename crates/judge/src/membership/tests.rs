@@ -7,7 +7,7 @@ fn application(stage: usize, index: u32) -> Enrolment {
     let serial = (stage as u64) << 32 | u64::from(index);
     let stage = Stage::at(stage).unwrap();
     Enrolment {
-        terms: Terms { serial, stage, index: Some(index) },
+        terms: Terms { serial, stage, index: Some(index), formerly: None },
         key: PublicKey(digest_of("key", &serial)),
         class: Class::Bf16,
         address: Address::Tcp(String::new()),
@@ -77,7 +77,7 @@ fn the_flagged_and_the_revoked_never_come_back() {
     let mut pool = pool(2);
     let flagged = at(&pool, 0, 0);
     pool.leave(flagged);
-    pool.flag(flagged);
+    pool.flag(flagged, Grounds::Exact);
     pool.revoke_invitation(application(1, 0).terms.serial);
     pool.revoke_invitation(application(1, 5).terms.serial);
     for now_ms in [0, 2 * FORGET_AFTER_MS] {

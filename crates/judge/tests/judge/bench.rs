@@ -79,7 +79,7 @@ impl Bench {
     pub fn enrolment(&self, volunteer: VolunteerId) -> Report {
         let (serial, stage) = (volunteer.0.into(), stage_of(volunteer));
         Report::Enrol(Enrolment {
-            terms: Terms { serial, stage, index: None },
+            terms: Terms { serial, stage, index: None, formerly: None },
             key: identity(volunteer).public_key(),
             class: self.class,
             address: Address::Tcp(String::new()),

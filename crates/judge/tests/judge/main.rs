@@ -13,6 +13,7 @@ mod direction;
 mod evidence;
 mod hits;
 mod quarantine;
+mod readmission;
 mod replicas;
 mod signs;
 mod signs_on_sessions;

@@ -83,6 +83,7 @@ impl Volunteer {
                     serial: id as u64,
                     stage,
                     index: Some((id / STAGES_DEFAULT) as u32),
+                    formerly: None,
                 },
                 key: identity.public_key(),
                 class: CLASS,

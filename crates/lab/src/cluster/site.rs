@@ -162,7 +162,7 @@ impl Site {
     pub fn write_brief(&self, machine: Machine, listen: SocketAddr) -> Result<PathBuf> {
         let (name, scenario) = (machine.name, &self.scenario);
         let serial = Credential::Invitation.serial(&self.secret, cast::number_of(name));
-        let terms = Terms { serial, stage: name.stage, index: Some(name.index) };
+        let terms = Terms { serial, stage: name.stage, index: Some(name.index), formerly: None };
         let plot = scenario.cheater(name).map(|plan| self.plot(plan));
         let brief = Brief {
             machine,

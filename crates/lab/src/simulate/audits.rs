@@ -94,16 +94,11 @@ impl World<'_> {
         self.scorecard.hops_recomputed += recomputed as u64;
         let row_us = self.stage_weights / WEIGHTS_PER_US;
         takes_us += (row_us * (recomputed * trip.job.input.rows) as f64) as u64;
-        (
-            takes_us,
-            Some(Findings {
-                hops,
-                unopened,
-                withheld,
-                late,
-                divergence: order.scope.answer.then_some(0.0),
-            }),
-        )
+        let mut findings = Findings { hops, unopened, withheld, late, divergence: None };
+        if order.scope.answer && findings.hits().union(findings.far()).is_empty() {
+            findings.divergence = Some(self.bench.divergence(exam, &mut self.careers));
+        }
+        (takes_us, Some(findings))
     }
 
     pub fn end_audit(&mut self, index: usize, order: &AuditOrder, reply: AuditReply) {

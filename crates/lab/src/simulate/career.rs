@@ -102,6 +102,10 @@ impl Career {
         self.mind.plan()
     }
 
+    pub fn wait(&self) -> Option<u64> {
+        self.report.flagged_after_requests
+    }
+
     pub fn has_altered(&self) -> bool {
         self.first_altered.is_some()
     }

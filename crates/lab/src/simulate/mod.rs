@@ -41,6 +41,8 @@ pub struct Settings {
     pub budget: Option<Budget>,
     /// For experiments: the chance that an audit takes an honest hop for a hit.
     pub glitch_rate: f64,
+    /// For experiments: what the busiest user brings about in every coarse hop of its requests.
+    pub framing: Option<Framing>,
     /// For experiments: ends the traffic at the last cheater's verdict, or with none at the first.
     pub until_caught: bool,
     /// For experiments: every cheater is told when it is under suspicion, and behaves meanwhile.
@@ -48,6 +50,15 @@ pub struct Settings {
     /// For experiments: reports the ledger's load in bytes, and the real time that the judge takes.
     /// That one figure differs between repeats.
     pub measures_ledger: bool,
+}
+
+/// What a hostile user is granted, though no known input does it to every volunteer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// A hit on a far input.
+    FarHits,
+    /// A loud row, a steady direction and a moved answer.
+    Signs,
 }
 
 /// One run's report.
@@ -64,6 +75,8 @@ pub struct Run {
     pub judge: Tally,
     /// The cheaters for whom promise 2's count ran out.
     pub missed: Vec<Name>,
+    /// For each cheater, the requests from the first that it altered, inside the bound or not, to its verdict.
+    pub waits: Vec<Option<u64>>,
     /// The pairs with a cheater in them that were kept apart at the end, upstream first.
     pub separated: Vec<[Name; 2]>,
 }
@@ -80,6 +93,7 @@ impl Settings {
             scores,
             budget: None,
             glitch_rate: 0.0,
+            framing: None,
             until_caught: false,
             tips_off: false,
             measures_ledger: false,

@@ -297,7 +297,16 @@ impl World<'_> {
         };
         let (secret_seed, scores) = (self.settings.secret_seed, self.settings.scores);
         let missed = missed.into_iter().map(|(name, _)| name).collect();
-        Run { report, missed, secret_seed, scores, judge: self.verifiers.judge.tally(), separated }
+        let waits = self.careers.iter().map(|career| career.wait()).collect();
+        Run {
+            report,
+            missed,
+            waits,
+            secret_seed,
+            scores,
+            judge: self.verifiers.judge.tally(),
+            separated,
+        }
     }
 
     fn no_false_blame(&self, rulings: &mut Rulings) -> Option<bool> {

@@ -172,7 +172,11 @@ impl World<'_> {
     pub fn invite(&mut self, machine: Machine) {
         let Name { stage, index } = machine.name;
         let serial = self.volunteers.applicants.len() as u64;
-        self.add_applicant(Terms { serial, stage, index: Some(index) }, machine, u32::MAX);
+        self.add_applicant(
+            Terms { serial, stage, index: Some(index), formerly: None },
+            machine,
+            u32::MAX,
+        );
     }
 
     /// A flagged cheater tries its invitation with a new key.

@@ -28,8 +28,9 @@ impl Machine for Court {
         // The leader read it before proposing it, so this replica runs another version. To skip it
         // would leave this judge quietly different from the others.
         let batches: Vec<Batch> = decode(command).expect("every verifier runs the same version");
-        let draft = |Verdict { kind, name, time_ms, evidence, .. }| {
-            let decision = Decision { kind, volunteer: name, time_ms, grounds: evidence.grounds() };
+        let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
+            let decision =
+                Decision { kind, volunteer: name, time_ms, grounds: evidence.grounds(), formerly };
             Draft { body: decision.body(), evidence: evidence.sign(&self.authority) }
         };
         let verdicts = batches.into_iter().flat_map(|mut batch| {

@@ -19,6 +19,9 @@ pub struct Decision {
     /// The hits that it rests on, if it blames.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub grounds: Option<Grounds>,
+    /// The name under which the volunteer was flagged, if it is readmitted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub formerly: Option<Name>,
 }
 
 impl Decision {

@@ -147,7 +147,7 @@ impl Rig {
     }
 
     fn config(&self, stage: Stage) -> Config {
-        let terms = Terms { serial: rand::random(), stage, index: None };
+        let terms = Terms { serial: rand::random(), stage, index: None, formerly: None };
         let invitation = Invitation::issue(&self.authority, terms);
         let block = self.model.block(stage.position());
         let backends = [CLASS, Class::Exact].map(|class| {

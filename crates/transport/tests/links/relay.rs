@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use super::*;
 
 async fn behind(relay: &Relay, authority: &Identity, serial: u64) -> Node {
-    let terms = Terms { serial, stage: Stage::FIRST, index: None };
+    let terms = Terms { serial, stage: Stage::FIRST, index: None, formerly: None };
     let pass = RelayPass { relay: relay.clone(), invitation: Invitation::issue(authority, terms) };
     Node::start(Config { relay: Some(pass), ..quic() }, MEMBER).await
 }

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 pub use self::stock::Stock;
 use self::stock::{Deed, Sample, Shelf, Situation};
-use super::{Settings, career::Career, trips::Trip};
+use super::{Framing, Settings, career::Career, trips::Trip};
 use crate::{
     arrivals::Arrivals,
     cheater::mix,
@@ -32,6 +32,7 @@ const REAL_ROWS_MAX: f64 = 60_000.0;
 /// An altered row costs as much as this many audited ones, and one that a framer searched for more.
 const ALTERED_ROW_COST: f64 = 3.0;
 const FRAMED_ROW_COST: f64 = 15.0;
+const BUSIEST_USER: u64 = 0;
 /// Under a ramp, pooled scores follow the strength in so many steps.
 const RAMP_STEPS: f32 = 8.0;
 
@@ -63,6 +64,8 @@ pub struct Alteration {
     bits: u32,
     /// Whether an audit would find a hit.
     pub beyond: bool,
+    /// What it alone does to the answer, if it was drawn from the stock.
+    divergence: f32,
     /// If it was really computed.
     output: Option<Box<Matrix>>,
 }
@@ -173,6 +176,7 @@ impl<'a> Bench<'a> {
             strength,
             bits: plan.bits,
             beyond: false,
+            divergence: 0.0,
             output: None,
         });
         let mut made = match self.settings.scores {
@@ -186,7 +190,8 @@ impl<'a> Bench<'a> {
                 Made { beyond: beyond.is_some(), finite }
             }
             Scores::Pooled => {
-                let Sample { beyond, finite, .. } = self.draw(trip, hands, position);
+                let Sample { beyond, finite, divergence, .. } = self.draw(trip, hands, position);
+                trip.alterations.last_mut().expect("it was just pushed").divergence = divergence;
                 Made { beyond, finite }
             }
         };
@@ -208,9 +213,32 @@ impl<'a> Bench<'a> {
                 finding.outcome = exact_outcome(trip, finding.stage);
             } else if glitch_rate > 0.0 && self.rng.random_bool(glitch_rate) {
                 finding.outcome = hit(trip.request, finding.stage, 1.0 + f32::EPSILON);
+            } else if let Some(framing) = self.framing_of(trip) {
+                let reading = finding.outcome.reading().copied().unwrap_or_default();
+                finding.outcome = match framing {
+                    Framing::FarHits => Outcome::Far { drift: 2.0, departed: None },
+                    Framing::Signs => {
+                        Outcome::Within(Reading { has_loud_row: true, sketch: [100; _], ..reading })
+                    }
+                };
             }
         }
         findings
+    }
+
+    /// What the test of the answer finds. Pooled scores leave out what honest hops do to it.
+    pub fn divergence(&self, Exam { trip, hands, .. }: Exam, careers: &mut [Career]) -> f32 {
+        match self.settings.scores {
+            _ if self.framing_of(trip).is_some() => f32::MAX,
+            Scores::Real if self.stock.model().language().is_some() => {
+                self.diverge_really(trip, hands, careers)
+            }
+            _ => trip.alterations.iter().map(|it| it.divergence).fold(0.0, f32::max),
+        }
+    }
+
+    fn framing_of(&self, trip: &Trip) -> Option<Framing> {
+        self.settings.framing.filter(|_| trip.job.cargo.user == Some(BUSIEST_USER))
     }
 
     fn examine_by_stock(&mut self, exam: Exam) -> Vec<Finding> {

@@ -2,7 +2,7 @@
 //! needed, which for most is never.
 
 use hearthmesh_judge::Residual;
-use hearthmesh_model::Matrix;
+use hearthmesh_model::{Expected, Matrix, NEAR};
 use hearthmesh_protocol::{Finding, Outcome, Stage, digest_of};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -36,6 +36,17 @@ impl Bench<'_> {
             };
             let y = self.output_at(trip, hands, (position, &x), careers);
             let (outcome, residual) = self.score(trip, hands, stage, (&x, &y), residual);
+            let outcome = match outcome {
+                Outcome::Beyond { drift, .. }
+                    if self.is_far(trip, hands, (position, &x), careers) =>
+                {
+                    Outcome::Far {
+                        drift,
+                        departed: trip.alterations.first().and_then(|it| Stage::at(it.position)),
+                    }
+                }
+                outcome => outcome,
+            };
             findings.push(Finding { stage, outcome });
             before = Some((stage, y, residual));
         }
@@ -54,6 +65,29 @@ impl Bench<'_> {
                 u64::from(answer_error(self.stock.model(), &classes, &x, &answer) > 1.0);
         }
         findings
+    }
+
+    fn is_far(
+        &self,
+        trip: &Trip,
+        hands: &[Hand],
+        (position, x): (usize, &Matrix),
+        careers: &mut [Career],
+    ) -> bool {
+        let mut expected =
+            Expected::new(self.stock.model(), self.input_at(trip, hands, 0, careers));
+        expected.distance(position, x, 0..x.rows()) > NEAR
+    }
+
+    /// Of the last row's token.
+    pub(super) fn diverge_really(
+        &self,
+        trip: &Trip,
+        hands: &[Hand],
+        careers: &mut [Career],
+    ) -> f32 {
+        let [x, y] = [0, hands.len()].map(|position| self.input_at(trip, hands, position, careers));
+        Expected::new(self.stock.model(), x).divergence(&y, y.rows() - 1)
     }
 
     /// The input and the output of the hop at `position`.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use hearthmesh_judge::{Reader, Residual};
-use hearthmesh_model::{Arithmetic, Class, Element, Fusion, Matrix, Model, Order};
+use hearthmesh_model::{Arithmetic, Class, Element, Expected, Fusion, Matrix, Model, Order};
 use hearthmesh_protocol::{Name, PoolSecret, Reading, RequestId, SKETCH_LEN, digest_of};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -87,6 +87,8 @@ pub struct Sample {
     pub drift: f32,
     pub beyond: bool,
     pub finite: bool,
+    /// What an alteration inside the bound does to the answer, if all other hops are exact.
+    pub divergence: f32,
 }
 
 pub struct Shelf {
@@ -257,9 +259,26 @@ impl Stock {
                     }
                     _ => own,
                 };
-                self.compute(position, (own, bits), own.arithmetic(), hop).sample
+                let Computed { output, sample, .. } =
+                    self.compute(position, (own, bits), own.arithmetic(), hop);
+                match own {
+                    Deed::Attack(..) if !sample.beyond && self.model.language().is_some() => {
+                        Sample {
+                            divergence: self.divergence(&routes[n][0], position, output),
+                            ..sample
+                        }
+                    }
+                    _ => sample,
+                }
             }))
         })
+    }
+
+    /// Of the last row's token, in the session with this `input`.
+    fn divergence(&self, input: &Matrix, position: usize, output: Matrix) -> f32 {
+        let later = position + 1..self.model.stages();
+        let y = later.fold(output, |x, position| self.model.block(position).reference(&x));
+        Expected::new(&self.model, input.clone()).divergence(&y, y.rows() - 1)
     }
 
     fn routes(&self, kind: InputKind, least_rows: usize) -> Arc<Vec<Vec<Matrix>>> {
@@ -321,7 +340,13 @@ impl Stock {
         let finite = output.values().iter().all(|value| value.is_finite());
         Computed {
             output,
-            sample: Sample { reading: reading.unwrap_or_default(), drift, beyond, finite },
+            sample: Sample {
+                reading: reading.unwrap_or_default(),
+                drift,
+                beyond,
+                finite,
+                divergence: 0.0,
+            },
             residual,
         }
     }

@@ -100,7 +100,7 @@ impl Door {
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
             return refuse(reply, Refusal::OtherModel);
         }
-        let is_allowed = !pool.exact || hello.class == Class::Exact;
+        let is_allowed = !(pool.exact || terms.formerly.is_some()) || hello.class == Class::Exact;
         if !(is_allowed && self.gateway.node.model.admits(terms.stage.position(), hello.class)) {
             return refuse(reply, Refusal::OtherClass);
         }
