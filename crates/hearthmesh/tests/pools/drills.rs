@@ -94,24 +94,25 @@ fn promises_hold_through_every_kind_of_fault_and_quirk() {
     }
 }
 
-/// They answer probes honestly, so neither can be blamed.
+/// They behave in `exact`, so neither can be blamed.
 #[test]
-fn colluders_who_notice_their_cases_go_on_pushing_and_users_get_little_of_it() {
+fn colluders_who_behave_in_exact_are_stopped_without_blame() {
     let (report, _) = drill(
         r#"
         duration_s = 40
         pool.pipelines = 3
         traffic = { rate = 200, rows = { median = 4, p99 = 8, max = 16 } }
         cheater = [
-            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5 },
-            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5 },
+            { volunteer = "s3-0", partner = "s4-0", attack = "steer", share = 1, strength = 0.5, evade = ["behave-when-exact"] },
+            { volunteer = "s4-0", partner = "s3-0", attack = "steer", share = 1, strength = 0.5, evade = ["behave-when-exact"] },
         ]
         "#,
     );
     assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
     for cheater in report["cheaters"].as_array().unwrap() {
         let count = |name| cheater[name].as_u64().unwrap();
-        assert!(count("corrupt_answers") * 2 < count("altered"), "{cheater}");
+        assert!((1..count("carried") / 2).contains(&count("altered")), "{cheater}");
+        assert!(cheater["flagged_after_requests"].is_null(), "{cheater}");
     }
 }
 
