@@ -247,6 +247,8 @@ mod tests {
             top_p: 0.9,
             seed: 1,
             frequency_penalty: 0.5,
+            // A last bit of a logit hardly ever changes a token, but it shows in these.
+            logprobs: Some(20),
             ..Sampling::default()
         };
         let stops = vec!["e never".into(), "t never".into()];

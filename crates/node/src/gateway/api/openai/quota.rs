@@ -41,8 +41,6 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(60);
 /// So many of an answer's tokens are paid for ahead. With all of them, a chat that gives no
 /// `max_tokens` would cost the whole context; with none, a burst of requests would be free.
 const PREPAID_MAX: usize = 1024;
-/// Room in the caches is set aside for so many of an answer's tokens at most, for the same reason.
-const ANSWER_ROWS_MAX: usize = 8_192;
 /// A rate may be spent this far ahead.
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -221,7 +219,7 @@ impl Slot {
 impl Share {
     /// Volunteers count their room in sessions of [`PLANNED_ROWS`], so a longer one takes several.
     pub(super) fn fit(&mut self, choices: usize, prompt: usize, max_tokens: usize) {
-        let sessions = choices * (prompt + max_tokens.min(ANSWER_ROWS_MAX)).div_ceil(PLANNED_ROWS);
+        let sessions = choices * (prompt + max_tokens).div_ceil(PLANNED_ROWS);
         let more = sessions.saturating_sub(self.1);
         self.0.with_user(|user| user.running += more);
         self.0.quotas.users.lock().running += more;
@@ -301,6 +299,15 @@ mod tests {
         assert!(shares.len() * 4_096 < ROOM.sessions * PLANNED_ROWS && begin(2).is_some());
         drop(shares);
         assert_eq!(quotas.users.lock().running, 0);
+    }
+
+    #[test]
+    fn a_long_answer_counts_for_all_its_rows() {
+        let (quotas, now) = (Arc::new(Quotas::default()), Instant::now());
+        let slot = Arc::new(quotas.open(UserId(1), 0, now).unwrap());
+        let mut share = slot.take_share(|| ROOM, now).unwrap();
+        share.fit(1, 100, 30_000);
+        assert!(quotas.users.lock().running * PLANNED_ROWS >= 30_100);
     }
 
     #[test]

@@ -23,8 +23,10 @@ const BIASES_MAX: usize = 1024;
 /// A seed of ours is told to the user, and JavaScript would round a larger one.
 const SEEDS: u64 = 1 << 53;
 const CHOICES_MAX: usize = 16;
-/// OpenAI's default for `/v1/completions`. A chat may fill the context.
+/// OpenAI's default for `/v1/completions`.
 const TEXT_TOKENS_DEFAULT: usize = 16;
+/// Not the whole context, since room in the volunteers' caches is set aside for all of it.
+const CHAT_TOKENS_DEFAULT: usize = 8_192;
 
 /// These say something about a request, and nothing about its answer.
 const IGNORED: [&str; 7] = [
@@ -216,7 +218,7 @@ impl Request {
             );
             return Err(Refusal::of(param, "context_length_exceeded", message));
         }
-        let default = if is_chat { room } else { room.min(TEXT_TOKENS_DEFAULT) };
+        let default = room.min(if is_chat { CHAT_TOKENS_DEFAULT } else { TEXT_TOKENS_DEFAULT });
         settings.max_tokens = max_tokens.unwrap_or(default);
         if settings.min_tokens > settings.max_tokens {
             let why = format_args!("it is above `max_tokens`, which is {}", settings.max_tokens);
