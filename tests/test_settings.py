@@ -34,7 +34,6 @@ def folder(tmp_path_factory):
         ("gateway --data-dir d --key keys/gateway-0.key --tls-cert a --tls-key b", "must start with `https:`"),
         ("gateway --data-dir d --key keys/gateway-0.key --retention-s 0", "not in 1.."),
         ("revoke token nonsense", "or its serial"),
-        ("search-bound --trials 0", "not in 1.."),
         ("invite --stage 17", "stages count from 1 to 16"),
         ("invite --stage 9", "this pool has 8 stages"),
     ],

@@ -1,4 +1,4 @@
-//! The self-test for a stage of a language model: drives a backend as the pool will, and audits it.
+//! The self-test: drives a backend as the pool will, and audits it.
 //!
 //! Invariant: a class suits only if the auditors' own test passes every row of the short sessions
 //! with its error multiplied by [`MARGIN`], and most rows in each part of the longest one.
@@ -8,7 +8,7 @@ use std::{
     thread,
 };
 
-use hearthmesh_model::{Block, Class, Element, Matrix, Tensor, language::Transformer};
+use hearthmesh_model::{Block, Class, Element, Matrix, Measurement, Tensor, language::Transformer};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     BackendError::BadAnswer,
     Step,
     checked::least_drifts,
+    defended::is_noisy,
     guarded::{finite, size},
 };
 
@@ -69,18 +70,19 @@ pub fn affordable_rows(stage: &Transformer, billions: usize) -> usize {
 /// The longest session has `longest_rows`, or as many of those as the backend answers.
 pub fn test_stage(
     backend: &dyn Backend,
-    stage: &Transformer,
+    stage: &dyn Block,
     wanted: Option<Class>,
     longest_rows: usize,
 ) -> Result<Vec<Finding>, BackendError> {
     // Fixed, so that a machine gets the same result each time.
     let rng = &mut StdRng::seed_from_u64(0);
-    let model = stage.layers().architecture();
+    let model = stage.transformer().layers().architecture();
     let window = model.layers.clone().filter_map(|layer| model.attention(layer).window).max();
     let long = window.unwrap_or(0).clamp(*LONG_ROWS.start(), *LONG_ROWS.end()) + CHUNK_ROWS / 2;
     let lengths = PROMPT_ROWS.into_iter().chain([long]);
-    let inputs =
-        lengths.map(|rows| stage.typical_input(model.context_length.min(rows + TOKENS), rng));
+    let inputs = lengths.map(|rows| {
+        stage.transformer().typical_input(model.context_length.min(rows + TOKENS), rng)
+    });
     let (inputs, mut sessions) = (inputs.collect::<Vec<_>>(), Vec::new());
     let at_once = inputs.len().min(backend.sessions_max().max(1) as usize);
     for (group, first) in inputs.chunks(at_once).zip((FIRST_SESSION + 3..).step_by(at_once)) {
@@ -88,9 +90,11 @@ pub fn test_stage(
         (first..).take(group.len()).for_each(|session| backend.close(session));
         sessions.extend(group.iter().zip(outputs?).map(|(x, y)| Session::new(stage, x.clone(), y)));
     }
-    knows_what_it_lacks(backend, &inputs[0])?;
+    if model.attends() {
+        knows_what_it_lacks(backend, &inputs[0])?;
+    }
 
-    let typical = stage.typical_input(LADDER_ROWS.min(model.context_length), rng);
+    let typical = stage.transformer().typical_input(LADDER_ROWS.min(model.context_length), rng);
     let growing = ladder(backend, stage, &typical, 2f32.sqrt(), FIRST_SESSION + 1)?;
     let shrinking = ladder(backend, stage, &typical, 0.5, FIRST_SESSION + 2)?;
     let needed = size(typical.row(1)) / 8.0..=size(typical.values());
@@ -108,31 +112,37 @@ pub fn test_stage(
         if !covers {
             return Err("it errs on rows of sizes that this stage meets");
         }
+        if !model.attends() {
+            return Ok(least..=most);
+        }
         let rows = longest_rows.clamp(TOKENS, model.context_length.max(TOKENS));
         let longest = longest.get_or_insert_with(|| {
-            as_far_as_it_goes(backend, stage, stage.typical_input(rows, rng))
+            as_far_as_it_goes(backend, stage, stage.transformer().typical_input(rows, rng))
         });
         let holds = longest.as_ref().is_some_and(|it| it.mostly_holds(stage, class));
         holds.then_some(least..=most).ok_or("it errs in long sessions")
     };
 
+    use Class::{Bf16, Fp16, Fp16Acc16, Fp32, Q8, Tf32};
     // A machine that keeps few bits errs in proportion to a value's size, which `q8` does not allow.
     let classes = match Tensor::pack(&sessions[0].y).element() {
-        Element::F32 => &[Class::Fp32, Class::Fp16, Class::Q8, Class::Bf16][..],
-        Element::F16 => &[Class::Fp16, Class::Bf16],
-        Element::Bf16 => &[Class::Bf16],
+        Element::F32 => &[Fp32, Tf32, Fp16, Fp16Acc16, Q8, Bf16][..],
+        Element::F16 => &[Fp16, Fp16Acc16, Bf16],
+        Element::Bf16 => &[Bf16],
     };
     let mut findings = Vec::new();
-    for &class in if wanted.is_some() { wanted.as_slice() } else { classes } {
-        let mut drifts: Vec<_> = sessions
-            .iter()
-            .flat_map(|it| least_drifts(stage, class, 0, [&it.x, &it.y, &it.exact]))
-            .collect();
+    let classes = if wanted.is_some() { wanted.as_slice() } else { classes };
+    for &class in classes.iter().filter(|class| model.classes().contains(class)) {
+        // On so few rows, sums kept in 16 bits could pass for `fp16`. So a coarser class comes first.
+        let (has_coarser, Session { x, y, .. }) = (classes.last() != Some(&class), &sessions[3]);
+        let mut drifts: Vec<_> = sessions.iter().flat_map(|it| it.drifts(stage, class)).collect();
         let drift = median(&mut drifts);
-        let sizes = if !stage.calibration().is_held_by(class) {
+        let sizes = if !stage.transformer().calibration().is_held_by(class) {
             Err("this stage's values overflow it")
         } else if drift * MARGIN > 1.0 {
             Err("most rows are beyond the noise bound, or too near it")
+        } else if !model.attends() && has_coarser && is_noisy(stage, class, x, y) {
+            Err("it is noisier than the known kernels of the class")
         } else {
             judge(class)
         };
@@ -173,7 +183,7 @@ fn side_by_side(
 
 /// A prompt in chunks, then single rows, up to the first step that fails: a volunteer signs nothing
 /// from there on. The reference is computed meanwhile.
-fn as_far_as_it_goes(backend: &dyn Backend, stage: &Transformer, x: Matrix) -> Option<Session> {
+fn as_far_as_it_goes(backend: &dyn Backend, stage: &dyn Block, x: Matrix) -> Option<Session> {
     let (mut y, mut at, session) = (x.clone(), 0, FIRST_SESSION);
     let exact = thread::scope(|scope| {
         let exact = scope.spawn(|| stage.reference(&x));
@@ -193,6 +203,11 @@ fn as_far_as_it_goes(backend: &dyn Backend, stage: &Transformer, x: Matrix) -> O
 /// The step of `x` that begins `at` that row.
 fn next_rows(at: usize, x: &Matrix) -> Range<usize> {
     at..(at + CHUNK_ROWS).min(x.rows().saturating_sub(TOKENS)).max(at + 1)
+}
+
+pub(crate) fn row_drifts(seen: &Measurement) -> impl Iterator<Item = f32> {
+    let rows = seen.error.values().chunks(seen.error.width());
+    rows.map(|row| row.iter().map(|error| error * error).sum::<f32>().sqrt())
 }
 
 fn median(drifts: &mut [f32]) -> f32 {
@@ -219,7 +234,7 @@ fn knows_what_it_lacks(backend: &dyn Backend, x: &Matrix) -> Result<(), BackendE
 /// finite answers. Shrinking rows end in zeros.
 fn ladder(
     backend: &dyn Backend,
-    stage: &Transformer,
+    stage: &dyn Block,
     typical: &Matrix,
     factor: f32,
     session: u64,
@@ -262,29 +277,46 @@ fn place(
 }
 
 impl Session {
-    fn new(stage: &Transformer, x: Matrix, y: Matrix) -> Self {
+    fn new(stage: &dyn Block, x: Matrix, y: Matrix) -> Self {
         Self { exact: stage.reference(&x), x, y }
     }
 
     /// Whether most rows of each part pass with the margin. At far positions an honest `fp32` needs
     /// shadows, for its angles, so there an audit decides all but gross errors.
-    fn mostly_holds(&self, stage: &Transformer, class: Class) -> bool {
+    fn mostly_holds(&self, stage: &dyn Block, class: Class) -> bool {
         let is_calm = |class| {
-            let mut drifts = least_drifts(stage, class, 0, [&self.x, &self.y, &self.exact]);
+            let mut drifts = self.drifts(stage, class);
             drifts.chunks_mut(PART_ROWS).all(|part| median(part) * MARGIN <= 1.0)
         };
         let passes_audit = || stage.measure(&self.x, &self.y, class).beyond.is_none();
         is_calm(class) || class == Class::Fp32 && is_calm(Class::Fp16) && passes_audit()
     }
 
+    /// Each row's drift, or more: no shadow is run.
+    fn drifts(&self, stage: &dyn Block, class: Class) -> Vec<f32> {
+        if stage.transformer().layers().architecture().attends() {
+            least_drifts(stage.transformer(), class, 0, [&self.x, &self.y, &self.exact])
+        } else {
+            row_drifts(&stage.measure(&self.x, &self.y, class)).collect()
+        }
+    }
+
     /// How many rows pass, with the margin, before one does not.
-    fn rows_inside(&self, stage: &Transformer, class: Class) -> usize {
+    fn rows_inside(&self, stage: &dyn Block, class: Class) -> usize {
         let mut worse = self.y.clone();
         // As the volunteer does before it signs.
         class.round(worse.values_mut());
         for (y, exact) in worse.values_mut().iter_mut().zip(self.exact.values()) {
             *y = exact + (*y - exact) * MARGIN;
         }
-        stage.measure(&self.x, &worse, class).beyond.map_or(self.x.rows(), |hit| hit.row)
+        // An audit need not name the first row that is beyond the bound.
+        let mut rows = self.x.rows();
+        while rows > 0
+            && let Some(hit) =
+                stage.measure(&self.x.slice(0..rows), &worse.slice(0..rows), class).beyond
+        {
+            rows = hit.row;
+        }
+        rows
     }
 }

@@ -1,11 +1,14 @@
 //! The self-test finds where a backend of the stand-in fails, and the volunteer keeps those rows from it.
 
-use std::sync::{
-    Arc, LazyLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use hearthmesh_engine::{Backend, BackendError, Coverage, Defended, SelfTest};
+use hearthmesh_engine::{Backend, BackendError, Builtin, Defended, test_stage};
 use hearthmesh_model::{Arithmetic, Class, Matrix, Model, Tensor};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
@@ -29,16 +32,24 @@ impl<F: Fn(&[f32], usize) -> bool + Send + Sync + 'static> Backend for Flawed<F>
     }
 }
 
+/// The rows that the backend gets, and whether it is checked.
+#[derive(Debug)]
+struct Coverage {
+    sizes: RangeInclusive<f32>,
+    checked: bool,
+}
+
 /// Runs the self-test, and gives what it found and a way to ask whether a hop would be a hit.
 fn defend(
     class: Class,
     fails: impl Fn(&[f32], usize) -> bool + Send + Sync + 'static,
 ) -> (Coverage, impl Fn(&Matrix) -> bool) {
     let (backend, block) = (Arc::new(Flawed { class, fails }), MODEL.block(0));
-    let test = SelfTest::run(&*backend, &*block).unwrap();
-    let (found, coverage) = test.attack(&*backend, (&*block, MODEL.weights(0)), None).unwrap();
-    assert_eq!(found, class);
-    let defended = Defended::new(backend, block.clone(), class, coverage);
+    let found = test_stage(&*backend, &*block, None, 256).unwrap().pop().unwrap();
+    assert_eq!(found.class, class);
+    let defended = Defended::new(backend, block.clone(), class)
+        .tested(&found.sizes.unwrap(), MODEL.weights(0));
+    let coverage = Coverage { sizes: defended.sizes.clone(), checked: defended.checked };
     (coverage, move |x: &Matrix| {
         let y = defended.run(&Tensor::pack(x)).unwrap().unpack();
         block.measure(x, &y, class).beyond.is_some()
@@ -53,9 +64,8 @@ fn normal(rows: usize, size: impl Fn(usize) -> f32) -> Matrix {
 #[test]
 fn the_noisiest_built_in_kernels_have_the_coverage_that_the_lab_assumes() {
     for class in [Class::Fp32, Class::Tf32, Class::Fp16, Class::Fp16Acc16, Class::Bf16] {
-        let (found, assumed) = (defend(class, |_, _| false).0, Coverage::ASSUMED);
-        let covers = found.least <= assumed.least && found.most >= assumed.most;
-        assert!(covers && !found.checked, "{class} {found:?}");
+        let found = defend(class, |_, _| false).0;
+        assert!(found.sizes == Defended::SIZES && !found.checked, "{class} {found:?}");
     }
 }
 
@@ -64,7 +74,10 @@ fn sizes_and_batches_beyond_the_self_test_never_reach_the_backend() {
     let (coverage, is_hit) = defend(Class::Fp32, |x, rows| {
         rows > 256 || x.iter().any(|x| x.abs() > 1e3) || x.iter().all(|x| x.abs() < 1e-4)
     });
-    assert!(!coverage.checked && coverage.least < 1e-2 && coverage.most > 10.0, "{coverage:?}");
+    assert!(
+        !coverage.checked && coverage.sizes.contains(&1e-2) && coverage.sizes.contains(&100.0),
+        "{coverage:?}"
+    );
     assert!(!is_hit(&normal(240, |row| (row as f32 - 120.0).exp2())));
     assert!(!is_hit(&normal(600, |_| 1.0)));
 }
@@ -84,4 +97,28 @@ fn a_backend_that_passes_and_then_tampers_is_not_covered_for() {
     assert!(!is_hit(&normal(4, |_| 1.0)));
     TAMPERS.store(true, Relaxed);
     assert!(is_hit(&normal(4, |_| 1.0)));
+}
+
+fn class_of(backend: &dyn Backend) -> Option<Class> {
+    let found = test_stage(backend, &*MODEL.block(0), None, 256).unwrap().pop().unwrap();
+    found.sizes.is_ok().then_some(found.class)
+}
+
+#[test]
+fn the_self_test_finds_the_class_of_each_machine() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for class in Class::ALL {
+        for _ in 0..3 {
+            let arithmetic = Arithmetic::draw(class, rng);
+            let found = class_of(&Builtin { block: MODEL.block(0), arithmetic });
+            assert_eq!(found, Some(class), "{arithmetic:?}");
+        }
+    }
+}
+
+#[test]
+fn the_self_test_refuses_cheap_weights() {
+    let (block, arithmetic) =
+        (MODEL.block(0).with_weight_bits(4), Arithmetic::noisiest(Class::Fp32));
+    assert_eq!(class_of(&Builtin { block: block.into(), arithmetic }), None);
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use hearthmesh_engine::{Backend, Defended, Remote, SelfTest};
+use hearthmesh_engine::{Backend, Defended, Remote, test_stage};
 use hearthmesh_model::{Element, Model, Tensor};
 use serde_json::json;
 
@@ -21,14 +21,13 @@ fn main() -> Result<()> {
     let model = Model::open(argument(1)?)?;
     let bare = Arc::new(Remote::new(&argument(2)?, "1".parse().map_err(anyhow::Error::msg)?));
     let block = model.block(0);
-    let passed = SelfTest::run(&*bare, &*block)?.attack(&*bare, (&*block, model.weights(0)), None);
-    let (class, covers) = passed.context("the self-test refuses it")?;
-    println!(
-        "{}",
-        json!({"class": class, "sizes": [covers.least, covers.most], "checked": covers.checked})
-    );
+    let found = test_stage(&*bare, &*block, None, 256)?.pop().context("it tries some class")?;
+    let (class, sizes) = (found.class, found.sizes.map_err(anyhow::Error::msg)?);
+    let defended =
+        Defended::new(bare.clone(), block.clone(), class).tested(&sizes, model.weights(0));
+    let sizes = [defended.sizes.start(), defended.sizes.end()];
+    println!("{}", json!({"class": class, "sizes": sizes, "checked": defended.checked}));
 
-    let defended = Defended::new(bare.clone(), block.clone(), class, covers);
     let mut rows = [0; 4];
     while stdin().read_exact(&mut rows).is_ok() {
         let mut bytes = vec![0; u32::from_le_bytes(rows) as usize * 4 * model.width()];

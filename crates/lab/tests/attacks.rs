@@ -151,14 +151,14 @@ fn honest_answers_pass_and_skipped_or_misdelivered_ones_fail() {
 }
 
 #[test]
-fn steered_roundings_break_an_estimate_alone_but_not_the_bound() {
+fn steered_roundings_break_the_usual_error_alone_but_not_the_bound() {
     let block = StandIn::new(MODEL.weights(0).clone());
     let trials =
         (0..420).into_par_iter().map(|seed| trial(&block, seed, Effort { rounds: 3, tries: 64 }));
     let findings = trials.reduce(Findings::default, Findings::merge);
     assert!(findings.drift() < 0.9, "{findings:?}");
     for attack in [(Class::Fp32, Start::SteeredSums), (Class::Bf16, Start::SteeredInput)] {
-        assert!(findings.0[&attack].by_estimate > 1.0, "{:?}", findings.0[&attack]);
+        assert!(findings.0[&attack].without_reach > 1.0, "{:?}", findings.0[&attack]);
     }
 }
 
@@ -175,7 +175,7 @@ fn the_usual_error_clears_nearly_all_honest_rows_of_every_kind() {
                 let is_loud = |row: &usize| {
                     let values = y.row(*row).iter().zip(output.row(*row)).zip(limits.row(*row));
                     let squares = values.map(|((y, exact), limit)| ((y - exact) / limit).powi(2));
-                    (squares.sum::<f32>() / 256.0).sqrt() > 0.65
+                    (squares.sum::<f32>() / 256.0).sqrt() > 0.6
                 };
                 (0..10).filter(is_loud).count()
             });

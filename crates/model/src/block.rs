@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use crate::{Arithmetic, Bound, Class, Matrix, lanes};
+use crate::{Arithmetic, Bound, Class, Matrix, lanes, language::Transformer};
 
 /// One stage of the model.
 ///
@@ -11,6 +11,9 @@ use crate::{Arithmetic, Bound, Class, Matrix, lanes};
 pub trait Block: Send + Sync {
     /// The number of values in a row.
     fn width(&self) -> usize;
+
+    /// Its layers, and what is usual for them.
+    fn transformer(&self) -> &Transformer;
 
     /// Computes the block as an honest volunteer would. The result is exact in the class's type.
     fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix;

@@ -1,10 +1,11 @@
-//! What `volunteer` and `self-test` do to make a stage of a language model ready to serve.
+//! What `volunteer` and `self-test` do to make a stage ready to serve.
 
 use std::{num::NonZero, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_engine::{
-    Backend, BackendError, Finding, Guarded, Options, Sequences, affordable_rows, test_stage,
+    Backend, BackendError, Defended, Finding, Guarded, Options, Sequences, affordable_rows,
+    test_stage,
 };
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
@@ -49,15 +50,18 @@ pub fn ready(
     model: &Model,
     stage: Stage,
     skip_self_test: bool,
+    check_hops: bool,
 ) -> Result<Option<(Class, Arc<dyn Backend>)>> {
-    let language = model.language().context("this is no language model")?;
     ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
     if let Some(class) = compute.class {
-        ensure!(model.classes().contains(&class), "a language model has no class {class}");
+        ensure!(model.classes().contains(&class), "this model has no class {class}");
     }
+    model.load_stage(stage.position())?;
+    let (block, has_sessions) = (model.block(stage.position()), model.language().is_some());
     let backend_sessions = compute.engine.backend_sessions;
     let (backend, wanted): (Arc<dyn Backend>, _) = if let Some(remote) = compute.remote(stage)? {
-        (Arc::new(Sequences::new(remote, model.width(), backend_sessions.get())), compute.class)
+        let sequences = |remote| Sequences::new(remote, model.width(), backend_sessions.get());
+        (if has_sessions { Arc::new(sequences(remote)) } else { Arc::new(remote) }, compute.class)
     } else {
         let class = compute.class.unwrap_or(Class::Q8);
         let engine =
@@ -67,14 +71,14 @@ pub fn ready(
     let passed = if skip_self_test {
         wanted.map(|class| (class, Guarded::ASSUMED_SIZES))
     } else {
-        let (tested, context) =
-            (language.stage(stage.position())?, language.manifest().context_length);
+        let tested = block.transformer();
+        let context = tested.layers().architecture().context_length;
         let rows =
             compute.engine.test_rows.unwrap_or_else(|| affordable_rows(tested, BILLIONS_AT_START));
         if rows < context {
             println!("Sessions are tried up to {rows} rows. For all, give --test-rows {context}.");
         }
-        let findings = match test_stage(&*backend, tested, wanted, rows) {
+        let findings = match test_stage(&*backend, &*block, wanted, rows) {
             Err(error @ BackendError::Failed(_)) if compute.backend.is_some() => {
                 return Err(error)
                     .context("the self-test could not run; is the server at --backend up?");
@@ -85,23 +89,41 @@ pub fn ready(
             }
             Ok(findings) => findings,
         };
-        report(&findings, stage, backend.sessions_max());
+        report(&findings, stage, has_sessions.then(|| backend.sessions_max()));
         findings.into_iter().find_map(|it| Some((it.class, it.sizes.ok()?)))
     };
-    Ok(passed.map(|(class, sizes)| (class, Arc::new(Guarded::new(backend, class, sizes)) as _)))
+    let Some((class, sizes)) = passed else { return Ok(None) };
+    if has_sessions {
+        return Ok(Some((class, Arc::new(Guarded::new(backend, class, sizes)))));
+    }
+    let mut defended = Defended::new(backend, block, class);
+    if !skip_self_test {
+        defended = defended.tested(&sizes, model.weights(stage.position()));
+        let (least, most) = (defended.sizes.start(), defended.sizes.end());
+        println!(
+            "It gets rows of size {least:.0e} to {most:.0e}; the built-in arithmetic gets the rest."
+        );
+    }
+    if defended.checked {
+        println!("Some such rows defeat it, so each hop is checked before it is signed.");
+    }
+    defended.checked |= check_hops;
+    Ok(Some((class, Arc::new(defended))))
 }
 
-fn report(findings: &[Finding], stage: Stage, sessions: u32) {
+fn report(findings: &[Finding], stage: Stage, sessions: Option<u32>) {
     println!("Self-test of stage {stage}; the median drift is in multiples of the noise bound");
     for Finding { class, drift, sizes } in findings {
-        println!("  {class:<6} {drift:>12.2}  {}", sizes.as_ref().err().unwrap_or(&"suits"));
+        println!("  {class:<10} {drift:>12.2}  {}", sizes.as_ref().err().unwrap_or(&"suits"));
     }
     if let Some(Finding { class, sizes: Ok(sizes), .. }) = findings.last() {
         let (least, most) = (sizes.start(), sizes.end());
         println!("This machine's class is {class}.");
-        println!(
-            "It takes {sessions} sessions at once, and rows of size {least:.0e} to {most:.0e}."
-        );
+        if let Some(sessions) = sessions {
+            println!(
+                "It takes {sessions} sessions at once, and rows of size {least:.0e} to {most:.0e}."
+            );
+        }
     } else {
         println!(
             "This machine would be flagged. Check that the backend has stage {stage}'s weights as \

@@ -15,7 +15,6 @@ mod relay;
 mod remote;
 mod revoke;
 mod score;
-mod search_bound;
 mod self_test;
 mod simulate;
 mod standing;
@@ -89,8 +88,6 @@ pub enum Command {
     RedTeam(red_team::Args),
     /// Score recorded hops against the noise bound
     Score(score::Args),
-    /// Search for an honest row that lies beyond the noise bound
-    SearchBound(search_bound::Args),
     #[command(subcommand, hide = true)]
     Lab(lab::Command),
 }
@@ -134,7 +131,6 @@ impl Command {
             Self::Simulate(args) => simulate::run(args),
             Self::RedTeam(args) => red_team::run(args),
             Self::Score(args) => score::run(args),
-            Self::SearchBound(args) => search_bound::run(args),
             Self::Lab(command) => lab::run(command),
         }
     }

@@ -1,11 +1,9 @@
 //! `hearthmesh self-test`: which class a machine belongs to, if any.
 
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{
-    Backend, Coverage, Options, Remote, SelfTest, affordable_rows, default_class,
-};
+use hearthmesh_engine::{Remote, affordable_rows, default_class};
 use hearthmesh_model::{Class, Model};
 use hearthmesh_protocol::Stage;
 
@@ -64,58 +62,6 @@ impl ComputeArgs {
         ensure!(http, "give --backend a whole URL, such as http://{url}");
         Ok(Some(Remote::new(url, stage)))
     }
-
-    /// For the stand-in.
-    pub fn backend(&self, model: &Model, stage: Stage) -> Result<Arc<dyn Backend>> {
-        ensure!(stage.position() < model.stages(), "the model has {} stages", model.stages());
-        if let Some(remote) = self.remote(stage)? {
-            return Ok(Arc::new(remote));
-        }
-        let class = self.class.unwrap_or(Class::Fp32);
-        Ok(hearthmesh_engine::open(model, stage.position(), class, &Options::default())?)
-    }
-
-    /// Tests `backend`, prints what was found, and gives its class and the rows that it can take.
-    pub fn test(
-        &self,
-        backend: &dyn Backend,
-        model: &Model,
-        stage: Stage,
-    ) -> Result<Option<(Class, Coverage)>> {
-        let block = model.block(stage.position());
-        let test = SelfTest::run(backend, &*block)
-            .context("the self-test could not run; is the server at --backend up?")?;
-        println!("Self-test of stage {stage}; the worst drift is in multiples of the noise bound");
-        for fit in &test.fits {
-            let finding = fit.objection().unwrap_or("suits");
-            println!("  {:<10} {:>10.2}  {finding}", fit.class, fit.worst_drift);
-        }
-        let passed = test.attack(backend, (&*block, model.weights(stage.position())), self.class);
-        match (passed.map(|it| it.0), test.class()) {
-            (Some(class), Some(found)) if class != found && self.class.is_some() => {
-                println!("This machine passes as {class}, but looks more like {found}.");
-            }
-            (Some(class), _) => println!("This machine's class is {class}."),
-            (None, Some(found)) => {
-                println!("This machine would be flagged in that class. Use --class {found}.");
-            }
-            (None, None) => println!(
-                "This machine would be flagged. Check that the backend has this pool's weights for \
-                 stage {stage}, unquantised, and that nothing changes its output."
-            ),
-        }
-        if let Some((_, Coverage { least, most, checked })) = passed {
-            println!(
-                "It gets rows of size {least:.0e} to {most:.0e}; the built-in arithmetic gets the rest."
-            );
-            if checked {
-                println!(
-                    "Some rows of usual size defeat it, so each hop is checked before it is signed."
-                );
-            }
-        }
-        Ok(passed)
-    }
 }
 
 pub fn run(Args { model, stage, stages, mut compute }: Args) -> Result<Outcome> {
@@ -128,11 +74,7 @@ pub fn run(Args { model, stage, stages, mut compute }: Args) -> Result<Outcome> 
         println!("Its known answer is in the pool file, and is checked by `hearthmesh volunteer`.");
         return Ok(Outcome::Fine);
     }
-    if let Some(language) = model.language() {
-        let rows = affordable_rows(language.stage(stage.position())?, engine::BILLIONS_ALONE);
-        compute.engine.test_rows.get_or_insert(rows);
-        return Ok(Outcome::of(engine::ready(&compute, &model, stage, false)?.is_some()));
-    }
-    let class = compute.test(&*compute.backend(&model, stage)?, &model, stage)?;
-    Ok(Outcome::of(class.is_some()))
+    let rows = affordable_rows(model.block(stage.position()).transformer(), engine::BILLIONS_ALONE);
+    compute.engine.test_rows.get_or_insert(rows);
+    Ok(Outcome::of(engine::ready(&compute, &model, stage, false, false)?.is_some()))
 }

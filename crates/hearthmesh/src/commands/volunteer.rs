@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_engine::{Backend, Checked, Coverage, Defended, open_exact};
+use hearthmesh_engine::{Backend, Checked, open_exact};
 use hearthmesh_model::{Class, Model, Tensor};
 use hearthmesh_node::{
     operator::{read_secret, write_secret},
@@ -100,7 +100,8 @@ fn ready(args: &Args, model: &Model, stage: Stage) -> Result<Option<(Class, Back
     if args.compute.is_exact(model) {
         return exact(0).map(|exact| Some((Class::Exact, [exact.clone(), exact])));
     }
-    let Some((class, mut coarse)) = ready_coarse(args, model, stage)? else { return Ok(None) };
+    let coarse = engine::ready(&args.compute, model, stage, args.skip_self_test, args.check_hops)?;
+    let Some((class, mut coarse)) = coarse else { return Ok(None) };
     let exact = exact(coarse.sessions_max())?;
     if let Some(language) = model.language().filter(|_| args.check_hops) {
         let stage = language.stage(stage.position())?.clone();
@@ -117,25 +118,6 @@ fn exact_speed(backends: &Backends, model: &Model) -> Option<f32> {
         (0..3).filter_map(time).min()
     });
     Some(coarse?.div_duration_f32(exact?).min(1.0))
-}
-
-fn ready_coarse(
-    args: &Args,
-    model: &Model,
-    stage: Stage,
-) -> Result<Option<(Class, Arc<dyn Backend>)>> {
-    if model.language().is_some() {
-        return engine::ready(&args.compute, model, stage, args.skip_self_test);
-    }
-    let backend = args.compute.backend(model, stage)?;
-    let passed = match args.skip_self_test {
-        true => args.compute.class.map(|class| (class, Coverage::ASSUMED)),
-        false => args.compute.test(&*backend, model, stage)?,
-    };
-    let Some((class, mut coverage)) = passed else { return Ok(None) };
-    coverage.checked |= args.check_hops;
-    let block = model.block(stage.position());
-    Ok(Some((class, Arc::new(Defended::new(backend, block, class, coverage)))))
 }
 
 fn load_key(path: &Path) -> Result<Identity> {

@@ -53,7 +53,7 @@ pub struct Worst {
     /// The largest drift. Above 1, the bound has failed.
     pub drift: f32,
     /// The largest drift of a trial's best row if the bound allowed only for independent roundings.
-    pub by_estimate: f32,
+    pub without_reach: f32,
     /// The seed of the trial that found `drift`.
     pub seed: u64,
     /// Its victim.
@@ -85,7 +85,7 @@ impl Findings {
             let merged = Worst {
                 trials: old.trials + new.trials,
                 rows: old.rows + new.rows,
-                by_estimate: old.by_estimate.max(new.by_estimate),
+                without_reach: old.without_reach.max(new.without_reach),
                 ..if new.drift > old.drift { new } else { old }
             };
             self.0.insert(key, merged);
@@ -134,10 +134,10 @@ pub fn trial(block: &StandIn, seed: u64, effort: Effort) -> Findings {
     };
     let (x, drift) = craft::climb(block, &victim, x, effort.rounds, rng);
     let x = Matrix::new(x.len(), x).expect("one row");
-    let by_estimate =
+    let without_reach =
         block.bound(&x, class).rows()[0].drift_without_reach(block.run(&x, &victim).row(0));
     let rows = (effort.rounds * craft::BROOD) as u64;
-    let worst = Worst { trials: 1, rows, drift, by_estimate, seed, victim };
+    let worst = Worst { trials: 1, rows, drift, without_reach, seed, victim };
     Findings([((class, start), worst)].into())
 }
 

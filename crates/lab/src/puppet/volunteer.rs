@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use hearthmesh_engine::{Backend, Builtin, Coverage, Defended, Guarded, Options};
+use hearthmesh_engine::{Backend, Builtin, Defended, Guarded, Options};
 use hearthmesh_model::{Arithmetic, Class, Model, Tensor};
 use hearthmesh_node::volunteer::{Arrival, Conduct, Config, Volunteer};
 use hearthmesh_protocol::{
@@ -170,7 +170,7 @@ fn backends(model: &Model, machine: &Machine) -> Result<[Arc<dyn Backend>; 2]> {
     let Some(language) = model.language() else {
         let builtin = |arithmetic| {
             let bare = Arc::new(Builtin { block: model.block(position), arithmetic });
-            Arc::new(Defended::new(bare, model.block(position), class, Coverage::ASSUMED)) as _
+            Arc::new(Defended::new(bare, model.block(position), class)) as _
         };
         return Ok([machine.arithmetic, Arithmetic::noisiest(class)].map(builtin));
     };

@@ -290,6 +290,10 @@ impl Block for Transformer {
         self.layers.architecture().width
     }
 
+    fn transformer(&self) -> &Transformer {
+        self
+    }
+
     fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {
         if arithmetic.class == Class::Exact {
             return self.reference(x);

@@ -30,7 +30,7 @@ const CALIBRATION_ROWS: usize = 256;
 const SINGLE_VALUE_SHARE: f32 = 0.5;
 /// A row that errs by more is measured against the reach, though it may be inside without. Else
 /// neighbours that share a hard input would pass for colluders.
-const LOUD: f32 = 0.65;
+const LOUD: f32 = 0.6;
 /// No error this small counts, so it does not matter whether a machine flushes `f32` denormals.
 const SMALLEST_LIMIT: f32 = 1e-15;
 /// A scaled error is reported as at most this, which keeps sums of them finite.
@@ -176,6 +176,10 @@ impl Machine for Trace {
 impl Block for StandIn {
     fn width(&self) -> usize {
         self.weights.width()
+    }
+
+    fn transformer(&self) -> &Transformer {
+        &self.calibrated().0
     }
 
     fn run(&self, x: &Matrix, arithmetic: &Arithmetic) -> Matrix {

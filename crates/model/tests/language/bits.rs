@@ -60,6 +60,19 @@ fn pinned_small_models() {
 }
 
 #[test]
+fn pinned_stand_in() {
+    // The wider one's weights are kept as bytes, and the other's as floats.
+    let found = [256, 24].map(|width| {
+        let model = Model::generate(1, width);
+        let (block, x) = (model.block(0), model.known_input());
+        let y = block.reference(&x);
+        assert!((0..x.rows()).all(|at| block.reference(&x.slice(at..at + 1)).row(0) == y.row(at)));
+        hash([&y])
+    });
+    assert_eq!(found, ["cf40471f44940832", "feb23a0b1ad3260e"]);
+}
+
+#[test]
 fn pinned_smollm2() {
     have_their_bits(&REAL[..1]);
 }

@@ -34,7 +34,8 @@ pub(crate) fn layers(weights: &Weights) -> Layers {
     let architecture = Architecture {
         family: "stand-in".into(),
         layers: 0..1,
-        context_length: usize::MAX,
+        // Its rows stand alone, so this only limits what the self-test sends.
+        context_length: 256,
         width,
         hidden,
         heads: 0,

@@ -1,17 +1,17 @@
-//! `hearthmesh search-bound`: attacks the noise bound with honest arithmetic.
+//! Attacks the stand-in's noise bound with honest arithmetic, and fails if a row is beyond it.
+//!
+//!     cargo run --release -p hearthmesh-lab --example search_bound -- --trials 700
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hearthmesh_lab::attack::search::{Effort, Findings, trial};
 use hearthmesh_model::{Model, Recording, StandIn, WIDTH_MIN};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
-use super::Outcome;
-
-#[derive(clap::Args)]
-pub struct Args {
+#[derive(clap::Parser)]
+struct Args {
     /// Attacks to make, each on a newly drawn machine
     #[arg(long, default_value_t = 700, value_parser = clap::value_parser!(u64).range(1..))]
     trials: u64,
@@ -32,7 +32,8 @@ pub struct Args {
     weights: Option<PathBuf>,
 }
 
-pub fn run(args: Args) -> Result<Outcome> {
+fn main() -> Result<()> {
+    let args: Args = clap::Parser::parse();
     let block = match &args.weights {
         Some(file) => {
             Recording::open(file).with_context(|| format!("cannot read {}", file.display()))?.block
@@ -48,7 +49,7 @@ pub fn run(args: Args) -> Result<Outcome> {
         .reduce(Findings::default, Findings::merge);
     progress.finish_and_clear();
 
-    println!("class       start          trials      rows  worst    estimate     seed  victim");
+    println!("class       start          trials      rows  worst    no reach     seed  victim");
     for ((class, start), worst) in &findings.0 {
         let (start, victim) = (format!("{start:?}"), &worst.victim);
         println!(
@@ -56,7 +57,7 @@ pub fn run(args: Args) -> Result<Outcome> {
             worst.trials,
             worst.rows,
             worst.drift,
-            worst.by_estimate,
+            worst.without_reach,
             worst.seed,
             victim.order,
             victim.block_size,
@@ -64,5 +65,6 @@ pub fn run(args: Args) -> Result<Outcome> {
         );
     }
     println!("The worst honest drift is {:.2} of the noise bound.", findings.drift());
-    Ok(Outcome::of(findings.drift() <= 1.0))
+    ensure!(findings.drift() <= 1.0, "an honest volunteer can be framed");
+    Ok(())
 }
