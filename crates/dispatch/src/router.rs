@@ -9,6 +9,7 @@
 //!   given one in a nearby pipeline, or failing that in any. A neighbour's word cannot
 //!   starve it.
 //! - Nor can that starve the holder there, who gives way only to one that has waited longer.
+//! - Pipelines are drawn evenly. A slow volunteer gives up its own turns, and never its neighbours'.
 
 use std::collections::VecDeque;
 
@@ -30,8 +31,6 @@ const STRICT_TRIES: usize = 4;
 const OWED_MAX: usize = 64;
 /// A turn that no nearby pipeline has repaid in this many trips for each may be repaid by any.
 const OWED_NEARBY_ROUNDS: usize = 2;
-/// With this many trips in flight a pipeline may be slow, so a second is considered.
-const BUSY_TRIPS: u32 = 4;
 /// Routes that lately worked, kept for requests that have failed twice.
 const PROVEN_MAX: usize = 32;
 
@@ -49,6 +48,8 @@ pub enum NoRoute {
 /// What a route is wanted for.
 pub(crate) struct Wish<'a> {
     pub(crate) now_ms: u64,
+    /// For a stream in coarse classes: how many attempts the gateway has started.
+    pub(crate) stream: Option<u64>,
     /// The routes that have failed this request, end to end: to do without, if there is any other way.
     pub(crate) avoid: &'a [VolunteerId],
     /// The most unsettled trips for each volunteer; none for a trip that will be unverified.
@@ -126,7 +127,7 @@ impl Router {
         }
         let mut tries = 0;
         let (pipeline, route) = loop {
-            let pipeline = draw_pipeline(volunteers, wish, rng);
+            let pipeline = rng.random_range(0..volunteers.roster.pipelines());
             let search = Search { router: self, volunteers, wish, strict: tries < STRICT_TRIES };
             match search.fill(pipeline) {
                 Ok(route) => break (pipeline, route),
@@ -159,7 +160,7 @@ impl Router {
                 && all.each.get(&holder).is_some_and(|v| v.can_work() && has_room(holder, v, wish))
                 && !wish.avoid.contains(&holder)
                 && !self.quarrels.rests(wish.now_ms, holder)
-                && !all.each[&holder].pace.is_early(wish.now_ms)
+                && !is_paced(all, holder, wish)
             {
                 push_bounded(lost_turns, LostTurn { owed: holder, pipeline, turn: self.turns });
             }
@@ -167,17 +168,11 @@ impl Router {
     }
 }
 
-fn draw_pipeline(all: &Volunteers, wish: &Wish<'_>, rng: &mut impl Rng) -> usize {
-    let load = |pipeline: &usize| {
-        let Some(Some(first)) = all.roster.seats[0].get(*pipeline) else { return 0 };
-        let in_flight = all.each.get(first).map_or(0, |volunteer| volunteer.in_flight);
-        if wish.avoid.contains(first) { u32::MAX } else { in_flight }
-    };
-    let drawn = rng.random_range(0..all.roster.pipelines());
-    if load(&drawn) < BUSY_TRIPS {
-        return drawn;
-    }
-    std::cmp::min_by_key(drawn, rng.random_range(0..all.roster.pipelines()), load)
+/// Whether, by its own word, it is too slow to be given this attempt.
+fn is_paced(all: &Volunteers, id: VolunteerId, wish: &Wish<'_>) -> bool {
+    let volunteer = &all.each[&id];
+    volunteer.pace.is_early(wish.now_ms)
+        || wish.stream.is_some_and(|it| volunteer.is_too_slow_to_stream(it, all.roster.pipelines()))
 }
 
 fn has_room(id: VolunteerId, volunteer: &Volunteer, wish: &Wish<'_>) -> bool {
@@ -296,7 +291,7 @@ impl Search<'_> {
         let rests = |id| {
             quarrels.is_on_trial(id) && (quarrels.rests(now_ms, id) || each[&id].in_flight > 0)
         };
-        let is_busy = |id| rests(id) || each[&id].pace.is_early(now_ms);
+        let is_busy = |id| rests(id) || is_paced(self.volunteers, id, self.wish);
         let has_cover =
             |member: &Member| self.volunteers.workers(member.name.stage).any(|id| !is_busy(id));
         is_busy(id) && self.volunteers.roster.members.get(&id).is_some_and(has_cover)

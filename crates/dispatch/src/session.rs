@@ -9,13 +9,14 @@
 //! - A token is picked only from a step that came back signed, and none that was released is rewound.
 //! - An attempt from which any token was released ends at the dispatcher, and so is drawn, however
 //!   it ends. Otherwise a cheater could tamper and then hang up.
-//! - Tokens that wait for a volunteer in quarantine all come from one attempt, and go with it.
+//! - A stream's tokens never wait for an audit. An answer that nobody reads until it is whole does wait
+//!   for its hops in quarantine. Its held tokens all come from one attempt, and go with it.
 //! - The last token is released only once its attempt has ended, so requests end in the order of
 //!   the draws.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, VolunteerId, message::Scope};
+use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, VolunteerId};
 
 use crate::{Cargo, Conclusion, Departure, Dispatcher, Ending, NoRoute, Release, timeouts::Waits};
 
@@ -32,12 +33,6 @@ const ATTEMPTS_OUT_MAX: usize = 3;
 const CONGESTION_WAIT_MS: u64 = 6_000;
 /// Long enough for volunteers to dial a gateway that has just started.
 const ROUTE_WAIT_MS: u64 = 5_000;
-/// Each check recomputes a hop from its first row, so they come after 1, 4, 16 and 64 tokens, and
-/// then this far apart.
-const CHECK_GAP_MAX: u32 = 64;
-/// Or this long after the last one ended, so that a slow stream does not seem to hang. A check that
-/// itself took long is followed by three times as long.
-const CHECK_GAP_MS: u64 = 800;
 
 /// How a session's input is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,8 +61,6 @@ pub enum Event {
         /// Whether the token ends the answer.
         is_last: bool,
     },
-    /// Answers [`Action::Check`]: whether every hop passed.
-    Checked(RequestId, bool),
     /// The audit that the attempt with this serial was held for has ended.
     Audited(u64, Conclusion),
     /// The user has hung up.
@@ -88,8 +81,6 @@ pub enum Action {
     Trace(Departure, u32, Duration),
     /// Pick a token from the attempt's latest output.
     Pick(RequestId),
-    /// Have the hops in quarantine recomputed as far as they have come back. The judge is not told.
-    Check(RequestId, Scope),
     /// So many tokens may go to the user; the newest came of this attempt.
     Release(RequestId, u32),
     /// Forget all tokens but so many, and their rows of the input.
@@ -165,11 +156,6 @@ struct Attempt {
     /// When it began to wait for its oldest step.
     since_ms: u64,
     has_given: bool,
-    has_released: bool,
-    /// The tokens that the check under way covers, and when it began.
-    checking: Option<(u32, u64)>,
-    next_check: u32,
-    next_check_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -214,7 +200,8 @@ impl Session {
             avoid: Vec::new(),
             moved_ms: now_ms,
             unrouted: Some((now_ms, NoRoute::Congested)),
-            waits: dispatcher.timeouts.waits(steps.next(0, cargo.rows), steps),
+            waits: dispatcher.timeouts[usize::from(cargo.exact)]
+                .waits(steps.next(0, cargo.rows), steps),
             is_covered: true,
             actions: VecDeque::new(),
         }
@@ -294,8 +281,8 @@ impl Session {
                 Some(deadline_ms.min(since_ms + CONGESTION_WAIT_MS))
             }
             (State::Running, _) => Some(deadline_ms),
-            // Audits always end, and a stream that is whole but for its last token waits for them.
-            (State::Finishing, _) => (self.released == 0).then_some(deadline_ms),
+            // Audits always end, and an answer that took many steps is worth the wait for them.
+            (State::Finishing, _) => (self.picked == 1).then_some(deadline_ms),
             (State::Stopped(_) | State::Done, _) => None,
         }
     }
@@ -350,18 +337,6 @@ impl Turn<'_> {
             Event::Picked { is_last } => {
                 let giver = attempts.iter().position(|attempt| attempt.phase.is_open());
                 self.take_token(giver.expect("a pick follows a return at once"), is_last);
-            }
-            Event::Checked(request, passed) => {
-                let Some(at) = open(request) else { return };
-                match self.session.attempts[at].checking.take() {
-                    Some((count, began_ms)) if passed => {
-                        let gap_ms = CHECK_GAP_MS.max(3 * (self.now_ms - began_ms));
-                        self.session.attempts[at].next_check_ms = self.now_ms + gap_ms;
-                        self.release(at, count);
-                    }
-                    // The audit of its ending tells the judge what there is to tell.
-                    _ => self.fail(at, Ending::BrokenOff),
-                }
             }
             Event::Audited(serial, Conclusion { tainted, .. }) => {
                 let held = attempts.iter().position(|it| it.phase == Phase::Held(serial));
@@ -431,10 +406,6 @@ impl Turn<'_> {
                     back_rows: 0,
                     since_ms: self.now_ms,
                     has_given: false,
-                    has_released: false,
-                    checking: None,
-                    next_check: 0,
-                    next_check_ms: 0,
                 });
             }
             Err(why) => {
@@ -454,7 +425,8 @@ impl Turn<'_> {
             let step = attempt.sent_rows..session.steps.next(attempt.sent_rows, rows);
             if attempt.sent_rows == attempt.back_rows {
                 attempt.since_ms = self.now_ms;
-                session.waits = self.dispatcher.timeouts.waits(step.len() as u32, session.steps);
+                let timeouts = &self.dispatcher.timeouts[usize::from(session.cargo.exact)];
+                session.waits = timeouts.waits(step.len() as u32, session.steps);
             }
             attempt.sent_rows = step.end;
             self.dispatcher.handle_step(&mut attempt.departure, step.end);
@@ -487,7 +459,8 @@ impl Turn<'_> {
         // A chunk that follows another through the pipeline tells nothing of a whole passage.
         if attempt.back_rows == 0 || attempt.has_given {
             let took = Duration::from_millis(self.now_ms - attempt.since_ms);
-            self.dispatcher.timeouts.learn(back_rows - attempt.back_rows, session.steps, took);
+            let timeouts = &mut self.dispatcher.timeouts[usize::from(session.cargo.exact)];
+            timeouts.learn(back_rows - attempt.back_rows, session.steps, took);
         }
         (attempt.back_rows, attempt.since_ms, session.moved_ms) =
             (back_rows, self.now_ms, self.now_ms);
@@ -514,19 +487,12 @@ impl Turn<'_> {
             session.state = State::Finishing;
             return self.close(at, Ending::Complete);
         }
-        let (attempt, picked) = (&mut session.attempts[at], session.picked);
-        let Departure { request, route, .. } = attempt.departure;
-        let is_due = picked >= attempt.next_check || self.now_ms >= attempt.next_check_ms;
-        if self.dispatcher.quarantined(&route).is_empty() {
+        let (departure, picked) = (session.attempts[at].departure, session.picked);
+        let is_read = session.cargo.streams || departure.has_released;
+        if is_read || self.dispatcher.quarantined(&departure.route).is_empty() {
             self.release(at, picked);
-        } else if attempt.checking.is_none() && is_due {
-            attempt.checking = Some((picked, self.now_ms));
-            attempt.next_check = picked + CHECK_GAP_MAX.min(3 * picked);
-            session
-                .actions
-                .push_back(Action::Check(request, self.dispatcher.scope_of_check(&route)));
         }
-        if self.dispatcher.is_outdated(&self.session.attempts[at].departure) {
+        if self.dispatcher.is_outdated(&departure) {
             self.close(at, Ending::BrokenOff);
         } else {
             // A volunteer that was taken for gone has just shown that it is not.
@@ -538,7 +504,7 @@ impl Turn<'_> {
         let session = &mut *self.session;
         if count > session.released {
             let attempt = &mut session.attempts[at];
-            (session.released, session.tries, attempt.has_released) = (count, 0, true);
+            (session.released, session.tries, attempt.departure.has_released) = (count, 0, true);
             session.actions.push_back(Action::Release(attempt.departure.request, count));
         }
     }
@@ -594,7 +560,7 @@ impl Turn<'_> {
         // The stages after the one that broke the numbers are no longer part of its trail.
         let stages = attempt.departure.route.len();
         let is_cut = matches!(ending, Ending::NotFinite { ran } if ran < stages);
-        session.is_covered &= !(attempt.has_released && is_cut);
+        session.is_covered &= !(attempt.departure.has_released && is_cut);
         if attempt.has_given && ending != Ending::Complete {
             self.rewind();
         }
@@ -642,7 +608,9 @@ impl Turn<'_> {
             let attempt = &mut self.session.attempts[at];
             match attempt.phase {
                 // For its user the request has ended already, ahead of its place in the order.
-                Phase::Ending(_) if attempt.has_released => self.session.is_covered = false,
+                Phase::Ending(_) if attempt.departure.has_released => {
+                    self.session.is_covered = false
+                }
                 Phase::Ending(_) => {
                     attempt.phase = Phase::Over;
                     self.dispatcher.abandon(self.now_ms, &attempt.departure);

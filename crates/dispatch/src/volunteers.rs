@@ -16,6 +16,8 @@ pub(crate) struct Volunteer {
     pub(crate) reachable: bool,
     pub(crate) orders: Orders,
     declares_exact: bool,
+    /// How much longer than in its own class it takes in `exact`, by its own word: 0 for no longer.
+    pub(crate) exact_lag: f32,
     /// The batch that tells of its latest hit or failure to open. Until the roster shows what came
     /// of that batch, this gateway keeps it in escrow on its own account.
     pub(crate) reported_in: u64,
@@ -40,6 +42,14 @@ pub(crate) struct Volunteer {
 impl Volunteer {
     pub(crate) fn can_work(&self) -> bool {
         self.serving && self.reachable
+    }
+
+    /// Whether a stream should do without it, once so many `attempts` have been started. In quarantine
+    /// it is due its share of the work times its speed there. Requests that no slow token can hurt use
+    /// that up first, so it gets a stream only if it has gone without for the whole of that interval.
+    pub(crate) fn is_too_slow_to_stream(&self, attempts: u64, pipelines: usize) -> bool {
+        self.orders.exact
+            && ((attempts - self.last_trip) as f32) < pipelines as f32 * self.exact_lag
     }
 
     /// Whether so many of its trips are unsettled.

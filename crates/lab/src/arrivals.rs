@@ -1,6 +1,8 @@
 //! When requests are due, from whom, and with what input. Open loop: nothing here waits for an
 //! answer.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal, Zipf};
@@ -14,6 +16,9 @@ use crate::{
 const Z_99: f64 = 2.326_347_874;
 /// The Zipf exponent of the hot inputs' popularity.
 const HOT_SKEW: f64 = 1.1;
+/// A user reads each token of an answer in this time, and then thinks for about so long.
+const READ_S: f64 = 0.1;
+const THINK_S: f64 = 5.0;
 
 /// One request.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +31,8 @@ pub struct Arrival {
     pub input: InputPlan,
     /// The tokens after which its user hangs up, if it does: at least one, and not all.
     pub cancel_after: Option<usize>,
+    /// Whether it asks for `exact`.
+    pub exact: bool,
 }
 
 /// All that decides an input's values. Equal plans give equal inputs.
@@ -47,6 +54,11 @@ pub struct InputPlan {
 pub struct Arrivals<'a> {
     scenario: &'a Scenario,
     rng: ChaCha8Rng,
+    /// For `exact` and later turns, so that those keys change nothing else of a seed's traffic.
+    wishes: ChaCha8Rng,
+    /// The latest request of each conversation that goes on, and the turns that it has left; by the
+    /// microsecond from which the next may come.
+    conversations: BTreeMap<(u64, usize), (Arrival, usize)>,
     users: Zipf<f64>,
     popularity: Zipf<f64>,
     /// Drawn when first needed, as there may be very many.
@@ -65,6 +77,8 @@ impl<'a> Arrivals<'a> {
         Self {
             scenario,
             rng: scenario.rng("arrivals", 0),
+            wishes: scenario.rng("wishes", 0),
+            conversations: BTreeMap::new(),
             users: zipf(traffic.users, traffic.user_skew),
             popularity: zipf(traffic.hot_inputs, HOT_SKEW),
             hot: Default::default(),
@@ -88,6 +102,29 @@ impl<'a> Arrivals<'a> {
             self.stretch = stretch_at(self.scenario, until_s);
         }
         None
+    }
+
+    /// The next turn of a conversation takes the place of a `new` request, if one is due, so the rate
+    /// stays. Its prompt is a longer start of the same text: the earlier prompts, with as many tokens
+    /// between them as their answers had. A conversation ends when its prompt reaches `rows.max`.
+    fn take_turn(&mut self, new: Arrival) -> Arrival {
+        let traffic = &self.scenario.traffic;
+        let due = self.conversations.first_entry().filter(|it| it.key().0 as f64 <= new.at_s * 1e6);
+        let (turn, left) = match due.map(|entry| entry.remove()) {
+            Some((last, left)) => {
+                let earlier = last.input.rows + last.cancel_after.unwrap_or(last.input.output);
+                let rows = (earlier + new.input.rows).min(traffic.rows.max);
+                let input = InputPlan { rows, seed: last.input.seed, hot: None, ..new.input };
+                (Arrival { input, user: last.user, exact: last.exact, ..new }, left - 1)
+            }
+            None => (new, size(traffic.turns, None, &mut self.wishes) - 1),
+        };
+        if left > 0 && turn.input.rows < traffic.rows.max {
+            let thought_s = THINK_S * self.wishes.sample::<f64, _>(Exp1);
+            let next_s = turn.at_s + READ_S * turn.input.output as f64 + thought_s;
+            self.conversations.insert(((next_s * 1e6) as u64, self.count), (turn, left));
+        }
+        turn
     }
 
     fn hot_input(&mut self) -> InputPlan {
@@ -119,7 +156,8 @@ impl Iterator for Arrivals<'_> {
         let user = self.rng.sample(self.users) as u32 - 1;
         let cancels = input.output > 1 && self.rng.random_bool(traffic.cancel_share);
         let cancel_after = cancels.then(|| self.rng.random_range(1..input.output));
-        Some(Arrival { at_s, user, input, cancel_after })
+        let exact = self.wishes.random_bool(traffic.exact_share);
+        Some(self.take_turn(Arrival { at_s, user, input, cancel_after, exact }))
     }
 }
 

@@ -55,10 +55,12 @@ pub fn machine(scenario: &Scenario, name: Name) -> Machine {
 }
 
 /// The class of whoever the ledger calls `name`. It names newcomers itself, so only a founder's name
-/// tells its class; the others are taken to have the noisiest.
+/// tells its class; the others are taken to have the noisiest. Among coarse hops, an exact one may
+/// seem to err as `fp32` does.
 pub fn class_of(scenario: &Scenario, name: Name) -> Class {
     let is_founder = name.index < scenario.pool.per_stage();
-    if is_founder { machine(scenario, name).arithmetic.class } else { Class::Bf16 }
+    let class = if is_founder { machine(scenario, name).arithmetic.class } else { Class::Bf16 };
+    if class == Class::Exact { Class::Fp32 } else { class }
 }
 
 /// The churn, in order of time. Those whom the scenario names stay, or it would not test what it

@@ -94,6 +94,9 @@ pub struct Answer {
     pub route: Vec<Name>,
     /// Its receipt's id.
     pub receipt: String,
+    /// Whether all of it was to be in `exact`, which allows no noise at all.
+    #[serde(default)]
+    pub exact: bool,
     /// Whether it is the reference, within the route's noise; none if it was not checked.
     pub right: Option<bool>,
     /// What its receipt said after the run, if it was looked up.
@@ -257,6 +260,11 @@ impl Exchange {
 }
 
 impl Answer {
+    /// Whether the pool has said that it is the reference's, bit for bit, whoever served it.
+    pub fn is_certified(&self) -> bool {
+        self.exact && self.later == Some(ReceiptStatus::Checked)
+    }
+
     /// Whether its user hung up in mid-stream.
     pub fn is_cancelled(&self) -> bool {
         self.stream.as_ref().is_some_and(|stream| stream.cancelled)

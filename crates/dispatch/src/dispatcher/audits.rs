@@ -101,7 +101,7 @@ impl Queue {
 }
 
 impl Dispatcher {
-    /// Orders whatever audit a trip is due. True if its answer, being `usable`, has to wait for that.
+    /// Orders whatever audit a trip is due. True if its answer, being `usable` and still held, has to wait for that.
     pub(super) fn draw(
         &mut self,
         now_ms: u64,
@@ -166,7 +166,7 @@ impl Dispatcher {
     }
 
     /// How to recompute those hops alone.
-    pub(crate) fn scope_of_check(&self, route: &Route) -> Scope {
+    fn scope_of_check(&self, route: &Route) -> Scope {
         let hops = self.quarantined(route);
         let unaware = self.unaware(route, hops);
         Scope::new(hops, hops.without(unaware).union(neighbours(unaware, route.len())), false)

@@ -42,6 +42,8 @@ const PIPELINES_KEPT_FOR_MIN: usize = 8;
 const OLDEST_TRIPS: usize = 8;
 /// After an audit has held the pool up, sessions of its size are unverified for so many times as long.
 const TOO_LONG_FOR_TIMES: u64 = 100;
+/// A volunteer that claims less is still given work, or its term would never end.
+const EXACT_SPEED_MIN: f32 = 0.01;
 
 const _: () = assert!(GATEWAYS_MAX <= UNSETTLED_MAX as usize, "every gateway needs a share");
 
@@ -73,6 +75,8 @@ pub struct Departure {
     pub route: Route,
     /// The stages that are asked for `exact`.
     pub exact: StageSet,
+    /// Some token of it has gone to its user, so it is too late to hold it for an audit.
+    pub(crate) has_released: bool,
     cargo: Cargo,
     begun_after_ms: u64,
     /// As a [`Trip`] has them.
@@ -101,7 +105,8 @@ pub struct Dispatcher {
     rng: StdRng,
     volunteers: Volunteers,
     router: Router,
-    pub(crate) timeouts: Timeouts,
+    /// Those of requests that ask for `exact` come second: they may be far slower than the others.
+    pub(crate) timeouts: [Timeouts; 2],
     attempts_started: u64,
     /// The judge's time, as last heard.
     judge_ms: u64,
@@ -133,7 +138,7 @@ impl Dispatcher {
             rng: StdRng::from_seed(config.seed),
             volunteers,
             router: Router::new(config.stages),
-            timeouts: Timeouts::default(),
+            timeouts: Default::default(),
             attempts_started: 0,
             judge_ms: 0,
             trips: Trips::default(),
@@ -169,7 +174,8 @@ impl Dispatcher {
         }
         let quota = self.quota();
         let settlement = &self.settlement;
-        let wish = Wish { now_ms, avoid, quota: audited.then_some(quota), settlement };
+        let stream = (cargo.streams && !cargo.exact).then_some(self.attempts_started);
+        let wish = Wish { now_ms, stream, avoid, quota: audited.then_some(quota), settlement };
         let mut choice = self.router.choose(&mut self.volunteers, &wish, &mut self.rng);
         self.congested |= matches!(choice, Err(NoRoute::Congested));
         if matches!(choice, Err(NoRoute::Congested)) && settlement.stuck_for_ms(now_ms).is_some() {
@@ -194,6 +200,7 @@ impl Dispatcher {
             request: RequestId(self.rng.random()),
             route,
             exact: asked.union(self.volunteers.exact_stages(&route)),
+            has_released: false,
             cargo: *cargo,
             begun_after_ms: self.judge_ms,
             rows: cargo.rows,
@@ -298,7 +305,7 @@ impl Dispatcher {
         if !audited {
             self.penalise_if_spoilt(now_ms, serial);
         }
-        let is_gated = self.draw(now_ms, serial, attempt, ending, usable);
+        let is_gated = self.draw(now_ms, serial, attempt, ending, usable && !attempt.has_released);
         let plain = if usable { Release::Now } else { Release::Never };
         Some((serial, if is_gated { Release::AfterAudit } else { plain }))
     }
@@ -318,7 +325,8 @@ impl Dispatcher {
 
     /// A step has come all the way back, waited for or not. It was sent at `sent_ms`.
     pub fn handle_passage(&mut self, now_ms: u64, sent_ms: u64) {
-        self.timeouts.note_return(sent_ms, Duration::from_millis(now_ms - sent_ms));
+        let took = Duration::from_millis(now_ms - sent_ms);
+        self.timeouts.iter_mut().for_each(|timeouts| timeouts.note_return(sent_ms, took));
     }
 
     /// A volunteer has KV caches for so many sessions, of all gateways together.
@@ -326,6 +334,13 @@ impl Dispatcher {
         if let Some(volunteer) = self.volunteers.each.get_mut(&volunteer) {
             volunteer.sessions_max =
                 sessions_max.map(|all| (all / self.config.gateways as u32).max(1));
+        }
+    }
+
+    /// A volunteer says that its `speed` in `exact` is this share of that in its declared class.
+    pub fn handle_exact_speed(&mut self, volunteer: VolunteerId, speed: f32) {
+        if let Some(volunteer) = self.volunteers.each.get_mut(&volunteer) {
+            volunteer.exact_lag = speed.clamp(EXACT_SPEED_MIN, 1.0).recip() - 1.0;
         }
     }
 

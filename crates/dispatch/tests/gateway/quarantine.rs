@@ -37,3 +37,31 @@ fn every_hop_in_quarantine_is_checked_and_the_judge_hears_its_class_and_its_user
         assert_eq!((audit.exact, audit.user), (StageSet::only(stage(6)), Some(user)));
     }
 }
+
+/// Of 20,000 requests in 20 pipelines, one in so many unstreamed: the streams and the others that go
+/// through a volunteer in quarantine whose speed there is `speed`, and all that its neighbour gets.
+fn work_in_quarantine(speed: f32, unstreamed_every: usize) -> [usize; 3] {
+    let (mut pool, mut work) = (Pool::new(20, 1, 1), [0; 3]);
+    pool.amend(seat(3, 0), |it| it.orders.exact = true);
+    pool.sync_all();
+    pool.gateways[0].handle_exact_speed(seat(3, 0), speed);
+    for number in 1..=20_000 {
+        let streams = number % unstreamed_every != 0;
+        let route = pool.smooth_trip(Cargo { streams, ..REAL }).0.route;
+        work[usize::from(!streams)] += usize::from(route.contains(&seat(3, 0)));
+        work[2] += usize::from(route.contains(&seat(4, 0)));
+    }
+    work
+}
+
+#[test]
+fn one_that_is_slow_in_quarantine_gets_its_share_scaled_by_its_speed_and_few_streams() {
+    for speed in [0.02, 0.1, 0.5, 1.0] {
+        let [streams, _, neighbours] = work_in_quarantine(speed, usize::MAX);
+        let part = streams as f32 / (1_000.0 * speed);
+        assert!((0.8..1.2).contains(&part) && neighbours > 900, "{speed}: {part}, {neighbours}");
+    }
+    let [streams, others, _] = work_in_quarantine(0.1, 4);
+    assert!(others > 200 && streams < 40, "{streams} streams, and {others} others");
+    assert!(work_in_quarantine(0.0, usize::MAX)[0] > 5, "no claim gets it out of all work");
+}

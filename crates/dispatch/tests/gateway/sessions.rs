@@ -18,7 +18,6 @@ struct User {
     tokens: Vec<RequestId>,
     released: usize,
     attempts: BTreeMap<RequestId, Attempt>,
-    checks: Vec<RequestId>,
     result: Option<Result<(), SessionError>>,
 }
 
@@ -35,19 +34,15 @@ struct Attempt {
 
 impl User {
     fn new(pool: &mut Pool, prompt_rows: u32, tokens_wanted: usize) -> Self {
-        let cargo = Cargo { rows: prompt_rows, ..REAL };
+        Self::of(pool, Cargo { rows: prompt_rows, streams: true, ..REAL }, tokens_wanted)
+    }
+
+    fn of(pool: &mut Pool, cargo: Cargo, tokens_wanted: usize) -> Self {
+        let prompt_rows = cargo.rows;
         let session = Session::new(pool.now_ms, &pool.gateways[0], cargo, Steps::Many);
-        let (tokens, released, attempts, checks, result) = Default::default();
-        let mut user = Self {
-            session,
-            prompt_rows,
-            tokens_wanted,
-            tokens,
-            released,
-            attempts,
-            checks,
-            result,
-        };
+        let (tokens, released, attempts, result) = Default::default();
+        let mut user =
+            Self { session, prompt_rows, tokens_wanted, tokens, released, attempts, result };
         user.tell(pool, Event::Tick);
         user
     }
@@ -97,7 +92,6 @@ impl User {
                     assert_eq!(count as usize, self.released);
                     self.tokens.truncate(self.released);
                 }
-                Action::Check(request, _) => self.checks.push(request),
                 Action::Close(request) => self.attempts.get_mut(&request).unwrap().is_closed = true,
                 Action::Ended(request, serial) => {
                     assert!(
@@ -181,7 +175,6 @@ fn hanging_up_does_not_shorten_a_quarantine() {
     for _ in 0..20 {
         let mut user = User::new(&mut pool, 4, 9);
         user.steps(&mut pool, 1);
-        user.tell(&mut pool, Event::Checked(user.current(), true));
         user.tell(&mut pool, Event::Failed(user.current(), None));
         user.tell(&mut pool, Event::Cancelled);
         causes.extend(pool.clear_audits(0).iter().map(|order| order.cause));
@@ -212,46 +205,38 @@ fn broken_and_cancelled_sessions_are_drawn_as_often_as_whole_ones() {
 }
 
 #[test]
-fn tokens_through_a_volunteer_in_quarantine_wait_for_a_check() {
+fn an_unstreamed_answer_through_quarantine_waits_for_its_audit_and_is_made_again_if_that_fails() {
     let mut pool = roomy_pool();
-    let mut user = User::new(&mut pool, 4, 30);
-    user.steps(&mut pool, 2);
     pool.amend(seat(3, 0), |it| it.orders.escrow = true);
     pool.sync_all();
-    user.steps(&mut pool, 5);
-    assert_eq!((user.released, user.checks.len()), (2, 1));
-    user.tell(&mut pool, Event::Checked(user.current(), true));
-    assert_eq!(user.released, 3, "only what the check covered");
-
-    user.steps(&mut pool, 10);
-    let failed = user.current();
-    user.tell(&mut pool, Event::Checked(failed, false));
-    assert_eq!((user.released, user.tokens.len()), (3, 3));
-    let order = pool.gateways[0].poll_audit().expect("the judge is told");
-    assert_eq!(Some(order.serial), user.attempts[&failed].serial);
-
-    user.steps(&mut pool, 27);
-    assert_eq!((user.released, user.result), (3, None));
-    let gate = pool.gateways[0].poll_audit().unwrap();
-    user.tell(&mut pool, Event::Audited(gate.serial, Conclusion::default()));
-    assert_eq!(user.result, Some(Ok(())));
+    let mut user = User::of(&mut pool, Cargo { rows: 4, ..REAL }, 30);
+    for tainted in [true, false] {
+        user.steps(&mut pool, 30);
+        assert_eq!((user.released, user.result), (0, None));
+        let order = pool.gateways[0].poll_audit().unwrap();
+        assert_eq!(order.gate, StageSet::only(stage(3)));
+        let conclusion = Conclusion { tainted, ..Conclusion::default() };
+        user.tell(&mut pool, Event::Audited(order.serial, conclusion));
+    }
+    assert_eq!((user.result, user.attempts.len()), (Some(Ok(())), 2));
 }
 
 #[test]
-fn a_slow_stream_in_quarantine_is_not_silent_for_long() {
+fn a_stream_in_quarantine_is_never_held_and_its_hop_is_checked_once() {
     let mut pool = roomy_pool();
     pool.amend(seat(3, 0), |it| it.orders.escrow = true);
     pool.sync_all();
     let mut user = User::new(&mut pool, 4, 200);
-    for _ in 0..150 {
-        pool.now_ms += 100;
-        pool.sync_all();
+    for tokens in 1..=200 {
+        assert!(pool.gateways[0].poll_audit().is_none());
         user.steps(&mut pool, 1);
-        if let Some(request) = user.checks.pop() {
-            user.tell(&mut pool, Event::Checked(request, true));
-        }
-        assert!(user.tokens.len() - user.released < 10);
+        assert_eq!(user.released, tokens);
     }
+    let order = pool.gateways[0].poll_audit().unwrap();
+    let mut findings = crate::pool::clean(&order);
+    let own = findings.hops.iter_mut().find(|hop| hop.stage == stage(3)).unwrap();
+    own.outcome = crate::pool::hit(stage(3));
+    assert!(pool.gateways[0].handle_findings(0, &order, Some(findings)).tainted);
 }
 
 #[test]
@@ -297,7 +282,8 @@ fn a_prolonged_stream_holds_nobody_up_and_is_looked_at_when_it_ends() {
     pool.amend(seat(3, 0), |it| it.orders.escrow = true);
     pool.sync_all();
     user.steps(&mut pool, 1);
-    assert!(user.result.is_none() && !pool.gateways[0].poll_audit().unwrap().gate.is_empty());
+    let order = pool.gateways[0].poll_audit().unwrap();
+    assert!(order.scope.due && order.scope.hops.contains(stage(3)));
 }
 
 #[test]
@@ -318,7 +304,8 @@ fn no_schedule_loses_a_token_or_leaves_an_attempt_open() {
     for seed in 0..1_500 {
         let (mut rng, mut pool) = (StdRng::seed_from_u64(seed), Pool::new(3, 1, seed as u8));
         let (prompt_rows, tokens) = (rng.random_range(1..1_500), rng.random_range(1..40));
-        let mut user = User::new(&mut pool, prompt_rows, tokens);
+        let cargo = Cargo { rows: prompt_rows, streams: seed % 2 == 0, ..REAL };
+        let mut user = User::of(&mut pool, cargo, tokens);
         let faults = rng.random_range(1..400);
         for turn in 0.. {
             assert!(turn < 100_000, "seed {seed} never ends");
@@ -332,6 +319,7 @@ fn no_schedule_loses_a_token_or_leaves_an_attempt_open() {
                 (Some(14..20), _) => {
                     let id = seat(rng.random_range(1..=8), rng.random_range(0..3));
                     pool.amend(id, |it| it.orders.escrow = !it.orders.escrow);
+                    pool.amend(id, |it| it.orders.exact = it.orders.escrow && turn % 2 == 0);
                 }
                 (None, Some(request)) => user.bring_back(&mut pool, request),
                 _ => {
@@ -340,9 +328,6 @@ fn no_schedule_loses_a_token_or_leaves_an_attempt_open() {
                     pool.sync_all();
                     user.tell(&mut pool, Event::Tick);
                 }
-            }
-            if let Some(request) = user.checks.pop_if(|_| rng.random_ratio(1, 4)) {
-                user.tell(&mut pool, Event::Checked(request, rng.random_ratio(3, 4)));
             }
             for order in pool.clear_audits(0).into_iter().filter(|order| !order.gate.is_empty()) {
                 let conclusion =

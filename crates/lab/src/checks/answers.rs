@@ -1,4 +1,5 @@
-//! An answer that passed only through honest volunteers is right, and is this request's own.
+//! An answer that passed only through honest volunteers is right, and is this request's own. So is
+//! an exact one that the pool calls `checked`.
 
 use rustc_hash::FxHashSet;
 
@@ -13,17 +14,22 @@ pub fn honest<'a>(history: &History<'a>) -> impl Iterator<Item = (&'a Exchange, 
 }
 
 pub fn check(history: &History) -> Ruling {
-    let wrong = honest(history).filter(|(_, answer)| answer.right == Some(false)).map(
-        |(exchange, answer)| {
+    let certified = history.record.answers().filter(|(_, answer)| answer.is_certified());
+    let wrong = honest(history)
+        .chain(certified)
+        .filter(|(_, answer)| answer.right == Some(false))
+        .map(|(exchange, answer)| {
             let route =
                 answer.route.iter().map(|name| name.to_string()).collect::<Vec<_>>().join(",");
             format!("the answer at {:.2} s by {route} is wrong", exchange.done_s)
-        },
-    );
+        });
     let mut receipts = FxHashSet::default();
     let answers = history.record.answers().filter(|_| history.scenario.pool.verification);
     let shared = answers.filter(|(_, answer)| !receipts.insert(&answer.receipt));
     let shared =
         shared.map(|(_, answer)| format!("two answers have the receipt {}", answer.receipt));
-    Ruling::new(honest(history).any(|(_, answer)| answer.right.is_some()), wrong.chain(shared))
+    // A stream that was cancelled at a gateway that is gone has no known route.
+    let mut known = honest(history).filter(|(_, answer)| !answer.route.is_empty()).peekable();
+    let tested = known.peek().is_some() && known.all(|(_, answer)| answer.right.is_some());
+    Ruling::new(tested, wrong.chain(shared))
 }

@@ -59,6 +59,7 @@ fn history(flagged_s: f64) -> Record {
             audited: !(OUTAGE.start + 1.0..OUTAGE.end + 1.0).contains(&due_s),
             route,
             receipt: number.to_string(),
+            exact: false,
             right: Some(!(cheated && beyond)),
             stream: None,
             later: (cheated && flagged_s < 80.0).then_some(ReceiptStatus::Tainted),
@@ -298,6 +299,21 @@ fn a_verdict_dropped_in_an_outage_is_caught() {
 fn a_wrong_answer_is_caught() {
     let spoil = |it: &mut Record| change_answers(it, 60.0..60.001, |it| it.right = Some(false));
     assert_eq!(broken_by(spoil), ["right_answers"]);
+}
+
+#[test]
+fn a_wrong_exact_answer_that_is_called_checked_is_caught_whoever_served_it() {
+    let mut record = history(f64::INFINITY);
+    let certify = |it: &mut Answer| (it.exact, it.later) = (true, Some(ReceiptStatus::Checked));
+    change_answers(&mut record, 0.0..0.001, certify);
+    assert_eq!(report(&record).also_promised["right_answers"], Some(false));
+}
+
+#[test]
+fn answers_are_not_called_right_while_one_is_unchecked() {
+    let mut record = history(5.0);
+    change_answers(&mut record, 60.0..60.001, |it| it.right = None);
+    assert_eq!(report(&record).also_promised["right_answers"], None);
 }
 
 #[test]

@@ -27,6 +27,7 @@ pub struct Sample {
     pub x: Bytes,
     pub y: Bytes,
     pub route: Vec<Name>,
+    pub exact: bool,
 }
 
 pub struct Checker {
@@ -94,6 +95,12 @@ impl Bench {
         let classes: Vec<_> =
             sample.route.iter().map(|it| cast::class_of(&self.scenario, *it)).collect();
         let (x, y) = (matrix(&sample.x)?, matrix(&sample.y)?);
+        if sample.exact {
+            let stages = 0..self.model.stages();
+            let right = stages.fold(x, |x, at| self.model.block(at).reference(&x));
+            let is_same = *Tensor::round(&right, Element::F32).bytes() == sample.y;
+            return is_same.then_some(sample.place);
+        }
         (answer_error(&self.model, &classes, &x, &y) <= 1.0).then_some(sample.place)
     }
 }

@@ -1,7 +1,6 @@
 //! The load generator. Open loop: a request leaves when it is due, whatever became of the others.
 
 use std::{
-    ops::RangeInclusive,
     path::Path,
     str::FromStr,
     sync::{
@@ -49,10 +48,8 @@ const MOST_IN_FLIGHT: usize = 8192;
 const WARM_UP_AT_ONCE: usize = 64;
 /// Longer prompts would only delay the start on a small machine.
 const WARM_UP_TOKENS: usize = 12;
-/// A language model's answers are checked for as long as the traffic lasted, within this range; or
-/// briefly, if the load was stopped.
-const CHECK_S: RangeInclusive<f64> = 60.0..=600.0;
-const HURRIED_CHECK_S: f64 = 3.0;
+/// All of a language model's answers are checked, unless the load was stopped by hand.
+const HURRIED_CHECK: Duration = Duration::from_secs(3);
 /// How soon a wait for the next request notices that the load is to stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
 
@@ -125,7 +122,8 @@ impl Load {
                 let seed = rand::rng().random();
                 let rows = rand::random_range(1..=most_rows).min(rows.max);
                 let input = InputPlan { kind: InputKind::Normal, rows, output: 2, seed, hot: None };
-                let arrival = Arrival { at_s: 0.0, user: 0, input, cancel_after: None };
+                let arrival =
+                    Arrival { at_s: 0.0, user: 0, input, cancel_after: None, exact: false };
                 let question = self.prepare(arrival)?.question;
                 match self.client.ask(number % pool.gateways, 0, &question, || 0.0).await {
                     Ok((answer, _)) if answer.audited || !pool.verification => return Ok(()),
@@ -166,11 +164,8 @@ impl Load {
     /// Takes all cores.
     pub fn check_streams(&self, exchanges: &mut [Exchange]) -> Result<()> {
         let Some(language) = self.model.language() else { return Ok(()) };
-        let time_s = match self.stopped.load(Relaxed) {
-            true => HURRIED_CHECK_S,
-            false => self.scenario.duration_s.clamp(*CHECK_S.start(), *CHECK_S.end()),
-        };
-        tokens::check(&self.scenario, &self.model, exchanges, Duration::from_secs_f64(time_s));
+        let time = if self.stopped.load(Relaxed) { HURRIED_CHECK } else { Duration::MAX };
+        tokens::check(&self.scenario, &self.model, exchanges, time);
         self.note_replays(language, exchanges)
     }
 
@@ -216,8 +211,8 @@ impl Load {
         while let Some((exchange, values)) = endings.recv().await {
             match (&exchange.outcome, values) {
                 (Ok(answer), Some((x, y))) => {
-                    let sample =
-                        Sample { place: all.exchanges.len(), x, y, route: answer.route.clone() };
+                    let (place, route) = (all.exchanges.len(), answer.route.clone());
+                    let sample = Sample { place, x, y, route, exact: answer.exact };
                     all.right.extend(all.checker.submit(sample));
                 }
                 (Ok(_), None) => {}
@@ -286,7 +281,7 @@ impl Load {
     }
 
     fn prepare(&self, arrival: Arrival) -> Result<Prepared> {
-        let InputPlan { kind, rows, output, seed, .. } = arrival.input;
+        let Arrival { input: InputPlan { kind, rows, output, seed, .. }, exact, .. } = arrival;
         let (x, sent, question) = match self.model.language().zip(self.inputs.prompts()) {
             Some((language, prompts)) => {
                 let context = language.manifest().context_length;
@@ -296,11 +291,11 @@ impl Load {
                     .embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX as usize)]);
                 let sent = Tensor::round(&x, Element::F32);
                 let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
-                (x, sent, Question::Text(Completion { prompt, max_tokens, cancel_after }))
+                (x, sent, Question::Text(Completion { prompt, max_tokens, cancel_after, exact }))
             }
             None => {
                 let x = self.inputs.make(kind, rows, seed);
-                let (sent, question) = (Tensor::pack(&x), Question::Rows(Rows::new(&x)));
+                let (sent, question) = (Tensor::pack(&x), Question::Rows(Rows::new(&x, exact)));
                 (x, sent, question)
             }
         };

@@ -58,6 +58,7 @@ enum Question {
 struct Rows {
     body: Bytes,
     json_bytes: usize,
+    exact: bool,
 }
 
 /// What a gateway says of an answer as it ends.
@@ -66,6 +67,8 @@ struct Provenance {
     integrity: ReceiptStatus,
     route: String,
     receipt: String,
+    #[serde(default)]
+    exact: bool,
 }
 
 /// What a gateway says of an answer later.
@@ -87,15 +90,16 @@ enum NoAnswer {
 }
 
 impl Rows {
-    fn new(x: &Matrix) -> Self {
+    fn new(x: &Matrix, exact: bool) -> Self {
         let raw = Tensor::round(x, Element::F32);
         let head = json!({
+            "parameters": {"exact": exact},
             "inputs": [{"name": "x", "shape": [x.rows(), x.width()], "datatype": "FP32",
                         "parameters": {"binary_data_size": raw.bytes().len()}}],
             "outputs": [{"name": "y", "parameters": {"binary_data": true}}],
         });
         let head = head.to_string();
-        Self { body: [head.as_bytes(), raw.bytes()].concat().into(), json_bytes: head.len() }
+        Self { body: [head.as_bytes(), raw.bytes()].concat().into(), json_bytes: head.len(), exact }
     }
 
     fn values(&self) -> Bytes {
@@ -104,11 +108,12 @@ impl Rows {
 }
 
 impl Provenance {
-    fn into_answer(self) -> Result<Answer> {
+    fn into_answer(self, asked_exact: bool) -> Result<Answer> {
+        ensure!(self.exact || !asked_exact, "it was asked for in `exact`, and does not say so");
         let names: Option<_> = self.route.split(',').map(|name| name.parse().ok()).collect();
         let route = names.context("its route is garbled")?;
         let audited = self.integrity == ReceiptStatus::Audited;
-        Ok(Answer { audited, route, receipt: self.receipt, ..Answer::default() })
+        Ok(Answer { audited, route, receipt: self.receipt, exact: self.exact, ..Answer::default() })
     }
 }
 
@@ -205,7 +210,8 @@ impl Client {
             .body(Full::new(question.body.clone()));
         let response = self.send(request).await;
         let response = response.map_err(|error| NoAnswer::Unreachable(format!("{error:#}")))?;
-        read_answer(response).map_err(|error| NoAnswer::Refused(format!("{error:#}")))
+        read_answer(response, question.exact)
+            .map_err(|error| NoAnswer::Refused(format!("{error:#}")))
     }
 
     /// Waits until every verifier and gateway serves verdicts.
@@ -286,7 +292,7 @@ fn successful(response: Response<Bytes>) -> Result<Response<Bytes>> {
     Ok(response)
 }
 
-fn read_answer(response: Response<Bytes>) -> Result<(Answer, Bytes)> {
+fn read_answer(response: Response<Bytes>, asked_exact: bool) -> Result<(Answer, Bytes)> {
     #[derive(Deserialize)]
     struct Head {
         parameters: Provenance,
@@ -295,5 +301,5 @@ fn read_answer(response: Response<Bytes>) -> Result<(Answer, Bytes)> {
     let json_bytes = parts.headers.get(JSON_LENGTH).context("the answer is not binary")?;
     let json_bytes: usize = json_bytes.to_str()?.parse()?;
     let head: Head = serde_json::from_slice(body.get(..json_bytes).context("it is cut short")?)?;
-    Ok((head.parameters.into_answer()?, body.slice(json_bytes..)))
+    Ok((head.parameters.into_answer(asked_exact)?, body.slice(json_bytes..)))
 }

@@ -23,6 +23,7 @@ pub(super) struct Completion {
     pub prompt: Prompt,
     pub max_tokens: usize,
     pub cancel_after: Option<usize>,
+    pub exact: bool,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +54,7 @@ impl Client {
         let body = json!({
             "model": "hearthmesh", "prompt": asked.prompt.text, "max_tokens": asked.max_tokens,
             "temperature": 0, "stream": true, "ignore_eos": true, "return_token_ids": true,
+            "hearthmesh": {"exact": asked.exact},
         });
         let url = self.url(Node::Gateway(gateway)).unwrap_or_default();
         let request = Request::post(format!("{url}/v1/completions"))
@@ -94,11 +96,11 @@ async fn read(
         let has_enough = asked.cancel_after.is_some_and(|count| stream.tokens.len() >= count);
         if has_enough && provenance.is_none() {
             let stream = Some(Stream { cancelled: true, ..stream });
-            return Ok(Answer { receipt, stream, ..Answer::default() });
+            return Ok(Answer { receipt, stream, exact: asked.exact, ..Answer::default() });
         }
     }
     let (count, wanted) = (stream.tokens.len(), asked.max_tokens);
     ensure!(count == wanted, "the stream had {count} tokens, and {wanted} were asked for");
-    let answer = provenance.context("the stream had no last chunk")?.into_answer()?;
+    let answer = provenance.context("the stream had no last chunk")?.into_answer(asked.exact)?;
     Ok(Answer { stream: Some(stream), ..answer })
 }

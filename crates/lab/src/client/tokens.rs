@@ -3,6 +3,7 @@
 //! A token is right if the reference, given the same tokens before it, rates it nearly as high as
 //! its own choice. How near depends on the route's classes and on the text, so it is measured: the
 //! session is computed again in those classes, with dither, and their effect on the likely tokens is the scale.
+//! In an exact answer each token has to be the reference's own choice.
 //!
 //! Invariant: nothing here uses the noise bound, so a loose bound hides no wrong answer.
 
@@ -30,14 +31,15 @@ const DRAWS: u8 = 16;
 /// The tokens of a row on which that effect is measured.
 const LIKELY: usize = 16;
 
-/// Checks the answers of routes with no cheater, for about `time`: first those in
-/// which a volunteer was replaced, and then the others in a random order.
+/// Checks the answers of routes with no cheater, and the exact ones that the pool calls `checked`, for
+/// about `time` at most: first those in which a volunteer was replaced, and then the others in a random order.
 pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange], time: Duration) {
     let answers = exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok());
-    let is_honest = |answer: &&mut Answer| {
+    let is_due = |answer: &&mut Answer| {
         !answer.route.is_empty() && answer.route.iter().all(|it| scenario.cheater(*it).is_none())
+            || answer.is_certified()
     };
-    let mut answers: Vec<_> = answers.filter(is_honest).collect();
+    let mut answers: Vec<_> = answers.filter(is_due).collect();
     answers.shuffle(&mut scenario.rng("checks", 0));
     answers.sort_by_key(|answer| answer.route.len() == model.stages());
 
@@ -55,6 +57,9 @@ pub fn check(scenario: &Scenario, model: &Model, exchanges: &mut [Exchange], tim
 
 /// For each stage, the noisiest class that served it.
 fn noisiest_classes(scenario: &Scenario, answer: &Answer) -> Vec<Class> {
+    if answer.exact {
+        return vec![Class::Exact; scenario.pool.stages];
+    }
     let mut classes = vec![Class::Fp32; scenario.pool.stages];
     for name in &answer.route {
         let (class, worst) = (cast::class_of(scenario, *name), &mut classes[name.stage.position()]);
@@ -76,6 +81,9 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
     });
     let gaps: Vec<f32> = gaps.collect();
     let nats = gaps.iter().copied().fold(0.0, f32::max);
+    if classes.iter().all(|class| *class == Class::Exact) {
+        return Miss { nats, of_allowance: if nats > 0.0 { f32::MAX } else { 0.0 } };
+    }
     if nats <= ALWAYS_ALLOWED {
         return Miss { nats, of_allowance: 0.0 };
     }

@@ -14,6 +14,7 @@ use super::{Rows, Scenario, validate::Flaw};
 const CLASSES: [(Class, f64); 2] = [(Class::Q8, 3.0), (Class::Fp32, 1.0)];
 const PROMPT_TOKENS: Rows = Rows { median: 32.0, p99: 256.0, max: 1024 };
 pub(super) const OUTPUT_TOKENS: Rows = Rows { median: 24.0, p99: 200.0, max: 512 };
+pub(super) const TURNS: Rows = Rows { median: 1.0, p99: 1.0, max: 1 };
 
 /// Where a language model comes from.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -47,6 +48,7 @@ pub(super) fn apply_defaults(scenario: &mut Scenario, source: &str) {
     for (key, sizes, usual) in [
         ("rows", &mut traffic.rows, PROMPT_TOKENS),
         ("output_tokens", &mut traffic.output_tokens, OUTPUT_TOKENS),
+        ("turns", &mut traffic.turns, TURNS),
     ] {
         let is_given = |part| is_given(&format!("traffic.{key}.{part}"));
         sizes.max = if is_given("max") { sizes.max } else { usual.max };

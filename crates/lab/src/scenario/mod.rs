@@ -74,6 +74,8 @@ pub struct PoolPlan {
     pub far_ms: BTreeMap<Name, f64>,
     /// The share of volunteers that take links over QUIC; the others have an open TCP port.
     pub quic_share: f64,
+    /// In the simulator: a coarse volunteer's speed in `exact`, as a share of that in its own class.
+    pub exact_speed: f64,
     /// How often each volunteer leaves, on average.
     pub churn_per_hour: f64,
     /// The language model; none for the stand-in.
@@ -109,6 +111,10 @@ pub struct Traffic {
     pub texts: Option<Arc<[String]>>,
     /// The share of requests whose user hangs up in mid-stream.
     pub cancel_share: f64,
+    /// The share of requests that ask for `exact`.
+    pub exact_share: f64,
+    /// The requests in one conversation with a language model.
+    pub turns: Rows,
     /// The share of requests that repeat a hot input.
     pub repeat_share: f64,
     /// How many hot inputs there are.
@@ -323,6 +329,7 @@ impl Default for PoolPlan {
             link_delay_ms: [0.0, 0.0],
             far_ms: BTreeMap::new(),
             quic_share: 0.0,
+            exact_speed: 1.0,
             churn_per_hour: 0.0,
             stages: hearthmesh_model::STAGES_DEFAULT,
             model: None,
@@ -345,6 +352,8 @@ impl Default for Traffic {
             prompts: None,
             texts: None,
             cancel_share: 0.0,
+            exact_share: 0.0,
+            turns: language::TURNS,
             repeat_share: 0.2,
             hot_inputs: 50,
             inputs: [(InputKind::Normal, 1.0)].into(),

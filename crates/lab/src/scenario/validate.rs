@@ -116,7 +116,9 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     positive(scenario.duration_s, "duration_s")?;
     pool(&scenario.pool)?;
     traffic(&scenario.traffic)?;
-    for path in ["traffic.output_tokens", "traffic.prompts", "traffic.cancel_share"] {
+    for path in
+        ["traffic.output_tokens", "traffic.prompts", "traffic.cancel_share", "traffic.turns"]
+    {
         let is_given = Flaw::new(path, "").is_given(&scenario.source);
         require(scenario.pool.model.is_some() || !is_given, path, NEEDS_LANGUAGE)?;
     }
@@ -162,6 +164,7 @@ fn pool(pool: &PoolPlan) -> Checked {
         not_negative(*delay_ms, "pool.far_ms")?;
     }
     share(pool.quic_share, "pool.quic_share")?;
+    within(pool.exact_speed, 0.01..=1.0, "pool.exact_speed", "must be from 0.01 to 1")?;
     not_negative(pool.churn_per_hour, "pool.churn_per_hour")
 }
 
@@ -183,6 +186,8 @@ fn traffic(traffic: &Traffic) -> Checked {
     sizes(traffic.rows, "traffic.rows")?;
     sizes(traffic.output_tokens, "traffic.output_tokens")?;
     share(traffic.cancel_share, "traffic.cancel_share")?;
+    share(traffic.exact_share, "traffic.exact_share")?;
+    sizes(traffic.turns, "traffic.turns")?;
     share(traffic.repeat_share, "traffic.repeat_share")?;
     let enough = traffic.hot_inputs > 0 || traffic.repeat_share == 0.0;
     require(enough, "traffic.hot_inputs", "must be at least 1, unless `repeat_share` is 0")?;

@@ -1,10 +1,7 @@
 //! Auditors: they gather a trip's tensors by the production rule, and score each hop.
 
 use hearthmesh_dispatch::{Ask, AuditOrder, Event, Gathering};
-use hearthmesh_protocol::{
-    Findings, RequestId, StageSet,
-    message::{AuditReply, Scope},
-};
+use hearthmesh_protocol::{Findings, StageSet, message::AuditReply};
 
 use super::{
     agenda::{MS, SECOND},
@@ -36,18 +33,6 @@ impl World<'_> {
             let ended = Chore::Findings(Box::new((order, reply)));
             self.plan(index, self.agenda.now_us() + takes_us, ended);
         }
-    }
-
-    /// Checks the hops in quarantine of an attempt that is still open.
-    pub fn check_so_far(&mut self, index: usize, request: RequestId, scope: Scope) {
-        let trip = &self.gateways[index].open[&request];
-        let mut hits = trip.alterations.iter().filter(|altered| altered.beyond);
-        let is_checked = |position| scope.hops.iter().any(|stage| stage.position() == position);
-        let passed = self.has_auditor() && !hits.any(|altered| is_checked(altered.position));
-        let delay_us = trip.route.iter().map(|id| self.volunteers[*id].delay_us).max();
-        let work_us = (f64::from(trip.sent_rows) * self.stage_weights / WEIGHTS_PER_US) as u64;
-        let back_us = self.agenda.now_us() + AUDIT_US + 2 * delay_us.unwrap_or_default() + work_us;
-        self.plan(index, back_us, Chore::Hear(request, Event::Checked(request, passed)));
     }
 
     /// What an auditor will find, and how long that takes.

@@ -86,7 +86,8 @@ impl World<'_> {
                     let next = trip.route.get(position + 1);
                     let detour_us = next.map_or(0, |next| 2 * self.volunteers[*next].delay_us);
                     let volunteer = &mut self.volunteers[trip.route[position]];
-                    let left_us = volunteer.serve(now_us, id.rows as usize);
+                    let left_us =
+                        volunteer.serve(now_us, id.rows as usize, trip.is_exact(position));
                     return self.end_at(id, left_us + detour_us, ending);
                 }
             }
@@ -110,7 +111,7 @@ impl World<'_> {
             }
             volunteer.begins(&mut trip.hop_numbers[position]);
             let arrived_us = at_us;
-            at_us = volunteer.serve(at_us, id.rows as usize);
+            at_us = volunteer.serve(at_us, id.rows as usize, trip.is_exact(position));
             if let Some(cost_us) = volunteer.own_up(arrived_us, id.first_row == 0, steps) {
                 let word = Chore::Behind(trip.route[position], cost_us);
                 self.agenda.at(arrived_us + volunteer.delay_us, Event::Gateway(id.gateway, word));

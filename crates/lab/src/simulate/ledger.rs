@@ -113,6 +113,7 @@ impl World<'_> {
         for id in members.map(|(id, _)| *id).collect::<Vec<_>>() {
             let volunteer = &self.volunteers[id];
             gateway.dispatcher.handle_reachable(id, volunteer.answers() && !volunteer.is_leaving);
+            gateway.dispatcher.handle_exact_speed(id, volunteer.exact_speed as f32);
             gateway.met_below = id.0 + 1;
         }
     }

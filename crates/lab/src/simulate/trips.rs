@@ -100,7 +100,7 @@ impl Job {
             due_us,
             input: arrival.input,
             cancel_after: arrival.cancel_after,
-            cargo: Cargo { user: Some(arrival.user.into()), ..Cargo::default() },
+            cargo: Cargo { user: Some(arrival.user.into()), exact: arrival.exact, ..Cargo::default() },
         }
     }
 }
@@ -209,7 +209,7 @@ impl World<'_> {
                 (false, trip.route.len() as u8)
             }
             News::NotFinite(_, ran) => (false, ran as u8),
-            _ => (trip.is_out && matches!(news, News::Stranded(_) | News::Checked(..)), trip.ran),
+            _ => (trip.is_out && matches!(news, News::Stranded(_)), trip.ran),
         };
         let number = trip.number;
         if !trip.is_out && !gateway.requests.contains_key(&number) {
@@ -311,7 +311,6 @@ impl World<'_> {
                     self.fail(&job);
                 }
             }
-            Action::Check(name, scope) => self.check_so_far(index, name, scope),
             Action::Rewind(count) => request.picked = count as usize,
             Action::Close(name) => {
                 career::note_end(&mut self.careers, &self.volunteers, &gateway.open[&name], now_us);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use hearthmesh_dispatch::{Backlog, Steps};
-use hearthmesh_model::Arithmetic;
+use hearthmesh_model::{Arithmetic, Class};
 use hearthmesh_protocol::{
     Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
 };
@@ -42,6 +42,8 @@ pub struct Volunteer {
     pub delay_us: u64,
     row_ns: u64,
     slowdown: u64,
+    /// In `exact`, as a share of its speed in its own class.
+    pub exact_speed: f64,
     backlog: Backlog,
     /// What it adds to each step, and to each opening.
     step_us: u64,
@@ -114,10 +116,12 @@ impl Volunteer {
     }
 
     /// Serves a step that arrives at `at_us`, and gives the time at which its output is on its way.
-    pub fn serve(&mut self, at_us: u64, rows: usize) -> u64 {
+    pub fn serve(&mut self, at_us: u64, rows: usize, exact: bool) -> u64 {
         // Trips are walked ahead of time, so one may arrive before the latest stretch of work.
         let (from_us, until_us) = self.busy_us;
-        let work_us = (HOP_US + rows as u64 * self.row_ns / 1_000) * self.slowdown + self.step_us;
+        let work_us = (HOP_US + rows as u64 * self.row_ns / 1_000) * self.slowdown;
+        let work_us =
+            (work_us as f64 / if exact { self.exact_speed } else { 1.0 }) as u64 + self.step_us;
         self.work_us = work_us;
         let queued = (from_us..until_us).contains(&at_us);
         self.busy_us =
@@ -243,6 +247,10 @@ impl World<'_> {
                 row_ns: (1e3 * self.stage_weights / WEIGHTS_PER_US[usize::from(is_language)])
                     as u64,
                 slowdown: 1,
+                exact_speed: match arithmetic.class {
+                    Class::Exact => 1.0,
+                    _ => self.scenario.pool.exact_speed,
+                },
                 backlog: Backlog::default(),
                 work_us: 0,
                 step_us: 0,

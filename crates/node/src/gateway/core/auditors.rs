@@ -117,15 +117,6 @@ impl Gateway {
         });
     }
 
-    /// Whether every hop of `job` is inside its bound so far. The audit of its end is what counts.
-    pub(super) async fn passes(&self, job: Option<AuditJob>) -> bool {
-        let Some(job) = job else { return false };
-        let (hops, start) = (job.scope.hops, job.trail.ticket.request.0[0].into());
-        self.ask_auditors(start, ToAuditor::Audit(job.into()))
-            .await
-            .is_some_and(|findings: Findings| findings.cleared() == hops)
-    }
-
     /// Makes a call whose reply is an `Option<T>`. None once no auditor is left to try.
     pub(super) async fn ask_auditors<T: DeserializeOwned>(
         &self,

@@ -295,14 +295,6 @@ impl<'a> Driver<'a> {
             Action::Trace(departure, rows, limit) => {
                 tokio::spawn(gateway.handle().trace(departure, rows, limit));
             }
-            Action::Check(request, scope) => {
-                let job = self.attempt(request).transcript.as_ref().and_then(|it| it.job(scope));
-                let (gateway, listener) = (gateway.handle(), self.listener.clone());
-                tokio::spawn(async move {
-                    let passed = gateway.passes(job).await;
-                    _ = listener.send(News::Event(Event::Checked(request, passed)));
-                });
-            }
             Action::Close(request) => {
                 self.attempt(request).close();
                 if self.steps == Steps::Many {
