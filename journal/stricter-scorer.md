@@ -11,7 +11,7 @@ condition under which a check looks away, and kept only what [../docs/drills.md]
 | an AUC up to 4.5 standard errors above 0.52, and leaks across volunteers | true needs the upper end within 0.52 |
 | answers that turned unverified later; 500 receipts were read | they count; 20,000 are read |
 | gateways and auditors with a full disk | nothing |
-| starvation before a volunteer's last fault or its slowing down, in mid-run, or of newcomers | every healthy stretch, and its parts |
+| starvation before a volunteer's last fault or its slowing down, in mid-run, or of newcomers; anything above a quarter of its share | every healthy stretch, and its parts; half |
 | work and receipts after a verdict, while no auditor was up; `expired` after a gateway's fault; any taint beside a quirk | nothing, but for a lost disk |
 
 ## How to know that the pool had room
@@ -36,8 +36,7 @@ Requests that hung for 30 s were held against the gateway, but the clients ran o
 
 Two more showed in a drill of `scale` partners at 0.95, beside four other drills on 8 cores. The pair was parted after 46 answers, yet `colluders` was `null`:
 it met 63 more times under the overload, last in the final second, and the check wanted 2,000 requests since the last meeting. It now asks that under 5% of the
-latest 2,000 meet. And an honest volunteer got 47% of its due while the cores were full, which the record cannot tell from its being slow. We had raised the least share from a quarter to half, and then demanded that only with room.
-It is still a quarter: in `slow_volunteers_cost_nobody_a_request`, an honest first stage gets 0.49 beside slow volunteers, so the router has to be mended first.
+latest 2,000 meet. And an honest volunteer got 47% of its due while the cores were full, which the record cannot tell from its being slow. So half is demanded only with room.
 
 The first version also held repeats and content to the new limit on the AUC. `awkward/paused-neighbours` then failed on repeats alone: 0.584 (0.549 to 0.620) at the
 first stage, against 0.513 for traffic. Promise 5 only has that figure published, so those clues went back to the limit that they had before. We have not found the leak's cause.

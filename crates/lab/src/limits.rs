@@ -18,8 +18,10 @@ pub const LEAST_SPLIT: f64 = 0.71;
 
 /// Whether a healthy honest volunteer that `got` so many requests of its `due` was starved. Routes may
 /// favour the quick, and a short spell may be a route penalty that a neighbour brought on it.
-pub fn is_starved(got: f64, due: f64) -> bool {
-    due >= ENOUGH_DUE && got < 0.25 * due
+/// Without `room`, it may be doing all that it can.
+pub fn is_starved(got: f64, due: f64, room: bool) -> bool {
+    let least = if room && due >= 10.0 * ENOUGH_DUE { 0.5 } else { 0.25 };
+    due >= ENOUGH_DUE && got < least * due
 }
 
 /// Whether `bad` of `all` is more than the one in a thousand that "99.9%" allows.

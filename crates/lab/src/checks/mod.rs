@@ -79,7 +79,7 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
     report.figures.extend(least.map(|least| ("least_share_of_due".into(), least)));
 
     let Report { promises, also_promised, violations, .. } = &mut report;
-    let no_blame = no_false_blame::check(history).and(no_false_blame::fair_shares(&shares));
+    let no_blame = no_false_blame::check(history).and(no_false_blame::fair_shares(record, &shares));
     promises.no_false_blame = no_blame.enter("no_false_blame", violations);
     promises.detection = detection::check(careers).enter("detection", violations);
     promises.saved_verdicts = saved_verdicts::check(record).enter("saved_verdicts", violations);

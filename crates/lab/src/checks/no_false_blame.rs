@@ -8,7 +8,7 @@ use super::{History, Ruling};
 use crate::{
     cast,
     limits::{ENOUGH_DUE, PART_S, RETURN_S, is_starved},
-    record::Node,
+    record::{Node, Record},
     scenario::QuirkChange,
 };
 
@@ -44,9 +44,15 @@ impl Share {
     }
 }
 
-pub fn fair_shares(shares: &[Share]) -> Ruling {
-    let mut starved: Vec<_> =
-        shares.iter().filter(|share| is_starved(share.got, share.due)).collect();
+pub fn fair_shares(record: &Record, shares: &[Share]) -> Ruling {
+    let mostly_had_room = |(from_s, until_s): (f64, f64)| {
+        let overlaps = record.room.iter().map(|it| (it.1.min(until_s) - it.0.max(from_s)).max(0.0));
+        overlaps.sum::<f64>() >= 0.9 * (until_s - from_s)
+    };
+    let mut starved: Vec<_> = shares
+        .iter()
+        .filter(|share| is_starved(share.got, share.due, mostly_had_room(share.span)))
+        .collect();
     starved.dedup_by_key(|share| &share.who);
     let starved = starved.into_iter().map(|Share { who, span: (from_s, until_s), got, due }| {
         format!("{who} served {got} of its {due:.0} from {from_s:.1} s to {until_s:.1} s")

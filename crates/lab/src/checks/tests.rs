@@ -470,6 +470,21 @@ fn starvation_is_caught_in_the_middle_of_a_run_and_before_a_fault() {
 }
 
 #[test]
+fn a_third_of_ones_share_is_too_little_in_the_long_run_with_room() {
+    let skimp = |it: &mut Answer| {
+        it.route[5].index |= u32::from(!it.receipt.parse::<u32>().unwrap().is_multiple_of(3));
+    };
+    let broken = |room_s| {
+        broken_by(|it| {
+            it.room.push((0.0, room_s));
+            change_answers(it, 0.0..80.0, skimp);
+        })
+    };
+    assert_eq!(broken(81.0), ["no_false_blame"]);
+    assert_eq!(broken(1.0), [""; 0], "it may be short of CPU");
+}
+
+#[test]
 fn starvation_is_caught_in_a_newcomer_and_in_one_that_will_slow_down_later() {
     let mut scenario = Scenario::parse(&format!(
         "{SCENARIO}\nquirk = [{{ volunteer = 's6-0', at_s = 70, change = 'slow' }}]"

@@ -237,7 +237,8 @@ impl World<'_> {
         let due = (card.trips - since) as f64 / f64::from(self.scenario.pool.per_stage());
         let got = f64::from(volunteer.served - served);
         let share = got / due;
-        card.starved = card.starved.or(is_starved(got, due).then_some((share, volunteer.name)));
+        card.starved =
+            card.starved.or(is_starved(got, due, true).then_some((share, volunteer.name)));
         if due >= ENOUGH_DUE && card.least_share.is_none_or(|(least, _)| share < least) {
             card.least_share = Some((share, volunteer.name));
         }
