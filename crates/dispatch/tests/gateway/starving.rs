@@ -16,7 +16,7 @@ use rand::{
 use crate::pool::{ComeBack, Pool, REAL, seat, stage};
 
 /// As in drills.
-const LEAST_OF_DUE: f64 = 0.25;
+const LEAST_OF_DUE: f64 = 0.5;
 /// Longer than any rest or parting.
 const GRUDGE_MS: u64 = 35_000;
 
