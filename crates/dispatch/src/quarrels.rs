@@ -1,7 +1,8 @@
 //! Hops that failed. One failure does not tell whose fault it was, so the two volunteers are only
 //! kept apart, for longer each time. So one that fails now and then runs out of neighbours, while
 //! each of those has lost only one. One that fails with a second neighbour, or twice by itself,
-//! with no success between, is rested.
+//! with no success between, is rested. A failure may take seconds to show, so a pair that meets again
+//! has one attempt at a time, until one succeeds.
 //!
 //! Invariant: a pair stays apart for longer than either rests. So an honest volunteer between two
 //! that fail every trip wakes up to other neighbours, and clears its name.
@@ -19,6 +20,8 @@ const MEMORY_MS: u64 = 60_000;
 pub(crate) struct Quarrels {
     /// Upstream first.
     partings: FxHashMap<(VolunteerId, VolunteerId), Term>,
+    /// The pairs of those with no success since, and whether each has an attempt out.
+    trials: FxHashMap<(VolunteerId, VolunteerId), bool>,
     /// Those whose last hop failed.
     streaks: FxHashMap<VolunteerId, Streak>,
 }
@@ -50,6 +53,7 @@ impl Quarrels {
         self.forget(now_ms);
         let rest_ms = [(first, second), (second, first)]
             .map(|(id, neighbour)| self.strike(now_ms, id, Some(neighbour)));
+        self.trials.entry((first, second)).or_default();
         let parting = self.partings.entry((first, second)).or_default();
         parting.renew(now_ms);
         parting.until_ms = parting.until_ms.max(now_ms + FIRST_MS + rest_ms[0].max(rest_ms[1]));
@@ -69,6 +73,7 @@ impl Quarrels {
 
     fn forget(&mut self, now_ms: u64) {
         self.partings.retain(|_, parting| parting.until_ms + MEMORY_MS > now_ms);
+        self.trials.retain(|pair, _| self.partings.contains_key(pair));
         self.streaks.retain(|_, streak| streak.rest.until_ms + MEMORY_MS > now_ms);
     }
 
@@ -85,7 +90,17 @@ impl Quarrels {
         streak.rest.length_ms
     }
 
+    /// An attempt through `route` has begun, or is over.
+    pub(crate) fn handle_attempt(&mut self, route: &Route, is_out: bool) {
+        for pair in route.windows(2) {
+            self.trials.get_mut(&(pair[0], pair[1])).into_iter().for_each(|it| *it = is_out);
+        }
+    }
+
     pub(crate) fn handle_success(&mut self, route: &Route) {
+        if !self.trials.is_empty() {
+            route.windows(2).for_each(|pair| _ = self.trials.remove(&(pair[0], pair[1])));
+        }
         if !self.streaks.is_empty() {
             route.iter().for_each(|id| _ = self.streaks.remove(id));
         }
@@ -93,6 +108,7 @@ impl Quarrels {
 
     pub(crate) fn keeps_apart(&self, now_ms: u64, pair: (VolunteerId, VolunteerId)) -> bool {
         self.partings.get(&pair).is_some_and(|parting| parting.until_ms > now_ms)
+            || self.trials.get(&pair) == Some(&true)
     }
 
     /// Whether it was rested, and has had no success since.

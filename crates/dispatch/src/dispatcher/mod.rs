@@ -185,6 +185,7 @@ impl Dispatcher {
         let route = choice?;
 
         self.attempts_started += 1;
+        self.router.quarrels.handle_attempt(&route, true);
         if self.config.verification {
             self.outbox.count_begun(now_ms, &route);
         }
@@ -316,6 +317,7 @@ impl Dispatcher {
     }
 
     fn land(&mut self, route: &Route) {
+        self.router.quarrels.handle_attempt(route, false);
         for id in route {
             if let Some(volunteer) = self.volunteers.each.get_mut(id) {
                 volunteer.in_flight = volunteer.in_flight.saturating_sub(1);
