@@ -26,7 +26,7 @@ strength = 4
 ASKED = {"prompt": "Once upon a time", "temperature": 0, "ignore_eos": True}
 
 
-def test_a_verdict_on_a_replacement_taints_the_answer_at_every_gateway_and_after_a_restart(tmp_path):
+def test_a_verdict_on_a_replacement_taints_the_answer_at_every_gateway_after_a_restart_and_after_a_lost_disk(tmp_path):
     with Up(tmp_path, POOL) as pool:
         owner, other = pool.gateways
         look_up = lambda gateway: gateway.get(f"/v1/receipts/{receipt}")
@@ -76,5 +76,6 @@ def test_a_verdict_on_a_replacement_taints_the_answer_at_every_gateway_and_after
         pool.kill("gateway:0")
         shutil.rmtree(f"{pool.nodes['gateway:0']['data_dir']}/answers")
         restart_owner()
-        said = look_up(other)
-        assert (said["status"], said["route_complete"]) == ("unverified", False)
+        for gateway in pool.gateways:
+            said = eventually(lambda: (said := look_up(gateway))["current"] and said, "it reads the ledger")
+            assert (said["status"], said["route"], said["flagged"]) == ("tainted", route, [REPLACEMENT])

@@ -46,8 +46,6 @@ pub(crate) struct Trip {
     pub(crate) stepped_at: u64,
     /// Whether it counts for promise 2. Once false, never true again.
     pub(crate) audited: bool,
-    /// It did not end with its answer's last token.
-    pub(crate) is_broken_off: bool,
     /// It ended in values that are not finite, and nobody has paid for that yet.
     pub(crate) is_spoilt: bool,
     /// The hops that came back signed.

@@ -21,8 +21,6 @@ pub(crate) struct Volunteer {
     /// The batch that tells of its latest hit or failure to open. Until the roster shows what came
     /// of that batch, this gateway keeps it in escrow on its own account.
     pub(crate) reported_in: u64,
-    /// This gateway has seen a hit of it.
-    pub(crate) was_hit: bool,
     /// How many hits of it were reported and are not yet acted on, and the last one's batch.
     pub(crate) pending_hits: (u32, u64),
     /// Its audited trips.

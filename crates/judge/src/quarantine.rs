@@ -31,6 +31,8 @@ pub(crate) struct Quarantine {
     clean_hops: u64,
     /// Of the term for failing to open, which is served in its own class: it may be hiding hits.
     unopened_left: u32,
+    /// The hops that it has failed to open in that term, and has not shown since.
+    unshown: u32,
     pub case: Option<Case>,
     pub term: Option<Term>,
 }
@@ -75,10 +77,19 @@ impl Quarantine {
     /// Starts a term for failing to open, or starts the running one over. One lost disk fails many
     /// openings, and is one offence.
     pub fn handle_unopened(&mut self) {
+        self.unshown = if self.unopened_left == 0 { 1 } else { self.unshown + 1 };
         self.unopened_left = match self.unopened_left {
             0 => self.next_term(),
             left => left.max(TERM_REQUESTS << self.doublings.saturating_sub(1)),
         };
+    }
+
+    /// One of those hops has turned up, and passed. If all have, it hid nothing, and the term is undone.
+    pub fn handle_shown(&mut self) {
+        if self.unopened_left > 0 && self.unshown == 1 {
+            (self.unopened_left, self.doublings) = (0, self.doublings.saturating_sub(1));
+        }
+        self.unshown = self.unshown.saturating_sub(1);
     }
 
     /// Opens a case, or keeps it open until every window of promise 2 that has begun is over. It is no

@@ -27,7 +27,7 @@ pub use receipt::{
     CheckedReceipt, Digest, HOPS_KEPT, Hop, Receipt, RunningDigest, STEP_ROWS_MAX, SealKey,
     SealedTicket, Ticket, Trail, Waypoint,
 };
-pub use report::{Batch, BatchId, Enrolment, Report};
+pub use report::{Batch, BatchId, Enrolment, Report, Sequel};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use settlement::{Marks, Progress, Settled, Stamp};
 

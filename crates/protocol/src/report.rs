@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Audit, Exhibit, Outcome, PublicKey, Terms, VolunteerId};
+use crate::{Address, Audit, Exhibit, Name, Outcome, PublicKey, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +62,21 @@ pub enum Report {
     Begun(BTreeMap<VolunteerId, u32>),
     /// Some hops were audited.
     Audit(Audit),
+    /// A volunteer has shown, late, a hop that it was reported for withholding. It had only been down.
+    Shown(VolunteerId),
+    /// Something happened to an answer after its receipt's id was made.
+    Sequel(Sequel),
+}
+
+/// What a receipt's id cannot say of its answer. The ledger keeps it, since a gateway may lose its disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sequel {
+    /// The start of the gateway that gave the answer, and the answer's serial there.
+    pub answer: (u64, u64),
+    /// Those who took over in mid-answer.
+    pub joined: Vec<Name>,
+    /// Whether an audit found against it.
+    pub is_tainted: bool,
 }
 
 /// A volunteer's application.
@@ -81,9 +96,14 @@ impl Report {
     /// Whether it can lead to a verdict or change who gets work. Such a report is sent at once, and
     /// is the last to be dropped from a full disk.
     pub fn is_urgent(&self) -> bool {
-        let Self::Audit(Audit { findings, .. }) = self else {
-            return !matches!(self, Self::Begun(_));
-        };
-        findings.taints() || !findings.unopened.is_empty()
+        match self {
+            Self::Audit(Audit { findings, .. }) => {
+                findings.taints() || !findings.unopened.is_empty()
+            }
+            Self::Begun(_) => false,
+            // A taint goes with its audit.
+            Self::Sequel(sequel) => !sequel.joined.is_empty(),
+            _ => true,
+        }
     }
 }

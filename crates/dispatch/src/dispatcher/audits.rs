@@ -137,15 +137,10 @@ impl Dispatcher {
             _ if !drawn_alone.is_empty() => (Cause::Drawn, drawn_alone),
             _ => return false,
         };
-        let openers = match hops == ran {
-            true => {
-                let aware = escrowed.without(self.unaware(&route, escrowed));
-                aware.union(self.draw_every_other(hops))
-            }
-            false => {
-                self.scope_of_check(&route).openers.union(neighbours(drawn_alone, route.len()))
-            }
-        };
+        // A cheater that saw more openings than usual would lie low, and never be flagged. So the tensors
+        // of one that is audited alone come from its neighbours.
+        let openers =
+            if hops == ran { self.draw_every_other(hops) } else { neighbours(hops, route.len()) };
         let gate = if usable { escrowed } else { StageSet::NONE };
         let answer = hops == ran && !matches!(ending, Ending::NotFinite { .. });
         let scope = Scope { answer, ..Scope::new(hops, openers, true) };
@@ -163,17 +158,6 @@ impl Dispatcher {
     pub(crate) fn quarantined(&self, route: &Route) -> StageSet {
         let stages = Stage::all(route.len()).filter(|_| self.has_auditor);
         stages.filter(|stage| self.in_escrow(route[stage.position()])).collect()
-    }
-
-    /// How to recompute those hops alone.
-    fn scope_of_check(&self, route: &Route) -> Scope {
-        let hops = self.quarantined(route);
-        let unaware = self.unaware(route, hops);
-        Scope::new(hops, hops.without(unaware).union(neighbours(unaware, route.len())), false)
-    }
-
-    fn unaware(&self, route: &Route, hops: StageSet) -> StageSet {
-        hops.iter().filter(|stage| self.is_kept_unaware(route[stage.position()])).collect()
     }
 
     pub(crate) fn has_flagged(&self, route: &Route) -> bool {
@@ -277,7 +261,7 @@ impl Dispatcher {
         match (due, patient) {
             (true, _) => self.audits.under_way -= 1,
             _ if order.cause == Cause::Asked => self.full_checks.end(order.serial),
-            (_, true) => self.rechecks.end(order.serial),
+            (_, true) => self.end_recheck(now_ms, order, findings.as_ref()),
             _ => self.audits.older_under_way -= 1,
         }
         // A hit is price enough, and a route penalty would only delay the verdict.
@@ -288,13 +272,10 @@ impl Dispatcher {
         if let Some(findings) = findings.as_mut().filter(|_| is_excused) {
             (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
         }
-        // Sessions break off when a volunteer crashes, which is no cause for quarantine as long as its
-        // neighbours show its tensors.
-        let is_broken_off = self.trips.get(order.serial).is_some_and(|trip| trip.is_broken_off);
-        let is_all_seen =
-            |it: &&mut Findings| it.hops.iter().all(|hop| hop.outcome != Outcome::Unseen);
-        if let Some(findings) = findings.as_mut().filter(|it| is_broken_off && is_all_seen(it)) {
-            findings.unopened = StageSet::NONE;
+        // One that is down, or has lost its disk, hides nothing while its neighbours show its tensors.
+        if let Some(findings) = findings.as_mut().filter(|it| it.withheld.is_empty()) {
+            let unseen = findings.hops.iter().filter(|hop| hop.outcome == Outcome::Unseen);
+            findings.unopened = findings.unopened.intersection(unseen.map(|it| it.stage).collect());
         }
         let pending = findings.as_ref().is_some_and(|findings| self.recheck(order, findings));
         let Some(trip) = self.trips.get_mut(order.serial) else { return Conclusion::default() };
@@ -385,30 +366,17 @@ impl Dispatcher {
     fn doubt(&mut self, id: VolunteerId, sequence: u64, hit: bool) {
         if let Some(volunteer) = self.volunteers.each.get_mut(&id) {
             volunteer.reported_in = sequence;
-            volunteer.was_hit |= hit;
         }
         if hit && !self.is_flagged(id) {
             self.look_back(id);
         }
     }
 
-    pub(super) fn in_escrow(&self, id: VolunteerId) -> bool {
+    fn in_escrow(&self, id: VolunteerId) -> bool {
         let volunteer = self.volunteers.each.get(&id);
         volunteer.is_some_and(|v| {
             v.orders.escrow || v.orders.exact || v.reported_in > self.outbox.acted_on()
         })
-    }
-
-    /// A cheater that saw its escrow would lie low and never be flagged, so after a hit its tensors
-    /// come from its neighbours. One that only failed to open, or that knows by being asked for
-    /// `exact`, has to hand them over itself.
-    fn is_kept_unaware(&self, id: VolunteerId) -> bool {
-        !self.in_escrow(id)
-            || self
-                .volunteers
-                .each
-                .get(&id)
-                .is_some_and(|v| !v.orders.exact && (v.was_hit || v.orders.look_backs > 0))
     }
 
     fn is_flagged(&self, id: VolunteerId) -> bool {

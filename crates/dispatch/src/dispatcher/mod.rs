@@ -20,7 +20,7 @@ pub use full_checks::CheckError;
 pub(crate) use full_checks::FullCheck;
 use hearthmesh_judge::{Budget, UNSETTLED_MAX};
 use hearthmesh_protocol::{
-    Batch, BatchId, GATEWAYS_MAX, Progress, Report, RequestId, Roster, RosterUpdate, Route,
+    Batch, BatchId, GATEWAYS_MAX, Name, Progress, Report, RequestId, Roster, RosterUpdate, Route,
     Settled, Stage, StageSet, VolunteerId,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -38,8 +38,6 @@ use crate::{
 const TRIPS_KEPT_PER_PIPELINE: usize = 256;
 /// A smaller pool remembers as many trips as one with this many pipelines.
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
-/// So many of the trips that await audits are taken for the cause of congestion.
-const OLDEST_TRIPS: usize = 8;
 /// After an audit has held the pool up, sessions of its size are unverified for so many times as long.
 const TOO_LONG_FOR_TIMES: u64 = 100;
 /// A volunteer that claims less is still given work, or its term would never end.
@@ -287,7 +285,6 @@ impl Dispatcher {
             rows,
             stepped_at,
             audited,
-            is_broken_off: ending == Ending::BrokenOff,
             is_spoilt: matches!(ending, Ending::NotFinite { .. }),
             ran: StageSet::first(ran),
             claimed: StageSet::NONE,
@@ -483,17 +480,10 @@ impl Dispatcher {
     }
 
     /// While a trip waits for an audit, no later one settles for anybody on its route. So when room is
-    /// short, the likely causes give way until the backlog is gone: those that are slow to open, and
-    /// those in quarantine on the oldest such trips, since all their trips are audited.
+    /// short, those that are slow to open give way until the backlog is gone.
     fn pause_slow_to_audit(&mut self, now_ms: u64) {
-        let waiting = self.trips.since(self.finished_below).filter(|(_, it)| it.open_audits > 0);
-        let on_them = waiting.take(OLDEST_TRIPS).flat_map(|(_, it)| it.route);
-        let quarantined: Vec<_> = on_them.filter(|id| self.in_escrow(*id)).collect();
-        for (id, volunteer) in &mut self.volunteers.each {
-            if volunteer.pace.opens_late(now_ms) || quarantined.contains(id) {
-                volunteer.pace.pause(now_ms);
-            }
-        }
+        let paces = self.volunteers.each.values_mut().map(|volunteer| &mut volunteer.pace);
+        paces.filter(|pace| pace.opens_late(now_ms)).for_each(|pace| pace.pause(now_ms));
     }
 
     /// If one unusually long session's audit is making everybody's answers unverified, it is those of its
@@ -558,6 +548,15 @@ impl Dispatcher {
             self.volunteers.workers(stage).map(room).map(|most| (most - most / 4) as usize).sum()
         };
         Stage::all(self.config.stages).map(of_stage).min().unwrap_or(0)
+    }
+
+    /// Those whom the roster has in quarantine, each with its speed there as a share of its usual one.
+    pub fn in_quarantine(&self) -> impl Iterator<Item = (Name, f32)> {
+        let held = self.volunteers.each.iter().filter(|(_, it)| it.serving && it.orders.escrow);
+        held.map(|(id, it)| {
+            let lag = if it.orders.exact { it.exact_lag } else { 0.0 };
+            (self.roster().members[id].name, (1.0 + lag).recip())
+        })
     }
 
     /// The roster that this gateway follows.

@@ -226,3 +226,26 @@ fn neighbours_that_stall_only_one_volunteers_trips_do_not_starve_it() {
         assert!(share > 0.6, "{share} of its due among {pipelines}, with stalls of {late_ms} ms");
     }
 }
+
+#[test]
+fn a_slow_volunteer_takes_no_work_from_the_others_of_its_pipeline() {
+    let (mut pool, slow) = (Pool::new(8, 1, 15), seat(8, 0));
+    let (mut out, mut answered) = (VecDeque::<(u64, Departure)>::new(), Vec::new());
+    while answered.len() < TRIPS {
+        pool.now_ms += 10;
+        pool.sync_all();
+        let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
+        let trip = gateway.start(now_ms, &mut { REAL }, &[]).unwrap();
+        match trip.route.contains(&slow) {
+            true => out.push_back((now_ms + 2_000, trip)),
+            false => out.push_front((now_ms, trip)),
+        }
+        while let Some((_, trip)) = out.pop_front_if(|(back_ms, _)| *back_ms <= now_ms) {
+            gateway.come_back(now_ms, &trip);
+            answered.push(trip.route);
+        }
+        pool.clear_audits(0);
+    }
+    let share = shares(&answered)[&seat(1, 0)] * 8.0;
+    assert!(share > 0.9, "{share} of its due");
+}

@@ -2,7 +2,7 @@
 
 use hearthmesh_dispatch::{AuditOrder, Clock, LEASE_MS, NoRoute};
 use hearthmesh_judge::UNSETTLED_MAX;
-use hearthmesh_protocol::{Route, StageSet};
+use hearthmesh_protocol::Route;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::pool::{CANARY, Pool, REAL, clean, stage};
@@ -36,7 +36,7 @@ fn a_doubt_is_unfinished_until_it_is_saved_and_every_gateway_knows() {
     pool.trip(0, CANARY).unwrap();
     let order = pool.gateways[0].poll_audit().unwrap();
     let mut findings = clean(&order);
-    findings.unopened = StageSet::only(stage(3));
+    findings.doubt_pair(stage(3), 8);
     pool.gateways[0].handle_findings(0, &order, Some(findings));
     let batch = pool.gateways[0].poll_batch(0, 0).expect("a doubt does not wait");
     assert_eq!(sent_until_congested(&mut pool, 1), UNSETTLED_MAX / 2);

@@ -3,7 +3,7 @@
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Release};
 use hearthmesh_protocol::{Findings, Outcome, Report, StageSet};
 
-use crate::pool::{ComeBack, Pool, REAL, clean, hit, stage};
+use crate::pool::{ComeBack, Pool, REAL, clean, hit, seat, stage};
 
 /// One pipeline, and the audit of an answer that is out.
 fn drawn() -> (Pool, AuditOrder) {
@@ -77,7 +77,7 @@ fn an_answer_is_tainted_if_its_tensors_never_turn_up_or_show_a_hit() {
 }
 
 #[test]
-fn a_pair_is_in_escrow_while_its_recheck_is_open_and_a_held_answer_gets_none() {
+fn a_pair_is_in_escrow_while_its_recheck_is_open_and_a_held_answer_does_not_wait_for_one() {
     let (mut pool, order) = drawn();
     let gateway = &mut pool.gateways[0];
     gateway.handle_findings(0, &order, Some(withheld(&order)));
@@ -86,7 +86,7 @@ fn a_pair_is_in_escrow_while_its_recheck_is_open_and_a_held_answer_gets_none() {
     assert_eq!(gateway.come_back(0, &trip), Release::AfterAudit);
     let held = gateway.poll_audit().unwrap();
     assert!(gateway.handle_findings(0, &held, Some(withheld(&held))).tainted);
-    assert!(gateway.poll_audit().is_none());
+    assert!(gateway.poll_audit().is_some_and(|again| again.scope.patient && again.gate.is_empty()));
 }
 
 #[test]
@@ -98,4 +98,25 @@ fn nobody_has_to_hold_a_trip_that_has_become_unverified() {
     assert_eq!(conclusion, Conclusion::default());
     let findings = reported(&mut pool);
     assert!(findings.withheld.union(findings.unopened).is_empty());
+}
+
+#[test]
+fn a_pair_is_cleared_before_the_judge_only_if_its_tensors_turn_up_and_pass() {
+    let cleared = |finds: fn(&AuditOrder) -> Findings| {
+        let (mut pool, _) = recheck(|order| Some(finds(order)));
+        let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports.into_iter();
+        reports.filter(|report| matches!(report, Report::Shown(_))).collect::<Vec<_>>()
+    };
+    assert_eq!(cleared(clean), [seat(3, 0), seat(4, 0)].map(Report::Shown));
+    assert_eq!(cleared(withheld), []);
+}
+
+#[test]
+fn one_that_is_down_is_not_put_in_quarantine_if_its_neighbours_show_its_tensors() {
+    let (mut pool, order) = drawn();
+    let findings = Findings { unopened: StageSet::only(stage(3)), ..clean(&order) };
+    pool.gateways[0].handle_findings(0, &order, Some(findings));
+    let trip = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    assert_eq!(pool.gateways[0].come_back(0, &trip), Release::Now);
+    assert!(reported(&mut pool).unopened.is_empty());
 }

@@ -135,12 +135,22 @@ impl Judge {
                         self.hops_begun += u64::from(*hops);
                     }
                 }
+                Report::Shown(_) | Report::Sequel(_) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, &mut verdicts),
             }
         }
         of_users.into_iter().for_each(|audit| self.weigh(audit, &mut verdicts));
+        // After the audits, since one of those may be what it makes up for.
+        for report in &batch.reports {
+            if let Report::Shown(volunteer) = *report
+                && let Some(record) = self.records.get_mut(volunteer)
+            {
+                record.quarantine.handle_shown();
+                self.give_orders(volunteer);
+            }
+        }
         self.act_on_signs();
         self.give_places(&mut verdicts);
         verdicts

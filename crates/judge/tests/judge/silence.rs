@@ -87,3 +87,15 @@ fn staying_away_until_forgotten_does_not_end_escrow() {
     bench.submit(vec![bench.enrolment(THIRD)]);
     assert!(bench.orders(VolunteerId(24)).escrow);
 }
+
+#[test]
+fn a_term_for_failing_to_open_is_undone_once_every_one_of_those_hops_has_been_shown() {
+    let mut bench = Bench::new(Class::Bf16);
+    (0..2).for_each(|_| fail_to_open(&mut bench));
+    for is_held in [true, false] {
+        bench.submit(vec![Report::Shown(THIRD)]);
+        assert_eq!(bench.orders(THIRD).escrow, is_held);
+    }
+    fail_to_open(&mut bench);
+    assert!((2_000..3_000).contains(&serve_out_escrow(&mut bench, THIRD)), "this is its first");
+}

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearthmesh_judge::Evidence;
 use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Identity, Pool, PublicKey};
+use hearthmesh_protocol::{Identity, Pool, PublicKey, encode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -86,6 +86,11 @@ pub fn router(node: &Trusted, ledger: Ledger<Court>) -> Router {
 /// Served over gateways' links only; a gateway shows it to operators.
 pub fn secret_router(ledger: Ledger<Court>) -> Router {
     let holder = ledger.clone();
+    let keeper = ledger.clone();
+    let sequels = async move |Path(gateway): Path<u16>| {
+        let own = move |court: &Court| court.sequels.get(&gateway).cloned().unwrap_or_default();
+        Ok::<_, Problem>(encode(&keeper.read(move |court, _| own(court)).await?))
+    };
     let attachment = async move |Path(hash): Path<String>| {
         let hash = hex::FromHex::from_hex(hash).map_err(Problem::bad_request)?;
         Ok::<_, Problem>(holder.attachment(hash).await?)
@@ -102,6 +107,7 @@ pub fn secret_router(ledger: Ledger<Court>) -> Router {
         .route("/v1/cases", get(cases))
         .route("/v1/cases/{name}", get(profile))
         .route("/v1/attachments/{hash}", get(attachment))
+        .route("/v1/sequels/{gateway}", get(sequels))
 }
 
 impl From<Refusal> for Problem {

@@ -8,6 +8,7 @@
 //! - `tainted` is said only once it is synced, disk permitting, so a crash does not take it back.
 //! - An open answer is `unverified` or `tainted`, and so is one, after a crash, that was not saved
 //!   as settled along with everyone who served it.
+//! - Each move and each taint is told to the ledger too, so a lost disk takes back neither.
 //! - Memory and disk hold open answers, the retention window from each answer's end, and
 //!   at most a page more for each incarnation.
 
@@ -21,14 +22,14 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Name, PoolSecret};
+use hearthmesh_protocol::{Name, PoolSecret, Sequel};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,10 @@ pub struct AnswerBook {
     pages: Mutex<Pages>,
     flagged: Mutex<BTreeSet<Name>>,
     checks: Mutex<BTreeMap<u64, Check>>,
+    /// What the ledger has yet to be told.
+    untold: Mutex<Vec<Sequel>>,
+    /// What it was told by earlier incarnations, sorted by answer.
+    told: OnceLock<Vec<Sequel>>,
     /// Held while writing.
     synced: Mutex<Synced>,
     disk_failing: AtomicBool,
@@ -148,6 +153,8 @@ impl AnswerBook {
             synced: Mutex::new(Synced { taints: 0, flagged: flagged.len() }),
             flagged: Mutex::new(flagged),
             checks: Mutex::default(),
+            untold: Mutex::default(),
+            told: OnceLock::new(),
             disk_failing: AtomicBool::new(false),
             urgent: Notify::new(),
         })
@@ -173,7 +180,7 @@ impl AnswerBook {
     /// An open answer goes on through `route`. Call it before anything from there is released.
     pub fn add_route(&self, serial: u64, route: &[Name]) {
         if self.pages.lock().add_route(serial, route) {
-            self.urgent.notify_one();
+            self.add_sequel(serial, route.into(), false);
         }
     }
 
@@ -188,8 +195,36 @@ impl AnswerBook {
     pub fn mark(&self, serial: u64, mark: Mark) {
         self.pages.lock().mark(serial, mark);
         if mark == Mark::Tainted {
-            self.urgent.notify_one();
+            self.add_sequel(serial, Vec::new(), true);
         }
+    }
+
+    fn add_sequel(&self, serial: u64, joined: Vec<Name>, is_tainted: bool) {
+        self.untold.lock().push(Sequel { answer: (self.incarnation, serial), joined, is_tainted });
+        self.urgent.notify_one();
+    }
+
+    /// What the ledger has to be told.
+    pub fn take_sequels(&self) -> Vec<Sequel> {
+        std::mem::take(&mut self.untold.lock())
+    }
+
+    /// Whether it has yet to [`restore`](Self::restore).
+    pub fn lacks_sequels(&self) -> bool {
+        self.told.get().is_none()
+    }
+
+    /// Takes back all that this gateway has told the ledger.
+    pub fn restore(&self, mut sequels: Vec<Sequel>) {
+        sequels.sort_by_key(|sequel| sequel.answer);
+        _ = self.told.set(sequels);
+    }
+
+    fn sequels_of(&self, stub: &Stub) -> &[Sequel] {
+        let (told, answer) =
+            (self.told.get().map_or(&[][..], Vec::as_slice), (stub.incarnation, stub.serial));
+        &told[told.partition_point(|it| it.answer < answer)
+            ..told.partition_point(|it| it.answer <= answer)]
     }
 
     /// Notes how a full check stands. A mark of `Checked` or `Tainted` hides that.
@@ -279,7 +314,12 @@ impl AnswerBook {
             true => self.pages.lock().get(stub.serial),
             false => is_own.then(|| self.shelf.get(stub)),
         };
-        let (slot, later) = found.unwrap_or_default();
+        let (mut slot, mut later) = found.unwrap_or_default();
+        for Sequel { joined, is_tainted, .. } in self.sequels_of(stub) {
+            let known: Vec<_> = stub.route().chain(later.iter().copied()).collect();
+            later.extend(joined.iter().filter(|name| !known.contains(name)));
+            slot.state = if *is_tainted { State::Tainted } else { slot.state };
+        }
         let ended_lately = || {
             self.save();
             self.shelf.last_ms(stub) >= self.window_start_ms()

@@ -232,3 +232,17 @@ fn an_answer_that_is_open_for_longer_than_the_window_is_kept_for_a_window_after_
     restarted.flag([pipeline(1)[2]]);
     assert_eq!(restarted.listed(ADA), [long]);
 }
+
+#[test]
+fn a_lost_disk_takes_back_no_taint_and_forgets_no_replacement() {
+    let book = start(&tempdir().unwrap(), HOUR);
+    let stubs = [answer(&book, 0), moved(&book, &[1, 2]), answer(&book, 0)];
+    book.mark(0, Mark::Tainted);
+    let (told, dir) = (book.take_sequels(), tempdir().unwrap());
+    let book = start(&dir, HOUR);
+    book.restore(told);
+    book.flag([pipeline(2)[2]]);
+    let statuses = stubs.map(|stub| book.status(&stub));
+    assert_eq!(statuses, [Status::Tainted, Status::Tainted, Status::Unverified]);
+    assert_eq!(book.look_up(&stubs[1]).later, [pipeline(1)[2], pipeline(2)[2]]);
+}

@@ -118,6 +118,8 @@ pub struct Health {
     pub audit_lag: Duration,
     /// Volunteers that it could send work to now, by stage.
     pub reachable: Vec<usize>,
+    /// Those in quarantine, each with its speed there as a share of its usual one.
+    pub quarantined: Vec<(Name, f32)>,
     /// The sessions that they have KV caches for.
     pub sessions_max: usize,
     /// Batches that the ledger has yet to save.

@@ -11,8 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use axum::http::StatusCode;
 use hearthmesh_judge::VerdictKind;
-use hearthmesh_protocol::Standing;
+use hearthmesh_protocol::{Standing, decode};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::timeout;
 
@@ -70,6 +71,10 @@ impl Api {
     }
 
     async fn read_new_verdicts(&self) -> Option<()> {
+        if self.book.lacks_sequels() {
+            let page = self.core.read(format!("/v1/sequels/{}", self.book.gateway())).await.ok()?;
+            self.book.restore(decode(&page.body).ok().filter(|_| page.status == StatusCode::OK)?);
+        }
         let after = self.feed.verdicts.read().len();
         let page = self.core.read(format!("/v1/verdicts?after={after}")).await.ok()?;
         let Listing { verdicts } = serde_json::from_slice(&page.body).ok()?;

@@ -113,6 +113,10 @@ impl Monitored for Api {
                 Metric::new("reachable_volunteers", help, count as f64).by("stage", stage)
             },
         ));
+        metrics.extend(health.quarantined.into_iter().map(|(name, speed)| {
+            let help = "Who is in quarantine, and its speed there as a share of its usual one.";
+            Metric::new("quarantine_speed", help, speed.into()).by("volunteer", name)
+        }));
         let roster = self.core.roster();
         let flagged = roster.members.values().filter(|m| m.standing == Standing::Flagged).count();
         metrics.push(Metric::new("flagged_volunteers", "Volunteers flagged.", flagged as f64));

@@ -172,6 +172,9 @@ impl Gateway {
         for serial in dispatcher.poll_written_off() {
             records.mark(serial, Mark::Unverified, &self.book);
         }
+        for sequel in self.book.take_sequels() {
+            dispatcher.report(self.now_ms(), Report::Sequel(sequel));
+        }
         while let Some(order) = dispatcher.poll_audit() {
             let job = records.job(&order);
             audits.push(self.handle().audit(order, job).boxed());
@@ -305,6 +308,7 @@ impl Core for Gateway {
             auditors: self.auditors.ready(),
             audit_lag: Duration::from_millis(lag_ms),
             reachable: state.dispatcher.reachable(),
+            quarantined: state.dispatcher.in_quarantine().collect(),
             sessions_max: state.dispatcher.sessions_max(),
             batches_waiting: self.ledger.batches_waiting(),
         }

@@ -44,6 +44,7 @@ pub(super) struct Presence {
     since: Instant,
     /// None if it keeps no KV caches.
     sessions_max: Option<u32>,
+    exact_speed: f32,
     pinged: bool,
     /// What its last ping took. One that is far from a quick pool would else seem gone on every trip.
     round_trip: Duration,
@@ -100,7 +101,7 @@ impl Presences {
 
 impl State {
     pub(super) fn arrive(&mut self, link: Link, enrolment: Enrolment, hello: &Hello) {
-        let Hello { seal_key, sessions_max, .. } = *hello;
+        let Hello { seal_key, sessions_max, exact_speed, .. } = *hello;
         let Enrolment { key, class, .. } = enrolment;
         let waypoint = Arc::new(Waypoint { key, class, address: enrolment.address.clone() });
         let presence = Presence {
@@ -108,6 +109,7 @@ impl State {
             enrolment,
             since: Instant::now(),
             sessions_max: Some(sessions_max).filter(|most| *most < u32::MAX),
+            exact_speed,
             pinged: false,
             round_trip: Duration::ZERO,
             silent: false,
@@ -220,6 +222,7 @@ impl State {
             !presence.silent && !presence.leaving && self.answer(&presence.enrolment).is_ok()
         });
         self.dispatcher.handle_sessions_max(id, fit.and_then(|presence| presence.sessions_max));
+        self.dispatcher.handle_exact_speed(id, fit.map_or(1.0, |presence| presence.exact_speed));
         let fit = fit.map(|presence| presence.contact.clone());
         self.dispatcher.handle_reachable(id, fit.is_some());
         match fit {
