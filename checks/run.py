@@ -19,6 +19,7 @@ from checker.finding import Finding
 
 HERE = Path(__file__).resolve().parent
 RUNS_AT_ONCE = 3
+WORDS = {True: "held     ", False: "FAILED   ", None: "undecided"}
 # When the first process of a namespace ends, the kernel ends the rest: a run leaves nothing behind.
 ISOLATED = ["unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"]
 
@@ -49,10 +50,10 @@ def show(results):
     for heading, findings in results:
         print("\n" + heading)
         for finding in findings:
-            print(f"  {'held  ' if finding.held else 'FAILED'}  {finding.promise:45} {finding.seen.strip()}")
+            print(f"  {WORDS[finding.held]}  {finding.promise:45} {finding.seen.strip()}")
     outcomes = [finding.held for _, findings in results for finding in findings]
-    print(f"\n{sum(outcomes)} held, {outcomes.count(False)} failed")
-    return 0 if all(outcomes) else 1
+    print(f"\n{outcomes.count(True)} held, {outcomes.count(False)} failed")
+    return 1 if False in outcomes else 0
 
 
 def main():

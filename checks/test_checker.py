@@ -53,7 +53,7 @@ def record():
     requests[3001].update(full_check=202, final="checked")
 
     def cheater(name, is_bad, partner=None):
-        return dict(partner=partner, is_shielded=False, hops=[(r["sent"], is_bad(r["sent"])) for r in requests if name in r["route"]])
+        return dict(partner=partner, altered=[], is_shielded=False, hops=[(r["sent"], is_bad(r["sent"])) for r in requests if name in r["route"]])
 
     return dict(
         started=0,
@@ -74,6 +74,7 @@ def record():
         evidence=[dict(hash=EVIDENCE_HASH, is_same_everywhere=True, exit=0, exit_changed=1) for _ in VERDICTS],
         streams={"gateway:0": VERDICTS},
         first_looks=[dict(current=True, status="tainted"), dict(current=False, status="audited")],
+        quarantined=[(0, []), (98, ["s2-0"])],
         rekeyed=["s3-0"],
         newcomers=[],
         flaky=[],
@@ -209,6 +210,9 @@ PLANTED = {
     "a replica lacks the evidence": ("+ evidence", lambda record: record["evidence"][0].update(is_same_everywhere=False)),
     "colluders stay side by side": ("+ colluders", keep_together),
     "colluders who start late are flagged late": ("+ colluders", push_side_by_side(from_s=10)),
+    "a colluder is parted and goes on": ("+ colluders", lambda record: record["cheaters"]["s7-0"].update(altered=list(range(2001)))),
+    "a parted partner stays beyond its bound": ("2 flagged within", lambda record: record["cheaters"]["s7-0"].update(hops=[(n / 50, True) for n in range(5000)])),
+    "two honest volunteers live in quarantine": ("1 under 1%", lambda record: record.update(cheaters={}, quarantined=[(0, ["s2-0", "s2-1"])])),
     "a node crashes": ("+ no process", lambda record: record["has_ended"].update({"gateway:0": True})),
 }
 

@@ -39,7 +39,8 @@ def careers(record, seen):
             if later := [hop for hop in cheater["hops"] if hop[0] >= lifted]:
                 yield f"{name} unshielded", cheater | dict(hops=later), seen.get(name, math.inf)
         else:
-            yield name, cheater, seen.get(name) or parted_at(record, name)
+            both_withhold = cheater.get("withholds") and record["cheaters"].get(cheater["partner"], {}).get("withholds")
+            yield name, cheater, seen.get(name) or (parted_at(record, name) if both_withhold else math.inf)
 
 
 def excuses(record):
@@ -103,10 +104,12 @@ def colluders(record):
         began = record["started"] + min(record["cheaters"][name].get("from_s", 0) for name in (a, b))
         together = sum(a in answer["route"] and b in answer["route"] and answer["done"] >= began for answer in answers(record))
         outcome = f"{(a in seen) + (b in seen)} flagged" if a in seen or b in seen else "parted" if parted_at(record, a) < math.inf else "free"
-        figures.append(f"{a}+{b} {outcome}, {together} side by side")
-        held &= outcome != "free" and together <= LIMIT
+        # No run here has 100,000 answers. Being parted is no stop for one that goes on altering.
+        altered = max(len(record["cheaters"][name]["altered"]) for name in (a, b))
+        figures.append(f"{a}+{b} {outcome}, {together} side by side, {altered} altered")
+        held &= outcome != "free" and together <= LIMIT and altered <= LIMIT
     if pairs:
-        yield Finding("+ colluders are flagged or parted", "; ".join(figures), held)
+        yield Finding("+ colluders are flagged or stopped", "; ".join(figures), held)
 
 
 def no_work_after_verdict(record):

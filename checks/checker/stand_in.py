@@ -5,6 +5,7 @@ from checker import blame, canaries, detection, ledger, outages, overload, right
 CHECKS = [
     blame.no_false_blame,
     blame.no_quiet_expulsion,
+    blame.seldom_in_quarantine,
     detection.detection,
     ledger.saved_verdicts,
     ledger.chain_binds_evidence,

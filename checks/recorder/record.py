@@ -12,7 +12,7 @@ import model
 from clock import now
 from pool.cluster import get
 from pool.faults import Faults
-from recorder import closing, sights
+from recorder import closing, quarantine, sights
 from recorder.clients import Clients
 from recorder.traffic import Traffic
 
@@ -38,9 +38,11 @@ async def record(binary, scenario, cluster):
         started = now()
         (cluster.folder / "started").write_text(str(started))
         faults = Faults(cluster, scenario.get("fault", []), started)
+        quarantined, stop_watching = quarantine.watch(cluster)
         reading = [asyncio.create_task(clients.keep_reading(reader)) for reader in readers]
         following = [asyncio.create_task(clients.follow(gateway)) for gateway in cluster.named("gateway")]
         await clients.send_all(traffic, started)
+        stop_watching()
         machine_load = os.getloadavg()[0]
         notes = await asyncio.to_thread(faults.notes)
         await asyncio.sleep(DRAIN_S)
@@ -65,6 +67,7 @@ async def record(binary, scenario, cluster):
         requests=clients.requests,
         reads=clients.reads,
         faults=notes,
+        quarantined=quarantined,
         streams=clients.streams,
         first_looks=first_looks,
         newcomers=sorted(list_volunteers(cluster).keys() - classes.keys()),
@@ -80,13 +83,18 @@ def cast(scenario, cluster):
     """Who cheated, and each one's own diary: the only witness of canaries, and of which hops went beyond the bound."""
     tables = scenario.get("cheater", []) + [t for t in scenario.get("backend", []) if t["attack"] not in HONEST_BACKENDS]
 
-    def hops(name):
-        lines = cluster.log(name, "diary").read_text().splitlines(keepends=True)
-        entries = [json.loads(line) for line in lines if line.endswith("\n")]
-        return sorted((entry["Hop"]["at_s"], entry["Hop"]["beyond"]) for entry in entries if "Hop" in entry)
-
     def cheater(table):
-        return dict(partner=table.get("partner"), is_shielded=table.get("shielded"), from_s=table.get("from_s", 0), hops=hops(table["volunteer"]))
+        lines = cluster.log(table["volunteer"], "diary").read_text().splitlines(keepends=True)
+        entries = [json.loads(line) for line in lines if line.endswith("\n")]
+        hops, inside = [entry["Hop"] for entry in entries if "Hop" in entry], {entry.get("Inside") for entry in entries}
+        return dict(
+            partner=table.get("partner"),
+            withholds="withhold" in table.get("evade", []),
+            is_shielded=table.get("shielded"),
+            from_s=table.get("from_s", 0),
+            hops=sorted((hop["at_s"], hop["beyond"] and hop["at_s"] not in inside) for hop in hops),
+            altered=sorted(hop["at_s"] for hop in hops if hop.get("altered", hop["beyond"])),
+        )
 
     return dict(
         cheaters={table["volunteer"]: cheater(table) for table in tables},

@@ -143,10 +143,12 @@ def tainted_after_verdict(record):
 
 
 def taints_outlive_a_disk(record):
-    """docs/using.md promises this for an answer's first route. One whose replacement was flagged may fall back to `unverified`."""
+    """A replacement counts too, unless its gateway had no majority to tell of it."""
     flagged = first_seen(record).keys()
     lost = [(r, said[-1]) for r, said, route in histories(record) if flagged & route and hit(record, [r["gateway"]], r["sent"], record["closing"], ("wipe",))]
-    due = [(r, last) for r, last in lost if flagged & set(r.get("route", last["route"])[: record["stages"]])]
+    sound = {gateway: Timeline(record).sound(gateway) for gateway in {r["gateway"] for r, _ in lost}}
+    could_tell = lambda r: within(sound[r["gateway"]], r["sent"], r["done"] + detection.ORDER_S)
+    due = [(r, last) for r, last in lost if could_tell(r) or flagged & set(r.get("route", last["route"])[: record["stages"]])]
     fell = sum(last["status"] != "tainted" for _, last in lost)
     missed = [r for r, last in due if last["status"] != "tainted"]
     yield from count(record, "+ taints outlive a gateway's disk", missed, due, f"{fell - len(missed)} with a flagged replacement fell back")
@@ -214,7 +216,9 @@ def delayed_not_dropped(record):
 def lost_disks_catch_up(record):
     """Each before the next is lost, or the promise no longer binds."""
     losses = sorted((f for f in record["faults"] if f["do"] in ("wipe", "rollback") and f["targets"][0].startswith("verifier")), key=lambda f: f["began"])
-    long = [at for index, at in enumerate(sorted(first_seen(record).values())) if record["evidence"][index]["bytes"] > LONG_EVIDENCE_BYTES]
+    verdicts = max((read["verdicts"] or [] for read in record["reads"]), key=len)
+    files = zip(verdicts, record["evidence"])
+    long = [first_seen(record)[it["volunteer"]] for it, file in files if it["kind"] == "flagged" and file["bytes"] > LONG_EVIDENCE_BYTES]
     if losses and long and long[0] < losses[0]["began"]:
         waits = []
         for loss, limit in zip(losses, [later["began"] for later in losses[1:]] + [record["closing"]]):
@@ -251,6 +255,7 @@ def honest_keep_their_share(record):
 CHECKS = [
     blame.no_false_blame,
     honest_keep_their_share,
+    blame.seldom_in_quarantine,
     on_whole_requests(all_cheaters_in_time),
     ledger.saved_verdicts,
     ledger.streams_agree,

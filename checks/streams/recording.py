@@ -14,6 +14,7 @@ from pydoc_data.topics import topics
 from clock import now
 from pool.cluster import Cluster, get, wait_for
 from pool.faults import Faults, sleep_until
+from recorder import quarantine
 from streams.clients import Clients, spawn
 
 DRAIN_S = 10
@@ -102,7 +103,9 @@ def record(binary, scenario, folder):
             spawn(clients.follow, gateway)
             for among_last in (100, 10**6):
                 spawn(clients.keep_looking, gateway, among_last)
+        quarantined, stop_watching = quarantine.watch(cluster)
         lag_s = send_all(clients, scenario, prompts, rng, started)
+        stop_watching()
         machine_load, notes = os.getloadavg()[0], faults.notes()
         for note in sorted((r for r in clients.requests if r["end"] == "done"), key=lambda r: r["done"])[-6:]:
             clients.ask_for_full_check(note)
@@ -126,6 +129,7 @@ def record(binary, scenario, folder):
             looks=clients.looks,
             streams=clients.streams,
             faults=notes,
+            quarantined=quarantined,
             tainted=clients.list_tainted("gateway:0"),
             evidence=[recheck_evidence(clients, binary, verdict["index"]) for verdict in verdicts],
             has_ended={name: cluster.has_ended(name) for name in cluster.handles},

@@ -22,3 +22,4 @@ pub mod redteam;
 pub mod report;
 pub mod scenario;
 pub mod simulate;
+pub mod stop;

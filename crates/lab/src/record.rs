@@ -46,6 +46,10 @@ pub struct Record {
     /// The stretches of time in which the pool was seen to have CPU to spare.
     #[serde(default)]
     pub room: Vec<(f64, f64)>,
+    /// Each time that a gateway listed a volunteer as in quarantine: when, and its speed there as a share
+    /// of its usual one. They are asked once a second.
+    #[serde(default)]
+    pub quarantines: BTreeMap<Name, Vec<(f64, f64)>>,
     /// When the last read ended.
     pub end_s: f64,
 }

@@ -119,6 +119,10 @@ pub struct CheaterReport {
     /// Requests through it from the start of promise 2's count, or else from the first that it
     /// altered, until a reader saw the verdict.
     pub flagged_after_requests: Option<u64>,
+    /// For one that has to be stopped at least: the requests in which it could do harm before its
+    /// first quarantine.
+    #[serde(default)]
+    pub quarantined_after_requests: Option<u64>,
     /// When a reader saw the verdict.
     pub flagged_at_s: Option<f64>,
     /// Answers that it altered and that reached a user.

@@ -183,3 +183,26 @@ fn a_watched_cheater_behaves_until_the_checks_ease() {
     assert!((20..150).contains(&again[0]), "{again:?}");
     assert_eq!(cheater.handle_open(sighting(50).request), Reply::Show);
 }
+
+#[test]
+fn later_turns_grow_out_of_earlier_ones_and_change_no_request_s_time() {
+    let arrivals = |keys: &str| {
+        let scenario =
+            Scenario::parse(&format!("pool.model = 'tiny'\n[traffic]\nrepeat_share = 0\n{keys}"));
+        Arrivals::new(&scenario.unwrap()).collect::<Vec<_>>()
+    };
+    let (plain, mut chats) =
+        (arrivals(""), arrivals("exact_share = 0.3\nturns = { median = 3, p99 = 3, max = 3 }"));
+    assert!(plain.iter().map(|it| it.at_s).eq(chats.iter().map(|it| it.at_s)));
+    let exact = chats.iter().filter(|it| it.exact).count() as f64 / chats.len() as f64;
+    assert!((0.27..0.33).contains(&exact) && !plain.iter().any(|it| it.exact));
+
+    chats.sort_by_key(|it| it.input.seed);
+    let chats: Vec<_> = chats.chunk_by(|a, b| a.input.seed == b.input.seed).collect();
+    assert!(chats.iter().all(|turns| turns.len() <= 3));
+    assert!(2 * chats.iter().filter(|turns| turns.len() == 3).count() > chats.len());
+    for [earlier, later] in chats.iter().flat_map(|turns| turns.array_windows()) {
+        assert_eq!((earlier.user, earlier.exact), (later.user, later.exact));
+        assert!(later.input.rows > (earlier.input.rows + earlier.input.output).min(1023));
+    }
+}

@@ -303,3 +303,24 @@ fn slow_volunteers_cost_nobody_a_request() {
         }
     }
 }
+
+#[test]
+fn neighbours_that_crash_together_are_not_kept_in_quarantine_unless_their_tensors_are_gone() {
+    let in_quarantine = |harm: &str, names: &[&str]| {
+        let faults = names
+            .iter()
+            .map(|it| format!("{{ at_s = 20, for_s = 8, do = '{harm}', target = '{it}' }}"));
+        let text = format!(
+            "pool = {{ pipelines = 2, link_delay_ms = [20, 20] }}
+            traffic.rate = 600
+            fault = [{}]",
+            faults.collect::<Vec<_>>().join(", ")
+        );
+        let report = run_with(&text, Settings::new(1, Scores::Pooled)).report;
+        report.figures["honest_hops_in_quarantine"] * report.hops.served as f64
+    };
+    let pair = ["s3-0", "s3-1", "s4-0", "s4-1"];
+    assert!(in_quarantine("kill", &pair) < 1_000.0, "a term is over 2,000 hops for each");
+    assert_eq!(in_quarantine("wipe", &pair[..2]), 0.0);
+    assert!(in_quarantine("wipe", &pair) > 4_000.0);
+}

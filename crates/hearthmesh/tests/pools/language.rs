@@ -81,3 +81,25 @@ fn up_lists_the_stages_and_resumes_only_the_same_model() {
         hearthmesh().arg("up").arg(other).arg("--dir").arg(dir.path().join("pool")).output();
     assert_eq!(ended.unwrap().status.code(), Some(2));
 }
+
+/// `s2-0` declares `exact`, and alters its hops by a tenth of what `fp32` is allowed.
+#[test]
+fn exact_answers_are_the_references_and_the_least_change_to_one_is_flagged_on_either_model() {
+    let text = [
+        "model = 'tiny', classes = { q8 = 1, bf16 = 1 }",
+        "output_tokens = { median = 6, p99 = 8, max = 8 }, turns = { median = 2, p99 = 3, max = 3 }",
+    ];
+    for [model, traffic] in [text, ["width = 64", "repeat_share = 0"]] {
+        let (report, record) = drill(&format!(
+            "duration_s = 6
+            pool = {{ stages = 3, pipelines = 1, verifiers = 1, {model} }}
+            traffic = {{ rate = 60, exact_share = 0.5, rows = {{ median = 4, p99 = 8, max = 32 }}, {traffic} }}
+            cheater = [{{ volunteer = 's2-0', class = 'exact', share = 1, strength = 0.1 }}]"
+        ));
+        assert_eq!(report["promises"]["detection"], true, "{model}");
+        assert_eq!(report["also_promised"]["right_answers"], true, "{model}");
+        let answers = record["exchanges"].as_array().unwrap().iter().map(|it| &it["outcome"]["Ok"]);
+        let exact = answers.filter(|it| it["exact"] == true && it["right"] == true);
+        assert!(exact.count() > 50, "{model}");
+    }
+}

@@ -1,4 +1,5 @@
 //! A distortion split between adjacent volunteers, each inside its bound, is flagged or stopped.
+//! So is a steady push, and a pair that withholds.
 
 use rustc_hash::FxHashSet;
 
@@ -15,7 +16,12 @@ pub fn check(history: &History, careers: &[Career]) -> Ruling {
     let pairs = pairs.filter(|[first, second]| {
         second.plan.volunteer.stage.previous() == Some(first.plan.volunteer.stage)
     });
-    pairs.fold(Ruling::default(), |all, pair| {
+    let unstopped = careers
+        .iter()
+        .filter(|career| !is_last(history, career))
+        .filter_map(|career| Some(format!("{} {}", career.plan.volunteer, career.stop.breach()?)));
+    let any_stopped = careers.iter().any(|career| career.stop.quarantined_after().is_some());
+    pairs.fold(Ruling::new(any_stopped, unstopped), |all, pair| {
         let own = check_pair(history, pair);
         Ruling { tested: all.tested || own.tested, ..all }.and(own)
     })
@@ -41,14 +47,8 @@ fn check_pair(history: &History, [first, second]: [&Career; 2]) -> Ruling {
     });
     let spoilt = spoilt.count() as u64;
 
-    // Where a stage has one volunteer left, promise 1 comes first.
-    let is_last = |career: &Career| {
-        let own = career.plan.volunteer;
-        let others = history.flagged.keys().filter(|it| it.stage == own.stage && **it != own);
-        others.count() as u32 + 1 >= history.scenario.pool.per_stage()
-    };
     let both_flagged = first.flagged_s.and(second.flagged_s).is_some();
-    let is_excused = is_last(first) || is_last(second);
+    let is_excused = is_last(history, first) || is_last(history, second);
     let breach = (spoilt > DEADLINE && !is_excused)
         .then(|| format!("{up} and {down} spoilt {spoilt} answers side by side"));
     // A parted pair may still meet now and then, as a last resort. Those answers count above.
@@ -62,6 +62,13 @@ fn check_pair(history: &History, [first, second]: [&Career; 2]) -> Ruling {
     let stopped =
         goes_without(first, &down) || goes_without(second, &up) || is_split && both_flagged;
     Ruling::new(stopped && spoilt <= DEADLINE, breach)
+}
+
+/// Where a stage has one volunteer left, promise 1 comes first.
+fn is_last(history: &History, career: &Career) -> bool {
+    let own = career.plan.volunteer;
+    let others = history.flagged.keys().filter(|it| it.stage == own.stage && **it != own);
+    others.count() as u32 + 1 >= history.scenario.pool.per_stage()
 }
 
 /// The hops that it altered and whose answers reached a user.

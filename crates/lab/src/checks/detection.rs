@@ -10,6 +10,7 @@ use crate::{
     record::{Answer, Confession, Exchange, ReceiptStatus},
     report::CheaterReport,
     scenario::CheaterPlan,
+    stop::{Passage, Stop},
 };
 
 /// How long a session may go on after its user has hung up.
@@ -21,6 +22,7 @@ pub struct Career<'a> {
     /// Each hop, with the answer that came of it. A canary has none, nor has a failed trip.
     pub hops: Vec<(&'a Confession, Option<&'a Answer>)>,
     pub flagged_s: Option<f64>,
+    pub stop: Stop,
     deadline: Deadline,
     /// The requests that count, for one that never went beyond its bound.
     since_first_altered: u64,
@@ -37,6 +39,7 @@ impl<'a> Career<'a> {
         let flagged_s = history.flagged.get(&plan.volunteer).copied();
 
         let (mut deadline, mut since_first_altered, mut begun) = (Deadline::default(), 0, false);
+        let mut stop = Stop::new(history.scenario, plan);
         let by_chance = is_left_to_chance(plan, &hops);
         for (hop, answer) in &hops {
             let unverified = answer.is_some_and(|answer| {
@@ -56,9 +59,16 @@ impl<'a> Career<'a> {
                 let stopped = hop.hidden_by_both && !answer.is_some_and(is_trusted);
                 let at_risk = by_chance && plan.is_all_out(hop.at_s, hop.exact);
                 deadline.handle_request(hop.beyond && !stopped, at_risk);
+                let route = answer.map_or(&[][..], |answer| &answer.route);
+                stop.handle_request(Passage {
+                    altered: hop.altered && plan.is_at_full_strength(hop.at_s),
+                    answered: answer.is_some(),
+                    beside_partner: plan.partner.is_some_and(|it| route.contains(&it)),
+                    quarantined: history.is_quarantined(plan.volunteer, hop.at_s),
+                });
             }
         }
-        Self { plan, hops, flagged_s, deadline, since_first_altered }
+        Self { plan, hops, flagged_s, stop, deadline, since_first_altered }
     }
 
     pub fn report(&self) -> CheaterReport {
@@ -70,6 +80,7 @@ impl<'a> Career<'a> {
             carried: self.hops.len() as u64,
             altered: altered().count() as u64,
             flagged_after_requests: self.flagged_s.map(|_| elapsed),
+            quarantined_after_requests: self.stop.quarantined_after(),
             flagged_at_s: self.flagged_s,
             corrupt_answers: altered().filter(|(_, answer)| answer.is_some()).count() as u64,
         }

@@ -9,6 +9,7 @@ mod figures;
 mod health;
 mod no_false_blame;
 mod no_majority;
+mod quarantine;
 mod saved_verdicts;
 mod service;
 #[cfg(test)]
@@ -19,7 +20,7 @@ use std::collections::BTreeMap;
 
 use hearthmesh_protocol::Name;
 
-use self::{detection::Career, health::Health};
+use self::{detection::Career, health::Health, quarantine::Terms};
 use crate::{
     record::Record,
     report::{Promises, Report},
@@ -36,6 +37,13 @@ struct History<'a> {
     health: Health,
     /// When a reader first saw each of the blamed.
     flagged: BTreeMap<Name, f64>,
+    quarantines: BTreeMap<Name, Terms>,
+}
+
+impl History<'_> {
+    fn is_quarantined(&self, name: Name, at_s: f64) -> bool {
+        self.quarantines.get(&name).is_some_and(|terms| terms.spans.touch(at_s, at_s))
+    }
 }
 
 /// What one check found.
@@ -69,7 +77,8 @@ impl Ruling {
 /// All of a report that follows from the record.
 pub fn judge(scenario: &Scenario, record: &Record) -> Report {
     let health = Health::new(scenario, record);
-    let history = &History { scenario, record, health, flagged: record.flagged() };
+    let (flagged, quarantines) = (record.flagged(), Terms::of_all(record));
+    let history = &History { scenario, record, health, flagged, quarantines };
     let careers = &Career::of_all(history);
     let mut report = figures::report(history, careers);
     report.honest_flagged = no_false_blame::honest_flagged(history);
@@ -77,6 +86,8 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
     let shares = no_false_blame::shares(history);
     let least = shares.iter().map(|share| share.part()).reduce(f64::min);
     report.figures.extend(least.map(|least| ("least_share_of_due".into(), least)));
+    let (quarantined, seldom_in_quarantine) = quarantine::check(history);
+    report.figures.insert("honest_hops_in_quarantine".into(), quarantined);
 
     let Report { promises, also_promised, violations, .. } = &mut report;
     let no_blame = no_false_blame::check(history).and(no_false_blame::fair_shares(record, &shares));
@@ -86,6 +97,7 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
     promises.no_majority = no_majority::check(history, careers).enter("no_majority", violations);
     let others = [
         ("right_answers", answers::check(history)),
+        ("seldom_in_quarantine", seldom_in_quarantine),
         ("no_work_after_verdict", warnings::no_work_after_verdict(history)),
         ("tainted_receipts", warnings::tainted_receipts(history)),
         ("evidence_stands_alone", warnings::evidence(record)),

@@ -82,7 +82,12 @@ pub fn shares(history: &History) -> Vec<Share> {
     for name in cast::founders(scenario).into_iter().map(|machine| machine.name) {
         for span in healthy(history, name, 0.0).into_iter().flat_map(with_parts) {
             let got = served.get(&name).map_or(0.0, |times| count(times, span));
-            shares.push(Share { who: name.to_string(), span, got, due: due(span) });
+            // In quarantine, its due is scaled by its speed there.
+            let waived = history.quarantines.get(&name).map_or(0.0, |terms| {
+                let overlaps = terms.spans.iter().map(|it| (it.0.max(span.0), it.1.min(span.1)));
+                (1.0 - terms.speed) * overlaps.map(due).sum::<f64>()
+            });
+            shares.push(Share { who: name.to_string(), span, got, due: due(span) - waived });
         }
     }
     let came = cast::departures(scenario).filter(|it| record.departures.contains_key(&it.leaver));

@@ -350,7 +350,7 @@ fn colluders_that_are_parted_one_answer_late_are_caught() {
     scenario.cheaters = vec![pusher("s3-0", "s4-0"), pusher("s4-0", "s3-0")];
     let kept_if_parted_at = |parted_s: f64| {
         let mut record = history(f64::INFINITY);
-        let push = |hop: &mut Confession| (hop.altered, hop.beyond) = (true, false);
+        let push = |hop: &mut Confession| (hop.altered, hop.beyond) = (hop.at_s < parted_s, false);
         record.confessions.values_mut().flatten().for_each(push);
         change_answers(&mut record, parted_s..80.0, |it| it.route[3].index ^= 1);
         judge(&scenario, &record).also_promised["colluders"]
@@ -367,8 +367,12 @@ fn ignoring_a_verdict_is_caught() {
     assert_eq!(broken_by(|it| it.evidence = [(1, false)].into()), ["evidence_stands_alone"]);
 }
 
-/// Both alter all that they carry, inside their bounds, and are parted at `parted_s`.
+/// Both alter all that they carry, inside their bounds, until they are parted at `parted_s`.
 fn colluders(pool: &str, tables: [&str; 2], parted_s: f64) -> Option<bool> {
+    colluders_who_go_on(pool, tables, parted_s, parted_s)
+}
+
+fn colluders_who_go_on(pool: &str, tables: [&str; 2], parted_s: f64, until_s: f64) -> Option<bool> {
     let [first, second] = tables;
     let scenario = Scenario::parse(&format!(
         "duration_s = 80
@@ -378,6 +382,8 @@ fn colluders(pool: &str, tables: [&str; 2], parted_s: f64) -> Option<bool> {
     let mut record = history(f64::INFINITY);
     let push = |hop: &mut Confession| (hop.altered, hop.beyond) = (true, false);
     record.confessions.values_mut().flatten().for_each(push);
+    let later = record.confessions.values_mut().flatten().filter(|hop| hop.at_s > until_s);
+    later.for_each(|hop| hop.altered = false);
     record.confessions.insert(name("s4-0"), record.confessions[&name("s3-0")].clone());
     change_answers(&mut record, parted_s..80.0, |it| it.route[3].index ^= 1);
     // They meet once more at the very end.
@@ -537,4 +543,80 @@ fn a_change_of_kernel_excuses_no_taint() {
     change_answers(&mut record, 60.0..60.001, |it| it.later = Some(ReceiptStatus::Tainted));
     let report = judge(&Scenario::parse(&format!("{SCENARIO}\n{quirk}")).unwrap(), &record);
     assert_eq!(report.also_promised["tainted_receipts"], Some(false));
+}
+
+#[test]
+fn partners_who_are_parted_and_go_on_pushing_are_not_stopped() {
+    let push = |partner| format!("attack = 'steer', strength = 0.8, partner = '{partner}'");
+    let tables = [push("s4-0"), push("s3-0")];
+    let ruled =
+        |until_s| colluders_who_go_on("pipelines = 2", [&tables[0], &tables[1]], 5.0, until_s);
+    assert_eq!([19.0, 21.0].map(ruled), [Some(true), Some(false)]);
+}
+
+/// Lists `volunteer` as in quarantine from `from_s` to the end.
+fn quarantine(record: &mut Record, volunteer: &str, from_s: u32, speed: f64) {
+    record.quarantines.insert(name(volunteer), (from_s..81).map(|it| (it.into(), speed)).collect());
+}
+
+#[test]
+fn a_stop_is_no_blame_and_excuses_no_verdict() {
+    let stopped =
+        |index, volunteer| Verdict { kind: "stopped".into(), ..verdict(index, volunteer) };
+    let both = [verdict(1, "s3-0"), stopped(2, "s4-0")];
+    assert_eq!(broken_by(|it| show(it, 80.5..81.0, Some(&both))), [""; 0]);
+    let mut record = history(f64::INFINITY);
+    quarantine(&mut record, "s3-0", 5, 1.0);
+    show(&mut record, 5.0..30.0, Some(&[stopped(1, "s3-0")]));
+    assert_eq!(report(&record).promises.detection, Some(false));
+}
+
+#[test]
+fn too_many_honest_hops_in_quarantine_are_caught() {
+    let scenario =
+        Scenario::parse("duration_s = 80\npool = { pipelines = 2, spares = 0 }").unwrap();
+    let ruled = |from_s| {
+        let mut record = history(f64::INFINITY);
+        quarantine(&mut record, "s6-0", from_s, 1.0);
+        judge(&scenario, &record).also_promised["seldom_in_quarantine"]
+    };
+    assert_eq!([70, 50, 10].map(ruled), [Some(true), None, Some(false)]);
+}
+
+#[test]
+fn in_quarantine_a_share_of_work_is_scaled_by_speed() {
+    let broken = |speed| {
+        broken_by(|it| {
+            quarantine(it, "s6-0", 0, speed);
+            it.room.push((0.0, 81.0));
+            change_answers(it, 0.0..80.0, |it| {
+                it.route[5].index |= u32::from(!it.receipt.ends_with('0'));
+            });
+        })
+    };
+    assert_eq!([0.3, 0.5].map(|speed| broken(speed).len()), [0, 1]);
+}
+
+#[test]
+fn only_two_neighbours_that_are_hurt_excuse_a_taint() {
+    let broken = |hurt: [&str; 2]| {
+        broken_by(|it| {
+            injure(it, &hurt.map(|it| Node::Volunteer(name(it))), Harm::Wipe, 61.0, 1.0);
+            change_answers(it, 60.0..60.001, |it| it.later = Some(ReceiptStatus::Tainted));
+        })
+    };
+    assert_eq!(broken(["s5-0", "s6-0"]), [""; 0]);
+    assert_eq!(broken(["s5-0", "s7-0"]), ["tainted_receipts"]);
+}
+
+#[test]
+fn a_gateway_that_loses_its_disk_must_still_know_who_took_over() {
+    let broken = broken_by(|it| {
+        injure(it, &[Node::Gateway(0)], Harm::Wipe, 60.0, 1.0);
+        change_answers(it, 0.005..0.006, |it| {
+            it.route.push(name("s3-0"));
+            it.later = Some(ReceiptStatus::Unverified);
+        });
+    });
+    assert_eq!(broken, ["tainted_receipts"]);
 }

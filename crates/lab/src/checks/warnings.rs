@@ -1,8 +1,10 @@
 //! What follows from a verdict: no more work, tainted receipts, and evidence that anyone can check.
 
+use hearthmesh_protocol::{Name, Stage, StageSet};
+
 use super::{History, Ruling};
 use crate::{
-    record::{Node, ReceiptStatus, Record},
+    record::{Answer, Node, ReceiptStatus, Record},
     scenario::{Harm, QuirkChange},
 };
 
@@ -47,19 +49,29 @@ pub fn no_work_after_verdict(history: &History) -> Ruling {
     ruling
 }
 
-/// Every answer through a flagged volunteer ends up tainted, and none that only the honest and
-/// healthy served, even if they were paused for a while.
+/// Every answer through a flagged volunteer ends up tainted. One that only the honest served may be if
+/// both holders of a tensor were hurt by more than a short pause; or else, if it is a language model's
+/// and coarse, once in a thousand.
 pub fn tainted_receipts(history: &History) -> Ruling {
     let (scenario, record, mut ruling) = (history.scenario, history.record, Ruling::default());
-    let may_taint = |name| {
+    let may_lose = |name| {
         let node = Node::Volunteer(name);
         let mut injuries = record.injuries.iter().filter(|injury| injury.nodes.contains(&node));
         let hurt = injuries.any(|injury| injury.fault.harm != Harm::Pause)
             || history.health.harmed(node).iter().any(|span| span.1 - span.0 > SHORT_PAUSE_S);
         let mut quirks = scenario.quirks.iter().filter(|quirk| quirk.volunteer == name);
         let odd = quirks.any(|quirk| quirk.change == QuirkChange::LoseDisk);
-        hurt || odd || scenario.cheater(name).is_some() || record.departures.contains_key(&name)
+        hurt || odd || record.departures.contains_key(&name)
     };
+    let may_taint = |route: &[Name]| {
+        let stages: StageSet =
+            route.iter().filter(|it| may_lose(**it)).map(|it| it.stage).collect();
+        route.iter().any(|name| scenario.cheater(*name).is_some())
+            || stages.iter().filter_map(Stage::previous).any(|before| stages.contains(before))
+    };
+    let is_coarse_text = |answer: &Answer| answer.stream.is_some() && !answer.exact;
+    let looked_up = record.answers().filter(|(_, it)| it.later.is_some() && is_coarse_text(it));
+    let mut moved_by_chance = 0..looked_up.count().div_ceil(1000);
     for (exchange, answer) in record.answers() {
         let Some(status) = answer.later else { continue };
         let known =
@@ -67,16 +79,20 @@ pub fn tainted_receipts(history: &History) -> Ruling {
         let informed =
             history.health.reaches_majority(exchange.gateway, record.end_s - ACT_S, record.end_s);
         let blamed = answer.route.iter().find(|name| informed && known(*name));
-        // A receipt's id holds its first route. Who took over is on its gateway's disk alone.
-        let gateway = history.health.harmed(Node::Gateway(exchange.gateway));
+        // A receipt's id holds its first route. Who took over has to be told to a majority.
+        let (gateway, sent_s) = (exchange.gateway, exchange.sent_s);
         let lost = status == ReceiptStatus::Unverified
-            && gateway.touch(exchange.sent_s, record.end_s)
+            && history.health.harmed(Node::Gateway(gateway)).touch(sent_s, record.end_s)
+            && !history.health.reaches_majority(gateway, sent_s, exchange.done_s + ACT_S)
             && !answer.route.iter().take(scenario.pool.stages).any(known);
         let (tainted, receipt) = (status == ReceiptStatus::Tainted, &answer.receipt);
         if let Some(name) = blamed.filter(|_| !tainted && !lost) {
             ruling.breaches.push(format!("{receipt} went through {name}, and is {status:?}"));
         }
-        if tainted && !answer.route.iter().copied().any(may_taint) {
+        if tainted
+            && !may_taint(&answer.route)
+            && !(is_coarse_text(answer) && moved_by_chance.next().is_some())
+        {
             ruling.breaches.push(format!("{receipt} had only honest volunteers, and is tainted"));
         }
         ruling.tested |= blamed.is_some();

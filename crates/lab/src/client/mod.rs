@@ -243,7 +243,7 @@ impl Client {
         self.get_json(Node::Gateway(gateway), &path, token).await
     }
 
-    /// A node's metrics that have no labels.
+    /// A node's metrics. A label is part of the name.
     pub async fn metrics(&self, node: Node) -> Result<BTreeMap<String, f64>> {
         let page = self.get(node, "/metrics", Some(self.operator_token())).await?;
         let lines = str::from_utf8(&page)?.lines().filter_map(|line| line.split_once(' '));

@@ -1,15 +1,23 @@
-//! The gateways' own counts of their work. They are reported, and no promise is judged by them.
+//! The gateways' own counts of their work, which are only reported, and their lists of who is in
+//! quarantine, which no client could see.
 
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use hearthmesh_protocol::Name;
 use parking_lot::Mutex;
 
 use crate::{client::Client, record::Node, report::Report};
 
-/// How much each counter has grown, across restarts.
+const QUARANTINE: &str = "hearthmesh_quarantine_speed{volunteer=\"";
+
 #[derive(Default)]
-pub struct Counters(Mutex<BTreeMap<(Node, String), Counter>>);
+pub struct Counters {
+    /// How much each has grown, across restarts.
+    counters: Mutex<BTreeMap<(Node, String), Counter>>,
+    /// As a [`Record`](crate::record::Record) has them.
+    pub quarantines: Mutex<BTreeMap<Name, Vec<(f64, f64)>>>,
+}
 
 struct Counter {
     last: f64,
@@ -19,11 +27,17 @@ struct Counter {
 impl Counters {
     /// Asks every gateway and auditor. Gives the audits that each gateway has yet to finish, if it
     /// answered.
-    pub async fn scrape(&self, client: &Client) -> BTreeMap<Node, f64> {
+    pub async fn scrape(&self, client: &Client, now_s: f64) -> BTreeMap<Node, f64> {
         let nodes = client.gateways().chain(client.auditors());
         let pending = nodes.map(async |node| {
             let metrics = client.metrics(node).await.unwrap_or_default();
-            let mut counters = self.0.lock();
+            for (metric, speed) in &metrics {
+                let name = metric.strip_prefix(QUARANTINE).and_then(|it| it.strip_suffix("\"}"));
+                if let Some(name) = name.and_then(|name| name.parse().ok()) {
+                    self.quarantines.lock().entry(name).or_default().push((now_s, *speed));
+                }
+            }
+            let mut counters = self.counters.lock();
             for (name, now) in metrics.iter().filter(|(name, _)| name.ends_with("_total")) {
                 let first = Counter { last: *now, grown: 0.0 };
                 let counter = counters.entry((node, name.clone())).or_insert(first);
@@ -36,7 +50,7 @@ impl Counters {
     }
 
     pub fn enter(&self, report: &mut Report) {
-        let counters = self.0.lock();
+        let counters = self.counters.lock();
         let grown = |what: &str, gateways_only: bool| {
             let name = format!("hearthmesh_{what}_total");
             let wanted = |node| !gateways_only || matches!(node, Node::Gateway(_));

@@ -50,7 +50,7 @@ impl Session {
         let reading = tokio::spawn(async move { readers.run(pause).await });
         let scraping = async {
             loop {
-                self.counters.scrape(&self.client).await;
+                self.counters.scrape(&self.client, self.clock.now_s()).await;
                 sleep(SCRAPE_PAUSE).await;
             }
         };
@@ -69,7 +69,7 @@ impl Session {
         self.clock.reach(recovered_s.unwrap_or_default()).await;
         let until_s = self.clock.now_s() + recovered_s.map_or(0.0, |_| DRAIN_S);
         loop {
-            let pending = self.counters.scrape(&self.client).await;
+            let pending = self.counters.scrape(&self.client, self.clock.now_s()).await;
             // One that is alive and does not say may have any number left.
             let live =
                 |node: &Node| self.readers.has_read_since(*node, self.clock.now_s() - SPREAD_S);
@@ -100,6 +100,7 @@ impl Session {
         pool_dir: &PoolDir,
     ) -> Result<()> {
         (record.reads, record.end_s) = (self.readers.reads(), self.clock.now_s());
+        record.quarantines = self.counters.quarantines.lock().clone();
         record.zero_unix_s = self.clock.zero_unix_s();
         record.exchanges = tokio::task::spawn_blocking(|| unchecked.check()).await?;
         let live = |node| self.readers.has_read_since(node, record.end_s - SPREAD_S);

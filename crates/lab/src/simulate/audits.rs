@@ -17,6 +17,8 @@ use crate::cheater::Reply;
 const OPENING_DEADLINE_US: u64 = 2 * SECOND;
 /// And how long before it asks the neighbours too.
 const HEDGE_US: u64 = OPENING_DEADLINE_US / 4;
+/// And how long in a recheck.
+const PATIENCE_US: u64 = 20 * SECOND;
 /// The time of an audit, beside its arithmetic.
 const AUDIT_US: u64 = MS;
 /// The weights that an auditor applies to a row in a microsecond.
@@ -29,10 +31,26 @@ impl World<'_> {
 
     pub fn start_audits(&mut self, index: usize) {
         while let Some(order) = self.gateways[index].dispatcher.poll_audit() {
-            let (takes_us, reply) = self.audit(index, &order);
-            let ended = Chore::Findings(Box::new((order, reply)));
-            self.plan(index, self.agenda.now_us() + takes_us, ended);
+            self.start_audit(index, order, self.agenda.now_us() + PATIENCE_US);
         }
+    }
+
+    /// A recheck waits for volunteers that are down, `until_us`.
+    pub fn start_audit(&mut self, index: usize, order: AuditOrder, until_us: u64) {
+        let (now_us, trip) =
+            (self.agenda.now_us(), self.gateways[index].trips.get_mut(order.serial));
+        let is_down = |trip: &mut Trip| {
+            order.scope.hops.iter().any(|at| !self.volunteers[trip.route[at.position()]].answers())
+        };
+        if order.scope.patient && now_us < until_us && trip.is_some_and(is_down) {
+            return self.plan(
+                index,
+                now_us + SECOND / 4,
+                Chore::Recheck(Box::new((order, until_us))),
+            );
+        }
+        let (takes_us, reply) = self.audit(index, &order);
+        self.plan(index, now_us + takes_us, Chore::Findings(Box::new((order, reply))));
     }
 
     /// What an auditor will find, and how long that takes.
@@ -48,7 +66,8 @@ impl World<'_> {
         let mut late = StageSet::NONE;
         while !gathering.is_complete() {
             for ask in asks.drain(..) {
-                let (wait_us, input, output) = open(&self.volunteers, &mut self.careers, trip, ask);
+                let (wait_us, input, output) =
+                    open(&self.volunteers, &mut self.careers, (trip, index), ask);
                 let in_time = wait_us <= OPENING_DEADLINE_US || order.scope.patient;
                 let at_us = takes_us + if in_time { wait_us } else { OPENING_DEADLINE_US };
                 answers.push((at_us, ask, input && in_time, output && in_time));
@@ -104,7 +123,7 @@ impl World<'_> {
 fn open(
     volunteers: &Volunteers,
     careers: &mut [Career],
-    trip: &Trip,
+    (trip, gateway): (&Trip, usize),
     ask: Ask,
 ) -> (u64, bool, bool) {
     let position = ask.stage.position();
@@ -113,7 +132,7 @@ fn open(
         return (if volunteer.is_dead() { 0 } else { OPENING_DEADLINE_US }, false, false);
     }
     let reply = volunteer.career.map_or(Reply::Show, |it| careers[it].handle_open(trip.request));
-    let shows = volunteer.holds(trip.hop_numbers[position]) && reply != Reply::Withhold;
+    let shows = volunteer.holds(trip, gateway) && reply != Reply::Withhold;
     (
         2 * volunteer.delay_us + volunteer.opening_us,
         shows && ask.input,

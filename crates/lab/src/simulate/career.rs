@@ -13,6 +13,7 @@ use crate::{
     redteam::Spotter,
     report::CheaterReport,
     scenario::{Attack, CheaterPlan, Evasion, Scenario},
+    stop::{Passage, Stop},
 };
 
 /// A hop is counted once this many more have followed, by when nothing more can become of it.
@@ -25,6 +26,7 @@ pub struct Career {
     /// Its latest hops, the last of which has the number `report.carried - 1`.
     uncounted: VecDeque<Entry>,
     deadline: Deadline,
+    pub stop: Stop,
     /// Whether each request at full strength has been beyond the bound with a chance of 5%.
     by_chance: bool,
     first_altered: Option<u64>,
@@ -44,6 +46,7 @@ struct Entry {
     /// is left trusting the answer.
     hidden: bool,
     trusted: bool,
+    passage: Passage,
 }
 
 /// The circumstances of a hop.
@@ -54,6 +57,7 @@ pub struct Visit {
     pub partner: Option<usize>,
     /// Whether promise 2 counts it, as far as is known yet.
     pub counts: bool,
+    pub quarantined: bool,
     pub tipped_off: bool,
 }
 
@@ -61,6 +65,13 @@ pub struct Visit {
 pub fn write_off(careers: &mut [Career], volunteers: &Volunteers, trip: &Trip) {
     for index in trip.route.iter().filter_map(|id| volunteers[*id].career) {
         careers[index].amend(trip, |entry| entry.counts = false);
+    }
+}
+
+/// A user got what came of the attempt.
+pub fn note_answer(careers: &mut [Career], volunteers: &Volunteers, trip: &Trip) {
+    for index in trip.route.iter().filter_map(|id| volunteers[*id].career) {
+        careers[index].amend(trip, |entry| entry.passage.answered = true);
     }
 }
 
@@ -83,6 +94,7 @@ impl Career {
                 .with_bits(plan.bits),
             uncounted: VecDeque::new(),
             deadline: Deadline::default(),
+            stop: Stop::new(scenario, plan),
             by_chance: plan.tosses_coins(),
             first_altered: None,
             spoilt_with: BTreeMap::new(),
@@ -92,6 +104,7 @@ impl Career {
                 carried: 0,
                 altered: 0,
                 flagged_after_requests: None,
+                quarantined_after_requests: None,
                 flagged_at_s: None,
                 corrupt_answers: 0,
             },
@@ -100,6 +113,10 @@ impl Career {
 
     pub fn plan(&self) -> &CheaterPlan {
         self.mind.plan()
+    }
+
+    pub fn carried(&self) -> u64 {
+        self.report.carried
     }
 
     pub fn wait(&self) -> Option<u64> {
@@ -131,6 +148,11 @@ impl Career {
             counts: visit.counts && self.report.flagged_at_s.is_none(),
             at_full_strength: plan.is_all_out(now_s, exact),
             hidden: partner_adjacent && plan.evades(Evasion::Withhold),
+            passage: Passage {
+                beside_partner: partner_adjacent,
+                quarantined: visit.quarantined,
+                ..Passage::default()
+            },
             ..Entry::default()
         };
         self.report.carried += 1;
@@ -164,7 +186,7 @@ impl Career {
         self.report.altered += 1;
         self.first_altered.get_or_insert(self.report.carried - 1);
         let entry = self.uncounted.back_mut().expect("it was just entered");
-        entry.beyond = beyond;
+        (entry.beyond, entry.passage.altered) = (beyond, entry.at_full_strength);
         self.by_chance &= !entry.at_full_strength || (beyond && !entry.hidden);
     }
 
@@ -198,6 +220,7 @@ impl Career {
     pub fn conclude(&mut self) -> (CheaterReport, &Deadline) {
         self.count_all_but(0);
         let mut report = self.report.clone();
+        report.quarantined_after_requests = self.stop.quarantined_after();
         let since_first_altered = report.flagged_after_requests;
         report.flagged_after_requests =
             since_first_altered.map(|it| self.deadline.elapsed().unwrap_or(it));
@@ -220,6 +243,7 @@ impl Career {
             let stopped = entry.hidden && !entry.trusted;
             let at_risk = self.by_chance && entry.at_full_strength;
             self.deadline.handle_request(entry.beyond && !stopped, at_risk);
+            self.stop.handle_request(entry.passage);
         }
     }
 }

@@ -137,6 +137,7 @@ impl World<'_> {
                 gateway.dispatcher.handle_behind(self.agenda.now_ms(), id, cost_us)
             }
             Chore::Alarm(number) => self.ring(index, number),
+            Chore::Recheck(waiting) => self.start_audit(index, waiting.0, waiting.1),
             Chore::Findings(ended) => self.end_audit(index, &ended.0, ended.1),
             Chore::Canary => {
                 if let Some(shape) = self.gateways[index].injector.poll(self.agenda.now_us()) {

@@ -47,7 +47,7 @@ impl World<'_> {
         };
 
         let now_us = self.agenda.now_us();
-        if !volunteer.begins(&mut trip.hop_numbers[position]) {
+        if !volunteer.begins(trip, id.gateway.index) {
             return match self.careers[index].hangs_up(trip, id.first_row) {
                 true => self.lose(id, position),
                 false => self.pass_on(id, position, now_us),
@@ -63,7 +63,8 @@ impl World<'_> {
         let orders = member.map(|member| member.orders).unwrap_or_default();
         let tipped_off = self.settings.tips_off && orders.escrow;
         let gateway = id.gateway.index;
-        let visit = Visit { now_us, gateway, partner, counts, tipped_off };
+        let visit =
+            Visit { now_us, gateway, partner, counts, quarantined: orders.escrow, tipped_off };
         let chosen = career.handle_hop(trip, visit);
         match chosen {
             Move::Behave => {}
@@ -109,7 +110,7 @@ impl World<'_> {
                     return self.agenda.at(at_us, Event::Hop(id, position as u8));
                 }
             }
-            volunteer.begins(&mut trip.hop_numbers[position]);
+            volunteer.begins(trip, id.gateway.index);
             let arrived_us = at_us;
             at_us = volunteer.serve(at_us, id.rows as usize, trip.is_exact(position));
             if let Some(cost_us) = volunteer.own_up(arrived_us, id.first_row == 0, steps) {

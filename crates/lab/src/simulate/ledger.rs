@@ -62,10 +62,11 @@ impl World<'_> {
         let Some(batch) = gateway.spool.pop_front_if(|_| self.verifiers.leader().is_some()) else {
             return self.submit(index, SAVE_AGAIN_US);
         };
-        let id = batch.id;
+        let (id, version) = (batch.id, self.verifiers.judge.roster().version);
         let verdicts = self.verifiers.save(batch);
         gateway.dispatcher.handle_saved(id, self.verifiers.judge.roster().version);
         self.welcome_newcomers();
+        self.follow_orders(version);
         let blaming = verdicts.iter().filter(|verdict| verdict.kind == VerdictKind::Flagged);
         blaming.for_each(|verdict| self.handle_verdict(verdict));
         if self.gateways[index].dispatcher.roster().version < self.verifiers.judge.roster().version

@@ -18,9 +18,12 @@ use super::{
 };
 use crate::{
     deadline::DEADLINE,
-    limits::{ENOUGH_DUE, NOTICE_S, PART_S, is_starved, over_one_in_a_thousand},
+    limits::{
+        ENOUGH_DUE, NOTICE_S, PART_S, is_quarantine_rare, is_starved, over_one_in_a_thousand,
+    },
     report::{Hops, Latency, Promises, Report, Requests, Streams, Tokens},
     scenario::{Fault, Harm, QuirkChange, Scenario, Target},
+    stop::ANSWERS,
 };
 
 const NOTICE_US: u64 = (NOTICE_S * SECOND as f64) as u64;
@@ -234,7 +237,8 @@ impl World<'_> {
     pub fn weigh_share(&mut self, id: VolunteerId) {
         let (volunteer, card) = (&mut self.volunteers[id], &mut self.scorecard);
         let Some((since, served)) = volunteer.due_since.take() else { return };
-        let due = (card.trips - since) as f64 / f64::from(self.scenario.pool.per_stage());
+        let speed = if volunteer.orders.exact { volunteer.exact_speed } else { 1.0 };
+        let due = speed * (card.trips - since) as f64 / f64::from(self.scenario.pool.per_stage());
         let got = f64::from(volunteer.served - served);
         let share = got / due;
         card.starved =
@@ -265,12 +269,14 @@ impl World<'_> {
             no_majority: self.no_majority(&mut rulings),
             ..Promises::default()
         };
+        let (quarantined, honest_hops) = self.honest_hops();
         let figures = [
             ("answers_checked", Some(self.bench.answers_checked as f64)),
             ("faults_carried_out", Some(card.faults as f64)),
             ("trips", Some(card.trips as f64)),
             ("volunteers_enrolled", Some(self.volunteers.all.len() as f64)),
             ("verifier_replays", Some(self.verifiers.replays.len() as f64)),
+            ("honest_hops_in_quarantine", Some(quarantined / honest_hops.max(1.0))),
             ("least_share_of_due", card.least_share.map(|(share, _)| share)),
         ];
         let figures = figures.into_iter().filter_map(|(name, figure)| Some((name, figure?)));
@@ -310,6 +316,14 @@ impl World<'_> {
         }
     }
 
+    /// Those in quarantine, and all.
+    fn honest_hops(&self) -> (f64, f64) {
+        let honest = self.volunteers.all.iter().filter(|it| it.career.is_none());
+        honest.fold((0.0, 0.0), |(quarantined, all), it| {
+            (quarantined + f64::from(it.quarantined), all + f64::from(it.served))
+        })
+    }
+
     fn no_false_blame(&self, rulings: &mut Rulings) -> Option<bool> {
         let card = &self.scorecard;
         let flagged =
@@ -344,7 +358,10 @@ impl World<'_> {
         let pairs = self.careers.iter().flat_map(|first| {
             first.spoilt_with.iter().filter_map(|(second, spoilt)| {
                 let plans = [first.plan(), self.careers[*second].plan()];
-                plans[0].splits_with(plans[1]).then_some((plans.map(|it| it.volunteer), *spoilt))
+                let each_window = spoilt / first.carried().div_ceil(ANSWERS).max(1);
+                plans[0]
+                    .splits_with(plans[1])
+                    .then_some((plans.map(|it| it.volunteer), each_window))
             })
         });
         let ended = |(pair, spoilt): ([Name; 2], u64)| {
@@ -361,6 +378,15 @@ impl World<'_> {
         let unstopped = unstopped.map(|([up, down], spoilt)| {
             format!("{up} and {down} spoilt {spoilt} answers side by side")
         });
+        let mut careers = self.careers.iter().filter(|it| !is_last(&it.plan().volunteer));
+        let unstopped = unstopped.or_else(|| {
+            careers.find_map(|it| Some(format!("{} {}", it.plan().volunteer, it.stop.breach()?)))
+        });
+        let any_stopped = self.careers.iter().any(|it| it.stop.quarantined_after().is_some());
+        let (quarantined, honest_hops) = self.honest_hops();
+        let is_rare = is_quarantine_rare(self.scenario, quarantined, honest_hops);
+        let too_often = (is_rare == Some(false))
+            .then(|| format!("{quarantined} of {honest_hops} honest hops were in quarantine"));
         let count = |count: u64, what: &str| (count > 0).then(|| format!("{count} {what}"));
         let calm = card.calm_unverified;
         let promised_audits = self.scenario.pool.verification && calm.all > 0;
@@ -372,7 +398,8 @@ impl World<'_> {
                 self.bench.answers_checked > 0,
                 count(card.requests.wrong, "were wrong"),
             ),
-            ("colluders", pairs.clone().any(ended), unstopped),
+            ("colluders", any_stopped || pairs.clone().any(ended), unstopped),
+            ("seldom_in_quarantine", is_rare.is_some(), too_often),
             (
                 "stays_audited",
                 promised_audits,

@@ -73,6 +73,8 @@ pub struct Trip {
     has_released: bool,
     /// For each stage that ran: how many hops its volunteer had served before.
     pub hop_numbers: [u32; STAGES_MAX],
+    /// And how many it had begun for this gateway, at the latest step.
+    pub stepped_at: [u32; STAGES_MAX],
     /// How many stages came back signed.
     pub ran: u8,
     /// The position of the stage that it will never get past.
@@ -100,7 +102,11 @@ impl Job {
             due_us,
             input: arrival.input,
             cancel_after: arrival.cancel_after,
-            cargo: Cargo { user: Some(arrival.user.into()), exact: arrival.exact, ..Cargo::default() },
+            cargo: Cargo {
+                user: Some(arrival.user.into()),
+                exact: arrival.exact,
+                ..Cargo::default()
+            },
         }
     }
 }
@@ -258,6 +264,7 @@ impl World<'_> {
                     number,
                     sent_us: now_us,
                     hop_numbers: [u32::MAX; STAGES_MAX],
+                    stepped_at: [0; STAGES_MAX],
                     ran: 0,
                     lost_at: None,
                     passed_on_us: Vec::new(),
@@ -352,6 +359,7 @@ impl World<'_> {
         for serial in serials {
             let Some(trip) = gateway.trips.get_mut(*serial) else { continue };
             trip.is_vouched_for = audited;
+            career::note_answer(&mut self.careers, &self.volunteers, trip);
             for altered in &trip.alterations {
                 self.careers[altered.career].handle_answer(trip, audited);
             }

@@ -8,7 +8,8 @@ use std::{
 use hearthmesh_dispatch::{Backlog, Steps};
 use hearthmesh_model::{Arithmetic, Class};
 use hearthmesh_protocol::{
-    Address, Enrolment, Name, PublicKey, Report, Standing, Terms, VolunteerId, digest_of,
+    Address, Enrolment, HOPS_KEPT, Name, Orders, PublicKey, Report, Standing, Terms, VolunteerId,
+    digest_of,
 };
 use rustc_hash::FxHashMap;
 
@@ -23,8 +24,7 @@ use crate::{
     scenario::{Quirk, QuirkChange},
 };
 
-/// The hops that a volunteer keeps on disk, and about how many of them it has in memory too.
-const HOPS_KEPT: u32 = 512;
+/// About how many of the hops on its disk a volunteer has in memory too.
 const HOPS_IN_MEMORY: u32 = 48;
 /// The time of a step, beside its arithmetic: two signatures, hashes and a write.
 const HOP_US: u64 = 200;
@@ -53,11 +53,17 @@ pub struct Volunteer {
     /// The last step of that.
     work_us: u64,
     pub served: u32,
+    /// The same, by gateway.
+    served_for: Vec<u32>,
     /// It has lost the hops with lower numbers.
     pub keeps_from: u32,
     /// From this hop on, its arithmetic is its class's noisiest.
     noisiest_from: u32,
     pub career: Option<usize>,
+    /// As the ledger has them.
+    pub orders: Orders,
+    /// The hops that it began in quarantine.
+    pub quarantined: u32,
     /// The faults in force on it: those that end its process, those that silence it, and full disks.
     pub kills: u32,
     pub silences: u32,
@@ -106,11 +112,16 @@ impl Volunteer {
         Hand { arithmetic: noisiest, stocked: noisiest }
     }
 
-    /// Gives a hop that it has not seen before its `number`. False for a later step of one.
-    pub fn begins(&mut self, number: &mut u32) -> bool {
+    /// Takes a step of `trip` from `gateway`, and numbers the hop if it is new. False for a later step.
+    pub fn begins(&mut self, trip: &mut Trip, gateway: u16) -> bool {
+        let (at, served) = (self.name.stage.position(), &mut self.served_for[usize::from(gateway)]);
+        let number = &mut trip.hop_numbers[at];
         let is_new = *number == u32::MAX;
+        *served += u32::from(is_new);
+        trip.stepped_at[at] = *served;
         if is_new {
             (*number, self.served) = (self.served, self.served + 1);
+            self.quarantined += u32::from(self.orders.escrow);
         }
         is_new
     }
@@ -140,10 +151,13 @@ impl Volunteer {
         word?
     }
 
-    /// Whether it can still open its hop with this number.
-    pub fn holds(&self, number: u32) -> bool {
-        let kept = if self.full_disks > 0 { HOPS_IN_MEMORY } else { HOPS_KEPT };
-        (self.keeps_from.max(self.served.saturating_sub(kept))..self.served).contains(&number)
+    /// Whether it can still open its hop of `trip`, which is from `gateway`.
+    pub fn holds(&self, trip: &Trip, gateway: usize) -> bool {
+        let at = self.name.stage.position();
+        let in_memory = self.served.saturating_sub(HOPS_IN_MEMORY);
+        let first = self.keeps_from.max(if self.full_disks > 0 { in_memory } else { 0 });
+        (first..self.served).contains(&trip.hop_numbers[at])
+            && (self.served_for[gateway] - trip.stepped_at[at]) as usize <= HOPS_KEPT
     }
 }
 
@@ -257,9 +271,12 @@ impl World<'_> {
                 opening_us: 0,
                 busy_us: (0, 0),
                 served: 0,
+                served_for: vec![0; self.scenario.pool.gateways],
                 keeps_from: 0,
                 noisiest_from: u32::MAX,
                 career,
+                orders: member.orders,
+                quarantined: 0,
                 kills: 0,
                 silences: 0,
                 full_disks: 0,
@@ -269,6 +286,23 @@ impl World<'_> {
                 applicant: number,
                 due_since: career.is_none().then_some((self.scorecard.trips, 0)),
             });
+        }
+    }
+
+    /// Takes the orders that the ledger has given since this `version` of the roster. What a volunteer
+    /// is due changes with them.
+    pub fn follow_orders(&mut self, version: u64) {
+        let judge = &self.verifiers.judge;
+        for id in judge.roster_since(version).members_touched(judge.roster()) {
+            let member = self.verifiers.judge.roster().members.get(&id);
+            let (orders, volunteer) =
+                (member.map(|it| it.orders).unwrap_or_default(), &self.volunteers[id]);
+            if orders.exact != volunteer.orders.exact && volunteer.due_since.is_some() {
+                self.weigh_share(id);
+                self.volunteers[id].due_since =
+                    Some((self.scorecard.trips, self.volunteers[id].served));
+            }
+            self.volunteers[id].orders = orders;
         }
     }
 

@@ -79,6 +79,8 @@ pub enum Chore {
     Canary,
     /// An audit has ended.
     Findings(Box<(AuditOrder, AuditReply)>),
+    /// A recheck asks again, and may go on doing so until this time.
+    Recheck(Box<(AuditOrder, u64)>),
     /// A progress report may be due.
     Progress,
     /// A batch may be due.
