@@ -16,16 +16,18 @@ import threading
 from pathlib import Path
 from typing import Literal
 
+import gguf
 import jsonschema
 import numpy as np
 import openai
 import pytest
-from common import ROOT, eventually
+from common import ROOT, eventually, hearthmesh
 from langchain_core.messages import HumanMessage
 from langchain_core.tools import tool
 from langchain_openai import ChatOpenAI
 from pydantic import BaseModel, Field
 from test_dashboard import browser  # noqa: F401
+from test_language_files import HOSTS
 from test_openai import ENDLESS, HELLO, TINY, client
 from up import Up
 
@@ -56,7 +58,7 @@ def in_format(schema):
 
 TOOLS = [function("add", a={"type": "integer", "minimum": 0, "maximum": 99}), function("add_word", word={"type": "string", "maxLength": 9}), function("rest")]
 TRIP = Trip.model_json_schema() | {"additionalProperties": False}
-TRIPS = {"type": "array", "items": TRIP, "minItems": 12, "maxItems": 12}
+TRIPS = {"type": "array", "items": TRIP, "minItems": 24, "maxItems": 24}
 END = "2"
 
 
@@ -319,3 +321,34 @@ def test_a_cheater_can_break_no_schema_and_taints_every_choice_and_the_check_say
             abouts.append(answer.hearthmesh)
         assert all(it["integrity"] == ("tainted" if "s3-0" in it["route"] else "checked") for it in abouts), abouts
         assert any("s3-0" in it["route"] for it in abouts)
+
+
+def tiny_with(template, folder):
+    """Puts the built-in model's parts together again, with another chat template."""
+    hearthmesh("init", folder / "parts", "--model", "tiny", "--stages", 2, *HOSTS)
+    parts = [gguf.GGUFReader(path) for path in sorted(folder.glob("parts/model/*.gguf"))]
+    whole = gguf.GGUFWriter(folder / "it.gguf", "llama")
+    for name, field in parts[0].fields.items():
+        if not name.startswith(("GGUF.", "general.architecture")):
+            whole.add_key_value(name, template if name == "tokenizer.chat_template" else field.contents(), *field.types)
+    for first_layer, part in zip((0, 0, 8), parts):
+        for tensor in part.tensors:
+            name = re.sub(r"\d+", lambda layer: str(first_layer + int(layer[0])), tensor.name)
+            whole.add_tensor(name, tensor.data, raw_dtype=tensor.tensor_type)
+    whole.write_header_to_file(), whole.write_kv_data_to_file(), whole.write_tensors_to_file(), whole.close()
+    return folder / "it.gguf"
+
+
+def test_tools_go_through_a_template_that_knows_them(tmp_path):
+    template = """{{ tools | tojson }}{% for m in messages %}({{ m.content }}{% if m.tool_calls -%}
+        <|im_start|>{{ m.tool_calls | map(attribute='function') | list | tojson }}{% endif %}){% endfor %}"""
+    with Up(tmp_path, TINY.replace("tiny", tiny_with(template, tmp_path).name)) as pool:
+        asked = {"tools": TOOLS[:1], "tool_choice": "required", "logprobs": True, "logit_bias": {"1": 100}, "parallel_tool_calls": False}
+        [choice] = chat(connect(pool), **asked).choices
+        written = "".join(it.token for it in choice.logprobs.content)
+        assert written.startswith('<|im_start|>[{"name": "add", "arguments": {') and len(calls(choice)) == 1
+
+
+def test_init_refuses_a_template_that_recurses(tmp_path):
+    model = tiny_with("{% set n=namespace(s=1) %}{% set n.s=n %}{{n}}", tmp_path)
+    assert "chat template" in hearthmesh("init", tmp_path / "pool", "--model", model, *HOSTS, expect=2).stderr
