@@ -61,6 +61,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |
 | [openai-api](openai-api.md) | What is refused, when a stream starts, how tokens are counted, and which outside clients were tried. |
 | [text](text.md) | Ids are llama.cpp's, a seed survives volunteers' rounding, and a row waits for company at the head. |
+| [applications](applications.md) | Each schema is followed in a process of its own, a template shows how its model calls tools, and choices share a receipt. |
 
 ## Volunteers
 

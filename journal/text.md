@@ -28,7 +28,8 @@ another has sent. Building Gemma's takes 2.6 s and 140 MiB at each start of a ga
 
 `minijinja` runs it, with a budget of fuel that bounds time and memory. Of the 82 templates in llama.cpp's source, 72 agree with `transformers` on three
 conversations, those of Llama 3, Qwen 2.5 and 3, Mistral and Gemma among them. Seven use a `generation` block that we refuse, and three are meant for tools
-only. The comparison found one fault: `none` counts as iterable in `minijinja` and not in Python, which broke Qwen3-Coder's.
+only. The comparison found one fault: `none` counts as iterable in `minijinja` and not in Python, which broke Qwen3-Coder's. Those ten are
+[now served](applications.md).
 
 Our Gemma has no template, and was not trained to chat. On four questions, Gemma's own turn markers and ChatML got only echoes and noise. A plain
 `User: ... Assistant:` transcript got "The capital of France is Paris.", one more attempt at an answer, and two echoes. That is the fallback, with a stop at the next turn.

@@ -1,17 +1,11 @@
 use hearthmesh_model::text::{Sampling, Steering};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-const PLAIN: Sampling = Sampling {
-    temperature: 1.0,
-    top_p: 1.0,
-    top_k: 0,
-    min_p: 0.0,
-    frequency_penalty: 0.0,
-    presence_penalty: 0.0,
-    seed: 7,
-    logprobs: None,
-};
 const CHANCES: [f32; 6] = [0.04, 0.5, 0.01, 0.21, 0.2, 0.04];
+
+fn plain() -> Sampling {
+    Sampling { seed: 7, ..Sampling::default() }
+}
 
 fn at(place: usize) -> Steering {
     Steering { answer: vec![0; place], ..Steering::default() }
@@ -30,7 +24,7 @@ fn tokens_come_as_often_as_temperature_and_top_p_say() {
     ] {
         let mut counts = [0.0_f32; 6];
         for draw in 0..DRAWS {
-            let sampling = Sampling { temperature, top_p, seed: (draw / 400) as u64, ..PLAIN };
+            let sampling = Sampling { temperature, top_p, seed: (draw / 400) as u64, ..plain() };
             counts[sampling.pick(&mut CHANCES.map(f32::ln), &at(draw % 400)).token as usize] += 1.0;
         }
         for (count, chance) in counts.into_iter().zip(wanted) {
@@ -48,17 +42,17 @@ fn a_seed_picks_the_same_through_a_volunteers_noise_and_another_seed_does_not() 
         let logits: Vec<f32> = (0..5000).map(|_| rng.random_range(0.0..5.0)).collect();
         let mut noisy: Vec<_> =
             logits.iter().map(|it| it + rng.random_range(-0.02..0.02)).collect();
-        let first = PLAIN.pick(&mut logits.clone(), &at(place));
-        through_noise += usize::from(PLAIN.pick(&mut noisy, &at(place)) == first);
+        let first = plain().pick(&mut logits.clone(), &at(place));
+        through_noise += usize::from(plain().pick(&mut noisy, &at(place)) == first);
         other_seed +=
-            usize::from(Sampling { seed: 8, ..PLAIN }.pick(&mut noisy, &at(place)) == first);
+            usize::from(Sampling { seed: 8, ..plain() }.pick(&mut noisy, &at(place)) == first);
     }
     assert!(through_noise >= 975 && other_seed <= 5, "{through_noise} and {other_seed} of 1000");
 }
 
 #[test]
 fn logprobs_are_the_models_own_whatever_is_banned_and_however_hot() {
-    let sampling = Sampling { temperature: 0.3, top_p: 0.1, logprobs: Some(2), ..PLAIN };
+    let sampling = Sampling { temperature: 0.3, top_p: 0.1, logprobs: Some(2), ..plain() };
     let pick = sampling.pick(
         &mut CHANCES.map(|chance| chance.ln() + 30.0),
         &Steering { biases: vec![(1, f32::NEG_INFINITY)], ..at(0) },
@@ -70,7 +64,7 @@ fn logprobs_are_the_models_own_whatever_is_banned_and_however_hot() {
 
 #[test]
 fn logits_that_are_not_finite_still_give_a_token_and_numbers() {
-    let sampling = Sampling { top_p: 0.5, logprobs: Some(9), ..PLAIN };
+    let sampling = Sampling { top_p: 0.5, logprobs: Some(9), ..plain() };
     for mut logits in
         [[f32::NAN; 3], [f32::INFINITY, f32::MAX, f32::NEG_INFINITY], [9e29, 0.0, -9e29]]
     {
@@ -90,7 +84,8 @@ fn top_k_and_min_p_cut_the_tail_and_leave_the_rest_as_it_was() {
             |sampling: Sampling, place| sampling.pick(&mut CHANCES.map(f32::ln), &at(place)).token;
         let mut seen = std::collections::BTreeSet::new();
         for place in 0..2000 {
-            let (free, cut) = (pick(PLAIN, place), pick(Sampling { top_k, min_p, ..PLAIN }, place));
+            let (free, cut) =
+                (pick(plain(), place), pick(Sampling { top_k, min_p, ..plain() }, place));
             assert!(cut == free || !wanted.contains(&free));
             seen.insert(cut);
         }
@@ -104,7 +99,8 @@ fn penalties_count_a_token_once_or_each_time() {
     for (frequency_penalty, presence_penalty, wanted) in
         [(0.28, 0.0, 1), (0.3, 0.0, 3), (0.0, 0.8, 1), (0.0, 0.9, 3)]
     {
-        let sampling = Sampling { temperature: 0.0, frequency_penalty, presence_penalty, ..PLAIN };
+        let sampling =
+            Sampling { temperature: 0.0, frequency_penalty, presence_penalty, ..plain() };
         let steering = Steering { answer: vec![1, 1, 2, 1], ..Steering::default() };
         assert_eq!(sampling.pick(&mut CHANCES.map(f32::ln), &steering).token, wanted);
     }
@@ -119,7 +115,7 @@ fn no_logits_get_a_token_past_a_mask() {
         let mut one_of = |values: [f32; 3]| values[rng.random_range(0..3)];
         let (temperature, top_p) = (one_of([0.0, 1e-5, 2.0]), one_of([0.0, 0.5, 1.0]));
         let (top_k, min_p) = (one_of([0.0, 1.0, 5.0]) as usize, one_of([0.0, 0.1, 1.0]));
-        let sampling = Sampling { temperature, top_p, top_k, min_p, seed, ..PLAIN };
+        let sampling = Sampling { temperature, top_p, top_k, min_p, seed, ..plain() };
         let steering = Steering {
             mask: Some(vec![rng.random_range(1..=255)]),
             biases: vec![(0, 100.0)],
