@@ -21,6 +21,8 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [probes-from-auditors](probes-from-auditors.md) | A neighbour can frame through dither and through an escort, so an auditor hands a suspect its probes; escorts are gone. |
 | [spans](spans.md) | A split push is found by adding up the errors that an audit has already; one loud volunteer parts only one neighbour. |
 | [settlement](settlement.md) | Each gateway has a quota of unsettled trips, and a request waits when that is used up. |
+| [long-audits](long-audits.md) | An audit has no timeout. Behind a long one, requests go on `unverified`; and the gateway counts what a volunteer's disk counts. |
+| [whole-route](whole-route.md) | The reference's own run of a session decides whether a hit is evidence, and whether an answer has moved. |
 | [second-opinions](second-opinions.md) | Volunteers could recompute each other's hops. Removed: it rested on an assumption that nothing enforces. |
 | [attacking-the-proofs](attacking-the-proofs.md) | What two reviews broke: hence escrow for good, lost probes as lost bets, and settling in two orders. |
 
