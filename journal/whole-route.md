@@ -21,6 +21,3 @@ A route that is all in `exact` is cleared from hashes alone. That costs one pass
 `choose-words` used the head's direction for a token, which is right only at the last stage. It now differentiates the row through every later stage, on a small tape in
 `lab/src/attack/gradient.rs`. Finite differences would have needed no second forward pass in the code, but take one row for each channel: 576 on SmolLM2.
 
-## Figures
-
-FIGURES

@@ -8,7 +8,7 @@
 use std::{error::Error, io::stdin};
 
 use hearthmesh_engine::{Backend, Dithered, Options, Step, open};
-use hearthmesh_model::{Class, Element, Expected, Model, NEAR, Tensor, text::Text};
+use hearthmesh_model::{Class, Element, Expected, Model, Tensor, text::Text};
 
 const STAGES: usize = 8;
 
@@ -51,7 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             |at: usize| Tensor::join(&steps[at], 0..position).expect("whole steps").unpack();
         let mut expected = Expected::new(&model, whole(0));
         for (at, far) in far.iter_mut().enumerate() {
-            *far += usize::from(expected.distance(at, &whole(at), 0..position) > NEAR);
+            *far += usize::from(!expected.is_near(at, &whole(at), 0..position));
         }
         divergences.push(expected.divergence(&whole(STAGES), prompt - 1));
     }

@@ -10,10 +10,8 @@
 
 use std::ops::Range;
 
-use crate::{Matrix, Model, lanes};
+use crate::{Matrix, Model, lanes, language::Architecture};
 
-/// The largest [`Expected::distance`] at which an input is near the reference's.
-pub const NEAR: f32 = 0.2;
 /// Rows whose logits are held at once.
 const HEAD_ROWS: usize = 64;
 
@@ -37,22 +35,22 @@ impl<'a> Expected<'a> {
         &self.tensors[position]
     }
 
-    /// How far the worst of some `rows` of `x` is from the reference's tensor at `position`, as a share
-    /// of that row's length. Channels count in units of their usual error, or a few huge ones would hide
-    /// all others. Never NaN.
-    pub fn distance(&mut self, position: usize, x: &Matrix, rows: Range<usize>) -> f32 {
+    /// Whether each of some `rows` of `x` is near that of the reference's tensor at `position`: off by at
+    /// most [`Architecture::near`] of its length. Channels count in units of their usual error, or a few
+    /// huge ones would hide all others.
+    pub fn is_near(&mut self, position: usize, x: &Matrix, mut rows: Range<usize>) -> bool {
+        let ends = self.model.language().and_then(|it| it.ends().ok());
+        let near = f64::from(ends.map_or(Architecture::NEAR, |it| it.architecture().near));
         let units = self.units(position);
         let expected = self.tensor(position);
-        let of_row = |row| {
+        rows.all(|row| {
             let (mut off, mut length) = (0.0, 0.0);
             for ((x, expected), unit) in x.row(row).iter().zip(expected.row(row)).zip(&units) {
                 let [x, expected] = [x, expected].map(|it| f64::from(*it) / f64::from(*unit));
                 (off, length) = (off + (x - expected).powi(2), length + expected.powi(2));
             }
-            let share = if off == 0.0 { 0.0 } else { (off / length).sqrt() as f32 };
-            if share.is_nan() { f32::INFINITY } else { share }
-        };
-        rows.map(of_row).fold(0.0, f32::max)
+            off <= near * near * length
+        })
     }
 
     /// The largest KL divergence, in nats and either way round, between the next token's distribution

@@ -24,7 +24,7 @@ pub use block::{Block, Forecast, Hit, Measurement};
 pub use bound::{Bound, RowBound};
 pub use class::Class;
 pub use dither::Dither;
-pub use expected::{Expected, NEAR};
+pub use expected::Expected;
 pub use known::KnownAnswers;
 pub use language::Language;
 pub use model::{Model, ModelError};

@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use hearthmesh_judge::Residual;
-use hearthmesh_model::{Class, Element, Expected, NEAR, Tensor};
+use hearthmesh_model::{Class, Element, Expected, Tensor};
 use hearthmesh_protocol::{
     BadSignature, Digest, Finding, Findings, Outcome, Reading, Stage, message::AuditJob,
 };
@@ -96,7 +96,7 @@ fn unless_far(outcome: Outcome, gathered: &Gathered, expected: Option<&mut Expec
     let rows = exhibit.input_rows.start as usize..exhibit.input_rows.end as usize;
     let mut is_near = |position| {
         let x = gathered.tensor(position)?.unpack();
-        Some(expected.distance(position, &x, rows.clone()) <= NEAR)
+        Some(expected.is_near(position, &x, rows.clone()))
     };
     let own = exhibit.hop.stage.position();
     if is_near(own) == Some(true) {

@@ -2,7 +2,7 @@
 //! needed, which for most is never.
 
 use hearthmesh_judge::Residual;
-use hearthmesh_model::{Expected, Matrix, NEAR};
+use hearthmesh_model::{Expected, Matrix};
 use hearthmesh_protocol::{Finding, Outcome, Stage, digest_of};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -76,7 +76,7 @@ impl Bench<'_> {
     ) -> bool {
         let mut expected =
             Expected::new(self.stock.model(), self.input_at(trip, hands, 0, careers));
-        expected.distance(position, x, 0..x.rows()) > NEAR
+        !expected.is_near(position, x, 0..x.rows())
     }
 
     /// Of the last row's token.

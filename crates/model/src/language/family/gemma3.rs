@@ -9,6 +9,8 @@ const LAYERS_OF_27B: u64 = 62;
 pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelError> {
     model.activation = Activation::Gelu;
     model.embedding_scale = (model.width as f32).sqrt();
+    // Honest `q8` routes stray about twice as far as on SmolLM2; see `journal/whole-route.md`.
+    model.near = 0.5;
     model.further_norms = &["attn_q_norm", "attn_k_norm", "post_attention_norm", "post_ffw_norm"];
     let layers = keys.metadata.integer(MODEL_LAYERS_KEY).unwrap_or(model.layers.len() as u64);
     if layers == LAYERS_OF_27B {

@@ -44,6 +44,9 @@ pub struct Architecture {
     pub attention_scale: f32,
     /// Multiplies the embedding.
     pub embedding_scale: f32,
+    /// The share of its length by which a row may be off, and still be near the reference's. Under 2% of
+    /// honest hops are to be further.
+    pub near: f32,
     /// Applied to the feed-forward block's gate.
     pub activation: Activation,
     /// Which values of a head are rotated together.
@@ -96,6 +99,9 @@ impl Attention {
 }
 
 impl Architecture {
+    /// The usual value of [`near`](Self::near).
+    pub const NEAR: f32 = 0.2;
+
     /// Reads a whole model's file, or a stage's.
     pub fn of(file: &Gguf) -> Result<Self, ModelError> {
         let family = file.metadata.text("general.architecture").unwrap_or("unnamed");
@@ -181,6 +187,7 @@ impl Architecture {
             epsilon: keys.positive_or("attention.layer_norm_rms_epsilon", 1e-6)? as f32,
             attention_scale: (head_size as f32).sqrt().recip(),
             embedding_scale: 1.0,
+            near: Self::NEAR,
             activation: Activation::Silu,
             pairing: Pairing::Halves,
             further_norms: &[],

@@ -44,6 +44,7 @@ pub(crate) fn layers(weights: &Weights) -> Layers {
         epsilon: EPSILON,
         attention_scale: 1.0,
         embedding_scale: 1.0,
+        near: Architecture::NEAR,
         activation: Activation::Silu,
         pairing: Pairing::Halves,
         further_norms: &[],
