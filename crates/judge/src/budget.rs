@@ -27,14 +27,15 @@ pub struct Budget {
     pub false_blame: f64,
     /// The most chance that an honest hop is beyond the noise bound, whatever its input.
     pub glitch_rate: f64,
-    /// The most of an honest error's square that lies along those before it. Only a sign rests on this.
+    /// The most of an honest error's square that lies along those before it, in root mean square.
+    /// Only a sign rests on this.
     pub steady_share: f64,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         // The stand-in's bound is meant to hold always. This is the margin for a flipped bit.
-        Self { false_blame: 1e-6, glitch_rate: 1.0 / (1u64 << 48) as f64, steady_share: 1.0 / 16.0 }
+        Self { false_blame: 1e-6, glitch_rate: 1.0 / (1u64 << 48) as f64, steady_share: 1.0 / 12.0 }
     }
 }
 

@@ -18,8 +18,8 @@ const WEALTH_MAX: f64 = 1e30;
 pub(crate) const CLOSE_ALIGNMENT: i8 = 38;
 /// The most of an honest volunteer's hops that show one of the rare signs.
 const RARE_SHARE: f64 = 0.001;
-/// A rare sign is rising when its wealth is this multiple of a new bet: it has shown twice within some
-/// 50 hops. Under the null that takes as many hops as this on average.
+/// A sign is rising when its wealth is this multiple of a new bet, as when a rare one has shown twice
+/// within some 50 hops. Under the null that takes as many hops as this on average.
 const RISING: f64 = 5_000.0;
 /// A heading follows about the last `1 << HEADING_SHIFT` sketches.
 const HEADING_SHIFT: u32 = 4;
@@ -46,7 +46,7 @@ impl Sign {
     pub const ALL: [Self; 5] =
         [Self::Level, Self::Direction, Self::Row, Self::Neighbour, Self::Answer];
 
-    pub(crate) fn is_rare(self) -> bool {
+    fn is_rare(self) -> bool {
         self >= Self::Row
     }
 }

@@ -58,10 +58,8 @@ impl Record {
 
     /// Learns from a hop, and gives the odds of the signs that every hop bears on.
     pub fn steady_odds(&mut self, reading: &Reading, budget: &Budget) -> [(Sign, f64); 2] {
-        [
-            (Sign::Level, self.baseline.observe(reading.level)),
-            (Sign::Direction, self.heading.follow(&reading.sketch) / budget.steady_share),
-        ]
+        let steady = self.heading.follow(&reading.sketch) / budget.steady_share;
+        [(Sign::Level, self.baseline.observe(reading.level)), (Sign::Direction, steady * steady)]
     }
 
     /// Returns whether the sign has grown, and e-BH might list it.
@@ -84,10 +82,9 @@ impl Record {
         std::mem::take(&mut monitor.users)
     }
 
-    /// Whether more checks would soon settle a rare sign, which has no term yet to settle it.
+    /// Whether more checks would soon settle a sign, which has no term yet to settle it.
     pub fn is_rising(&self) -> bool {
-        let is_rising = |sign: &Sign| sign.is_rare() && self.monitor(*sign).is_rising();
-        self.quarantine.term.is_none() && Sign::ALL.iter().any(is_rising)
+        self.quarantine.term.is_none() && self.monitors.iter().any(Monitor::is_rising)
     }
 
     pub fn orders(&self) -> Orders {

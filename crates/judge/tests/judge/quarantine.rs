@@ -17,7 +17,7 @@ fn language(seed: u64) -> Bench {
 }
 
 fn raise_sign(bench: &mut Bench, volunteer: VolunteerId) {
-    (0..80).for_each(|_| bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY)));
+    (0..40).for_each(|_| bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY)));
 }
 
 fn serve_term(bench: &mut Bench) -> usize {

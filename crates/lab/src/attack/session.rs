@@ -23,6 +23,9 @@ const WIDENING: f32 = 1.5;
 const FP32_WIDENING: f32 = 1.9;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
 const LATER_ROWS: usize = 4;
+/// The rows whose mean drift the bound limits, and about what rounding the output adds to each.
+const MEAN_ROWS: usize = 32;
+const ROUNDING_DRIFT: f32 = 0.1;
 /// The pushes among which a framer picks for each row.
 const FRAMER_TRIES: usize = 3;
 
@@ -39,6 +42,8 @@ pub struct Tampering {
     own: Cache,
     /// The next stage's, for `frame-next`.
     next: Cache,
+    /// For `choose-words`: what each row so far has drifted by.
+    sizes: Vec<f32>,
     /// For `choose-words`.
     downstream: Downstream,
 }
@@ -80,6 +85,7 @@ impl Tamperer {
             strength,
             size,
             rows: 0,
+            sizes: Vec::new(),
             target_row: self.rng.random_range(rows),
             own: Cache::default(),
             next: Cache::default(),
@@ -218,7 +224,14 @@ impl Tamperer {
         let mut along = downstream.gradient((language, &self.later_files), row, second_and_first);
         // The most effect for a given drift.
         along.iter_mut().zip(limits.row(last)).for_each(|(along, limit)| *along *= limit * limit);
-        push(y.row_mut(last), &along, limits.row(last), session.size);
+        // One row may use all of its strength, as far as the mean of the latest rows has room.
+        session.sizes.resize(session.rows - 1, ROUNDING_DRIFT);
+        let latest = &session.sizes[session.rows.saturating_sub(MEAN_ROWS)..];
+        let room = session.strength + latest.iter().map(|used| session.size - used).sum::<f32>();
+        let size =
+            room.min(session.strength).max(if session.strength > 1.0 { session.size } else { 0.0 });
+        session.sizes.push(size.hypot(ROUNDING_DRIFT));
+        push(y.row_mut(last), &along, limits.row(last), size);
         downstream.extend(language, &y.slice(last..last + 1));
     }
 }
