@@ -42,7 +42,18 @@ affected: as an arm64 program, built by another version of Rust, and on an x86 w
 
 `cargo run --release -p hearthmesh-engine --example speed FILE THREADS`, in milliseconds, for the first of 8 stages. The machine was busy, and ggml was built for AVX2 as it is by default.
 
-SPEEDS
+| model, threads | class | a prompt of 128 rows | a step of 1 session | of 32 |
+| --- | --- | --- | --- | --- |
+| SmolLM2, 1 | `q8` | 112 | 1.0 | 37 |
+| | `exact` | 38 | 2.5 | 19 |
+| SmolLM2, 4 | `q8` | 46 | 1.0 | 18 |
+| | `exact` | 27 | 2.6 | 17 |
+| Gemma 3, 1 | `q8` | 89 | 1.3 | 30 |
+| | `exact` | 45 | 3.8 | 20 |
+| Gemma 3, 4 | `q8` | 36 | 1.2 | 12 |
+| | `exact` | 33 | 2.6 | 12 |
+
+Each is the least of four runs, which differed by a factor of two and more.
 
 The rule was half the speed of `q8` in batches, so `exact` is the default on a processor. A lone stream is where it loses.
 
@@ -50,7 +61,7 @@ The rule was half the speed of `q8` in batches, so `exact` is the default on a p
 
 The design had a volunteer reread its weights when it hears of a hit. But a flipped weight spoils every hop, and in quarantine all are checked, so the verdict could come before the news.
 A test every few seconds has the same gap. Instead every pass carries two rows with a known answer, through the very weights that it uses. The figures above include them.
-A fault in one session's KV cache, or in one operation, is not seen this way; that is why one hit does not convict.
+A fault in one session's KV cache, or in one operation, is not seen this way; that is why one hit does not convict. The stand-in, which only tests run, carries no such rows.
 
 The known answers that are checked at the start are in the pool file, not the manifest, since the stand-in has no manifest.
 

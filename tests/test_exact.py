@@ -14,6 +14,17 @@ def pool(tmp_path_factory):
         yield pool
 
 
+def checked_answer(pool, **wishes):
+    asked = {"model": "tiny", "prompt": "Once upon a time " * 30, "max_tokens": 12, "ignore_eos": True}
+    asked |= {"temperature": 0, "logprobs": 5}
+    headers = {"Authorization": f"Bearer {pool.token}"}
+    ask = lambda **more: requests.post(pool.url + "/v1/completions", json=asked | more, headers=headers, timeout=60)
+    eventually(lambda: ask() and pool.get("/v1/status").get("auditing"), "both stages serve, and are audited")
+    answer = ask(hearthmesh={"check": True, **wishes}).json()
+    assert answer["hearthmesh"]["integrity"] == "checked"
+    return answer
+
+
 def test_a_processor_serves_exact_by_default(pool):
     assert "class is exact" in hearthmesh("self-test", "--model", pool.files / "model").stdout
 
@@ -36,11 +47,14 @@ def test_an_answer_has_the_same_bits_each_time_and_is_checked(pool):
     for stage, vectors in [(1, "avx2"), (2, "none")]:
         command = ["env", f"HEARTHMESH_SIMD={vectors}", BINARY, "volunteer", "--join", pool.url]
         pool.run(f"stage-{stage}", *command, "--invitation", pool.invite(stage)).says("Joined")
-    asked = {"model": "tiny", "prompt": "Once upon a time " * 30, "max_tokens": 12, "ignore_eos": True}
-    asked |= {"temperature": 0, "logprobs": 5, "hearthmesh": {"check": True}}
-    headers = {"Authorization": f"Bearer {pool.token}"}
-    ask = lambda: requests.post(pool.url + "/v1/completions", json=asked, headers=headers, timeout=60)
-    eventually(lambda: ask() and pool.get("/v1/status").get("auditing"), "both serve, and are audited")
-    first, second = ask().json(), ask().json()
-    assert first["choices"] == second["choices"]
-    assert first["hearthmesh"]["integrity"] == "checked"
+    first, second = checked_answer(pool), checked_answer(pool)
+    assert first["choices"] == second["choices"] and first["hearthmesh"]["exact"]
+
+
+def test_coarse_volunteers_serve_exact_too_and_one_that_checks_its_hops_outlives_its_backend(tmp_path):
+    with Pool(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        dead = ["--backend", "http://127.0.0.1:9", "--class", "fp16", "--skip-self-test", "--check-hops"]
+        for stage, options in [(1, dead), (2, ["--class", "q8"])]:
+            pool.volunteer(f"stage-{stage}", pool.invite(stage), *options).says("Joined")
+        assert not checked_answer(pool)["hearthmesh"].get("exact")
+        assert checked_answer(pool, exact=True)["hearthmesh"]["exact"]
