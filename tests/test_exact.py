@@ -33,7 +33,7 @@ def test_an_exact_pool_turns_a_coarse_volunteer_away(pool):
     pool.volunteer("coarse", pool.invite(1), "--class", "q8").says("does not take that class")
 
 
-@pytest.mark.parametrize("part, complaint", [("version = ", "of the reference"), ('stages = ["', "known answer")])
+@pytest.mark.parametrize("part, complaint", [("version = ", "of the reference"), ('answers = ["', "known answer")])
 def test_volunteers_and_auditors_of_another_reference_decline_to_start(pool, tmp_path, part, complaint):
     shutil.copytree(pool.files, tmp_path, dirs_exist_ok=True)
     file = tmp_path / "pool.toml"

@@ -21,14 +21,14 @@ pub struct KnownAnswers {
     /// Of its reference.
     pub version: u32,
     /// For each stage, the hash of its output for [`Model::known_input`].
-    pub stages: Vec<String>,
+    pub answers: Vec<String>,
 }
 
 impl KnownAnswers {
     /// This program's, on this machine.
     pub fn of(model: &Model) -> Result<Self, ModelError> {
         let stages = (0..model.stages()).map(|position| answer(model, position));
-        Ok(Self { version: VERSION, stages: stages.collect::<Result<_, _>>()? })
+        Ok(Self { version: VERSION, answers: stages.collect::<Result<_, _>>()? })
     }
 
     /// Loads the stage at `position`, and sees that it gives the same answer here.
@@ -38,7 +38,7 @@ impl KnownAnswers {
                 "the pool uses version {} of the reference, and this program {VERSION}",
                 self.version
             )
-        } else if self.stages.get(position) != Some(&answer(model, position)?) {
+        } else if self.answers.get(position) != Some(&answer(model, position)?) {
             format!("this machine does not compute stage {}'s known answer", position + 1)
         } else {
             return Ok(());

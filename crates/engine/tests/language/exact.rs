@@ -78,7 +78,7 @@ fn another_version_or_another_answer_is_refused() {
         known.check(&model, 1).unwrap();
         let later = KnownAnswers { version: known.version + 1, ..known.clone() };
         assert!(later.check(&model, 1).unwrap_err().to_string().contains("version"));
-        let swapped = KnownAnswers { stages: known.stages.into_iter().rev().collect(), ..known };
+        let swapped = KnownAnswers { answers: known.answers.into_iter().rev().collect(), ..known };
         assert!(swapped.check(&model, 1).unwrap_err().to_string().contains("known answer"));
     }
 }
