@@ -3,12 +3,13 @@
 import contextlib
 import re
 import socket
+import subprocess
 import threading
 
 import pytest
 import requests
 from by_hand import Pool
-from common import BINARY, eventually, hearthmesh
+from common import BINARY, ROOT, eventually, hearthmesh
 
 
 @pytest.fixture(scope="module")
@@ -123,3 +124,10 @@ def test_volunteers_who_brought_no_file_serve_a_completion(pool):
         pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, timeout=60
     )
     assert eventually(ask, "the gateway has heard of both").json()["usage"]["completion_tokens"] == 12
+
+
+def test_a_class_that_a_stages_usual_values_overflow_is_refused_there(tmp_path):
+    gemma = subprocess.check_output([ROOT / "scripts" / "fetch-models", "gemma"], text=True).strip()
+    with Pool(tmp_path, options=["--model", gemma]) as pool:
+        options = ["--invitation", pool.invite(3), "--class", "fp16", "--skip-self-test"]
+        pool.run("narrow", BINARY, "volunteer", "--join", pool.url, *options).says("does not take that class")

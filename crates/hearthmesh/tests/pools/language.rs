@@ -33,6 +33,25 @@ fn four_bit_weights_on_a_twentieth_of_sessions_are_flagged_with_or_without_hang_
     assert_eq!(report["also_promised"]["evidence_stands_alone"], true);
 }
 
+/// Its rows are too large for the next stage, which declines them. No such attempt is audited.
+#[test]
+fn a_volunteer_that_makes_its_neighbours_decline_loses_its_work() {
+    let (report, _) = drill(
+        r#"
+        duration_s = 10
+        pool = { model = "tiny", stages = 4, pipelines = 2, classes = { q8 = 1 } }
+        cheater = [{ volunteer = "s2-0", attack = "noise", strength = 9e9, share = 1 }]
+        [traffic]
+        rate = 20
+        rows = { median = 4, p99 = 16, max = 32 }
+        output_tokens = { median = 2, p99 = 4, max = 4 }
+        "#,
+    );
+    let (requests, spoilt) = (&report["requests"], report["cheaters"][0]["carried"].as_u64());
+    assert!((1..=requests["sent"].as_u64().unwrap() / 6).contains(&spoilt.unwrap()), "{spoilt:?}");
+    assert_eq!(requests["answered"], requests["sent"]);
+}
+
 /// The lines' delay makes each stream last for seconds, so every kill meets several.
 #[test]
 fn streams_are_whole_and_right_though_a_volunteer_of_each_stage_is_killed_in_turn() {
