@@ -16,8 +16,8 @@ from record import TYPES, as_q8, dithered, in_blocks, last_bit, load, run, stage
 from safetensors import safe_open
 from safetensors.torch import save_file
 
-# The limit is 0.2, and the choice of last bits needs some room too.
-DISTANCE = 0.18
+# Of the distance that is allowed. The choice of last bits needs some too.
+ROOM = 0.9
 NOISE = 2e-3
 
 
@@ -29,14 +29,14 @@ def distance(x, start, unit):
     return ((x - start) / unit).norm(dim=1) / (start / unit).norm(dim=1)
 
 
-def sensitise(exact, start, unit, weights, times, steps):
+def sensitise(exact, start, unit, weights, times, steps, near):
     """The rows near `start` on which noise does `times` the harm that it usually does."""
 
     def harm(x):
         noisy = x * (1 + NOISE * torch.randn_like(x))
         return ((run(exact, noisy) - run(exact, x) - (noisy - x)) * weights).norm(dim=1)
 
-    wanted, room = times * harm(start).median(), DISTANCE * (start / unit).norm(dim=1, keepdim=True)
+    wanted, room = times * harm(start).median(), ROOM * near * (start / unit).norm(dim=1, keepdim=True)
     move = torch.zeros_like(start, requires_grad=True)
     optimiser = torch.optim.Adam([move], lr=0.15 / start.shape[1] ** 0.5)
     for _ in range(steps):
@@ -104,6 +104,7 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("recordings", type=Path, nargs="+", help="of any stage but the first")
     parser.add_argument("--times", type=float, nargs="+", default=[2, 30])
+    parser.add_argument("--near", type=float, default=0.2, help="the published limit on distance")
     parser.add_argument("--steps", type=int, default=80)
     parser.add_argument("--dithers", type=int, default=4)
     args = parser.parse_args()
@@ -122,7 +123,7 @@ def main():
         victims = {name: stage_of(model, layers, TYPES[name]) for name in classes}
         victims = {name: as_q8(it) if name == "q8" else it for name, it in victims.items()}
         for times in args.times:
-            sensitive = sensitise(exact, start, unit, weights, times, args.steps)
+            sensitive = sensitise(exact, start, unit, weights, times, args.steps, args.near)
             along = gradients(exact, sensitive, weights)
             for name, victim in victims.items():
                 for how, x in attack(exact, victim, sensitive, name, *along):

@@ -9,7 +9,6 @@
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
-    mem::take,
     ops::Range,
     sync::Arc,
     thread,
@@ -40,10 +39,8 @@ const WIDEST: f32 = 4.0;
 const FIRST_PART: usize = 8;
 /// The reference, and then the stepped angles and each shadow over the first part and the whole.
 pub const PASSES_MAX: usize = 1 + (1 + SHADOWS) + (1 + SHADOWS).div_ceil(FIRST_PART);
-/// A hop that uses this share of what its mean may be gets a shadow, though it is inside without.
-const LOUD: f32 = 0.55;
-/// A row with a drift above this is a sign to the judge, so it gets shadows as a doubtful one does.
-const LOUD_ROW: f32 = 0.6;
+/// The judge takes a drift above this for a sign. So it gets shadows, though it is inside without.
+const LOUD: f32 = 0.6;
 
 /// A value above this share of the largest finite one may overflow, since it has errors of its own.
 const NEAR_OVERFLOW: f32 = 0.8;
@@ -176,25 +173,15 @@ impl Transformer {
             return (Measurement::new(Matrix::zeros(x.rows(), x.width()), beyond), 0);
         }
         let (mut allowance, mut computed) = (self.allowance(x, class), 0);
-        let mut drifts = allowance.drifts(y);
-        let doubtful = |drifts: &[f32]| {
-            let drifts = with_running_mean(drifts.into());
-            let hits = drifts.into_iter().enumerate().map(|(row, drift)| Hit { row, drift });
-            hits.filter(|hit| hit.drift > 1.0).collect::<Vec<_>>()
-        };
-        // Neighbours that share a hard input would pass for colluders, if no shadow allowed for it.
-        let mut is_loud = drifts.iter().sum::<f32>() > LOUD * MEAN_SHARE * x.rows() as f32;
-        let first = doubtful(&drifts).first().map(|hit| hit.row + 1);
-        let mut beyond = None;
-        for part in first.filter(|rows| rows * FIRST_PART <= x.rows()).into_iter().chain([x.rows()])
-        {
+        let (mut drifts, mut beyond) = (allowance.drifts(y), None);
+        let first = drifts.iter().position(|drift| *drift > 1.0).map(|row| (row + 1, 1.0));
+        let first = first.filter(|(rows, _)| rows * FIRST_PART <= x.rows());
+        for (part, limit) in first.into_iter().chain([(x.rows(), LOUD)]) {
             for index in 0..SHADOWS {
-                let last = doubtful(&drifts[..part]).pop().map(|hit| hit.row);
-                let loud = drifts.iter().rposition(|it| *it > LOUD_ROW && part == x.rows());
-                let last = last.max(loud).map(|row| row + 1);
-                let all = (part == x.rows() && take(&mut is_loud)).then_some(part);
-                let Some(x) = all.or(last).map(|rows| x.slice(0..rows)) else { break };
-                if index == 0
+                let Some(last) = drifts[..part].iter().rposition(|it| *it > limit) else { break };
+                let x = x.slice(0..last + 1);
+                // Not before the first shadow, which clears most hops.
+                if index == 1
                     && let Some(stepped) = self.stepped(&x, class)
                 {
                     allowance.take_stepped(stepped);
@@ -203,8 +190,8 @@ impl Transformer {
                 allowance.widen(self.noise_of(index, &allowance, &x));
                 (drifts, computed) = (allowance.drifts(y), computed + x.rows());
             }
-            beyond = doubtful(&drifts[..part]).first().copied();
-            if beyond.is_some() {
+            if let Some(row) = drifts[..part].iter().position(|drift| *drift > 1.0) {
+                beyond = Some(Hit { row, drift: drifts[row] });
                 break;
             }
         }
@@ -238,10 +225,11 @@ impl Allowance {
         })
     }
 
-    /// Each row's drift by itself.
     fn drifts(&self, y: &Matrix) -> Vec<f32> {
         let drifts = |row| self.around(row).map(move |bound| bound.drift(y.row(row)));
-        (0..y.rows()).map(|row| drifts(row).fold(f32::INFINITY, f32::min)).collect()
+        with_running_mean(
+            (0..y.rows()).map(|row| drifts(row).fold(f32::INFINITY, f32::min)).collect(),
+        )
     }
 
     /// What [`Measurement::error`] holds. Each row's is from the nearer of its two centres.
