@@ -19,7 +19,7 @@ use super::{
 use crate::{inputs::vector, scenario::Attack};
 
 /// Shadows widen about nine rows' bounds in ten by less than this, on SmolLM2 and the tiny model.
-const WIDENING: f32 = 1.5;
+const WIDENING: f32 = 1.8;
 const FP32_WIDENING: f32 = 1.9;
 /// An attack on one row hits the prompt's first step, or as often one of so many rows after it.
 const LATER_ROWS: usize = 4;

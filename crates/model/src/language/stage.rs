@@ -31,9 +31,7 @@ use crate::{
 };
 
 const SHADOWS: usize = 12;
-/// A row whose shadows err by more than this many usual errors may be about to tip over, which is
-/// rare and goes far. So its bound grows with the square of their error, up to the widest.
-const SENSITIVE: f32 = 2.0;
+/// The most by which a sensitive row's bound is widened.
 const WIDEST: f32 = 4.0;
 /// Most cheats show in the first rows. So a doubt in this first part of a session is settled there.
 const FIRST_PART: usize = 8;
@@ -90,10 +88,14 @@ struct Allowance {
     may_overflow: bool,
 }
 
-/// How many times its usual error, or its shadows', a row may err by. Engines of 16 bits round at
-/// fewer places than shadows do, and the bound has to be tight for them too.
-fn times(class: Class) -> f32 {
-    if matches!(class, Class::Fp16 | Class::Bf16) { 3.2 } else { 4.0 }
+/// What a row may err by, if its shadows err by `noise` at most. Both are in usual errors.
+fn limit(class: Class, noise: f32) -> f32 {
+    // Engines of 16 bits round at fewer places than shadows do, and the bound is tight for them too.
+    let times = if matches!(class, Class::Fp16 | Class::Bf16) { 3.2 } else { 4.0 };
+    // Above this a row errs in few directions, or is about to tip over, so its error has a long tail
+    // that a dozen shadows miss. In `fp32`, angles bring most late rows near it.
+    let sensitive = noise / if class == Class::Fp32 { 2.0 } else { 1.4 };
+    times * noise * (sensitive * sensitive).clamp(1.0, WIDEST)
 }
 
 impl Transformer {
@@ -131,7 +133,7 @@ impl Transformer {
     pub fn least_limits(&self, position: usize, x: &Matrix, y: &Matrix, class: Class) -> Matrix {
         let mut limits = self.calibration.weights(position, x, y, class.or_fp32());
         let root = (self.width() as f32).sqrt();
-        limits.values_mut().iter_mut().for_each(|it| *it = times(class) / (*it * root));
+        limits.values_mut().iter_mut().for_each(|it| *it = limit(class, 1.0) / (*it * root));
         limits
     }
 
@@ -212,8 +214,7 @@ impl Allowance {
     }
 
     fn scales(&self, row: usize) -> impl Iterator<Item = f32> {
-        let noise = self.noise[row];
-        let limit = times(self.class) * noise * (noise / SENSITIVE).clamp(1.0, WIDEST);
+        let limit = limit(self.class, self.noise[row]);
         self.weights.row(row).iter().map(move |weight| weight / limit)
     }
 
