@@ -6,6 +6,8 @@
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
+use crate::Budget;
+
 /// Clean hops that are averaged before the baseline learns from them.
 const EPOCH_HOPS: usize = 64;
 /// Drift may average this multiple of the baseline, since inputs differ.
@@ -30,14 +32,14 @@ pub(crate) struct Baseline {
 impl Baseline {
     /// Starts from the level of the class's noisiest machine on ordinary inputs, as the model
     /// crate's example `levels` prints it.
-    pub fn of(class: Class) -> Self {
-        let level = match class {
+    pub fn of(class: Class, budget: &Budget) -> Self {
+        let level = budget.honest_level.unwrap_or(match class {
             Class::Exact => LEVEL_MIN,
             Class::Fp32 => 0.21,
             Class::Tf32 => 0.25,
             Class::Fp16Acc16 => 0.31,
             Class::Fp16 | Class::Bf16 | Class::Q8 => 0.34,
-        };
+        });
         Self { level, class_level: level, recent: Vec::new(), next: 0 }
     }
 

@@ -30,19 +30,27 @@ pub struct Budget {
     /// The most of an honest error's square that lies along those before it, in root mean square.
     /// Only a sign rests on this.
     pub steady_share: f64,
+    /// Where every baseline starts, if the model's classes do not differ in that. Likewise.
+    pub honest_level: Option<f32>,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         // The stand-in's bound is meant to hold always. This is the margin for a flipped bit.
-        Self { false_blame: 1e-6, glitch_rate: 1.0 / (1u64 << 48) as f64, steady_share: 1.0 / 12.0 }
+        Self {
+            false_blame: 1e-6,
+            glitch_rate: 1.0 / (1u64 << 48) as f64,
+            steady_share: 1.0 / 12.0,
+            honest_level: None,
+        }
     }
 }
 
 impl Budget {
     /// For a language model, whose bound rests on samples: see `docs/noise-bound.md` for those.
     /// Its engines round weights, so that up to a quarter of their errors is steady on prose.
-    pub const LANGUAGE: Self = Self { false_blame: 1e-6, glitch_rate: 1e-4, steady_share: 0.5 };
+    pub const LANGUAGE: Self =
+        Self { false_blame: 1e-6, glitch_rate: 1e-4, steady_share: 0.5, honest_level: Some(0.34) };
 
     /// What promise 1 allows a pool that serves `model`.
     pub fn of(model: &Model) -> Self {

@@ -204,13 +204,13 @@ impl Judge {
     fn enrol(&mut self, enrolment: &Enrolment) -> Option<Verdict> {
         match self.membership.enrol(enrolment) {
             Enrolled::Newcomer(volunteer) => {
-                self.records.open(volunteer, enrolment.key, enrolment.class);
+                self.records.open(volunteer, enrolment.key, enrolment.class, &self.budget);
                 // It may be back after it was forgotten, with a term to finish.
                 self.with_terms.insert(volunteer);
                 self.give_orders(volunteer);
             }
             Enrolled::Readmitted(volunteer, former) => {
-                self.records.open(volunteer, enrolment.key, enrolment.class);
+                self.records.open(volunteer, enrolment.key, enrolment.class, &self.budget);
                 let verdict = self.verdict(VerdictKind::Readmitted, volunteer, None)?;
                 return Some(Verdict { formerly: Some(former), ..verdict });
             }
@@ -218,7 +218,7 @@ impl Judge {
             Enrolled::Reclassed(volunteer) => {
                 if let Some(record) = self.records.get_mut(volunteer) {
                     (record.class, record.baseline) =
-                        (enrolment.class, Baseline::of(enrolment.class));
+                        (enrolment.class, Baseline::of(enrolment.class, &self.budget));
                 }
             }
             Enrolled::Known(_) | Enrolled::Refused => {}

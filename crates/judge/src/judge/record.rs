@@ -41,7 +41,7 @@ pub(super) struct Records {
 }
 
 impl Record {
-    fn new(key: PublicKey, class: Class) -> Self {
+    fn new(key: PublicKey, class: Class, budget: &Budget) -> Self {
         Self {
             key,
             class,
@@ -49,7 +49,7 @@ impl Record {
             quarantine: Quarantine::default(),
             look_backs: 0,
             readings: 0,
-            baseline: Baseline::of(class),
+            baseline: Baseline::of(class, budget),
             heading: Heading::default(),
             monitors: Default::default(),
             listed_for: None,
@@ -99,8 +99,8 @@ impl Record {
 }
 
 impl Records {
-    pub fn open(&mut self, volunteer: VolunteerId, key: PublicKey, class: Class) {
-        let mut record = Box::new(Record::new(key, class));
+    pub fn open(&mut self, volunteer: VolunteerId, key: PublicKey, class: Class, budget: &Budget) {
+        let mut record = Box::new(Record::new(key, class, budget));
         if let Some(earlier) = self.shelved.remove(&key) {
             (record.hits, record.quarantine) = (earlier.hits, earlier.quarantine);
             record.look_backs = earlier.look_backs;
