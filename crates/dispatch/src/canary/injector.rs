@@ -11,7 +11,6 @@ use super::{
     SHARE, Shape,
     gaps::{Gaps, Proposal},
     shapes::Shapes,
-    sizes::Sizes,
 };
 
 /// A plan is drawn ahead, and anew after this many live requests, so that it keeps up with them.
@@ -30,7 +29,6 @@ pub struct Injector {
     timer_lag_us: u64,
     upcoming: Option<Shape>,
     requests_since_planned: u32,
-    sizes: Sizes,
     shapes: Shapes,
     context: u32,
 }
@@ -46,7 +44,6 @@ impl Injector {
             timer_lag_us: 0,
             upcoming: None,
             requests_since_planned: 0,
-            sizes: Sizes::new(),
             shapes: Shapes::default(),
             context,
         }
@@ -57,14 +54,12 @@ impl Injector {
     ///
     /// It is `queued` if the gateway has been busy ever since the trip before it.
     #[must_use]
-    pub fn handle_arrival(&mut self, now_us: u64, queued: bool, rows: u32) -> Option<Shape> {
+    pub fn handle_arrival(&mut self, now_us: u64, queued: bool, _rows: u32) -> Option<Shape> {
         let joins = self.next_joins_clump();
         let leads = self.gaps.handle_live(now_us, queued, &mut self.rng);
         self.gaps.owe(SHARE);
         let ahead = if joins || leads { self.plan() } else { None };
         self.next = self.gaps.propose(&mut self.rng);
-        self.sizes.learn(now_us, rows);
-        self.shapes.handle_arrival(rows);
         self.requests_since_planned += 1;
         let is_stale = self.upcoming.is_none() || self.requests_since_planned >= PLAN_LASTS;
         if is_stale && ahead.is_none() {
@@ -121,6 +116,6 @@ impl Injector {
     }
 
     fn draw(&mut self) -> Option<Shape> {
-        self.shapes.draw(self.sizes.draw(&mut self.rng)?, self.context, &mut self.rng)
+        self.shapes.draw(self.context, &mut self.rng)
     }
 }

@@ -9,11 +9,9 @@
 
 mod gaps;
 mod injector;
-mod precedents;
 mod prompts;
 mod ring;
 mod shapes;
-mod sizes;
 
 pub use injector::Injector;
 pub use prompts::{BUILT_IN_CORPUS, EmptyCorpus, Prompts, rows};
