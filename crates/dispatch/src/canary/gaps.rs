@@ -15,10 +15,12 @@
 //! The last two keep their place in the order of requests however late a busy gateway's timers
 //! are. In a silence no canary is sent at all.
 
+use std::collections::VecDeque;
+
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::{SHARE, ring::Ring};
+use super::SHARE;
 
 /// Gaps remembered for each pace.
 const REMEMBERED: usize = 128;
@@ -54,7 +56,7 @@ pub(super) struct Proposal {
 /// What followed earlier trips.
 #[derive(Default)]
 pub(super) struct Gaps {
-    by_pace: FxHashMap<Pace, Ring<Gap, REMEMBERED>>,
+    by_pace: FxHashMap<Pace, VecDeque<Gap>>,
     /// The gap before the last live request, until it is known what followed.
     open: Option<(Pace, Gap)>,
     last_trip_us: Option<u64>,
@@ -85,7 +87,9 @@ impl Gaps {
         let is_pause = !queued && length_us >= SHORTEST_PAUSE_US;
         let gap = Gap { length_us, is_pause, then_paused: true };
         if let Some((pace, before)) = self.open.replace((self.pace(), gap)) {
-            self.by_pace.entry(pace).or_default().push(Gap { then_paused: is_pause, ..before });
+            let gaps = self.by_pace.entry(pace).or_default();
+            gaps.truncate(REMEMBERED - 1);
+            gaps.push_front(Gap { then_paused: is_pause, ..before });
         }
         self.handle_trip(now_us, is_pause);
         is_pause
@@ -126,7 +130,8 @@ impl Gaps {
 
     /// A gap at random, if it is short.
     fn short_gap_us(&self, rng: &mut impl Rng) -> Option<u32> {
-        let gap = self.by_pace.get(&self.pace())?.pick(rng)?;
+        let gaps = self.by_pace.get(&self.pace())?;
+        let gap = gaps[rng.random_range(0..gaps.len())];
         (!gap.is_pause).then_some(gap.length_us)
     }
 
@@ -136,12 +141,12 @@ impl Gaps {
         if chances > MOST_CHANCES {
             return None;
         }
-        let (gaps, mut left) = (self.by_pace.get(&self.pace())?.values(), chances - 1.0);
+        let (gaps, mut left) = (self.by_pace.get(&self.pace())?, chances - 1.0);
         let k = (1..=gaps.len()).find(|&k| {
             left -= 1.0 / k as f64;
             left < 0.0
         })?;
-        let gap = *gaps.to_vec().select_nth_unstable(gaps.len() - k).1;
+        let gap = *Vec::from(gaps.clone()).select_nth_unstable(gaps.len() - k).1;
         (gap.is_pause && (gap.then_paused || self.clump_is_chance(rng))).then_some(gap.length_us)
     }
 
@@ -151,7 +156,7 @@ impl Gaps {
     fn clump_is_chance(&self, rng: &mut impl Rng) -> bool {
         let Some(gaps) = self.by_pace.get(&(self.pace().0, true)) else { return true };
         let lengths_us = |is_pause: bool| {
-            let gaps = gaps.values().iter().filter(move |gap| gap.is_pause == is_pause);
+            let gaps = gaps.iter().filter(move |gap| gap.is_pause == is_pause);
             gaps.map(|gap| f64::from(gap.length_us))
         };
         let mut short_us: Vec<f64> = lengths_us(false).collect();

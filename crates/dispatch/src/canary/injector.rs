@@ -30,13 +30,11 @@ pub struct Injector {
     upcoming: Option<Shape>,
     requests_since_planned: u32,
     shapes: Shapes,
-    context: u32,
 }
 
 impl Injector {
-    /// Knows nothing yet, so it sends nothing until a session has ended. No canary has more rows
-    /// than `context`.
-    pub fn new(seed: [u8; 32], context: u32) -> Self {
+    /// Knows nothing yet, so it sends nothing until a session has ended.
+    pub fn new(seed: [u8; 32]) -> Self {
         Self {
             rng: ChaCha12Rng::from_seed(seed),
             gaps: Gaps::default(),
@@ -44,33 +42,40 @@ impl Injector {
             timer_lag_us: 0,
             upcoming: None,
             requests_since_planned: 0,
-            shapes: Shapes::default(),
-            context,
+            shapes: Shapes::new(),
         }
     }
 
-    /// A live request is about to start its first trip. Gives a canary that is to go just ahead of
-    /// it, if any, and changes [`next_due_us`](Self::next_due_us).
+    /// A live request is about to start its first trip. Gives its number, and any canary that is to
+    /// go just ahead of it. Changes [`next_due_us`](Self::next_due_us).
     ///
     /// It is `queued` if the gateway has been busy ever since the trip before it.
     #[must_use]
-    pub fn handle_arrival(&mut self, now_us: u64, queued: bool, _rows: u32) -> Option<Shape> {
+    pub fn handle_arrival(&mut self, now_us: u64, queued: bool, rows: u32) -> (u64, Option<Shape>) {
         let joins = self.next_joins_clump();
         let leads = self.gaps.handle_live(now_us, queued, &mut self.rng);
         self.gaps.owe(SHARE);
         let ahead = if joins || leads { self.plan() } else { None };
         self.next = self.gaps.propose(&mut self.rng);
+        let number = self.shapes.handle_arrival(rows);
         self.requests_since_planned += 1;
         let is_stale = self.upcoming.is_none() || self.requests_since_planned >= PLAN_LASTS;
         if is_stale && ahead.is_none() {
             (self.upcoming, self.requests_since_planned) = (self.draw(), 0);
         }
-        ahead
+        (number, ahead)
     }
 
-    /// A user's session has ended, and not by a failure.
-    pub fn handle_end(&mut self, shape: Shape) {
-        self.shapes.handle_end(shape);
+    /// The request with this `number` has ended. Its `shape` is that of its first choice; one that
+    /// failed has none.
+    pub fn handle_end(&mut self, number: u64, shape: Option<Shape>) {
+        self.shapes.handle_end(number, shape);
+    }
+
+    /// The sessions that a canary of this `shape` begins at once: one for each of its choices.
+    pub fn sessions(&mut self, shape: Shape) -> Vec<Shape> {
+        let siblings = (1..shape.choices).map(|_| self.shapes.draw_sibling(shape, &mut self.rng));
+        [shape].into_iter().chain(siblings).collect()
     }
 
     /// The plan for a canary that comes soon, so that its input can be made ahead.
@@ -116,6 +121,6 @@ impl Injector {
     }
 
     fn draw(&mut self) -> Option<Shape> {
-        self.shapes.draw(self.context, &mut self.rng)
+        self.shapes.draw(&mut self.rng)
     }
 }

@@ -9,8 +9,8 @@
 
 mod gaps;
 mod injector;
+mod lengths;
 mod prompts;
-mod ring;
 mod shapes;
 
 pub use injector::Injector;

@@ -1,13 +1,24 @@
-//! What a canary is like, apart from its words: a recent user's session, sometimes a little altered.
+//! What a canary is like, apart from its words. Its two lengths are drawn from a prediction of the
+//! next user's. All else is copied from a recent session of about those lengths.
+//!
+//! Invariant: answers are learned in the order in which their sessions began, as far as that can be
+//! waited for. After a burst the short ones all end first, and would pass for a trend.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use hearthmesh_model::text::Sampling;
 use rand::Rng;
 
+use super::lengths::Lengths;
+
+/// Sessions that are remembered, and how many of them are searched for the one that is most alike.
 const REMEMBERED: usize = 4096;
-/// This share of canaries have their lengths moved by up to a tenth, since users' are often new.
-const MOVED: f64 = 0.3;
+const SEARCHED: usize = 128;
+/// A session that goes on is waited for until so many later ones wait, or half of all there have been.
+const WAITING_MAX: u64 = 4096;
 
 /// All of a session that a volunteer could see or time, apart from its words.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -18,6 +29,8 @@ pub struct Shape {
     pub answer: u32,
     /// If the user hung up: how long after the last of those, or after the start.
     pub hung_up: Option<Duration>,
+    /// How many sessions its request began at once, with prompts of one length.
+    pub choices: u32,
     /// It asked for `exact`.
     pub exact: bool,
     /// Its user read tokens as they came.
@@ -35,6 +48,7 @@ impl Default for Shape {
         Self {
             prompt: 1,
             answer: 1,
+            choices: 1,
             hung_up: None,
             exact: false,
             streams: false,
@@ -44,29 +58,77 @@ impl Default for Shape {
     }
 }
 
-/// The latest users' sessions, newest first.
-#[derive(Default)]
+/// What users' sessions have been like.
 pub(super) struct Shapes {
+    prompts: Lengths<1>,
+    answers: Lengths<2>,
+    arrivals: u64,
+    /// By their numbers. None has yet to end.
+    waiting: BTreeMap<u64, Option<Shape>>,
+    /// The latest is first.
     ended: VecDeque<Shape>,
 }
 
 impl Shapes {
-    /// A user's session has ended, and not by a failure.
-    pub(super) fn handle_end(&mut self, shape: Shape) {
-        self.ended.truncate(REMEMBERED - 1);
-        self.ended.push_front(shape);
+    pub(super) fn new() -> Self {
+        let (arrivals, waiting, ended) = Default::default();
+        Self { prompts: Lengths::new(), answers: Lengths::new(), arrivals, waiting, ended }
+    }
+
+    /// A user's session begins, with so many tokens. Gives its number.
+    pub(super) fn handle_arrival(&mut self, prompt: u32) -> u64 {
+        self.prompts.learn([0], prompt);
+        self.arrivals += 1;
+        self.waiting.insert(self.arrivals, None);
+        self.learn_answers();
+        self.arrivals
+    }
+
+    /// The session with this number has ended. One that failed has no shape.
+    pub(super) fn handle_end(&mut self, number: u64, shape: Option<Shape>) {
+        self.waiting.remove(&number);
+        self.waiting.extend(shape.map(|shape| (number, Some(shape))));
+        self.learn_answers();
+    }
+
+    fn learn_answers(&mut self) {
+        let given_up = self.arrivals - WAITING_MAX.min(self.arrivals / 2);
+        while let Some(first) = self.waiting.first_entry()
+            && (first.get().is_some() || *first.key() <= given_up)
+        {
+            let Some(shape) = first.remove() else { continue };
+            self.answers.learn(contexts(shape.prompt), shape.answer);
+            self.ended.truncate(REMEMBERED - 1);
+            self.ended.push_front(shape);
+        }
+    }
+
+    /// Another choice of the request that `shape` is of. A user hangs up on all of them at once.
+    pub(super) fn draw_sibling(&self, mut shape: Shape, rng: &mut impl Rng) -> Shape {
+        if shape.hung_up.is_none() {
+            shape.answer = self.answers.draw(contexts(shape.prompt), rng).max(1);
+        }
+        shape.sampling.seed = rng.random();
+        shape
     }
 
     /// None until a session has ended.
-    pub(super) fn draw(&self, context: u32, rng: &mut impl Rng) -> Option<Shape> {
-        let mut shape = *self.ended.get(rng.random_range(0..self.ended.len().max(1)))?;
-        if rng.random_bool(MOVED) {
-            for length in [&mut shape.prompt, &mut shape.answer] {
-                let moved = f64::from(*length) * rng.random_range(0.9..1.1);
-                *length = (moved.round() as u32).clamp(1, context);
-            }
-        }
-        shape.sampling.seed = rng.random();
-        Some(shape)
+    pub(super) fn draw(&self, rng: &mut impl Rng) -> Option<Shape> {
+        let prompt = self.prompts.draw([0], rng).max(1);
+        let answer = self.answers.draw(contexts(prompt), rng);
+        let apart = |a: u32, b: u32| a.abs_diff(b) as f32 / (a + b + 1) as f32;
+        let unlike = |it: &Shape| apart(it.prompt, prompt) + apart(it.answer, answer);
+        let count = self.ended.len();
+        let some = (0..SEARCHED.min(count)).map(|_| self.ended[rng.random_range(0..count)]);
+        let like = some.min_by(|a, b| unlike(a).total_cmp(&unlike(b)))?;
+        // Only a user who hangs up gets no token.
+        let answer = answer.max(like.hung_up.is_none().into());
+        let sampling = Sampling { seed: rng.random(), ..like.sampling };
+        Some(Shape { prompt, answer, sampling, ..like })
     }
+}
+
+/// What an answer's length follows: the prompt's to half an octave, and the prompt's exactly.
+fn contexts(prompt: u32) -> [u32; 2] {
+    [u64::from(prompt.max(1)).pow(2).ilog2(), prompt]
 }

@@ -1,4 +1,4 @@
-use std::{f64::consts::TAU, ops::Range};
+use std::ops::Range;
 
 use hearthmesh_dispatch::{
     RecentInputs,
@@ -11,8 +11,8 @@ const SECOND_US: u64 = 1_000_000;
 
 /// One that has seen a session end.
 fn injector(seed: u8) -> Injector {
-    let mut injector = Injector::new([seed; 32], u32::MAX);
-    injector.handle_end(Shape::default());
+    let mut injector = Injector::new([seed; 32]);
+    injector.handle_end(0, Some(Shape::default()));
     injector
 }
 
@@ -38,7 +38,7 @@ fn canaries(seed: u8, times_us: &[u64]) -> Vec<(u64, Shape)> {
             sent.push((due_us, schedule.poll(due_us).unwrap()));
         }
         if now_us < u64::MAX {
-            sent.extend(schedule.handle_arrival(now_us, false, 8).map(|plan| (now_us, plan)));
+            sent.extend(schedule.handle_arrival(now_us, false, 8).1.map(|plan| (now_us, plan)));
         }
     }
     sent
@@ -127,8 +127,8 @@ fn sizes(live: &[u32]) -> Vec<(usize, u32)> {
     for (number, (rows, now_us)) in live.iter().zip(arrivals(2000, |_| 200.0)).enumerate() {
         let due_us = schedule.next_due_us().filter(|due_us| *due_us <= now_us);
         let alone = due_us.and_then(|due_us| schedule.poll(due_us));
-        let ahead = schedule.handle_arrival(now_us, false, *rows);
-        schedule.handle_end(Shape { prompt: *rows, ..Shape::default() });
+        let (arrival, ahead) = schedule.handle_arrival(now_us, false, *rows);
+        schedule.handle_end(arrival, Some(Shape { prompt: *rows, ..Shape::default() }));
         sent.extend(alone.into_iter().chain(ahead).map(|plan| (number, plan.prompt)));
     }
     sent
@@ -153,20 +153,6 @@ fn canaries_soon_follow_a_change_of_sizes() {
     let live: Vec<u32> = (0..200_000).map(|at| least(at) + rng.random_range(0..20)).collect();
     let behind = sizes(&live).into_iter().filter(|(number, rows)| *rows < least(*number)).count();
     assert!(behind < 9 * 8, "{behind} canaries of an earlier size, in 9 changes");
-}
-
-#[test]
-fn canaries_do_not_lag_behind_a_drift_of_sizes_that_has_come_before() {
-    const PERIOD: usize = 4000;
-    let mut rng = StdRng::seed_from_u64(4);
-    let angle = |at: usize| TAU * at as f64 / PERIOD as f64;
-    let size = |at| if rng.random_bool(0.5 + 0.3 * angle(at).sin()) { 32 } else { 2 };
-    let live: Vec<u32> = (0..390_000).map(size).collect();
-    let sent: Vec<_> = sizes(&live).into_iter().filter(|(at, _)| *at > 10 * PERIOD).collect();
-    // Canaries that lag are too small while sizes grow, and too large while they shrink.
-    let lag = |(at, rows): &(usize, u32)| angle(*at).cos() * if *rows == 2 { 1.0 } else { -1.0 };
-    let mean = sent.iter().map(lag).sum::<f64>() / sent.len() as f64;
-    assert!(mean.abs() < 0.025, "{mean}");
 }
 
 #[test]

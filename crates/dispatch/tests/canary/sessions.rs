@@ -16,6 +16,7 @@ fn live(rng: &mut StdRng) -> Shape {
     let plain = Shape {
         prompt: 512,
         answer: 128,
+        choices: 1,
         hung_up: None,
         exact: false,
         streams: false,
@@ -60,7 +61,7 @@ fn canaries_are_shaped_like_live_sessions_and_are_twins_no_more_often() {
     let (mut rng, mut gaps, mut compared) = (StdRng::seed_from_u64(0), [0; 9], 0);
     // Young gateways, which have the least to go on.
     for _ in 0..12 {
-        let mut injector = Injector::new(rng.random(), 8192);
+        let mut injector = Injector::new(rng.random());
         let mut past = Vec::new();
         for index in 0..1500 {
             let real = live(&mut rng);
@@ -70,8 +71,8 @@ fn canaries_are_shaped_like_live_sessions_and_are_twins_no_more_often() {
                     *gap += i32::from(clue(&canary, &past)) - i32::from(clue(&real, &past));
                 }
             }
-            _ = injector.handle_arrival(index * 10_000, false, real.prompt);
-            injector.handle_end(real);
+            let (number, _) = injector.handle_arrival(index * 10_000, false, real.prompt);
+            injector.handle_end(number, Some(real));
             past.push(real);
         }
     }
@@ -79,6 +80,61 @@ fn canaries_are_shaped_like_live_sessions_and_are_twins_no_more_often() {
     let aucs: Vec<_> = clues.iter().map(|it| it.0).zip(aucs).collect();
     println!("{aucs:.3?}");
     assert!(aucs.iter().all(|(_, auc)| *auc <= 0.52));
+}
+
+#[test]
+fn answers_that_end_shortest_first_after_a_burst_are_not_taken_for_a_trend() {
+    let (mut rng, mut injector) = (StdRng::seed_from_u64(1), Injector::new([1; 32]));
+    let mut answers = Vec::new();
+    for burst in 0..40 {
+        let mut sessions = Vec::new();
+        for _ in 0..500 {
+            let (number, _) = injector.handle_arrival(burst * 1_000_000, true, 10);
+            sessions.push((rng.random_range(1..=100), number));
+            answers.extend(injector.upcoming().filter(|_| burst > 1).map(|it| it.answer));
+        }
+        sessions.sort_unstable();
+        for (answer, number) in sessions {
+            injector.handle_end(number, Some(Shape { prompt: 10, answer, ..Shape::default() }));
+        }
+    }
+    let mean = f64::from(answers.iter().sum::<u32>()) / answers.len() as f64;
+    assert!((46.0..55.0).contains(&mean), "{mean}");
+}
+
+#[test]
+fn a_session_that_never_ends_keeps_no_canary_from_being_made() {
+    let mut injector = Injector::new([1; 32]);
+    for now_us in 0..10 {
+        let (number, _) = injector.handle_arrival(now_us, false, 10);
+        if number > 2 {
+            injector.handle_end(number, Some(Shape::default()));
+        }
+    }
+    assert!(injector.upcoming().is_some());
+}
+
+#[test]
+fn canaries_have_as_many_choices_as_users_ask_for_each_with_an_answer_of_its_own() {
+    let (mut rng, mut injector) = (StdRng::seed_from_u64(2), Injector::new([1; 32]));
+    let (mut canaries, mut with_four, mut all_alike) = (0, 0, 0);
+    for index in 0..50_000 {
+        let (number, _) = injector.handle_arrival(index * 1000, false, 10);
+        let (answer, choices) =
+            (rng.random_range(1..=100), if rng.random_bool(0.3) { 4 } else { 1 });
+        let shape = Shape { prompt: 10, answer, choices, ..Shape::default() };
+        injector.handle_end(number, Some(shape));
+        let Some(canary) = injector.upcoming() else { continue };
+        let sessions = injector.sessions(canary);
+        assert!(sessions.iter().all(|it| it.prompt == canary.prompt));
+        canaries += 1;
+        if sessions.len() == 4 {
+            with_four += 1;
+            all_alike += u32::from(sessions.iter().all(|it| it.answer == canary.answer));
+        }
+    }
+    let share = f64::from(with_four) / f64::from(canaries);
+    assert!((0.26..0.34).contains(&share) && all_alike < 10, "{share}, {all_alike}");
 }
 
 #[test]

@@ -73,7 +73,7 @@ struct Gateway<'a> {
     injector: Injector,
     /// When it has sent all that it was given.
     free_us: u64,
-    /// Users' sessions, by when they end and began.
+    /// Users' sessions, by when they end and their numbers.
     under_way: BTreeMap<[u64; 2], Shape>,
     trips: Vec<(Sight, Origin)>,
 }
@@ -81,7 +81,7 @@ struct Gateway<'a> {
 impl<'a> Gateway<'a> {
     fn new(scenario: &'a Scenario, inputs: Option<&'a Inputs>, index: usize) -> Self {
         let mut rng = scenario.rng("rehearsal", index as u64);
-        let injector = Injector::new(rng.random(), scenario.traffic.rows.max as u32);
+        let injector = Injector::new(rng.random());
         Self {
             scenario,
             inputs,
@@ -107,15 +107,16 @@ impl<'a> Gateway<'a> {
             let (now_us, shape) = (time_us(arrival).max(self.free_us), shape(arrival));
             while let Some(ended) = self.under_way.first_entry().filter(|it| it.key()[0] <= now_us)
             {
-                self.injector.handle_end(ended.remove());
+                self.injector.handle_end(ended.key()[1], Some(ended.remove()));
             }
             let queued = now_us == self.free_us;
-            if let Some(shape) = self.injector.handle_arrival(now_us, queued, shape.prompt) {
+            let (number, ahead) = self.injector.handle_arrival(now_us, queued, shape.prompt);
+            if let Some(shape) = ahead {
                 self.inject(now_us, shape);
             }
             let sent_us = now_us.max(self.free_us);
             self.forward(sent_us, arrival, origin(arrival));
-            self.under_way.insert([sent_us + u64::from(shape.answer) * TOKEN_US, sent_us], shape);
+            self.under_way.insert([sent_us + u64::from(shape.answer) * TOKEN_US, number], shape);
         }
     }
 
@@ -185,6 +186,7 @@ fn shape(arrival: &Arrival) -> Shape {
         prompt: arrival.input.rows as u32,
         answer: arrival.cancel_after.unwrap_or(arrival.input.output) as u32,
         hung_up: arrival.cancel_after.map(|_| Duration::ZERO),
+        exact: arrival.exact,
         ..Shape::default()
     }
 }

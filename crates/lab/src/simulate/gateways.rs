@@ -78,7 +78,7 @@ impl Gateway {
             deferred: Vec::new(),
             counted_from_us: 0,
             calm_from_us: 0,
-            injector: Injector::new(seed("schedule"), u32::MAX),
+            injector: Injector::new(seed("schedule")),
             recent: RecentInputs::default(),
         }
     }
@@ -112,8 +112,9 @@ impl World<'_> {
             let mut hash = [0; 32];
             hash[..8].copy_from_slice(&input.seed.to_le_bytes());
             job.cargo.repeat = gateway.recent.note(&hash);
-            let ahead =
+            let (number, ahead) =
                 gateway.injector.handle_arrival(self.agenda.now_us(), false, input.rows as u32);
+            job.arrival = number;
             self.plan_canary(index);
             if let Some(shape) = ahead {
                 self.inject_canary(index, shape);
@@ -171,6 +172,7 @@ impl World<'_> {
                 seed: self.bench.secret_number(),
                 hot: None,
             },
+            arrival: 0,
             cancel_after: hung_up.map(|_| answer as usize),
             cargo: Cargo { canary: true, exact, streams, ..Cargo::default() },
         };

@@ -26,6 +26,8 @@ pub struct Job {
     pub input: InputPlan,
     /// The tokens after which its user hangs up.
     pub cancel_after: Option<usize>,
+    /// Its number at the injector, which counts users' requests from 1.
+    pub arrival: u64,
     pub cargo: Cargo,
 }
 
@@ -102,6 +104,7 @@ impl Job {
             due_us,
             input: arrival.input,
             cancel_after: arrival.cancel_after,
+            arrival: 0,
             cargo: Cargo {
                 user: Some(arrival.user.into()),
                 exact: arrival.exact,
@@ -315,6 +318,7 @@ impl World<'_> {
                 }
                 let job = self.gateways[index].forget(number);
                 if result.is_err_and(|why| why != SessionError::Cancelled) {
+                    self.gateways[index].injector.handle_end(job.arrival, None);
                     self.fail(&job);
                 }
             }
@@ -364,14 +368,17 @@ impl World<'_> {
                 self.careers[altered.career].handle_answer(trip, audited);
             }
         }
-        gateway.injector.handle_end(Shape {
-            prompt: job.input.rows as u32,
-            answer: *released as u32,
-            hung_up: job.cancel_after.map(|_| Duration::ZERO),
-            exact: job.cargo.exact,
-            streams: job.cargo.streams,
-            ..Shape::default()
-        });
+        gateway.injector.handle_end(
+            job.arrival,
+            Some(Shape {
+                prompt: job.input.rows as u32,
+                answer: *released as u32,
+                hung_up: job.cancel_after.map(|_| Duration::ZERO),
+                exact: job.cargo.exact,
+                streams: job.cargo.streams,
+                ..Shape::default()
+            }),
+        );
     }
 
     pub fn fail(&mut self, job: &Job) {

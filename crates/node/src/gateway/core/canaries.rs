@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use hearthmesh_dispatch::{
     Cargo, Steps,
     canary::{self, Injector, Shape},
@@ -44,8 +44,8 @@ pub(super) struct Canaries {
     rests: AtomicU64,
     language: Option<Arc<Completions>>,
     short_prompts: Arc<Mutex<ShortPrompts>>,
-    /// The next canary's prompt. It is made ahead, as a user's is before it arrives here.
-    upcoming: Mutex<Option<(Shape, JoinHandle<Option<Tensor>>)>>,
+    /// The next canary's prompts. They are made ahead, as a user's is before it arrives here.
+    upcoming: Mutex<Option<(Shape, JoinHandle<Vec<Tensor>>)>>,
 }
 
 impl Canaries {
@@ -56,7 +56,7 @@ impl Canaries {
     ) -> io::Result<Self> {
         let short_prompts = ShortPrompts::open(&node.data_dir, gateway, node.pool.gateways.len())?;
         Ok(Self {
-            injector: Injector::new(rand::random(), node.pool.max_rows as u32).into(),
+            injector: Injector::new(rand::random()).into(),
             alarm: Alarm::new()?,
             rests: 0.into(),
             language,
@@ -77,28 +77,28 @@ impl Gateway {
             return self.carry(request, generator).await;
         }
         let (prompt, cargo) = (request.prompt.rows() as u32, request.cargo);
-        self.note_arrival(prompt);
+        let number = self.note_arrival(prompt);
         let served = self.carry(request, generator).await;
-        if matches!(served, Ok(_) | Err(InferError::Cancelled)) {
-            let shape =
-                Shape { prompt, exact: cargo.exact, streams: cargo.streams, ..generator.shape() };
-            self.canaries.injector.lock().handle_end(shape);
-        }
+        let shape =
+            Shape { prompt, exact: cargo.exact, streams: cargo.streams, ..generator.shape() };
+        let has_failed = served.as_ref().is_err_and(|why| *why != InferError::Cancelled);
+        self.canaries.injector.lock().handle_end(number, (!has_failed).then_some(shape));
         served
     }
 
-    fn note_arrival(&self, prompt: u32) {
+    fn note_arrival(&self, prompt: u32) -> u64 {
         let (mut injector, now_us, rests) = (self.canaries.injector.lock(), self.now_us(), rests());
         let queued = self.canaries.rests.swap(rests, Relaxed) == rests;
-        let ahead = injector.handle_arrival(now_us, queued, prompt);
+        let (number, ahead) = injector.handle_arrival(now_us, queued, prompt);
         self.set_alarm(&injector, now_us);
         let next = injector.upcoming();
         drop(injector);
         ahead.into_iter().for_each(|shape| self.launch(shape));
         let mut upcoming = self.canaries.upcoming.lock();
         if let Some(shape) = next.filter(|next| upcoming.as_ref().is_none_or(|it| it.0 != *next)) {
-            *upcoming = Some((shape, tokio::spawn(self.handle().make_prompt(shape))));
+            *upcoming = Some((shape, tokio::spawn(self.handle().make_prompts(shape))));
         }
+        number
     }
 
     /// Follows the timetable, for ever.
@@ -130,14 +130,21 @@ impl Gateway {
         start_now(self.handle().inject(shape).boxed());
     }
 
-    /// The answer goes nowhere but to the auditor.
     async fn inject(self: Arc<Self>, shape: Shape) {
         let made = self.canaries.upcoming.lock().take_if(|it| it.0 == shape);
-        let prompt = match made {
-            Some((_, made)) => made.await.ok().flatten(),
-            None => self.clone().make_prompt(shape).await,
+        let prompts = match made {
+            Some((_, made)) => made.await.unwrap_or_default(),
+            None => self.clone().make_prompts(shape).await,
         };
-        let Some(prompt) = prompt else { return };
+        let shapes = self.canaries.injector.lock().sessions(shape);
+        join_all(
+            shapes.into_iter().zip(prompts).map(|(shape, prompt)| self.converse(shape, prompt)),
+        )
+        .await;
+    }
+
+    /// The answer goes nowhere but to the auditor.
+    async fn converse(&self, shape: Shape, prompt: Tensor) {
         let Ok(_admitted) = self.admit(&prompt) else { return };
         let (steps, mut generator): (_, Box<dyn Generator>) = match &self.canaries.language {
             Some(language) => (Steps::Many, Box::new(language.imitate(shape, prompt.rows()))),
@@ -146,20 +153,20 @@ impl Gateway {
         self.state.lock().counters.canaries += 1;
         let cargo =
             Cargo { canary: true, exact: shape.exact, streams: shape.streams, ..Cargo::default() };
-        _ = self
-            .carry(
-                Request { user: None, cargo, steps, prompt, draft: Arc::default() },
-                &mut *generator,
-            )
-            .await;
+        let request = Request { user: None, cargo, steps, prompt, draft: Arc::default() };
+        _ = self.carry(request, &mut *generator).await;
     }
 
-    async fn make_prompt(self: Arc<Self>, Shape { prompt, .. }: Shape) -> Option<Tensor> {
-        let Some(language) = &self.canaries.language else {
-            let rows = canary::rows(prompt as usize, self.node.pool.width, &mut rand::rng());
-            return Some(Tensor::round(&rows, Element::F32));
+    /// Each choice has its own, since the audit of one that ends early would give away its twins.
+    async fn make_prompts(self: Arc<Self>, shape: Shape) -> Vec<Tensor> {
+        let (rows, Canaries { language, short_prompts, .. }) =
+            (shape.prompt as usize, &self.canaries);
+        let Some(language) = language else {
+            let rows = canary::rows(rows, self.node.pool.width, &mut rand::rng());
+            return vec![Tensor::round(&rows, Element::F32)];
         };
-        language.make_canary(prompt as usize, self.canaries.short_prompts.clone()).await
+        let prompts = (0..shape.choices).map(|_| language.make_canary(rows, short_prompts.clone()));
+        join_all(prompts).await.into_iter().flatten().collect()
     }
 
     fn now_us(&self) -> u64 {

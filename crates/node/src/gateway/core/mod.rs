@@ -249,12 +249,14 @@ impl Core for Gateway {
         let admitted = generators.iter().map(|_| self.admit(&prompt));
         let _admitted = admitted.collect::<Result<Vec<_>, _>>()?;
         let draft = Draft::shared_by(generators.len());
-        let sessions = generators.into_iter().map(|generator| {
+        let sessions = generators.into_iter().enumerate().map(|(choice, generator)| {
             let (user, cargo, prompt) = (Some(caller.user), caller.into(), prompt.clone());
-            self.carry_and_learn(
-                Request { user, cargo, steps: Steps::Many, prompt, draft: draft.clone() },
-                generator,
-            )
+            let request = Request { user, cargo, steps: Steps::Many, prompt, draft: draft.clone() };
+            // Canaries imitate whole requests, and the first choice stands for all.
+            match choice {
+                0 => self.carry_and_learn(request, generator).left_future(),
+                _ => self.carry(request, generator).right_future(),
+            }
         });
         join_all(sessions).await.into_iter().try_for_each(|ended| ended.map(drop))?;
         draft.lock().served().ok_or(InferError::Failed)

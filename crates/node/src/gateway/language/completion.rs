@@ -225,10 +225,17 @@ impl Generator for Completion {
     }
 
     fn shape(&self) -> Shape {
-        let Settings { sampling, ignore_eos, .. } = *self.settings;
+        let Settings { sampling, ignore_eos, choices, .. } = *self.settings;
         let hung_up = self.hung_up.get().copied();
         let answer = hung_up.map_or(self.released, |it| it.0) as u32;
-        Shape { answer, hung_up: hung_up.map(|it| it.1), ignore_eos, sampling, ..Shape::default() }
+        Shape {
+            answer,
+            choices: choices as u32,
+            hung_up: hung_up.map(|it| it.1),
+            ignore_eos,
+            sampling,
+            ..Shape::default()
+        }
     }
 }
 
