@@ -25,8 +25,8 @@ function longTable(heads, rows) {
 
 function setAside({ canary_auc_judged: judged, canary_auc_with_popular_repeats: whole, popular_repeats_share: share }) {
   if (judged == null || whole == null) return null;
-  return note(`Promise 5 rests on an AUC of ${judged.toFixed(3)}, where 0.5 is guessing. That sets aside the ${number(100 * share)}% of ` +
-    `requests that repeat a popular input, which no canary may copy. With those left in, it is ${whole.toFixed(3)}.`);
+  return note(`Promise 5 rests on an AUC of ${judged.toFixed(3)}, where 0.5 is guessing. With content and repeats, which are not ` +
+    `promised, it is ${whole.toFixed(3)}: ${number(100 * share)}% of requests repeat a popular input, and no canary does.`);
 }
 
 function promises(runs) {

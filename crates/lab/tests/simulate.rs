@@ -264,6 +264,19 @@ fn four_bit_weights_on_a_twentieth_of_sessions_are_flagged_with_hang_ups_too_but
     assert!(harmless.cheaters[0].altered > 50 && harmless.cheaters[0].flagged_at_s.is_none());
 }
 
+/// Promise 2 does not rest on promise 5.
+#[test]
+fn cheaters_who_are_told_which_requests_are_canaries_are_flagged_within_2000() {
+    let stand_in = run(include_str!("../../../scenarios/canaries/told.toml"));
+    let language = run_sessions("cheater = [{ attack = 'cheaper', evade = ['told-canaries'] }]");
+    for Run { report, .. } in [stand_in, language] {
+        assert_eq!(report.promises.detection, Some(true));
+        for cheater in report.cheaters {
+            assert!(cheater.flagged_after_requests.is_some_and(|it| it <= 2000), "{cheater:?}");
+        }
+    }
+}
+
 /// Each pool has a fast volunteer at every stage, and those alone have room for all its traffic.
 #[test]
 fn slow_volunteers_cost_nobody_a_request() {
