@@ -41,7 +41,13 @@ fn trusted(pool: &Pool) -> impl Iterator<Item = &Peer> {
 }
 
 fn public_view(pool: &Pool) -> Vec<Result<String, String>> {
-    trusted(pool).flat_map(|peer| PUBLIC.map(|path| get(peer, path, None))).collect()
+    trusted(pool).flat_map(|peer| PUBLIC.map(|path| get(peer, path, None).map(timeless))).collect()
+}
+
+/// Without the one number that follows the clock.
+fn timeless(page: String) -> String {
+    let Some((before, after)) = page.split_once("\"uptime_s\":") else { return page };
+    [before, after.trim_start_matches(|it: char| it.is_ascii_digit())].concat()
 }
 
 /// Sends the same requests each time, and gives the answers' parameters.
