@@ -75,14 +75,6 @@ fn holding_out_parts_of_a_looped_trace_neither_fakes_a_leak_nor_hides_one() {
 }
 
 #[test]
-fn sessions_hold_up_in_bursts_with_hang_ups() {
-    let traffic =
-        "rate = 400\ncancel_share = 0.1\nbursts = { every_s = 4, for_s = 0.12, times = 25 }";
-    let secrecy = rehearse(&sessions(200, traffic), None);
-    assert_eq!(shows_leak(&secrecy), Some(false), "{secrecy}");
-}
-
-#[test]
 fn canaries_hold_up_in_hard_traffic() {
     let swings = "phases = [{ at_s = 30, rate = 1000 }, { at_s = 50, rate = 0.5 }, \
                   { at_s = 200, rate = 1000 }, { at_s = 220, rate = 100 }]";

@@ -13,7 +13,7 @@ use super::{
     shapes::Shapes,
 };
 
-/// A plan is drawn ahead, and anew after this many live requests, so that it keeps up with them.
+/// A shape is drawn ahead, and anew after this many live requests, so that it keeps up with them.
 const PLAN_LASTS: u32 = 24;
 
 /// Timers are set early by as much as they ring late, or no canary would end a brief pause.
@@ -78,7 +78,7 @@ impl Injector {
         [shape].into_iter().chain(siblings).collect()
     }
 
-    /// The plan for a canary that comes soon, so that its input can be made ahead.
+    /// The shape of a canary that comes soon, so that its prompt can be made ahead.
     pub fn upcoming(&self) -> Option<Shape> {
         self.upcoming
     }

@@ -1,8 +1,8 @@
 //! Gradient-boosted trees, and how well they do on trips that they have not seen.
 //!
-//! Invariant: a trip is scored only by trees grown on trips before it in the order. So if canaries cannot be told
-//! apart, each canary's rank among real trips is uniform whatever was learned, and the interval
-//! holds.
+//! Invariant: a trip is scored only by trees grown on trips before it in the order. So if canaries
+//! cannot be told apart, each canary's rank among real trips is uniform whatever was learned, and the
+//! interval holds.
 
 use forust_ml::{GradientBooster, Matrix};
 use rayon::prelude::*;
