@@ -4,39 +4,7 @@ use std::ptr;
 
 use bytes::Bytes;
 
-use crate::{Device, Error, Shape, sys};
-
-/// How values are stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Type(pub(crate) u32);
-
-impl Type {
-    /// Single precision.
-    pub const F32: Self = Self(0);
-    /// Half precision.
-    pub const F16: Self = Self(1);
-    /// Single precision's range, in 16 bits.
-    pub const BF16: Self = Self(30);
-    pub(crate) const I32: Self = Self(26);
-
-    /// The type with this number in a GGUF file, if it is one that we know.
-    pub fn numbered(number: u32) -> Option<Self> {
-        let kind = Some(Self(number)).filter(|_| number <= Self::BF16.0)?;
-        (kind.traits().block_values > 0).then_some(kind)
-    }
-
-    /// The size of a tensor, if its rows are whole blocks of this type.
-    pub fn bytes(self, [width, rows, layers]: Shape) -> Option<usize> {
-        let block_values = self.traits().block_values as usize;
-        let blocks = width.is_multiple_of(block_values).then_some(width / block_values)?;
-        [blocks, rows, layers].into_iter().try_fold(self.traits().block_bytes, usize::checked_mul)
-    }
-
-    fn traits(self) -> &'static sys::TypeTraits {
-        // SAFETY: the number is within ggml's static table.
-        unsafe { &*sys::ggml_get_type_traits(self.0) }
-    }
-}
+use crate::{Device, Error, Shape, Type, sys};
 
 /// A tensor in a device's memory. Use it only in that device's graphs.
 pub struct Array {

@@ -36,8 +36,7 @@ impl Device {
     }
 
     fn open(kinds: &[c_int]) -> Result<Option<Self>, Error> {
-        #[cfg(target_arch = "x86_64")]
-        if !is_x86_feature_detected!("avx2") {
+        if !crate::runs_here() {
             return Err(Error::OldProcessor);
         }
         static QUIET: Once = Once::new();

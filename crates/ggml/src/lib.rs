@@ -8,13 +8,23 @@ mod array;
 mod device;
 mod graph;
 mod sys;
+mod types;
 
-pub use array::{Array, Type};
+pub use array::Array;
 pub use device::Device;
 pub use graph::{Graph, Node};
+pub use types::Type;
 
 /// The lengths of a tensor's axes.
 pub type Shape = [usize; 3];
+
+/// Whether this processor has the instructions for which ggml was compiled.
+pub fn runs_here() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx2");
+    #[cfg(not(target_arch = "x86_64"))]
+    true
+}
 
 /// What can go wrong with well-formed tensors.
 #[derive(Debug, thiserror::Error)]

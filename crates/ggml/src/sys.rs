@@ -18,6 +18,7 @@ pub const PRECISION_F32: c_int = 10;
 pub const ROPE_NEIGHBOURS: c_int = 0;
 pub const ROPE_HALVES: c_int = 2;
 pub const ALIGNMENT: usize = 32;
+pub const TYPE_COUNT: u32 = 43;
 
 /// The first fields of `ggml_tensor`. Only ever behind a pointer.
 #[repr(C)]
@@ -42,6 +43,8 @@ pub struct TypeTraits {
     pub block_values: i64,
     interleave: i64,
     pub block_bytes: usize,
+    is_quantised: bool,
+    pub to_float: Option<unsafe extern "C" fn(*const u8, *mut f32, i64)>,
 }
 
 #[rustfmt::skip]

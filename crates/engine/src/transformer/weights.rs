@@ -51,7 +51,7 @@ impl Layer {
         let norm = |name| find(name, "weight").map(vector).transpose();
         let linear = |name| {
             let it = find(name, "weight").ok_or(Error::Malformed)?;
-            let kind = Type::numbered(it.ggml_type()).ok_or(Error::Malformed)?;
+            let kind = it.quantisation();
             let matrix = if class == Class::Q8 || kind == stored(class.element()) {
                 Array::new(device, kind, [it.width(), it.rows(), 1], it.bytes().clone())?
             } else {

@@ -125,7 +125,9 @@ impl Machine for Shadow {
             }
             (Class::Q8, Op::Operand(Quantisation::BF16)) => self.round(values, 8),
             (Class::Q8, Op::Operand(weights)) => {
-                self.sum_errors = round_blocks(values, weights.block_size(), self.shift);
+                // ggml has operands in blocks of these two sizes only, whatever the weights have.
+                let block = if weights.block_size() == 256 { 256 } else { 32 };
+                self.sum_errors = round_blocks(values, block, self.shift);
             }
             (_, Op::Operand(_)) => {}
             // The dither has rounded it already, as a volunteer's has.

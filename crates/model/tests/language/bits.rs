@@ -114,14 +114,27 @@ fn a_shadow_too_does_not_depend_on_steps() {
 }
 
 /// Each type's blocks are random bytes. The `gguf` package unpacked them: see `data/make.py`.
-#[test]
-fn pinned_weights_of_every_type() {
-    let file = Gguf::open(&data("blocks.gguf")).unwrap();
+fn unpacks_as_the_package_does(name: &str, count: usize) {
+    let file = Gguf::open(&data(name)).unwrap();
     let types: Vec<_> = file.tensors.keys().filter(|name| !name.ends_with(".values")).collect();
-    assert_eq!(types.len(), 12);
+    assert_eq!(types.len(), count);
     for name in types {
         let expected = file.tensors[&format!("{name}.values")].to_f32();
         assert_eq!(file.tensors[name].to_f32(), expected, "{name}");
+    }
+}
+
+#[test]
+fn pinned_weights_of_the_common_types() {
+    unpacks_as_the_package_does("blocks.gguf", 12);
+}
+
+#[test]
+fn pinned_weights_of_the_types_that_are_left_to_ggml() {
+    if hearthmesh_ggml::runs_here() {
+        unpacks_as_the_package_does("rare-blocks.gguf", 15);
+    } else {
+        assert!(Gguf::open(&data("rare-blocks.gguf")).err().unwrap().to_string().contains("AVX2"));
     }
 }
 

@@ -89,8 +89,8 @@ fn a_file_that_cannot_be_served_is_refused_with_the_reason() {
     assert!(refusal(whole[..500].into()).unwrap().contains("middle of its header"));
     let mut unknown = whole.clone();
     let name = b"blk.0.attn_k.weight";
-    unknown[whole.windows(name.len()).position(|it| it == name).unwrap() + name.len() + 20] = 23;
-    assert!(refusal(unknown).unwrap().contains("quantisation number 23"));
+    unknown[whole.windows(name.len()).position(|it| it == name).unwrap() + name.len() + 20] = 24;
+    assert!(refusal(unknown).unwrap().contains("quantisation number 24"));
     let few_layers = Language::split(&data("llama.gguf"), 4).err().unwrap();
     assert_eq!(few_layers.to_string(), "its 3 layers make 2 to 3 stages");
 }

@@ -1,8 +1,13 @@
 //! ggml's ways to store a row of weights, and the `f32` values that they stand for.
 //!
 //! Most are blocks of small whole numbers, each to be multiplied by a step, with an offset added.
+//! The common types are unpacked here, several times as fast as ggml does it, and the rest by ggml.
+//!
+//! Invariant: the values have the same bits however ggml was compiled. In each type that is left to
+//! it, a value is a product that fits 24 bits, with no offset: nothing is rounded, or can be fused.
 
 use bytemuck::{cast, pod_read_unaligned};
+use hearthmesh_ggml::Type;
 use pulp::{Simd, WithSimd};
 use wide::{i8x16, u16x8};
 
@@ -11,60 +16,13 @@ use crate::{
     format::{decode, from_f16},
 };
 
-/// The types that can be served, with ggml's names and numbers for them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[expect(missing_docs, reason = "ggml documents them")]
-pub enum Quantisation {
-    F32 = 0,
-    F16 = 1,
-    Q4_0 = 2,
-    Q4_1 = 3,
-    Q5_0 = 6,
-    Q5_1 = 7,
-    Q8_0 = 8,
-    Q2K = 10,
-    Q3K = 11,
-    Q4K = 12,
-    Q5K = 13,
-    Q6K = 14,
-    BF16 = 30,
-}
-
-use Quantisation::*;
-
-impl Quantisation {
-    pub(super) const ALL: [Self; 13] =
-        [F32, F16, Q4_0, Q4_1, Q5_0, Q5_1, Q8_0, Q2K, Q3K, Q4K, Q5K, Q6K, BF16];
-
-    /// The values in a block.
-    pub const fn block_size(self) -> usize {
-        match self {
-            F32 | F16 | BF16 => 1,
-            Q4_0 | Q4_1 | Q5_0 | Q5_1 | Q8_0 => 32,
-            Q2K | Q3K | Q4K | Q5K | Q6K => 256,
-        }
-    }
-
-    pub(super) const fn block_bytes(self) -> usize {
-        match self {
-            F32 => 4,
-            F16 | BF16 => 2,
-            Q4_0 => 18,
-            Q4_1 => 20,
-            Q5_0 => 22,
-            Q5_1 => 24,
-            Q8_0 => 34,
-            Q2K => 84,
-            Q3K => 110,
-            Q4K => 144,
-            Q5K => 176,
-            Q6K => 210,
-        }
-    }
+/// Whether `kind` can be unpacked on this processor.
+pub(super) fn is_readable(kind: Type) -> bool {
+    kind.number() <= Type::Q6_K.number() || kind == Type::BF16 || hearthmesh_ggml::runs_here()
 }
 
 /// Whole blocks, and where their values go.
-pub(super) struct Unpack<'a>(pub Quantisation, pub &'a [u8], pub &'a mut [f32]);
+pub(super) struct Unpack<'a>(pub Type, pub &'a [u8], pub &'a mut [f32]);
 
 impl WithSimd for Unpack<'_> {
     type Output = ();
@@ -74,9 +32,9 @@ impl WithSimd for Unpack<'_> {
     fn with_simd<S: Simd>(self, _: S) {
         let Self(kind, bytes, to) = self;
         macro_rules! each {
-            ($kind:ident, |$block:ident, $run:ident| $values:expr) => {{
-                let runs = to.as_chunks_mut().0.as_chunks_mut::<{ $kind.block_size() / 16 }>().0;
-                let blocks = bytes.as_chunks::<{ $kind.block_bytes() }>().0;
+            ($size:literal in $bytes:literal, |$block:ident, $run:ident| $values:expr) => {{
+                let runs = to.as_chunks_mut().0.as_chunks_mut::<{ $size / 16 }>().0;
+                let blocks = bytes.as_chunks::<$bytes>().0;
                 for ($block, runs) in blocks.iter().zip(runs) {
                     read_ahead($block);
                     for $run in 0..runs.len() {
@@ -87,33 +45,40 @@ impl WithSimd for Unpack<'_> {
             }};
         }
         match kind {
-            F32 => bytemuck::cast_slice_mut(to).copy_from_slice(bytes),
-            F16 => to.copy_from_slice(&decode(bytes, Element::F16)),
-            BF16 => to.copy_from_slice(&decode(bytes, Element::Bf16)),
-            Q4_0 => each!(Q4_0, |b, run| (half(b, 0), NONE, bits(b, 2, 4 * run, 4).less(8))),
-            Q4_1 => each!(Q4_1, |b, run| (half(b, 0), half(b, 2), bits(b, 4, 4 * run, 4))),
-            Q5_0 => each!(Q5_0, |b, run| (half(b, 0), NONE, five_bits(b, 2, run).less(16))),
-            Q5_1 => each!(Q5_1, |b, run| (half(b, 0), half(b, 2), five_bits(b, 4, run))),
-            Q8_0 => each!(Q8_0, |b, run| (half(b, 0), NONE, bits(b, 2 + 16 * run, 0, 8))),
-            Q2K => each!(Q2K, |b, run| {
+            Type::F32 => bytemuck::cast_slice_mut(to).copy_from_slice(bytes),
+            Type::F16 => to.copy_from_slice(&decode(bytes, Element::F16)),
+            Type::BF16 => to.copy_from_slice(&decode(bytes, Element::Bf16)),
+            Type::Q4_0 => each!(32 in 18, |b, run| {
+                (half(b, 0), NONE, bits(b, 2, 4 * run, 4).less(8))
+            }),
+            Type::Q4_1 => each!(32 in 20, |b, run| {
+                (half(b, 0), half(b, 2), bits(b, 4, 4 * run, 4))
+            }),
+            Type::Q5_0 => each!(32 in 22, |b, run| {
+                (half(b, 0), NONE, five_bits(b, 2, run).less(16))
+            }),
+            Type::Q5_1 => each!(32 in 24, |b, run| (half(b, 0), half(b, 2), five_bits(b, 4, run))),
+            Type::Q8_0 => each!(32 in 34, |b, run| (half(b, 0), NONE, bits(b, 2 + 16 * run, 0, 8))),
+            Type::Q2_K => each!(256 in 84, |b, run| {
                 let (step, offset) = (f32::from(b[run] & 15), f32::from(b[run] >> 4));
                 (half(b, 80) * step, -half(b, 82) * offset, two_bits(b, 16, run))
             }),
-            Q3K => each!(Q3K, |b, run| {
+            Type::Q3_K => each!(256 in 110, |b, run| {
                 let low = b[96 + run % 8] >> (run / 8 * 4) & 15;
                 let high = b[104 + run % 4] >> (run / 4 * 2) & 3;
                 let steps = two_bits(b, 32, run).with(bits(b, run % 2 * 16, run / 2, 1), 2);
                 (half(b, 108) * (f32::from(low | high << 4) - 32.0), NONE, steps.less(4))
             }),
-            Q4K => each!(Q4K, |b, run| k_run(b, run, four_bits(b, 16, run))),
-            Q5K => each!(Q5K, |b, run| {
+            Type::Q4_K => each!(256 in 144, |b, run| k_run(b, run, four_bits(b, 16, run))),
+            Type::Q5_K => each!(256 in 176, |b, run| {
                 k_run(b, run, four_bits(b, 48, run).with(bits(b, 16 + run % 2 * 16, run / 2, 1), 4))
             }),
-            Q6K => each!(Q6K, |b, run| {
+            Type::Q6_K => each!(256 in 210, |b, run| {
                 let low = bits(b, run / 8 * 64 + run % 4 * 16, run / 4 % 2 * 4, 4);
                 let steps = low.with(two_bits(b, 128, run), 4).less(32);
                 (half(b, 208) * f32::from(b[192 + run] as i8), NONE, steps)
             }),
+            _ => kind.unpack(bytes, to),
         }
     }
 }

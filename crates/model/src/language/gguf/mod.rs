@@ -5,6 +5,7 @@
 
 mod blocks;
 mod metadata;
+mod parts;
 mod tensor;
 
 use std::{
@@ -14,8 +15,8 @@ use std::{
     path::Path,
 };
 
-pub use blocks::Quantisation;
 use bytes::Bytes;
+pub use hearthmesh_ggml::Type as Quantisation;
 use memmap2::Mmap;
 pub use metadata::Metadata;
 pub use tensor::Stored;
@@ -39,8 +40,12 @@ pub struct Gguf {
 }
 
 impl Gguf {
-    /// Maps a file, which must not change while it is in use.
+    /// Maps a file, and its other parts if it has any. None may change while it is in use.
     pub fn open(path: &Path) -> Result<Self, ModelError> {
+        parts::join(Self::map(path)?, path)
+    }
+
+    fn map(path: &Path) -> Result<Self, ModelError> {
         // SAFETY: a pool's files are replaced by renaming, so a mapped one never changes.
         let map = unsafe { Mmap::map(&File::open(path)?)? };
         Self::parse(Bytes::from_owner(map))

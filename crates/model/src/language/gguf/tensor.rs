@@ -7,8 +7,8 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::{
-    Cursor,
-    blocks::{Quantisation, Unpack},
+    Cursor, Quantisation,
+    blocks::{Unpack, is_readable},
 };
 use crate::{
     Element, ModelError,
@@ -47,13 +47,14 @@ impl Entry {
     /// Finds the values in `file`, whose tensors begin at `start`.
     pub(super) fn locate(self, file: &Bytes, start: usize) -> Result<(String, Stored), ModelError> {
         let Self { name, dimensions, ggml_type, offset } = self;
-        let Some(quantisation) = Quantisation::ALL.into_iter().find(|it| *it as u32 == ggml_type)
-        else {
-            return Err(ModelError::Unsupported(format!(
-                "`{name}` has ggml's quantisation number {ggml_type}; use one of {:?}",
-                Quantisation::ALL
-            )));
+        let refusal = |why| {
+            ModelError::Unsupported(format!("`{name}` has quantisation number {ggml_type}, {why}"))
         };
+        let quantisation = Quantisation::numbered(ggml_type)
+            .ok_or_else(|| refusal("in which this program's ggml reads no weights"))?;
+        if !is_readable(quantisation) {
+            return Err(refusal("which needs a processor with AVX2"));
+        }
         let block = quantisation.block_size() as u64;
         let values = dimensions.iter().fold(1u64, |all, one| all.saturating_mul(*one));
         if values == 0 || !dimensions[0].is_multiple_of(block) || !offset.is_multiple_of(8) {
@@ -103,18 +104,13 @@ impl Stored {
     pub(super) fn write_entry(&self, to: &mut Vec<u8>, offset: usize) {
         to.extend((self.dimensions.len() as u32).to_le_bytes());
         to.extend(self.dimensions.iter().flat_map(|size| size.to_le_bytes()));
-        to.extend(self.ggml_type().to_le_bytes());
+        to.extend(self.quantisation.number().to_le_bytes());
         to.extend((offset as u64).to_le_bytes());
     }
 
     /// How its values are stored.
     pub fn quantisation(&self) -> Quantisation {
         self.quantisation
-    }
-
-    /// ggml's number for that.
-    pub fn ggml_type(&self) -> u32 {
-        self.quantisation as u32
     }
 
     /// The values in a row. For a weight matrix, that is the size of its input.

@@ -11,7 +11,10 @@ import numpy as np
 import torch
 from transformers import AutoConfig, AutoModelForCausalLM
 
-HERE = Path(__file__).parent
+HERE = Path(__file__).resolve().parent
+sys.path.append(str(HERE.parents[4] / "tests"))
+import ggufs  # noqa: E402
+
 WIDTH, HIDDEN, HEADS, KV_HEADS, TOKENS = 32, 32, 4, 2, 48
 LLAMA_3 = {"rope_type": "llama3", "rope_theta": 5e4, "factor": 8.0, "low_freq_factor": 1.0}
 LLAMA_3 |= {"high_freq_factor": 4.0, "original_max_position_embeddings": 64}
@@ -83,20 +86,21 @@ def record(path, rows, **options):
     (HERE / f"{path.stem}.json").write_text(json.dumps(found, separators=(",", ":")) + "\n")
 
 
-def write_blocks(path):
+def write_blocks(path, names):
     """Random blocks of each type, beside the values that the `gguf` package reads in them."""
     rng, file = np.random.default_rng(1), gguf.GGUFWriter(path, "blocks")
-    for name in "F16 BF16 Q4_0 Q4_1 Q5_0 Q5_1 Q8_0 Q2_K Q3_K Q4_K Q5_K Q6_K".split():
-        kind, values = gguf.GGMLQuantizationType[name], np.array(np.nan)
+    for name in names:
+        kind, values = ggufs.number(name), np.array(np.nan)
         size, block_bytes = gguf.GGML_QUANT_SIZES[kind]
         while not np.isfinite(values).all():
             blocks = rng.integers(0, 256, (2, max(32, size) // size * block_bytes), np.uint8)
-            values = gguf.quants.dequantize(blocks, kind)
+            values = ggufs.unpack(blocks, name)
         file.add_tensor(name, blocks, raw_dtype=kind), file.add_tensor(f"{name}.values", values)
     file.write_header_to_file(), file.write_kv_data_to_file(), file.write_tensors_to_file()
 
 
-write_blocks(HERE / "blocks.gguf")
+write_blocks(HERE / "blocks.gguf", ggufs.KINDS[1:13])
+write_blocks(HERE / "rare-blocks.gguf", ggufs.KINDS[13:])
 for family in ("llama", "qwen2", "qwen3", "gemma3"):
     path = HERE / f"{family}.gguf"
     record(path, 100, **write(path, family))
