@@ -67,7 +67,8 @@ def write(path, kinds, layers=2, width=256, hidden=256, context=64, unpacked=Fal
     def norm(name):
         file.add_tensor(f"{name}.weight", rng.normal(1, 0.2, width).astype("f4"))
 
-    matrix("token_embd", 258, width), norm("output_norm")
+    # Plain values: an input made of the same blocks as the matrices would be far from a usual one.
+    file.add_tensor("token_embd.weight", rng.standard_normal((258, width), "f4")), norm("output_norm")
     for layer in (f"blk.{n}" for n in range(layers)):
         norm(f"{layer}.attn_norm"), norm(f"{layer}.ffn_norm")
         for name, rows in (("q", width), ("k", width // 4), ("v", width // 4), ("output", width)):

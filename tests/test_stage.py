@@ -131,3 +131,15 @@ def test_a_class_that_a_stages_usual_values_overflow_is_refused_there(tmp_path):
     with Pool(tmp_path, options=["--model", gemma]) as pool:
         options = ["--invitation", pool.invite(3), "--class", "fp16", "--skip-self-test"]
         pool.run("narrow", BINARY, "volunteer", "--join", pool.url, *options).says("does not take that class")
+
+
+def test_a_log_says_how_far_a_slow_download_is(pool):
+    def stall_halfway(path, answer, client):
+        client.sendall(answer[: len(answer) // 2] if path.endswith("model") else answer)
+        if path.endswith("model"):
+            client.recv(1)
+
+    with link(pool, stall_halfway) as (url, _):
+        volunteer = join(pool, "slow", url, "--log-json")
+        volunteer.says(r'"message":"Fetching stage-2.gguf (49|50)%"')
+        volunteer.stop()

@@ -8,7 +8,10 @@ use std::{
     thread,
 };
 
-use hearthmesh_model::{Block, Class, Element, Matrix, Measurement, Tensor, language::Transformer};
+use hearthmesh_model::{
+    Block, Class, Element, Matrix, Measurement, Tensor, language::Transformer, progress::Progress,
+    with_running_mean,
+};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -83,10 +86,13 @@ pub fn test_stage(
     let inputs = lengths.map(|rows| {
         stage.transformer().typical_input(model.context_length.min(rows + TOKENS), rng)
     });
+    let progress = Progress::new("Self-test", 5);
     let (inputs, mut sessions) = (inputs.collect::<Vec<_>>(), Vec::new());
     let at_once = inputs.len().min(backend.sessions_max().max(1) as usize);
     for (group, first) in inputs.chunks(at_once).zip((FIRST_SESSION + 3..).step_by(at_once)) {
+        progress.reach(0, "sessions side by side");
         let outputs = side_by_side(backend, group, first);
+        progress.reach(1, "their reference");
         (first..).take(group.len()).for_each(|session| backend.close(session));
         sessions.extend(group.iter().zip(outputs?).map(|(x, y)| Session::new(stage, x.clone(), y)));
     }
@@ -94,12 +100,14 @@ pub fn test_stage(
         knows_what_it_lacks(backend, &inputs[0])?;
     }
 
+    progress.reach(2, "rows of every size");
     let typical = stage.transformer().typical_input(LADDER_ROWS.min(model.context_length), rng);
     let growing = ladder(backend, stage, &typical, 2f32.sqrt(), FIRST_SESSION + 1)?;
     let shrinking = ladder(backend, stage, &typical, 0.5, FIRST_SESSION + 2)?;
     let needed = size(typical.row(1)) / 8.0..=size(typical.values());
     let mut longest = None;
     let mut judge = |class| {
+        progress.reach(3, format!("auditing as {class}"));
         if sessions.iter().any(|it| it.rows_inside(stage, class) < it.x.rows()) {
             return Err("a row is beyond the noise bound, or too near it");
         }
@@ -116,6 +124,7 @@ pub fn test_stage(
             return Ok(least..=most);
         }
         let rows = longest_rows.clamp(TOKENS, model.context_length.max(TOKENS));
+        progress.reach(4, format!("a session of {rows} rows"));
         let longest = longest.get_or_insert_with(|| {
             as_far_as_it_goes(backend, stage, stage.transformer().typical_input(rows, rng))
         });
@@ -309,9 +318,17 @@ impl Session {
         for (y, exact) in worse.values_mut().iter_mut().zip(self.exact.values()) {
             *y = exact + (*y - exact) * MARGIN;
         }
+        // Shadows only widen the bound, so rows that are inside it without them need no audit.
+        let mut sure = 0;
+        if stage.transformer().layers().architecture().attends() {
+            let mut drifts =
+                least_drifts(stage.transformer(), class, 0, [&self.x, &worse, &self.exact]);
+            drifts.truncate(drifts.iter().take_while(|drift| drift.is_finite()).count());
+            sure = with_running_mean(drifts).iter().take_while(|drift| **drift < 1.0).count();
+        }
         // An audit need not name the first row that is beyond the bound.
         let mut rows = self.x.rows();
-        while rows > 0
+        while rows > sure
             && let Some(hit) =
                 stage.measure(&self.x.slice(0..rows), &worse.slice(0..rows), class).beyond
         {

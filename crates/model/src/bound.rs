@@ -95,7 +95,7 @@ impl RowBound {
 }
 
 /// Raises each row's drift to that of the mean of the latest rows, whose bound is tighter.
-pub(crate) fn with_running_mean(drifts: Vec<f32>) -> Vec<f32> {
+pub fn with_running_mean(drifts: Vec<f32>) -> Vec<f32> {
     let each = drifts.iter().enumerate().map(|(row, drift)| {
         let latest = &drifts[(row + 1).saturating_sub(MEAN_ROWS)..=row];
         // A row beyond the bound is a hit by itself, and says nothing of the rows after it.

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Element, Matrix, Model, ModelError, Tensor};
+use crate::{Element, Matrix, Model, ModelError, Tensor, progress::Progress};
 
 /// Goes up with any change to the bits of any reference.
 const VERSION: u32 = 1;
@@ -27,12 +27,17 @@ pub struct KnownAnswers {
 impl KnownAnswers {
     /// This program's, on this machine.
     pub fn of(model: &Model) -> Result<Self, ModelError> {
-        let stages = (0..model.stages()).map(|position| answer(model, position));
+        let progress = Progress::new("Computing the known answers", model.stages() as u64);
+        let stages = (0..model.stages()).map(|position| {
+            progress.reach(position, format!("stage {}", position + 1));
+            answer(model, position)
+        });
         Ok(Self { version: VERSION, answers: stages.collect::<Result<_, _>>()? })
     }
 
     /// Loads the stage at `position`, and sees that it gives the same answer here.
     pub fn check(&self, model: &Model, position: usize) -> Result<(), ModelError> {
+        let _progress = Progress::new(format!("Checking stage {}", position + 1), 1);
         let why = if self.version != VERSION {
             format!(
                 "the pool uses version {} of the reference, and this program {VERSION}",

@@ -14,6 +14,7 @@ mod known;
 mod lanes;
 pub mod language;
 mod model;
+pub mod progress;
 mod recording;
 mod stand_in;
 mod tensor;
@@ -21,7 +22,7 @@ pub mod text;
 
 pub use arithmetic::{Arithmetic, Fusion, Order};
 pub use block::{Block, Forecast, Hit, Measurement};
-pub use bound::{Bound, RowBound};
+pub use bound::{Bound, RowBound, with_running_mean};
 pub use class::Class;
 pub use dither::Dither;
 pub use expected::Expected;

@@ -56,6 +56,12 @@ pub fn run(args: Args) -> Result<Outcome> {
         (STAGES_MIN..=STAGES_MAX).contains(&stages),
         "--stages must be from {STAGES_MIN} to {STAGES_MAX}"
     );
+    // Splitting a large model takes minutes, so what can be refused without it is refused first.
+    let dir = PoolDir(args.dir);
+    dir.check_vacant()?;
+    let gateways = place(&args.gateways, 7100, if args.https { "https" } else { "http" })?;
+    let auditors = place(&args.auditors, 7200, "http")?;
+    let verifiers = place(&args.verifiers, 7300, "http")?;
     let model = match &args.model {
         Some(path) => Model::open_or_split(path, stages)
             .and_then(|model| model.check_weights().map(|()| model))
@@ -69,16 +75,15 @@ pub fn run(args: Args) -> Result<Outcome> {
     if let Some(context) = context {
         ensure!(max_rows <= context, "--max-rows must be at most the model's context, {context}");
     }
-    let dir = PoolDir(args.dir);
     let (pool, _) = dir.found(&Plan {
         model,
         max_rows,
         verification: true,
         exact: args.exact,
         relay: args.relay,
-        gateways: place(&args.gateways, 7100, if args.https { "https" } else { "http" })?,
-        auditors: place(&args.auditors, 7200, "http")?,
-        verifiers: place(&args.verifiers, 7300, "http")?,
+        gateways,
+        auditors,
+        verifiers,
     })?;
 
     println!("Public:            {}, {}", dir.pool_file().display(), dir.model_file().display());

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use hearthmesh_model::Model;
 
 use super::{ModelSource, Scenario};
-use crate::progress::Progress;
 
 /// Built in, since an installed program has no repository beside it.
 const FETCH_MODELS: &str = include_str!("../../../../scripts/fetch-models");
@@ -25,7 +24,6 @@ impl Scenario {
             Some(ModelSource::Published(name)) => fetch(name)?,
             Some(ModelSource::File(path)) => path.clone(),
         };
-        let _progress = Progress::new("Splitting the model", 1);
         let flaw = |why| self.flaw("pool.model", format!("cannot use {}: {why}", path.display()));
         let model = Model::open_or_split(&path, self.pool.stages);
         let model = model.map_err(|error| flaw(error.to_string()))?;

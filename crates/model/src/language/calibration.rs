@@ -3,7 +3,10 @@
 //! The usual error weighs the channels, clears rows without the cost of shadows, and says which
 //! rows are sensitive.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    thread::{self, ScopedJoinHandle},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -68,18 +71,22 @@ pub struct Channels(pub Vec<f32>);
 impl Calibration {
     /// Measures `layers` on the input `x`, and gives their exact output too.
     pub(crate) fn measure(layers: &Layers, x: &Matrix) -> Result<(Self, Matrix), ModelError> {
-        let mut peak = Peak::default();
-        let exact = layers.forward(x, &mut Cache::default(), &mut peak);
+        let (mut peak, classes) = (Peak::default(), layers.architecture().classes());
+        let run = |machine: &mut dyn Machine| layers.forward(x, &mut Cache::default(), machine);
+        // No pass needs another's result, and all read the same weights at about the same time.
+        let (exact, late, shadows) = thread::scope(|scope| {
+            let each = |class| scope.spawn(move || Shadow::run(layers, x, class, 0, 0));
+            let shadows: Vec<_> = classes.iter().copied().map(each).collect();
+            let late = scope.spawn(|| run(&mut LateAngles));
+            let end = |pass: ScopedJoinHandle<Matrix>| pass.join().expect("a pass does not panic");
+            (run(&mut peak), end(late), shadows.into_iter().map(end).collect::<Vec<_>>())
+        });
         if !exact.values().iter().all(|value| value.is_finite()) {
             let layers = &layers.architecture().layers;
             return Err(ModelError::Damaged(format!("layers {layers:?} give no finite result")));
         }
-        let usual_error = std::thread::scope(|scope| {
-            let exact = &exact;
-            let each = |class| scope.spawn(move || (class, usual_error(layers, x, exact, class)));
-            let all: Vec<_> = layers.architecture().classes().iter().copied().map(each).collect();
-            all.into_iter().map(|it| it.join().expect("a shadow does not panic")).collect()
-        });
+        let usual = |(class, y): (&Class, _)| (*class, usual_error(x, y, &exact, *class));
+        let usual_error = classes.iter().zip(shadows).map(usual).collect();
         let mean = by_channel(x, |_, value| value);
         let variance = by_channel(x, |channel, value| (value - mean[channel]).powi(2));
         let mut calibration = Self {
@@ -90,7 +97,6 @@ impl Calibration {
             mean: Channels::new(mean),
             deviation: Channels::new(variance.into_iter().map(f32::sqrt).collect()),
         };
-        let late = layers.forward(x, &mut Cache::default(), &mut LateAngles);
         let weights = calibration.weights(0, x, &exact, Class::Fp32);
         if late != exact {
             let mut sizes = norms(&weighed_errors(&late, &exact, &weights));
@@ -131,8 +137,8 @@ impl Calibration {
     }
 }
 
-fn usual_error(layers: &Layers, x: &Matrix, exact: &Matrix, class: Class) -> Channels {
-    let mut errors = Shadow::run(layers, x, class, 0, 0);
+fn usual_error(x: &Matrix, shadow: Matrix, exact: &Matrix, class: Class) -> Channels {
+    let mut errors = shadow;
     for row in 0..x.rows() {
         // What a value's own size explains is allowed for apart, row by row.
         let own = own_errors(x.row(row), exact.row(row), class);

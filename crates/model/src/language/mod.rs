@@ -41,7 +41,7 @@ pub use split::any_stage;
 pub use stage::{PASSES_MAX, Transformer};
 pub use tiny::tiny;
 
-use crate::{Block, Matrix, ModelError, STAGES_MAX, STAGES_MIN};
+use crate::{Block, Matrix, ModelError, STAGES_MAX, STAGES_MIN, progress::Progress};
 
 const STAGES: RangeInclusive<usize> = STAGES_MIN..=STAGES_MAX;
 
@@ -89,7 +89,9 @@ impl Language {
     /// Writes a pool's model folder, one file at a time and the manifest last.
     pub fn save(&self, folder: &Path) -> Result<(), ModelError> {
         fs::create_dir_all(folder)?;
-        for part in self.manifest.stages.iter().chain([&self.manifest.ends]) {
+        let progress = Progress::new("Writing the model", self.stages.len() as u64 + 1);
+        for (done, part) in self.manifest.stages.iter().chain([&self.manifest.ends]).enumerate() {
+            progress.reach(done, part.file.clone());
             let file = self.file(part)?;
             replace(&folder.join(&part.file), |to| file.write(to).map(drop))?;
         }

@@ -1,6 +1,6 @@
 //! Cuts a whole model's file into its ends and its stages. No weight is copied or changed.
 
-use std::ops::Range;
+use std::{ops::Range, thread};
 
 use super::{
     cache::Cache,
@@ -13,7 +13,7 @@ use super::{
     manifest::{Manifest, Part},
     stage::Transformer,
 };
-use crate::{Matrix, ModelError};
+use crate::{Matrix, ModelError, progress::Progress};
 
 /// Describes and calibrates the model that `open` gives. It is opened anew for each part, so that
 /// no more than one part is in memory.
@@ -28,15 +28,19 @@ pub(super) fn manifest(
         return Err(ModelError::Unsupported(format!("its {count} layers make {range} stages")));
     }
     let name = open()?.metadata.text("general.name").unwrap_or(&model.family).to_owned();
+    let progress = Progress::new("Splitting the model", stages as u64);
     let ends = describe(&ends_of(&open()?), 0..0, None)?;
     let (mut parts, mut calibrations) = (Vec::new(), Vec::new());
     // The earlier stages take the layers that are left over.
     let first = |position: usize| position * (count / stages) + position.min(count % stages);
     for position in 0..stages {
+        progress.reach(position, format!("calibrating stage {} of {stages}", position + 1));
         let layers = first(position)..first(position + 1);
         let file = stage_of(&open()?, layers.clone())?;
-        let (calibration, y) = Calibration::measure(&Layers::new(&file)?, &x)?;
-        parts.push(describe(&file, layers, Some(position))?);
+        let (calibration, y) = thread::scope(|scope| {
+            scope.spawn(|| parts.push(describe(&file, layers, Some(position))));
+            Calibration::measure(&Layers::new(&file)?, &x)
+        })?;
         calibrations.push(calibration);
         x = y;
     }
@@ -47,7 +51,7 @@ pub(super) fn manifest(
         width,
         context_length,
         ends,
-        stages: parts,
+        stages: parts.into_iter().collect::<Result<_, _>>()?,
         calibration: calibrations,
     })
 }

@@ -4,7 +4,9 @@ use std::{env, process::Command};
 
 use hearthmesh_model::{
     Block, Class, Matrix, Model,
-    language::{Cache, Ends, Exact, Gguf, Layers, Shadow, Threads, tiny},
+    language::{
+        Cache, Ends, Exact, Gguf, Layers, Machine, Op, Quantisation, Shadow, Threads, tiny,
+    },
 };
 
 use crate::{bound::rng, data, real};
@@ -135,6 +137,31 @@ fn pinned_weights_of_the_types_that_are_left_to_ggml() {
         unpacks_as_the_package_does("rare-blocks.gguf", 15);
     } else {
         assert!(Gguf::open(&data("rare-blocks.gguf")).err().unwrap().to_string().contains("AVX2"));
+    }
+}
+
+/// The types whose blocks have 64 or 128 values take their operand in blocks of 32.
+#[test]
+fn a_shadow_rounds_an_operand_in_the_blocks_that_ggml_does() {
+    #[repr(C)]
+    struct Kernels {
+        _functions: [usize; 2],
+        operand: u32,
+    }
+    unsafe extern "C" {
+        fn ggml_get_type_traits_cpu(kind: u32) -> &'static Kernels;
+        fn ggml_blck_size(kind: u32) -> i64;
+    }
+    let kinds = (0..256).filter_map(Quantisation::numbered).filter(|it| it.block_size() > 1);
+    assert_eq!(kinds.clone().count(), 25);
+    for kind in kinds {
+        let mut row = [1.0; 512];
+        row[0] = 1e4;
+        Shadow::engine(Class::Q8, 1).alter(Op::Operand(kind), &mut row);
+        let block = 1 + row.iter().filter(|value| **value == 0.0).count() as i64;
+        // SAFETY: both read a static table, at the number of a type.
+        let expected = unsafe { ggml_blck_size(ggml_get_type_traits_cpu(kind.number()).operand) };
+        assert_eq!(block, expected, "{kind:?}");
     }
 }
 

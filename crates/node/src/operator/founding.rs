@@ -83,8 +83,7 @@ impl PoolDir {
     /// Makes the files of a new pool. Refuses a folder that already has one.
     pub fn found(&self, plan: &Plan) -> Result<(Pool, PoolSecret)> {
         let shown = self.0.display();
-        let taken = self.pool_file().exists() || self.secret_file().exists();
-        ensure!(!taken, "{shown} already holds a pool; choose another folder");
+        self.check_vacant()?;
         if let Some(language) = plan.model.language() {
             Text::of(language.ends()?)?;
         }
@@ -124,6 +123,13 @@ impl PoolDir {
         plan.model.save(if is_language { self.model_folder() } else { self.model_file() })?;
         fs::write(self.pool_file(), text)?;
         Ok((pool, secret))
+    }
+
+    /// Fails if a pool was founded here already.
+    pub fn check_vacant(&self) -> Result<()> {
+        let taken = self.pool_file().exists() || self.secret_file().exists();
+        ensure!(!taken, "{} already holds a pool; choose another folder", self.0.display());
+        Ok(())
     }
 
     /// Reads what [`PoolDir::found`] made.

@@ -12,8 +12,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use hearthmesh_model::language::Part;
-use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use hearthmesh_model::{language::Part, progress::Progress};
+use indicatif::{HumanBytes, ProgressStyle};
 
 use crate::http::get_from;
 
@@ -47,7 +47,8 @@ fn fill(url: &str, word: &str, part: &Part, partial: &Path) -> Result<bool> {
     let found = file.metadata()?.len();
     let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
     eprintln!("Fetching {} ({}){from}", part.file, HumanBytes(part.bytes));
-    let bar = ProgressBar::new(part.bytes).with_style(ProgressStyle::with_template(BAR)?);
+    let progress = Progress::new(format!("Fetching {}", part.file), part.bytes);
+    let bar = progress.bar.clone().with_style(ProgressStyle::with_template(BAR)?);
     let (bar, mut have, mut pauses) = (bar.with_position(found), found, PAUSES_S.iter());
     bar.reset_eta();
     while have < part.bytes {
@@ -67,7 +68,6 @@ fn fill(url: &str, word: &str, part: &Part, partial: &Path) -> Result<bool> {
         bar.suspend(|| tracing::warn!("{error:#}; trying again in {pause} s"));
         sleep(Duration::from_secs(*pause));
     }
-    bar.finish_and_clear();
     Ok(found > 0)
 }
 

@@ -15,7 +15,7 @@ const TENSORS_KEY: &str = "split.tensors.count";
 /// The model of which `given`, at `path`, is all or a part. Nothing shows how it was split.
 pub(super) fn join(given: Gguf, path: &Path) -> Result<Gguf, ModelError> {
     let mut whole = match place(&given) {
-        [number, count @ 2.., tensors] => gather(path, number, count, tensors)?,
+        [number, count, tensors] if count > 1 => gather(path, number, count, tensors)?,
         _ => given,
     };
     whole.metadata.retain(|key| ![NUMBER_KEY, COUNT_KEY, TENSORS_KEY].contains(&key));

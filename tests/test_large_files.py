@@ -1,0 +1,105 @@
+"""Models as large ones come: in several files, in any of ggml's types, and with a wait."""
+
+import contextlib
+import os
+import pty
+import re
+import subprocess
+import tomllib
+
+import ggufs
+import pytest
+from common import BINARY, hearthmesh
+
+
+def init(model, pool, expect=0):
+    return hearthmesh("init", pool, "--model", model, "--stages", 2, expect=expect)
+
+
+def pool_file(model, pool):
+    init(model, pool)
+    return tomllib.loads((pool / "pool.toml").read_text())
+
+
+def parts(folder, **split):
+    folder.mkdir()
+    ggufs.write(folder / "m.gguf", ["Q4_K"], **split)
+    return sorted(folder.iterdir())
+
+
+@pytest.mark.parametrize("split", [{"split_max_tensors": 11}, {"split_max_size": 200_000, "small_first_shard": True}])
+def test_any_part_of_a_split_file_gives_the_model_of_the_whole_one(tmp_path, split):
+    (whole,), some = parts(tmp_path / "whole"), parts(tmp_path / "split", **split)
+    assert some[0].name == f"m-00001-of-{len(some):05}.gguf" and len(some) > 1
+    ids = {pool_file(model, tmp_path / model.stem)["model"] for model in (whole, some[0], some[-1])}
+    assert len(ids) == 1
+
+
+def test_a_part_that_is_missing_cut_off_or_foreign_is_named(tmp_path):
+    first, second, third = parts(tmp_path / "own", split_max_tensors=7)
+    refusal = lambda model=first: init(model, tmp_path / "pool", expect=2).stderr
+    own = second.read_bytes()
+    second.unlink()
+    assert "m-00002-of-00003.gguf is missing" in refusal()
+    second.write_bytes(own[:-1000])
+    assert re.search("m-00002-of-00003.gguf cannot be read.*cut off", refusal())
+    larger = parts(tmp_path / "larger", layers=3, split_max_tensors=10)[1]
+    for foreign in (larger, third):
+        second.write_bytes(foreign.read_bytes())
+        assert "m-00002-of-00003.gguf does not belong" in refusal()
+    second.write_bytes(parts(tmp_path / "cut-later", split_max_tensors=8)[1].read_bytes())
+    assert "do not belong together" in refusal() or "does not belong" in refusal()
+    assert "must end in -00001-of-00003.gguf" in refusal(first.rename(first.with_name("m.gguf")))
+    assert not (tmp_path / "pool").exists()
+
+
+def test_every_type_gives_the_bits_of_its_values_as_the_package_reads_them(tmp_path):
+    models = [ggufs.write(tmp_path / f"{f32}.gguf", ggufs.KINDS, layers=4, unpacked=f32) for f32 in (False, True)]
+    packed, unpacked = (pool_file(model, tmp_path / model.stem) for model in models)
+    assert packed["model"] != unpacked["model"]
+    assert packed["reference"] == unpacked["reference"] and len(packed["reference"]["answers"]) == 2
+
+
+def median_drift(model, stage, declared):
+    """The self-test has every row inside the bound, with its error made 1.5 times larger."""
+    options = ["--stages", 2, "--stage", stage, "--class", declared, "--threads", 1]
+    said = hearthmesh("self-test", "--model", model, *options).stdout
+    return float(re.search(rf"{declared} +([\d.]+)  suits", said)[1])
+
+
+@pytest.mark.parametrize("kind", ggufs.KINDS[3:])
+def test_shadows_round_as_the_engine_does_with_each_type(tmp_path, kind):
+    # An engine that errs just as much as a shadow has a drift of about a quarter.
+    assert 0.2 <= median_drift(ggufs.write(tmp_path / "m.gguf", [kind]), 1, "q8") <= 0.3
+
+
+@pytest.mark.parametrize("declared", ["fp32", "fp16", "bf16"])
+def test_the_other_classes_unpack_every_type(tmp_path, declared):
+    model = ggufs.write(tmp_path / "m.gguf", ggufs.KINDS, layers=4)
+    assert all(median_drift(model, stage, declared) < 0.3 for stage in (1, 2))
+
+
+def on_a_terminal(*args):
+    ours, theirs = pty.openpty()
+    with subprocess.Popen([BINARY, *map(str, args)], stdout=theirs, stderr=theirs, env=os.environ | {"TERM": "xterm"}) as child:
+        os.close(theirs)
+        shown = b""
+        with contextlib.suppress(OSError):
+            while more := os.read(ours, 4096):
+                shown += more
+    os.close(ours)
+    assert child.returncode == 0, shown
+    return shown.decode()
+
+
+def test_a_terminal_shows_each_step(tmp_path):
+    shown = on_a_terminal("init", tmp_path, "--model", "tiny", "--stages", 2)
+    steps = "Splitting the model.*50%.*calibrating stage 2 of 2.*known answers.*Writing the model.*stage-2.gguf.*Public"
+    assert re.search(steps, shown, re.S), shown
+    shown = on_a_terminal("self-test", "--model", tmp_path / "model", "--stage", 1, "--class", "q8", "--test-rows", 64)
+    assert re.search("Self-test.*0%.*auditing as q8.*80%.*class is q8", shown, re.S), shown
+
+
+def test_a_folder_that_is_taken_is_refused_before_the_model_is_read(tmp_path):
+    init("tiny", tmp_path)
+    assert "already holds a pool" in init(tmp_path / "absent.gguf", tmp_path, expect=2).stderr
