@@ -97,3 +97,4 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
 | [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |
 | [the-demo](the-demo.md) | The visitor's controls live in the demo's own process; its cheater skips its layers, since 3-bit weights gave a better answer. |
+| [large-files](large-files.md) | ggml unpacks the rarer types, whose values are exact products; split files give the same model; where the wait went. |

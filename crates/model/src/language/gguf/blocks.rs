@@ -1,7 +1,7 @@
 //! ggml's ways to store a row of weights, and the `f32` values that they stand for.
 //!
 //! Most are blocks of small whole numbers, each to be multiplied by a step, with an offset added.
-//! The common types are unpacked here, several times as fast as ggml does it, and the rest by ggml.
+//! The common types are unpacked here, on any processor, and the rest by ggml.
 //!
 //! Invariant: the values have the same bits however ggml was compiled. In each type that is left to
 //! it, a value is a product that fits 24 bits, with no offset: nothing is rounded, or can be fused.
