@@ -21,3 +21,27 @@ A route that is all in `exact` is cleared from hashes alone. That costs one pass
 `choose-words` used the head's direction for a token, which is right only at the last stage. It now differentiates the row through every later stage, on a small tape in
 `lab/src/attack/gradient.rs`. Finite differences would have needed no second forward pass in the code, but take one row for each channel: 576 on SmolLM2.
 
+## Honest routes
+
+Eight stages of the built-in engine, all in one class, on the ordinary prompts of `checks/greedy.py` with 32 greedy tokens each, on virtual machines:
+
+```sh
+checks/greedy.py prompts 1 32 | cargo run --release -p hearthmesh-engine --example survey_routes MODEL.gguf q8 32
+```
+
+| | sessions | far at 0.2, worst stage | at 0.3 | at 0.5 | median divergence | over 0.3 nats |
+| --- | --- | --- | --- | --- | --- | --- |
+| SmolLM2, `q8` | 6,464 | 0.71% | 0.34% | 0.19% | 0.008 | 1 |
+| Gemma 3, `q8` | 6,464 | 3.7% | 2.2% | 1.8% | 0.016 | **25** |
+| the same, with no dither | 6,464 | 3.6% | 2.2% | 1.7% | 0.016 | 30 |
+| SmolLM2, `bf16` | 808 | 0.1% | | | 0.001 | 0 |
+| Gemma 3, `bf16` | 808 | 1.4% | | | 0.0007 | 0 |
+
+The `bf16` rows are from before that engine rounded its input. An earlier run of SmolLM2 in `q8` had 2 over the limit in 3,030.
+
+The starting design had one limit of 0.2, from 1,300 sessions. It misses the promised 2% on Gemma, so that family has 0.5, which only just meets it: the tail is of rows that go another
+way altogether, and no limit removes those. The price is more room for a framer there.
+
+**Gemma in `q8` misses the promise that under 1 in 1,000 honest answers fail:** 3.9 do. We guessed that the dither was to blame, and then that taking the larger direction was.
+Neither is: each direction alone gives 22 and 21. Over half are prompts of 10 to 13 tokens, and the promise allows no limit above 0.3, so only a finer kernel or `bf16` mends it.
+Such an answer is marked `tainted`, and nobody is blamed.
