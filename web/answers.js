@@ -56,7 +56,7 @@ function receiptCard(signal) {
     result.hidden = false;
   };
   return card("Can I trust this answer?",
-    note("For answers that a program got: paste the receipt that came with it. Only its own user can look it up."),
+    note("For an answer that a program got: paste its id, which is its receipt. The second box is for the token of the user who asked."),
     h("form", { onsubmit }, receipt, token, h("button", {}, "Look up")),
     result,
   );
@@ -82,7 +82,7 @@ function taintedCard(signal) {
     event.preventDefault();
     list([], 0).catch((error) => result.replaceChildren(trouble(error)));
   };
-  return card("Which of my answers are tainted?", h("form", { onsubmit }, token, h("button", {}, "List them")), result);
+  return card("Which of my answers are tainted?", note("The box is for your token. A verdict taints every answer that its volunteer had a part in, checked ones too."), h("form", { onsubmit }, token, h("button", {}, "List them")), result);
 }
 
 export const answers = (signal) => [receiptCard(signal), taintedCard(signal)];

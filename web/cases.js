@@ -35,7 +35,7 @@ export function cases(signal) {
   if (token.value) refresh();
   return [
     card("Open cases",
-      note("A case is a reason to look closer, never blame: honest volunteers appear here too. Do not tell a volunteer that it is listed."),
+      note("A case is a reason to look closer, never blame: honest volunteers appear here too. Do not tell a volunteer that it is listed. The box is for an operator's token."),
       h("form", { onsubmit }, token, h("button", {}, "Show")),
       result),
   ];

@@ -113,9 +113,10 @@ function welcome() {
 function meanings() {
   const entry = ([status, words]) => h("div", { class: "trust" }, mark(status), note(words));
   const briefly = {
-    audited: "Its volunteers are being spot-checked, in secret.",
-    checked: "Trusted machines redid this very answer.",
-    tainted: "It, or a volunteer on its route, was found wrong.",
+    audited: "Its volunteers are being spot-checked, in secret. This answer may still be wrong.",
+    checked: "Trusted machines redid this very answer, because you asked or it fell in the sample.",
+    tainted: "It, or a volunteer on its route, was found wrong. This overrides the others.",
+    unverified: "Spot checks were down.",
   };
   return card("What the marks mean", Object.entries(briefly).map(entry),
     h("details", { class: "note" }, h("summary", {}, "What is exact?"),

@@ -29,7 +29,7 @@ function certainty(summary) {
   const odds = powerOfTen(Math.floor(steps.at(-1).log10_e_value));
   return [
     p(`An honest machine would build up this much evidence with a chance below 1 in ${odds}. ` +
-      `A verdict needs about 1 in ${powerOfTen(Math.round(log10_threshold))}, which keeps the chance that any ` +
+      `A verdict needs about 1 in ${powerOfTen(Math.round(log10_threshold))} (later volunteers need more), which keeps the chance that any ` +
       `honest volunteer of this pool is ever flagged below 1 in ${number(1 / false_blame_budget)}.`),
     note(isExact(summary)
       ? "That assumes that a sound machine only rarely flips a bit. "
@@ -68,7 +68,7 @@ function evidencePlot(summary) {
   const points = [[0, 0], ...summary.steps.map((step, i) => [i + 1, step.log10_e_value])];
   return plot({
     x: { label: "wrong results found", whole: true },
-    y: { label: "odds against honest noise (e-value)", whole: true, format: (n) => powerOfTen(Math.round(n)) },
+    y: { label: "odds against an honest machine", whole: true, format: (n) => powerOfTen(Math.round(n)) },
     series: [{ tone: "bad", kind: "dotted-line", points }],
     rules: [{ y: summary.log10_threshold, label: "threshold", tone: "warn" }],
   });
@@ -92,14 +92,14 @@ function hopsAround(summary) {
     rules: [{ y: 1, label: "the bound", tone: "warn" }],
   });
   const row = (step) => [
-    step.is_canary ? "a test" : "a user's",
+    step.is_canary ? "a secret test" : "a user",
     h("div", { class: "route" }, step.route.map((hop) => badge(own(hop) ? "bad" : hop.level == null ? "plain" : "calm", hop.volunteer))),
     number(step.drift),
   ];
   return h("div", { class: "halves" },
     card("The volunteers around it", note("Each one's result is recomputed from its own input, so a fault shows at its own stage and at no later one."), picture),
     card(steps.length < summary.steps.length ? "The last requests in evidence" : "The requests in evidence",
-      table(["Request", "Route", "Drift"], steps.map(row)),
+      table(["Sent by", "Route", "Drift"], steps.map(row)),
       note("Grey: no figure is published for that volunteer.")),
   );
 }
@@ -109,7 +109,7 @@ function recheck(index, summary) {
   const users = summary.steps.filter((step) => !step.is_canary).length;
   if (pool.status?.language_model) {
     return card("Checking it",
-      p("A language model's evidence can show a user's conversation, so only an operator can fetch it:"),
+      p("A language model's evidence can show a user's conversation, so only an operator can fetch it, and recheck it with no network. In the pool's folder, which has the model and the public keys, an operator runs:"),
       h("pre", {}, `curl -H "Authorization: Bearer $OPERATOR_TOKEN" -o ${file} ${new URL(`v1/verdicts/${index}/evidence`, location)}\n` +
         `hearthmesh evidence check ${file} --model model --pool pool.toml`));
   }
@@ -139,7 +139,7 @@ export async function verdict(_signal, index) {
       isExact(summary)
         ? card("How wrong it was", exactPlot(summary), note("For one token of each result. An honest machine has none."))
         : card("Its drift against its baseline and the bound", driftPlot(summary),
-          note("Drift is how far a result is from the exact one. The noise bound is the most that honest rounding can explain, and the baseline is this volunteer's usual drift.")),
+          note("Drift is how far a result is from the exact one. The noise bound is the most that honest rounding can explain, and the baseline is the drift expected of this volunteer: at first the noisiest honest machine's, and then its own.")),
       card("The evidence, growing to the verdict", evidencePlot(summary),
         note("However strong the odds, a verdict takes at least three, so that a stray glitch leads to nothing."))),
     hopsAround(summary),

@@ -26,7 +26,7 @@ function duration(s) {
 
 function tiles(known, work) {
   return [
-    tile(`Stage ${stageOf(known.name)}`, `in the arithmetic ${known.class}`),
+    tile(`Stage ${stageOf(known.name)}`, `its kind of rounding is ${known.class}`),
     tile(known.uptime_s === null ? "–" : duration(known.uptime_s), known.uptime_s === null ? "not connected" : "uptime"),
     work && tile(number(work.hops), "requests worked on"),
     work && tile(number(work.clean_hops), "recomputed, and passed"),
@@ -36,7 +36,7 @@ function tiles(known, work) {
 
 function drift({ history, baseline, quarantined }) {
   return [
-    note("Drift is how far its results are from the exact ones. Honest rounding stays under the noise bound, and near the volunteer's own baseline."),
+    note("Drift is how far its results are from the exact ones. Honest rounding stays under the noise bound. The baseline starts at the noisiest honest machine's drift, and comes down to this one's own."),
     plot({
       x: { label: "its latest results that passed", whole: true, to: 10 },
       y: { label: "drift, as a multiple of the noise bound" },

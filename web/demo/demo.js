@@ -55,7 +55,7 @@ async function watchCase(name, node) {
         (work.hits ? "" : " Until it draws one of the cheater's, even nonsense is marked audited."),
       work.hits ? `Found wrong so far: ${count(work.hits, "result")}. From now on all its work is recomputed.` : "After one wrong result, all its work is recomputed.",
       "A verdict takes several, so that a glitch is never blamed.");
-    odds.textContent = !work.hits ? "No evidence yet." : `The odds against an honest machine doing this: at least ${powerOfTen(Math.floor(work.log10_e_value))} to 1. A verdict takes ${powerOfTen(Math.ceil(work.log10_threshold))} to 1.`;
+    odds.textContent = !work.hits ? "No evidence yet." : `The odds against an honest machine doing this: at least ${powerOfTen(Math.floor(work.log10_e_value))} to 1. A verdict takes about ${powerOfTen(Math.round(work.log10_threshold))} to 1.`;
   }
   const { index } = verdictOn(name);
   const seconds = count(Math.round((performance.now() - began) / 1e3), "second");
@@ -64,6 +64,7 @@ async function watchCase(name, node) {
     summary ? `It found ${count(summary.steps.length, "wrong result")} that ${name} had signed.` : "It found enough wrong results.",
     [h("b", {}, `${name} is flagged, after ${seconds}. `), "It gets no more work, and its answers are tainted. ", h("a", { href: `#/verdicts/${index}` }, "See the evidence")]);
   odds.remove();
+  follow(node);
 }
 
 async function cheat(name, signal) {
@@ -170,8 +171,8 @@ Object.assign(setup, {
 if (demo.is_smol) {
   setup.model = "SmolLM2";
   setup.about = note("This model is tiny, so that the demo runs anywhere: 135 million parameters, where well-known chatbots have " +
-    "hundreds of billions. It is often wrong all by itself. It does best with simple questions, like these:");
-  setup.suggestions = ["What is a volcano?", "What is a volunteer?", "Write a short poem about the sea."];
+    "hundreds of billions. It is often wrong, or repeats itself, with no help from a cheater. It does best with simple questions, like these:");
+  setup.suggestions = ["What is a volunteer?", "What is a volcano?", "Write a short poem about the sea."];
 }
 await import("/web/app.js");
 await refresh();
