@@ -40,3 +40,18 @@ latest 2,000 meet. And an honest volunteer got 47% of its due while the cores we
 
 The first version also held repeats and content to the new limit on the AUC. `awkward/paused-neighbours` then failed on repeats alone: 0.584 (0.549 to 0.620) at the
 first stage, against 0.513 for traffic. Promise 5 only has that figure published, so those clues went back to the limit that they had before. We have not found the leak's cause.
+
+## With the class `exact`
+
+The promises now define a stop, and limit how often the honest are in quarantine. Four excuses had hidden real faults, and went:
+
+| it used to excuse | now |
+| --- | --- |
+| a quarter of a share | half, for a due of 1,000 with room; [the router was mended](even-shares.md) |
+| colluders who were parted, and went on altering | each alters at most 2,000 of any 100,000 answers, and so does a lone steady pusher |
+| `unverified` for a flagged replacement, after any fault of the gateway | only if it [could not tell the ledger](who-took-over.md) |
+| a taint, if any one volunteer on the route had a fault | only if two neighbours had |
+
+The check of tokens also stopped after a time, and still said that answers were right. It now reads them all.
+
+One term in a pool of 40 is over 1% of a minute's hops, and e-BH allows such a false alarm. So a run breaks that limit only if it exceeds it by two terms; a smaller excess is `null`.

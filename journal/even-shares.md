@@ -1,0 +1,30 @@
+# Half a share, beside slow volunteers too
+
+The least share of work had been kept at a quarter, since an honest volunteer got under half beside slow ones.
+
+## The cause
+
+When a pipeline's first stage had four attempts in flight, the router drew a second pipeline and took the less busy. So one slow volunteer cost the seven others of its pipeline their turns,
+and nothing repaid those. That rule was older than pacing, by which a slow volunteer gives up only its own turns.
+
+## The options
+
+The least share of any healthy volunteer, over the 28 pools of `slow_volunteers_cost_nobody_a_request`, in four simulated runs of each:
+
+| | least share | failed requests |
+| --- | --- | --- |
+| the better of two pipelines (78f843c) | 0.60 to 0.93 | 0 |
+| **pipelines drawn evenly** | 0.91 to 1.02 | 0 |
+
+The p99 was about the same in most. With a slow volunteer at every stage its mean was from 0.8 to 1.1 times what it had been.
+
+We expected to be done, but another test failed. Neighbours that stall only one volunteer's attempts, for 3 s each, left it 0.53 of its share among 40 pipelines, where 0.6 is asked.
+Each time that a route penalty ran out, the pair was given seven attempts before the first was known to have failed. The old rule had damped that by accident.
+
+So a pair that meets again now gets one attempt at a time, until one succeeds, as a volunteer that was rested already did. Over eight seeds:
+
+| stalls of 3 s | drawn evenly | **and one at a time** |
+| --- | --- | --- |
+| 2 pipelines | 0.57 to 0.60 | 0.66 to 0.67 |
+| 5, with two hostile on each side | 0.68 to 0.75 | 0.90 to 0.97 |
+| 40, likewise | 0.46 to 0.72 | 0.79 to 1.01 |
