@@ -28,3 +28,17 @@ So a pair that meets again now gets one attempt at a time, until one succeeds, a
 | 2 pipelines | 0.57 to 0.60 | 0.66 to 0.67 |
 | 5, with two hostile on each side | 0.68 to 0.75 | 0.90 to 0.97 |
 | 40, likewise | 0.46 to 0.72 | 0.79 to 1.01 |
+
+## Frozen is not slow
+
+Simulating every scenario then showed an older fault. A volunteer that was frozen for 4 s had kept an audit waiting, so for the next 30 s it was paused whenever room was short.
+We tried three cures, in four runs each:
+
+| | least share in `awkward/far` | failed in `awkward/paused-neighbours` | failed in `slow/openings` |
+| --- | --- | --- | --- |
+| as it was | 0 to 0.08 | 3,259 to 5,461 | 0 |
+| pause nobody | 0.84 to 0.93 | 0 to 480 | 5,418 to 6,418 |
+| one pause for each late opening | 0.84 to 0.92 | 490 to 2,157 | 0, with a p99 up to 1.2 s |
+| **forget it when the volunteer is back in reach** | 0.84 to 0.93 | 0 to 480 | 0 |
+
+It has to have been out of reach for 2 s, or dialling again would be a way out of every pause.

@@ -10,6 +10,8 @@
 const HOLDS_MS: u64 = 5_000;
 /// Many times as long as the congestion that follows a pause, if the cause is still there.
 const PAUSE_MS: u64 = 10_000;
+/// One that was out of reach for so long was down, and not slow. A shorter absence is too cheap a way out of a pause.
+const DOWN_MS: u64 = 2_000;
 /// Attempts come at random, so they may be this far ahead of the pace.
 const BURST_MS: u64 = 50;
 /// So that a queue that has built up drains.
@@ -22,6 +24,9 @@ pub(crate) struct Pace {
     next_us: u64,
     opens_late_until_ms: u64,
     paused_until_ms: u64,
+    lost_ms: u64,
+    /// It has been down since the gateway had begun this many attempts.
+    down_after: u64,
 }
 
 impl Pace {
@@ -32,8 +37,20 @@ impl Pace {
         self.next_us = self.next_us.min(now_ms * 1_000 + self.gap_us);
     }
 
-    pub(crate) fn handle_late_opening(&mut self, now_ms: u64) {
-        self.opens_late_until_ms = now_ms + 3 * PAUSE_MS;
+    /// It was late with a hop whose last step was sent when the gateway had begun so many `attempts`.
+    pub(crate) fn handle_late_opening(&mut self, now_ms: u64, attempts: u64) {
+        if attempts > self.down_after {
+            self.opens_late_until_ms = now_ms + 3 * PAUSE_MS;
+        }
+    }
+
+    /// It has been lost, or is back, when the gateway has begun so many `attempts`.
+    pub(crate) fn handle_reachable(&mut self, now_ms: u64, is_back: bool, attempts: u64) {
+        if !is_back {
+            self.lost_ms = now_ms;
+        } else if now_ms >= self.lost_ms + DOWN_MS {
+            (self.opens_late_until_ms, self.paused_until_ms, self.down_after) = (0, 0, attempts);
+        }
     }
 
     /// Whether it has lately kept an audit waiting.

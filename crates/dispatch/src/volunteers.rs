@@ -134,12 +134,6 @@ impl Volunteers {
         touched.into_iter().filter(|id| self.follow(*id, roster.members.get(id))).collect()
     }
 
-    pub(crate) fn set_reachable(&mut self, id: VolunteerId, reachable: bool) {
-        if let Some(volunteer) = self.each.get_mut(&id) {
-            volunteer.reachable = reachable;
-        }
-    }
-
     /// True if the member's look-back is newly ordered.
     fn follow(&mut self, id: VolunteerId, member: Option<&Member>) -> bool {
         let serving = member.filter(|member| member.standing == Standing::Serving);

@@ -337,3 +337,9 @@ fn neighbours_that_crash_together_are_not_kept_in_quarantine_unless_their_tensor
     assert_eq!(in_quarantine("wipe", &pair[..2]), 0.0);
     assert!(in_quarantine("wipe", &pair) > 4_000.0);
 }
+
+#[test]
+fn volunteers_that_were_frozen_are_not_taken_for_slow_to_open_once_they_are_back() {
+    let report = run(include_str!("../../../scenarios/awkward/far.toml")).report;
+    assert!(report.figures["least_share_of_due"] > 0.5);
+}

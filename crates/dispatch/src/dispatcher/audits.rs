@@ -306,7 +306,9 @@ impl Dispatcher {
         trip.is_tainted |= conclusion.tainted;
         for stage in findings.late.iter() {
             let volunteer = self.volunteers.each.get_mut(&trip.route[stage.position()]);
-            volunteer.into_iter().for_each(|it| it.pace.handle_late_opening(now_ms));
+            volunteer
+                .into_iter()
+                .for_each(|it| it.pace.handle_late_opening(now_ms, trip.stepped_at));
         }
         self.report_findings(now_ms, order, findings);
         conclusion

@@ -108,6 +108,8 @@ pub struct Dispatcher {
     attempts_started: u64,
     /// The judge's time, as last heard.
     judge_ms: u64,
+    /// When it last made a progress report, which it does a few times a second.
+    progressed_ms: u64,
     trips: Trips,
     settlement: Settlement,
     outbox: Outbox,
@@ -139,6 +141,7 @@ impl Dispatcher {
             timeouts: Default::default(),
             attempts_started: 0,
             judge_ms: 0,
+            progressed_ms: 0,
             trips: Trips::default(),
             settlement: Settlement::new(),
             outbox: Outbox::new(config.gateway, config.incarnation),
@@ -352,7 +355,12 @@ impl Dispatcher {
 
     /// Whether this gateway can get work to a member of its roster.
     pub fn handle_reachable(&mut self, volunteer: VolunteerId, reachable: bool) {
-        self.volunteers.set_reachable(volunteer, reachable);
+        if let Some(it) =
+            self.volunteers.each.get_mut(&volunteer).filter(|it| it.reachable != reachable)
+        {
+            it.reachable = reachable;
+            it.pace.handle_reachable(self.progressed_ms, reachable, self.attempts_started);
+        }
     }
 
     /// What `stage` of `route` passed on was not taken. Keeps it apart from its neighbour for a
@@ -455,6 +463,7 @@ impl Dispatcher {
     /// The report to send the leader now. Its answer goes to
     /// [`handle_settled`](Self::handle_settled) before another is made, or not at all.
     pub fn progress(&mut self, now_ms: u64) -> (Asked, Progress) {
+        self.progressed_ms = now_ms;
         if !self.is_auditing(now_ms) {
             self.settlement.write_off(self.trips.next_serial());
         }
