@@ -219,10 +219,9 @@ impl Dispatcher {
             && let Some(order) = self.audits.waiting.pop_front()
         {
             self.audits.under_way += 1;
-            // Its volunteers are excused, so its answer cannot be vouched for.
+            // Its volunteers are excused, so the undrawn trips around it cannot be vouched for either.
             if self.trips.get(order.serial).is_some_and(|it| it.audited && !self.is_held(it)) {
-                self.trips.get_mut(order.serial)?.audited = false;
-                self.written_off.push(order.serial);
+                self.write_off();
             }
             return Some(order);
         }

@@ -109,3 +109,13 @@ fn a_full_check_does_not_wait_for_another_answer_s_audit() {
     let order = gateway.poll_audit().unwrap();
     assert!(gateway.handle_findings(0, &order, Some(clean(&order))).checked);
 }
+
+#[test]
+fn a_drawn_hop_that_need_no_longer_be_held_takes_the_undrawn_ones_with_it() {
+    let mut pool = Pool::new(1, 1, 7);
+    let serials: Vec<_> =
+        [CANARY].into_iter().chain([REAL; 30]).map(|it| pool.trip(0, it).unwrap().serial).collect();
+    cancel_many(&mut pool, HOPS_KEPT);
+    reported_silent(&mut pool);
+    assert!(!serials.iter().any(|serial| pool.gateways[0].is_audited(0, *serial)));
+}
