@@ -22,9 +22,11 @@ pub use weights::Weights;
 
 use crate::{
     Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound, lanes,
-    language::{self, Cache, Calibration, Exact, Layers, Machine, Op, Transformer},
+    language::{self, Cache, Calibration, Channels, Exact, Layers, Machine, Op, Transformer},
 };
 
+/// The calibration's rows are so small that the usual error is the branch's, and not the residual's.
+const CALIBRATION_SIZE: f32 = 1.0 / 256.0;
 const CALIBRATION_ROWS: usize = 256;
 /// The share of a row's whole allowance that one value may use.
 const SINGLE_VALUE_SHARE: f32 = 0.5;
@@ -77,9 +79,14 @@ impl StandIn {
             let mut rng = ChaCha8Rng::seed_from_u64(0);
             let mut x = Matrix::zeros(CALIBRATION_ROWS, self.width());
             // The sum of three uniform numbers is nearly normal, and has the same bits everywhere.
-            x.values_mut().fill_with(|| (0..3).map(|_| rng.random_range(-1.0..1.0f32)).sum());
+            let mut normal = || (0..3).map(|_| rng.random_range(-1.0..1.0f32)).sum::<f32>();
+            x.values_mut().fill_with(|| CALIBRATION_SIZE * normal());
             Class::Bf16.round(x.values_mut());
-            let (calibration, _) = Calibration::measure(self.layers(), &x).expect("finite weights");
+            let (measured, _) = Calibration::measure(self.layers(), &x).expect("finite weights");
+            // Users' rows are of size 1.
+            let [first_row, deviation] = [&measured.first_row, &measured.deviation]
+                .map(|small| Channels(small.0.iter().map(|it| it / CALIBRATION_SIZE).collect()));
+            let calibration = Calibration { first_row, deviation, ..measured };
             let lengths = self.trace(&x).hidden.into_iter().sum::<f32>();
             let usual = (lengths / CALIBRATION_ROWS as f32).max(f32::MIN_POSITIVE);
             (Transformer::new(self.layers().clone(), calibration), usual)
@@ -128,11 +135,13 @@ fn joined(x: &[f32], branch: &[f32]) -> Vec<f64> {
 /// has the `share` in this row that its hidden units have. Promise 2 caps both multiples.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn scales(x: &[f32], branch: &[f32], usual: &[f32], share: f32, class: Class) -> Vec<f32> {
+    // A shadow rounds each sum once, but a real running sum errs more the longer it is.
+    let of_sums = (0.5 + x.len() as f32 / 512.0).sqrt();
     let (roundoffs, times) = match class {
-        Class::Fp16 | Class::Bf16 | Class::Q8 => (1.3, 4.0),
-        Class::Fp16Acc16 => (5.0, 15.0),
+        Class::Fp16 | Class::Bf16 | Class::Q8 => (1.3, 3.4),
+        Class::Fp16Acc16 => (5.0, 13.5 * of_sums),
         Class::Tf32 => (7.4, 9.0),
-        Class::Fp32 | Class::Exact => (7.4, 14.0),
+        Class::Fp32 | Class::Exact => (7.4, 14.0 * of_sums),
     };
     let of_own = roundoffs * class.stored().roundoff() as f32;
     let of_usual = times * share;
