@@ -8,6 +8,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | file | what it decided |
 | --- | --- |
 | [framing](framing.md) | Faithful kernels could be framed. The bound now covers each operator, and a volunteer attacks its own backend; it checks every hop only if that fails. |
+| [stand-in-family](stand-in-family.md) | The stand-in takes the reference, calibration and self-test of any model. Shadows let steered sums frame it, so the reach stays. |
 | [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
 | [exact-reference](exact-reference.md) | Sixteen lanes in a fixed tree give the same bits everywhere, about as fast as before; `exact` is the default on a processor, and every pass carries a known answer. |
 | [shadows](shadows.md) | A transformer's bound is 4.5 times the worst of 48 shadows, half of them on the class's own grid; its mean is held tighter. |

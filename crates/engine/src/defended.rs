@@ -6,7 +6,7 @@
 //! - Unless it is `checked`, what it answers is passed on unjudged: a volunteer answers for its backend.
 //! - If it is, no output is beyond the noise bound, whatever the backend does.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{iter::repeat_n, ops::RangeInclusive, sync::Arc};
 
 use hearthmesh_model::{Arithmetic, Block, Class, Element, Fusion, Matrix, Tensor, Weights};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -17,6 +17,7 @@ use crate::{Backend, BackendError, Dithered, guarded::size, stage_test::row_drif
 const BATCH_ROWS_MAX: usize = 256;
 /// Batches of odd rows, beside every size up to 17. Each size may pick another kernel.
 const BATCH_ROWS: [usize; 12] = [24, 32, 33, 48, 64, 65, 96, 127, 128, 129, 255, BATCH_ROWS_MAX];
+const SHAPES: RangeInclusive<u8> = 1..=9;
 /// The rest of the bound is left for dither, and for a more patient attacker.
 const DRIFT_MAX: f32 = 0.75;
 /// The bound was sized for its class's known kernels. A backend may be so much noisier than they.
@@ -51,8 +52,14 @@ impl Defended {
         // The errors of a narrow row stray further from their usual size.
         let strays = 2.5 * ((weights.width() as f32).sqrt().recip() - 1.0 / 16.0);
         let limit = (DRIFT_MAX + strays).clamp(DRIFT_MAX, 0.9);
-        let withstands = [1; 128].into_iter().chain(2..=17).chain(BATCH_ROWS).all(|rows| {
-            let values = (0..rows).flat_map(|_| odd_row(weights, least..=most, rng)).collect();
+        // Rounding is coarsest just above a power of two. Each shape goes alone at each, then in batches.
+        let powers = (-12..9).map(|power| 1.06 * 2f32.powi(power));
+        let sizes = powers.filter(|size| (least..=most).contains(size));
+        let cases: Vec<_> = sizes.flat_map(|size| SHAPES.map(move |shape| (shape, size))).collect();
+        let mut next = cases.iter().cycle();
+        let withstands = repeat_n(1, cases.len()).chain(2..=17).chain(BATCH_ROWS).all(|rows| {
+            let values =
+                next.by_ref().take(rows).flat_map(|it| odd_row(weights, *it, rng)).collect();
             let x = Matrix::new(weights.width(), values).expect("whole rows");
             let seen = ask(&x).map(|y| self.block.measure(&x, &y, *class));
             seen.is_ok_and(|it| it.beyond.is_none() && row_drifts(&it).all(|drift| drift <= limit))
@@ -105,20 +112,19 @@ pub(crate) fn is_noisy(block: &dyn Block, class: Class, x: &Matrix, y: &Matrix) 
     block.measure(x, y, class).level > LEVEL_MARGIN * block.measure(x, &known, class).level
 }
 
-/// A row that absorbs, cancels, repeats one rounding or lights one hidden unit.
-fn odd_row(weights: &Weights, sizes: RangeInclusive<f32>, rng: &mut StdRng) -> Vec<f32> {
+/// A row that absorbs, cancels, repeats one rounding or lights one hidden unit. Its largest
+/// value has the `wanted` size.
+fn odd_row(weights: &Weights, (shape, wanted): (u8, f32), rng: &mut StdRng) -> Vec<f32> {
     let ([gate, up, _], width, hidden) = (weights.matrices(), weights.width(), weights.hidden());
-    let (kind, unit, small) =
-        (rng.random_range(1..10), rng.random_range(0..hidden), rng.random::<f32>());
+    let (unit, small) = (rng.random_range(0..hidden), rng.random::<f32>());
     let spike = *[0, 0, 1, width - 1].choose(rng).expect("not empty");
     // The largest value that a sum of squares in f32, f16 or bf16 absorbs beside a 1.
     let absorbed = 0.999 * [-12.0f32, -5.5, -4.0].choose(rng).expect("not empty").exp2();
     let (sign, with_up) = (if rng.random() { 1.0 } else { -1.0 }, f32::from(rng.random::<bool>()));
-    let wanted = rng.random_range(sizes.start().log2()..=sizes.end().log2()).exp2();
     let values = (0..width).map(|at| {
         let normal: f32 = rng.sample(StandardNormal);
         let lit = sign * (gate[at * hidden + unit] + with_up * up[at * hidden + unit]);
-        match kind {
+        match shape {
             1..=4 if at == spike => 1.0,
             1 | 2 => absorbed,
             3 => f32::powf(0.5, 22.0 * small) * lit.signum(),

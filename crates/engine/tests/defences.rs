@@ -90,6 +90,14 @@ fn a_backend_that_fails_on_some_shape_or_batch_of_usual_size_is_checked() {
     assert!(coverage.checked && !is_hit(&normal(3, |_| 1.0)));
 }
 
+/// As a kernel does that adds its terms to the residual, which a longer search pushed to a drift of 1.03.
+#[test]
+fn a_backend_that_fails_only_on_lone_rows_just_above_a_power_of_two_is_checked() {
+    let fails = |x: &[f32], rows| rows == 1 && x.iter().all(|x| (32.0..35.0).contains(&x.abs()));
+    let (coverage, is_hit) = defend(Class::Fp32, fails);
+    assert!(coverage.checked && !is_hit(&Matrix::new(256, vec![33.0; 256]).unwrap()));
+}
+
 #[test]
 fn a_backend_that_passes_and_then_tampers_is_not_covered_for() {
     static TAMPERS: AtomicBool = AtomicBool::new(false);

@@ -145,9 +145,7 @@ fn scales(x: &[f32], branch: &[f32], usual: &[f32], share: f32, class: Class) ->
     };
     let of_own = roundoffs * class.stored().roundoff() as f32;
     let of_usual = times * share;
-    // In a row of fewer than 256 values, the norm of the errors strays further from its mean.
-    let root = (x.len() as f32).sqrt();
-    let root = root.max(0.8 * root + 3.2);
+    let root = root(x.len());
     let mut scales = usual.to_vec();
     for (scale, x, branch) in izip!(&mut scales, x, branch) {
         let (own, usual) = (of_own * (x + branch).abs(), of_usual * *scale);
@@ -156,6 +154,12 @@ fn scales(x: &[f32], branch: &[f32], usual: &[f32], share: f32, class: Class) ->
         *scale = 1.0 / ((both + SMALLEST_LIMIT) * root);
     }
     scales
+}
+
+/// The norm of so many errors of size 1. That of fewer than 256 strays further, and is given room.
+fn root(width: usize) -> f32 {
+    let root = (width as f32).sqrt();
+    root.max(0.8 * root + 3.2)
 }
 
 /// The larger of two tests: of the norm of a row's scaled errors, and of its largest.

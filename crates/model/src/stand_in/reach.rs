@@ -184,7 +184,7 @@ impl Reach {
 
 impl Steps {
     fn new(slope: &Slope, [of_g, of_u, of_branch]: &[Sums; 3], x: &[f32], class: Class) -> Self {
-        let ([n, g, u, h], root) = (&slope.inner, (x.len() as f32).sqrt());
+        let ([n, g, u, h], root) = (&slope.inner, super::root(x.len()));
         let (stored, least) = (class.stored(), class.stored().denormal_below());
         let deviation = |format: Format| DEVIATION * format.roundoff() as f32;
         let flushed = |value: f32| if value.abs() < least { value.abs() } else { 0.0 };
