@@ -26,6 +26,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [whole-route](whole-route.md) | The reference's own run of a session decides whether a hit is evidence, and whether an answer has moved. |
 | [second-opinions](second-opinions.md) | Volunteers could recompute each other's hops. Removed: it rested on an assumption that nothing enforces. |
 | [attacking-the-proofs](attacking-the-proofs.md) | What two reviews broke: hence escrow for good, lost probes as lost bets, and settling in two orders. |
+| [one-judge](one-judge.md) | Hits alone blame, and every other doubt is a term in `exact`, in limited places. Probes and screening are gone. Why dilution cannot be ruled out. |
 
 ## Canaries
 

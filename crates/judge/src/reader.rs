@@ -20,7 +20,7 @@ const USUAL_WIDTH: usize = 256;
 
 /// Next to no honest row drifts by more, on the stand-in and on a language model.
 const LOUD_ROW: f32 = 0.75;
-const LOUD_ROW_OF_SESSION: f32 = 0.7;
+const LOUD_ROW_OF_SESSION: f32 = 0.65;
 
 /// Holds the secret projection. Every auditor of a pool has the same.
 pub struct Reader {
