@@ -57,7 +57,7 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [stalling-volunteers](stalling-volunteers.md) | A late trip is traced, and the pair between whom it stopped is kept apart. |
 | [slow-volunteers](slow-volunteers.md) | A volunteer that falls behind says what it can do, and gets no more. |
 | [even-shares](even-shares.md) | Pipelines are drawn evenly, and a pair that meets again gets one attempt at a time. |
-| [quarantine-without-holding](quarantine-without-holding.md) | Streams are never held; a volunteer that is slow in `exact` gets few of them; a crash is no cause for quarantine. |
+| [quarantine-without-holding](quarantine-without-holding.md) | Streams are held only for a withholding pair; a volunteer that is slow in `exact` gets few of them; a crash is no cause for quarantine. |
 | [who-took-over](who-took-over.md) | The ledger keeps an answer's replacements and taints, since a stream's id must not change. |
 | [full-checks](full-checks.md) | A check that a user asks for ends in a mark, or in a reason. |
 | [no-neighbour-left](no-neighbour-left.md) | A gateway waives a separation that would leave a volunteer without work. |

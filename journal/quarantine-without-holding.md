@@ -6,7 +6,7 @@ quarantine, so far more honest volunteers will see it.
 
 ## Holding, or not
 
-No promise needs the wait. Promise 2 rests on settlement, which bounds the requests between a hit and its verdict whether or not their tokens were held. What holding
+We thought that no promise needs the wait. Promise 2 rests on settlement, which bounds the requests between a hit and its verdict whether or not their tokens were held. What holding
 bought was that the few answers spoilt in that time were made again, where now they are tainted.
 
 Both designs were drilled with the tiny model: four `q8` stages, two pipelines, links of 3 to 5 ms, 10 requests a second with a median of 80 tokens, for 45 s. Wiping two
@@ -21,6 +21,9 @@ The figures in quarantine include the replays after the wipe. With holding, the 
 
 We thought of holding a stream's last token, which costs no more audits. But by then the user has read the rest, so it protects nothing. The rule is now one line: an attempt
 waits for its audit only if its user has seen none of it. That covers the stand-in, unstreamed answers and one-token answers. `Action::Check` and its timers went.
+
+We were wrong that no promise needs the wait. An independent review of the proofs found one case: a pair that withholds is never flagged, so only quarantine stops it, and a separation lapses where
+the next stage has nobody else. Such a pair could have altered every stream. So a stream is held, to its end, where two neighbours both serve a term for withholding. That needs no checks on the way.
 
 ## Volunteers that are slow in `exact`
 
@@ -54,6 +57,8 @@ Two neighbours that are down together do hide a tensor. There were two ways to t
 - **Start the term at once, and undo it if every such tensor turns up and passes.** A pair that withholds gains no time.
 
 Four neighbours killed for 6 s on real processes then served about 200 hops in quarantine, where a term is 2,150 for each. A pair that stays down for over 20 s still gets its term.
+
+The judge at first only counted the hops that had not been shown. The same review saw that a busy pair could serve out a term while a recheck was open, and then cancel a later term by showing the old hop. It now keeps their ids.
 
 The first version gave no recheck to an answer that was still held, so one such audit kept the term. And the simulator's volunteers kept 512 hops in all, where real ones keep 512 for each gateway.
 That put healthy pairs in quarantine in about one slow pool of 50, which only the new limit on honest hops in quarantine showed.

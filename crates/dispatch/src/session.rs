@@ -9,8 +9,8 @@
 //! - A token is picked only from a step that came back signed, and none that was released is rewound.
 //! - An attempt from which any token was released ends at the dispatcher, and so is drawn, however
 //!   it ends. Otherwise a cheater could tamper and then hang up.
-//! - A stream's tokens never wait for an audit. An answer that nobody reads until it is whole does wait
-//!   for its hops in quarantine. Its held tokens all come from one attempt, and go with it.
+//! - An answer that nobody reads until it is whole waits for its hops in quarantine; a stream only for
+//!   those of a withholding pair. Held tokens all come from one attempt, and go with it.
 //! - The last token is released only once its attempt has ended, so requests end in the order of
 //!   the draws.
 
@@ -488,7 +488,8 @@ impl Turn<'_> {
             return self.close(at, Ending::Complete);
         }
         let (departure, picked) = (session.attempts[at].departure, session.picked);
-        let is_read = session.cargo.streams || departure.has_released;
+        let is_read = departure.has_released
+            || session.cargo.streams && !self.dispatcher.has_withholding_pair(&departure.route);
         if is_read || self.dispatcher.quarantined(&departure.route).is_empty() {
             self.release(at, picked);
         }

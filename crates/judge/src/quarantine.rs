@@ -5,7 +5,7 @@
 //! - A cheater that behaves in `exact` can be convicted only in its own class. So a term in `exact`
 //!   does not begin while hits come at the pace of promise 2, unless they have failed to convict.
 
-use hearthmesh_protocol::Cause;
+use hearthmesh_protocol::{Cause, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::{UNSETTLED_MAX, coverage::PROMISED_REQUESTS, watch::Users};
@@ -13,6 +13,8 @@ use crate::{UNSETTLED_MAX, coverage::PROMISED_REQUESTS, watch::Users};
 /// A first term, and a case after its last hit. Audits reach the ledger out of order, so it allows
 /// for as many as can be unsettled on top of what promise 2 asks.
 const TERM_REQUESTS: u32 = PROMISED_REQUESTS + UNSETTLED_MAX;
+/// A crash leaves no more hops unopened than can be unsettled.
+const UNSHOWN_MAX: usize = 2 * UNSETTLED_MAX as usize;
 /// Each term is twice the last, up to this many times over: some 140 million requests.
 const DOUBLINGS_MAX: u32 = 16;
 /// So many clean checked hops between two terms, some 100,000 requests, undo one doubling.
@@ -31,8 +33,8 @@ pub(crate) struct Quarantine {
     clean_hops: u64,
     /// Of the term for failing to open, which is served in its own class: it may be hiding hits.
     unopened_left: u32,
-    /// The hops that it has failed to open in that term, and has not shown since.
-    unshown: u32,
+    /// The hops that it has failed to open in that term, and has not shown since; none if too many.
+    unshown: Option<Vec<RequestId>>,
     pub case: Option<Case>,
     pub term: Option<Term>,
 }
@@ -76,8 +78,12 @@ pub(crate) struct Claim {
 impl Quarantine {
     /// Starts a term for failing to open, or starts the running one over. One lost disk fails many
     /// openings, and is one offence.
-    pub fn handle_unopened(&mut self) {
-        self.unshown = if self.unopened_left == 0 { 1 } else { self.unshown + 1 };
+    pub fn handle_unopened(&mut self, request: RequestId) {
+        if self.unopened_left == 0 {
+            self.unshown = Some(Vec::new());
+        }
+        self.unshown.take_if(|unshown| unshown.len() == UNSHOWN_MAX);
+        self.unshown.iter_mut().for_each(|unshown| unshown.push(request));
         self.unopened_left = match self.unopened_left {
             0 => self.next_term(),
             left => left.max(TERM_REQUESTS << self.doublings.saturating_sub(1)),
@@ -85,11 +91,12 @@ impl Quarantine {
     }
 
     /// One of those hops has turned up, and passed. If all have, it hid nothing, and the term is undone.
-    pub fn handle_shown(&mut self) {
-        if self.unopened_left > 0 && self.unshown == 1 {
+    pub fn handle_shown(&mut self, request: RequestId) -> Option<()> {
+        let unshown = self.unshown.as_mut().filter(|_| self.unopened_left > 0)?;
+        unshown.swap_remove(unshown.iter().position(|it| *it == request)?);
+        unshown.is_empty().then(|| {
             (self.unopened_left, self.doublings) = (0, self.doublings.saturating_sub(1));
-        }
-        self.unshown = self.unshown.saturating_sub(1);
+        })
     }
 
     /// Opens a case, or keeps it open until every window of promise 2 that has begun is over. It is no
@@ -140,7 +147,8 @@ impl Quarantine {
 
     /// Counts a hop that was checked and is clean. Returns whether that ends anything.
     pub fn serve(&mut self, cause: Cause, is_exact: bool) -> bool {
-        let before = (self.holds_answers(), self.case.is_some(), self.term.is_some());
+        let before =
+            (self.has_withheld(), self.holds_answers(), self.case.is_some(), self.term.is_some());
         self.clean_hops += u64::from(self.unopened_left == 0 && self.term.is_none());
         // Other causes may be about requests that were broken off, or are from before the term.
         let served = u32::from(cause == Cause::Escrow);
@@ -154,12 +162,17 @@ impl Quarantine {
         }
         self.case.take_if(|case| case.requests_left == 0);
         self.term.take_if(|term| term.requests_left == 0);
-        before != (self.holds_answers(), self.case.is_some(), self.term.is_some())
+        before
+            != (self.has_withheld(), self.holds_answers(), self.case.is_some(), self.term.is_some())
     }
 
     /// Whether it is due a term in `exact`, and nothing puts that off.
     pub fn wants_place(&self) -> bool {
         self.term.is_some() && self.case.as_ref().is_none_or(|case| case.delay_left == 0)
+    }
+
+    pub fn has_withheld(&self) -> bool {
+        self.unopened_left > 0
     }
 
     pub fn is_exact(&self) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Audit, Exhibit, Name, Outcome, PublicKey, Terms, VolunteerId};
+use crate::{Address, Audit, Exhibit, Name, Outcome, PublicKey, RequestId, Terms, VolunteerId};
 
 /// Names a batch, so that one sent twice counts once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ pub enum Report {
     /// Some hops were audited.
     Audit(Audit),
     /// A volunteer has shown, late, a hop that it was reported for withholding. It had only been down.
-    Shown(VolunteerId),
+    Shown(VolunteerId, RequestId),
     /// Something happened to an answer after its receipt's id was made.
     Sequel(Sequel),
 }

@@ -62,8 +62,10 @@ pub enum Standing {
 /// How gateways are to treat a volunteer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orders {
-    /// Each of its hops is opened and recomputed before the answer is released.
+    /// It is in quarantine: each of its hops is recomputed, and an answer that is not streamed waits for that.
     pub escrow: bool,
+    /// That is for a withheld tensor. Beside another such, streams wait too.
+    pub withheld: bool,
     /// It is in quarantine: it serves in `exact`, whatever it declared, and every hop is checked.
     pub exact: bool,
     /// Every hop of it is drawn. That holds no answer back.

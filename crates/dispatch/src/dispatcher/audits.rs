@@ -160,6 +160,13 @@ impl Dispatcher {
         stages.filter(|stage| self.in_escrow(route[stage.position()])).collect()
     }
 
+    /// Whether two neighbours on `route` are both in quarantine for a withheld tensor. Nothing else
+    /// stops such a pair where it cannot be kept apart, so even a stream has to wait for their audit.
+    pub(crate) fn has_withholding_pair(&self, route: &Route) -> bool {
+        let has_withheld = |id| self.volunteers.each.get(id).is_some_and(|it| it.orders.withheld);
+        route.windows(2).any(|pair| pair.iter().all(has_withheld))
+    }
+
     pub(crate) fn has_flagged(&self, route: &Route) -> bool {
         route.iter().any(|id| self.is_flagged(*id))
     }

@@ -72,7 +72,7 @@ impl Dispatcher {
         let has_passed = findings.is_some_and(|it| hops.without(it.cleared()).is_empty());
         if let Some(trip) = self.trips.get(order.serial).filter(|_| has_passed) {
             for stage in reported.iter() {
-                self.outbox.push(now_ms, Report::Shown(trip.route[stage.position()]));
+                self.outbox.push(now_ms, Report::Shown(trip.route[stage.position()], trip.request));
             }
         }
     }

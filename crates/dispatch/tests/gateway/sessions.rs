@@ -362,3 +362,22 @@ fn an_open_session_moves_to_exact_when_a_term_begins_but_not_for_a_coarse_hit() 
     assert_eq!(user.attempts[&user.current()].exact, StageSet::only(stage(3)));
     assert!(user.attempts.len() == 2 && user.attempts[&first].serial.is_some());
 }
+
+#[test]
+fn a_withholding_pair_that_cannot_be_kept_apart_gets_no_token_to_a_stream_s_user() {
+    for (second, released) in [(4, 0), (5, 9)] {
+        let mut pool = roomy_pool();
+        for id in [seat(3, 0), seat(second, 0)] {
+            pool.amend(id, |it| (it.orders.escrow, it.orders.withheld) = (true, true));
+        }
+        pool.sync_all();
+        let mut user = User::new(&mut pool, 4, 9);
+        user.steps(&mut pool, 9);
+        let serial = pool.gateways[0].poll_audit().unwrap().serial;
+        if user.result.is_none() {
+            let conclusion = Conclusion { tainted: true, ..Conclusion::default() };
+            user.tell(&mut pool, Event::Audited(serial, conclusion));
+        }
+        assert_eq!(user.released, released);
+    }
+}

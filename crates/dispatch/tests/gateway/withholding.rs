@@ -105,9 +105,10 @@ fn a_pair_is_cleared_before_the_judge_only_if_its_tensors_turn_up_and_pass() {
     let cleared = |finds: fn(&AuditOrder) -> Findings| {
         let (mut pool, _) = recheck(|order| Some(finds(order)));
         let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports.into_iter();
-        reports.filter(|report| matches!(report, Report::Shown(_))).collect::<Vec<_>>()
+        let shown = |report| if let Report::Shown(id, _) = report { Some(id) } else { None };
+        reports.filter_map(shown).collect::<Vec<_>>()
     };
-    assert_eq!(cleared(clean), [seat(3, 0), seat(4, 0)].map(Report::Shown));
+    assert_eq!(cleared(clean), [seat(3, 0), seat(4, 0)]);
     assert_eq!(cleared(withheld), []);
 }
 

@@ -135,7 +135,7 @@ impl Judge {
                         self.hops_begun += u64::from(*hops);
                     }
                 }
-                Report::Shown(_) | Report::Sequel(_) => {}
+                Report::Shown(..) | Report::Sequel(_) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, &mut verdicts),
@@ -144,10 +144,10 @@ impl Judge {
         of_users.into_iter().for_each(|audit| self.weigh(audit, &mut verdicts));
         // After the audits, since one of those may be what it makes up for.
         for report in &batch.reports {
-            if let Report::Shown(volunteer) = *report
+            if let Report::Shown(volunteer, request) = *report
                 && let Some(record) = self.records.get_mut(volunteer)
             {
-                record.quarantine.handle_shown();
+                record.quarantine.handle_shown(request);
                 self.give_orders(volunteer);
             }
         }
@@ -319,7 +319,7 @@ impl Judge {
         }
         for volunteer in silent.iter().map(|stage| audit.route[stage.position()]) {
             if let Some(record) = self.records.get_mut(volunteer) {
-                record.quarantine.handle_unopened();
+                record.quarantine.handle_unopened(audit.request);
                 self.give_orders(volunteer);
             }
         }

@@ -90,6 +90,7 @@ impl Record {
     pub fn orders(&self) -> Orders {
         Orders {
             escrow: self.quarantine.holds_answers(),
+            withheld: self.quarantine.has_withheld(),
             exact: self.quarantine.is_exact(),
             drawn: self.quarantine.checks_all() || self.is_rising(),
             hits: self.hits.count,

@@ -2,14 +2,16 @@
 
 use hearthmesh_judge::HITS_MIN;
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Audit, Cause, Outcome, Report, StageSet, VolunteerId};
+use hearthmesh_protocol::{Audit, Cause, Outcome, Report, RequestId, StageSet, VolunteerId};
 
 use crate::bench::{Bench, FOURTH, THIRD, stage_of};
 
-fn fail_to_open(bench: &mut Bench) {
+fn fail_to_open(bench: &mut Bench) -> RequestId {
     let mut audit = bench.audit(THIRD, Cause::Drawn, vec![Outcome::Unseen]);
     audit.findings.unopened = StageSet::only(stage_of(THIRD));
+    let request = audit.request;
     bench.submit(vec![Report::Audit(audit)]);
+    request
 }
 
 fn serve_out_escrow(bench: &mut Bench, volunteer: VolunteerId) -> usize {
@@ -58,7 +60,7 @@ fn trap_6_no_reading_of_silence_tells_a_cheater_from_a_bad_disk_and_the_neighbou
 fn a_lost_disk_is_never_blame_and_costs_a_longer_escrow_each_time() {
     let mut bench = Bench::new(Class::Bf16);
     let terms = [0; 3].map(|_| {
-        (0..100).for_each(|_| fail_to_open(&mut bench));
+        (0..100).for_each(|_| _ = fail_to_open(&mut bench));
         serve_out_escrow(&mut bench, THIRD)
     });
     assert_eq!(terms, [2150, 4300, 8600]);
@@ -89,13 +91,16 @@ fn staying_away_until_forgotten_does_not_end_escrow() {
 }
 
 #[test]
-fn a_term_for_failing_to_open_is_undone_once_every_one_of_those_hops_has_been_shown() {
+fn a_term_for_failing_to_open_is_undone_once_every_one_of_its_own_hops_has_been_shown() {
     let mut bench = Bench::new(Class::Bf16);
-    (0..2).for_each(|_| fail_to_open(&mut bench));
-    for is_held in [true, false] {
-        bench.submit(vec![Report::Shown(THIRD)]);
-        assert_eq!(bench.orders(THIRD).escrow, is_held);
+    let [first, second] = [0; 2].map(|_| fail_to_open(&mut bench));
+    for (request, is_held) in [(first, true), (first, true), (second, false)] {
+        bench.submit(vec![Report::Shown(THIRD, request)]);
+        assert_eq!([bench.orders(THIRD).escrow, bench.orders(THIRD).withheld], [is_held; 2]);
     }
-    fail_to_open(&mut bench);
+    let earlier = fail_to_open(&mut bench);
     assert!((2_000..3_000).contains(&serve_out_escrow(&mut bench, THIRD)), "this is its first");
+    fail_to_open(&mut bench);
+    bench.submit(vec![Report::Shown(THIRD, earlier)]);
+    assert!(bench.orders(THIRD).escrow, "a hop from an earlier term undoes no later one");
 }
