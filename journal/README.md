@@ -32,9 +32,10 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 
 | file | what it decided |
 | --- | --- |
-| [canary-timing](canary-timing.md) | Canaries replay the gaps and sizes of live traffic, and join its clumps. |
-| [canary-content](canary-content.md) | Their values are dealt from many live inputs, and copy none, though popular inputs are then known to be real. |
-| [canary-sessions](canary-sessions.md) | A language model's canaries copy only lengths that came twice, and hold enough chance never to repeat. |
+| [canary-timing](canary-timing.md) | Canaries replay the gaps of live traffic, and join its clumps. |
+| [canary-content](canary-content.md) | Their values were once dealt from many live inputs, and popular inputs were still known to be real. |
+| [canary-sessions](canary-sessions.md) | A language model's canaries take the path of users' sessions, and hold enough chance never to repeat. |
+| [canary-lengths](canary-lengths.md) | Content is no longer imitated, lengths are drawn from a prediction, and promise 5 is still missed for a whole stage. |
 
 ## The ledger
 

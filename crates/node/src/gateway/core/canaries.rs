@@ -132,6 +132,9 @@ impl Gateway {
 
     async fn inject(self: Arc<Self>, shape: Shape) {
         let made = self.canaries.upcoming.lock().take_if(|it| it.0 == shape);
+        // On a busy gateway that task may wait behind a whole clump, and the canary would come last.
+        // The stand-in's rows can be made here and now.
+        let made = made.filter(|it| it.1.is_finished() || self.canaries.language.is_some());
         let prompts = match made {
             Some((_, made)) => made.await.unwrap_or_default(),
             None => self.clone().make_prompts(shape).await,
