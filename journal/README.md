@@ -11,7 +11,8 @@ Why Hearthmesh is as it is: the options that were tried, their numbers, and the 
 | [stand-in-family](stand-in-family.md) | The stand-in takes the reference, calibration and self-test of any model. Shadows let steered sums frame it, so the reach stays. |
 | [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
 | [exact-reference](exact-reference.md) | Sixteen lanes in a fixed tree give the same bits everywhere, about as fast as before; `exact` is the default on a processor, and every pass carries a known answer. |
-| [shadows](shadows.md) | A transformer's bound is 4.5 times the worst of 48 shadows, half of them on the class's own grid; its mean is held tighter. |
+| [shadows](shadows.md) | A transformer's bound is a multiple of the worst of its shadows, half of them on the class's own grid; its mean is held tighter. |
+| [a-dozen-shadows](a-dozen-shadows.md) | Twelve shadows, and a wider bound on sensitive rows, limit what an audit costs. The biases behind four framings, and the price of an overflow. |
 | [reference](reference.md) | One forward pass on `gemm` serves every family, the reference and the shadows; a model's id leaves out its calibration. |
 | [hits-and-coverage](hits-and-coverage.md) | Three hits convict, hits are never forgotten, and the coverage is derived from the draw alone. |
 | [hits-among-hops-begun](hits-among-hops-begun.md) | With a glitch rate that samples can show, hits are counted among all hops begun, and quarantine ends. |

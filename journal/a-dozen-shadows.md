@@ -1,0 +1,66 @@
+# A dozen shadows
+
+At 78f843c the accused chose what its audit cost: one marginal row late in a session took 48 shadows over all rows, and up to twice over. A lone row's bound was 12 and 24
+times the median honest error, against a promised 8. And four framings were known. [docs/noise-bound.md](../docs/noise-bound.md#language-models) has the result.
+
+## The cost
+
+| option | why not, or what it gave |
+| --- | --- |
+| Further shadows on a window, with the reference's cache for earlier rows | Not built. The rare errors begin where one row tips over, and reach later rows through the cache, which such a shadow would not see. |
+| Further shadows for the worst few rows only | Not built. Rows that further shadows clear would be decoys for a bad one, and the bound would no longer be one function. |
+| Fewer shadows | Built. It needs something else to cover the tails. |
+
+On the worst repeated token (SmolLM2, stage 3, `q8`), from 600 runs of the built-in engine and sets drawn from 128 shadows, with *M* the worst shadow's error in usual errors:
+
+| limit | shadows | chance of a hit |
+| --- | --- | --- |
+| 4.5 *M* | 48 | none seen; worst in a thousand, 0.42 |
+| 4.5 *M* | 8 | 2 × 10⁻² |
+| 3.2 *M*, widened by the spread between shadows | 8, 12 | 8 × 10⁻³, 4 × 10⁻⁴ |
+| 3.2 *M*, widened by *M* itself too | 8, 12 | none seen; 0.28, 0.21 |
+
+We had guessed that the spread would show a long tail. It does not: such a row is calm three times in four, so a few shadows often agree. But even its calm error is ten times the
+usual one. So size alone decides, and ordinary rows pay nothing.
+
+The first rule (ba96868) widened by *M* / 2. A search by gradient then tuned rows to a noise just under that, in one direction. On its best input, from 2,000 runs of `transformers`
+and 240 shadows:
+
+| widened by | chance of a hit | built-in `bf16` on Gemma: bound over median error |
+| --- | --- | --- |
+| *M* / 2 | 3.8 × 10⁻⁴ | 7.1 |
+| *M* / 1.4 | 1.6 × 10⁻⁴ | 7.2 |
+| (*M* / 1.4)², chosen (616703a) | 3.5 × 10⁻⁵ | 7.2 |
+| (*M* / 1.25)² | 2.7 × 10⁻⁵ | 7.3 |
+
+The rule was chosen on that input, and the search was not repeated against it on SmolLM2, but for one input of 96 rows (worst drift 0.60). The 106,080 ordinary hops were audited
+under the first rule. The second is nowhere narrower, so they have no hit under it either.
+
+## Late rows in `fp32`
+
+The 24 came from holding llama.cpp's stepped angles inside a radius. That error is known in advance, so it is now a second centre: at 2,000 rows of Gemma such an engine lies at 0.12 of the
+shadows' error from it, and at 2.5 from the reference. It costs one pass, and only when the first shadow leaves a doubt.
+
+Shadows that really rounded their angles to `f32` had a long tail: held against the other eleven, one reached a drift of 2.7. All of them shared one grid, so at most positions all were
+lucky together. With an error of fixed size and random sign, the worst of 153,600 rows is 0.64.
+
+The shifted grid had a bias of its own, as a value was multiplied by a rounded inverse and then by the shift. It made the bound on `tiny` 1.75 times the least. Only the error is scaled back now.
+
+## The framings
+
+| victim | cause | mend | before, after |
+| --- | --- | --- | --- |
+| `q8`, tiny rows of one sign | ggml keeps a block's step and its sum in `f16`, each rounded by itself, and multiplies the weights' offsets by that sum. Shadows only magnified the step's error by a guess | Shadows compute that term | reported 3.7, and 1.02 in our test; 0.50 at worst in 1,680 hops over 420 inputs |
+| `bf16`, fine bits in the input | The engine kept bits that shadows rounded away | The dither rounds first, for any backend, and so does the engine. Fused shadows keep a norm's gains in `f32`, as the engine does | reported 36% to 99% hits; none in our searches |
+| `transformers` on Gemma | `1 + tanh` cancels | Every shadow rounds the gate's share to the step that this leaves | 171; under 0.5 |
+| `q8` at a distance of 0.2 | **Not reproduced.** The term of the first line is a guess at it | | no hit in our searches |
+
+## Excuses
+
+We meant to excuse no output that is not finite. But an honest `fp16` kernel's recording overflows too, and `score` would then call it a cheat. So the excuse stays, with a route penalty. That is
+applied only if the audit finds no hit: parting a cheater from its neighbours would slow its verdict. In 600 first attempts, a volunteer that always overflows spoilt 301, and now spoils 12 at most.
+
+Declining had a gap too. It was held against the volunteer and the one after it, which cannot have caused it. So one that sent rows too large for its neighbour was neither audited nor
+penalised: it spoilt 59 of 167 first attempts on real processes, and now 8.
+
+Still open: such rows can pass through one stage and overflow a later one in `fp16`. The penalty then falls on two honest volunteers, and the attempt is not audited.
