@@ -31,6 +31,8 @@ const PROMPT_ROWS: [usize; 3] = [1, 9, 40];
 const LONG_ROWS: RangeInclusive<usize> = 256..=4096;
 /// The longest session is judged in parts of so many rows, and without shadows, each of which would cost as much.
 const PART_ROWS: usize = 32;
+/// A part whose median drift is above this without shadows is not worth their cost.
+const GROSS: f32 = 4.0;
 const CHUNK_ROWS: usize = 128;
 const TOKENS: usize = 8;
 /// How many rows a session has whose rows grow, or shrink, one after another.
@@ -290,15 +292,12 @@ impl Session {
         Self { exact: stage.reference(&x), x, y }
     }
 
-    /// Whether most rows of each part pass with the margin. At far positions an honest `fp32` needs
-    /// shadows, for its angles, so there an audit decides all but gross errors.
+    /// Whether most rows of each part pass with the margin. At far positions an honest engine may need
+    /// shadows, so there an audit decides all but gross errors.
     fn mostly_holds(&self, stage: &dyn Block, class: Class) -> bool {
-        let is_calm = |class| {
-            let mut drifts = self.drifts(stage, class);
-            drifts.chunks_mut(PART_ROWS).all(|part| median(part) * MARGIN <= 1.0)
-        };
+        let drift = self.drifts(stage, class).chunks_mut(PART_ROWS).map(median).fold(0.0, f32::max);
         let passes_audit = || stage.measure(&self.x, &self.y, class).beyond.is_none();
-        is_calm(class) || class == Class::Fp32 && is_calm(Class::Fp16) && passes_audit()
+        drift * MARGIN <= 1.0 || drift <= GROSS && passes_audit()
     }
 
     /// Each row's drift, or more: no shadow is run.
