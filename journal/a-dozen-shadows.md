@@ -64,3 +64,8 @@ Declining had a gap too. It was held against the volunteer and the one after it,
 penalised: it spoilt 59 of 167 first attempts on real processes, and now 8.
 
 Still open: such rows can pass through one stage and overflow a later one in `fp16`. The penalty then falls on two honest volunteers, and the attempt is not audited.
+
+## The self-test
+
+The tighter bound made the self-test refuse `transformers` in `bf16` at stage 3 of SmolLM2: its longest session was judged without shadows, except in `fp32`. Now an audit decides in every class,
+unless the error is gross. Eight stages and types of `transformers` then passed. Our emulated backend does not show the fault, so no test in `scripts/test` guards this.
