@@ -19,6 +19,9 @@ None of these but the last was built; they failed on paper.
 That alone would let one user keep the whole pool unverified. So the gateway that has the culprit then calls sessions of its size `unverified` from the start. Both decisions come
 before the draw, so the proof is untouched. The price: the first long audit, and one in each period after it, still costs others their `audited` while it runs.
 
+An independent attack then found that full checks took the same threads as due audits: 8 checks of 4,000 rows, on an auditor with one core, made 750 of others' 1,090 answers
+`unverified`. Work that is not due now waits apart, for at most half as many threads as there are cores.
+
 ## Retention
 
 One user got 6 of 8 honest volunteers quarantined. A volunteer kept its last 512 hops *begun*, and the gateway's quota counted attempts *ended*, so cancelled requests

@@ -43,5 +43,17 @@ The starting design had one limit of 0.2, from 1,300 sessions. It misses the pro
 way altogether, and no limit removes those. The price is more room for a framer there.
 
 **Gemma in `q8` misses the promise that under 1 in 1,000 honest answers fail:** 3.9 do. We guessed that the dither was to blame, and then that taking the larger direction was.
-Neither is: each direction alone gives 22 and 21. Over half are prompts of 10 to 13 tokens, and the promise allows no limit above 0.3, so only a finer kernel or `bf16` mends it.
+Neither is: each direction alone gives 22 and 21. Over half are prompts of 10 to 13 tokens, and the promise allows no limit above 0.3.
 Such an answer is marked `tainted`, and nobody is blamed.
+
+The cause is mostly the matrices whose weights come in blocks of 256, for which ggml rounds activations in blocks of 256 too. On 4,560 short prompts, with the engine changed by hand:
+
+| those matrices | median divergence | over 0.3 nats |
+| --- | --- | --- |
+| as they are | 0.016 | 16 |
+| rounded again, to `Q8_0` | 0.007 | 4 |
+| in `f32` (3,040 prompts) | 0.004 | 1 |
+
+Neither was kept. `Q8_0` only reaches the limit, nearly doubles a large model's memory, and adds an error that no shadow models. And the bound must still hold llama.cpp's own blocks,
+so a finer engine would leave it looser than the 8 times that promise 2 allows (estimated, not measured). On the drill's prompts of 8 tokens the miss is larger: 12 of 15 drills of Gemma failed `tainted_receipts`
+with 11 to 16 honest answers tainted in the three that we read, of 4,460.

@@ -7,6 +7,7 @@
 //! - That thread spends at most half of its time on arithmetic, so that pings are answered and a busy
 //!   auditor uses all its cores.
 //! - A few long audits keep no short one waiting: after a moment each gives up its turn, and shares a core.
+//! - What users ask for waits apart from the audits that settlement waits for, and takes none of their turns.
 
 use std::{
     thread::available_parallelism,
@@ -25,6 +26,8 @@ const THREADS_PER_CORE: usize = 4;
 pub(super) struct Cores {
     turns: Semaphore,
     threads: Semaphore,
+    /// For work that is not due.
+    spare: Semaphore,
     /// After arithmetic, the links' thread does none for as long again.
     links_only_until: Mutex<Instant>,
 }
@@ -35,6 +38,7 @@ impl Cores {
         Self {
             turns: Semaphore::new(cores),
             threads: Semaphore::new(THREADS_PER_CORE * cores),
+            spare: Semaphore::new(cores.div_ceil(2)),
             links_only_until: Mutex::new(Instant::now()),
         }
     }
@@ -43,6 +47,7 @@ impl Cores {
     pub(super) async fn run<T: Send + 'static>(
         &self,
         work: u64,
+        is_due: bool,
         arithmetic: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
         let started = Instant::now();
@@ -52,6 +57,10 @@ impl Cores {
             *until = ended.max(*until) + (ended - started);
             return Some(result);
         }
+        if !is_due {
+            let _thread = self.spare.acquire().await.ok()?;
+            return spawn_blocking(arithmetic).await.ok();
+        }
         let _thread = self.threads.acquire().await.ok()?;
         let turn = self.turns.acquire().await.ok()?;
         let mut running = spawn_blocking(arithmetic);
@@ -60,5 +69,32 @@ impl Cores {
         }
         drop(turn);
         running.await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_number_of_long_checks_keeps_a_due_audit_waiting() {
+        let (cores, gate) = (Arc::new(Cores::new()), Arc::new(parking_lot::RwLock::new(())));
+        let (open, opened) = std::sync::mpsc::channel::<()>();
+        let (shut, is_shut) = std::sync::mpsc::channel();
+        let keeper = gate.clone();
+        std::thread::spawn(move || (keeper.write(), shut.send(()), opened.recv()).2);
+        is_shut.recv().unwrap();
+        for _ in 0..2 * cores.threads.available_permits() {
+            let (cores, gate) = (cores.clone(), gate.clone());
+            tokio::spawn(
+                async move { cores.run(u64::MAX, false, move || drop(gate.read())).await },
+            );
+        }
+        tokio::task::yield_now().await;
+        let due = timeout(Duration::from_secs(20), cores.run(u64::MAX, true, || ())).await;
+        drop(open);
+        assert!(due.is_ok());
     }
 }

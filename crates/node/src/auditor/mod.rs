@@ -79,15 +79,18 @@ impl Auditor {
     async fn audit(self: Arc<Self>, job: Arc<AuditJob>) -> AuditReply {
         let Trail { ticket, receipts } = &job.trail;
         let work = self.work(job.scope.hops.iter().count().max(1), ticket.rows as usize);
+        let is_due = job.scope.due;
         let is_exact = ticket.route.iter().all(|it| it.class == Class::Exact);
         if is_exact && job.scope.answer && receipts.len() == ticket.route.len() {
             let (this, job) = (self.clone(), job.clone());
-            if let Some(findings) = self.cores.run(work, move || this.examine_hashes(&job)).await? {
+            if let Some(findings) =
+                self.cores.run(work, is_due, move || this.examine_hashes(&job)).await?
+            {
                 return Some(findings);
             }
         }
         let (gathered, this) = (gather::gather(&self.openers, &job).await?, self.clone());
-        self.cores.run(work, move || this.examine(&job, &gathered)).await
+        self.cores.run(work, is_due, move || this.examine(&job, &gathered)).await
     }
 
     /// The last stage's output for a session, by the reference alone.
@@ -98,7 +101,7 @@ impl Auditor {
             let mut expected = Expected::new(&this.node.model, input.unpack());
             Tensor::round(expected.tensor(stages), Element::F32)
         };
-        self.cores.run(work, output).await
+        self.cores.run(work, false, output).await
     }
 
     /// What [`Cores::run`] takes for so many `hops` of so many `rows`.
