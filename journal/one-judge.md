@@ -25,7 +25,7 @@ again after each term. A batch now goes once 48 attempts have passed one volunte
 - **Then a case can simply keep `exact` away until it ends.** One deliberate hit would buy 2,150 requests of pushing inside the bound. So a case only delays a term, for as long as hits come at about the pace of promise 2.
 - **Honest errors have no direction on a language model either.** On SmolLM2 in `q8`, a fifth of the error's square at stage 5 is steady on prose, and three quarters on one repeated token; the stand-in's null allowed a sixteenth. Gemma and the tiny model show next to none.
   A push has 0.73 to 0.96. With the null at a half and odds linear in that share, a steerer got 430 requests before each term, and up to 2,946 of 100,000 answers. Squaring the odds, and drawing every hop while a sign rises, made that 113 and 564 on the tiny model.
-- **An honest row stays under 0.37.** Only once shadows have run, and an audit ran none for a row below 1: 2% to 17% of SmolLM2's honest hops had a row above 0.56. Audits now run them from 0.6. Even so `transformers` passes 0.6 on up to 3.6 hops in 1,000, so the sign is at 0.7.
+- **An honest row stays under 0.37.** Only once shadows have run, and an audit ran none for a row below 1: 2% to 17% of SmolLM2's honest hops had a row above 0.56. Audits now run them from 0.6. Even so `transformers` passes 0.6 on up to 3.6 hops in 1,000, so the sign is at 0.65. At 0.7, 6 of 600 that choose words were flagged late, and at 0.65 one.
 - **`choose-words` at 0.9 pushes by 0.9.** It pushed each row by 0.5, as if all rows were pushed, which honest rows reach too. Only its moved answers showed: 3 of 30 were flagged in time on the tiny model, and 10 of 30 on SmolLM2. It now uses 0.9 wherever the mean has room. **The gentler attack
   still gets through,** as long as it moves under about 1.3% of answers past the limit.
 
@@ -47,3 +47,13 @@ Three designs were worked through on paper.
 | Leave out the attempts of users who cancel much | With one token nothing would count. |
 
 None can be complete, since a framed volunteer can be given the same record ([statistics.md](../docs/statistics.md#dilution)). So the test is as it was, with 96 hits kept in place of 64; it waits for as long as the pace would convict, and otherwise stops the volunteer without blame.
+
+## What a review of the proofs found
+
+| hole | what was done |
+| --- | --- |
+| A look-back can seldom tell where an input became far, and the judge dropped all such hits; nor did a far hit hold up settlement. A cheater could put the stop off to about request 2,970. | The auditor says whether it measured the distance. A far hit starts a look-back and holds up settlement. |
+| Cancelled attempts used up a case's delay: with five for each request, 92% of those who behave in `exact` were stopped and not flagged. | Only whole requests shorten anything. |
+| Places counted volunteers, and the promise counts hops. | A place weighs by its stage's size. |
+| Waiting for diluted hits was said to cost users nothing. Streams are not held. | The page says so. |
+| The 1% and 5% of honest hops in quarantine do not follow from the limit on honest hits. | The page says so. Places for near hits would give up promise 2's proof. |

@@ -46,6 +46,8 @@ pub(crate) struct Trip {
     pub(crate) stepped_at: u64,
     /// Whether it counts for promise 2. Once false, never true again.
     pub(crate) audited: bool,
+    /// It ended with its answer's last token.
+    pub(crate) is_complete: bool,
     /// It ended in values that are not finite, and nobody has paid for that yet.
     pub(crate) is_spoilt: bool,
     /// The hops that came back signed.

@@ -133,6 +133,7 @@ fn batch(findings: impl IntoIterator<Item = Findings>) -> Batch {
             repeat: false,
             exact: Default::default(),
             user: None,
+            is_whole: true,
             begun_after_ms: 0,
             findings,
         })

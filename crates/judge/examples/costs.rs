@@ -92,6 +92,7 @@ fn audit(rng: &mut impl Rng) -> Report {
     Report::Audit(Audit {
         exact: Default::default(),
         user: None,
+        is_whole: true,
         begun_after_ms: 0,
         findings: Findings { hops: hops.collect(), ..Findings::default() },
         request: RequestId::default(),

@@ -5,7 +5,7 @@
 //! - A cheater that behaves in `exact` can be convicted only in its own class. So a term in `exact`
 //!   does not begin while hits come at the pace of promise 2, unless they have failed to convict.
 
-use hearthmesh_protocol::{Cause, RequestId};
+use hearthmesh_protocol::{Audit, Cause, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::{UNSETTLED_MAX, coverage::PROMISED_REQUESTS, watch::Users};
@@ -146,11 +146,15 @@ impl Quarantine {
     }
 
     /// Counts a hop that was checked and is clean. Returns whether that ends anything.
-    pub fn serve(&mut self, cause: Cause, is_exact: bool) -> bool {
+    pub fn serve(&mut self, &Audit { cause, is_whole, .. }: &Audit, is_exact: bool) -> bool {
+        // A user in league can cancel any number.
+        if !is_whole {
+            return false;
+        }
         let before =
             (self.has_withheld(), self.holds_answers(), self.case.is_some(), self.term.is_some());
         self.clean_hops += u64::from(self.unopened_left == 0 && self.term.is_none());
-        // Other causes may be about requests that were broken off, or are from before the term.
+        // Other causes may be about requests from before the term.
         let served = u32::from(cause == Cause::Escrow);
         self.unopened_left = self.unopened_left.saturating_sub(served);
         if let Some(case) = &mut self.case {

@@ -103,6 +103,7 @@ impl Pool {
             repeat: false,
             exact: Default::default(),
             user: None,
+            is_whole: true,
             begun_after_ms: 0,
             findings,
         }

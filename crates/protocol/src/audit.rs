@@ -43,6 +43,8 @@ pub struct Audit {
     pub cause: Cause,
     /// The gateway had seen this input before, so it is no fresh evidence of direction.
     pub repeat: bool,
+    /// It was audited, and ended with its answer's last token: a request that promise 2 surely counts.
+    pub is_whole: bool,
     /// The judge's time as the gateway knew it when the attempt began. It was counted no earlier.
     pub begun_after_ms: u64,
     /// What the auditor found.
@@ -92,6 +94,8 @@ pub enum Outcome {
         drift: f32,
         /// The first stage whose output was seen to be far, if it could be told. It may be honest.
         departed: Option<Stage>,
+        /// False if nobody held the session's first input any more, so that it may have been near.
+        is_measured: bool,
     },
     /// Its input or its output could not be had.
     Unseen,

@@ -337,6 +337,7 @@ impl Dispatcher {
         let Some(trip) = self.trips.get_mut(order.serial) else { return };
         let (hits, doubted) = (findings.hits(), findings.hits().union(findings.unopened));
         let Trip { request, route, exact, cargo, begun_after_ms, .. } = *trip;
+        let (far, is_whole) = (findings.far(), trip.audited && trip.is_complete);
         for finding in findings.hops.iter_mut().filter(|finding| hits.contains(finding.stage)) {
             let id = route[finding.stage.position()];
             if self
@@ -357,15 +358,22 @@ impl Dispatcher {
             user: cargo.user,
             cause: order.cause,
             repeat: cargo.repeat,
+            is_whole,
             begun_after_ms,
             findings,
         };
         let sequence = self.outbox.push(now_ms, Report::Audit(audit));
-        if !doubted.is_empty() {
+        if !doubted.union(far).is_empty() {
             trip.reported_in = sequence;
         }
         for stage in doubted.iter() {
             self.doubt(route[stage.position()], sequence, hits.contains(stage));
+        }
+        // A far hit holds no answer back, but no hop may slip past before the ledger has them all drawn.
+        for id in far.iter().map(|stage| route[stage.position()]) {
+            if self.volunteers.each.get(&id).is_some_and(|it| it.serving && !it.orders.drawn) {
+                self.look_back(id);
+            }
         }
     }
 

@@ -288,6 +288,7 @@ impl Dispatcher {
             rows,
             stepped_at,
             audited,
+            is_complete: ending == Ending::Complete,
             is_spoilt: matches!(ending, Ending::NotFinite { .. }),
             ran: StageSet::first(ran),
             claimed: StageSet::NONE,

@@ -195,3 +195,23 @@ fn the_judge_is_told_of_attempts_that_were_given_up_before_any_later_audit() {
     let [Report::Begun(begun), Report::Audit(_)] = &reports[..] else { panic!("{reports:?}") };
     assert_eq!(begun.values().collect::<Vec<_>>(), [&10; 8]);
 }
+
+#[test]
+fn a_far_hit_has_the_hops_that_ended_meanwhile_checked_and_holds_no_answer_back() {
+    let mut pool = Pool::new(1, 1, 3);
+    pool.trip(0, CANARY).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    (0..50).for_each(|_| assert!(pool.trip(0, REAL).is_ok()));
+    let mut findings = crate::pool::clean(&order);
+    let far = hearthmesh_protocol::Outcome::Far { drift: 2.0, departed: None, is_measured: true };
+    findings.hops[2].outcome = far;
+    pool.gateways[0].handle_findings(0, &order, Some(findings));
+    let orders = pool.clear_audits(0);
+    assert_eq!(
+        orders.iter().filter(|it| it.scope.due && it.scope.hops.contains(stage(3))).count(),
+        50
+    );
+
+    let trip = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    assert_eq!(pool.gateways[0].come_back(0, &trip), Release::Now);
+}

@@ -153,6 +153,7 @@ pub fn clean_audit(pipeline: u32) -> Audit {
         repeat: false,
         exact: Default::default(),
         user: None,
+        is_whole: true,
         begun_after_ms: 0,
         findings: Findings {
             hops: Stage::all(STAGES_DEFAULT).map(finding).collect(),

@@ -233,8 +233,8 @@ impl Judge {
                 Outcome::Beyond { drift, ref exhibit } => {
                     verdicts.extend(self.weigh_hit(audit, *stage, drift, exhibit));
                 }
-                // Nobody holds the first input of so old a request, so it is not known to be far.
-                Outcome::Far { departed: None, .. } if audit.cause == Cause::LookBack => {}
+                // A plain cheater's old hops would otherwise take it to `exact`, past its verdict.
+                Outcome::Far { is_measured: false, .. } if audit.cause == Cause::LookBack => {}
                 Outcome::Far { departed, .. } => self.weigh_far_hit(audit, *stage, departed),
                 Outcome::Within(_) | Outcome::Unseen => {}
             }
@@ -261,7 +261,6 @@ impl Judge {
         if let Some(run) = record.hits.proof(&self.budget, self.budget.for_hits(volunteer)) {
             return self.flag(volunteer, run);
         }
-        record.look_backs += 1;
         self.add_to_case(volunteer, audit, true);
         None
     }
@@ -284,6 +283,7 @@ impl Judge {
     fn add_to_case(&mut self, volunteer: VolunteerId, audit: &Audit, is_near: bool) {
         let Some(record) = self.records.get_mut(volunteer) else { return };
         let begun = record.hits.latest.begun;
+        record.look_backs += u32::from(is_near || record.quarantine.case.is_none());
         let case = record.quarantine.handle_hit(begun, is_near);
         case.users.note(audit);
         let claim = Claim { is_widely_seen: case.users.are_several(), has_hits: true };

@@ -2,7 +2,8 @@
 //! so there are only so many places, and they are held in turns.
 //!
 //! Invariants:
-//! - In a pool of [`LARGE_PIPELINES`] or more, at most one volunteer in [`SEATS_PER_PLACE`] has a place.
+//! - In a pool of [`LARGE_PIPELINES`] or more, those with places serve at most [`PLACES_PPM`] of its hops,
+//!   or are only one.
 //! - Some places go strictly in the order of the queue, so nobody waits for ever, whoever else is in it.
 
 use std::cmp::Reverse;
@@ -13,8 +14,8 @@ use super::{Judge, Verdict, VerdictKind};
 
 /// Promise 1 limits what attackers can do to a pool of this size.
 const LARGE_PIPELINES: usize = 20;
-/// That leaves 1% of the 5% for cases and dead disks.
-const SEATS_PER_PLACE: usize = 25;
+/// In millionths. That leaves 1% of the 5% for cases and dead disks.
+const PLACES_PPM: usize = 40_000;
 /// In a smaller pool: enough for a whole route.
 const PLACES_IF_SMALL: usize = 8;
 /// One place in so many goes to whoever has waited longest, whatever its claim.
@@ -43,13 +44,26 @@ impl Judge {
         });
         let mut queue: Vec<_> = waiting.collect();
         let is_large = self.roster().pipelines() >= LARGE_PIPELINES;
-        let places = if is_large { (seated / SEATS_PER_PLACE).max(1) } else { PLACES_IF_SMALL };
+        let places =
+            if is_large { (seated * PLACES_PPM / 1_000_000).max(1) } else { PLACES_IF_SMALL };
         queue.sort_unstable();
         let unranked = places.div_ceil(PLACES_PER_UNRANKED).min(queue.len());
         queue[unranked..].sort_by_key(|(.., claim)| Reverse(*claim));
+        let mut taken_ppm = 0;
         for (rank, (_, volunteer, _)) in queue.into_iter().enumerate() {
-            verdicts.extend(self.place(volunteer, rank < places));
+            let with_it_ppm = taken_ppm + self.share_ppm(volunteer);
+            let fits =
+                if is_large { rank == 0 || with_it_ppm <= PLACES_PPM } else { rank < places };
+            taken_ppm = if fits { with_it_ppm } else { taken_ppm };
+            verdicts.extend(self.place(volunteer, fits));
         }
+    }
+
+    /// Its share of the pool's hops, which is larger in a thin stage.
+    fn share_ppm(&self, volunteer: VolunteerId) -> usize {
+        let (roster, member) = (self.roster(), self.membership.member(volunteer));
+        let peers = member.map_or(0, |it| roster.seats_of(it.name.stage).iter().flatten().count());
+        1_000_000 / (peers * roster.seats.len()).max(1)
     }
 
     /// Gives the verdict that a volunteer is stopped, when hits that convict nobody first take it to `exact`.

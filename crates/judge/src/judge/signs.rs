@@ -91,7 +91,7 @@ impl Judge {
         self.tally.clean_hops += 1;
         record.readings += 1;
         let (has_ended, was_rising) =
-            (record.quarantine.serve(audit.cause, is_exact), record.is_rising());
+            (record.quarantine.serve(audit, is_exact), record.is_rising());
         if let Some((reading, rare)) = found.filter(|_| !is_exact) {
             // The rounding of a repeated input repeats too, which would pass for a habit. The rare
             // signs do count there, or cheaters would keep to popular inputs.

@@ -115,6 +115,7 @@ impl Bench {
                 _ => StageSet::NONE,
             },
             user: self.user,
+            is_whole: true,
             begun_after_ms: self.judge.now_ms(),
             findings: Findings { hops: hops.collect(), ..Findings::default() },
         }

@@ -2,7 +2,7 @@
 
 use hearthmesh_judge::{BadEvidence, Budget, Grounds, VerdictKind::Stopped};
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Cause, Outcome, Reading, Report, StageSet, VolunteerId};
+use hearthmesh_protocol::{Audit, Cause, Outcome, Reading, Report, StageSet, VolunteerId};
 use rand::Rng;
 
 use crate::{
@@ -10,7 +10,7 @@ use crate::{
     signs::STEADY,
 };
 
-const FAR: Outcome = Outcome::Far { drift: 3.0, departed: None };
+const FAR: Outcome = Outcome::Far { is_measured: true, drift: 3.0, departed: None };
 
 fn language(seed: u64) -> Bench {
     Bench::with(Budget::LANGUAGE, 1, Class::Q8, seed)
@@ -107,8 +107,39 @@ fn neither_a_sign_nor_a_stray_far_hit_saves_from_its_verdict_one_that_behaves_in
 #[test]
 fn nor_does_a_look_back_that_cannot_tell_how_far_its_inputs_were() {
     let mut bench = language(1);
-    (0..50).for_each(|_| bench.report(THIRD, Cause::LookBack, FAR));
+    let unmeasured = Outcome::Far { drift: 3.0, departed: None, is_measured: false };
+    (0..50).for_each(|_| bench.report(THIRD, Cause::LookBack, unmeasured.clone()));
     assert!(bench.verdicts.is_empty() && !bench.orders(THIRD).exact);
+}
+
+#[test]
+fn but_far_hits_that_a_look_back_finds_do_stop_their_volunteer() {
+    let mut bench = language(1);
+    (0..24).for_each(|_| bench.report(THIRD, Cause::LookBack, FAR));
+    assert_eq!(bench.named(Stopped), [THIRD]);
+}
+
+#[test]
+fn cancelled_attempts_do_not_hurry_one_that_behaves_in_exact_past_its_verdict() {
+    let mut bench = language(1);
+    bench.report(THIRD, Cause::Drawn, FAR);
+    for _ in 0..5_000 {
+        let clean = bench.clean();
+        let audit = Audit { is_whole: false, ..bench.audit(THIRD, Cause::Drawn, vec![clean]) };
+        bench.submit(vec![Report::Audit(audit)]);
+    }
+    until_verdict(&mut bench, 0, Bench::hit, Bench::clean);
+    assert_eq!(bench.flagged(), [THIRD]);
+}
+
+#[test]
+fn a_thin_stage_has_fewer_places_since_each_serves_more_hops() {
+    let mut bench = Bench::with(Budget::LANGUAGE, 20, Class::Q8, 1);
+    let of_third_stage =
+        |pipelines: std::ops::Range<u32>| pipelines.map(|it| VolunteerId(8 * it + 2));
+    bench.submit(of_third_stage(10..20).map(Report::Leave).collect());
+    of_third_stage(0..10).for_each(|volunteer| raise_sign(&mut bench, volunteer));
+    assert_eq!(in_exact(&bench).len(), 3);
 }
 
 #[test]
@@ -135,7 +166,7 @@ fn hits_on_far_inputs_never_blame_and_the_ledger_says_once_that_their_volunteer_
 #[test]
 fn whoever_made_an_input_far_is_parted_from_its_victim_and_goes_to_exact_if_it_goes_on() {
     let mut bench = language(1);
-    let far = Outcome::Far { drift: 3.0, departed: Some(stage_of(THIRD)) };
+    let far = Outcome::Far { is_measured: true, drift: 3.0, departed: Some(stage_of(THIRD)) };
     bench.report(FOURTH, Cause::Drawn, far.clone());
     assert!(bench.are_separated(THIRD, FOURTH) && !bench.orders(THIRD).exact);
     (0..5).for_each(|_| bench.report(FOURTH, Cause::Drawn, far.clone()));

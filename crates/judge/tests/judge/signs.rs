@@ -135,7 +135,11 @@ fn a_moved_answer_is_no_sign_if_its_user_asked_for_the_check_or_a_hit_explains_i
     {
         let mut bench = Bench::new(Class::Bf16);
         for _ in 0..20 {
-            let far = has_far_hit.then_some(Outcome::Far { drift: 2.0, departed: None });
+            let far = has_far_hit.then_some(Outcome::Far {
+                is_measured: true,
+                drift: 2.0,
+                departed: None,
+            });
             let outcomes = [bench.clean()].into_iter().chain(far).collect();
             let mut audit = bench.audit(THIRD, cause, outcomes);
             audit.findings.divergence = Some(5.0);

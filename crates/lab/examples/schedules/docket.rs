@@ -137,6 +137,7 @@ impl Docket {
             repeat: false,
             exact: Default::default(),
             user: None,
+            is_whole: true,
             begun_after_ms: 0,
             findings,
         }

@@ -92,7 +92,9 @@ fn unless_far(outcome: Outcome, gathered: &Gathered, expected: Option<&mut Expec
     if exhibit.hop.class == Class::Exact {
         return outcome;
     }
-    let Some(expected) = expected else { return Outcome::Far { drift: *drift, departed: None } };
+    let Some(expected) = expected else {
+        return Outcome::Far { drift: *drift, departed: None, is_measured: false };
+    };
     let rows = exhibit.input_rows.start as usize..exhibit.input_rows.end as usize;
     let mut is_near = |position| {
         let x = gathered.tensor(position)?.unpack();
@@ -105,5 +107,5 @@ fn unless_far(outcome: Outcome, gathered: &Gathered, expected: Option<&mut Expec
     let departed = Stage::all(own).find(|stage| {
         (is_near(stage.position()), is_near(stage.position() + 1)) == (Some(true), Some(false))
     });
-    Outcome::Far { drift: *drift, departed }
+    Outcome::Far { drift: *drift, departed, is_measured: true }
 }

@@ -216,7 +216,9 @@ impl<'a> Bench<'a> {
             } else if let Some(framing) = self.framing_of(trip) {
                 let reading = finding.outcome.reading().copied().unwrap_or_default();
                 finding.outcome = match framing {
-                    Framing::FarHits => Outcome::Far { drift: 2.0, departed: None },
+                    Framing::FarHits => {
+                        Outcome::Far { is_measured: true, drift: 2.0, departed: None }
+                    }
                     Framing::Signs => {
                         Outcome::Within(Reading { has_loud_row: true, sketch: [100; _], ..reading })
                     }

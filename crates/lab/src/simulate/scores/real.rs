@@ -41,6 +41,7 @@ impl Bench<'_> {
                     if self.is_far(trip, hands, (position, &x), careers) =>
                 {
                     Outcome::Far {
+                        is_measured: true,
                         drift,
                         departed: trip.alterations.first().and_then(|it| Stage::at(it.position)),
                     }
