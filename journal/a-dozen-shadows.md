@@ -55,6 +55,19 @@ The shifted grid had a bias of its own, as a value was multiplied by a rounded i
 | `transformers` on Gemma | `1 + tanh` cancels | Every shadow rounds the gate's share to the step that this leaves | 171; under 0.5 |
 | `q8` at a distance of 0.2 | **Not reproduced.** The term of the first line is a guess at it | | no hit in our searches |
 
+### And one more, after all that
+
+An independent attack on this bound had a stock `bf16` volunteer flagged in 23 s, on rows at a distance of 0.19, after three minutes of search. The engine keeps its residual in `f32`, so the operand
+of its first feed-forward product is not that of any shadow, and a neighbour lined up its roundings unseen: 19 hits in 120. We had taken a finer engine for a safer one. It is not: what protects a
+kernel is a shadow that rounds in the same places.
+
+| option | why not |
+| --- | --- |
+| a wider factor | The drifts were only 1.0 to 1.14, but the search was short, and the bound is already near 8 times. |
+| have the engine round its residual | It mends one engine, and llama.cpp itself does not. |
+| let no hit under 2 convict | Promise 2 demands a flag at any drift above 1, even of one that behaves in `exact`. |
+| **two more shadows: operands only, and operands and products** | Chosen. That input went from 8 hits in 60 to none, with a worst drift of 0.57. They only widen the bound, so the counts of honest hops still hold. |
+
 ## Excuses
 
 We meant to excuse no output that is not finite. But an honest `fp16` kernel's recording overflows too, and `score` would then call it a cheat. So the excuse stays, with a route penalty. That is

@@ -98,6 +98,21 @@ fn bits_that_a_class_does_not_keep_reach_no_kernel() {
     }
 }
 
+/// These rows, near the reference's, line up the roundings of the first feed-forward operand, which ggml
+/// takes from a residual in `f32`. With no shadow that did the same, one hop in six was a hit.
+#[test]
+fn roundings_that_are_lined_up_where_only_operands_are_rounded_do_not_frame_bf16() {
+    let (model, rng) = (real("smol"), &mut StdRng::seed_from_u64(1));
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/language/data/steered-bf16.safetensors");
+    let stage = |_| model.language().unwrap().stage(1).cloned();
+    let Recording { block, input: x, .. } = Recording::open_session(file, stage).unwrap();
+    for seed in 0..6 {
+        let y = served(&model, 1, Class::Bf16, &x, rng).unwrap();
+        let drift = worst(&block.with_seed(seed).drift(&x, &y, Class::Bf16));
+        assert!(drift < 0.7, "{drift}");
+    }
+}
+
 /// The recording is of `transformers`, on a row that was searched for to shut every gate of a layer.
 #[test]
 fn a_gelu_that_cancels_is_honest() {

@@ -2,7 +2,8 @@
 //!
 //! Half of them round on a grid of their own, shifted at random: nobody can choose an input on
 //! which those are lucky, yet equal values err alike, as they do on a real machine. The others keep
-//! the class's own grid: whoever lines up a volunteer's first roundings lines up theirs too.
+//! the class's own grid: whoever lines up a volunteer's first roundings lines up theirs too. That
+//! holds only if they round in the same places, so there is one for each way that engines do.
 //!
 //! Invariant: a shadow's output is finite for every finite input.
 
@@ -36,6 +37,20 @@ const USUAL_ROUNDING: f64 = 0.29;
 /// A shifted grid of 8 bits has up to so many steps fewer than 127.
 const STEPS_SHIFTED: f32 = 2.5;
 
+/// The shadows that round every result. One more follows for each other kind of [`Kept`].
+pub(super) const ROUNDING_ALL: usize = 12;
+
+/// What a machine of 16 bits keeps in that type. Everything else stays in `f32`.
+#[derive(Clone, Copy, PartialEq)]
+enum Kept {
+    /// Every result, as `transformers` does.
+    All,
+    /// What goes into a product, as ggml does.
+    Operands,
+    /// That and what comes out, as PyTorch's autocast does.
+    Products,
+}
+
 /// An honest machine of some class, with roundings that no other has.
 pub struct Shadow {
     class: Class,
@@ -44,6 +59,7 @@ pub struct Shadow {
     /// Whether a norm is one kernel, which keeps its gains in `f32`, rounds once, and whose sum of
     /// squares can overflow.
     fused_norm: bool,
+    kept: Kept,
     seed: u64,
     weights: Vec<f32>,
     /// What [`round_blocks`] gave for the latest operand.
@@ -72,6 +88,7 @@ impl Shadow {
             class,
             shift: 1.0,
             fused_norm: false,
+            kept: Kept::All,
             seed,
             weights: Vec::new(),
             sum_errors: Vec::new(),
@@ -88,9 +105,15 @@ impl Shadow {
     ) -> Matrix {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(index as u64);
-        let shift = if index.is_multiple_of(2) { 1.0 } else { 1.0 + rng.random::<f32>() };
-        let fused_norm = matches!(index % 4, 1 | 2);
-        let mut shadow = Self { shift, fused_norm, ..Self::engine(class, rng.random()) };
+        let kept = match index.checked_sub(ROUNDING_ALL) {
+            None => Kept::All,
+            Some(0) => Kept::Operands,
+            Some(_) => Kept::Products,
+        };
+        let is_shifted = kept == Kept::All && !index.is_multiple_of(2);
+        let shift = if is_shifted { 1.0 + rng.random::<f32>() } else { 1.0 };
+        let fused_norm = kept != Kept::All || matches!(index % 4, 1 | 2);
+        let mut shadow = Self { shift, fused_norm, kept, ..Self::engine(class, rng.random()) };
         let dither = Dither::new(x, class, Dither::SHARE, &mut rng);
         let mut y = layers.forward(&dither.input, &mut Cache::default(), &mut shadow);
         dither.undo(&mut y);
@@ -129,6 +152,11 @@ impl Machine for Shadow {
                 let block = if weights.block_size() == 256 { 256 } else { 32 };
                 self.sum_errors = round_blocks(values, block, self.shift);
             }
+            (Class::Bf16 | Class::Fp16, _) if self.kept != Kept::All => match result {
+                Op::Normalised | Op::Elementwise => {}
+                Op::Product | Op::Scores { .. } if self.kept == Kept::Operands => {}
+                _ => self.round(values, self.bits(result)),
+            },
             (_, Op::Operand(_)) => {}
             // The dither has rounded it already, as a volunteer's has.
             (_, Op::Input) if self.shift != 1.0 => {}

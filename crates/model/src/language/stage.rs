@@ -22,7 +22,7 @@ use super::{
     calibration::Calibration,
     layers::Layers,
     machine::{Exact, Machine, Op},
-    shadow::{Shadow, SteppedAngles},
+    shadow::{ROUNDING_ALL, Shadow, SteppedAngles},
 };
 use crate::{
     Arithmetic, Block, Bound, Class, Forecast, Hit, Matrix, Measurement, RowBound,
@@ -30,7 +30,7 @@ use crate::{
     lanes,
 };
 
-const SHADOWS: usize = 12;
+const SHADOWS: usize = ROUNDING_ALL + 2;
 /// The most by which a sensitive row's bound is widened.
 const WIDEST: f32 = 4.0;
 /// Most cheats show in the first rows. So a doubt in this first part of a session is settled there.

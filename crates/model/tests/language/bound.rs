@@ -89,7 +89,7 @@ fn an_audit_has_a_cost_that_the_accused_cannot_raise() {
     };
     let decoys: Vec<_> = (1..ROWS - 1).step_by(3).collect();
     assert!(passes(&[], ROWS - 1) <= PASSES_MAX && passes(&decoys, ROWS - 1) <= PASSES_MAX);
-    assert_eq!((passes(&[], 3), PASSES_MAX), (2, 16));
+    assert_eq!((passes(&[], 3), PASSES_MAX), (2, 18));
 }
 
 #[test]
