@@ -42,3 +42,8 @@ We tried three cures, in four runs each:
 | **forget it when the volunteer is back in reach** | 0.84 to 0.93 | 0 to 480 | 0 |
 
 It has to have been out of reach for 2 s, or dialling again would be a way out of every pause.
+
+## One late opening, one pause
+
+An independent record of an overloaded pool found an honest volunteer with 0.41 of its due: it got next to nothing for 35 s after the overload. One late opening marked it for 30 s, any shortage of
+room in that time renewed its pause, and with no work it could not clear itself. A pause now uses the mark up. We read that cause from the code, and a test in `dispatch` shows it; which run meets it is luck.

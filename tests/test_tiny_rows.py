@@ -101,7 +101,9 @@ def test_neighbours_that_take_turns_with_tiny_rows_get_nobody_flagged(tmp_path):
             turns = {stage: list(range(BAD_HOPS_EACH)) for stage in (STAGES - 2, STAGES - 1)}
             pair = [attacker(number, stage, own) for stage, own in turns.items()]
             name, _ = map(name_of, pair)
+            deadline = time.monotonic() + 240
             while all(turns.values()) and not blamed():
+                assert time.monotonic() < deadline, "the pair gets no coarse work"
                 ask_and_check()
             # The audit that finds a neighbour's hit judges the victim's hop too.
             # An attempt that was given up as late is never audited, so further pairs make up for those.

@@ -58,9 +58,10 @@ impl Pace {
         now_ms < self.opens_late_until_ms
     }
 
-    /// Its audits hold others up. No word of its own shortens this.
+    /// Its audits hold others up. No word of its own shortens this. Another takes another late opening, since
+    /// one that gets no work cannot show that it is prompt again.
     pub(crate) fn pause(&mut self, now_ms: u64) {
-        self.paused_until_ms = now_ms + PAUSE_MS;
+        (self.paused_until_ms, self.opens_late_until_ms) = (now_ms + PAUSE_MS, 0);
     }
 
     pub(crate) fn handle_attempt(&mut self, now_ms: u64) {

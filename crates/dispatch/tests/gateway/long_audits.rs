@@ -1,7 +1,7 @@
 //! One long session's audit, and one user's cancelled requests, cost nobody else a request or a quarantine.
 
 use hearthmesh_dispatch::{AuditOrder, Cargo, Ending, NoRoute};
-use hearthmesh_protocol::{Findings, HOPS_KEPT, Outcome, Report, StageSet};
+use hearthmesh_protocol::{Findings, HOPS_KEPT, Outcome, Report, Stage, StageSet};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean};
 
@@ -118,4 +118,29 @@ fn a_drawn_hop_that_need_no_longer_be_held_takes_the_undrawn_ones_with_it() {
     cancel_many(&mut pool, HOPS_KEPT);
     reported_silent(&mut pool);
     assert!(!serials.iter().any(|serial| pool.gateways[0].is_audited(0, *serial)));
+}
+
+#[test]
+fn one_late_opening_costs_one_pause_however_long_others_keep_the_pool_short_of_room() {
+    let mut pool = Pool::new(2, 1, 7);
+    let victim = pool.trip(0, CANARY).unwrap().route[0];
+    let order = pool.gateways[0].poll_audit().unwrap();
+    let late = Findings { late: StageSet::only(Stage::FIRST), ..clean(&order) };
+    pool.gateways[0].handle_findings(0, &order, Some(late));
+
+    let mut served_ms = Vec::new();
+    while pool.now_ms < 20_000 {
+        pool.now_ms += 500;
+        let trips: Vec<_> = (0..400).filter_map(|_| pool.trip(0, REAL).ok()).collect();
+        served_ms.extend(trips.iter().filter(|it| it.route[0] == victim).map(|_| pool.now_ms));
+        pool.clear_audits(0);
+        (0..2).for_each(|_| pool.sync_all());
+    }
+    let served =
+        |from_ms, to_ms| served_ms.iter().filter(|at| (from_ms..to_ms).contains(*at)).count();
+    assert!(
+        served(2_000, 10_000) == 0 && served(12_000, 20_000) > 1_000,
+        "{}",
+        served(12_000, 20_000)
+    );
 }

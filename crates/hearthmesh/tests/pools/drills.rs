@@ -204,7 +204,7 @@ fn ctrl_c_ends_the_demo_and_is_no_crash() {
 
 /// The demo itself looks only for false blame, crashes and failed requests.
 #[test]
-fn the_demos_pool_keeps_every_promise_on_the_real_model() {
+fn the_demos_pool_gives_right_answers_on_the_real_model() {
     let scenario = include_str!("../../../../scenarios/demo-llm.toml");
     let (report, _) =
         drill(&format!("duration_s = 10\n{}", scenario.replace("rate = 3", "rate = 2")));
