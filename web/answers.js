@@ -82,7 +82,7 @@ function taintedCard(signal) {
     event.preventDefault();
     list([], 0).catch((error) => result.replaceChildren(trouble(error)));
   };
-  return card("Which of my answers are tainted?", note("The box is for your token. A verdict taints every answer that its volunteer had a part in, checked ones too."), h("form", { onsubmit }, token, h("button", {}, "List them")), result);
+  return card("Which of my answers are tainted?", note("The box is for your token. A verdict taints every answer that its volunteer had a part in, even a checked one, to be safe. In the demo, the list has the tries that the page made to find a route, too."), h("form", { onsubmit }, token, h("button", {}, "List them")), result);
 }
 
 export const answers = (signal) => [receiptCard(signal), taintedCard(signal)];

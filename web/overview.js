@@ -42,7 +42,7 @@ function tiles() {
     tile(status ? (status.language_model ?? "The stand-in") : "–", status ? `the model, in ${status.stages} stages` : "the model", "model"),
     tile(shown(status?.reachable.reduce((sum, online) => sum + online)), "volunteers online"),
     tile(shown(standing("flagged")), "flagged for tampering", standing("flagged") ? "bad" : ""),
-    tile(shown(status?.auditors), "auditors up, to recompute work", status?.auditors === 0 ? "warn" : ""),
+    tile(shown(status?.auditors), `auditor${status?.auditors === 1 ? "" : "s"} up, to recompute work`, status?.auditors === 0 ? "warn" : ""),
     tile(status ? (status.majority ? "Yes" : "No") : "–", "most verifiers up, to save verdicts", status?.majority === false ? "warn" : ""),
   ];
 }

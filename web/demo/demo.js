@@ -68,7 +68,7 @@ async function watchCase(name, node) {
 }
 
 async function cheat(name, signal) {
-  const [right, wrong] = [new Reply("Through honest volunteers"), new Reply(`Through ${name}, your cheater`)];
+  const [right, wrong] = [new Reply("Before the cheating"), new Reply(`Through ${name}, your cheater`)];
   const pair = h("div", { class: "pair" }, right.node);
   say(scene(`You make ${name} cheat: it skips its part of the work, and signs as if it had done it.`), question(CHEAT.text), pair);
   await control("hush");
@@ -107,7 +107,7 @@ async function kill(name, signal) {
   };
   const isWhole = await reply.play(onRoute((route) => route.includes(name), KILL, signal), onToken);
   if (isWhole && reply.route.length > pool.status.stages) {
-    say(scene("Other volunteers took over, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed."));
+    say(scene("Other volunteers took over on a whole new route, and the answer went on from the same word. Crashing is not cheating, so nobody is blamed."));
   }
 }
 
