@@ -68,6 +68,13 @@ kernel is a shadow that rounds in the same places.
 | let no hit under 2 convict | Promise 2 demands a flag at any drift above 1, even of one that behaves in `exact`. |
 | **two more shadows: operands only, and operands and products** | Chosen. That input went from 8 hits in 60 to none, with a worst drift of 0.57. They only widen the bound, so the counts of honest hops still hold. |
 
+A second independent attack, of 20 minutes, got past that too, offline: 42 hits in 1,500 hops against the built-in `q8` engine (drift up to 7.65), 24 in 2,000 against `bf16`, and 5 in 1,600 against `transformers`.
+This time the lever was the volunteer's own dither. One coin on a row's largest value shifts the norm's factor, or a block's step, and tips many prepared roundings together. Shadows toss their own coins, and mostly miss it.
+So no value moves now whose power of two is over twice the row's root mean square. The four inputs that we replayed then gave no hit in 5,400 hops, with a worst drift of 0.63.
+
+That is a patch, like the others: any rare toss that the shadows do not share is the same opening. The design with no such gap would have the volunteer commit to its dither's seed in its signed hop and show it when audited,
+so that shadows run on the very input that its kernel saw. It is not built.
+
 ## Excuses
 
 We meant to excuse no output that is not finite. But an honest `fp16` kernel's recording overflows too, and `score` would then call it a cheat. So the excuse stays, with a route penalty. That is

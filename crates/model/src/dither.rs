@@ -8,12 +8,17 @@
 //! - A value moves by at most one last bit of the class's operands, up as often as down.
 //! - However the coins fall, a row moves by no more than if `share` of its values, all of one size,
 //!   had moved. So the few values that dominate a row stay, and bad luck cannot leave the bound.
+//! - No large value moves. Its one coin would shift the row's norm, and so tip all first roundings at
+//!   once, on a toss that no shadow shares.
 //! - A row's moves do not depend on how many rows follow it.
 //! - No finite value becomes infinite, and a zero stays zero.
 
 use rand::Rng;
 
 use crate::{Class, Matrix, format::binade, lanes};
+
+/// In mean squares of its row: the most that a value which moves may have, going by its power of two.
+const MOST_SQUARES: f32 = 4.0;
 
 /// An input with some of its values moved.
 pub struct Dither {
@@ -40,6 +45,7 @@ impl Dither {
                 *value = stored.round(*value);
             }
             let mut budget = f64::from(share * last_bit * last_bit) * lanes::squares(values);
+            let most = budget * f64::from(MOST_SQUARES / share) / coins.len() as f64;
             // From a random place, so that no column is the first to go without.
             let start = rng.random_range(0..coins.len());
             let columns = (start..coins.len()).chain(0..start);
@@ -47,7 +53,7 @@ impl Dither {
                 let from = stored.round(values[at]);
                 let step = binade(from) * if coins[at] & 1 == 0 { last_bit } else { -last_bit };
                 let cost = f64::from(step) * f64::from(step);
-                if cost <= budget && from.abs() + step.abs() <= stored.largest() {
+                if cost <= budget.min(most) && from.abs() + step.abs() <= stored.largest() {
                     (values[at], budget) = (stored.round(from + step), budget - cost);
                     moves.push((row * coins.len() + at, values[at] - from));
                 }

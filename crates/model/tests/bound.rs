@@ -194,5 +194,5 @@ fn drift_is_the_same_bits_in_every_batch_and_on_every_processor() {
             hasher.update(&drift.to_le_bytes());
         }
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "cf3f1d88aa7d3dee");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "5b3b95fce600d382");
 }

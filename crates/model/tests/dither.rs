@@ -38,3 +38,14 @@ fn dither_moves_its_share_by_one_last_bit_and_overflows_nothing() {
     assert_eq!(down + count(1.5) + up, 4096);
     assert!(down.abs_diff(1024) < 100 && up.abs_diff(1024) < 100);
 }
+
+/// One coin on such a value moved a row's norm, or a block's step in `q8`, and got honest engines hits.
+#[test]
+fn a_value_of_several_times_the_row_s_usual_size_never_moves() {
+    let row = [[8.0].as_slice(), &[1.0; 575]].concat();
+    let x = Matrix::new(576, row.repeat(200)).unwrap();
+    for class in [Class::Bf16, Class::Q8] {
+        let moved = Dither::new(&x, class, Dither::SHARE, &mut ChaCha8Rng::seed_from_u64(3)).input;
+        assert!((0..200).all(|row| moved.row(row)[0] == 8.0 && moved.row(row) != x.row(row)));
+    }
+}
