@@ -27,3 +27,8 @@ def forward(stage, x):
         n = x / np.sqrt(np.mean(x * x, axis=1, keepdims=True) + 1e-6)
         g = n @ gate
         return x + (g / (1 + np.exp(-g)) * (n @ up)) @ down
+
+
+def fingerprint(x):
+    """Knows an input again behind a volunteer's dither, which moves last bits and changes no sign."""
+    return hash(np.sign(x).astype("i1").tobytes())

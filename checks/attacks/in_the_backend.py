@@ -11,6 +11,7 @@ import time
 
 import numpy as np
 
+from model import fingerprint
 from pool.cluster import get
 
 FAINT = 2e-5
@@ -47,7 +48,7 @@ def repeats_only(_table):
     seen = set()
 
     def attack(x, y):
-        key = hash(x.tobytes())
+        key = fingerprint(x)
         if key in seen:
             return nudged(y, FAINT)
         seen.add(key)

@@ -24,6 +24,9 @@ def feed(command, text):
 class Network:
     def __init__(self, hosts):
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # A new namespace inherits these from the machine. The hub must answer for its address on every link.
+        for links in ("all", "default"):
+            Path(f"/proc/sys/net/ipv4/conf/{links}/arp_ignore").write_text("0")
         feed(["nft", "-f", "-"], RULES)
         feed(["ip", "-batch", "-"], f"address add {HUB}/32 dev lo")
         # Each holder keeps its namespace alive while the node in it is dead.

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict, deque
 
 import numpy as np
 
-from model import WIDTH
+from model import WIDTH, fingerprint
 
 REMEMBERED_ROWS = 4096
 # A second trip may still arrive after the first has been answered.
@@ -26,10 +26,10 @@ def describe(folder, requests):
     """Takes each request's `x` out of it, since the record has no more use for that."""
     waits = defaultdict(list)
     for request in requests:
-        waits[hash(request.pop("x").tobytes())].append((request["sent"], request["done"] + LATE_TRIP_S))
+        waits[fingerprint(request.pop("x"))].append((request["sent"], request["done"] + LATE_TRIP_S))
 
     def is_canary(at_s, x):
-        return not any(start <= at_s <= end for start, end in waits[hash(x.tobytes())])
+        return not any(start <= at_s <= end for start, end in waits[fingerprint(x)])
 
     spy = Spy()
     seen = sorted(read(folder), key=lambda sight: sight[0])
@@ -58,7 +58,7 @@ class Spy:
 
     def history(self, x):
         """Repeats, and whether the sizes of the first row's values were copied from an earlier request's."""
-        whole, rows = hash(x.tobytes()), [hash(row.tobytes()) for row in x]
+        whole, rows = fingerprint(x), [fingerprint(row) for row in x]
         profile = unit(np.abs(x[0]) - np.abs(x[0]).mean())
         found = dict(
             repeats=self.inputs[whole],
