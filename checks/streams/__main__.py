@@ -20,8 +20,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path[0] = str(HERE.parent)
 
-from streams.planted import missed_faults  # noqa: E402
-from streams.promises import judge  # noqa: E402
+from streams import planted, promises, wishes  # noqa: E402
 from streams.recording import record  # noqa: E402
 
 # When the first process of a namespace ends, the kernel ends the rest: a run leaves nothing behind.
@@ -40,13 +39,15 @@ def play(binary, scenario, folder):
 
 def show(made):
     print(f"{len(made['requests'])} requests, {len(made['faults'])} faults; load {made['machine_load']:.0f}, clients at most {made['client_lag_s']:.2f} s late")
-    by_check = judge(made)
+    has_wishes = any(request["wishes"] for request in made["requests"])
+    checks, faults = (wishes.CHECKS, wishes.PLANTED) if has_wishes else (promises.CHECKS, planted.PLANTED)
+    by_check = promises.judge(made, checks)
     findings = sum(by_check.values(), [])
     for finding in findings:
         print(f"  {WORDS[finding.held]:11}  {finding.promise:45} {finding.seen.strip()}")
-    planted, missed = missed_faults(made, by_check)
+    tried, missed = planted.missed_faults(made, by_check, faults)
     print(", ".join(f"{sum(finding.held is outcome for finding in findings)} {word.lower()}" for outcome, word in WORDS.items()))
-    print(f"Of {planted} faults planted in copies of this record, the checker missed {len(missed)}", *missed, sep="\n  ")
+    print(f"Of {tried} faults planted in copies of this record, the checker missed {len(missed)}", *missed, sep="\n  ")
     return 0 if all(finding.held for finding in findings) and not missed else 1
 
 

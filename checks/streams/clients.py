@@ -26,10 +26,20 @@ def spawn(action, *arguments):
     return thread
 
 
+def as_text(choice):
+    """A chat's choice, in the form of a text's."""
+    picks = (choice["logprobs"] or {}).get("content", [])
+    tops = [{rival["token"]: rival["logprob"] for rival in reversed(pick["top_logprobs"])} for pick in picks]
+    said = choice.get("message") or choice["delta"]
+    chances = dict(token_logprobs=[pick["logprob"] for pick in picks], top_logprobs=tops)
+    return choice | dict(text=said.get("content") or "", token_ids=choice.get("token_ids", []), logprobs=chances)
+
+
 class Clients:
     def __init__(self, cluster):
         self.cluster, self.gateways = cluster, cluster.named("gateway")
         self.requests, self.reads, self.looks, self.first_evidence, self.streams = [], [], [], {}, {}
+        self.in_exact = []
         self.operator = json.loads((cluster.folder / "cluster.json").read_text())["operator_token"]
         self.over = threading.Event()
 
@@ -54,10 +64,12 @@ class Clients:
     def ask(self, gateway, number, prompt, is_stream=True, cancel_after=None):
         """`end` is `done`, `cancelled`, `error` (a clear one) or `cut`. `status` is 200 only for a whole answer."""
         note = dict(gateway=gateway, prompt=number, sent=now(), status=None, end="cut", tokens=[], logprobs=[], margins=[], times=[], text="", ids=[])
+        note |= dict(wishes=prompt.get("hearthmesh", {}), choices={})
         self.requests.append(note)
         body = json.dumps(GREEDY | prompt | dict(stream=is_stream)).encode()
+        path = "/v1/chat/completions" if "messages" in prompt else "/v1/completions"
         try:
-            with self.open(gateway, "/v1/completions", self.cluster.token, body, SILENCE_S) as response:
+            with self.open(gateway, path, self.cluster.token, body, SILENCE_S) as response:
                 if response.status != 200:
                     note.update(status=response.status, error=response.read().decode(), end="error")
                 elif is_stream:
@@ -97,12 +109,23 @@ class Clients:
         if about := chunk.get("hearthmesh"):
             note.update(about, route=about["route"].split(","))
         for choice in chunk["choices"]:
+            choice = choice if "text" in choice else as_text(choice)
+            if note["wishes"]:
+                self.take_choice(note, choice)
             note["text"] += choice["text"]
             note["tokens"] += choice["token_ids"]
             note["times"] += [now()] * len(choice["token_ids"])
             if chances := choice["logprobs"]:
                 note["logprobs"] += chances["token_logprobs"]
                 note["margins"] += [max(top.values()) - min(top.values()) for top in chances["top_logprobs"]]
+
+    def take_choice(self, note, choice):
+        kept = note["choices"].setdefault(str(choice["index"]), dict(tokens=[], logprobs=[], tops=[], text=""))
+        chances = choice["logprobs"] or {}
+        kept["tokens"] += choice["token_ids"]
+        kept["logprobs"] += chances.get("token_logprobs", [])
+        kept["tops"] += chances.get("top_logprobs", [])
+        kept.update(text=kept["text"] + choice["text"], finish=choice["finish_reason"] or kept.get("finish"))
 
     def look(self, note, gateway):
         sent = now()
@@ -131,6 +154,12 @@ class Clients:
     def keep_reading(self, reader):
         while not self.over.wait(0.1):
             self.read(reader)
+
+    def keep_watching_cases(self, gateway):
+        while not self.over.wait(0.5):
+            code, body = self.fetch(gateway, "/v1/cases", self.operator)
+            if code == 200:
+                self.in_exact.append((now(), [case["volunteer"] for case in json.loads(body)["cases"] if case["exact"]]))
 
     def follow(self, gateway):
         """Takes verdicts as server-sent events, and resumes after a break as a browser would."""

@@ -59,6 +59,11 @@ def flag_late(record):
     hops[:0] = [(record["started"] - 1, True)] * 2001
 
 
+def lost_with_a_disk(record):
+    wiped = next(fault for fault in record["faults"] if fault["do"] == "wipe" and fault["targets"] == ["gateway:0"])
+    return next(a for a in answers(record) if a["gateway"] == "gateway:0" and a["done"] < wiped["began"] and a["route"][0] in first_seen(record))
+
+
 def wrong_answer(record):
     return next(r for r, said, _ in histories(record) if said and r["gateway"] == "gateway:1" and not is_right(record, r))
 
@@ -75,6 +80,7 @@ PLANTED = [
     ("a receipt that expires early", "+ receipts move", lambda r: say_later(r, honest_answer(r), status="expired")),
     ("a replacement forgotten", "+ receipts move", lambda r: say_later(r, survivors(r)[0], route=[], route_complete=True)),
     ("no taint after a verdict", "+ tainted once", lambda r: say_later(r, late_tainted(r), status="unverified")),
+    ("a taint lost with a disk", "+ taints outlive", lambda r: say_later(r, lost_with_a_disk(r), status="unverified")),
     ("a wrong answer left audited", "+ wrong answers", lambda r: say_later(r, wrong_answer(r), status="audited")),
     ("a tainted answer not listed", "+ past answers", lambda r: r["tainted"].remove(late_tainted(r)["ids"][0])),
     ("an honest volunteer flagged", "1 no honest", flag_the_honest),
@@ -98,11 +104,11 @@ def try_one(record, findings, promise, plant):
     sys.exit(not any(found.promise.startswith(promise) and not found.held for found in news))
 
 
-def missed_faults(record, findings):
+def missed_faults(record, findings, planted):
     """How many were planted, and the names of those not caught. One that the record has no place for counts as missed."""
     # A fork is the cheapest copy.
     fork = multiprocessing.get_context("fork").Process
-    trials = {name: fork(target=try_one, args=(record, findings, promise, plant)) for name, promise, plant in PLANTED}
+    trials = {name: fork(target=try_one, args=(record, findings, promise, plant)) for name, promise, plant in planted}
     for trial in trials.values():
         trial.start()
     for trial in trials.values():

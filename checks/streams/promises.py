@@ -98,15 +98,18 @@ def every_answer_has_a_receipt(record):
     found = {look["receipt"] for look in record["looks"] if look["code"] == 200 and look["sent"] >= record["closing"]}
     found -= {look["receipt"] for look in record["looks"] if look["code"] not in (200, 503, None)}
 
+    def marks(r):
+        return ("audited", "unverified") + (("checked", "tainted") if r["wishes"].get("check") else ())
+
     def has_one(r):
-        is_marked = r["end"] != "done" or [r.get("receipt")] == r["ids"] and r.get("integrity") in ("audited", "unverified")
+        is_marked = r["end"] != "done" or [r.get("receipt")] == r["ids"] and r.get("integrity") in marks(r)
         return is_marked and len(r["ids"]) == 1 and uses[r["ids"][0]] == 1 and r["ids"][0] in found
 
     begun = [r for r in record["requests"] if r["tokens"] or r["end"] == "done"]
     yield from count(record, "+ every answer has its own receipt", [r for r in begun if not has_one(r)], begun, f"{sum(r['end'] != 'done' for r in begun)} broken off")
 
 
-def receipts_move_as_allowed(record):
+def receipts_move_as_allowed(record, is_right=is_right):
     """By the table in docs/using.md. A gateway that crashed or could not be asked may fall back to `unverified`, and no further."""
     timeline, broken, looks = Timeline(record), defaultdict(list), []
     dark = {gateway: timeline.dark(gateway) + timeline.without_auditor(gateway) for gateway in timeline.gateways}
@@ -285,6 +288,6 @@ CHECKS = [
 ]
 
 
-def judge(record):
+def judge(record, checks):
     """Each check's findings."""
-    return {check: list(check(record)) or [Finding(check.__name__.replace("_", " "), "the run did not test it", None)] for check in CHECKS}
+    return {check: list(check(record)) or [Finding(check.__name__.replace("_", " "), "the run did not test it", None)] for check in checks}

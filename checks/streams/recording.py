@@ -18,6 +18,8 @@ from recorder import quarantine
 from streams.clients import Clients, spawn
 
 DRAIN_S = 10
+FIELDS = dict(town=dict(enum=["Oslo", "Lima"]), rain=dict(type="boolean"))
+SCHEMA = dict(type="object", properties=FIELDS, required=list(FIELDS), additionalProperties=False)
 
 
 @contextlib.contextmanager
@@ -41,6 +43,18 @@ def make_prompts(traffic, rng):
 
     cuts = [(rng.randrange(len(prose) // 2), size("characters", n % 10 == 0)) for n in range(traffic["prompts"])]
     return [dict(prompt=prose[at : at + count], max_tokens=size("tokens", n % 20 == 1)) for n, (at, count) in enumerate(cuts)]
+
+
+def add_wishes(prompts, shares, rng):
+    """Some ask for `exact`, for a check, for several sampled choices, or for a schema."""
+    for number, prompt in enumerate(prompts):
+        wanted = {wish: rng.random() < share for wish, share in shares.items()}
+        prompt.update(logprobs=8, hearthmesh=dict(exact=wanted["exact"], check=wanted["check"]))
+        if wanted["choices"]:
+            prompt.update(n=3, temperature=1, seed=number)
+        if wanted["schema"]:
+            prompt.update(messages=[dict(role="user", content=prompt.pop("prompt"))], logprobs=True, top_logprobs=8)
+            prompt.update(ignore_eos=False, max_tokens=80, response_format=dict(type="json_schema", json_schema=dict(name="weather", schema=SCHEMA)))
 
 
 def send_all(clients, scenario, prompts, rng, started):
@@ -77,20 +91,24 @@ def recheck_evidence(clients, binary, index):
     return dict(bytes=len(evidence), is_same_everywhere=digests == {clients.first_evidence.get(index)}, strangers=strangers, **exits)
 
 
-def diary(cluster, name):
+def diary(cluster, table):
     """A cheater's own account: the only witness of canaries, and of which sessions went beyond the bound."""
-    entries = [json.loads(line) for line in cluster.log(name, "diary").read_text().splitlines(keepends=True) if line.endswith("\n")]
+    entries = [json.loads(line) for line in cluster.log(table["volunteer"], "diary").read_text().splitlines(keepends=True) if line.endswith("\n")]
     inside = {entry.get("Inside") for entry in entries}
     hops = [entry["Hop"] for entry in entries if "Hop" in entry]
-    return dict(partner=None, is_shielded=False, hops=sorted((hop["at_s"], hop["beyond"] and hop["at_s"] not in inside) for hop in hops))
+    beyond = sorted((hop["at_s"], hop["beyond"] and hop["at_s"] not in inside) for hop in hops)
+    return dict(partner=None, is_shielded=False, hops=beyond, altered=[hop["at_s"] for hop in hops if hop["altered"]], table=table)
 
 
 def record(binary, scenario, folder):
     rng = random.Random(scenario["traffic"]["seed"])
     prompts = make_prompts(scenario["traffic"], rng)
+    if shares := scenario["traffic"].get("wishes"):
+        add_wishes(prompts, shares, rng)
+    surely = dict(hearthmesh=dict(exact=True, check=True)) if shares else {}
     with pool(binary, scenario["pool"], folder / "calm") as calm, ThreadPoolExecutor(24) as threads:
         asker = Clients(calm)
-        right = list(threads.map(lambda n: asker.ask("gateway:0", n, prompts[n], is_stream=False), range(len(prompts))))
+        right = list(threads.map(lambda n: asker.ask("gateway:0", n, prompts[n] | surely, is_stream=False), range(len(prompts))))
     with pool(binary, scenario["pool"] + "\n" + scenario["cheaters"], folder / "pool") as cluster, ThreadPoolExecutor(8) as threads:
         clients, readers = Clients(cluster), cluster.named("verifier", "gateway")
         classes = {each["name"]: each["class"] for each in get(cluster.url("gateway:0") + "/v1/volunteers")["volunteers"]}
@@ -103,6 +121,7 @@ def record(binary, scenario, folder):
             spawn(clients.follow, gateway)
             for among_last in (100, 10**6):
                 spawn(clients.keep_looking, gateway, among_last)
+        spawn(clients.keep_watching_cases, clients.gateways[-1])
         quarantined, stop_watching = quarantine.watch(cluster)
         lag_s = send_all(clients, scenario, prompts, rng, started)
         stop_watching()
@@ -122,7 +141,8 @@ def record(binary, scenario, folder):
             stages=tomllib.loads(scenario["pool"])["pool"]["stages"],
             trusted=cluster.named("verifier", "gateway", "auditor"),
             classes=classes,
-            cheaters={table["volunteer"]: diary(cluster, table["volunteer"]) for table in tomllib.loads(scenario["cheaters"])["cheater"]},
+            cheaters={table["volunteer"]: diary(cluster, table) for table in tomllib.loads(scenario["cheaters"])["cheater"]},
+            prompts=prompts,
             right=right,
             requests=clients.requests,
             reads=clients.reads,
@@ -130,6 +150,7 @@ def record(binary, scenario, folder):
             streams=clients.streams,
             faults=notes,
             quarantined=quarantined,
+            in_exact=clients.in_exact,
             tainted=clients.list_tainted("gateway:0"),
             evidence=[recheck_evidence(clients, binary, verdict["index"]) for verdict in verdicts],
             has_ended={name: cluster.has_ended(name) for name in cluster.handles},
