@@ -57,3 +57,15 @@ The cause is mostly the matrices whose weights come in blocks of 256, for which 
 Neither was kept. `Q8_0` only reaches the limit, nearly doubles a large model's memory, and adds an error that no shadow models. And the bound must still hold llama.cpp's own blocks,
 so a finer engine would leave it looser than the 8 times that promise 2 allows (estimated, not measured). On the drill's prompts of 8 tokens the miss is larger: 12 of 15 drills of Gemma failed `tainted_receipts`
 with 11 to 16 honest answers tainted in the three that we read, of 4,460.
+
+## What it costs
+
+Three runs of each, in turn on 32 cores, with `benchmark-llm.toml` cut to 75 s:
+
+| | trusted CPU for each audited request, ms | of which the auditors', s in all |
+| --- | --- | --- |
+| 78f843c | 252, 262, 262 | 66, 73, 71 |
+| 4c20521 | 493, 398, 387 | 217, 162, 157 |
+
+The reference's run and the head, twice for each token, should a little more than double an audit, and that is about what is seen; the parts were not timed apart. The first stage's reference
+is computed twice, which would be easy to save. A pool in `exact` pays none of this.
