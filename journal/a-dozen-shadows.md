@@ -72,7 +72,10 @@ A second independent attack, of 20 minutes, got past that too, offline: 42 hits 
 This time the lever was the volunteer's own dither. One coin on a row's largest value shifts the norm's factor, or a block's step, and tips many prepared roundings together. Shadows toss their own coins, and mostly miss it.
 So no value moves now whose power of two is over twice the row's root mean square. The four inputs that we replayed then gave no hit in 5,400 hops, with a worst drift of 0.63.
 
-That is a patch, like the others: any rare toss that the shadows do not share is the same opening. The design with no such gap would have the volunteer commit to its dither's seed in its signed hop and show it when audited,
+A third attack took nine minutes to get past that: 64 hits in 2,000 `q8` hops, with a drift of up to 10.9 (`data/frames-q8.safetensors`). Its lever is a small value in an outlier's block, just short of a tie, which
+its own coin tips by a whole step. Shifted shadows only widen the step, and the others all miss the coin more often than not. We stopped patching there.
+
+Each was a patch: any rare toss that the shadows do not share is the same opening. The design with no such gap would have the volunteer commit to its dither's seed in its signed hop and show it when audited,
 so that shadows run on the very input that its kernel saw. It is not built.
 
 ## Excuses
