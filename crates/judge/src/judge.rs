@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_protocol::{
-    Attachment, Audit, Batch, BatchId, Cause, Enrolment, Finding, Hops, Name, Outcome, Reading,
+    Attachment, Audit, Batch, BatchId, Cause, Enrolment, Finding, Hops, Identity, Name, Outcome, Reading,
     Report, Roster, RosterUpdate, Stage, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
@@ -134,6 +134,12 @@ impl Judge {
         self.give_places();
         self.records.close(|id, orders| self.membership.set_orders(id, orders));
         verdicts
+    }
+
+    /// Puts the flags among `verdicts` on the roster, signed with the pool's `evidence` key.
+    pub fn sign_flags(&mut self, verdicts: &[Verdict], evidence: &Identity) {
+        let flags = verdicts.iter().filter(|it| it.kind == VerdictKind::Flagged);
+        flags.for_each(|it| self.membership.sign_flag(it.volunteer, evidence));
     }
 
     /// Its time, which no batch that is yet to come is applied before.

@@ -91,7 +91,7 @@ impl<'de> Deserialize<'de> for PublicKey {
 }
 
 /// An ed25519 signature, as its two halves.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature(pub [[u8; 32]; 2]);
 
 impl Signature {

@@ -7,6 +7,7 @@
 
 mod admission;
 mod audit;
+mod flag;
 mod identity;
 mod invitation;
 pub mod message;
@@ -23,6 +24,7 @@ mod version;
 pub use audit::{
     Attestation, Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN,
 };
+pub use flag::Flag;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};

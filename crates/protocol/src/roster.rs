@@ -10,7 +10,7 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Binding, Name, PublicKey, Register, Serial, Signature, SignedPool, Stage, VolunteerId,
+    Address, Binding, Flag, Name, PublicKey, Register, Serial, Signature, SignedPool, Stage, VolunteerId,
 };
 
 /// The pool's volunteers and pipelines.
@@ -28,6 +28,8 @@ pub struct Roster {
     /// The date on which each was last stopped for withholding a tensor. The draw vouches for none of
     /// its work until then, since it may have been hiding hits. This outlasts the member.
     pub stops: BTreeMap<Name, u64>,
+    /// One for each flagged member. The judge has no key, so they are added as its verdicts are signed.
+    pub flags: Vec<Flag>,
     /// The part that is no secret from auditors and the relay.
     pub register: Arc<Register>,
 }
@@ -99,6 +101,8 @@ pub enum Change {
     Reunite(VolunteerId, VolunteerId),
     /// Stops a volunteer on this date.
     Stop(Name, u64),
+    /// Adds the signature on a flag.
+    Flag(Flag),
     /// Binds an invitation.
     Bind(Binding),
     /// Withdraws an invitation or a token.
@@ -149,6 +153,7 @@ impl Roster {
             Change::Separate(first, second) => drop(self.separated.insert((first, second))),
             Change::Reunite(first, second) => drop(self.separated.remove(&(first, second))),
             Change::Stop(name, date_ms) => drop(self.stops.insert(name, date_ms)),
+            Change::Flag(flag) => self.flags.push(flag),
             Change::Bind(it) => drop(self.amend_register().bound.insert(it.terms.serial, it)),
             Change::Revoke(serial, by) => drop(self.amend_register().revoked.insert(serial, by)),
             Change::Pool(pool) => self.amend_register().pool = Some(pool),

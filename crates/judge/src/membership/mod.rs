@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
-    Binding, Change, Enrolment, Member, Name, Notice, Orders, Peer, Pool, PublicKey, Roster,
+    Binding, Change, Enrolment, Flag, Identity, Member, Name, Notice, Orders, Peer, Pool, PublicKey, Roster,
     RosterUpdate, Serial, Signature, Standing, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
@@ -201,6 +201,12 @@ impl Membership {
         let name = self.member(volunteer).map(|member| member.name);
         self.may_return.extend(name.filter(|_| grounds == Grounds::Drift));
         self.expel(volunteer, Standing::Flagged);
+    }
+
+    /// Signs that with the pool's `evidence` key.
+    pub(crate) fn sign_flag(&mut self, volunteer: VolunteerId, evidence: &Identity) {
+        let Some(&Member { name, key, .. }) = self.member(volunteer) else { return };
+        self.change(Change::Flag(Flag::new(evidence, name, key)));
     }
 
     /// Replaces a member's orders.

@@ -25,13 +25,16 @@ use tokio::runtime::Runtime;
 
 use super::{
     hearthmesh, read_json, turn,
-    up::{Running, eventually, runs, signal, up},
+    up::{Running, again, eventually, runs, signal, up},
 };
 
 const WIDTH: usize = 64;
 /// On the stand-in three hits convict, so that is where a thief has it easiest.
 const POOL: &str = "pool = { stages = 2, pipelines = 3, spares = 0, verifiers = 3, width = 64 }\n";
 const TRIES: usize = 8;
+/// Two of the questions that gateways ask each other.
+const FOR_FLAGS: u8 = 3;
+const FOR_ROSTER: u8 = 6;
 const LONG: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -40,6 +43,8 @@ struct Loot {
     hellos: Mutex<BTreeMap<PublicKey, (Link, Hello)>>,
     returns: Mutex<Vec<Return>>,
     lies: AtomicUsize,
+    /// What it says to another gateway, by the kind of question.
+    replies: Mutex<BTreeMap<u8, Bytes>>,
 }
 
 /// Answers as a gateway or an auditor does, but finds a hit in every hop, and confirms no other's.
@@ -60,6 +65,10 @@ impl Handler for Impostor {
             }
             (Role::Gateway, Ok(ToGateway::Return(back)), _) => {
                 return loot.returns.lock().push(back);
+            }
+            (Role::Gateway, Ok(ToGateway::Question(question)), _) => {
+                loot.lies.fetch_add((question[0] == FOR_ROSTER).into(), Relaxed);
+                loot.replies.lock().get(&question[0]).cloned().unwrap_or_default()
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
             (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&StageSet::first(2)),
@@ -229,13 +238,17 @@ impl Thief {
 
     /// The status of a request at the gateway that is still the pool's.
     fn infer(&self, token: &str) -> u16 {
+        self.answer(token).status().as_u16()
+    }
+
+    fn answer(&self, token: &str) -> ureq::http::Response<ureq::Body> {
         let x = rows().unpack();
         let x = json!({"name": "x", "datatype": "FP32", "shape": [1, WIDTH], "data": x.values()});
         let request =
             ureq::post(format!("{}/v2/models/hearthmesh/infer", self.pool.gateways[0].url));
         let request = request.config().proxy(None).http_status_as_error(false).build();
         let request = request.header("Authorization", format!("Bearer {token}"));
-        request.send(json!({"inputs": [x]}).to_string()).unwrap().status().as_u16()
+        request.send(json!({"inputs": [x]}).to_string()).unwrap()
     }
 
     fn forged_invitation(&self, key: &Identity) -> Invitation {
@@ -377,6 +390,70 @@ fn a_stolen_gateway_key_flags_nobody_mints_nothing_and_can_be_revoked() {
     eventually("auditors hang up", auditors_hang_up);
     let hellos = thief.loot.hellos.lock().clone();
     eventually("volunteers hang up", || hellos.values().all(|(link, _)| link.is_closed()));
+}
+
+#[test]
+fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_an_outage() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let thief = Thief::of(Role::Gateway, dir.path(), POOL);
+    let cluster = read_json(&thief.files.0.join("cluster.json"));
+    let token = cluster["token"].as_str().unwrap();
+    let get = |path: String| {
+        let body = http::get(&format!("{}/v1/{path}", thief.pool.gateways[0].url), Some(token));
+        body.map_or(Value::Null, |mut it| serde_json::from_reader(it.as_reader()).unwrap())
+    };
+    let answer = || {
+        let answer: Value = serde_json::from_reader(thief.answer(token).body_mut().as_reader()).unwrap();
+        answer["parameters"].clone()
+    };
+    let answer = std::iter::repeat_with(answer).find(|it| it["served_by"].is_null()).unwrap();
+    let victim = answer["route"].as_str().unwrap().split(',').next().unwrap();
+    let standing = || get(format!("volunteers/{victim}"))["standing"].clone();
+
+    end(&thief.processes, "gateway:0");
+    let other = thief.roster().members.into_iter().find(|it| it.1.name.to_string() != victim);
+    // So that the ledger's roster is later than the one on that gateway's disk.
+    assert!(thief.submit(vec![Report::Leave(other.unwrap().0)]));
+    let roster = thief.roster();
+    let verifiers = ["verifier:0", "verifier:1", "verifier:2"];
+    verifiers.iter().for_each(|name| end(&thief.processes, name));
+    let forge = |it: &Member| Flag::new(&thief.keys[1], it.name, it.key);
+    let forged = Vec::from_iter(roster.members.values().map(forge));
+    let with = |standing, flags: &[Flag]| {
+        let mut roster = Roster { flags: flags.into(), ..roster.clone() };
+        let member = roster.members.values_mut().find(|it| it.name.to_string() == victim);
+        member.unwrap().standing = standing;
+        Some(roster)
+    };
+    let brief = |roster: Option<Roster>, flags: &[Flag]| {
+        let (heard_the_ledger, revoked) = (2u8, 0u8);
+        let briefing = encode(&(heard_the_ledger, roster, flags, revoked));
+        thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
+        let before = thief.loot.lies.load(Relaxed);
+        eventually("it has been told", || thief.loot.lies.load(Relaxed) > before + 1);
+    };
+    let blames_nobody = || {
+        let receipt = || get(format!("receipts/{}", answer["receipt"].as_str().unwrap()));
+        eventually("it says something", || !receipt().is_null());
+        let receipt = receipt();
+        assert!(receipt["status"] != "tainted" && receipt["flagged"] == json!([]), "{receipt}");
+        assert_ne!(standing(), "flagged");
+    };
+
+    thief.loot.replies.lock().insert(FOR_FLAGS, encode(&(&forged, true)));
+    let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap();
+    let _gateway = again(process("gateway:0"));
+    brief(None, &forged);
+    brief(with(Standing::Flagged, &[]), &[]);
+    brief(with(Standing::Flagged, &forged), &[]);
+    // This much it has to believe for now, which shows that the other lies were understood.
+    brief(with(Standing::Revoked, &[]), &[]);
+    blames_nobody();
+    assert_eq!(standing(), "revoked");
+
+    let _verifiers = verifiers.map(|name| again(process(name)));
+    eventually("the ledger's word holds", || standing() == "serving");
+    blames_nobody();
 }
 
 #[test]

@@ -53,6 +53,12 @@ pub fn up_with(dir: &Path, scenario: &str, log_filter: &str) -> (Running, Vec<Va
     (up, read_json(&cluster_file)["processes"].as_array().unwrap().clone())
 }
 
+/// Starts a `process` that has ended.
+pub fn again(process: &Value) -> Running {
+    let command: Vec<String> = serde_json::from_value(process["command"].clone()).unwrap();
+    Running(Command::new(&command[0]).args(&command[1..]).current_dir("/").spawn().unwrap())
+}
+
 pub fn signal(pid: &Value, signal: i32) {
     // SAFETY: sending a signal touches no memory.
     assert_eq!(unsafe { libc::kill(pid.as_i64().unwrap() as i32, signal) }, 0);
@@ -79,9 +85,7 @@ fn a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm(
     fs::remove_dir_all(verifier["data_dir"].as_str().unwrap()).unwrap();
     assert!(!serves_verdicts(verifier));
 
-    let command: Vec<String> = serde_json::from_value(verifier["command"].clone()).unwrap();
-    let again =
-        Running(Command::new(&command[0]).args(&command[1..]).current_dir("/").spawn().unwrap());
+    let again = again(verifier);
     eventually("it has caught up", || serves_verdicts(verifier));
     drop(again);
 

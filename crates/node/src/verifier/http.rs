@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearthmesh_judge::{Evidence, Profile, Watched};
 use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Identity, Notice, Pool, PublicKey, SignedPool, encode};
+use hearthmesh_protocol::{Flag, Identity, Notice, Pool, PublicKey, SignedPool, encode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -104,6 +104,16 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
         let hash = hex::FromHex::from_hex(hash).map_err(Problem::bad_request)?;
         Ok::<_, Problem>(holder.attachment(hash).await?)
     };
+    let teller = ledger.clone();
+    let feed = async move |Path(after): Path<usize>| {
+        let news = move |state: &StateMachine, all: &[Record]| {
+            let verdicts = Vec::from_iter(all.iter().skip(after).map(Verdict::of));
+            let is_new = |flag: &&Flag| verdicts.iter().any(|it| it.decision.volunteer == flag.name);
+            let flags: Vec<Flag> = state.judge.roster().flags.iter().filter(is_new).copied().collect();
+            (verdicts, flags)
+        };
+        Ok::<_, Problem>(Json(teller.read(news).await?))
+    };
     let reader = ledger.clone();
     let profile = async move |Path(name)| {
         Ok::<_, Problem>(Json(reader.read(move |state, _| Profile::of(&state.judge, name)).await?))
@@ -115,6 +125,7 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
     Router::new()
         .route("/v1/cases", get(cases))
         .route("/v1/cases/{name}", get(profile))
+        .route("/v1/feed/{after}", get(feed))
         .route("/v1/attachments/{hash}", get(attachment))
         .route("/v1/answer-updates/{serial}/{incarnation}", get(updates))
 }

@@ -67,7 +67,9 @@ impl Machine for StateMachine {
         };
         let verdicts = batches.into_iter().flat_map(|mut batch| {
             vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
-            self.judge.apply(&batch)
+            let verdicts = self.judge.apply(&batch);
+            self.judge.sign_flags(&verdicts, &self.signer);
+            verdicts
         });
         let drafts = verdicts.map(draft).collect();
         self.keyring.follow(&self.judge.roster().register);

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::Result;
-use hearthmesh_protocol::Name;
+use hearthmesh_protocol::Flag;
 use parking_lot::Mutex;
 use redb::{
     Builder, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition,
@@ -32,11 +32,6 @@ use crate::gateway::{
 
 /// An answer's serial, and the incarnation that gave it. So rows are in order of time.
 pub type Key = (u64, u64);
-/// A verdict taints the answers through this volunteer that were under way in this time.
-pub type Taint = (Name, RangeInclusive<u64>);
-
-/// The time that a flag taints.
-pub const ALWAYS: RangeInclusive<u64> = 0..=u64::MAX;
 
 pub(super) const ANSWERS: TableDefinition<Key, &[u8]> = TableDefinition::new("answers");
 /// The keys of those that [have news](Answer::has_news).
@@ -94,7 +89,7 @@ impl Database {
     pub fn write(
         &self,
         answers: &[(Key, Answer)],
-        taints: &[Taint],
+        taints: &[Flag],
         has_bad_news: bool,
     ) -> Result<()> {
         self.with(|database| {
@@ -153,7 +148,7 @@ impl Database {
         })
     }
 
-    pub fn taints(&self) -> Result<Vec<Taint>> {
+    pub fn taints(&self) -> Result<Vec<Flag>> {
         self.with(|database| {
             let table = database.begin_read()?.open_table(TAINTS)?;
             table.iter()?.map(|row| checked(row?.0.value())).collect()
@@ -233,7 +228,7 @@ impl Database {
     }
 }
 
-fn insert(to: &WriteTransaction, answers: &[(Key, Answer)], taints: &[Taint]) -> Result<()> {
+fn insert(to: &WriteTransaction, answers: &[(Key, Answer)], taints: &[Flag]) -> Result<()> {
     let (mut table, mut news) = (to.open_table(ANSWERS)?, to.open_table(NEWS)?);
     for (key, answer) in answers {
         let saved = table.get(key)?.map(|row| row_at(*key, row.value()));

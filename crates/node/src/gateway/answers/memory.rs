@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
+use hearthmesh_protocol::Flag;
+
 use super::{
     answer::{Answer, Check, Trust},
-    database::{Key, Taint},
+    database::Key,
 };
 
 /// About two minutes' worth at the target's rate, which is how long a full disk costs nothing.
@@ -16,7 +18,8 @@ pub struct Memory {
     pub rows: BTreeMap<Key, Row>,
     /// The rows that have changed since they were last saved.
     pub unsaved: HashSet<Key>,
-    pub taints: HashSet<Taint>,
+    /// Each taints all answers through its volunteer.
+    pub taints: HashSet<Flag>,
     /// The latest news that some other node has yet to take, and how much there has been in all.
     pub news: VecDeque<(Key, Answer)>,
     pub news_count: u64,

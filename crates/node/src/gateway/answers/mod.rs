@@ -32,9 +32,9 @@ use std::{
 
 pub use answer::{Answer, Check, Status, Trust};
 pub use copies::{News, NewsPage};
-pub use database::{ALWAYS, Key, Taint};
+pub use database::Key;
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Name, RoleSecret, Roster, Standing};
+use hearthmesh_protocol::{Flag, Name, RoleSecret};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
 use serde::{Deserialize, Serialize};
@@ -249,34 +249,27 @@ impl AnswerBook {
         self.note_check(serial, Check::Failed(if is_unsaved { CheckError::Unsaved } else { why }));
     }
 
-    /// Notes what saved verdicts taint.
-    pub fn add_taints(&self, taints: impl IntoIterator<Item = Taint>) {
+    /// Notes `flags` that came from the ledger, or whose signatures have been checked.
+    pub fn add_flags(&self, flags: &[Flag]) {
         let mut memory = self.memory.lock();
         let before = memory.taints.len();
-        memory.taints.extend(taints);
+        memory.taints.extend(flags);
         if memory.taints.len() > before {
             self.saving.urgent.notify_one();
         }
-    }
-
-    /// Notes who is flagged on `roster`.
-    pub fn add_flags(&self, roster: &Roster) {
-        let flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged);
-        self.add_taints(flagged.map(|member| (member.name, ALWAYS)));
     }
 }
 
 // What is said of them.
 impl AnswerBook {
-    /// All that verdicts are known to taint.
-    pub fn taints(&self) -> Vec<Taint> {
-        self.memory.lock().taints.iter().cloned().collect()
+    /// All that it knows of.
+    pub fn flags(&self) -> Vec<Flag> {
+        self.memory.lock().taints.iter().copied().collect()
     }
 
-    /// What they taint of the work of `names`.
-    pub fn taints_of(&self, names: &[Name]) -> Vec<Taint> {
-        let memory = self.memory.lock();
-        memory.taints.iter().filter(|(name, _)| names.contains(name)).cloned().collect()
+    /// Those against any of `names`.
+    pub fn flags_of(&self, names: &[Name]) -> Vec<Flag> {
+        self.memory.lock().taints.iter().filter(|it| names.contains(&it.name)).copied().collect()
     }
 
     /// How an answer stands that is open, or has just been closed. Not for showing: that may not be saved yet.
@@ -440,8 +433,7 @@ impl AnswerBook {
     }
 
     fn is_tainted_by_verdict(&self, stub: &Stub, known: &Known) -> bool {
-        let mut times = self.taints_of(&known.route(stub)).into_iter().map(|(_, time)| time);
-        times.any(|time| stub.time_ms() <= *time.end() && *time.start() <= known.until_ms)
+        !self.flags_of(&known.route(stub)).is_empty()
     }
 
     /// An answer is kept while this incarnation gives it, and for the window after its end. Of a copy

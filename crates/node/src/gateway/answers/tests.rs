@@ -3,7 +3,7 @@
 use std::{cell::RefCell, fs, thread::sleep, time::Instant};
 
 use futures::future::join_all;
-use hearthmesh_protocol::Stage;
+use hearthmesh_protocol::{Identity, Stage};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 
@@ -129,7 +129,7 @@ impl AnswerBook {
     }
 
     fn flag(&self, name: Name) {
-        self.add_taints([(name, ALWAYS)]);
+        self.add_flags(&[Flag::new(&Identity::from_seed([7; 32]), name, Default::default())]);
     }
 
     fn rows_on_disk(&self) -> usize {
@@ -285,24 +285,6 @@ fn a_replacement_that_is_flagged_later_taints_the_answer_also_after_a_restart() 
         assert_eq!(book.list(ADA).unwrap(), [listed[0].clone(), listed[2].clone()]);
         assert!(!listed[2].1.route_complete, "it is still open");
     }
-}
-
-#[test]
-fn a_taint_for_a_time_reaches_just_the_answers_that_were_under_way_in_it() {
-    let dir = tempdir().unwrap();
-    let book = start(dir.path(), HOUR);
-    let later_ms =
-        || (sleep(Duration::from_millis(3)), date_ms(), sleep(Duration::from_millis(3))).1;
-    let (before, across) = (answer(&book, 0), moved(&book, &[1]));
-    let from_ms = later_ms();
-    let (within, elsewhere) = (answer(&book, 1), answer(&book, 0));
-    let until_ms = later_ms();
-    book.close(across.serial, true);
-    let after = answer(&book, 1);
-    book.add_taints([(pipeline(1)[2], from_ms..=until_ms), (pipeline(0)[0], 0..=9)]);
-    assert_eq!(book.listed(ADA), [across, within]);
-    assert_eq!([before, elsewhere, after].map(|it| book.status(&it)), [Status::Audited; 3]);
-    assert_eq!(restart(&dir, HOUR).listed(ADA), [across, within]);
 }
 
 #[test]
@@ -604,17 +586,6 @@ fn what_a_stop_took_back_stays_so_after_a_start_on_a_roster_that_lacks_the_stop(
     let expected = [Status::Unverified, Status::Audited];
     assert_eq!(stubs.map(|it| book.status(&it)), expected);
     assert_eq!(stubs.map(|it| restart(&dir, HOUR).status(&it)), expected);
-}
-
-#[test]
-#[should_panic(expected = "the ledger has no such verdict")]
-fn known_issue_215_a_flag_that_a_stolen_gateway_made_up_outlasts_the_ledgers_word() {
-    let dir = tempdir().unwrap();
-    let book = start(dir.path(), HOUR);
-    let stub = answer(&book, 0);
-    book.add_taints([(pipeline(0)[3], ALWAYS)]);
-    book.add_flags(&Roster::default());
-    assert_ne!(book.status(&stub), Status::Tainted, "the ledger has no such verdict");
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! Invariant: it takes no token, and so gives no work, until its roster is the ledger's, or a peer's
 //! that lacks no flag or revocation that its pin knows of, or its own from a disk that has not gone
-//! back. In that last case it has still asked its peers first.
+//! back. In that last case it has still asked its peers first. A peer's word is taken for no flag and no
+//! revocation, and for the rest of its roster only until the ledger is heard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use axum::{
 };
 use futures::future::join_all;
 use hearthmesh_protocol::{
-    AnswerUpdate, AnswerUpdates, Notice, Report, Serial, Signature, decode, encode,
+    AnswerUpdate, AnswerUpdates, Notice, Report, Roster, Serial, Signature, Standing, decode, encode,
 };
 use tokio::{
     task::spawn_blocking,
@@ -28,7 +29,7 @@ use super::{
 };
 use crate::{
     gateway::{
-        answers::{ALWAYS, Answer, Key, News, NewsPage, Trust},
+        answers::{Answer, Key, News, NewsPage, Trust},
         date_ms,
         pin::Pinned,
     },
@@ -94,8 +95,7 @@ impl Peers {
 
     /// How many flags and revocations it knows of.
     fn bars(&self) -> (usize, usize) {
-        let flags = self.book.taints().into_iter().filter(|(_, time)| *time == ALWAYS);
-        (flags.count(), self.keyring.revocations.count())
+        (self.book.flags().len(), self.keyring.revocations.count())
     }
 
     /// Sooner than the roster is saved. If they cannot be, it is right that the disk should be behind.
@@ -131,12 +131,12 @@ impl Peers {
             let peers = (0..self.gateways).filter(|it| *it != self.book.gateway);
             let replies = peers.map(|peer| self.core.ask_gateway(peer, question.clone(), limit));
             let mut best = Footing::Behind;
-            for reply in join_all(replies).await.into_iter().flatten() {
-                let Ok(Briefing { footing, mut roster, taints, mut revoked }) = decode(&reply)
-                else {
+            let replies = join_all(replies).await.into_iter().flatten();
+            for Briefing { footing, mut roster, flags, mut revoked } in replies.flat_map(|it| decode(&it)) {
+                if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
+                    tracing::error!("another gateway tells of flags that no verifier signed; replace its key");
                     continue;
-                };
-                self.book.add_taints(taints);
+                }
                 // A revocation is for good, so no gateway's word is taken for one.
                 let is_signed = |serial: &Serial, signature: &mut Signature| {
                     self.keyring.revocations.contains(*serial)
@@ -160,6 +160,13 @@ impl Peers {
             limit = ASK_WAIT;
             sleep(ASK_EVERY).await;
         }
+    }
+
+    /// Whether the verifiers signed for everybody whom a peer's `roster` calls flagged.
+    fn proves_flags(&self, roster: &Roster) -> bool {
+        let mut flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged);
+        self.heed(&roster.flags)
+            && flagged.all(|it| self.book.flags_of(&[it.name]).iter().any(|flag| flag.blames(it)))
     }
 
     async fn tell_ledger(&self, news: News) -> bool {

@@ -14,18 +14,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_judge::VerdictKind;
-use hearthmesh_protocol::message::Page;
+use hearthmesh_protocol::{Flag, message::Page};
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     gateway::{
-        answers::{ALWAYS, AnswerBook},
+        answers::AnswerBook,
         core::Gateway,
     },
     http::{Problem, SharedReads},
-    verifier::{Listing, Verdict},
+    verifier::Verdict,
 };
 
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
@@ -96,10 +95,9 @@ impl Feed {
 
     async fn read_new_verdicts(&self) -> Option<()> {
         let after = self.verdicts.read().len();
-        let page = self.core.ledger.read(format!("/v1/verdicts?after={after}")).await.ok()?;
-        let Listing { verdicts } = serde_json::from_slice(&page.body).ok()?;
-        let flags = verdicts.iter().filter(|it| it.decision.kind == VerdictKind::Flagged);
-        self.book.add_taints(flags.map(|it| (it.decision.volunteer, ALWAYS)));
+        let page = self.core.ledger.read(format!("/v1/feed/{after}")).await.ok()?;
+        let (verdicts, flags): (Vec<Verdict>, Vec<Flag>) = serde_json::from_slice(&page.body).ok()?;
+        self.book.add_flags(&flags);
         self.verdicts.write().extend(verdicts);
         Some(())
     }

@@ -1,7 +1,7 @@
 //! What gateways ask each other about answers, since a user may turn to any of them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Name, Roster, Serial, Signature, decode, encode};
+use hearthmesh_protocol::{Flag, Name, Roster, Serial, Signature, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{sync::watch, time::timeout};
 
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Keyring,
     gateway::{
-        answers::{AnswerBook, Check, Key, Known, News, Status, Stub, Taint},
+        answers::{AnswerBook, Check, Key, Known, News, Status, Stub},
         core::Gateway,
     },
     operator::UserId,
@@ -43,8 +43,8 @@ pub enum Question {
     Tainted(UserId, u64),
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
     Check(Stub),
-    /// The reply is a [`View`] with what verdicts taint of these volunteers' work.
-    Taints(Vec<Name>),
+    /// The reply is a [`View`] with the flags against these volunteers.
+    Flags(Vec<Name>),
     /// It is to keep a copy of this. The reply is whether it has saved that.
     Keep(News),
     /// The reply is a page of the news that it keeps, after this key.
@@ -58,7 +58,7 @@ impl Question {
     fn max_wait(&self) -> Duration {
         match self {
             // Enough for the other gateway to wait out two reads of the ledger.
-            Self::Status(_) | Self::Taints(_) => Duration::from_secs(4),
+            Self::Status(_) | Self::Flags(_) => Duration::from_secs(4),
             // A look-up may be waiting for these.
             Self::Keep(_) | Self::News((0, 0)) => Duration::from_millis(1_500),
             // It may also have to scan its book, or to finish the answer's own audits.
@@ -106,8 +106,8 @@ pub struct Briefing {
     pub footing: Footing,
     /// That roster, if it is later than the asker's.
     pub roster: Option<Roster>,
-    /// What it knows verdicts to taint.
-    pub taints: Vec<Taint>,
+    /// Those that it knows of, which may be more than that roster has.
+    pub flags: Vec<Flag>,
     /// What it knows to be revoked, which may be more than the ledger does.
     pub revoked: BTreeMap<Serial, Signature>,
 }
@@ -142,9 +142,9 @@ impl Peers {
                     encode(&View { value: (value, book.complete_from_ms()), current })
                 }
                 Question::Check(stub) => encode(&self.check_own(stub).await),
-                Question::Taints(names) => {
+                Question::Flags(names) => {
                     let current = self.feed.catch_up(asked).await;
-                    encode(&View { value: book.taints_of(&names), current })
+                    encode(&View { value: book.flags_of(&names), current })
                 }
                 Question::Keep(news) => encode(&book.keep_copies(news).await),
                 Question::News(after) => encode(&book.news_page(after).await?),
@@ -152,6 +152,16 @@ impl Peers {
             })
         };
         reply.await.unwrap_or_default()
+    }
+
+    /// Takes another gateway's `flags`, unless the verifiers did not sign them all.
+    pub(super) fn heed(&self, flags: &[Flag]) -> bool {
+        let (known, evidence) = (HashSet::<_>::from_iter(self.book.flags()), self.keyring.pool().evidence);
+        let are_signed = flags.iter().all(|it| known.contains(it) || it.is_from(evidence));
+        if are_signed {
+            self.book.add_flags(flags);
+        }
+        are_signed
     }
 
     pub(super) fn is_behind(&self) -> bool {
@@ -165,7 +175,7 @@ impl Peers {
         Briefing {
             footing,
             roster,
-            taints: self.book.taints(),
+            flags: self.book.flags(),
             revoked: self.keyring.revocations.all(),
         }
     }
@@ -230,11 +240,10 @@ impl Peers {
             // Without the ledger, another gateway may know of a verdict that these two missed.
             let others =
                 (0..self.gateways).filter(|it| ![self.book.gateway, stub.gateway].contains(it));
-            let question = Question::Taints(known.route(&stub));
-            let views = others.map(|other| self.ask::<View<Vec<Taint>>>(other, question.clone()));
+            let question = Question::Flags(known.route(&stub));
+            let views = others.map(|other| self.ask::<View<Vec<Flag>>>(other, question.clone()));
             for view in join_all(views).await.into_iter().flatten() {
-                current |= view.current;
-                self.book.add_taints(view.value);
+                current |= self.heed(&view.value) && view.current;
             }
         }
         let value = self.book.judge(&stub, known).await;

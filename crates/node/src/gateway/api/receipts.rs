@@ -18,7 +18,7 @@ use super::{
     state::{Api, BY_GATEWAY, Shared},
 };
 use crate::{
-    gateway::answers::{ALWAYS, Check, Known, Status, Stub},
+    gateway::answers::{Check, Known, Status, Stub},
     http::{Path, Problem, Query},
     operator::Rights,
 };
@@ -154,8 +154,8 @@ fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
         Some(Check::Running) => Some(json!({ "state": "running" })),
         Some(Check::Failed(why)) => Some(json!({ "state": "failed", "reason": why.to_string() })),
     };
-    let taints = api.book.taints_of(&route);
-    let flagged: Vec<_> = route.iter().filter(|it| taints.contains(&(**it, ALWAYS))).collect();
+    let flags = api.book.flags_of(&route);
+    let flagged: Vec<_> = route.iter().filter(|it| flags.iter().any(|flag| flag.name == **it)).collect();
     json!({
         "receipt": api.book.key.encrypt(stub),
         "status": view.value.status,

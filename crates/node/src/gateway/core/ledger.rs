@@ -166,13 +166,17 @@ impl Ledger {
             // report that is given up leaves the next to wait behind it.
             let is_behind = !had_lease && failures > core.node.pool.verifiers.len();
             let may_report = !is_behind || self.leader.is_there().await;
-            let (asked, progress) = core.decide(|state, now_ms| state.dispatcher.progress(now_ms));
+            let ((asked, mut progress), is_ledgers) = core
+                .decide(|state, now_ms| (state.dispatcher.progress(now_ms), state.has_ledgers_roster));
             // Progress may have written attempts off, and the book must know before they are tidied.
             core.decide(|State { dispatcher, records, flights, .. }, now_ms| {
                 records.tidy(dispatcher);
                 flights.tidy(now_ms);
             });
             let (had_version, began) = (progress.roster_version, Instant::now());
+            if !is_ledgers {
+                progress.roster_version = 0;
+            }
             let mut settled = match may_report && !self.is_stuck.load(Relaxed) {
                 false => None,
                 true if is_behind => self.leader.catch_up(progress).await,
@@ -182,7 +186,8 @@ impl Ledger {
             let slow = settled.take_if(|_| is_behind && began.elapsed() > PROGRESS_TIMEOUT);
             failures = if settled.is_some() { 0 } else { failures + 1 };
             let (next_ms, has_lease) =
-                core.decide(|State { dispatcher, presences, .. }, now_ms| {
+                core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
+                    let had = (!is_ledgers).then(|| dispatcher.roster().clone());
                     match (settled, slow) {
                         // A peer's roster may have been taken meanwhile.
                         _ if dispatcher.roster().version != had_version => {}
@@ -190,10 +195,12 @@ impl Ledger {
                         (_, Some(it)) => presences.adopt(dispatcher, now_ms, it.roster),
                         _ => {}
                     }
-                    let Roster { version, ref register, .. } = **dispatcher.roster();
-                    if version != *self.roster_version.borrow() {
+                    let Roster { version, ref register, ref flags, .. } = **dispatcher.roster();
+                    let is_replaced = had.is_some_and(|it| !Arc::ptr_eq(&it, dispatcher.roster()));
+                    *has_ledgers_roster |= is_replaced;
+                    if is_replaced || version != *self.roster_version.borrow() {
                         core.node.keyring.follow(register);
-                        core.book.add_flags(dispatcher.roster());
+                        core.book.add_flags(flags);
                         self.roster_version.send_replace(version);
                     }
                     (dispatcher.next_progress_ms(), dispatcher.has_lease(now_ms))

@@ -43,7 +43,7 @@ use self::{
     state::{Core, State},
 };
 use super::{
-    answers::{ALWAYS, AnswerBook, Check, Trust},
+    answers::{AnswerBook, Check, Trust},
     generator::Generator,
     language::{Completion, Completions},
     served::{Caller, Counters, Health, Served},
@@ -77,7 +77,7 @@ impl Gateway {
     ) -> Result<Arc<Self>> {
         let roster = ledger::saved_roster(&node.data_dir);
         node.keyring.follow(&roster.register);
-        book.add_flags(&roster);
+        book.add_flags(&roster.flags);
         let core = Core::new(node, (index, incarnation), roster, &endpoint, book);
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
@@ -245,12 +245,12 @@ impl Gateway {
     /// While there is no lease: takes a peer's `later` roster, and the flags that only the answer book has.
     pub(super) fn adopt(&self, later: Option<Roster>) {
         let core = &self.core;
-        core.decide(|State { dispatcher, presences, .. }, now_ms| {
+        core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
             let own = dispatcher.roster().clone();
             let mut roster =
                 later.filter(|it| it.version > own.version).map_or(own.clone(), Arc::new);
-            for (name, _) in core.book.taints().into_iter().filter(|(_, time)| *time == ALWAYS) {
-                let lags = |it: &Member| it.name == name && it.standing != Standing::Flagged;
+            for flag in core.book.flags() {
+                let lags = |it: &Member| flag.blames(it) && it.standing != Standing::Flagged;
                 if roster.members.values().any(lags) {
                     let members = Arc::make_mut(&mut roster).members.values_mut();
                     members.filter(|it| lags(it)).for_each(|it| it.standing = Standing::Flagged);
@@ -258,7 +258,7 @@ impl Gateway {
             }
             if !dispatcher.has_lease(now_ms) && !Arc::ptr_eq(&roster, &own) {
                 core.node.keyring.follow(&roster.register);
-                core.book.add_flags(&roster);
+                *has_ledgers_roster &= roster.version == own.version;
                 let whole = RosterUpdate::Whole(Arc::unwrap_or_clone(roster).into());
                 presences.adopt(dispatcher, now_ms, whole);
             }

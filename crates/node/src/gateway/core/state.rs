@@ -54,6 +54,8 @@ pub(super) struct State {
     pub(super) records: Records,
     pub(super) flights: Flights,
     pub(super) counters: Counters,
+    /// Not after a start, nor once it has taken a peer's: changes would leave what is false in those.
+    pub(super) has_ledgers_roster: bool,
 }
 
 type Work = BoxFuture<'static, ()>;
@@ -80,7 +82,7 @@ impl Core {
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
         let dispatcher = Dispatcher::new(config, roster);
-        let state = Mutex::new(State { dispatcher, presences, records, flights, counters });
+        let state = Mutex::new(State { dispatcher, presences, records, flights, counters, has_ledgers_roster: false });
         let (auditors, started, started_ms) =
             (Auditors::new(endpoint, &node), Instant::now(), date_ms());
         Arc::new(Self {
