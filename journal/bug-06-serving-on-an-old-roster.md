@@ -11,6 +11,6 @@ Otherwise requests and `/readyz` get a 503 that says why. Without a majority it 
 
 **Cost.** The pin follows a flag or a revocation by some 100 ms, and a disk that is lost within that time is not known to lack it.
 With an old or empty disk, no majority and no peer, it refuses. A start in an outage takes up to 2 s longer if a peer is silent.
-A peer's roster is taken on its word, but for the revocations, so a stolen gateway key can give a false one to a gateway that starts in an outage.
+A peer's roster is taken on its word, but for revocations and flags, so a stolen gateway key can give a false one to a gateway that starts in an outage, until the ledger is back.
 
-**Checked independently.** By reading. No kill, cut or disk was found to break it. Flags that a stolen gateway makes up would stay in the asker's book after the ledger is back.
+**Checked independently.** By reading. No kill, cut or disk was found to break it. Flags that a stolen gateway makes up would stay in the asker's book after the ledger is back: that was bug 215.

@@ -4,10 +4,11 @@
 
 **Cause.** The new pool file reaches the ledger ahead of the batches that wait. Their hits then bore no signature of a present auditor, and were left out.
 
-**Fix.** A replaced auditor's signature counts for an hour after the ledger has saved the new file. Its thief gains nothing by that alone, since a gateway has every hit recomputed by somebody else.
+**First fix, now deleted.** The old key counted for another hour. A gateway that stayed away longer lost its hits, and a thief had that hour too.
 
-**Test.** `…_outlives_the_key_of_its_auditor` in `tests/test_outage.py`, and `a_hit_counts_for_an_hour_…` in `crates/judge/tests/judge/vetting.rs`.
+**Fix.** The gateway has a present auditor recompute each such hit from its row proof, and sign it again. A batch with hits says which edition of the pool file its signers were looked up in.
+The ledger applies it only under that edition; otherwise the two swap pool files, and it is sent again. So no order of events drops a hit, and a replaced key counts for nothing at once.
 
-**Cost.** Whoever has stolen a gateway's key too can flag anybody until that is replaced, or the hour is over. The register has one more field.
+**Test.** `…_outlives_the_key_of_its_auditor` in `tests/test_outage.py`, where either side may know of the new key first, and `a_hit_of_a_replaced_auditor_…` in `crates/judge/tests/judge/vetting.rs`.
 
-**What is left.** A gateway that stays away for that whole hour loses such hits. To count them for ever would make a stolen key good for ever; a present auditor would have to sign them again. `known_issue_a_hit_that_waits_…` shows it.
+**Cost.** Until an auditor with a listed key runs, such a hit waits, and so do that gateway's later reports, enrolments among them. A hit that every ready auditor refuses is given up, and logged.

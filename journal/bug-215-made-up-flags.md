@@ -1,10 +1,14 @@
-# Bug 215: flags that a stolen gateway makes up stay for good
+# Bug 215: flags that a stolen gateway made up stayed for good
 
 **How it showed.** By an independent reading of the fix of [bug 6](bug-06-serving-on-an-old-roster.md).
 
-**Cause.** A gateway that starts in an outage takes its peers' word for who is flagged, and its book only ever gains flags. A thief with a gateway's key can so make that gateway taint honest volunteers' answers, even after
-the ledger is back. The ledger itself flags nobody. The remedy is to delete that gateway's disk.
+**Cause.** Without a majority, a gateway took its peers' word for who is flagged, and its book only ever gains flags. It also kept a peer's roster afterwards, since the ledger sent only the changes since that version.
 
-**Open, and not tried.** A lead: have a peer show each flag's signed evidence, as it shows each revocation's signature. To drop flags that the ledger lacks would undo true ones after a restore.
+**Fix.** The verifiers sign each flag, with the evidence key. A gateway keeps that signature, and ignores a peer that cannot show one for each flag. A true flag so outlives a restore.
+After a start, or once it has taken a peer's roster, it asks the ledger for the whole roster. Taints for a span of time, which no verdict made, are deleted with their test.
 
-**Test.** `known_issue_215_…` in `crates/node/src/gateway/answers/tests.rs`.
+**Test.** `a_stolen_gateway_plants_no_flag_…` in `crates/lab/tests/pools/thieves.rs`.
+
+**Cost.** The roster, the book and gateways' questions have changed. Each start of a gateway fetches the whole roster.
+
+**What a thief can still do.** Lie about the rest of the roster until the ledger is back, and have any one answer called `tainted`. Neither names anybody as flagged.

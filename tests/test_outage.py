@@ -2,6 +2,7 @@
 
 import random
 import re
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -36,16 +37,29 @@ def test_a_verdict_that_was_earned_without_a_majority_comes_with_no_further_requ
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
 
 
-def test_a_verdict_that_was_earned_without_a_majority_outlives_the_key_of_its_auditor(tmp_path):
-    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        pool.kill(*pool.named("verifier"))
+@pytest.mark.parametrize("model, knows_first", [("stand-in", "verifier"), ("tiny", "gateway")])
+def test_a_verdict_that_was_earned_without_a_majority_outlives_the_key_of_its_auditor(tmp_path, model, knows_first):
+    """The ledger never takes the old key's word, so it does not matter how long the hits have waited. A language model's have attachments."""
+    cheater = "s2-0" if model == "tiny" else CHEATER
+    plan = TINY + f'pipelines = 2\nauditors = 1\n[[cheater]]\nvolunteer = "{cheater}"\nshare = 1.0\n' if model == "tiny" else ALWAYS_CHEATS
+    with Pool.up(tmp_path, plan) as pool:
+        verifiers, file = pool.named("verifier"), Path(pool.cluster["pool"])
+        pool.kill(*verifiers)
         eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
         for _ in range(500):
-            pool.infer(normal(1))
-        pool.kill(CHEATER, "auditor:0")
+            complete(pool, 200) if model == "tiny" else pool.infer(normal(1))
+        pool.kill(cheater, "auditor:0", "gateway:0")
+        for name in ["gateway:0"] if knows_first == "verifier" else verifiers:
+            own = shutil.copy(file, file.with_name(f"{name}.toml"))
+            pool.nodes[name]["command"] = [word.replace(str(file), str(own)) for word in pool.nodes[name]["command"]]
         pool.command("rotate", "auditor-0", "--offline")
-        pool.restart(*pool.named("verifier"))
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+        pool.restart(*verifiers)
+        pool.start("gateway:0")
+        eventually(lambda: pool.get("/v1/status").get("majority"), "the gateway is back")
+        assert pool.blamed() == set()
+        pool.start("auditor:0")
+        eventually(lambda: pool.blamed() == {cheater}, "the cheater is flagged")
+        eventually(lambda: metric(pool, "batches_waiting") == 0, "all is saved")
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
@@ -80,8 +94,8 @@ def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
         eventually(lambda: not metric(pool, "disk_failing") and not any(spool.iterdir()), "the spool is empty again")
 
 
-def complete(pool):
-    body = dict(model="hearthmesh", prompt=[random.randrange(3, 200) for _ in range(28)], max_tokens=1)
+def complete(pool, tokens=28):
+    body = dict(model="hearthmesh", prompt=[random.randrange(3, 200) for _ in range(tokens)], max_tokens=1)
     return pool.gateways[0].call("POST", "/v1/completions", json=body).json().get("hearthmesh", {})
 
 

@@ -10,8 +10,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_protocol::{
-    Attachment, Audit, Batch, BatchId, Cause, Enrolment, Finding, Hops, Identity, Name, Outcome, Reading,
-    Report, Roster, RosterUpdate, Stage, VolunteerId,
+    Attachment, Audit, Batch, BatchId, Cause, Enrolment, Finding, Hops, Identity, Name, Outcome,
+    Reading, Report, Roster, RosterUpdate, Stage, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,7 +110,10 @@ impl Judge {
                 Report::Begun(counts) => {
                     counts.iter().for_each(|(id, hops)| self.count(*id, *hops))
                 }
-                Report::Shown(..) | Report::Withheld(_) | Report::AnswerUpdates(..) => {}
+                Report::Shown(..)
+                | Report::Withheld(_)
+                | Report::AnswerUpdates(..)
+                | Report::Edition(_) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, heard_ms, &mut verdicts),

@@ -29,5 +29,5 @@ pub use hits::Neighbour;
 pub use judge::{Judge, Tally, Verdict};
 pub use membership::{Enrolled, Membership};
 pub use profile::{Profile, Watched};
-pub use vetting::vet;
+pub use vetting::{must_wait, vet};
 pub use watch::Sign;

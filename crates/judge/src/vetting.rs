@@ -1,12 +1,19 @@
 //! What the ledger does not take a gateway's word for.
 //!
 //! Invariant: whatever blames, admits or revokes reaches the judge only with the signature of a key
-//! that the pool file in the ledger lists for that, or for an auditor lately did, and no gateway holds such a key. A verifier
+//! that the pool file in the ledger lists for that, and no gateway holds such a key. A verifier
 //! checks its own revocations, which may be of an issuer since replaced.
 
 use hearthmesh_protocol::{
     Audit, Batch, BatchId, Finding, Notice, Outcome, Pool, PublicKey, Report, Roster,
 };
+
+/// Whether `batch` has hits whose signers its gateway looked up in another pool file than the ledger's.
+/// It is then not to be applied yet: [`vet`] would take out what a present auditor can sign again.
+pub fn must_wait(roster: &Roster, batch: &Batch) -> bool {
+    let differs = |edition| roster.register.pool.as_ref().is_some_and(|it| it.edition != edition);
+    batch.reports.iter().any(|it| matches!(*it, Report::Edition(edition) if differs(edition)))
+}
 
 /// Takes out of `batch` all that lacks its signatures, in the pool that has this `root`.
 pub fn vet(root: PublicKey, roster: &Roster, batch: &mut Batch) {
@@ -45,9 +52,7 @@ fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
     {
         return false;
     }
-    let mut auditors = roster.register.former_auditors.clone();
-    auditors.extend(pool.auditors.iter().map(|it| it.key));
-    let signers = auditors.into_iter().filter(|auditor| {
+    let signers = pool.auditors.iter().map(|it| it.key).filter(|auditor| {
         let mut all = audit.findings.attestations.iter();
         all.find(|it| (it.stage, it.auditor) == (hop.stage, *auditor))
             .is_some_and(|it| it.covers(hop, audit.request, member.key))

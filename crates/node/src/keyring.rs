@@ -117,6 +117,14 @@ impl Keyring {
         }
     }
 
+    /// Takes another node's pool file if it is later, and gives its own if that is.
+    pub(crate) fn swap_pool(&self, text: String) -> Option<String> {
+        let own = self.pool();
+        let theirs = (own.text != text).then(|| Pool::from_toml(&text).ok())??;
+        SignedPool::try_from(text).iter().for_each(|it| self.adopt(it));
+        own.succeeds(&theirs).then(|| own.text.clone())
+    }
+
     /// Takes the ledger's register.
     pub fn follow(&self, register: &Arc<Register>) {
         register.pool.iter().for_each(|pool| self.adopt(pool));

@@ -294,6 +294,9 @@ pub enum ToVerifier {
     /// For the leader, before batches are sent again. Gives an `Option<u64>`: the roster's version, if
     /// this one is saved.
     HasSaved(BatchId),
+    /// For the leader, before hits are sent again: the gateway's pool file. Gives an `Option<String>`: its
+    /// own, if that is later.
+    Pool(String),
 }
 
 /// An answer of a verifier's HTTP API.

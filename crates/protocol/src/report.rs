@@ -68,6 +68,8 @@ pub enum Report {
     /// Something happened to these answers after their receipts' ids were made. Those with serials
     /// below the number are past the retention window.
     AnswerUpdates(Vec<AnswerUpdate>, u64),
+    /// This edition of the pool file lists all who signed the hits of the batch. It is added at each sending.
+    Edition(u64),
 }
 
 /// Counts of one volunteer's hops.

@@ -10,7 +10,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Binding, Flag, Name, PublicKey, Register, Serial, Signature, SignedPool, Stage, VolunteerId,
+    Address, Binding, Flag, Name, PublicKey, Register, Serial, Signature, SignedPool, Stage,
+    VolunteerId,
 };
 
 /// The pool's volunteers and pipelines.
@@ -109,8 +110,6 @@ pub enum Change {
     Revoke(Serial, Signature),
     /// Replaces the pool file.
     Pool(SignedPool),
-    /// Says which replaced auditors' keys still count.
-    FormerAuditors(BTreeSet<PublicKey>),
 }
 
 /// Brings a follower's roster up to date.
@@ -157,7 +156,6 @@ impl Roster {
             Change::Bind(it) => drop(self.amend_register().bound.insert(it.terms.serial, it)),
             Change::Revoke(serial, by) => drop(self.amend_register().revoked.insert(serial, by)),
             Change::Pool(pool) => self.amend_register().pool = Some(pool),
-            Change::FormerAuditors(keys) => self.amend_register().former_auditors = keys,
         }
     }
 

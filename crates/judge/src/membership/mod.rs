@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
-    Binding, Change, Enrolment, Flag, Identity, Member, Name, Notice, Orders, Peer, Pool, PublicKey, Roster,
+    Binding, Change, Enrolment, Flag, Identity, Member, Name, Notice, Orders, PublicKey, Roster,
     RosterUpdate, Serial, Signature, Standing, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
@@ -32,9 +32,6 @@ const CHANGES_KEPT: usize = 8192;
 const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
 /// Under heavy churn the roster keeps no more of the gone than this, or than there are seated.
 const GONE_KEPT: usize = 1024;
-/// How long a replaced auditor's signature counts, on hits that gateways have yet to hand in. Its thief
-/// gains nothing without a gateway's key, since a gateway has every hit recomputed by somebody else.
-const FORMER_AUDITORS_COUNT_MS: u64 = 3_600_000;
 
 /// The roster, and all that is needed to keep it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,8 +41,6 @@ pub struct Membership {
     log: VecDeque<Change>,
     /// The judge's time.
     now_ms: u64,
-    /// When an auditor's key was last replaced.
-    auditor_replaced_ms: u64,
     enrolled: u32,
     indices: [Indices; STAGES_MAX],
     bound_keys: BTreeSet<PublicKey>,
@@ -102,10 +97,6 @@ impl Membership {
     pub fn advance(&mut self, time_ms: u64, entropy: &[u8; 32]) -> Vec<VolunteerId> {
         self.now_ms = self.now_ms.max(time_ms);
         self.tend_seats(entropy);
-        let has_lapsed = self.now_ms - self.auditor_replaced_ms > FORMER_AUDITORS_COUNT_MS;
-        if has_lapsed && !self.roster.register.former_auditors.is_empty() {
-            self.change(Change::FormerAuditors(BTreeSet::new()));
-        }
         std::iter::from_fn(|| self.forget_one()).collect()
     }
 
@@ -165,21 +156,9 @@ impl Membership {
             Notice::Revoke(serial, signature) => self.revoke(*serial, *signature),
             Notice::Pool(next) => {
                 if self.roster.register.pool.as_ref().is_none_or(|pool| next.succeeds(pool)) {
-                    self.note_former_auditors(next);
                     self.change(Change::Pool(next.clone()));
                 }
             }
-        }
-    }
-
-    fn note_former_auditors(&mut self, next: &Pool) {
-        let register = &self.roster.register;
-        let keys = register.pool.iter().flat_map(|pool| &pool.auditors).map(|it| it.key);
-        let gone: BTreeSet<_> =
-            keys.filter(|key| Peer::index_in(&next.auditors, *key).is_none()).collect();
-        if !gone.is_empty() {
-            self.auditor_replaced_ms = self.now_ms;
-            self.change(Change::FormerAuditors(&gone | &register.former_auditors));
         }
     }
 

@@ -1,6 +1,6 @@
 //! What the ledger takes from a gateway, which may have been stolen.
 
-use hearthmesh_judge::vet;
+use hearthmesh_judge::{must_wait, vet};
 use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::*;
 use rand::{Rng, seq::IndexedRandom};
@@ -88,38 +88,20 @@ fn a_hit_counts_only_with_the_signatures_of_enough_present_auditors() {
 
 /// It may have waited at its gateway, in an outage.
 #[test]
-fn a_hit_counts_for_an_hour_after_its_auditors_keys_were_replaced() {
-    let mut bench = founded(|it| it.two_auditors = true);
-    let hit = bench.hit();
-    let audit = signed(&mut bench, hit, &AUDITORS);
-    for replaced in 1..=2 {
-        bench.submit(vec![pool(ROOT, |it| {
-            (it.edition, it.two_auditors) = (replaced.into(), true);
-            (0..replaced)
-                .for_each(|seat| it.auditors[seat as usize].key = key(20 + seat).public_key());
-        })]);
-        assert!(counts(&bench, &audit));
-    }
-    for (minutes, still_counts) in [(59, true), (2, false)] {
-        bench.batch.time_ms += minutes * 60_000;
-        bench.submit(Vec::new());
-        assert_eq!(counts(&bench, &audit), still_counts);
-    }
-}
-
-/// Bug 201.
-#[test]
-#[should_panic(expected = "the hit is lost")]
-fn known_issue_a_hit_that_waits_for_over_an_hour_after_its_auditor_was_replaced_is_lost() {
+fn a_hit_of_a_replaced_auditor_never_counts_and_waits_until_its_gateway_knows_that() {
     let mut bench = founded(|_| {});
     let hit = bench.hit();
     let audit = signed(&mut bench, hit, &AUDITORS[..1]);
     bench.submit(vec![pool(ROOT, |it| {
         (it.edition, it.auditors[0].key) = (1, key(20).public_key())
     })]);
-    bench.batch.time_ms += 61 * 60_000;
-    bench.submit(Vec::new());
-    assert!(counts(&bench, &audit), "the hit is lost");
+    assert!(!counts(&bench, &audit));
+    let edition = bench.judge.roster().register.pool.as_ref().unwrap().edition;
+    let waits = |edition| {
+        let reports = vec![Report::Audit(audit.clone()), Report::Edition(edition)];
+        must_wait(bench.judge.roster(), &Batch { reports, ..bench.batch.clone() })
+    };
+    assert_eq!([edition - 1, edition, edition + 1].map(waits), [true, false, true]);
 }
 
 #[test]

@@ -403,7 +403,8 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
         body.map_or(Value::Null, |mut it| serde_json::from_reader(it.as_reader()).unwrap())
     };
     let answer = || {
-        let answer: Value = serde_json::from_reader(thief.answer(token).body_mut().as_reader()).unwrap();
+        let answer: Value =
+            serde_json::from_reader(thief.answer(token).body_mut().as_reader()).unwrap();
         answer["parameters"].clone()
     };
     let answer = std::iter::repeat_with(answer).find(|it| it["served_by"].is_null()).unwrap();

@@ -105,6 +105,10 @@ impl LinkHandler {
                 });
                 reply.send(told(self.leading().and(version.ok())));
             }
+            (Ok(ToVerifier::Pool(theirs)), _) => {
+                let own = self.keyring.swap_pool(theirs);
+                reply.send(told(Some(own)));
+            }
             (Ok(ToVerifier::Attach(bytes)), _) => {
                 let ledger = self.ledger.clone();
                 answer_later(&self.submissions, reply, async move {
@@ -116,7 +120,7 @@ impl LinkHandler {
             {
                 let proposer = self.proposer.clone();
                 answer_later(&self.submissions, reply, async move {
-                    told(proposer.submit(Vec::new(), batches).await.ok())
+                    told(proposer.submit(Vec::new(), batches).await.ok().flatten())
                 });
             }
             (Ok(_), _) => {
@@ -193,7 +197,7 @@ impl Handler for LinkHandler {
             Ok(ToPeer::Notices(notices)) => {
                 let proposer = self.proposer.clone();
                 answer_later(&self.submissions, reply, async move {
-                    told(proposer.submit(notices, Vec::new()).await.ok())
+                    told(proposer.submit(notices, Vec::new()).await.ok().flatten())
                 });
             }
             Ok(ToPeer::PoolAfter(edition)) => {

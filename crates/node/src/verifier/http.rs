@@ -108,8 +108,10 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
     let feed = async move |Path(after): Path<usize>| {
         let news = move |state: &StateMachine, all: &[Record]| {
             let verdicts = Vec::from_iter(all.iter().skip(after).map(Verdict::of));
-            let is_new = |flag: &&Flag| verdicts.iter().any(|it| it.decision.volunteer == flag.name);
-            let flags: Vec<Flag> = state.judge.roster().flags.iter().filter(is_new).copied().collect();
+            let is_new =
+                |flag: &&Flag| verdicts.iter().any(|it| it.decision.volunteer == flag.name);
+            let flags: Vec<Flag> =
+                state.judge.roster().flags.iter().filter(is_new).copied().collect();
             (verdicts, flags)
         };
         Ok::<_, Problem>(Json(teller.read(news).await?))

@@ -58,14 +58,15 @@ impl Proposer {
         }
     }
 
-    /// On the leader: saves `batches` and `notices`, all or none. Gives the version of a roster that shows all
-    /// that came of them. A pool file that is later than the ledger's goes first, and so does the first.
+    /// On the leader: saves `notices` and `batches`. Gives the version of a roster that shows all that came of
+    /// them, unless some [must wait](hearthmesh_judge::must_wait).
+    /// A pool file that is later than the ledger's goes first, and so does the first.
     /// The ledger goes on to the version that all verifiers have in common, and never back.
     pub async fn submit(
         &self,
         mut notices: Vec<Notice>,
         mut batches: Vec<Batch>,
-    ) -> Result<u64, Refusal> {
+    ) -> Result<Option<u64>, Refusal> {
         let (ledger, own) = (&self.ledger, self.keyring.pool());
         if self.keyring.register().pool.as_ref().is_none_or(|saved| own.succeeds(saved)) {
             notices.splice(..0, SignedPool::try_from(own.text.clone()).map(Notice::Pool));
@@ -77,6 +78,7 @@ impl Proposer {
             let reports = notices.into_iter().map(Report::Notice).collect();
             batches.insert(0, Batch { id, time_ms, entropy: rand::random(), reports });
         }
+        let last = batches.last().map(|it| it.id);
         let common = self.peers.common_version(self.seat).unwrap_or_default();
         let version = ledger.peek(|state, _| state.version)?.max(common);
         let named =
@@ -85,6 +87,9 @@ impl Proposer {
             attachments: named.map(|it| it.hash).collect(),
             bytes: encode(&(version, &batches)),
         };
-        ledger.propose(command, |state| state.judge.roster().version).await
+        let outcome = |StateMachine { judge, .. }: &StateMachine| {
+            last.is_none_or(|id| judge.has_applied(id)).then(|| judge.roster().version)
+        };
+        ledger.propose(command, outcome).await
     }
 }

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, error::Error, sync::Arc};
 
-use hearthmesh_judge::{Budget, Judge, Verdict, vet};
+use hearthmesh_judge::{Budget, Judge, Verdict, must_wait, vet};
 use hearthmesh_ledger::{Draft, Hash, Machine};
 use hearthmesh_protocol::{
     AnswerUpdates, Batch, Identity, Report, VERSIONS, decode_versioned, encode,
@@ -58,20 +58,23 @@ impl Machine for StateMachine {
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>> {
         let (version, batches): (_, Vec<Batch>) = decode_versioned(command)?;
         self.version = self.version.max(version);
-        batches.iter().for_each(|batch| self.keep_updates(batch));
+        let mut verdicts = Vec::new();
+        for mut batch in batches {
+            if !self.judge.has_applied(batch.id) && must_wait(self.judge.roster(), &batch) {
+                break;
+            }
+            self.keep_updates(&batch);
+            vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
+            verdicts.extend(self.judge.apply(&batch));
+        }
+        self.judge.sign_flags(&verdicts, &self.signer);
         let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
             let grounds = evidence.grounds();
             self.attachments.extend(evidence.attachments().iter().map(|it| it.hash));
             let decision = Decision { kind, volunteer: name, time_ms, grounds, formerly };
             Draft { body: decision.body(), evidence: evidence.sign(&self.signer) }
         };
-        let verdicts = batches.into_iter().flat_map(|mut batch| {
-            vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
-            let verdicts = self.judge.apply(&batch);
-            self.judge.sign_flags(&verdicts, &self.signer);
-            verdicts
-        });
-        let drafts = verdicts.map(draft).collect();
+        let drafts = verdicts.into_iter().map(draft).collect();
         self.keyring.follow(&self.judge.roster().register);
         Ok(drafts)
     }

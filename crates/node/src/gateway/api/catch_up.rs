@@ -15,7 +15,8 @@ use axum::{
 };
 use futures::future::join_all;
 use hearthmesh_protocol::{
-    AnswerUpdate, AnswerUpdates, Notice, Report, Roster, Serial, Signature, Standing, decode, encode,
+    AnswerUpdate, AnswerUpdates, Notice, Report, Roster, Serial, Signature, Standing, decode,
+    encode,
 };
 use tokio::{
     task::spawn_blocking,
@@ -132,9 +133,13 @@ impl Peers {
             let replies = peers.map(|peer| self.core.ask_gateway(peer, question.clone(), limit));
             let mut best = Footing::Behind;
             let replies = join_all(replies).await.into_iter().flatten();
-            for Briefing { footing, mut roster, flags, mut revoked } in replies.flat_map(|it| decode(&it)) {
+            for Briefing { footing, mut roster, flags, mut revoked } in
+                replies.flat_map(|it| decode(&it))
+            {
                 if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
-                    tracing::error!("another gateway tells of flags that no verifier signed; replace its key");
+                    tracing::error!(
+                        "another gateway tells of flags that no verifier signed; replace its key"
+                    );
                     continue;
                 }
                 // A revocation is for good, so no gateway's word is taken for one.

@@ -19,10 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    gateway::{
-        answers::AnswerBook,
-        core::Gateway,
-    },
+    gateway::{answers::AnswerBook, core::Gateway},
     http::{Problem, SharedReads},
     verifier::Verdict,
 };
@@ -96,7 +93,8 @@ impl Feed {
     async fn read_new_verdicts(&self) -> Option<()> {
         let after = self.verdicts.read().len();
         let page = self.core.ledger.read(format!("/v1/feed/{after}")).await.ok()?;
-        let (verdicts, flags): (Vec<Verdict>, Vec<Flag>) = serde_json::from_slice(&page.body).ok()?;
+        let (verdicts, flags): (Vec<Verdict>, Vec<Flag>) =
+            serde_json::from_slice(&page.body).ok()?;
         self.book.add_flags(&flags);
         self.verdicts.write().extend(verdicts);
         Some(())

@@ -156,7 +156,8 @@ impl Peers {
 
     /// Takes another gateway's `flags`, unless the verifiers did not sign them all.
     pub(super) fn heed(&self, flags: &[Flag]) -> bool {
-        let (known, evidence) = (HashSet::<_>::from_iter(self.book.flags()), self.keyring.pool().evidence);
+        let (known, evidence) =
+            (HashSet::<_>::from_iter(self.book.flags()), self.keyring.pool().evidence);
         let are_signed = flags.iter().all(|it| known.contains(it) || it.is_from(evidence));
         if are_signed {
             self.book.add_flags(flags);

@@ -155,7 +155,8 @@ fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
         Some(Check::Failed(why)) => Some(json!({ "state": "failed", "reason": why.to_string() })),
     };
     let flags = api.book.flags_of(&route);
-    let flagged: Vec<_> = route.iter().filter(|it| flags.iter().any(|flag| flag.name == **it)).collect();
+    let flagged: Vec<_> =
+        route.iter().filter(|it| flags.iter().any(|flag| flag.name == **it)).collect();
     json!({
         "receipt": api.book.key.encrypt(stub),
         "status": view.value.status,

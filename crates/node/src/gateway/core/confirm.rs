@@ -9,7 +9,7 @@ use std::{io::ErrorKind, time::Duration};
 use hearthmesh_audit::is_hit;
 use hearthmesh_model::{Model, ModelError};
 use hearthmesh_protocol::{
-    Attestation, Finding, Findings, Outcome,
+    Attestation, Finding, Findings, Outcome, Peer, Pool,
     message::{AuditJob, ToAuditor},
 };
 use tokio::{sync::Semaphore, task::spawn_blocking};
@@ -56,6 +56,34 @@ async fn second_opinion(
     hit: &Finding,
 ) -> Option<Attestation> {
     auditors.ask(others, hit.stage.position(), |_| ToAuditor::Confirm(hit.clone())).await?.0
+}
+
+/// The signatures that a `hit` needs in `pool`: those of `signed` that still count, and new ones. None
+/// while it has to wait for an auditor.
+pub(super) async fn sign_again(
+    auditors: &Auditors,
+    pool: &Pool,
+    (hit, mut signed): (Finding, Vec<Attestation>),
+) -> Option<Vec<Attestation>> {
+    let seat_of = |it: &Attestation| Peer::index_in(&pool.auditors, it.auditor);
+    signed.retain(|it| seat_of(it).is_some());
+    let mut asked = Vec::from_iter(signed.iter().filter_map(seat_of));
+    while signed.len() < pool.auditors_needed() {
+        let confirm = |_| ToAuditor::Confirm(hit.clone());
+        match auditors.ask::<Option<Attestation>>((0, &asked), hit.stage.position(), confirm).await
+        {
+            Some((signature, _, seat)) => {
+                signed.extend(signature);
+                asked.push(seat);
+            }
+            None if asked.len() == signed.len() => return None,
+            None => {
+                tracing::error!("no auditor confirms a replaced auditor's hit, so it is given up");
+                break;
+            }
+        }
+    }
+    Some(signed)
 }
 
 /// What is left of a `hit` once it has been recomputed here.

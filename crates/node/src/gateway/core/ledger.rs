@@ -23,6 +23,7 @@ use tokio::{
 
 use super::{
     client::Client,
+    confirm,
     leader::LeaderClient,
     spool::{self, Call, Spool},
     state::{Core, State},
@@ -38,6 +39,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A crowd that joins at once is enrolled in few batches.
 const BATCH_GAP: Duration = Duration::from_millis(5);
+const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const SAVE_ROSTER_GAP: Duration = Duration::from_secs(2);
 /// A disk that takes longer to write what waits is said to be failing, and holds up no exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -166,8 +168,9 @@ impl Ledger {
             // report that is given up leaves the next to wait behind it.
             let is_behind = !had_lease && failures > core.node.pool.verifiers.len();
             let may_report = !is_behind || self.leader.is_there().await;
-            let ((asked, mut progress), is_ledgers) = core
-                .decide(|state, now_ms| (state.dispatcher.progress(now_ms), state.has_ledgers_roster));
+            let ((asked, mut progress), is_ledgers) = core.decide(|state, now_ms| {
+                (state.dispatcher.progress(now_ms), state.has_ledgers_roster)
+            });
             // Progress may have written attempts off, and the book must know before they are tidied.
             core.decide(|State { dispatcher, records, flights, .. }, now_ms| {
                 records.tidy(dispatcher);
@@ -268,7 +271,8 @@ impl Ledger {
         let (core, mut failing_since) = (&self.core, None);
         loop {
             self.gather();
-            let Some(call) = self.spool.next_call() else {
+            let pool = core.node.keyring.pool();
+            let Some(call) = self.spool.next_call(pool.edition) else {
                 let due_ms = core.lock().dispatcher.next_batch_ms();
                 match due_ms {
                     Some(due_ms) => {
@@ -278,6 +282,16 @@ impl Ledger {
                 }
                 continue;
             };
+            if let Some(hit) = self.spool.outdated_hit(&pool) {
+                // It is not the leader that saves nothing, and reports must go on to bring new pool files.
+                failing_since = None;
+                self.is_stuck.store(false, Relaxed);
+                match confirm::sign_again(&core.auditors, &pool, hit).await {
+                    Some(signed) => self.spool.replace_signatures(&pool, signed),
+                    None => sleep(SIGN_AGAIN_AFTER).await,
+                }
+                continue;
+            }
             let version = tokio::select! {
                 biased;
                 version = self.send(call) => version,
@@ -305,12 +319,19 @@ impl Ledger {
 
     /// Gives the roster's version once `call` is saved. If only its reply was lost, it does not go again:
     /// a link that is too slow for it would be so every time.
-    async fn send(&self, Call { message, attachments, repeats }: Call) -> Option<u64> {
+    async fn send(&self, Call { message, attachments, repeats, has_hits }: Call) -> Option<u64> {
         if let Some(last) = repeats
             && let saved @ Some(_) =
                 self.leader.call(encode(&ToVerifier::HasSaved(last)), SUBMIT_TIMEOUT).await?
         {
             return saved;
+        }
+        // The ledger takes hits only from a gateway that has the same pool file.
+        if repeats.is_some() && has_hits {
+            let keyring = &self.core.node.keyring;
+            let own = encode(&ToVerifier::Pool(keyring.pool().text.clone()));
+            let later: Option<String> = self.leader.upload(own, SUBMIT_TIMEOUT).await?;
+            later.and_then(|it| keyring.swap_pool(it));
         }
         self.hand_over(attachments).await?;
         self.leader.upload(message, SUBMIT_TIMEOUT).await

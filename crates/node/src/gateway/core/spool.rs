@@ -5,6 +5,7 @@
 //!   sent again after a restart. Nothing that the ledger's client calls waits for the disk.
 //! - No count of attempts is lost while a later hit is kept, and none is told twice.
 //! - A batch is cut into parts that a slow link carries in time. Each is a batch to the ledger.
+//! - A batch with a hit says which pool file its signers were looked up in, and is saved under no other.
 //! - The spool is bounded. Batches of clean findings are given up first: they only teach baselines.
 
 use std::{
@@ -14,7 +15,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use hearthmesh_protocol::{Batch, BatchId, Report, decode, encode, message::ToVerifier};
+use hearthmesh_protocol::{
+    Attestation, Batch, BatchId, Finding, Findings, Outcome, Peer, Pool, Report, Stage, decode,
+    encode, message::ToVerifier,
+};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
@@ -60,6 +64,7 @@ pub(super) struct Call {
     pub(super) attachments: Vec<Attached>,
     /// The last of them, if they have been sent before.
     pub(super) repeats: Option<BatchId>,
+    pub(super) has_hits: bool,
 }
 
 struct Waiting {
@@ -105,8 +110,9 @@ impl Spool {
         poll().into_iter().for_each(|batch| self.queue.lock().extend(batch));
     }
 
-    /// The same as before, until that is saved.
-    pub(super) fn next_call(&self) -> Option<Call> {
+    /// The same as before, until that is saved. Not to be sent while it has an
+    /// [`outdated_hit`](Self::outdated_hit) in the pool file of this `edition`.
+    pub(super) fn next_call(&self, edition: u64) -> Option<Call> {
         let Queue { waiting, sent, .. } = &mut *self.queue.lock();
         let repeats = sent.checked_sub(1).map(|last| waiting[last].batch.id);
         if repeats.is_none() {
@@ -117,9 +123,40 @@ impl Spool {
             });
             *sent = 1 + others.count();
         }
-        let batches = waiting.range(..*sent).map(|it| it.batch.clone()).collect();
+        let mut batches = Vec::from_iter(waiting.range(..*sent).map(|it| it.batch.clone()));
+        let mut has_hits = false;
+        for batch in &mut batches {
+            if batch.row_proofs_mut().next().is_some() {
+                batch.reports.push(Report::Edition(edition));
+                has_hits = true;
+            }
+        }
         let attachments = waiting.range(..*sent).flat_map(|it| it.attachments.clone()).collect();
-        Some(Call { message: encode(&ToVerifier::Submit(batches)), attachments, repeats })
+        Some(Call { message: encode(&ToVerifier::Submit(batches)), attachments, repeats, has_hits })
+    }
+
+    /// The first hit of that call which somebody signed whom `pool` does not list: whole, and with its signatures.
+    pub(super) fn outdated_hit(&self, pool: &Pool) -> Option<(Finding, Vec<Attestation>)> {
+        let mut queue = self.queue.lock();
+        let (findings, stage, attached) = queue.outdated(pool)?;
+        let mut hit = findings.hops.iter().find(|it| it.stage == stage)?.clone();
+        let signed = findings.attestations.iter().filter(|it| it.stage == stage).copied().collect();
+        let attached: BTreeMap<_, _> = attached.iter().cloned().collect();
+        drop(queue);
+        if let Outcome::Beyond { row_proof, .. } = &mut hit.outcome {
+            let pieces =
+                row_proof.attachments.iter().filter_map(|it| attached.get(&it.hash).cloned());
+            row_proof.attach(&mut &Vec::from_iter(pieces).concat()[..]);
+        }
+        Some((hit, signed))
+    }
+
+    /// Gives that hit these signatures instead. Its file keeps the old ones, which can be replaced again.
+    pub(super) fn replace_signatures(&self, pool: &Pool, signed: Vec<Attestation>) {
+        if let Some((findings, stage, _)) = self.queue.lock().outdated(pool) {
+            findings.attestations.retain(|it| it.stage != stage);
+            findings.attestations.extend(signed);
+        }
     }
 
     /// The ledger has saved the last call. Gives the dispatcher's batches that are now saved whole.
@@ -190,6 +227,19 @@ impl Queue {
             }
         }
         batch.reports.splice(..0, (!begun.is_empty()).then_some(Report::Begun(begun)));
+    }
+
+    fn outdated(&mut self, pool: &Pool) -> Option<(&mut Findings, Stage, &[Attached])> {
+        self.waiting.range_mut(..self.sent).find_map(|Waiting { batch, attachments, .. }| {
+            batch.reports.iter_mut().find_map(|report| {
+                let Report::Audit(audit) = report else { return None };
+                let stage = audit.findings.attestations.iter().find_map(|it| {
+                    let is_listed = Peer::index_in(&pool.auditors, it.auditor).is_some();
+                    (!is_listed && audit.findings.hits().contains(it.stage)).then_some(it.stage)
+                })?;
+                Some((&mut audit.findings, stage, &attachments[..]))
+            })
+        })
     }
 
     fn push(&mut self, new: Waiting) {
@@ -293,7 +343,7 @@ mod tests {
             let Ok(ToVerifier::Submit(batches)) = decode(&message) else { panic!("no submission") };
             (batches, spool.take_saved())
         };
-        std::iter::from_fn(|| spool.next_call().map(save)).collect()
+        std::iter::from_fn(|| spool.next_call(1).map(save)).collect()
     }
 
     fn reports(spool: &Spool) -> Vec<Report> {
@@ -332,10 +382,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let spool = Spool::open(dir.path().into());
         add(&spool, 1, vec![begun(3)]);
-        let first = spool.next_call().unwrap();
+        let first = spool.next_call(1).unwrap();
         (2..100).for_each(|sequence| add(&spool, sequence, vec![begun(1)]));
         add(&spool, 100, vec![LEAVE]);
-        let again = spool.next_call().unwrap();
+        let again = spool.next_call(1).unwrap();
         assert!(first.repeats.is_none() && again.repeats.is_some());
         assert_eq!(first.message, again.message);
         spool.keep_on_disk().unwrap();

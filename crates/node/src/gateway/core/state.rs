@@ -82,7 +82,14 @@ impl Core {
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
         let dispatcher = Dispatcher::new(config, roster);
-        let state = Mutex::new(State { dispatcher, presences, records, flights, counters, has_ledgers_roster: false });
+        let state = Mutex::new(State {
+            dispatcher,
+            presences,
+            records,
+            flights,
+            counters,
+            has_ledgers_roster: false,
+        });
         let (auditors, started, started_ms) =
             (Auditors::new(endpoint, &node), Instant::now(), date_ms());
         Arc::new(Self {
