@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, Member, Name, PublicKey, Signature, digest_of};
+use crate::{Identity, Name, PublicKey, Signature, digest_of};
 
 const CONTEXT: &str = "hearthmesh flag";
 
@@ -12,7 +12,8 @@ const CONTEXT: &str = "hearthmesh flag";
 pub struct Flag {
     /// Who is blamed.
     pub name: Name,
-    key: PublicKey,
+    /// Its node key.
+    pub key: PublicKey,
     signature: Signature,
 }
 
@@ -25,10 +26,5 @@ impl Flag {
     /// Whether that key signed it.
     pub fn is_from(&self, evidence: PublicKey) -> bool {
         evidence.verify(&digest_of(CONTEXT, &(self.name, self.key)), &self.signature).is_ok()
-    }
-
-    /// Whether it is about this `member`.
-    pub fn blames(&self, member: &Member) -> bool {
-        (self.name, self.key) == (member.name, member.key)
     }
 }

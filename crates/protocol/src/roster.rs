@@ -54,6 +54,13 @@ pub struct Member {
     pub orders: Orders,
 }
 
+impl Member {
+    /// Whether `flag` is about it.
+    pub fn has(&self, flag: &Flag) -> bool {
+        (self.name, self.key) == (flag.name, flag.key)
+    }
+}
+
 /// What anyone may know of a volunteer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -365,8 +365,9 @@ impl Ledger {
             }
             if is_believed {
                 _ = spawn_blocking(move || pin.update(|it| it.roster = Some(mark))).await;
+                // Not before the first pin, without which a restart would not believe the disk.
+                sleep(SAVE_ROSTER_GAP).await;
             }
-            sleep(SAVE_ROSTER_GAP).await;
         }
     }
 }

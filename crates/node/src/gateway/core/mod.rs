@@ -250,7 +250,7 @@ impl Gateway {
             let mut roster =
                 later.filter(|it| it.version > own.version).map_or(own.clone(), Arc::new);
             for flag in core.book.flags() {
-                let lags = |it: &Member| flag.blames(it) && it.standing != Standing::Flagged;
+                let lags = |it: &Member| it.has(&flag) && it.standing != Standing::Flagged;
                 if roster.members.values().any(lags) {
                     let members = Arc::make_mut(&mut roster).members.values_mut();
                     members.filter(|it| lags(it)).for_each(|it| it.standing = Standing::Flagged);
