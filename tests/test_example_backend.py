@@ -1,5 +1,6 @@
 """A volunteer waits for its backend, and examples/transformers_backend.py computes what a file's keys say."""
 
+import json
 import socket
 import sys
 
@@ -17,12 +18,41 @@ MODELS = {
     "other windows": GEMMA | {"keys": WINDOW | {"attention.sliding_window_pattern": 2, "rope.freq_base_swa": 500.0}},
     "a stretched Llama": {"keys": {"rope.scale_linear": 4.0}},
 }
+SLIDES, FULL = "sliding_attention", "full_attention"
+USUAL, BY_8 = {"rope_type": "default", "rope_theta": 1e4}, {"rope_type": "linear", "rope_theta": 1e6, "factor": 8.0}
+# What `transformers` has to be told of their second stages. The first two are as in Google's published configurations.
+CONFIGS = {
+    "Gemma 3 4B": dict(head_dim=256, query_pre_attn_scalar=256, rope_parameters={FULL: BY_8, SLIDES: USUAL}),
+    "Gemma 3 27B": dict(head_dim=128, query_pre_attn_scalar=168, rope_parameters={FULL: BY_8, SLIDES: USUAL}),
+    "other windows": dict(layer_types=[SLIDES, FULL] * 2, rope_parameters={FULL: USUAL | {"rope_theta": 1e6}, SLIDES: USUAL | {"rope_theta": 500}}),
+    "a stretched Llama": dict(head_dim=16, rope_parameters=USUAL | {"rope_type": "linear", "factor": 4.0}),
+}
+CONFIGS["Gemma 3 4B"]["layer_types"] = [SLIDES, FULL, SLIDES, SLIDES]
+# Runs the example without PyTorch. In place of `transformers` is one that reads only a file's sizes, and prints what it is to build.
+WITHOUT_TORCH = """
+import json, runpy, sys, types, unittest.mock, gguf
+def read(folder, gguf_file):
+    fields = gguf.GGUFReader(folder / gguf_file).fields
+    size = lambda key: fields[fields["general.architecture"].contents() + "." + key].contents()
+    return types.SimpleNamespace(hidden_size=size("embedding_length"), num_attention_heads=size("attention.head_count"), num_hidden_layers=size("block_count"))
+def build(folder, config, **_):
+    print("Config:", json.dumps(vars(config)), flush=True)
+    return fake
+fake = unittest.mock.MagicMock(**{"AutoConfig.from_pretrained": read, "AutoModel.from_pretrained": build, "nn.Module": object})
+sys.modules |= dict.fromkeys(["torch", "torch.nn", "torch.nn.functional", "safetensors", "safetensors.torch", "transformers"], fake)
+sys.path.append(sys.argv.pop(1))
+runpy.run_module("transformers_backend", run_name="__main__")
+"""
+
+
+def split(folder, **model):
+    stages = max(2, model.get("layers", 2) // 4)
+    hearthmesh("init", folder / "pool", "--model", small.write(folder / "model.gguf", **model), "--stages", stages, *HOSTS)
 
 
 def self_test(folder, **model):
     """Starts one of a backend that is not there yet. With the backend's port."""
-    stages = max(2, model.get("layers", 2) // 4)
-    hearthmesh("init", folder / "pool", "--model", small.write(folder / "model.gguf", **model), "--stages", stages, *HOSTS)
+    split(folder, **model)
     with socket.create_server(("127.0.0.1", 0)) as free:
         port = free.getsockname()[1]
     words = ["--model", folder / "pool/model", "--stage", 2, "--backend", f"http://127.0.0.1:{port}", "--test-rows", 400]
@@ -37,6 +67,20 @@ def test_the_self_test_waits_for_a_backend_that_starts_after_it(tmp_path):
             test.says("would be flagged|cannot serve stage")
     finally:
         test.stop()
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_the_example_waits_for_its_file_and_tells_transformers_what_the_keys_say(tmp_path, name):
+    example = Process(tmp_path, sys.executable, "-B", "-c", WITHOUT_TORCH, ROOT / "examples", "stage-2.gguf", "--port", 0)
+    try:
+        example.says("Waiting for the volunteer")
+        split(tmp_path, **MODELS[name])
+        (tmp_path / "pool/model/stage-2.gguf").rename(tmp_path / "stage-2.gguf")
+        config = json.loads(example.says("Config: (.*)\n"))
+        assert config | CONFIGS[name] == config
+        example.says("Serving")
+    finally:
+        example.stop()
 
 
 @pytest.mark.parametrize("name", MODELS)

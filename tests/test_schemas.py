@@ -8,6 +8,7 @@ import decimal
 import json
 import os
 import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import jsonschema
@@ -139,6 +140,37 @@ def test_the_forms_of_an_older_draft_switch_off_no_later_keyword(pool, older):
             # An older draft's grammar knows no `prefixItems` either.
             status, _ = finished(pool, wrap(value) | older, favour(last) | {ord('"'): 10}, n=2, seed=1)
             assert status == (200 if last == "8" else 400) or "$schema" in older
+
+
+@pytest.mark.parametrize("name", ["title", "description", "default", "$schema", "items"])
+def test_a_property_that_is_named_like_a_keyword_keeps_its_dependants(pool, name):
+    # The grammar of this draft passes over both keywords.
+    schema = {"$schema": "http://json-schema.org/draft-07/schema#", "type": "object", "properties": {name: {"type": "null"}}, "required": [name], "additionalProperties": False}
+    for needed, due in ("other", 400), (name, 200):
+        for more in {"dependentRequired": {name: [needed]}}, {"dependentSchemas": {name: {"required": [needed]}}}:
+            assert finished(pool, schema | more, favour(""), seed=1)[0] == due
+
+
+@pytest.mark.parametrize(
+    ("pattern", "text"),
+    [(r"^\W$", "é"), (r"^[^\w-]$", "é"), (r"^\D$", "١"), (r"^\S$", "\x85"), (r"^[^\s]$", "\x1c"), (r"^[a\s]$", "\ufeff"), (r"^[\Wa]$", "²"),
+     (r"^\W$", "€"), (r"^\D$", "²"), (r"^\S{1,500}$", "é"), (r"^[\wé-]{1,500}$", "é"), (r"^[é\w\-.]\w?$", "é"), (r"^[^$]$", "\n"), (r"^\\w|é$", "é")],
+)
+def test_an_answer_has_to_fit_a_pattern_as_python_reads_it_too(pool, pattern, text):
+    def status(schema, **more):
+        status, texts = finished(pool, wrap(schema), {END: 100}, seed=1, **more)
+        assert texts or status == 400
+        return status
+
+    due = 200 if re.search(pattern, text) else 400
+    for as_call in (False, True):
+        assert status({"const": text, "pattern": pattern}, as_call=as_call) == due
+
+
+@pytest.mark.parametrize(("pattern", "name", "due"), [(r"^\w$", "é", 400), ("a$", "a\n", 400), (r"^\d$", "é", 200)])
+def test_so_does_a_property_that_only_python_takes_a_pattern_to_name(pool, pattern, name, due):
+    schema = {"type": "object", "properties": {name: {"const": 1}}, "required": [name], "patternProperties": {pattern: {"const": 2}}, "additionalProperties": False}
+    assert finished(pool, schema, favour("}"), seed=1)[0] == due
 
 
 def test_a_stream_that_broke_its_schema_ends_with_an_error(pool):

@@ -10,6 +10,7 @@ mod grammar;
 mod head;
 mod look_up;
 mod pace;
+mod patterns;
 mod short_prompts;
 mod validation;
 

@@ -8,6 +8,8 @@ use hearthmesh_model::text::{Allowed, CallFormat, CallReader, Part};
 use jsonschema::{ValidationOptions, Validator};
 use serde_json::{Map, Value, json};
 
+use super::patterns::{as_python_reads, has_names};
+
 /// Both libraries may round a number that is as large.
 const ROUNDED_FROM: f64 = (1_u64 << 53) as f64;
 
@@ -45,25 +47,30 @@ impl Validation {
         }
         for (name, arguments) in &calls {
             let named = self.allowed.tools.iter().zip(&self.tools).filter(|(it, _)| it.0 == *name);
-            let found = named.map(|(_, tool)| fits(tool, arguments)).reduce(Result::or);
+            let found = named.map(|(it, tool)| fits(tool, &it.1, arguments)).reduce(Result::or);
             found.unwrap_or_else(|| bail!("the answer called a tool that there is not"))?;
         }
-        match &self.schema {
+        match self.schema.as_ref().zip(self.allowed.schema.as_ref()) {
             _ if !calls.is_empty() => Ok(()),
             _ if self.allowed.must_call => bail!("the answer called no tool"),
-            Some(schema) => fits(schema, answer),
+            Some((validator, schema)) => fits(validator, schema, answer),
             None => Ok(()),
         }
     }
 }
 
-fn fits(validator: &Validator, text: &str) -> Result<()> {
+/// The `validator` is that of `schema`.
+fn fits(validator: &Validator, schema: &Value, text: &str) -> Result<()> {
     let value =
         serde_json::from_str(text).map_err(|why| anyhow!("the answer is no JSON: {why}"))?;
     let broken = |why: jsonschema::ValidationError| {
         anyhow!("the answer broke `{}`, which cannot always be kept", why.schema_path())
     };
-    validator.validate(&value).map_err(broken)
+    validator.validate(&value).map_err(broken)?;
+    let fits_too = |schema| options().build(&schema).is_ok_and(|it| it.is_valid(&value));
+    let why = "the answer breaks a pattern as Python reads it; write `[0-9]` for `\\d`, and so on";
+    ensure!(as_python_reads(schema, &value).is_none_or(fits_too), why);
+    Ok(())
 }
 
 fn validator(schema: &mut Value) -> Result<Validator> {
@@ -96,7 +103,7 @@ fn prepare(schema: &mut Value) -> Result<()> {
     modernise(keywords)?;
     for (keyword, value) in keywords {
         match (keyword.as_str(), value) {
-            ("properties" | "patternProperties" | "$defs" | "definitions", Value::Object(all)) => {
+            (keyword, Value::Object(all)) if has_names(keyword) => {
                 all.values_mut().try_for_each(prepare)?;
             }
             // The validator holds any 64-bit integer, so such a bound is kept. An id would be miswritten.
