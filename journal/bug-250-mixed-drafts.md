@@ -10,3 +10,5 @@ With a `$schema` of draft 7, the same held for keywords beside a `$ref`.
 **Test.** `test_the_forms_of_an_older_draft_switch_off_no_later_keyword` in `tests/test_schemas.py`.
 
 **Cost.** A 400 for a `$ref` that points into a list of `items` or at an `$id` of `#...`, and for `prefixItems` beside such a list.
+
+**Checked independently.** 75 hostile schemas, each under seven values of `$schema`, on a real pool. They found [bug 321](bug-321-names-taken-for-keywords.md), and nothing else.

@@ -10,3 +10,6 @@ where its limit is lower, strangers could bring that about. The test lowers the 
 **Test.** `test_a_gateway_that_is_out_of_open_files_keeps_a_hit_until_it_has_one` in `tests/test_damaged_weights.py`.
 
 **Cost.** That audit stays open meanwhile, so answers behind it are `unverified`.
+
+**Checked independently.** Each node of a pool with canaries was left without a spare file in turn, under chats, schemas, checks and several choices. None ended, nobody was blamed, and every answer was right.
+Only requests with a schema failed, with a 503, while it was the gateway's turn. That run had no cheater. By reading: a stage's file that can never be read, but is still there, keeps its hit waiting for good.

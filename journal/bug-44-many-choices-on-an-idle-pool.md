@@ -11,3 +11,6 @@ session, and so its deadline, begins when a sibling has ended.
 **The test** is `tests/test_cache_room.py`: on 6 caches, 16 choices never hold more than 4, and all are answered.
 
 **The cost.** A user gets at most four fifths of the caches, so on such a pool the choices run two at a time, and the answer takes eight times as long as one: 269 s for 150 tokens each, over slow links on a busy machine.
+
+**Checked independently.** The case gives up after 170 s. A copy that waits longer got all 2,400 tokens with a 200, after 240 s. One choice alone took 21 s, of which 14 are the links' delay, and two took 24 s.
+So the time is that of eight turns, and no choice stalls: of four caches one is kept for retries, and one for other users. Siblings could still fail a choice at the reference: [bug 322](bug-322-displaced-siblings.md).

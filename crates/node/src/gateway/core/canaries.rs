@@ -4,7 +4,13 @@
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use hearthmesh_dispatch::{
@@ -99,10 +105,11 @@ impl Canaries {
             request.earlier = self.core.turns.lock().take(owner, tokens);
             return carry(&self.core, request, answer).await;
         };
+        let waited = request.draft.waited().unwrap_or_default();
         tokio::select! {
             biased;
             () = answer.cancelled() => return Err(SessionError::Cancelled),
-            admitted = reference.admit(user, request.draft.waited().unwrap_or_default()) => admitted?,
+            admitted = admit(reference, (user, waited), &request.draft.is_admitted) => admitted?,
         }
         request.earlier = self.core.turns.lock().take(owner, tokens);
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
@@ -137,5 +144,50 @@ impl Canaries {
         self.core.lock().counters.canaries += 1;
         request.payload = Payload { canary: true, repeat: false, ..request.payload };
         (request.payload.user.unwrap_or_default(), std::mem::replace(&mut request.prompt, made_up))
+    }
+}
+
+/// A request is refused only until one of its choices `is_admitted`. The others then take turns, since
+/// it may be their own siblings who fill the user's share, and a refusal would throw those away.
+async fn admit(
+    reference: &Reference,
+    (user, mut waited): (u64, Duration),
+    is_admitted: &AtomicBool,
+) -> Result<(), SessionError> {
+    while let Err(refusal) = reference.admit(user, std::mem::take(&mut waited)).await {
+        if !is_admitted.load(Relaxed) {
+            return Err(refusal);
+        }
+    }
+    is_admitted.store(true, Relaxed);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_audit::Calibrated;
+    use hearthmesh_model::Model;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused() {
+        let (context, asker) = (1 << 30, (1, Duration::ZERO));
+        let reference = Reference::open(&Model::tiny(2), context).unwrap();
+        let ([request, other], mut seats) = ([false; 2].map(AtomicBool::new), Vec::new());
+        for _ in 0..2 {
+            admit(&reference, asker, &request).await.unwrap();
+            seats.push(reference.seat(1, context));
+        }
+        let siblings = async {
+            tokio::time::sleep(Duration::from_secs(600)).await;
+            seats.clear();
+        };
+        let (third, other, ()) = tokio::join!(
+            admit(&reference, asker, &request),
+            admit(&reference, asker, &other),
+            siblings
+        );
+        assert_eq!((third, other), (Ok(()), Err(SessionError::Overloaded)));
     }
 }

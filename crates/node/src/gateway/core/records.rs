@@ -12,7 +12,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -199,6 +202,8 @@ pub(super) struct Draft<'a> {
     book: &'a AnswerBook,
     /// When its request began to wait for room, unless it is being made again.
     pub(super) asked: Option<Instant>,
+    /// The reference has let one of its sessions in.
+    pub(super) is_admitted: AtomicBool,
     /// None before its first token.
     pub(super) parts: Mutex<Option<Parts>>,
 }
@@ -216,7 +221,7 @@ pub(super) struct Parts {
 
 impl<'a> Draft<'a> {
     pub(super) fn new(user: UserId, book: &'a AnswerBook) -> Self {
-        Self { user, book, asked: None, parts: None.into() }
+        Self { user, book, asked: None, is_admitted: false.into(), parts: None.into() }
     }
 
     /// How long its user has waited, if that counts and there is no token yet.
