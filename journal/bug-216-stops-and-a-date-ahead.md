@@ -1,10 +1,12 @@
-# Bug 216: after a restart, a stop misses answers that were dated ahead
+# Bug 216: after a restart, a stop missed answers that were dated ahead
 
 **How it showed.** By an independent reading of the fix of [bug 213](bug-213-wrong-date-at-a-start.md).
 
-**Cause.** A gateway that first started with its date ahead goes on dating answers ahead for a retention window. For answers from before a restart, [a stop](bug-08-stop-and-past-answers.md) is applied by date.
-So such an answer through a stopped pair can read `audited`, and not `unverified`, unless it was looked up or rechecked before the restart.
+**Cause.** For answers from before a restart, [a stop](bug-08-stop-and-past-answers.md) was applied by date. So an answer through a stopped pair could read `audited`, and not `unverified`, if its gateway's date had been ahead.
 
-**Open, and not tried.** A lead: when a stop is first seen, save the last answer that it covers, by its number.
+**Fix.** No dates are compared. An answer's row names the stops that its volunteers had behind them as they joined it, and after a restart every other stop of theirs is against it.
+The date in a stop only tells it from the next, so one with a lower date, as after a restore, counts too.
 
-**Test.** `known_issue_216_…` in `crates/node/src/gateway/answers/tests.rs`.
+**Test.** `after_a_restart_a_stop_is_against_just_the_answers_before_it_whatever_the_dates` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Cost.** The book's format has changed. An answer that began after a stop, but before its gateway heard of that, turns `unverified` in a restart.

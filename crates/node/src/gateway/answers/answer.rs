@@ -7,7 +7,7 @@ use hearthmesh_dispatch::CheckError;
 use hearthmesh_protocol::Name;
 use serde::{Deserialize, Serialize};
 
-use super::receipt_id::Stub;
+use super::{receipt_id::Stub, stops::Stop};
 
 /// What audits say of an answer. It only ever moves down this list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub struct Answer {
     pub stub: Option<Stub>,
     /// Who served it beside its first route, in the order in which they joined.
     pub later: Vec<Name>,
+    /// The stops that its volunteers had behind them as they joined it.
+    pub after_stops: Vec<Stop>,
     /// Once this is known, so are all who served it.
     pub ended_ms: Option<u64>,
     /// What audits say of it.
@@ -82,11 +84,8 @@ impl Answer {
         self.by_gateway |= other.by_gateway;
         self.check = other.check.or(self.check);
         self.is_withdrawn |= other.is_withdrawn;
-        for name in &other.later {
-            if !self.later.contains(name) {
-                self.later.push(*name);
-            }
-        }
+        unite(&mut self.later, &other.later);
+        unite(&mut self.after_stops, &other.after_stops);
     }
 
     /// Whether it has what no receipt id holds, and nobody could work out again: a taint or a later route.
@@ -103,7 +102,7 @@ impl Answer {
     /// What another node keeps of it. That vouches for nothing.
     pub fn to_copy(&self) -> Self {
         let trust = if self.trust == Trust::Tainted { Trust::Tainted } else { Trust::Unsettled };
-        Self { trust, check: None, ..self.clone() }
+        Self { trust, check: None, after_stops: Vec::new(), ..self.clone() }
     }
 
     /// Whether it was still being given when this was known.
@@ -120,6 +119,14 @@ impl Answer {
             Trust::Settled => Status::Audited,
             Trust::Unsettled if is_live => Status::Audited,
             Trust::Unsettled | Trust::Unverified => Status::Unverified,
+        }
+    }
+}
+
+fn unite<T: Copy + PartialEq>(own: &mut Vec<T>, more: &[T]) {
+    for item in more {
+        if !own.contains(item) {
+            own.push(*item);
         }
     }
 }

@@ -158,14 +158,18 @@ impl AnswerBook {
             Stub { gateway: self.gateway, incarnation: self.incarnation, serial, user, indices };
         let row = memory.change(stub.key());
         (row.answer.stub, row.is_whole) = (Some(stub), true);
+        row.answer.after_stops = self.stops.of(route);
         drop(memory);
         Entry { receipt: self.key.encrypt(&stub), stub }
     }
 
     /// An open answer goes on through `route`. Call it before anything from there is released.
     pub fn add_route(&self, stub: &Stub, route: &[Name]) {
-        let later = route.iter().copied().filter(|name| !stub.route().any(|it| it == *name));
-        self.tell(stub.key(), &Answer { later: later.collect(), ..Answer::default() });
+        let earlier = self.memory.lock().recall(stub.key()).0.later;
+        let is_new = |name: &Name| !earlier.contains(name) && !stub.route().any(|it| it == *name);
+        let later: Vec<_> = route.iter().copied().filter(is_new).collect();
+        let after_stops = self.stops.of(&later);
+        self.tell(stub.key(), &Answer { later, after_stops, ..Answer::default() });
     }
 
     /// Every hop of an answer that is about to be closed was in `exact`.
@@ -423,11 +427,11 @@ impl AnswerBook {
         };
         let route_complete = answer.ended_ms.is_some() && !may_lack_news;
         let by_gateway = answer.by_gateway || stub.indices.is_empty();
-        let Answer { later, is_exact: exact, .. } = answer;
+        let Answer { later, after_stops, is_exact: exact, .. } = answer;
         let known = Known { status, later, route_complete, exact, by_gateway, until_ms, check };
         let is_tainted = self.is_tainted_by_verdict(stub, &known);
-        let is_doubted =
-            status == Status::Audited && self.stops.doubt(stub, &known.later, self.gave(stub));
+        let is_doubted = status == Status::Audited
+            && self.stops.doubt(stub, &known.route(stub), &after_stops, is_live);
         let status = if is_doubted { Status::Unverified } else { status };
         Known { status: if is_tainted { Status::Tainted } else { status }, ..known }
     }

@@ -1,7 +1,8 @@
 //! The past answers that are no longer `audited`, since a volunteer of theirs was stopped for withholding.
 //!
-//! The roster keeps the stops, so none is saved here. What a recheck has cleared is known only to the
-//! incarnation that made it.
+//! The roster keeps the stops. An answer's row names those that came before it, and every other one is
+//! against it, so no dates are compared. What a recheck has cleared is known only to the incarnation
+//! that made it.
 
 use std::collections::BTreeMap;
 
@@ -10,28 +11,35 @@ use parking_lot::Mutex;
 
 use super::receipt_id::Stub;
 
-/// For each volunteer: the date of its stop, and this incarnation's first answer that could then be rechecked.
+/// A volunteer, and the number by which the roster tells one of its stops from another.
+pub type Stop = (Name, u64);
+
+/// Each with this incarnation's first answer that could be rechecked when it was first seen.
 #[derive(Default)]
-pub struct Stops(Mutex<BTreeMap<Name, (u64, u64)>>);
+pub struct Stops(Mutex<BTreeMap<Stop, u64>>);
 
 impl Stops {
     /// Takes a roster's `stops`. Those that are new leave the answers from `rechecked_from` on to their audits.
     pub fn follow(&self, stops: &BTreeMap<Name, u64>, rechecked_from: u64) {
         let mut known = self.0.lock();
-        for (name, date_ms) in stops {
-            if known.get(name).is_none_or(|(known_ms, _)| known_ms < date_ms) {
-                known.insert(*name, (*date_ms, rechecked_from));
-            }
+        for (name, number) in stops {
+            known.entry((*name, *number)).or_insert(rechecked_from);
         }
     }
 
-    /// Whether one is against an answer, which `later` served too. `is_live` if this incarnation gave it.
-    pub(super) fn doubt(&self, stub: &Stub, later: &[Name], is_live: bool) -> bool {
+    /// All that it has seen of `names`.
+    pub(super) fn of(&self, names: &[Name]) -> Vec<Stop> {
         let known = self.0.lock();
-        let mut stops = stub.route().chain(later.iter().copied()).filter_map(|it| known.get(&it));
-        stops.any(|&(date_ms, rechecked_from)| match is_live {
-            true => stub.serial < rechecked_from,
-            false => stub.time_ms() <= date_ms,
+        let of_one = |name: &Name| known.range((*name, 0)..=(*name, u64::MAX)).map(|it| *it.0);
+        names.iter().flat_map(of_one).collect()
+    }
+
+    /// Whether one is against an answer that took this `route`, `after` some. `is_live` if this
+    /// incarnation gave it.
+    pub(super) fn doubt(&self, stub: &Stub, route: &[Name], after: &[Stop], is_live: bool) -> bool {
+        self.of(route).iter().any(|stop| match is_live {
+            true => stub.serial < self.0.lock()[stop],
+            false => !after.contains(stop),
         })
     }
 }

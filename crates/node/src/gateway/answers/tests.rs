@@ -589,17 +589,27 @@ fn what_a_stop_took_back_stays_so_after_a_start_on_a_roster_that_lacks_the_stop(
 }
 
 #[test]
-#[should_panic(expected = "the stop is forgotten")]
-fn known_issue_216_after_a_restart_a_stop_misses_answers_that_were_dated_ahead() {
-    let dir = tempdir().unwrap();
-    let book = start(dir.path(), HOUR);
-    let stub = answer(&book, 0);
-    book.mark_all(&[stub], Trust::Settled);
-    book.save();
-    let book = restart(&dir, HOUR);
-    // It came after the answer, by a clock that is right.
-    book.stops.follow(&[(pipeline(0)[3], stub.time_ms() - 60_000)].into(), u64::MAX);
-    assert_eq!(book.status(&stub), Status::Unverified, "the stop is forgotten");
+fn after_a_restart_a_stop_is_against_just_the_answers_before_it_whatever_the_dates() {
+    use Status::*;
+    for off_ms in [-3_600_000, 3_600_000] {
+        let stop = |nth: i64| [(pipeline(1)[2], date_ms().strict_add_signed(nth * off_ms))].into();
+        let (dir, stops) = (tempdir().unwrap(), [1, 2].map(stop));
+        let book = start(dir.path(), HOUR);
+        let (before, across) = (answer(&book, 1), moved(&book, &[1]));
+        book.stops.follow(&stops[0], 0);
+        book.add_route(&across, &pipeline(1));
+        let stubs = [before, across, answer(&book, 1), moved(&book, &[1]), answer(&book, 0)];
+        stubs.iter().for_each(|it| book.close(it.serial, true));
+        book.mark_all(&stubs, Trust::Settled);
+        book.save();
+        let said = stops.map(|stops| {
+            let book = restart(&dir, HOUR);
+            book.stops.follow(&stops, 0);
+            stubs.map(|it| book.status(&it))
+        });
+        assert_eq!(said[0], [Unverified, Unverified, Audited, Audited, Audited]);
+        assert_eq!(said[1], [Unverified, Unverified, Unverified, Unverified, Audited]);
+    }
 }
 
 #[test]
