@@ -56,15 +56,20 @@ def lose_majority(pool):
     eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
 
 
-def taint_in_an_outage(pool, *also_down):
-    """Two answers that are `audited` on the copy of the disk. The first is then tainted, with no verdict behind it."""
+def settled_answers(pool):
+    """Two that are `audited` on the owner's disk."""
     owner = pool.gateways[0]
     answers = [from_volunteers(owner.answer) for _ in range(30)]
     metrics = lambda: owner.call("GET", "/metrics", pool.operator).text
     eventually(lambda: "hearthmesh_audits_pending 0" in metrics(), "their audits end")
     # A list is made only once the book is saved.
     owner.get("/v1/tainted")
-    spoilt, other, *_ = [answer for answer in answers if owner.status(answer) == "audited"]
+    return [answer for answer in answers if owner.status(answer) == "audited"][:2]
+
+
+def taint_in_an_outage(pool, *also_down):
+    """Two answers that are `audited` on the copy of the disk. The first is then tainted, with no verdict behind it."""
+    owner, (spoilt, other) = pool.gateways[0], settled_answers(pool)
     copy_disk(pool)
     lose_majority(pool)
     pool.kill("s3-0", "s4-0", *also_down)
@@ -88,25 +93,86 @@ def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
         assert first_word(pool.gateways[1], spoilt)["status"] == "tainted"
 
 
-@pytest.fixture(scope="module")
-def after_a_lone_loss(tmp_path_factory):
-    """What is said of a taint that no other node could be given, before the disk went back."""
+@pytest.fixture(scope="module", params=["pin", "auditor:0", "verifier:2", "nobody"])
+def after_a_lone_loss(request, tmp_path_factory):
+    """What is said of a taint that neither a gateway nor a majority could be given, once the disk has gone back and only one other holder is left."""
     with Pool.up(tmp_path_factory.mktemp("lone"), POOL + "pipelines = 1") as pool:
         spoilt, _ = taint_in_an_outage(pool, PEER)
+        copies = {name: Path(pool.nodes[name]["data_dir"], "answer-updates") for name in ("auditor:0", "verifier:2")}
+        eventually(lambda: len({frozenset(it.read_text().split() if it.exists() else ()) for it in copies.values()}) == 1, "neither lags")
+        pool.kill(OWNER, *copies)
+        for holder, file in (copies | {"pin": pool.files / "keys/gateway-0.pin"}).items():
+            if holder != request.param:
+                file.unlink(missing_ok=True)
         come_back(pool, "old")
-        pool.restart(*MAJORITY)
+        pool.restart(*MAJORITY, *copies)
         pool.start(PEER)
-        yield first_word(pool.gateways[0], spoilt), pool.gateways[0].get("/v1/tainted")
+        yield request.param, first_word(pool.gateways[0], spoilt), pool.gateways[0].get("/v1/tainted")
 
 
 def test_a_taint_that_is_lost_with_its_only_disk_leaves_nothing_vouched_for(after_a_lone_loss):
-    said, listed = after_a_lone_loss
+    _, said, listed = after_a_lone_loss
     assert said["status"] in ("tainted", "unverified") and not said["route_complete"] and not listed["complete"]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 5: neither another gateway nor a majority could be given a copy")
-def test_a_taint_outlives_its_only_disk(after_a_lone_loss):
-    assert after_a_lone_loss[0]["status"] == "tainted"
+def test_a_taint_outlives_its_disk_in_any_one_other_place(after_a_lone_loss, request):
+    holder, said, _ = after_a_lone_loss
+    if holder == "nobody":
+        request.applymarker(pytest.mark.xfail(strict=True, reason="bug 5: no other trusted node has a copy, and the pin is lost too"))
+    assert said["status"] == "tainted"
+
+
+def test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        spoilt, other = taint_in_an_outage(pool)
+        pool.kill(OWNER, PEER, "auditor:0")
+        pool.restart(*MAJORITY)
+        come_back(pool, "damaged")
+        assert [first_word(pool.gateways[0], it)["status"] for it in (spoilt, other)] == ["tainted", "unverified"]
+
+
+def hanging_disks(pool):
+    """Gives the switch for all of the owner's disks, that of its pin among them."""
+    switches = pool.folder / "switches"
+    switches.write_bytes(bytes(24))
+    preload(pool, "promises/machine.c", MACHINE_SWITCHES=switches)
+
+    def switch(hangs):
+        with switches.open("r+b") as file:
+            file.write(struct.pack("q", hangs))
+    return switch
+
+
+def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start_that_reaches_nobody(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        owner, hang = pool.gateways[0], hanging_disks(pool)
+        spoilt, other = settled_answers(pool)
+        look = lambda answer: owner.call("GET", f"/v1/receipts/{answer['receipt']}").json().get("status")
+        hang(True)
+        pool.kill("s3-0", "s4-0")
+        assert owner.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
+        eventually(lambda: look(spoilt) == "tainted", "nobody shows a tensor of it", 60)
+        keepers = [PEER, "auditor:0", *pool.named("verifier")]
+        pool.kill(OWNER, *keepers)
+        hang(False)
+        come_back(pool, "same")
+        eventually(lambda: owner.call("GET", "/v1/tainted"), "it has caught up")
+        assert look(spoilt) in (None, "tainted")
+        pool.start("auditor:0"), pool.start("verifier:2")
+        assert first_word(owner, spoilt)["status"] == "tainted"
+        assert first_word(owner, other)["status"] in ("audited", "unverified")
+
+
+def test_a_gateway_that_starts_on_a_hung_disk_serves(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        owner, hang = pool.gateways[0], hanging_disks(pool)
+        earlier, _ = settled_answers(pool)
+        hang(True)
+        come_back(pool, "same")
+        eventually(lambda: owner.call("POST", INFER, json=request_for(normal(1))), "it serves")
+        assert owner.call("GET", f"/v1/receipts/{earlier['receipt']}").status_code == 503
+        hang(False)
+        assert first_word(owner, earlier)["status"] == "audited"
 
 
 def test_in_an_outage_a_gateway_serves_on_a_peers_roster_or_a_good_disk_and_else_refuses(tmp_path):
@@ -148,15 +214,16 @@ def test_in_an_outage_a_gateway_serves_on_a_peers_roster_or_a_good_disk_and_else
         eventually(ask, "it resumes unaided")
 
 
-def test_what_a_check_found_outlives_a_kill_at_that_moment(tmp_path):
+def test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk(tmp_path):
     with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
         asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
         ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
-        for _ in range(3):
+        copy_disk(pool)
+        for how in "same", "same", "same", "old", "empty", "damaged":
             answer = eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
-            come_back(pool, "same")
+            come_back(pool, how)
             said = first_word(pool.gateways[0], answer)
-            assert (said["status"], said.get("exact")) == ("checked", True)
+            assert (said["status"], said.get("exact")) == ("checked", True), how
 
 
 def test_a_gateway_that_is_cut_off_from_the_ledger_is_current_only_of_a_whole_route(tmp_path):
@@ -179,14 +246,11 @@ def test_a_gateway_that_is_cut_off_from_the_ledger_is_current_only_of_a_whole_ro
 def test_look_ups_on_a_hung_disk_stop_no_completion(tmp_path):
     plan = '[[cheater]]\nvolunteer = "s2-0"\nshare = 0.1\nstrength = 4\n'
     with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n' + plan) as pool:
-        switches = tmp_path / "switches"
-        switches.write_bytes(bytes(24))
-        preload(pool, "promises/machine.c", MACHINE_SWITCHES=switches)
+        hang = hanging_disks(pool)
         ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json={"prompt": "Hello", "max_tokens": 2}).json()["hearthmesh"]
         answer = eventually(lambda: "s2-0" in (it := ask())["route"] and it, "the cheater serves")
         eventually(lambda: [ask() for _ in range(20)] and pool.blamed(), "it is flagged", 90)
-        with switches.open("r+b") as file:
-            file.write(struct.pack("q", 1))
+        hang(True)
         ask()
         with ThreadPoolExecutor(600) as users:
             said = users.map(lambda user: Gateway(pool.url, pool.operator).call("GET", f"/v1/receipts/{answer['receipt']}"), range(600))

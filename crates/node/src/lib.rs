@@ -1,10 +1,12 @@
 //! The four roles: gateway, volunteer, auditor and verifier.
 
 pub mod auditor;
+mod checksum;
 mod date;
 pub mod disk;
 pub mod gateway;
 pub mod http;
+mod keeper;
 mod keyring;
 pub mod operator;
 mod revocations;

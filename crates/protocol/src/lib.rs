@@ -30,7 +30,9 @@ pub use invitation::{Garbled, Invitation, Pass, Terms};
 pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, Relay, RoleSecret, SignedPool};
 pub use register::{Binding, Notice, Register, Serial};
-pub use report::{AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, Report};
+pub use report::{
+    AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
+};
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
 pub use settlement::{Marks, Progress, Settled, Stamp};

@@ -8,8 +8,8 @@ use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Batch, BatchId, Finding, Findings, Invitation, MacKey, MacTicket, Name, Progress,
-    RequestId, SignedHop, StageSet, Standing, Trail, at_most,
+    Address, AnswerUpdate, Batch, BatchId, Finding, Findings, Invitation, MacKey, MacTicket, Name,
+    Progress, RequestId, SignedHop, StageSet, Standing, Trail, at_most,
 };
 
 /// To a volunteer.
@@ -208,6 +208,18 @@ pub enum ToAuditor {
     /// A gateway's call about another auditor's hit. The reply is an
     /// `Option<Option<Attestation>>`: none if it failed, and no attestation if it does not agree.
     Confirm(Finding),
+    /// A gateway's call.
+    Keeper(ToKeeper),
+}
+
+/// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The
+/// reply is an `Option<Vec<AnswerUpdate>>`: none if its disk fails.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToKeeper {
+    /// As [`Report::AnswerUpdates`](crate::Report::AnswerUpdates). Gives none of them, once they are synced.
+    Keep(Vec<AnswerUpdate>, u64),
+    /// Gives the page after this answer.
+    Page((u64, u64)),
 }
 
 /// With the next part's [`Part::baton`]. None if the auditor could not reach any volunteer, which says
@@ -297,6 +309,8 @@ pub enum ToVerifier {
     /// For the leader, before hits are sent again: the gateway's pool file. Gives an `Option<String>`: its
     /// own, if that is later.
     Pool(String),
+    /// For any replica, with or without a majority. Its reply is no `Result`.
+    Keeper(ToKeeper),
 }
 
 /// An answer of a verifier's HTTP API.

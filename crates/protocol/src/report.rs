@@ -90,27 +90,48 @@ pub struct AnswerUpdate {
     pub joined: Vec<Name>,
     /// Whether an audit found against it.
     pub is_tainted: bool,
+    /// If it was shown as `checked`.
+    pub passed: Option<Box<PassedCheck>>,
 }
 
-/// What the ledger keeps of all gateways' updates, by answer.
+impl AnswerUpdate {
+    fn merge(&mut self, other: &Self) {
+        let new: Vec<_> = other.joined.iter().filter(|name| !self.joined.contains(name)).collect();
+        self.joined.extend(new);
+        self.is_tainted |= other.is_tainted;
+        self.passed = self.passed.take().or_else(|| other.passed.clone());
+    }
+}
+
+/// A gateway's note to itself that an answer has passed a full check. Nobody else can make one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PassedCheck {
+    /// When the answer ended.
+    pub ended_ms: u64,
+    /// Whether every hop of it was in `exact`.
+    pub is_exact: bool,
+    /// Whether the gateway computed some of it.
+    pub by_gateway: bool,
+    /// Over these, the answer's name and its whole route.
+    pub mac: [u8; 32],
+}
+
+/// What the ledger, an auditor or a lone verifier keeps of all gateways' updates, by answer.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AnswerUpdates(BTreeMap<(u64, u64), (Vec<Name>, bool)>);
+pub struct AnswerUpdates(BTreeMap<(u64, u64), AnswerUpdate>);
 
 impl AnswerUpdates {
     /// So many are kept however old they are said to be, since a gateway's clock may be wrong.
     pub const KEPT_MIN: usize = 1 << 14;
-    /// Some 20 MB in a snapshot: a quarter of an hour's answers at the target's rate.
+    /// Some 30 MB in a snapshot: a quarter of an hour's answers at the target's rate.
     pub const KEPT_MAX: usize = 1 << 19;
     /// So many are read at a time.
     pub const PAGE: usize = 4_096;
 
     /// Adds `updates`, which may have come before. Answers with serials below `recent_from` can go.
     pub fn add(&mut self, updates: &[AnswerUpdate], recent_from: u64) {
-        for AnswerUpdate { answer, joined, is_tainted } in updates {
-            let (later, was_tainted) = self.0.entry(*answer).or_default();
-            let new: Vec<_> = joined.iter().filter(|name| !later.contains(name)).collect();
-            later.extend(new);
-            *was_tainted |= is_tainted;
+        for update in updates {
+            self.0.entry(update.answer).or_insert_with(|| update.clone()).merge(update);
         }
         while let Some(((serial, _), _)) = self.0.first_key_value()
             && self.0.len() > if *serial < recent_from { Self::KEPT_MIN } else { Self::KEPT_MAX }
@@ -122,12 +143,12 @@ impl AnswerUpdates {
     /// The next [`PAGE`](Self::PAGE) of them `after` an answer.
     pub fn page(&self, after: (u64, u64)) -> Vec<AnswerUpdate> {
         let rest = self.0.range(after..).filter(|(answer, _)| **answer != after);
-        let update = |(answer, (later, is_tainted)): (&_, &(Vec<_>, _))| AnswerUpdate {
-            answer: *answer,
-            joined: later.clone(),
-            is_tainted: *is_tainted,
-        };
-        rest.take(Self::PAGE).map(update).collect()
+        rest.take(Self::PAGE).map(|(_, update)| update.clone()).collect()
+    }
+
+    /// All of them, in order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &AnswerUpdate> {
+        self.0.values()
     }
 }
 
@@ -177,7 +198,8 @@ mod tests {
     #[test]
     fn the_ledger_keeps_the_updates_of_a_whole_window_once_each() {
         let (mut kept, count) = (AnswerUpdates::default(), 5 * AnswerUpdates::KEPT_MIN as u64);
-        let taint = |serial| AnswerUpdate { answer: (serial, 7), joined: vec![], is_tainted: true };
+        let taint =
+            |serial| AnswerUpdate { answer: (serial, 7), is_tainted: true, ..Default::default() };
         let updates: Vec<_> = (1..=count).map(taint).collect();
         let read = |kept: &AnswerUpdates| {
             let next = |page: &Vec<AnswerUpdate>| Some(kept.page(page.last()?.answer));

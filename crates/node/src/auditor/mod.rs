@@ -1,6 +1,6 @@
 //! The auditor: fetches the tensors of an attempt, and recomputes its hops.
 //!
-//! It keeps nothing, so a crash costs only the audits under way, which their gateway gives to
+//! It keeps nothing of its own, so a crash costs only the audits under way, which their gateway gives to
 //! another auditor. Long arithmetic runs off the runtime, so that it delays no ping.
 //!
 //! It may hold only some stages. The gateway then gives it a part of each audit.
@@ -38,6 +38,7 @@ use self::{
 use crate::{
     Trusted,
     http::{self, Monitored, Registry},
+    keeper::{self, Keeper},
     operator::Role,
 };
 
@@ -63,6 +64,7 @@ pub async fn run(node: Trusted, stages: StageSet) -> Result<()> {
         stages,
         volunteers: Volunteers::default(),
         cores: Cores::new(),
+        keeper: Keeper::start(&node.data_dir)?,
         started: Instant::now(),
         is_cut_off: AtomicBool::new(false),
         hops_recomputed: AtomicU64::new(0),
@@ -96,6 +98,7 @@ struct Auditor {
     stages: StageSet,
     volunteers: Volunteers,
     cores: Cores,
+    keeper: Keeper,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
@@ -188,7 +191,8 @@ impl Handler for LinkHandler {
     fn admit(&self, peer: &PublicKey) -> Admission {
         match self.0.is_gateway(*peer) {
             true => Admission::Member {
-                frame_limit_bytes: self.0.node.pool.max_message_bytes(JOB_TENSORS_MAX),
+                frame_limit_bytes: keeper::CALL_BYTES_MAX
+                    .max(self.0.node.pool.max_message_bytes(JOB_TENSORS_MAX)),
             },
             false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
         }
@@ -219,6 +223,10 @@ impl Handler for LinkHandler {
                     let signed = auditor.cores.run(u64::MAX, Lane::Due, move || this.confirm(&hit));
                     reply.send_or_close(encode(&signed.await));
                 });
+            }
+            (ToAuditor::Keeper(call), true) => {
+                let answer = auditor.keeper.answer(call);
+                tokio::spawn(async move { reply.send(answer.await) });
             }
             (ToAuditor::Ping, true) => {
                 reply.send(encode(&auditor.trouble().map_or(auditor.stages, |_| StageSet::NONE)));

@@ -2,7 +2,6 @@
 
 pub mod answers;
 pub mod api;
-mod checksum;
 mod core;
 pub mod generator;
 pub mod language;
@@ -45,13 +44,17 @@ pub async fn run(
     let endpoint = Endpoint::bind(Config { queue_bytes, frame_limit_bytes, ..node.links() }).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
 
-    let incarnation = rand::random();
+    let listener = http::bind(&node)?;
+
+    let (incarnation, pool) = (rand::random(), &node.pool);
     let book = AnswerBook::new(
         (&node.data_dir.join("answers"), Pin::open(node.key_file.with_extension("pin"))),
-        &node.secret,
-        (index, node.pool.gateways.len() as u16, incarnation),
+        (&node.secret, &node.identity),
+        (index, incarnation),
+        (pool.gateways.len() as u16, (pool.auditors.len() + pool.verifiers.len()) as u16),
         retention,
     );
+    book.await_disk().await;
     let gateway = Gateway::new(
         node.clone(),
         (index, incarnation),
@@ -67,5 +70,5 @@ pub async fn run(
     tokio::spawn(api.feed.clone().keep());
     scopeguard::defer!(gateway.ledger.flush());
 
-    http::serve(&node, api::router(api, completions)).await
+    http::serve_on(listener, &node, api::router(api, completions)).await
 }

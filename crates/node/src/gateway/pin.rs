@@ -6,19 +6,24 @@
 
 use std::{fs, path::PathBuf, sync::Arc};
 
+use hearthmesh_protocol::AnswerUpdate;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::checksum::{pack, unpack};
-use crate::disk;
+use crate::{
+    checksum::{pack, unpack},
+    disk,
+};
 
 /// What a pin says.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pinned {
     /// The answer book's edition, which grows whenever it takes bad news.
     pub edition: Option<u64>,
-    /// Whether the ledger has all of that news.
-    pub is_told: bool,
+    /// All of the book's news that the ledger may lack. None if that is too much, or there is no telling.
+    pub untold: Option<Vec<AnswerUpdate>>,
+    /// Whether that is all that the other gateways may lack, too.
+    pub covers_peers: bool,
     /// The version of the roster that was last saved.
     pub roster: Option<u64>,
     /// How many volunteers it has known to be flagged.
@@ -43,26 +48,27 @@ impl Pin {
     pub fn open(path: PathBuf) -> Arc<Self> {
         let at_start =
             fs::read(&path).ok().and_then(|it| unpack(&hex::decode(it.trim_ascii()).ok()?));
-        let at_start = at_start.unwrap_or_default();
-        Arc::new(Self { at_start, path, latest: Mutex::new((at_start, true)) })
+        let at_start: Pinned = at_start.unwrap_or_default();
+        Arc::new(Self { latest: Mutex::new((at_start.clone(), true)), at_start, path })
     }
 
-    /// Changes it, and syncs that. One that cannot be written is removed. Blocks.
-    pub fn update(&self, change: impl FnOnce(&mut Pinned)) {
+    /// Changes it, and syncs that. One that cannot be written is removed. False if that fails too,
+    /// so that a start may find an earlier one. Blocks.
+    pub fn update(&self, change: impl FnOnce(&mut Pinned)) -> bool {
         let (pinned, is_written) = &mut *self.latest.lock();
-        let before = *pinned;
+        let before = pinned.clone();
         change(pinned);
         if *pinned == before && *is_written {
-            return;
+            return true;
         }
         let written = disk::replace(&self.path, &[hex::encode(pack(pinned)).as_bytes(), b"\n"]);
         let was_written = std::mem::replace(is_written, written.is_ok());
-        if let Err(error) = written {
-            _ = fs::remove_file(&self.path);
-            if was_written {
-                let path = self.path.display();
-                tracing::error!(%error, %path, "cannot save the pin, so a restart will not believe the disk");
-            }
+        let Err(error) = written else { return true };
+        if was_written {
+            let path = self.path.display();
+            tracing::error!(%error, %path, "cannot save the pin, so a restart will not believe the disk");
         }
+        _ = fs::remove_file(&self.path);
+        matches!(fs::exists(&self.path), Ok(false)) && disk::sync_name(&self.path).is_ok()
     }
 }

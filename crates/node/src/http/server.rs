@@ -87,9 +87,22 @@ struct Connection {
 
 /// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
 pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
-    let listener = listen(node.http).with_context(|| {
+    serve_on(bind(node)?, node, router).await
+}
+
+/// Takes the node's HTTP port. Connections then wait for [`serve_on`].
+pub fn bind(node: &Trusted) -> Result<tokio::net::TcpListener> {
+    listen(node.http).with_context(|| {
         format!("cannot serve HTTP at {}; free that port, or give --http another", node.http)
-    })?;
+    })
+}
+
+/// As [`serve`], on a port that is already taken.
+pub async fn serve_on(
+    listener: tokio::net::TcpListener,
+    node: &Trusted,
+    router: Router,
+) -> Result<()> {
     tracing::info!(address = %node.http, tls = node.certificate.is_some(), "serving HTTP");
 
     // Giving the state now builds each route once, not for each request.

@@ -27,7 +27,7 @@ use super::{
     network::{ToPeer, Verifiers},
     proposer::Proposer,
 };
-use crate::{Keyring, Trusted, operator::Role};
+use crate::{Keyring, Trusted, keeper::Keeper, operator::Role};
 
 /// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
 const FRAME_BYTES_MAX: usize = 32 << 20;
@@ -45,6 +45,7 @@ pub struct LinkHandler {
     ledger: Ledger<StateMachine>,
     proposer: Proposer,
     router: Router,
+    keeper: Keeper,
     started: Instant,
     /// What the gateways have reported in the latest term in which this replica led.
     clock: Mutex<Option<Clock>>,
@@ -52,10 +53,11 @@ pub struct LinkHandler {
     submissions: Arc<Semaphore>,
     relays: Arc<Semaphore>,
     reads: Arc<Semaphore>,
+    copies: Arc<Semaphore>,
 }
 
 impl LinkHandler {
-    pub fn new(node: &Trusted, proposer: Proposer, router: Router) -> Self {
+    pub fn new(node: &Trusted, proposer: Proposer, router: Router, keeper: Keeper) -> Self {
         let room = || Arc::new(Semaphore::new(CALLS_MAX));
         let Proposer { ledger, keyring, seat, peers } = proposer.clone();
         Self {
@@ -66,12 +68,14 @@ impl LinkHandler {
             peers,
             ledger,
             router: router.with_state(()),
+            keeper,
             started: Instant::now(),
             clock: Mutex::new(None),
             ledger_calls: room(),
             submissions: room(),
             relays: room(),
             reads: room(),
+            copies: room(),
         }
     }
 
@@ -82,6 +86,9 @@ impl LinkHandler {
             (Ok(ToVerifier::Read(path)), _) => {
                 let router = self.router.clone();
                 answer_later(&self.reads, reply, async move { told(read(router, &path).await) });
+            }
+            (Ok(ToVerifier::Keeper(call)), _) => {
+                answer_later(&self.copies, reply, self.keeper.answer(call));
             }
             (Ok(_), Some(leader)) if self.ledger.is_in_touch() => {
                 let peers = self.peers.clone();

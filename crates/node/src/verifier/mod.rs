@@ -26,7 +26,7 @@ pub use reader::{Alarm, Reader};
 pub use state_machine::StateMachine;
 
 use self::{handler::LinkHandler, network::Verifiers, proposer::Proposer};
-use crate::Trusted;
+use crate::{Trusted, keeper::Keeper};
 
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,7 +59,8 @@ pub async fn run(node: Trusted) -> Result<()> {
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
-    endpoint.serve(Arc::new(LinkHandler::new(&node, proposer.clone(), for_gateways)));
+    let keeper = Keeper::start(&node.data_dir)?;
+    endpoint.serve(Arc::new(LinkHandler::new(&node, proposer.clone(), for_gateways, keeper)));
     tokio::select! {
         never = replica => match never {},
         never = proposer.report_revocations() => never,

@@ -4,7 +4,7 @@
 //! [merged](Answer::merge) in any order, and any copy alone reads as no better than the answer then was.
 
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::Name;
+use hearthmesh_protocol::{Name, PassedCheck};
 use serde::{Deserialize, Serialize};
 
 use super::{receipt_id::Stub, stops::Stop};
@@ -60,6 +60,8 @@ pub struct Answer {
     pub later: Vec<Name>,
     /// The stops that its volunteers had behind them as they joined it.
     pub after_stops: Vec<Stop>,
+    /// Once it has been shown as `checked`. By itself it vouches for nothing.
+    pub passed: Option<Box<PassedCheck>>,
     /// Once this is known, so are all who served it.
     pub ended_ms: Option<u64>,
     /// What audits say of it.
@@ -80,6 +82,7 @@ impl Answer {
         self.stub = self.stub.or(other.stub);
         self.ended_ms = self.ended_ms.or(other.ended_ms);
         self.trust = self.trust.max(other.trust);
+        self.passed = self.passed.take().or_else(|| other.passed.clone());
         self.is_exact |= other.is_exact;
         self.by_gateway |= other.by_gateway;
         self.check = other.check.or(self.check);
@@ -88,7 +91,8 @@ impl Answer {
         unite(&mut self.after_stops, &other.after_stops);
     }
 
-    /// Whether it has what no receipt id holds, and nobody could work out again: a taint or a later route.
+    /// Whether it has what no receipt id holds, and nobody could work out again: a taint, a later route or a
+    /// passed check.
     pub fn has_news(&self) -> bool {
         !Self::default().has_news_of(self)
     }
@@ -96,6 +100,7 @@ impl Answer {
     /// Whether it has all such news that `other` has.
     pub fn has_news_of(&self, other: &Self) -> bool {
         (self.trust == Trust::Tainted || other.trust != Trust::Tainted)
+            && (self.passed.is_some() || other.passed.is_none())
             && other.later.iter().all(|name| self.later.contains(name))
     }
 

@@ -1,11 +1,12 @@
-//! The copies that other nodes keep of a book's *news*: the taints and the later routes, which no
-//! receipt id holds and nobody can work out again. The *keepers* are the other gateways, by their
-//! indices, and the ledger, which has this gateway's own.
+//! The copies that other nodes keep of a book's *news*: the taints, the later routes and the passed
+//! checks, which no receipt id holds and nobody can work out again. The *keepers* are the other
+//! gateways, by their indices; the ledger, which has this gateway's own; and after those the *lone*
+//! ones: each auditor and each verifier by itself.
 //!
 //! Invariants:
-//! - News goes to every keeper, again and again until it is taken.
+//! - News goes to every keeper, again and again until it is taken. The pin holds what the ledger lacks.
 //! - After a start or a loss, the book and each keeper give each other what they lack.
-//! - Until then, of an earlier answer nothing is said but a taint.
+//! - Until enough of them have, of an earlier answer nothing is said but a taint.
 
 use std::{
     collections::BTreeMap,
@@ -13,23 +14,38 @@ use std::{
     time::Duration,
 };
 
+use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::watch,
+    sync::{Mutex, watch},
     time::{sleep, timeout},
 };
 
-use super::{Answer, AnswerBook, Key, SCAN_WAIT_MAX, WAIT_MAX};
+use super::{Answer, AnswerBook, Key, SCAN_WAIT_MAX, Trust, WAIT_MAX};
+use crate::gateway::pin::Pinned;
 
 /// Rows in one message.
 const PAGE_ROWS: usize = 1_024;
+/// As much news as a pin holds.
+pub const UNTOLD_MAX: usize = 1_024;
 const COPY_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// Rows, or the parts of them that are news.
 pub type News = Vec<(Key, Answer)>;
 
-/// Some of what a gateway keeps.
+/// As the ledger, the lone keepers and the pin hold it.
+pub fn as_updates<'a>(news: impl IntoIterator<Item = &'a (Key, Answer)>) -> Vec<AnswerUpdate> {
+    let update = |(key, it): &(Key, Answer)| AnswerUpdate {
+        answer: *key,
+        joined: it.later.clone(),
+        is_tainted: it.trust == Trust::Tainted,
+        passed: it.passed.clone(),
+    };
+    news.into_iter().map(update).collect()
+}
+
+/// Some of what a keeper has.
 #[derive(Serialize, Deserialize)]
 pub struct NewsPage {
     /// Of any gateway's answers.
@@ -40,6 +56,19 @@ pub struct NewsPage {
     pub is_informed: bool,
 }
 
+impl From<Vec<AnswerUpdate>> for NewsPage {
+    fn from(updates: Vec<AnswerUpdate>) -> Self {
+        let next = updates.last().filter(|_| updates.len() >= AnswerUpdates::PAGE);
+        let next = next.map(|it| it.answer);
+        let news =
+            updates.into_iter().map(|AnswerUpdate { answer, joined, is_tainted, passed }| {
+                let trust = if is_tainted { Trust::Tainted } else { Trust::Unsettled };
+                (answer, Answer { later: joined, trust, passed, ..Answer::default() })
+            });
+        Self { news: news.collect(), next, is_informed: true }
+    }
+}
+
 /// How far a keeper's news has come back.
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 enum Heard {
@@ -48,6 +77,7 @@ enum Heard {
     Silent,
     /// It has given all that it has, but may lack what only the ledger was told.
     Uninformed,
+    /// It has no more to give. Of a lone keeper that says nothing about the ledger.
     Informed,
 }
 
@@ -56,6 +86,8 @@ struct Keeper {
     /// So much of the news it has been offered, and so much it has saved.
     tried: u64,
     taken: u64,
+    /// It was so far behind that it may lack any of this much.
+    skipped: u64,
     heard: Heard,
 }
 
@@ -68,14 +100,29 @@ struct State {
 pub struct Copies {
     state: watch::Sender<State>,
     ledger: usize,
-    /// Whether the ledger had all of earlier incarnations' news.
+    /// Where the lone keepers begin.
+    lone: usize,
+    /// Whether the ledger and the pin had all of earlier incarnations' news between them.
     was_told: bool,
+    /// The same, of each other gateway.
+    were_peers_told: bool,
+    /// Held by the one exchange that may have more than a page in memory.
+    exchange: Mutex<()>,
 }
 
 impl Copies {
-    pub fn new((gateway, gateways): (u16, u16), was_told: bool, losses: u64) -> Self {
-        let state = State { keepers: vec![Keeper::default(); gateways.into()], losses };
-        Self { state: watch::Sender::new(state), ledger: gateway.into(), was_told }
+    pub fn new(gateway: u16, (gateways, lone): (u16, u16), pinned: &Pinned) -> Self {
+        let (was_told, were_peers_told) = (pinned.untold.is_some(), pinned.covers_peers);
+        let keepers = vec![Keeper::default(); (gateways + lone).into()];
+        let (state, exchange) = (watch::Sender::new(State { keepers, losses: 0 }), Mutex::new(()));
+        Self {
+            state,
+            ledger: gateway.into(),
+            lone: gateways.into(),
+            was_told,
+            were_peers_told,
+            exchange,
+        }
     }
 
     /// There is more to copy.
@@ -90,11 +137,29 @@ impl Copies {
         });
     }
 
-    /// Whether the ledger has all earlier news, and so much of this incarnation's.
-    pub fn ledger_has(&self, count: u64) -> bool {
-        let State { keepers, .. } = &*self.state.borrow();
-        keepers[self.ledger].taken >= count
-            && (self.was_told || keepers.iter().all(|it| it.heard > Heard::Silent))
+    /// How much of this incarnation's news the ledger has, and each other gateway too if `with_peers`.
+    /// None if they may lack earlier news that is not among the rest.
+    fn told(&self, State { keepers, .. }: &State, with_peers: bool) -> Option<u64> {
+        let (those, were_told) = match with_peers {
+            true => (&keepers[..self.lone], self.were_peers_told),
+            false => (&keepers[self.ledger..=self.ledger], self.was_told),
+        };
+        let has_heard_all = keepers.iter().all(|it| it.heard > Heard::Silent);
+        let is_known = (were_told || has_heard_all) && those.iter().all(|it| it.skipped == 0);
+        those.iter().map(|it| it.taken).min().filter(|_| is_known)
+    }
+
+    /// Returns once every keeper has saved the news with this `count`.
+    pub async fn all_have(&self, count: u64) {
+        let has = |it: &Keeper| it.skipped < count && count <= it.taken;
+        _ = self.state.subscribe().wait_for(|it| it.keepers.iter().all(has)).await;
+    }
+
+    /// Whether what [all had](Self::all_have) before the start is back, even if one has lost its disk.
+    pub fn have_witnessed(&self) -> bool {
+        let heard =
+            self.state.borrow().keepers.iter().filter(|it| it.heard > Heard::Silent).count();
+        heard >= 2 || self.is_informed()
     }
 
     /// Returns once some keeper has saved so much of the news, or none could be reached.
@@ -112,20 +177,43 @@ impl Copies {
     }
 
     fn is_informed(&self) -> bool {
-        self.state.borrow().keepers.iter().any(|it| it.heard == Heard::Informed)
+        self.state.borrow().keepers[..self.lone].iter().any(|it| it.heard == Heard::Informed)
     }
 }
 
 impl AnswerBook {
     /// Whether the news that a disk has lost is back, as far as anybody has it.
     pub(super) fn has_recovered(&self) -> bool {
-        let State { keepers, losses } = &*self.copies.state.borrow();
-        let ledger = keepers[self.copies.ledger];
-        let mut gateways = keepers.iter().enumerate().filter(|(at, _)| *at != self.copies.ledger);
-        let ledger_suffices = self.copies.was_told && ledger.heard == Heard::Informed;
-        let has_heard_all = gateways.all(|(_, it)| it.heard > Heard::Silent)
-            && keepers.iter().any(|it| it.heard == Heard::Informed);
-        *losses == self.database.losses.load(Relaxed) && (ledger_suffices || has_heard_all)
+        let (has_shed, is_informed) = (self.memory.lock().has_shed, self.copies.is_informed());
+        let (copies, state) = (&self.copies, self.copies.state.borrow());
+        let State { keepers, losses } = &*state;
+        let is_heard = |at: usize| at == copies.ledger || keepers[at].heard > Heard::Silent;
+        let has_heard_enough = (0..keepers.len()).all(is_heard)
+            || keepers[copies.ledger].heard == Heard::Informed
+                && copies.told(&state, false).is_some()
+            || (0..copies.lone).all(is_heard) && copies.told(&state, true).is_some();
+        !has_shed
+            && *losses == self.database.losses.load(Relaxed)
+            && is_informed
+            && has_heard_enough
+    }
+
+    /// Puts into `pin` all the news that the ledger may lack, and if there is room what other gateways may.
+    pub(super) fn pin_untold(&self, pin: &mut Pinned) {
+        let untold = |with_peers| {
+            let told = self.copies.told(&self.copies.state.borrow(), with_peers)?;
+            let memory = self.memory.lock();
+            let count = (memory.news_count - told) as usize;
+            let untold = memory.news.range(memory.news.len().saturating_sub(count)..);
+            (count <= UNTOLD_MAX).then(|| as_updates(untold))
+        };
+        let widest = untold(true);
+        (pin.covers_peers, pin.untold) = (widest.is_some(), widest.or_else(|| untold(false)));
+    }
+
+    /// How many there are, the ledger among them.
+    pub fn keepers(&self) -> u16 {
+        self.copies.state.borrow().keepers.len() as u16
     }
 
     /// Gives all news to a `keeper` through `send`, which says whether it was saved. For ever.
@@ -133,13 +221,13 @@ impl AnswerBook {
         let (keeper, mut state) = (usize::from(keeper), self.copies.state.subscribe());
         loop {
             let taken = state.borrow_and_update().keepers[keeper].taken;
-            let (news, end, count) = {
+            let (news, first, end, count) = {
                 let memory = self.memory.lock();
                 let first = memory.news_count - memory.news.len() as u64;
                 let rest = memory.news.range(taken.saturating_sub(first) as usize..);
                 let news: News = rest.take(PAGE_ROWS).cloned().collect();
                 let end = taken.max(first) + news.len() as u64;
-                (news, end, memory.news_count)
+                (news, first, end, memory.news_count)
             };
             if news.is_empty() {
                 _ = state.changed().await;
@@ -149,6 +237,7 @@ impl AnswerBook {
             self.copies.state.send_modify(|State { keepers, .. }| {
                 let it = &mut keepers[keeper];
                 (it.tried, it.taken) = if is_taken { (end, end) } else { (count, taken) };
+                it.skipped = if first > taken { first } else { it.skipped };
             });
             self.drop_taken_news();
             if !is_taken {
@@ -194,8 +283,12 @@ impl AnswerBook {
         fetch: &impl Fn(Key) -> F,
     ) -> Option<Heard> {
         let (mut theirs, mut after, mut is_informed) = (Vec::new(), Some((0, 0)), true);
+        let mut turn = None;
         while let Some(key) = after {
             let page = fetch(key).await?;
+            if turn.is_none() {
+                turn = Some(self.copies.exchange.lock().await);
+            }
             (after, is_informed) = (page.next, is_informed && page.is_informed);
             theirs.extend(page.news);
         }

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -25,9 +25,9 @@ use redb::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{answer::Answer, date_ms};
-use crate::gateway::{
+use crate::{
     checksum::{pack, unpack},
-    pin::Pin,
+    gateway::pin::Pin,
 };
 
 /// An answer's serial, and the incarnation that gave it. So rows are in order of time.
@@ -66,17 +66,29 @@ pub struct Database {
     pub opened_ms: AtomicU64,
     /// How often it was found to have gone back.
     pub losses: AtomicU64,
+    /// Bad news was dropped before it could be written, so the file is whole for nobody.
+    pub is_disowned: AtomicBool,
 }
 
 impl Database {
     pub fn new(dir: &Path, pin: Arc<Pin>, incarnation: u64) -> Self {
-        let (open, head, opened_ms, losses) = Default::default();
-        Self { path: dir.join("book.redb"), pin, incarnation, open, head, opened_ms, losses }
+        let (open, head, opened_ms, losses, is_disowned) = Default::default();
+        Self {
+            path: dir.join("book.redb"),
+            pin,
+            incarnation,
+            open,
+            head,
+            opened_ms,
+            losses,
+            is_disowned,
+        }
     }
 
     /// Whether it has all the bad news that was ever shown of that incarnation's answers. Does not block.
     pub fn is_whole_for(&self, incarnation: u64) -> bool {
-        self.head.lock().as_ref().is_some_and(|head| head.whole_for.contains(&incarnation))
+        !self.is_disowned.load(Relaxed)
+            && self.head.lock().as_ref().is_some_and(|head| head.whole_for.contains(&incarnation))
     }
 
     /// What the pin is to say, if the file is to be believed. Does not block.
@@ -96,6 +108,7 @@ impl Database {
             let transaction = database.begin_write()?;
             let mut head = self.head.lock().clone().unwrap_or_default();
             head.edition += u64::from(has_bad_news);
+            head.whole_for.retain(|_| !self.is_disowned.load(Relaxed));
             insert(&transaction, answers, taints)?;
             transaction.open_table(HEAD)?.insert((), &*pack(&head))?;
             transaction.commit()?;

@@ -11,6 +11,8 @@ use super::{
 
 /// About two minutes' worth at the target's rate, which is how long a full disk costs nothing.
 pub const ANSWERS_IN_MEMORY: usize = 1 << 16;
+/// While the disk is away, so many of them may be kept for their news.
+pub const URGENT_ROWS_MAX: usize = ANSWERS_IN_MEMORY / 4 * 3;
 
 #[derive(Default)]
 pub struct Memory {
@@ -27,6 +29,11 @@ pub struct Memory {
     pub founded_ms: u64,
     /// When a row was last dropped unsaved.
     pub dropped_ms: u64,
+    /// Whether news has been dropped unsaved since the disk last worked.
+    pub has_shed: bool,
+    /// How often a label that the disk may have has been taken back, and that count as of the latest flag.
+    pub retractions: u64,
+    pub flagged_at: u64,
 }
 
 #[derive(Default)]
@@ -40,9 +47,17 @@ pub struct Row {
     pub is_urgent: bool,
     /// The count of all news, as of its own latest.
     pub news_count: u64,
+    /// The same, as of its taint, if this incarnation has spread that.
+    pub taint_count: Option<u64>,
+    /// The count of all retractions, as of its own latest.
+    pub retracted_at: u64,
 }
 
 impl Row {
+    fn is_in_use(&self) -> bool {
+        self.is_whole && self.answer.is_open() || self.check() == Some(Check::Running)
+    }
+
     /// A check ends with a mark.
     pub fn check(&self) -> Option<Check> {
         self.answer.check.filter(|_| self.answer.trust < Trust::Checked)
@@ -67,9 +82,13 @@ impl Memory {
 
     /// Adds bad news to a row.
     pub fn apply(&mut self, key: Key, news: &Answer) -> &mut Row {
-        let row = self.change(key);
+        let is_bad = matches!(news.trust, Trust::Unverified | Trust::Tainted);
+        let retracts = is_bad && self.change(key).answer.trust < news.trust;
+        self.retractions += u64::from(retracts);
+        let (count, row) = (self.retractions, self.change(key));
         row.answer.merge(news);
         row.is_urgent = true;
+        row.retracted_at = if retracts { count } else { row.retracted_at };
         row
     }
 
@@ -78,6 +97,7 @@ impl Memory {
         self.news_count += 1;
         let (count, row) = (self.news_count, self.apply(key, news));
         row.news_count = count;
+        row.taint_count = row.taint_count.or((row.answer.trust == Trust::Tainted).then_some(count));
         let copy = row.answer.to_copy();
         // A node that is so far behind asks for all of it when it starts.
         self.news.drain(..self.news.len().saturating_sub(4 * ANSWERS_IN_MEMORY));
@@ -106,16 +126,26 @@ impl Memory {
     /// The disk has been lost, and is to have again all that is here.
     pub fn note_loss(&mut self, now_ms: u64) {
         self.dropped_ms = self.dropped_ms.max(now_ms);
+        self.news.clone().iter().for_each(|(key, news)| _ = self.apply(*key, news));
         self.unsaved.extend(self.rows.keys());
         self.rows.values_mut().for_each(|row| row.is_urgent |= row.answer.has_news());
     }
 
+    /// Drops the oldest news that a disk which is away has no prospect of taking, and says whether there was any.
+    pub fn shed(&mut self, now_ms: u64) -> bool {
+        let is_held = |row: &Row| row.is_urgent && !row.is_in_use();
+        let excess =
+            self.rows.values().filter(|it| is_held(it)).count().saturating_sub(URGENT_ROWS_MAX);
+        for (key, _) in self.rows.extract_if(.., |_, row| is_held(row)).take(excess) {
+            self.unsaved.remove(&key);
+            (self.has_shed, self.dropped_ms) = (true, self.dropped_ms.max(now_ms));
+        }
+        excess > 0
+    }
+
     /// Drops the oldest rows that can go. One that was never saved then reads as `unverified`.
     pub fn evict(&mut self, now_ms: u64) {
-        let can_go = |_: &Key, row: &mut Row| {
-            let is_open = row.is_whole && row.answer.is_open();
-            !row.is_urgent && !is_open && row.check() != Some(Check::Running)
-        };
+        let can_go = |_: &Key, row: &mut Row| !row.is_urgent && !row.is_in_use();
         let excess = self.rows.len().saturating_sub(ANSWERS_IN_MEMORY);
         for (key, _) in self.rows.extract_if(.., can_go).take(excess) {
             if self.unsaved.remove(&key) {

@@ -6,14 +6,18 @@
 //!
 //! Invariants:
 //! - Opening, marking and closing touch memory only. A disk that is slow or full stops no inference.
-//! - `checked` is said only once it is synced. A taint or a later route is shown only once it is
-//!   synced and another trusted node has a copy, or trying that has failed.
+//! - `checked` is said only once it is synced. It, a taint and a later route are shown only once they
+//!   are synced and another trusted node has a copy, or trying that has failed.
+//! - A label is taken back only once the next start is bound to know: the disk has that, or the pin is
+//!   ahead of the disk, or every keeper has it. Until then nothing is said. A start, for its part, says
+//!   nothing from its disk before it has heard some keepers.
 //! - A disk that may have lost such news vouches for no answer by sampling.
 //! - Only what this incarnation has seen saved is known to be on disk, and a list says since when.
 //! - Of an answer that is only on a disk which cannot be read, nothing is said.
 
 mod answer;
 mod calendar;
+mod checked;
 mod copies;
 mod database;
 mod memory;
@@ -24,23 +28,24 @@ mod stops;
 mod tests;
 
 use std::{
-    collections::HashSet,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 pub use answer::{Answer, Check, Status, Trust};
-pub use copies::{News, NewsPage};
+pub use copies::{News, NewsPage, as_updates};
 pub use database::Key;
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Flag, Name, RoleSecret};
+use hearthmesh_protocol::{Flag, Identity, Name, RoleSecret};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use self::{
     calendar::{Calendars, Dates},
+    checked::CheckKey,
     copies::Copies,
     database::Database,
     memory::{Memory, Row},
@@ -104,6 +109,7 @@ pub struct AnswerBook {
     pub pin: Arc<Pin>,
     /// Who has been stopped.
     pub stops: stops::Stops,
+    check_key: CheckKey,
     incarnation: u64,
     started_ms: u64,
     calendars: Mutex<Calendars>,
@@ -115,34 +121,37 @@ pub struct AnswerBook {
 
 // What happens to answers.
 impl AnswerBook {
-    /// The book in `dir`, of one of so many `gateways`. `incarnation` must be new. Run
+    /// The book in `dir`, with so many gateways and lone `keepers`. `incarnation` must be new. Run
     /// [`keep`](Self::keep) with it, and for each keeper [`copy_to`](Self::copy_to) and
-    /// [`recover_from`](Self::recover_from). Blocks.
+    /// [`recover_from`](Self::recover_from).
     pub fn new(
         (dir, pin): (&Path, Arc<Pin>),
-        secret: &RoleSecret,
-        (gateway, gateways, incarnation): (u16, u16, u64),
+        (secret, identity): (&RoleSecret, &Identity),
+        (gateway, incarnation): (u16, u64),
+        keepers: (u16, u16),
         retention: Duration,
     ) -> Arc<Self> {
         let database = Database::new(dir, pin.clone(), incarnation);
-        let taints = HashSet::from_iter(database.taints().unwrap_or_default());
-        let losses = database.losses.load(Relaxed);
         let (started_ms, pinned_ms) = (date_ms(), pin.at_start.date_ms);
         let calendars = Calendars::new((started_ms, Instant::now()), pinned_ms, retention);
         // If the date has gone back, answers may have been lost that are later than this start.
         let dropped_ms =
             pinned_ms.filter(|it| *it > started_ms).map_or(0, |it| it + PIN_DATE_EVERY_MS);
+        let mut memory = Memory { dropped_ms, ..Memory::default() };
+        let untold = NewsPage::from(pin.at_start.untold.clone().unwrap_or_default());
+        untold.news.iter().for_each(|(key, news)| memory.spread(*key, news));
         Arc::new(Self {
             gateway,
             retention,
             key: ReceiptKey::new(secret),
             stops: Default::default(),
+            check_key: CheckKey::new(identity),
             incarnation,
             started_ms,
             calendars: Mutex::new(calendars),
-            saving: Saving::new(taints.len(), losses),
-            copies: Copies::new((gateway, gateways), pin.at_start.is_told, losses),
-            memory: Mutex::new(Memory { taints, dropped_ms, ..Memory::default() }),
+            saving: Saving::new(),
+            copies: Copies::new(gateway, keepers, &pin.at_start),
+            memory: Mutex::new(memory),
             database,
             pin,
         })
@@ -206,6 +215,9 @@ impl AnswerBook {
             row.answer.trust < Trust::Unverified && !(row.is_whole && row.answer.is_open());
         row.is_urgent |= trust == Trust::Unverified && may_be_vouched_for;
         match trust {
+            Trust::Unverified if !row.is_whole || row.answer.trust == Trust::Settled => {
+                memory.apply(key, &Answer { trust, ..Answer::default() });
+            }
             Trust::Unsettled | Trust::Settled | Trust::Checked
                 if row.is_whole && row.answer.is_open() => {}
             Trust::Checked => row.has_passed = true,
@@ -259,6 +271,8 @@ impl AnswerBook {
         let before = memory.taints.len();
         memory.taints.extend(flags);
         if memory.taints.len() > before {
+            memory.retractions += 1;
+            memory.flagged_at = memory.retractions;
             self.saving.urgent.notify_one();
         }
     }
@@ -288,7 +302,7 @@ impl AnswerBook {
     }
 
     /// What this gateway knows of any gateway's answer, fit to be shown. None for one of its own of
-    /// which its disk or another node may know better.
+    /// which its disk or another node may know better, and for what a kill could take back.
     pub async fn look_up(self: &Arc<Self>, stub: &Stub) -> Option<Known> {
         let (key, is_own) = (stub.key(), stub.gateway == self.gateway);
         let has_asked = !is_own || self.gave(stub) || self.copies.have_been_asked().await;
@@ -301,9 +315,14 @@ impl AnswerBook {
         let is_sure = is_whole
             || has_asked
                 && saved.is_some()
+                && (self.gave(stub) || self.copies.have_witnessed())
                 && (self.database.is_whole_for(stub.incarnation) || self.has_recovered());
         let mut all = saved.into_iter().flatten().next().unwrap_or_default();
         [answer, self.memory.lock().recall(key).0].iter().for_each(|it| all.merge(it));
+        if is_own {
+            self.check_key.restore(stub, &mut all);
+            self.check_key.news_of(stub, &all).inspect(|news| self.tell(key, news));
+        }
         let (was_told, own_status) = (all.trust == Trust::Tainted, all.status(self.gave(stub)));
         let known = self.describe(stub, (all, is_whole));
         if known.status == Status::Tainted && !was_told {
@@ -320,17 +339,19 @@ impl AnswerBook {
         if is_doubted || self.awaits(key) > secured {
             self.secure(key).await;
         }
-        (is_sure || !is_own || known.status >= Status::Expired).then_some(known)
+        let is_known = is_sure || !is_own || known.status >= Status::Expired;
+        (is_known && self.will_last(stub).await).then_some(known)
     }
 
     /// What is to be shown of an answer, given what is `known` elsewhere and the verdicts that are known here.
-    pub async fn judge(&self, stub: &Stub, mut known: Known) -> Known {
+    pub async fn judge(&self, stub: &Stub, mut known: Known) -> Option<Known> {
         if known.status != Status::Tainted && self.is_tainted_by_verdict(stub, &known) {
             known.status = Status::Tainted;
             self.tell_taint(stub, &known);
             self.secure(stub.key()).await;
+            self.will_last(stub).await.then_some(())?;
         }
-        known
+        Some(known)
     }
 
     /// A verdict's taint goes into the answer's own row as it is first shown, and so stands by itself.
@@ -355,6 +376,25 @@ impl AnswerBook {
             tokio::join!(saved, self.copies.await_copy(count));
         }
         (count, awaits_disk)
+    }
+
+    /// Whether the next start is bound to know all that has been taken back of an answer, or is within a moment.
+    async fn will_last(&self, stub: &Stub) -> bool {
+        let is_flagged = !self.flags_of(&Vec::from_iter(stub.route())).is_empty();
+        let (due, taint_count) = {
+            let memory = self.memory.lock();
+            let Some(row) = memory.rows.get(&stub.key()) else { return true };
+            let flagged_at = if is_flagged { memory.flagged_at } else { u64::MAX };
+            (row.retracted_at.min(flagged_at), row.taint_count)
+        };
+        let lasts = async {
+            tokio::select! {
+                biased;
+                () = self.saving.covers(due) => {}
+                () = self.copies.all_have(taint_count.unwrap_or(u64::MAX)) => {}
+            }
+        };
+        timeout(WAIT_MAX, lasts).await.is_ok()
     }
 
     /// The earliest `limit` of the tainted answers that `user` began to get here from `from_ms` on, if
@@ -387,6 +427,9 @@ impl AnswerBook {
         untold.for_each(|(stub, known, _)| self.tell_taint(stub, known));
         if let Some(latest) = listed.iter().map(|it| it.0.key()).max_by_key(|it| self.awaits(*it)) {
             self.secure(latest).await;
+        }
+        for (stub, ..) in &listed {
+            self.will_last(stub).await.then_some(())?;
         }
         Some(listed.into_iter().map(|(stub, known, _)| (stub, known)).collect())
     }

@@ -4,11 +4,15 @@
 //! - A disk that hangs holds two threads that write and [`READERS_MAX`] that read, and no caller for
 //!   longer than its limit.
 //! - While bad news may be shown that such a disk lacks, the pin is ahead of it.
+//! - A retraction is [covered](Saving::covers) once the disk has it, or the pin is ahead of the disk.
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{
+            AtomicBool,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
     time::{Duration, Instant},
 };
@@ -18,21 +22,26 @@ use futures::future::OptionFuture;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::{Notify, Semaphore, watch},
-    task::spawn_blocking,
+    task::{JoinHandle, spawn_blocking},
     time::timeout,
 };
 
-use super::{AnswerBook, WAIT_MAX, receipt_id::SERIALS_PER_MS};
+use super::{AnswerBook, WAIT_MAX, memory::Memory, receipt_id::SERIALS_PER_MS};
 
 /// What a crash can cost: so much of the answers turn `unverified`, and drop out of lists.
 const SAVE_EVERY: Duration = Duration::from_millis(500);
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 const FIRST_TIDY_AFTER: Duration = Duration::from_secs(600);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
+/// A gateway starts without a disk that takes longer.
+const LOAD_WAIT_MAX: Duration = Duration::from_secs(3);
 pub const READERS_MAX: usize = 8;
 pub const PIN_DATE_EVERY_MS: u64 = 60_000;
 
 pub struct Saving {
+    /// Whether the flags that the disk had at the start have been read.
+    is_loaded: AtomicBool,
+    covered: watch::Sender<u64>,
     /// Held while writing: how many of the verdicts' taints are on disk, and after how many losses.
     written: Mutex<(usize, u64)>,
     rounds: watch::Sender<Rounds>,
@@ -52,11 +61,19 @@ struct Rounds {
 }
 
 impl Saving {
-    pub fn new(taints_saved: usize, losses: u64) -> Self {
-        let (written, readers) =
-            ((taints_saved, losses).into(), Semaphore::new(READERS_MAX).into());
-        let (rounds, urgent, is_overdue) = Default::default();
-        Self { written, rounds, urgent, readers, is_overdue }
+    pub fn new() -> Self {
+        let readers = Semaphore::new(READERS_MAX).into();
+        let (is_loaded, covered, written, rounds, urgent, is_overdue) = Default::default();
+        Self { is_loaded, covered, written, rounds, urgent, readers, is_overdue }
+    }
+
+    /// Returns once no start can find a whole disk that lacks any of so many retractions.
+    pub async fn covers(&self, count: u64) {
+        _ = self.covered.subscribe().wait_for(|it| *it >= count).await;
+    }
+
+    fn cover(&self, count: u64) {
+        self.covered.send_if_modified(|it| std::mem::replace(it, count.max(*it)) < count);
     }
 
     fn is_hung(&self) -> bool {
@@ -65,6 +82,25 @@ impl Saving {
 }
 
 impl AnswerBook {
+    /// Opens its file, unless that takes too long. Nothing is read from it or written before that is done.
+    pub async fn await_disk(self: &Arc<Self>) {
+        self.read_disk(LOAD_WAIT_MAX, |_| Ok(())).await;
+    }
+
+    /// Blocks.
+    pub(super) fn load(&self) -> Result<()> {
+        let is_loaded = &self.saving.is_loaded;
+        let written = (!is_loaded.load(Acquire)).then(|| self.saving.written.lock());
+        if let Some(mut written) = written.filter(|_| !is_loaded.load(Acquire)) {
+            let taints = self.database.taints()?;
+            *written = (taints.len(), self.database.losses.load(Relaxed));
+            self.memory.lock().taints.extend(taints);
+            self.copies.note_loss(written.1);
+            is_loaded.store(true, Release);
+        }
+        Ok(())
+    }
+
     /// Saves and tidies the book, for ever.
     pub async fn keep(self: Arc<Self>) {
         // The date may be wrong at a start, and is then soon set right.
@@ -78,12 +114,12 @@ impl AnswerBook {
                     book.tidy();
                 }
             });
-            let (began, mut owning_up) = (Instant::now(), None);
+            let (began, mut owning_up) = (Instant::now(), None::<JoinHandle<()>>);
             while timeout(SAVE_EVERY, &mut chores).await.is_err() {
                 let mut memory = self.memory.lock();
-                memory.evict(self.now_ms());
+                self.make_room(&mut memory, self.saving.is_hung());
                 // Well before a look-up would stop waiting for the disk.
-                if owning_up.is_none()
+                if owning_up.as_ref().is_none_or(JoinHandle::is_finished)
                     && began.elapsed() >= WAIT_MAX / 2
                     && (began.elapsed() >= HUNG_AFTER - WAIT_MAX || memory.has_urgent_row())
                 {
@@ -96,18 +132,29 @@ impl AnswerBook {
         }
     }
 
+    fn make_room(&self, memory: &mut Memory, is_disk_away: bool) {
+        if is_disk_away && memory.shed(self.now_ms()) {
+            self.database.is_disowned.store(true, Relaxed);
+        }
+        memory.evict(self.now_ms());
+    }
+
     /// Puts the pin ahead of the disk, even if the write that is under way should end. Blocks.
     fn own_up(&self) {
-        self.pin.update(|pin| {
+        let retractions = self.memory.lock().retractions;
+        let is_pinned = self.pin.update(|pin| {
             self.saving.is_overdue.store(true, Relaxed);
-            (pin.edition, pin.is_told) = (self.database.edition().map(|it| it + 2), false);
+            pin.edition = self.database.edition().map(|it| it + 2);
+            self.pin_untold(pin);
         });
+        self.saving.cover(if is_pinned { retractions } else { 0 });
     }
 
     /// Writes and syncs what has changed, and then the pin. Blocks.
     pub(super) fn save(&self) {
-        let (taints_saved, losses) = &mut *self.saving.written.lock();
         self.saving.rounds.send_modify(|it| it.began = Some(Instant::now()));
+        let loaded = self.load();
+        let (taints_saved, losses) = &mut *self.saving.written.lock();
         let mut memory = self.memory.lock();
         if std::mem::replace(losses, self.database.losses.load(Relaxed)) != *losses {
             *taints_saved = 0;
@@ -120,17 +167,17 @@ impl AnswerBook {
         let is_new = memory.taints.len() != *taints_saved;
         let taints: Vec<_> = memory.taints.iter().filter(|_| is_new).cloned().collect();
         let has_bad_news = is_new || memory.has_urgent_row();
-        let is_told = self.copies.ledger_has(memory.news_count);
+        let retractions = memory.retractions;
         let written = MutexGuard::unlocked(&mut memory, || {
-            let written = match answers.is_empty() && taints.is_empty() {
+            let written = loaded.and_then(|()| match answers.is_empty() && taints.is_empty() {
                 true => Ok(()),
                 false => self.database.write(&answers, &taints, has_bad_news),
-            };
-            self.pin.update(|pin| {
+            });
+            let is_pinned = self.pin.update(|pin| {
                 let is_overdue = self.saving.is_overdue.load(Relaxed);
                 let lacks = u64::from(is_overdue || has_bad_news && written.is_err());
                 pin.edition = self.database.edition().map(|edition| edition + lacks);
-                pin.is_told = is_told && !is_overdue;
+                self.pin_untold(pin);
                 // Not on a full disk, where trying would cost the whole pin.
                 let date_ms = self.dates().lasting_ms;
                 let is_due = pin.date_ms.is_none_or(|it| it.abs_diff(date_ms) >= PIN_DATE_EVERY_MS);
@@ -138,13 +185,16 @@ impl AnswerBook {
                     pin.date_ms = Some(date_ms);
                 }
             });
+            self.saving.cover(if is_pinned || written.is_ok() { retractions } else { 0 });
             written
         });
         if written.is_ok() {
             *taints_saved = taints.len().max(*taints_saved);
             answers.iter().for_each(|(key, answer)| memory.note_saved(*key, answer));
+            // Now there is room for what the keepers have of that.
+            self.database.losses.fetch_add(std::mem::take(&mut memory.has_shed).into(), Relaxed);
         }
-        memory.evict(self.now_ms());
+        self.make_room(&mut memory, written.is_err());
         drop(memory);
         if let (false, Err(error)) = (self.saving.rounds.borrow().has_failed, &written) {
             tracing::error!(%error, "cannot save the answer book; free some disk before a restart");
@@ -178,7 +228,7 @@ impl AnswerBook {
     ) -> Option<T> {
         let (book, readers) = (self.clone(), self.saving.readers.clone());
         let turn = timeout(limit, readers.acquire_owned()).await.ok()?;
-        let reading = spawn_blocking(move || (read(&book), turn).0);
+        let reading = spawn_blocking(move || (book.load().and_then(|()| read(&book)), turn).0);
         timeout(limit, reading).await.ok()?.ok()?.ok()
     }
 

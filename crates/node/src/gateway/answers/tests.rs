@@ -7,7 +7,11 @@ use hearthmesh_protocol::{Identity, Stage};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 
-use super::{memory::ANSWERS_IN_MEMORY, saving::READERS_MAX, *};
+use super::{
+    memory::{ANSWERS_IN_MEMORY, URGENT_ROWS_MAX},
+    saving::READERS_MAX,
+    *,
+};
 
 const FILE: &str = "book.redb";
 const PIN: &str = "pin";
@@ -15,6 +19,8 @@ const ADA: UserId = UserId(1);
 const HOUR: Duration = Duration::from_secs(3600);
 const LEDGER: u16 = 0;
 const PEER: u16 = 1;
+/// With an auditor and a lone verifier.
+const ALL: [u16; 4] = [LEDGER, PEER, 2, 3];
 
 /// Nothing saves it but the test, and what is shown.
 fn start(dir: &Path, retention: Duration) -> Arc<AnswerBook> {
@@ -22,8 +28,19 @@ fn start(dir: &Path, retention: Duration) -> Arc<AnswerBook> {
 }
 
 fn start_as(gateway: u16, dir: &Path, retention: Duration) -> Arc<AnswerBook> {
+    start_with((gateway, 0), dir, retention)
+}
+
+fn start_with((gateway, lone): (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
     let disk = (dir, Pin::open(dir.join(PIN)));
-    AnswerBook::new(disk, &RoleSecret([7; 32]), (gateway, 2, rand::random()), retention)
+    let keys = (&RoleSecret([7; 32]), &Identity::from_seed([gateway as u8; 32]));
+    let book = AnswerBook::new(disk, keys, (gateway, rand::random()), (2, lone), retention);
+    _ = book.load();
+    book
+}
+
+fn start_among_all(dir: &Path) -> Arc<AnswerBook> {
+    start_with((0, 2), dir, HOUR)
 }
 
 /// A folder with copies of these `files`.
@@ -44,21 +61,40 @@ fn go_back(dir: &TempDir, earlier: &Path) -> Arc<AnswerBook> {
     start(earlier, HOUR)
 }
 
-/// What the ledger and the peer keep. None for one that cannot be reached.
-struct Keepers([Option<RefCell<News>>; 2]);
+/// What each keeps. None for one that cannot be reached.
+struct Keepers([Option<RefCell<News>>; 4]);
 
 impl Keepers {
     fn up(up: &[u16]) -> Self {
-        Self([LEDGER, PEER].map(|it| up.contains(&it).then(RefCell::default)))
+        Self(ALL.map(|it| up.contains(&it).then(RefCell::default)))
     }
 
     fn only(&self, keeper: u16) -> Self {
-        Self([LEDGER, PEER].map(|it| self.0[usize::from(it)].clone().filter(|_| it == keeper)))
+        self.those(|it| it == keeper)
+    }
+
+    fn those(&self, is_up: impl Fn(u16) -> bool) -> Self {
+        Self(ALL.map(|it| self.0[usize::from(it)].clone().filter(|_| is_up(it))))
+    }
+
+    /// Those that were away are back, with nothing.
+    fn with_the_rest(&self) -> Self {
+        Self(self.0.clone().map(|it| it.or(Some(RefCell::default()))))
     }
 
     /// Does `work`, while the book saves when it is asked to, and deals with these.
     fn run<T>(&self, book: &Arc<AnswerBook>, work: impl Future<Output = T>) -> T {
-        let keepers = [LEDGER, PEER].map(async |keeper| {
+        self.run_with(true, book, work)
+    }
+
+    /// Unless it `can_save`, neither its disk nor its pin changes, and waiting takes no time.
+    fn run_with<T>(
+        &self,
+        can_save: bool,
+        book: &Arc<AnswerBook>,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let keepers = (0..book.keepers()).map(async |keeper| {
             let kept = self.0[usize::from(keeper)].as_ref();
             let send = async |news| kept.map(|it| it.borrow_mut().extend(news)).is_some();
             let page = |news| NewsPage { news, next: None, is_informed: true };
@@ -68,16 +104,21 @@ impl Keepers {
         let saves = async {
             loop {
                 book.saving.urgent.notified().await;
-                book.save();
+                can_save.then(|| book.save());
             }
         };
-        Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
-            tokio::select! {
-                biased;
-                done = work => done,
-                _ = async { tokio::join!(join_all(keepers), saves) } => unreachable!(),
-            }
-        })
+        Builder::new_current_thread()
+            .enable_time()
+            .start_paused(!can_save)
+            .build()
+            .unwrap()
+            .block_on(async {
+                tokio::select! {
+                    biased;
+                    done = work => done,
+                    _ = async { tokio::join!(join_all(keepers), saves) } => unreachable!(),
+                }
+            })
     }
 
     fn status(&self, book: &Arc<AnswerBook>, stub: &Stub) -> Option<Status> {
@@ -402,7 +443,7 @@ fn a_disk_that_has_gone_back_never_vouches_again_though_nobody_has_its_bad_news(
         book.mark(stub.serial, Trust::Settled);
         book.save();
         let disk = copy(&dir, &[FILE]);
-        assert_eq!(nobody.status(&restart(&dir, HOUR), &stub), Some(Status::Audited));
+        assert_eq!(restart(&dir, HOUR).status(&stub), Status::Audited);
         book.mark(stub.serial, bad_news);
         assert_ne!(nobody.status(&book, &stub), Some(Status::Audited));
 
@@ -432,17 +473,100 @@ fn the_result_of_a_check_is_on_disk_before_it_is_shown() {
     assert_eq!(stubs.map(|it| book.known(&it).unwrap().check), [None, failed, cut_short]);
 }
 
-/// Bug 214.
+/// An answer that moved and has ended, with its gateway and all keepers in step.
+fn settled_among_all(dir: &TempDir) -> (Arc<AnswerBook>, Stub, Keepers) {
+    let (book, keepers) = (start_among_all(dir.path()), Keepers::up(&ALL));
+    let stub = moved(&book, &[2, 1]);
+    book.note_exact(stub.serial);
+    book.close(stub.serial, true);
+    book.mark(stub.serial, Trust::Settled);
+    keepers.run(&book, async { tokio::join!(book.copies.all_have(2), book.tainted(ADA, 0, 9)) });
+    book.save();
+    (book, stub, keepers)
+}
+
 #[test]
-#[should_panic(expected = "the check is lost")]
-fn known_issue_checked_does_not_outlive_its_gateways_disk() {
-    let (dir, keepers) = (tempdir().unwrap(), Keepers::up(&[LEDGER, PEER]));
-    let book = start(dir.path(), HOUR);
-    let stub = answer(&book, 0);
+fn what_was_shown_outlives_disk_and_pin_at_any_one_keeper_and_nothing_less_is_said_meanwhile() {
+    for (keeper, trust) in
+        ALL.into_iter().flat_map(|it| [(it, Trust::Checked), (it, Trust::Tainted)])
+    {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        let (old, keepers) = (copy(&dir, &[FILE]), keepers.only(keeper));
+        book.mark(stub.serial, trust);
+        let shown = keepers.run(&book, book.look_up(&stub)).unwrap();
+        assert!(shown.status >= Status::Checked);
+        for disk in [old, copy(&dir, &[])] {
+            // Whoever reaches the ledger reaches a verifier.
+            let others = Keepers::up(&ALL).those(|it| it != keeper && (keeper, it) != (LEDGER, 3));
+            assert_eq!(others.status(&start_among_all(&disk), &stub), None);
+            let book = start_among_all(&disk);
+            let said = keepers.with_the_rest().run(&book, book.look_up(&stub)).unwrap();
+            assert_eq!((said.status, &said.later), (shown.status, &shown.later));
+            assert!(trust == Trust::Tainted || said == shown);
+            book.flag(pipeline(1)[2]);
+            assert_eq!(keepers.status(&book, &stub), Some(Status::Tainted));
+        }
+    }
+}
+
+#[test]
+fn no_other_node_can_make_an_answer_checked() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    let other = answer(&book, 0);
     book.mark(stub.serial, Trust::Checked);
     assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
-    let book = go_back(&dir, &copy(&dir, &[]));
-    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked), "the check is lost");
+    let own = book.memory.lock().recall(stub.key()).0;
+    let unsigned = Answer { passed: None, ..own.clone() };
+    let peers = start_as(1, &copy(&dir, &[]), HOUR).check_key.news_of(&stub, &unsigned).unwrap();
+    let shorter = Answer { later: own.later[..1].into(), ..own.clone() };
+    for (stub, copied) in [(stub, unsigned), (stub, peers), (stub, shorter), (other, own)] {
+        let keepers = Keepers(ALL.map(|_| Some(vec![(stub.key(), copied.to_copy())].into())));
+        let book = start_among_all(&copy(&dir, &[]));
+        assert_eq!(keepers.status(&book, &stub), Some(Status::Unverified));
+    }
+}
+
+#[test]
+fn the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do() {
+    for reached in [&[][..], &[PEER]] {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        let other = answer(&book, 0);
+        book.mark(stub.serial, Trust::Tainted);
+        assert_eq!(Keepers::up(reached).status(&book, &stub), Some(Status::Tainted));
+        let (book, ledger) = (start_among_all(&copy(&dir, &[PIN])), keepers.only(LEDGER));
+        let said = [stub, other].map(|it| ledger.status(&book, &it));
+        assert_eq!(said, [Some(Status::Tainted), Some(Status::Unverified)]);
+    }
+}
+
+#[test]
+fn a_peer_that_missed_a_taint_does_not_stand_in_for_the_ledger() {
+    for (more, expected) in [(0, Some(Status::Tainted)), (copies::UNTOLD_MAX, None)] {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        book.mark(stub.serial, Trust::Tainted);
+        (0..more).for_each(|_| _ = moved(&book, &[1]));
+        assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
+        book.save();
+        assert_eq!(
+            keepers.only(PEER).status(&start_among_all(&copy(&dir, &[PIN])), &stub),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_pin_that_cannot_hold_all_that_the_ledger_lacks_sends_a_start_to_every_keeper() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    book.mark(stub.serial, Trust::Tainted);
+    (0..copies::UNTOLD_MAX).for_each(|_| _ = moved(&book, &[1]));
+    assert_eq!(keepers.only(3).status(&book, &stub), Some(Status::Tainted));
+    let book = start_among_all(&copy(&dir, &[PIN]));
+    assert_eq!(keepers.those(|it| it != 3).status(&book, &stub), None);
 }
 
 #[test]
@@ -547,19 +671,84 @@ fn bad_news_that_was_shown_while_the_disk_hung_is_not_vouched_against_after_a_ki
     }
 }
 
-/// Bug 210. The disk and the pin are just as a crash would leave them if there had been no taint.
 #[test]
-#[should_panic(expected = "it is vouched for again")]
-fn known_issue_a_taint_that_neither_disk_nor_pin_nor_keeper_could_take_is_lost_in_a_kill() {
-    let (dir, nobody) = (tempdir().unwrap(), Keepers::up(&[]));
-    let book = start(dir.path(), HOUR);
-    let stub = answer(&book, 0);
-    book.mark(stub.serial, Trust::Settled);
+fn while_disk_and_pin_hang_a_label_is_taken_back_only_if_no_start_can_miss_that() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    let said =
+        |keepers: &Keepers| keepers.run_with(false, &book, book.look_up(&stub)).map(|it| it.status);
+    book.mark(stub.serial, Trust::Unverified);
+    assert_eq!(said(&keepers), None);
+    book.flag(pipeline(0)[0]);
+    assert_eq!(said(&Keepers::up(&[])), None);
+    let keepers = keepers.those(|it| it != 3);
+    assert_eq!(said(&keepers), None);
+    assert_eq!(keepers.run_with(false, &book, book.judge(&stub, Known::default())), None);
+    let keepers = keepers.with_the_rest();
+    assert_eq!(said(&keepers), Some(Status::Tainted));
+
+    // It is killed. Any of them may then be away, and any one may have lost its disk.
+    for (up, emptied) in (0..16).flat_map(|up| [2, 3].map(|it| (up, it))) {
+        let reached =
+            keepers.those(|it| it != emptied).with_the_rest().those(|it| up >> it & 1 == 1);
+        let said = reached.status(&start_among_all(&copy(&dir, &[FILE, PIN])), &stub);
+        assert_eq!(said, (up & !(1 << emptied) != 0).then_some(Status::Tainted), "{up:04b}");
+    }
+}
+
+#[test]
+fn a_flag_that_the_disk_had_before_it_hung_taints_with_no_keeper() {
+    let dir = tempdir().unwrap();
+    let (book, stub, _) = settled_among_all(&dir);
+    book.flag(pipeline(0)[0]);
     book.save();
-    let frozen = copy(&dir, &[FILE, PIN]);
-    book.mark(stub.serial, Trust::Tainted);
-    assert_eq!(nobody.status(&book, &stub), Some(Status::Tainted));
-    assert_ne!(start(&frozen, HOUR).status(&stub), Status::Audited, "it is vouched for again");
+    let said = Keepers::up(&[]).run_with(false, &book, book.look_up(&stub));
+    assert_eq!(said.unwrap().status, Status::Tainted);
+}
+
+#[test]
+fn flags_on_a_disk_that_was_away_at_the_start_count_once_it_is_back() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    book.flag(pipeline(0)[0]);
+    book.save();
+    let disk = copy(&dir, &[PIN]);
+    fs::create_dir(disk.join(FILE)).unwrap();
+    let book = start_among_all(&disk);
+    fs::remove_dir(disk.join(FILE)).unwrap();
+    fs::copy(dir.path().join(FILE), disk.join(FILE)).unwrap();
+    assert_eq!(keepers.status(&book, &stub), Some(Status::Tainted));
+}
+
+#[test]
+fn news_that_a_disk_never_takes_fills_no_memory_and_comes_back_from_the_keepers() {
+    let dir = tempdir().unwrap();
+    let (earlier, first, keepers) = settled_among_all(&dir);
+    let unseen = answer(&earlier, 0);
+    earlier.mark(unseen.serial, Trust::Settled);
+    earlier.save();
+    let disk = copy(&dir, &[PIN]);
+    fs::create_dir(disk.join(FILE)).unwrap();
+    let book = start_among_all(&disk);
+    let bad = |trust| Answer { trust, ..Answer::default() };
+    book.tell(first.key(), &bad(Trust::Tainted));
+    book.memory.lock().apply(unseen.key(), &bad(Trust::Unverified));
+    keepers.run_with(false, &book, book.copies.all_have(1));
+    let stubs: Vec<_> = (0..ANSWERS_IN_MEMORY + 9).map(|_| answer(&book, 0)).collect();
+    stubs.iter().for_each(|it| _ = book.memory.lock().apply(it.key(), &bad(Trust::Unverified)));
+    let fresh = answer(&book, 0);
+    book.save();
+    assert_eq!(book.memory.lock().rows.len(), URGENT_ROWS_MAX + 1);
+    assert_eq!(book.status(&fresh), Status::Audited);
+
+    fs::remove_dir(disk.join(FILE)).unwrap();
+    fs::copy(dir.path().join(FILE), disk.join(FILE)).unwrap();
+    (0..2).for_each(|_| book.save());
+    let expected = [Some(Status::Tainted), Some(Status::Unverified)];
+    assert_eq!([first, unseen].map(|it| keepers.status(&book, &it)), expected);
+    drop(book);
+    let book = start_among_all(&disk);
+    assert_eq!([first, unseen].map(|it| keepers.status(&book, &it)), expected);
 }
 
 #[test]

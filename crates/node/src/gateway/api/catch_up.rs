@@ -15,8 +15,8 @@ use axum::{
 };
 use futures::future::join_all;
 use hearthmesh_protocol::{
-    AnswerUpdate, AnswerUpdates, Notice, Report, Roster, Serial, Signature, Standing, decode,
-    encode,
+    AnswerUpdate, Notice, Report, Roster, Serial, Signature, Standing, decode,
+    encode, message::ToKeeper,
 };
 use tokio::{
     task::spawn_blocking,
@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     gateway::{
-        answers::{Answer, Key, News, NewsPage, Trust},
+        answers::{Key, News, NewsPage, as_updates},
         date_ms,
         pin::Pinned,
     },
@@ -44,6 +44,8 @@ const FIRST_ASK_WAIT: Duration = Duration::from_millis(1_500);
 /// The ledger's word is better, and mostly comes within this.
 const LEDGER_FIRST: Duration = Duration::from_millis(300);
 const ASK_WAIT: Duration = Duration::from_secs(8);
+/// A look-up may be waiting for an auditor or a verifier.
+const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const PIN_EVERY: Duration = Duration::from_millis(100);
 
@@ -73,15 +75,24 @@ impl Peers {
     /// Catches up, and keeps the book's copies, for ever.
     pub async fn keep(self: Arc<Self>) {
         let this = &self;
-        let keepers = (0..self.gateways).map(async |keeper| {
+        let keepers = (0..self.book.keepers()).map(async |keeper| {
             let is_ledger = keeper == this.book.gateway;
-            let send = async |news| match is_ledger {
-                true => this.tell_ledger(news).await,
-                false => this.ask(keeper, Question::Keep(news)).await == Some(true),
+            let lone = keeper.checked_sub(this.gateways).map(usize::from);
+            let send = async |news| match lone {
+                Some(at) => {
+                    let call = ToKeeper::Keep(as_updates(&news), this.book.recent_from());
+                    this.core.ask_keeper(at, call, KEEPER_WAIT).await.is_some()
+                }
+                None if is_ledger => this.tell_ledger(news).await,
+                None => this.ask(keeper, Question::Keep(news)).await == Some(true),
             };
-            let fetch = async |after| match is_ledger {
-                true => this.ask_ledger(after).await,
-                false => this.ask(keeper, Question::News(after)).await,
+            let fetch = async |after| match lone {
+                Some(at) => {
+                    let limit = if after == (0, 0) { KEEPER_WAIT } else { ASK_WAIT };
+                    this.core.ask_keeper(at, ToKeeper::Page(after), limit).await.map(NewsPage::from)
+                }
+                None if is_ledger => this.ask_ledger(after).await,
+                None => this.ask(keeper, Question::News(after)).await,
             };
             tokio::join!(this.book.copy_to(keeper, send), this.book.recover_from(keeper, fetch))
         });
@@ -175,12 +186,7 @@ impl Peers {
     }
 
     async fn tell_ledger(&self, news: News) -> bool {
-        let updates = news.into_iter().map(|(answer, Answer { later, trust, .. })| AnswerUpdate {
-            answer,
-            joined: later,
-            is_tainted: trust == Trust::Tainted,
-        });
-        let report = Report::AnswerUpdates(updates.collect(), self.book.recent_from());
+        let report = Report::AnswerUpdates(as_updates(&news), self.book.recent_from());
         self.core.ledger.submit(report).await.is_ok()
     }
 
@@ -191,12 +197,6 @@ impl Peers {
         let (updates, founded_ms): (Vec<AnswerUpdate>, Option<u64>) = decode(&page.body).ok()?;
         // A pool that has had no volunteer yet has given no answer yet.
         self.book.note_founding(founded_ms.unwrap_or(asked_ms));
-        let next = updates.last().filter(|_| updates.len() >= AnswerUpdates::PAGE);
-        let next = next.map(|it| it.answer);
-        let news = updates.into_iter().map(|AnswerUpdate { answer, joined, is_tainted }| {
-            let trust = if is_tainted { Trust::Tainted } else { Trust::Unsettled };
-            (answer, Answer { later: joined, trust, ..Answer::default() })
-        });
-        Some(NewsPage { news: news.collect(), next, is_informed: true })
+        Some(updates.into())
     }
 }

@@ -247,7 +247,7 @@ impl Peers {
                 current |= self.heed(&view.value) && view.current;
             }
         }
-        let value = self.book.judge(&stub, known).await;
+        let value = self.book.judge(&stub, known).await?;
         (is_sure || value.status >= Status::Expired).then_some(View { value, current })
     }
 }

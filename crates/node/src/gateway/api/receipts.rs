@@ -80,7 +80,10 @@ pub(super) async fn await_check(api: &Arc<Api>, stub: Stub) -> Value {
     }
     // The ledger may hold a verdict that this gateway has yet to hear of.
     let view = api.peers.status(stub).await;
-    view.map_or(Value::Null, |view| describe(api, &stub, &view)["check"].take())
+    view.map_or_else(
+        || failure(CheckError::Unsaved),
+        |view| describe(api, &stub, &view)["check"].take(),
+    )
 }
 
 #[derive(Deserialize)]
@@ -140,10 +143,14 @@ fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
 
 fn silent(stub: &Stub) -> Problem {
     Problem::unavailable(format!(
-        "gateway {} gave this answer and cannot be reached, or cannot yet be sure of it; nobody on its \
-         first route is known to be flagged, but treat it as unverified for now",
+        "gateway {} gave this answer and cannot be reached, or cannot yet be sure of it; do not \
+         rely on the answer for now",
         stub.gateway,
     ))
+}
+
+fn failure(why: CheckError) -> Value {
+    json!({ "state": "failed", "reason": why.to_string() })
 }
 
 fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
@@ -152,7 +159,7 @@ fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
         _ if matches!(view.value.status, Status::Checked | Status::Tainted) => None,
         None => None,
         Some(Check::Running) => Some(json!({ "state": "running" })),
-        Some(Check::Failed(why)) => Some(json!({ "state": "failed", "reason": why.to_string() })),
+        Some(Check::Failed(why)) => Some(failure(why)),
     };
     let flags = api.book.flags_of(&route);
     let flagged: Vec<_> =

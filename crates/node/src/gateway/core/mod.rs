@@ -28,7 +28,8 @@ use futures::{StreamExt, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Digest, Member, PublicKey, Roster, RosterUpdate, Standing, encode, message::ToGateway,
+    AnswerUpdate, Digest, Member, PublicKey, Roster, RosterUpdate, Standing, decode, encode,
+    message::{ToAuditor, ToGateway, ToKeeper, ToVerifier},
 };
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
@@ -65,6 +66,8 @@ pub(super) struct Gateway {
     recent: Mutex<RecentInputs>,
     endpoint: Endpoint,
     gateways: Vec<Client>,
+    /// The auditors, and then the verifiers.
+    lone_keepers: Vec<Client>,
 }
 
 impl Gateway {
@@ -84,6 +87,10 @@ impl Gateway {
             canaries: Canaries::new(core.clone(), canary_share, completions)?,
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),
+            lone_keepers: [Role::Auditor, Role::Verifier]
+                .into_iter()
+                .flat_map(|role| Client::all(&endpoint, &core.node, role))
+                .collect(),
             endpoint,
             core,
         });
@@ -240,6 +247,20 @@ impl Gateway {
     ) -> Option<Bytes> {
         let peer = self.gateways.get(usize::from(gateway))?;
         peer.call(encode(&ToGateway::Question(question)), limit).await
+    }
+
+    /// Calls an auditor or a verifier, counted in that order, about the copies that it keeps.
+    pub(super) async fn ask_keeper(
+        &self,
+        at: usize,
+        call: ToKeeper,
+        limit: Duration,
+    ) -> Option<Vec<AnswerUpdate>> {
+        let message = match at < self.core.node.pool.auditors.len() {
+            true => encode(&ToAuditor::Keeper(call)),
+            false => encode(&ToVerifier::Keeper(call)),
+        };
+        decode(&self.lone_keepers.get(at)?.call(message, limit).await?).ok()?
     }
 
     /// While there is no lease: takes a peer's `later` roster, and the flags that only the answer book has.

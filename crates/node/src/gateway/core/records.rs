@@ -333,7 +333,7 @@ impl Drop for Draft<'_> {
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::RoleSecret;
+    use hearthmesh_protocol::{Identity, RoleSecret};
 
     use super::*;
     use crate::gateway::pin::Pin;
@@ -342,7 +342,13 @@ mod tests {
     fn a_taint_reaches_the_later_turns_on_its_caches_whether_or_not_they_have_ended() {
         let dir = tempfile::tempdir().unwrap();
         let disk = (dir.path(), Pin::open(dir.path().join("pin")));
-        let book = AnswerBook::new(disk, &RoleSecret([7; 32]), (0, 1, 1), Duration::MAX);
+        let book = AnswerBook::new(
+            disk,
+            (&RoleSecret([7; 32]), &Identity::generate()),
+            (0, 1),
+            (1, 0),
+            Duration::MAX,
+        );
         let (mut records, listener) =
             (Records::new(book), tokio::sync::mpsc::unbounded_channel().0);
         let (own, other) = (Transcript::default(), Transcript::default());
