@@ -6,7 +6,7 @@
 
 **Fix.** A check that has passed takes effect when it is synced. If it cannot be, the receipt's `check` says so.
 
-**Test.** `test_what_a_check_found_outlives_a_kill_at_that_moment` in `tests/test_gateway_disks.py`, and `the_result_of_a_check_is_on_disk_before_it_is_shown` in `crates/node/src/gateway/answers/tests.rs`.
+**Test.** `test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk` in `tests/test_gateway_disks.py`, and `the_result_of_a_check_is_on_disk_before_it_is_shown` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** A check takes a sync longer, and none ends in `checked` while the disk is full.
 

@@ -1,10 +1,11 @@
-# Bug 214: `checked` is lost with its gateway's disk
+# Bug 214: `checked` was lost with its gateway's disk
 
-**How it shows.** After a lost disk, a `checked` answer reads `unverified`. On a disk from before the check, it may read `audited`. Neither says more than is true.
+**How it showed.** After a lost disk, a `checked` answer read `unverified`.
 
-**Cause.** Other nodes keep only bad news, so that no other gateway's word can vouch for an answer.
+**Cause.** Other nodes kept only bad news, so that no other gateway's word could vouch for an answer.
 
-**Open, and not tried.** A fix would copy `checked` to the ledger and the other gateways, with a MAC that only the answer's own gateway can make.
-Until then a user of a language model can have the answer [compared](../docs/using.md#compare-an-old-answer) with the reference.
+**Fix.** As `checked` is first shown, it is copied [as a taint is](bug-05-a-taint-lived-on-one-disk.md), with a MAC over the answer's name and whole route. The MAC's key comes of the gateway's own node key, so nobody else can make one.
 
-**Test.** `known_issue_checked_does_not_outlive_its_gateways_disk` in `crates/node/src/gateway/answers/tests.rs`.
+**Test.** `test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk` in `tests/test_gateway_disks.py`; `what_was_shown_outlives_disk_and_pin_at_any_one_keeper_and_nothing_less_is_said_meanwhile` and `no_other_node_can_make_an_answer_checked` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Cost.** The first look at a passed check waits for one more sync and a copy. A gateway that has a new key *and* has lost its disk believes no copy from before, since a thief could have made it.

@@ -6,7 +6,17 @@
 - 2 of 47,983 look-ups got 503, ten seconds after their gateway came back with a damaged disk. Its only peer was having its key replaced. Both were answered later.
 - 1 of 3,709 requests found the port closed, 2.3 s after its gateway was started on a disk that was still hung.
 
-**Cause.** Not established. For the first, `has_recovered` in `answers/copies.rs` takes the ledger's word alone only if the pin says that the ledger had been told all; otherwise it waits for a peer.
-If that is it, the 503 is the truth. In the second the gateway had probably not finished starting, which the check does not allow for.
+**Cause.** Both symptoms have been reproduced on purpose. The record itself does not show the pin, so that these were its causes is inferred.
 
-**Open.** The checks are unchanged, and no test shows it: a gateway that simply loses its disk while its peer is down answers at once.
+- After a loss, the ledger's word was enough only if the pin said that the ledger had been told everything. It said no whenever any news was on its way, and then all earlier receipts waited for the peer.
+- A start wrote to the answer book before it took its port.
+
+**Fix.**
+
+- The pin holds the news that the ledger lacks, so the two together are enough.
+- The port is taken first, and a start waits 3 s at most for the book. Nothing is read from the book or written to it before its flags are loaded.
+
+**Test.** `test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all` and `test_a_gateway_that_starts_on_a_hung_disk_serves` in `tests/test_gateway_disks.py`;
+`the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Cost.** The pin can grow to some 100 kB, and its format has changed. A gateway still has to read its key, its model and its roster in order to start.
