@@ -9,14 +9,14 @@
 **Cause.** Both symptoms have been reproduced on purpose. The record itself does not show the pin, so that these were its causes is inferred.
 
 - After a loss, the ledger's word was enough only if the pin said that the ledger had been told everything. It said no whenever any news was on its way, and then all earlier receipts waited for the peer.
-- A start wrote to the answer book before it took its port.
+- A start read the weights, and wrote to the answer book, before it took its port.
 
 **Fix.**
 
 - The pin holds the news that the ledger lacks, so the two together are enough.
-- The port is taken first, and a start waits 3 s at most for the book. Nothing is read from the book or written to it before its flags are loaded.
+- The port is taken first, so a request waits for the weights. A start waits 3 s at most for the book. Nothing is read from the book or written to it before its flags are loaded.
 
-**Test.** `test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all` and `test_a_gateway_that_starts_on_a_hung_disk_serves` in `tests/test_gateway_disks.py`;
-`the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do` in `crates/node/src/gateway/answers/tests.rs`.
+**Test.** `test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all` and `test_a_request_waits_for_a_gateway_that_starts_on_a_hung_disk` in `tests/test_gateway_disks.py`;
+`the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do` and `a_start_goes_on_without_a_book_that_hangs` in `crates/node/src/gateway/answers/tests.rs`.
 
-**Cost.** The pin can grow to some 100 kB, and its format has changed. A gateway still has to read its key, its model and its roster in order to start.
+**Cost.** The pin can grow to some 100 kB, and its format has changed. While a gateway reads its weights, a call to it waits and is no longer refused. It cannot take its port before it has read its key and the pool file.

@@ -1,11 +1,14 @@
 """A gateway that comes back catches up before it answers, and takes back nothing that it has shown."""
 
+import contextlib
 import shutil
+import socket
 import struct
 import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 from common import ROOT, eventually, fetch, normal
@@ -93,42 +96,50 @@ def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
         assert first_word(pool.gateways[1], spoilt)["status"] == "tainted"
 
 
-@pytest.fixture(scope="module", params=["pin", "auditor:0", "verifier:2", "nobody"])
-def after_a_lone_loss(request, tmp_path_factory):
-    """What is said of a taint that neither a gateway nor a majority could be given, once the disk has gone back and only one other holder is left."""
+@pytest.fixture(scope="module")
+def lone_loss(tmp_path_factory):
+    """Goes back to a taint that neither a gateway nor a majority could be given. Of its other holders just one is left, and the owner's disk is lost."""
     with Pool.up(tmp_path_factory.mktemp("lone"), POOL + "pipelines = 1") as pool:
-        spoilt, _ = taint_in_an_outage(pool, PEER)
+        answers, trusted = taint_in_an_outage(pool, PEER), [OWNER, PEER, "auditor:0", *pool.named("verifier")]
         copies = {name: Path(pool.nodes[name]["data_dir"], "answer-updates") for name in ("auditor:0", "verifier:2")}
         eventually(lambda: len({frozenset(it.read_text().split() if it.exists() else ()) for it in copies.values()}) == 1, "neither lags")
-        pool.kill(OWNER, *copies)
-        for holder, file in (copies | {"pin": pool.files / "keys/gateway-0.pin"}).items():
-            if holder != request.param:
-                file.unlink(missing_ok=True)
-        come_back(pool, "old")
-        pool.restart(*MAJORITY, *copies)
-        pool.start(PEER)
-        yield request.param, first_word(pool.gateways[0], spoilt), pool.gateways[0].get("/v1/tainted")
+        pool.kill(*trusted)
+        folders = [pool.files / "keys", *(pool.nodes[name]["data_dir"] for name in trusted)]
+        for folder in folders:
+            shutil.copytree(folder, f"{folder}.then")
+
+        def replay(left, how, *away):
+            pool.kill(*trusted)
+            for folder in folders:
+                shutil.rmtree(folder)
+                shutil.copytree(f"{folder}.then", folder)
+            for holder, file in (copies | {"pin": pool.files / "keys/gateway-0.pin"}).items():
+                if holder != left:
+                    file.unlink(missing_ok=True)
+            come_back(pool, how)
+            for name in set(trusted) - {OWNER, *away}:
+                pool.start(name)
+            return [first_word(pool.gateways[0], it) for it in answers], pool.gateways[0].get("/v1/tainted")
+        yield replay
 
 
-def test_a_taint_that_is_lost_with_its_only_disk_leaves_nothing_vouched_for(after_a_lone_loss):
-    _, said, listed = after_a_lone_loss
+def test_a_taint_that_is_lost_with_its_only_disk_leaves_nothing_vouched_for(lone_loss):
+    (said, _), listed = lone_loss(None, "old")
     assert said["status"] in ("tainted", "unverified") and not said["route_complete"] and not listed["complete"]
 
 
-def test_a_taint_outlives_its_disk_in_any_one_other_place(after_a_lone_loss, request):
-    holder, said, _ = after_a_lone_loss
-    if holder == "nobody":
-        request.applymarker(pytest.mark.xfail(strict=True, reason="bug 5: no other trusted node has a copy, and the pin is lost too"))
+NOWHERE = pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="bug 5: no other trusted node has a copy, and the pin is lost too"))
+
+
+@pytest.mark.parametrize("holder", ["pin", "auditor:0", "verifier:2", NOWHERE])
+def test_a_taint_outlives_its_disk_in_any_one_other_place(lone_loss, holder):
+    (said, _), _ = lone_loss(holder, "old")
     assert said["status"] == "tainted"
 
 
-def test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all(tmp_path):
-    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        spoilt, other = taint_in_an_outage(pool)
-        pool.kill(OWNER, PEER, "auditor:0")
-        pool.restart(*MAJORITY)
-        come_back(pool, "damaged")
-        assert [first_word(pool.gateways[0], it)["status"] for it in (spoilt, other)] == ["tainted", "unverified"]
+def test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all(lone_loss):
+    said, _ = lone_loss("pin", "damaged", PEER, "auditor:0")
+    assert [it["status"] for it in said] == ["tainted", "unverified"]
 
 
 def hanging_disks(pool):
@@ -163,16 +174,20 @@ def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start
         assert first_word(owner, other)["status"] in ("audited", "unverified")
 
 
-def test_a_gateway_that_starts_on_a_hung_disk_serves(tmp_path):
+def test_a_request_waits_for_a_gateway_that_starts_on_a_hung_disk(tmp_path):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        owner, hang = pool.gateways[0], hanging_disks(pool)
-        earlier, _ = settled_answers(pool)
+        hang, url = hanging_disks(pool), urlsplit(pool.url)
         hang(True)
-        come_back(pool, "same")
-        eventually(lambda: owner.call("POST", INFER, json=request_for(normal(1))), "it serves")
-        assert owner.call("GET", f"/v1/receipts/{earlier['receipt']}").status_code == 503
-        hang(False)
-        assert first_word(owner, earlier)["status"] == "audited"
+        pool.kill(OWNER)
+        pool.start(OWNER)
+
+        def connect():
+            with contextlib.suppress(ConnectionRefusedError):
+                return socket.create_connection((url.hostname, url.port), 60)
+        with eventually(connect, "its port is open") as user:
+            user.sendall(b"GET /healthz HTTP/1.1\r\nHost: gateway\r\n\r\n")
+            hang(False)
+            assert user.makefile().readline().split()[1] == "200"
 
 
 def test_in_an_outage_a_gateway_serves_on_a_peers_roster_or_a_good_disk_and_else_refuses(tmp_path):

@@ -127,6 +127,15 @@ pub struct TrustedArgs {
 
 impl TrustedArgs {
     pub fn load(&self, role: Role) -> Result<Trusted> {
+        Ok(self.load_after(role, |_| Ok(()))?.0)
+    }
+
+    /// The same, but `first` is given the HTTP address before the weights are read.
+    pub fn load_after<T>(
+        &self,
+        role: Role,
+        first: impl FnOnce(SocketAddr) -> Result<T>,
+    ) -> Result<(Trusted, T)> {
         let pool = self.public.load()?;
         let [seed, secret] = read_secrets(&self.key).context("give --key this node's key file")?;
         let identity = Identity::from_seed(seed);
@@ -140,6 +149,7 @@ impl TrustedArgs {
         ensure!(listen != http, "links and HTTP cannot share {http}; give each its own port");
         disk::claim(&self.data_dir)?;
         disk::make_private(&self.data_dir);
+        let first = first(http)?;
         // A restore replaces a verifier's folder.
         let revoked = match role {
             Role::Verifier => self.key.with_extension("revoked"),
@@ -151,7 +161,7 @@ impl TrustedArgs {
         let certificate = self.certificate(&peer.url)?;
         let data_dir = self.data_dir.clone();
         let pool = Arc::clone(&*SignedPool::try_from(pool.text)?);
-        Ok(Trusted {
+        let node = Trusted {
             keyring: Keyring::with_revocations(
                 pool.clone(),
                 Some(self.public.pool.clone()),
@@ -167,7 +177,8 @@ impl TrustedArgs {
             certificate,
             data_dir,
             wire: self.wire.clone(),
-        })
+        };
+        Ok((node, first))
     }
 
     fn certificate(&self, url: &str) -> Result<Option<Certificate>> {

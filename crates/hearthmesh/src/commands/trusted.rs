@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::{auditor, gateway, operator::Role, verifier};
+use hearthmesh_node::{auditor, gateway, http, operator::Role, verifier};
 use hearthmesh_protocol::{Stage, StageSet};
 
 use super::{Outcome, run_node};
@@ -33,7 +33,8 @@ pub struct GatewayArgs {
 
 pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     ensure!((0.0..=1.0).contains(&args.canary_share), "--canary-share must be from 0 to 1");
-    let node = args.node.load(Role::Gateway)?;
+    // A user who comes while the weights are being read, from a disk that may hang, waits for that.
+    let (node, port) = args.node.load_after(Role::Gateway, http::reserve)?;
     // Without canaries it keeps none of them until it has a hit to confirm, and stops if it then cannot read that one.
     if let Some(language) = node.model.language() {
         let each = language.manifest().stages.iter().try_for_each(|it| language.file(it).map(drop));
@@ -46,7 +47,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     run_node(
         args.threads,
         gateway::run(
-            node,
+            (node, port),
             Duration::from_secs(args.retention_s),
             (args.canary_share, corpus),
             args.guess_above_ms.map(Duration::from_millis),

@@ -21,11 +21,12 @@ use hearthmesh_transport::{Config, Endpoint};
 use self::{answers::AnswerBook, core::Gateway, language::Completions, pin::Pin};
 use crate::{Trusted, date_ms, http};
 
-/// Runs a gateway until it cannot listen. Receipts can be looked up for `retention`. Canaries take the
+/// Runs a gateway, on the HTTP `port` that was reserved for it, until it cannot listen.
+/// Receipts can be looked up for `retention`. Canaries take the
 /// place of a `canary_share` of sessions, and a language model's take their words from `corpus`, or
 /// else from the built-in one. Its next tokens are guessed on routes whose round trip is at least `guess_above`.
 pub async fn run(
-    node: Trusted,
+    (node, port): (Trusted, std::net::TcpListener),
     retention: Duration,
     (canary_share, corpus): (f64, Option<String>),
     guess_above: Option<Duration>,
@@ -43,8 +44,6 @@ pub async fn run(
     let frame_limit_bytes = node.links().frame_limit_bytes.max(node.pool.max_findings_bytes());
     let endpoint = Endpoint::bind(Config { queue_bytes, frame_limit_bytes, ..node.links() }).await;
     let endpoint = endpoint.with_context(|| format!("cannot listen on {}", node.listen))?;
-
-    let listener = http::bind(&node)?;
 
     let (incarnation, pool) = (rand::random(), &node.pool);
     let book = AnswerBook::new(
@@ -70,5 +69,6 @@ pub async fn run(
     tokio::spawn(api.feed.clone().keep());
     scopeguard::defer!(gateway.ledger.flush());
 
-    http::serve_on(listener, &node, api::router(api, completions)).await
+    http::serve_on(tokio::net::TcpListener::from_std(port)?, &node, api::router(api, completions))
+        .await
 }

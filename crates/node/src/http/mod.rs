@@ -13,6 +13,6 @@ pub use client::{get, get_from, is_unavailable, put};
 pub use long_bodies::{LazyJson, hold_until_read};
 pub use monitor::{Monitored, Registry, monitoring, publish};
 pub use problem::{Path, Problem, Query, bearer, invited, operator_only};
-pub use server::{Excess, KEPT_OPEN_MAX, bind, keep_open, no_such_method, serve, serve_on};
+pub use server::{Excess, KEPT_OPEN_MAX, keep_open, no_such_method, reserve, serve, serve_on};
 pub use shared_reads::SharedReads;
 pub use tls::Certificate;

@@ -8,6 +8,7 @@
 
 use std::{
     convert::Infallible,
+    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -33,7 +34,7 @@ use hyper::{
 use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     time::{Instant, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
@@ -87,22 +88,23 @@ struct Connection {
 
 /// Serves `router` at the node's HTTP address. Ends only if it cannot listen there.
 pub async fn serve(node: &Trusted, router: Router) -> Result<()> {
-    serve_on(bind(node)?, node, router).await
+    serve_on(bind(node.http)?, node, router).await
 }
 
-/// Takes the node's HTTP port. Connections then wait for [`serve_on`].
-pub fn bind(node: &Trusted) -> Result<tokio::net::TcpListener> {
-    listen(node.http).with_context(|| {
-        format!("cannot serve HTTP at {}; free that port, or give --http another", node.http)
+fn bind(address: SocketAddr) -> Result<TcpListener> {
+    listen(address).with_context(|| {
+        format!("cannot serve HTTP at {address}; free that port, or give --http another")
     })
 }
 
+/// Takes a port before there is a runtime. Connections then wait for [`serve_on`].
+pub fn reserve(address: SocketAddr) -> Result<std::net::TcpListener> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    runtime.block_on(async { Ok(bind(address)?.into_std()?) })
+}
+
 /// As [`serve`], on a port that is already taken.
-pub async fn serve_on(
-    listener: tokio::net::TcpListener,
-    node: &Trusted,
-    router: Router,
-) -> Result<()> {
+pub async fn serve_on(listener: TcpListener, node: &Trusted, router: Router) -> Result<()> {
     tracing::info!(address = %node.http, tls = node.certificate.is_some(), "serving HTTP");
 
     // Giving the state now builds each route once, not for each request.

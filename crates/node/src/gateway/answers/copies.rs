@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates};
+use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, encode};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, watch},
@@ -211,6 +211,16 @@ impl AnswerBook {
         (pin.covers_peers, pin.untold) = (widest.is_some(), widest.or_else(|| untold(false)));
     }
 
+    /// Masks `news` for a lone keeper, or unmasks it. What that one changes or makes up is then about an
+    /// incarnation that never was.
+    pub fn toggle_mask(&self, news: &mut News) {
+        for piece in news {
+            let update = AnswerUpdate { answer: (piece.0.0, 0), ..as_updates([&*piece]).remove(0) };
+            let mac = blake3::keyed_hash(&self.mask_key, &encode(&update));
+            piece.0.1 ^= u64::from_le_bytes(mac.as_bytes().as_chunks().0[0]);
+        }
+    }
+
     /// How many there are, the ledger among them.
     pub fn keepers(&self) -> u16 {
         self.copies.state.borrow().keepers.len() as u16
@@ -303,10 +313,12 @@ impl AnswerBook {
         let mut memory = self.memory.lock();
         for (key, [mut own, theirs]) in both {
             let (is_lacking, is_unshared) = (!own.has_news_of(&theirs), !theirs.has_news_of(&own));
+            // Only gateways keep that, and no list can have the answer without it.
+            let lacks_stub = own.stub.is_none() && theirs.stub.is_some();
             own.merge(&theirs);
             if self.is_recent(key) && (is_lacking || is_unshared) {
                 memory.spread(key, &own);
-            } else if is_lacking {
+            } else if is_lacking || lacks_stub {
                 // It may only seem old, and nobody is asked twice.
                 memory.apply(key, &own);
             }

@@ -110,6 +110,7 @@ pub struct AnswerBook {
     /// Who has been stopped.
     pub stops: stops::Stops,
     check_key: CheckKey,
+    mask_key: [u8; 32],
     incarnation: u64,
     started_ms: u64,
     calendars: Mutex<Calendars>,
@@ -146,6 +147,7 @@ impl AnswerBook {
             key: ReceiptKey::new(secret),
             stops: Default::default(),
             check_key: CheckKey::new(identity),
+            mask_key: secret.derive("hearthmesh lone copies"),
             incarnation,
             started_ms,
             calendars: Mutex::new(calendars),

@@ -31,12 +31,16 @@ fn start_as(gateway: u16, dir: &Path, retention: Duration) -> Arc<AnswerBook> {
     start_with((gateway, 0), dir, retention)
 }
 
-fn start_with((gateway, lone): (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
-    let disk = (dir, Pin::open(dir.join(PIN)));
-    let keys = (&RoleSecret([7; 32]), &Identity::from_seed([gateway as u8; 32]));
-    let book = AnswerBook::new(disk, keys, (gateway, rand::random()), (2, lone), retention);
+fn start_with(seats: (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
+    let book = unopened(seats, dir, retention);
     _ = book.load();
     book
+}
+
+fn unopened((gateway, lone): (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
+    let disk = (dir, Pin::open(dir.join(PIN)));
+    let keys = (&RoleSecret([7; 32]), &Identity::from_seed([gateway as u8; 32]));
+    AnswerBook::new(disk, keys, (gateway, rand::random()), (2, lone), retention)
 }
 
 fn start_among_all(dir: &Path) -> Arc<AnswerBook> {
@@ -505,7 +509,7 @@ fn what_was_shown_outlives_disk_and_pin_at_any_one_keeper_and_nothing_less_is_sa
             assert_eq!((said.status, &said.later), (shown.status, &shown.later));
             assert!(trust == Trust::Tainted || said == shown);
             book.flag(pipeline(1)[2]);
-            assert_eq!(keepers.status(&book, &stub), Some(Status::Tainted));
+            assert_eq!(book.status(&stub), Status::Tainted);
         }
     }
 }
@@ -526,6 +530,33 @@ fn no_other_node_can_make_an_answer_checked() {
         let book = start_among_all(&copy(&dir, &[]));
         assert_eq!(keepers.status(&book, &stub), Some(Status::Unverified));
     }
+}
+
+#[test]
+fn a_lone_keeper_can_neither_make_a_copy_up_nor_change_one() {
+    let dir = tempdir().unwrap();
+    let (book, stub, _) = settled_among_all(&dir);
+    let later = Answer { later: pipeline(3).into(), ..Answer::default() };
+    let taint = Answer { trust: Trust::Tainted, ..later.clone() };
+    let mut news = vec![(stub.key(), later.clone())];
+    book.toggle_mask(&mut news);
+    news.extend([(news[0].0, taint.clone()), (stub.key(), taint)]);
+    let mut news = NewsPage::from(as_updates(&news)).news;
+    book.toggle_mask(&mut news);
+    news.retain(|(key, _)| *key == stub.key());
+    assert_eq!(news, [(stub.key(), later)]);
+}
+
+#[test]
+fn a_start_goes_on_without_a_book_that_hangs() {
+    let dir = tempdir().unwrap();
+    let (book, runtime) = (
+        unopened((0, 0), dir.path(), HOUR),
+        Builder::new_current_thread().enable_time().build().unwrap(),
+    );
+    let _hang = book.database.hang();
+    runtime.block_on(book.await_disk());
+    assert_eq!(runtime.block_on(book.label(answer(&book, 0))), Status::Audited);
 }
 
 #[test]

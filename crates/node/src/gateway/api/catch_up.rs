@@ -15,8 +15,8 @@ use axum::{
 };
 use futures::future::join_all;
 use hearthmesh_protocol::{
-    AnswerUpdate, Notice, Report, Roster, Serial, Signature, Standing, decode,
-    encode, message::ToKeeper,
+    AnswerUpdate, Notice, Report, Roster, Serial, Signature, Standing, decode, encode,
+    message::ToKeeper,
 };
 use tokio::{
     task::spawn_blocking,
@@ -78,8 +78,9 @@ impl Peers {
         let keepers = (0..self.book.keepers()).map(async |keeper| {
             let is_ledger = keeper == this.book.gateway;
             let lone = keeper.checked_sub(this.gateways).map(usize::from);
-            let send = async |news| match lone {
+            let send = async |mut news| match lone {
                 Some(at) => {
+                    this.book.toggle_mask(&mut news);
                     let call = ToKeeper::Keep(as_updates(&news), this.book.recent_from());
                     this.core.ask_keeper(at, call, KEEPER_WAIT).await.is_some()
                 }
@@ -89,7 +90,11 @@ impl Peers {
             let fetch = async |after| match lone {
                 Some(at) => {
                     let limit = if after == (0, 0) { KEEPER_WAIT } else { ASK_WAIT };
-                    this.core.ask_keeper(at, ToKeeper::Page(after), limit).await.map(NewsPage::from)
+                    let mut page = NewsPage::from(
+                        this.core.ask_keeper(at, ToKeeper::Page(after), limit).await?,
+                    );
+                    this.book.toggle_mask(&mut page.news);
+                    Some(page)
                 }
                 None if is_ledger => this.ask_ledger(after).await,
                 None => this.ask(keeper, Question::News(after)).await,
