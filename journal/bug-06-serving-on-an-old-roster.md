@@ -8,6 +8,7 @@
 Otherwise requests and `/readyz` get a 503 that says why. Without a majority it also heeds flags that it has read but that its roster does not yet show.
 
 **Test.** `test_in_an_outage_a_gateway_serves_on_a_peers_roster_or_a_good_disk_and_else_refuses` in `tests/test_gateway_disks.py`.
+The case `record_old_disk_revives_revoked_token` revokes by a call that is gone. `test_an_old_disk_in_an_outage_…` in `tests/test_old_and_flipped_disks.py` is its copy, with `hearthmesh revoke`.
 
 **Cost.** The pin follows a flag or a revocation by some 100 ms, and a disk that is lost within that time is not known to lack it.
 With an old or empty disk, no majority and no peer, it refuses. A start in an outage takes up to 2 s longer if a peer is silent.

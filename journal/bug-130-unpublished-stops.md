@@ -1,13 +1,19 @@
-# 130. No stop is published as a verdict
+# 130. No stop was published as a verdict
 
 **Seen** by reading. The ledger is to publish a stop, without blame. It did so only for far and diluted hits, [which now convict](bug-29-far-inputs.md).
-A withholding pair or a pusher inside the bound is stopped, and `/v1/verdicts` never said so. So nothing makes a verdict of kind `stopped` any more, though readers still know the kind.
+A withholding pair or a pusher inside the bound was stopped, and `/v1/verdicts` never said so.
 
-**Still open** (`known_issue_130_…` in `crates/judge/tests/judge/silence.rs`). A withholder's stop is in the roster, and [bears on past answers](bug-08-stop-and-past-answers.md).
-It rests on a gateway's word, so to publish it as it is would let a stolen gateway key put verdicts on anybody. Auditors would have to sign for silence as they do for hits. That was not built.
+**Tried, and taken back.** The judge published stops on the gateways' reports. `no_batch_stops_the_judge_or_flags_anybody_without_signatures` then failed, and rightly: a gateway's word alone made verdicts.
 
-**Tried, and taken back.** The judge published a stop when a tensor stayed away for good, and at a pusher's second term, at most 16 times for each volunteer.
-`no_batch_stops_the_judge_or_flags_anybody_without_signatures` then failed, and rightly: a gateway's word alone made verdicts. Nor would an auditor's signature on silence be enough by itself,
-since a stolen gateway key can have it ask for a hop that nobody need keep any more.
+**Fix.** A stop is published once an auditor has signed for it, on a hop that the volunteer signed (`crates/judge/src/stops.rs`):
 
-No verdict taints a span of time now, so `taints_from_ms` and `taints_until_ms` are deleted, with the checks of them.
+- a withholder's, once in each term, when a tensor has stayed away for good. The auditor signs that it asked, and was shown nothing;
+- a pusher's, in each term in `exact` that follows another. The auditor signs that it served in `exact`. A first term is not published, since honest volunteers serve one now and then.
+
+**Test.** `a_withholders_stop_…` and `a_pushers_stop_…` in `crates/judge/tests/judge/vetting.rs`, `what_bears_on_a_stop_…` in `crates/node/tests/auditor.rs`, and `tests/test_stops.py`.
+The test that failed before now also sends `Withheld` reports and forged signatures.
+
+**What the signature does not do.** A gateway's thief can really put a volunteer in quarantine, and then get a true signature: it asks for a hop that nobody need keep any more, or for one in `exact`.
+So it can have a stop published, which is no blame and taints nothing. Each volunteer gets at most 16, so that it cannot fill the ledger.
+
+**Cost.** Two honest neighbours that lose their disks together are published as stopped. A signature for each hop that is not shown, or is in `exact` in a quarantine. Findings and the judge's state have changed.

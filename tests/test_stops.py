@@ -28,6 +28,8 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
         is_vouched_for = lambda answer: gateway.status(answer) in ("audited", "checked")
         eventually(lambda: not any(map(is_vouched_for, wrong)), "no wrong answer is vouched for")
         assert "tainted" not in map(gateway.status, right)
+        eventually(lambda: pool.verdicts() == {"s1-0": "stopped", "s2-0": "stopped"}, "the ledger publishes both stops")
+        assert {name for it in wrong for name in gateway.get(f"/v1/receipts/{it['receipt']}")["flagged"]} == set()
 
         pool.kill("gateway:0")
         pool.restart("gateway:0")

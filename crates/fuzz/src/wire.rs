@@ -139,8 +139,15 @@ fn to_gateway() -> Decoder {
 
 fn to_auditor() -> Decoder {
     let (all, input, dithers) = (StageSet::first(8), Some(tensor(Element::F32)), vec![1; 8]);
-    let scope =
-        Scope { hops: all, openers: all, due: true, patient: true, answer: true, user: Some(1) };
+    let scope = Scope {
+        hops: all,
+        openers: all,
+        due: true,
+        patient: true,
+        answer: true,
+        witness: true,
+        user: Some(1),
+    };
     let part = Part { stages: 2..5, baton: vec![7; 40].into() };
     let job =
         AuditJob { trail: trail(), dithers, scope, part, answer_from: 0, input, output: None };

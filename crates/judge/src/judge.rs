@@ -135,6 +135,7 @@ impl Judge {
         }
         self.act_on_signs();
         self.give_places();
+        self.publish_stops(&mut verdicts);
         self.records.close(|id, orders| self.membership.set_orders(id, orders));
         verdicts
     }
@@ -232,6 +233,9 @@ impl Judge {
         self.tally.clean_hops += 1;
         record.clean_hops += 1;
         let is_exact = audit.exact.contains(stage) || record.signs.is_exact();
+        if audit.findings.is_witnessed(stage) {
+            record.quarantine.handle_witnessed();
+        }
         record.quarantine.serve(audit, is_exact);
         if !is_exact {
             record.signs.observe(audit, stage, reading, &self.budget);
@@ -275,7 +279,9 @@ impl Judge {
         }
         for stage in silent.iter() {
             if let Some(record) = self.records.get_mut(audit.route[stage.position()]) {
-                record.quarantine.handle_unopened(audit.request);
+                let is_witnessed = audit.findings.is_witnessed(stage)
+                    && !audit.findings.recomputed().contains(stage);
+                record.quarantine.handle_unopened(audit.request, is_witnessed);
             }
         }
     }
@@ -310,6 +316,14 @@ impl Judge {
         for (id, has_place) in places::deal(queue.collect(), self.membership.roster()) {
             let Some(record) = self.records.get_mut(id) else { continue };
             record.quarantine.handle_place(has_place, now);
+        }
+    }
+
+    fn publish_stops(&mut self, verdicts: &mut Vec<Verdict>) {
+        for id in Vec::from_iter(self.records.open().map(|(id, _)| id)) {
+            if self.records.get_mut(id).is_some_and(|it| it.quarantine.stops.poll()) {
+                verdicts.extend(self.verdict(VerdictKind::Stopped, id, Run::default()));
+            }
         }
     }
 

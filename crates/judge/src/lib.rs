@@ -19,6 +19,7 @@ mod places;
 mod profile;
 mod quarantine;
 mod record;
+mod stops;
 mod vetting;
 mod watch;
 

@@ -8,7 +8,11 @@
 use hearthmesh_protocol::{Audit, Cause, Orders, RequestId};
 use serde::{Deserialize, Serialize};
 
-use crate::{UNSETTLED_MAX, coverage::PROMISED_REQUESTS};
+use crate::{
+    UNSETTLED_MAX,
+    coverage::PROMISED_REQUESTS,
+    stops::{Stop, Stops},
+};
 
 /// A first term, and a case after its last hit. Audits reach the ledger out of order, so it allows
 /// for as many as can be unsettled on top of what promise 2 asks.
@@ -40,6 +44,7 @@ pub(crate) struct Quarantine {
     has_withheld: bool,
     case: Option<Case>,
     term: Option<Term>,
+    pub stops: Stops,
 }
 
 /// Hits that lie less than a term apart.
@@ -70,10 +75,12 @@ pub(crate) struct Claim {
 impl Quarantine {
     /// Starts a term for failing to open, or starts the running one over. One lost disk fails many
     /// openings, and is one offence.
-    pub fn handle_unopened(&mut self, request: RequestId) {
+    pub fn handle_unopened(&mut self, request: RequestId, is_witnessed: bool) {
         if self.unopened_left == 0 {
             (self.unshown, self.has_withheld) = (Some(Vec::new()), false);
+            self.stops.silence = Stop::default();
         }
+        self.stops.silence.is_witnessed |= is_witnessed;
         self.unshown.take_if(|unshown| unshown.len() == UNSHOWN_MAX);
         self.unshown.iter_mut().for_each(|unshown| unshown.push(request));
         self.unopened_left = match self.unopened_left {
@@ -95,6 +102,7 @@ impl Quarantine {
     pub fn handle_withheld(&mut self) -> bool {
         let is_first = !std::mem::replace(&mut self.has_withheld, true);
         self.look_backs += u32::from(is_first);
+        self.stops.silence.is_due |= is_first && self.unopened_left > 0;
         is_first
     }
 
@@ -122,6 +130,9 @@ impl Quarantine {
             self.term.get_or_insert(Term { queued_at: now, requests_left, ..Term::default() });
         term.claim.is_widely_seen |= claim.is_widely_seen;
         self.look_backs += u32::from(is_new);
+        if is_new {
+            self.stops.exact = Stop { is_due: requests_left > TERM_REQUESTS, is_witnessed: false };
+        }
         is_new
     }
 
@@ -147,6 +158,12 @@ impl Quarantine {
         if let Some(term) = &mut self.term {
             term.placed_at = term.placed_at.or(Some(now)).filter(|_| has_place);
         }
+    }
+
+    /// An auditor has signed for a clean hop of it in `exact`.
+    pub fn handle_witnessed(&mut self) {
+        self.stops.exact.is_witnessed |=
+            self.term.as_ref().is_some_and(|it| it.placed_at.is_some());
     }
 
     fn is_delayed(&self) -> bool {

@@ -1,11 +1,12 @@
 //! What the ledger does not take a gateway's word for.
 //!
-//! Invariant: whatever blames, admits or revokes reaches the judge only with the signature of a key
+//! Invariant: whatever blames, publishes a stop, admits or revokes reaches the judge only with the signature of a key
 //! that the pool file in the ledger lists for that, and no gateway holds such a key. A verifier
 //! checks its own revocations, which may be of an issuer since replaced.
 
 use hearthmesh_protocol::{
-    Audit, Batch, BatchId, Finding, Notice, Outcome, Pool, PublicKey, Report, Roster,
+    Attestation, Audit, Batch, BatchId, Finding, Notice, Outcome, Peer, Pool, PublicKey, Report,
+    Roster,
 };
 
 /// Whether `batch` has hits whose signers its gateway looked up in another pool file than the ledger's.
@@ -31,6 +32,8 @@ pub fn vet(root: PublicKey, roster: &Roster, batch: &mut Batch) {
             // Once for each stage, or one hit could be listed many times over.
             let is_in_order = hops.is_sorted_by(|a, b| a.stage < b.stage);
             hops.retain(|hop| is_in_order && stands(pool, roster, audit, hop));
+            audit.findings.witnessed =
+                hops.iter().filter_map(|it| witness(pool, roster, audit, it)).collect();
             audit.findings.hops = hops;
             true
         }
@@ -58,4 +61,14 @@ fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
             .is_some_and(|it| it.covers(hop, audit.request, member.key))
     });
     signers.take(needed).count() == needed
+}
+
+/// A present auditor's signature on a finding that bears on a stop, against that very member's key.
+fn witness(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> Option<Attestation> {
+    let signed = *audit.findings.witnessed.iter().find(|it| it.stage == hop.stage)?;
+    let member = roster.members.get(audit.route.get(hop.stage.position())?)?;
+    let is_good = audit.findings.bears_on_stop(hop, audit.exact.contains(hop.stage))
+        && Peer::index_in(&pool.auditors, signed.auditor).is_some()
+        && signed.covers(hop, audit.request, member.key);
+    is_good.then_some(signed)
 }

@@ -228,6 +228,33 @@ async fn a_silent_route_cannot_pass_for_an_auditor_that_is_cut_off() {
 }
 
 #[tokio::test]
+async fn what_bears_on_a_stop_is_signed_only_of_hops_that_their_volunteers_signed() {
+    let mut rig = Rig::new();
+    let mut tensors = rig.tensors(1.0, |_, y| y);
+    let model = &rig.node.model;
+    rig.class = Class::Exact;
+    for at in 0..STAGES_DEFAULT {
+        tensors[at + 1] = Tensor::pack(&model.reference(at, &tensors[at].unpack()));
+    }
+    rig.join(Identity::generate(), Opening::default()).await;
+    let mut job = rig.job(&tensors);
+    job.trail.signed_hops[STAGES_DEFAULT - 1].signature = Default::default();
+    let mut witnessed = async |job: &AuditJob| {
+        let (findings, _) = rig.call(job.clone()).await.unwrap();
+        StageSet::from_iter(findings.witnessed.iter().map(|it| it.stage))
+    };
+    assert_eq!(witnessed(&job).await, StageSet::NONE, "all is clean, and nobody is in quarantine");
+    job.scope.witness = true;
+    assert_eq!(witnessed(&job).await, StageSet::first(STAGES_DEFAULT - 1));
+
+    rig.class = Class::Bf16;
+    let mut job = rig.job(&tensors);
+    job.trail.signed_hops[STAGES_DEFAULT - 1].signature = Default::default();
+    let (silent, _) = rig.call(job).await.unwrap();
+    assert!(silent.witnessed.iter().map(|it| it.stage).eq(Stage::all(STAGES_DEFAULT - 1)));
+}
+
+#[tokio::test]
 async fn an_output_made_up_for_an_input_that_is_not_finite_taints_the_answer() {
     let mut rig = Rig::new();
     let made_up = |at, y| if at == 1 { Matrix::new(WIDTH, vec![1.0; WIDTH]).unwrap() } else { y };

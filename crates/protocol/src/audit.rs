@@ -70,9 +70,11 @@ pub struct Findings {
     pub divergence: Option<f32>,
     /// The ledger counts no hit without these.
     pub attestations: Vec<Attestation>,
+    /// The same on hops that are no hits. It publishes no stop without one: see [`Self::bears_on_stop`].
+    pub witnessed: Vec<Attestation>,
 }
 
-/// An auditor's signature on one hit.
+/// An auditor's signature on one finding.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attestation {
     /// Which hop.
@@ -191,8 +193,9 @@ impl Outcome {
 impl Findings {
     /// Adds those of the next stages of the same audit.
     pub fn append(&mut self, later: Self) {
-        let Self { hops, unopened, withheld, late, divergence, attestations } = later;
+        let Self { hops, unopened, withheld, late, divergence, attestations, witnessed } = later;
         self.attestations.extend(attestations);
+        self.witnessed.extend(witnessed);
         self.hops.extend(hops);
         self.unopened = self.unopened.union(unopened);
         self.withheld = self.withheld.union(withheld);
@@ -223,6 +226,20 @@ impl Findings {
     /// Whether the answer that came of these hops is to be distrusted.
     pub fn taints(&self) -> bool {
         !self.hits().union(self.withheld).is_empty() || self.moved_answer()
+    }
+
+    /// Whether `hop` was asked for and not shown, or else is clean and in `exact`, as a pusher's in its term.
+    pub fn bears_on_stop(&self, hop: &Finding, is_exact: bool) -> bool {
+        match hop.outcome {
+            Outcome::Unseen => self.unopened.contains(hop.stage),
+            Outcome::Within(_) => is_exact,
+            Outcome::Beyond { .. } => false,
+        }
+    }
+
+    /// Whether an auditor has signed for that.
+    pub fn is_witnessed(&self, stage: Stage) -> bool {
+        self.witnessed.iter().any(|it| it.stage == stage)
     }
 
     /// Notes that what `first` passed on cannot be judged, just as if both holders withheld it.

@@ -248,6 +248,8 @@ pub struct Scope {
     pub patient: bool,
     /// Whether to test the route's effect on the answer too.
     pub answer: bool,
+    /// Whether it is for a quarantine, so that clean hops in `exact` are to be signed for.
+    pub witness: bool,
     /// Stands for the user in whose share of the auditor it waits, if it was asked for or is long.
     pub user: Option<u64>,
 }
@@ -255,7 +257,7 @@ pub struct Scope {
 impl Scope {
     /// With the usual time to open.
     pub fn new(hops: StageSet, openers: StageSet, due: bool) -> Self {
-        Self { hops, openers, due, patient: false, answer: false, user: None }
+        Self { hops, openers, due, patient: false, answer: false, witness: false, user: None }
     }
 
     /// Whether it waits behind nothing that one user can pile up.

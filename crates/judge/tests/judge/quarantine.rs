@@ -14,7 +14,7 @@ fn language(seed: u64) -> Bench {
     Bench::with(Budget::LANGUAGE, 1, Class::Q8, seed)
 }
 
-fn raise_sign(bench: &mut Bench, volunteer: VolunteerId) {
+pub fn raise_sign(bench: &mut Bench, volunteer: VolunteerId) {
     (0..40).for_each(|_| bench.report(volunteer, Cause::Drawn, Outcome::Within(STEADY)));
 }
 

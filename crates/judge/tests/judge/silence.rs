@@ -137,12 +137,3 @@ fn a_tensor_that_stays_away_casts_doubt_on_the_past_once_in_each_term() {
     assert_eq!(withhold_at(&mut bench, 3_000), (3_000, 2));
     assert!(bench.flagged().is_empty());
 }
-
-#[test]
-#[should_panic(expected = "no verdict")]
-fn known_issue_130_a_stop_is_published_as_no_verdict() {
-    let mut bench = Bench::new(Class::Bf16);
-    fail_to_open(&mut bench);
-    bench.submit(vec![Report::Withheld(THIRD)]);
-    assert_eq!(bench.named(hearthmesh_judge::VerdictKind::Stopped), [THIRD], "no verdict");
-}

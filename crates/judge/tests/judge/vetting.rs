@@ -1,11 +1,14 @@
 //! What the ledger takes from a gateway, which may have been stolen.
 
-use hearthmesh_judge::{must_wait, vet};
+use hearthmesh_judge::{VerdictKind, must_wait, vet};
 use hearthmesh_model::{Class, STAGES_DEFAULT};
 use hearthmesh_protocol::*;
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::bench::{Bench, THIRD, WIDTH, identity};
+use crate::{
+    bench::{Bench, THIRD, WIDTH, identity, stage_of},
+    quarantine::raise_sign,
+};
 
 const ROOT: u8 = 1;
 const ISSUER: u8 = 2;
@@ -150,6 +153,73 @@ fn a_hit_that_another_key_signed_is_set_aside() {
     assert_eq!(left.findings.hops.len(), 1);
 }
 
+/// Reports `audit` as a gateway does, with `signer`'s word for its first hop. Gives the stops so far.
+fn witness(bench: &mut Bench, mut audit: Audit, signer: u8, more: &[Report]) -> usize {
+    let (hop, volunteer) = (&audit.findings.hops[0], identity(THIRD).public_key());
+    audit.findings.witnessed = vec![Attestation::new(&key(signer), hop, audit.request, volunteer)];
+    let report = vetted(bench, Report::Audit(audit)).unwrap();
+    bench.submit([&[report], more].concat());
+    assert!(bench.flagged().is_empty());
+    bench.named(VerdictKind::Stopped).len()
+}
+
+fn silence(bench: &mut Bench, volunteer: VolunteerId) -> Audit {
+    let mut audit = bench.audit(volunteer, Cause::Drawn, vec![Outcome::Unseen]);
+    audit.findings.unopened = StageSet::only(stage_of(volunteer));
+    audit
+}
+
+#[test]
+fn a_withholders_stop_is_published_once_in_each_term_and_only_on_an_auditors_word() {
+    let mut bench = founded(|_| {});
+    let mut keep_silent = |volunteer, signer, is_for_good: bool| {
+        let audit = silence(&mut bench, volunteer);
+        witness(
+            &mut bench,
+            audit,
+            signer,
+            &Vec::from_iter(is_for_good.then_some(Report::Withheld(volunteer))),
+        )
+    };
+    assert_eq!(keep_silent(VolunteerId(THIRD.0 + 8), AUDITORS[0], true), 0, "it is of another key");
+    assert_eq!([GATEWAY, VERIFIER, ISSUER].map(|signer| keep_silent(THIRD, signer, true)), [0; 3]);
+    assert_eq!(AUDITORS.map(|signer| keep_silent(THIRD, signer, true)), [1, 1]);
+
+    while bench.orders(THIRD).quarantined {
+        bench.report_clean(THIRD, Cause::Quarantine, 100);
+    }
+    let audit = silence(&mut bench, THIRD);
+    assert_eq!(witness(&mut bench, audit, AUDITORS[0], &[]), 1, "it may only be down");
+    bench.submit(vec![Report::Withheld(THIRD)]);
+    assert_eq!(bench.named(VerdictKind::Stopped), [THIRD; 2]);
+}
+
+#[test]
+fn one_signature_on_silence_cannot_fill_the_ledger() {
+    let mut bench = founded(|_| {});
+    let audit = silence(&mut bench, THIRD);
+    let undo = [Report::Withheld(THIRD), Report::Shown(THIRD, audit.request)];
+    let stops = (0..100).map(|_| witness(&mut bench, audit.clone(), AUDITORS[0], &undo));
+    assert_eq!(stops.last(), Some(16));
+}
+
+#[test]
+fn a_pushers_stop_is_published_in_its_second_term_and_only_on_an_auditors_word() {
+    let mut bench = founded(|_| {});
+    for stops in [0, 1] {
+        raise_sign(&mut bench, THIRD);
+        for (signer, stops) in [(GATEWAY, 0), (AUDITORS[0], stops), (AUDITORS[1], stops)] {
+            let clean = vec![bench.clean()];
+            let audit = bench.audit(THIRD, Cause::Quarantine, clean);
+            let audit = Audit { exact: StageSet::only(stage_of(THIRD)), ..audit };
+            assert_eq!(witness(&mut bench, audit, signer, &[]), stops);
+        }
+        while bench.orders(THIRD).quarantined {
+            bench.report_clean(THIRD, Cause::Quarantine, 100);
+        }
+    }
+}
+
 #[test]
 fn no_nodes_key_invites_revokes_or_replaces_the_pool_file() {
     let bench = founded(|_| {});
@@ -212,8 +282,12 @@ fn no_batch_stops_the_judge_or_flags_anybody_without_signatures() {
                 _ => bench.enrolment(id),
             };
             bench.batch.id.sequence += 1;
+            let forge = |hop| {
+                Attestation::new(&key(GATEWAY), hop, audit.request, identity(id).public_key())
+            };
+            audit.findings.witnessed = audit.findings.hops.iter().map(forge).collect();
             (bench.batch.time_ms, bench.batch.reports) =
-                (date_ms, vec![other, Report::Audit(audit)]);
+                (date_ms, vec![other, Report::Audit(audit), Report::Withheld(id)]);
             vet(key(ROOT).public_key(), bench.judge.roster(), &mut bench.batch);
             assert_eq!(bench.judge.apply(&bench.batch), [], "seed {seed}");
         }

@@ -1,9 +1,10 @@
 //! An auditor's signature, which is all that stands between a gateway's thief and a verdict.
 //!
 //! Invariant: a hit is signed only if this auditor measured it itself, with its own seed, on tensors
-//! that the volunteer signed for.
+//! that the volunteer signed for. Any other finding is signed only if the volunteer signed that hop.
 
 use hearthmesh_audit::is_hit;
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{
     Attestation, Digest, Finding, Findings, Outcome, Trail, message::AuditJob,
 };
@@ -11,17 +12,23 @@ use hearthmesh_protocol::{
 use super::Auditor;
 
 impl Auditor {
-    /// Signs the hits among its own `findings`.
+    /// Signs the hits among its own `findings`, and what bears on a stop.
     pub(super) fn attest(&self, job: &AuditJob, mut findings: Findings) -> Findings {
         let (ticket, bad) = (&job.trail.ticket, findings.hits());
+        let sign = |hop: &Finding| {
+            let volunteer = ticket.route[hop.stage.position()].key;
+            Attestation::new(&self.node.identity, hop, ticket.request, volunteer)
+        };
         if !bad.is_empty() && has_signed_ends(job) {
-            let sign = |hop: &Finding| {
-                let volunteer = ticket.route[hop.stage.position()].key;
-                Attestation::new(&self.node.identity, hop, ticket.request, volunteer)
-            };
             let hits = findings.hops.iter().filter(|hop| bad.contains(hop.stage));
             findings.attestations = hits.map(sign).collect();
         }
+        let is_to_witness = |hop: &&Finding| {
+            let class = ticket.route.get(hop.stage.position()).map(|it| it.class);
+            findings.bears_on_stop(hop, job.scope.witness && class == Some(Class::Exact))
+                && ticket.check(self.node.pool.model, hop.stage, &job.trail.signed_hops).is_ok()
+        };
+        findings.witnessed = findings.hops.iter().filter(is_to_witness).map(sign).collect();
         findings
     }
 

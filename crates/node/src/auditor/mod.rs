@@ -114,9 +114,11 @@ impl Auditor {
         let is_exact = ticket.route.iter().all(|it| it.class == Class::Exact);
         if is_exact && job.scope.answer && signed_hops.len() == ticket.route.len() {
             let (this, job) = (self.clone(), job.clone());
-            if let Some(reply) =
-                self.cores.run(work, lane, move || this.examine_hashes(&job)).await?
-            {
+            let examine = move || {
+                let (findings, baton) = this.examine_hashes(&job)?;
+                Some((this.attest(&job, findings), baton))
+            };
+            if let Some(reply) = self.cores.run(work, lane, examine).await? {
                 return Some(reply);
             }
         }

@@ -20,7 +20,10 @@ use std::{
 };
 
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release};
-use hearthmesh_protocol::{Name, Roster, message::AuditJob};
+use hearthmesh_protocol::{
+    Cause, Name, Roster,
+    message::{AuditJob, Scope},
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -99,7 +102,8 @@ impl Records {
     }
 
     pub(super) fn job(&self, order: &AuditOrder) -> Option<AuditJob> {
-        self.log.get(order.serial)?.transcript.job(order.scope)
+        let scope = Scope { witness: order.cause == Cause::Quarantine, ..order.scope };
+        self.log.get(order.serial)?.transcript.job(scope)
     }
 
     pub(super) fn attempts_of(&self, answer: u64) -> Option<&[u64]> {
