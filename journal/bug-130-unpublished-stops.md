@@ -10,7 +10,7 @@ A withholding pair or a pusher inside the bound was stopped, and `/v1/verdicts` 
 - a withholder's, once in each term, when a tensor has stayed away for good. The auditor signs that it asked, and was shown nothing;
 - a pusher's, in each term in `exact` that follows another. The auditor signs that it served in `exact`. A first term is not published, since honest volunteers serve one now and then.
 
-**Test.** `a_withholders_stop_…` and `a_pushers_stop_…` in `crates/judge/tests/judge/vetting.rs`, `what_bears_on_a_stop_…` in `crates/node/tests/auditor.rs`, and `tests/test_stops.py`.
+**Test.** `a_withholders_stop_…` and `a_pushers_stop_…` in `crates/judge/tests/judge/vetting.rs`, `what_bears_on_a_stop_…` in `crates/node/tests/auditor.rs`, and `tests/test_stops.py`, for both kinds.
 The test that failed before now also sends `Withheld` reports and forged signatures.
 
 **What the signature does not do.** A gateway's thief can really put a volunteer in quarantine, and then get a true signature: it asks for a hop that nobody need keep any more, or for one in `exact`.
