@@ -10,7 +10,10 @@
 
 **Cost.** An election can take one more round trip. The pin file and the verifiers' messages have changed.
 
-**What is left.** One pin alone does not stop four sound verifiers ([bug 22](bug-22-leader-that-cannot-serve.md)). That takes a verdict whose other holders all lost both their disks and their pins. The four then see just what they would if one pin had been overlooked after a restore, so no rule can stop in the one case and serve in the other. `known_issue_one_pin_alone_…` shows it.
+A restored replica also waits while even one pin names a verdict that nobody has. It hears every seat anyway, and the operator is there to delete that pin. `one_pin_alone_stops_a_restore_…` was a known issue until then.
 
-**Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. The remainder cannot be closed: while the one pin's verifier is down, the four see just what four sound ones see, and must serve.
+**What is left.** With no restore, one pin does not stop four verifiers that look sound. That takes a verdict whose other two holders went back with their pins. While the third is down, the four see just what four sound ones see,
+and promise 3 has those serve; so no rule can close that. `known_issue_two_machines_that_went_back_whole_…` shows it. Once the third is up they could see its pin, but to stop then would let one file stop the pool ([bug 22](bug-22-leader-that-cannot-serve.md)).
+
+**Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. A second check found that a restore could do better, as above.
 The model check pins at the moment of a commit, but a replica pins just after it applies, so disks that are all lost in between leave no sign.

@@ -10,4 +10,4 @@
 
 **Cost.** Three or more disks that went back need the operator's restore, as three empty ones always did.
 
-**Checked independently.** By reading; no fault was found. The changed test on real processes waits a fixed 3 s for an election, so a busy machine can pass it idly. The schedules hold the same rule in virtual time.
+**Checked independently.** By reading; no fault was found. The test on real processes slept 3 s for an election. It now waits until each verifier logs that it has heard all the others in vain.

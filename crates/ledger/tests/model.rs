@@ -127,7 +127,8 @@ impl Replica {
     fn testimony(&self) -> Testimony<Ballot, u8> {
         let Self { vote, condition, .. } = *self;
         let lacks = self.is_short().then(|| last(self.pin));
-        Testimony { known: self.known.clone(), condition, vote, last: last(self.log), lacks }
+        let (known, pinned) = (self.known.clone(), self.pin.count_ones().into());
+        Testimony { known, condition, vote, last: last(self.log), lacks, pinned }
     }
 
     fn is_short(&self) -> bool {

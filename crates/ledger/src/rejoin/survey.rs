@@ -18,7 +18,7 @@ pub enum Condition {
     Damaged,
     /// Nothing shows that it has lost state, though it may have.
     Whole,
-    /// The operator put a backup on it, and accepts the loss of what no replica holds any more.
+    /// The operator put a backup on it, and accepts the loss of what no replica holds or has pinned.
     Restored,
 }
 
@@ -36,6 +36,8 @@ pub struct Testimony<V, L> {
     pub last: L,
     /// The entry that its pin names, if it does not hold that.
     pub lacks: Option<L>,
+    /// How many verdicts its pin names.
+    pub pinned: u64,
 }
 
 impl<V, L> Testimony<V, L> {
@@ -86,16 +88,24 @@ impl<V: Copy + Ord, L: Copy + Ord + Default> Survey<V, L> {
         self.heard.iter().flatten().count() + 1 == self.heard.len()
     }
 
-    /// The findings, if enough has been heard. `own.known` must have learned from every answer.
-    pub fn conclude(&self, own: &Testimony<V, L>) -> Option<Findings<V, L>> {
-        // An answer counts if it was given to this life of mine, by the witness's latest life: an
-        // earlier one may have forgotten since that it answered.
+    /// Whether every peer's answer counts, and even so there are no findings.
+    pub fn is_in_vain(&self, own: &Testimony<V, L>) -> bool {
+        self.witnesses(own).len() + 1 == self.heard.len() && self.conclude(own).is_none()
+    }
+
+    /// An answer counts if it was given to this life of mine, by the witness's latest life: an
+    /// earlier one may have forgotten since that it answered.
+    fn witnesses(&self, own: &Testimony<V, L>) -> Vec<&Testimony<V, L>> {
         let is_current = |seat, testimony: &Testimony<V, L>| {
             [self.me, seat].iter().all(|&s| testimony.known.of(s) == own.known.of(s))
         };
         let answers = self.heard.iter().enumerate();
-        let witnesses: Vec<_> =
-            answers.filter_map(|(seat, t)| t.as_ref().filter(|t| is_current(seat, t))).collect();
+        answers.filter_map(|(seat, t)| t.as_ref().filter(|t| is_current(seat, t))).collect()
+    }
+
+    /// The findings, if enough has been heard. `own.known` must have learned from every answer.
+    pub fn conclude(&self, own: &Testimony<V, L>) -> Option<Findings<V, L>> {
+        let witnesses = self.witnesses(own);
         let everyone = || witnesses.iter().copied().chain([own]);
         let vote = everyone().map(|t| t.vote).max()?;
         // A log that is short of its pin may not lead, so it must not bar those that may.
@@ -108,10 +118,14 @@ impl<V: Copy + Ord, L: Copy + Ord + Default> Survey<V, L> {
         let excused = usize::from(sound < witnesses.len() && reaches_pins);
         let needed = Self::witnesses_needed(self.heard.len());
         let is_unanimous = witnesses.len() + 1 == self.heard.len();
+        // A restore gives up no verdict that even one pin names, until the operator deletes that pin.
+        // Two pins of one verdict may name different entries.
+        let held = everyone().filter(|t| t.lacks.is_none()).map(|t| t.pinned).max()?;
+        let loses_nothing = everyone().all(|t| t.lacks <= Some(floor) || t.pinned <= held);
         let enough = match own.condition() {
             Condition::Whole => sound + excused >= needed,
             Condition::Damaged => sound >= needed,
-            Condition::Restored => is_unanimous,
+            Condition::Restored => is_unanimous && loses_nothing,
         };
         // A new pool is all empty disks. It takes every seat's word, so one that holds any history
         // stops the others from founding a second.
@@ -126,6 +140,7 @@ mod tests {
 
     /// Seat 0 surveys. Each letter is a seat: `w` whole, `e` empty, `r` restored, `-` silent.
     /// `s` is whole but short of a pin that `w` reaches, and `S` of one that nobody does.
+    /// `l` is short of a pin that names a later entry than `w` has, but the same verdict.
     fn concludes(seats: &str) -> bool {
         let testimony = |state| Testimony {
             known: Incarnations::new(seats.len()),
@@ -136,7 +151,8 @@ mod tests {
             },
             vote: 0,
             last: u8::from(state != b'e'),
-            lacks: [(b's', 1), (b'S', 2)].iter().find(|it| it.0 == state).map(|it| it.1),
+            lacks: [(b's', 1), (b'S', 2), (b'l', 2)].iter().find(|it| it.0 == state).map(|it| it.1),
+            pinned: if state == b'S' { 2 } else { u64::from(state != b'e') },
         };
         let mut survey = Survey::new(0, seats.len());
         for (seat, state) in seats.bytes().enumerate().skip(1).filter(|&(_, s)| s != b'-') {
@@ -172,6 +188,12 @@ mod tests {
     fn a_restored_disk_waits_for_every_seat() {
         assert!(concludes("rrrww") && concludes("wrrr-"));
         assert!(!concludes("rrrw-"));
+    }
+
+    #[test]
+    fn a_restored_disk_waits_while_any_pin_names_a_verdict_that_nobody_has() {
+        assert!(concludes("rrsww") && concludes("rrlww"));
+        assert!(!concludes("rrSww"));
     }
 
     #[test]

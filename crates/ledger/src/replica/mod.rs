@@ -170,6 +170,7 @@ impl<M: Machine> Replica<M> {
             // Every log begins with the same entry, which is no history.
             last: contents.last_held().filter(|last| last.index > 0),
             lacks: contents.short_of().map(|pin| pin.entry),
+            pinned: contents.pin.head.count,
         }
     }
 
@@ -183,9 +184,13 @@ impl<M: Machine> Replica<M> {
         let others = (0..self.seats).filter(|&seat| seat != me);
         let mut calls: FuturesUnordered<_> = others.map(|s| ask(s, Duration::ZERO)).collect();
         let mut survey = Survey::new(me, self.seats);
-        let mut grace_ends = None;
+        let (mut grace_ends, mut has_warned) = (None, false);
         loop {
-            let findings = survey.conclude(&self.testimony());
+            let own = self.testimony();
+            if survey.is_in_vain(&own) && !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("every verifier has answered, and too much is lost to go on");
+            }
+            let findings = survey.conclude(&own);
             grace_ends = findings.and(grace_ends.or_else(|| Some(Instant::now() + SURVEY_GRACE)));
             let answer = match grace_ends {
                 Some(_) if survey.has_heard_all() => None,

@@ -108,6 +108,7 @@ fn false_testimony(request: &[u8]) -> Option<Bytes> {
         vote,
         last: None,
         lacks: None,
+        pinned: 0,
     };
     Some(Stamped { known, holds, message: Reply::Testimony(testimony) }.encode())
 }

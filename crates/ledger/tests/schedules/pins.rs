@@ -143,7 +143,7 @@ fn whatever_becomes_of_the_disks_no_reader_is_shown_less_than_a_majority_has_pin
     });
 }
 
-/// Such as one that was overlooked after a restore. It may even name an entry that the log has.
+/// Such as one that was put back from before a restore. It may even name an entry that the log has.
 #[test]
 fn one_pin_of_a_chain_that_nobody_has_stops_only_its_own_replica() {
     for is_in_the_log in [true, false] {
@@ -190,18 +190,39 @@ fn a_leader_whose_disk_hangs_is_replaced_says_why_and_comes_back() {
     });
 }
 
-/// Bug 16. The four see what they would if that pin had been overlooked after a restore.
 #[test]
-#[should_panic(expected = "Lost")]
-fn known_issue_one_pin_alone_does_not_stop_a_ledger_that_has_lost_a_verdict() {
-    for_each(0..1, async |pool| {
+fn one_pin_alone_stops_a_restore_that_has_lost_a_verdict_until_it_is_deleted() {
+    for_each(SEEDS, async |pool| {
         let [leader, a, b, ..] = pool.settle::<5>().await;
         let backup = pool.backup(leader).await;
         pool.save_and_stop(&[leader, a, b], 2).await;
         [leader, a, b].into_iter().for_each(|seat| pool.swap_disk(seat, backup.clone()));
         [a, b].into_iter().for_each(|seat| pool.drives[seat].lock().pin = None);
         pool.start_all();
-        pool.any_answers(&ALL).await;
+        assert!(!pool.any_answers(&ALL).await);
+
+        pool.history.lock().clear();
+        pool.kill(leader);
+        pool.drives[leader].lock().pin = None;
+        pool.start(leader);
+        pool.expect_everywhere(ALL, 1).await;
+    });
+}
+
+/// Bug 16. The four see just what four sound ones would, and those have to serve.
+#[test]
+#[should_panic(expected = "Lost")]
+fn known_issue_two_machines_that_went_back_whole_lose_a_verdict_while_its_third_holder_is_down() {
+    for_each(0..1, async |pool| {
+        let [holder, a, b, c, d] = pool.settle::<5>().await;
+        let old = [a, b].map(|seat| (seat, pool.copy_disk(seat), pool.drives[seat].lock().pin));
+        pool.save_and_stop(&[holder, a, b], 2).await;
+        for (seat, disk, pin) in old {
+            pool.drives[seat].lock().pin = pin;
+            pool.restart_on(seat, disk);
+        }
+        [c, d].into_iter().for_each(|seat| pool.start(seat));
+        pool.any_answers(&[a, b, c, d]).await;
     });
 }
 
