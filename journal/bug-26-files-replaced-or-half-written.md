@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Checked independently.** `init`, `rotate`, `backup` and `restore` were read for files that they replace or leave half written. Nothing was found that a second try does not mend.
+**Checked independently.** `init`, `rotate`, `backup` and `restore` were read for files that they replace or leave half written. Nothing was found that a second try does not mend. A second check found [bug 303](bug-303-backup-replaced-any-file.md).

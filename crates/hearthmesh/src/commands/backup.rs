@@ -33,17 +33,23 @@ pub struct RestoreArgs {
 
 pub fn backup(args: BackupArgs) -> Result<Outcome> {
     let (pool, issuer) = args.pool.load()?;
+    let file = args.file.display();
+    let earlier = match fs::metadata(&args.file).is_ok_and(|it| it.len() > 0) {
+        true => chain_in(&args.file).with_context(|| format!("{file} is in the way"))?,
+        false => Vec::new(),
+    };
     // An earlier backup of that name stays until the new one has been read back whole.
     let partial = args.file.with_added_extension("partial");
     for verifier in &pool.verifiers {
         match download(&verifier.url, &issuer.token_for("backup")?, &partial) {
-            Ok(head) => {
+            Ok(chain) if !chain.starts_with(&earlier) => {
+                fs::remove_file(partial).ok();
+                eprintln!("ALARM: the ledger has lost verdicts that {file} holds. Keep that file.");
+                return Ok(Outcome::Failed);
+            }
+            Ok(chain) => {
                 fs::rename(&partial, &args.file).and_then(|()| disk::sync_name(&args.file))?;
-                println!(
-                    "Saved {} verdicts and the judge's state in {}.",
-                    head.count,
-                    args.file.display()
-                );
+                println!("Saved {} verdicts and the judge's state in {file}.", chain.len());
                 return Ok(Outcome::Fine);
             }
             Err(error) => eprintln!("No backup from {}: {error:#}", verifier.url),
@@ -53,13 +59,17 @@ pub fn backup(args: BackupArgs) -> Result<Outcome> {
     bail!("no verifier gave a backup; that takes a running majority")
 }
 
-fn download(url: &str, token: &str, to: &Path) -> Result<Head> {
+fn download(url: &str, token: &str, to: &Path) -> Result<Vec<Head>> {
     let body = get(&format!("{}/v1/backup", url.trim_end_matches('/')), Some(token))?;
     let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(to);
     let mut file = file.with_context(|| format!("cannot write {}", to.display()))?;
     io::copy(&mut body.into_reader(), &mut file)?;
     file.sync_all()?;
-    Ok(check_backup(BufReader::new(File::open(to)?))?)
+    chain_in(to)
+}
+
+fn chain_in(backup: &Path) -> Result<Vec<Head>> {
+    Ok(check_backup(BufReader::new(File::open(backup)?))?)
 }
 
 pub fn restore(args: RestoreArgs) -> Result<Outcome> {

@@ -132,11 +132,17 @@ fn verifiers_that_all_go_back_together_refuse_to_show_fewer_verdicts() {
     for disks in [old_disks, Default::default()] {
         (0..3).for_each(|seat| pool.kill(seat));
         (0..3).for_each(|seat| fs::write(pool.database(seat), &disks[seat]).unwrap());
+        (0..3).for_each(|seat| fs::write(&pool.processes[seat].recipe.log, "").unwrap());
         (0..3).for_each(|seat| pool.run(seat));
-        (0..3).for_each(|seat| drop(wait_for(|| pool.json(seat, "/v1/replica"))));
-        // Time for an election, which they must not hold either.
-        std::thread::sleep(std::time::Duration::from_secs(3));
-        assert!(pool.json(0, "/v1/replica").unwrap()["leader"].is_null());
+        // Each has then heard all that there is to hear, and runs no Raft, so it holds no election.
+        for process in &pool.processes {
+            let log = || fs::read_to_string(&process.recipe.log).ok();
+            wait_for(|| log().filter(|it| it.contains("too much is lost to go on")));
+        }
+        for seat in 0..3 {
+            let replica = wait_for(|| pool.json(seat, "/v1/replica"));
+            assert!(replica["phase"] == "surveying" && replica["leader"].is_null(), "{replica}");
+        }
         let refusal = pool.expect(2, "verdicts");
         assert!((0..3).all(|seat| pool.json(seat, "/v1/verdicts").is_none()), "{refusal}");
     }
@@ -232,6 +238,33 @@ fn a_reader_follows_resumes_and_raises_the_alarm_on_a_shrunken_or_forked_chain()
     let other = pool.text.replace(&pool.verifiers[0].key.to_string(), &stranger.to_string());
     fs::write(ledger.pool.folder.path().join("other.toml"), other).unwrap();
     assert!(ledger.pool.expect(1, "verdicts --pool other.toml").contains("signed"));
+}
+
+#[test]
+fn a_backup_replaces_no_file_but_one_whose_verdicts_it_holds_too() {
+    let mut ledger = Ledger::start(1);
+    let folder = ledger.pool.folder.path().to_owned();
+    let is_kept = |ledger: &Ledger, code, file: &str| {
+        let before = fs::read(folder.join(file)).unwrap();
+        ledger.pool.expect(code, &format!("backup {file}"));
+        fs::read(folder.join(file)).unwrap() == before
+    };
+    assert!(is_kept(&ledger, 2, "issuer.key"));
+    ledger.pool.expect(0, "backup old");
+    ledger.pool.expect(0, "backup daily");
+    ledger.add_verdict();
+    assert!(!is_kept(&ledger, 0, "daily"));
+
+    ledger.pool.wipe(0);
+    fs::remove_file(folder.join("keys/verifier-0.pin")).unwrap();
+    ledger.pool.expect(0, "restore old --data-dir data/verifier-0");
+    ledger.pool.run(0);
+    ledger.pool.verdicts(0);
+    // Shorter, as long, and longer.
+    for _ in 0..3 {
+        assert!(is_kept(&ledger, 1, "daily"));
+        ledger.add_verdict();
+    }
 }
 
 /// After a restore, a gateway's waiting hits may name an id that has since gone to a newcomer.

@@ -62,9 +62,16 @@ pub fn export(
         .chain(attachments)
 }
 
-/// Reads a whole backup, and returns the head of its chain.
-pub fn check_backup(backup: impl Read) -> Result<Head, BadBackup> {
-    Ok(unpack(backup, |_| Ok(()))?.1.head)
+/// Reads a whole backup, and returns the head of its chain after each verdict.
+pub fn check_backup(backup: impl Read) -> Result<Vec<Head>, BadBackup> {
+    let mut chain = Vec::new();
+    unpack(backup, |change| {
+        if let Change::Verdicts(verdicts) = change {
+            chain.extend(verdicts.iter().map(|(record, _)| record.head()));
+        }
+        Ok(())
+    })?;
+    Ok(chain)
 }
 
 impl Directory {
