@@ -10,4 +10,4 @@
 
 **Cost.** Lines are lost while the reader of a pipe is over 0.1 s behind.
 
-**Not covered.** A log that is a file on a hung disk, and the progress lines of a download or a slow start.
+**Since.** A log that is a file on a hung disk still stopped a node, and [bug 300](bug-300-log-on-a-hung-disk.md)'s fix has replaced this one.

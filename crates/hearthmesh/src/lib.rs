@@ -16,8 +16,13 @@ mod logs;
 mod output;
 mod settings;
 
-use std::process::ExitCode;
+use std::{
+    backtrace::{Backtrace, BacktraceStatus},
+    panic,
+    process::ExitCode,
+};
 
+use crate::output::Output;
 pub use crate::{
     commands::{Command, Outcome, stop_signal},
     logs::Args as LogArgs,
@@ -35,12 +40,22 @@ pub fn run(logs: LogArgs, command: impl FnOnce() -> anyhow::Result<Outcome>) -> 
     // A write past a limit on file size should fail as on a full disk, not end the process.
     // SAFETY: ignoring a signal installs no handler.
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-    match command() {
+    // The usual hook waits for the output, and the process would then neither work nor end.
+    panic::set_hook(Box::new(|what| {
+        let trace =
+            Some(Backtrace::capture()).filter(|it| it.status() == BacktraceStatus::Captured);
+        let trace = trace.map(|it| it.to_string()).unwrap_or_default();
+        Output::Error.print(format!("a thread {what}\n{trace}").as_bytes());
+        Output::finish();
+    }));
+    let code = match command() {
         Ok(Outcome::Fine) => ExitCode::SUCCESS,
         Ok(Outcome::Failed) => ExitCode::from(1),
         Err(error) => {
-            output::Output::Error.print(format!("error: {error:#}\n").as_bytes());
+            Output::Error.print(format!("error: {error:#}\n").as_bytes());
             ExitCode::from(2)
         }
-    }
+    };
+    Output::finish();
+    code
 }

@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, Read},
     path::Path,
     thread::sleep,
     time::Duration,
@@ -46,7 +46,7 @@ fn fill(url: &str, word: &str, part: &Part, partial: &Path) -> Result<bool> {
     let mut file = File::options().append(true).create(true).open(partial)?;
     let found = file.metadata()?.len();
     let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
-    _ = writeln!(io::stderr(), "Fetching {} ({}){from}", part.file, HumanBytes(part.bytes));
+    tracing::info!("Fetching {} ({}){from}", part.file, HumanBytes(part.bytes));
     let progress = Progress::new(format!("Fetching {}", part.file), part.bytes);
     let bar = progress.bar.clone().with_style(ProgressStyle::with_template(BAR)?);
     let (bar, mut have, mut pauses) = (bar.with_position(found), found, PAUSES_S.iter());
