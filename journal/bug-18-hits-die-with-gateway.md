@@ -12,3 +12,4 @@ A file that was written and not yet renamed is read back too, if its hash holds.
 **Cost.** Two syncs for each urgent batch, even while the ledger is well.
 
 **Checked independently.** By reading: the order and the names of files, and a kill at each step of writing one. No way to lose a hit was found there. But a hit could wait [half an hour before it got here](bug-230-second-opinion-from-a-hung-auditor.md).
+A count of hits under random faults found that they died with their gateway's disk: [bug 304](bug-304-hits-lived-on-one-disk.md).

@@ -15,3 +15,4 @@ and `test_a_gateway_that_is_held_up_keeps_few_tensors`.
 **Cost.** A lost lease comes back one round trip later. The others still wait up to 3.2 s for a gateway that has just become slow.
 
 **Checked independently.** By reading, and in drills with a majority killed, paused and cut off. No answer was `audited` 2 s into an outage.
+The case that first showed it is now `test_an_idle_gateway_700_ms_…` in `tests/test_hangs.py`, with the same times and shares. It redirects connections, since a changed pool file no longer holds.

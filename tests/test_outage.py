@@ -3,6 +3,7 @@
 import random
 import re
 import shutil
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -77,6 +78,28 @@ def test_hits_that_were_found_while_the_verifiers_are_silent_outlive_their_gatew
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
 
 
+NO_COPY = pytest.mark.xfail(reason="bug 304: no other gateway holds a copy", strict=True)
+
+
+@pytest.mark.parametrize("peer", ["runs", "has restarted", pytest.param("is down", marks=NO_COPY)])
+def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway(tmp_path, peer):
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        pool.kill(*pool.named("verifier"), *(["gateway:1"] if peer == "is down" else []))
+        eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
+        for _ in range(300):
+            pool.infer(normal(1))
+        pool.kill(CHEATER)
+        if peer == "has restarted":
+            pool.kill("gateway:1")
+            pool.restart("gateway:1")
+        # Nothing shows when a copy has been made. One is due ten times a second.
+        time.sleep(0 if peer == "is down" else 5)
+        pool.kill("gateway:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        pool.restart(*pool.named("verifier"), "gateway:0")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 3 if peer == "is down" else 30)
+
+
 def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         switch = ailments.restart_with(pool, "gateway:0", ailments.HUNG_SPOOL)
@@ -86,12 +109,14 @@ def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
         for _ in range(300):
             pool.infer(normal(1))
         eventually(lambda: metric(pool, "disk_failing"), "it says so")
+        assert pool.get("/v1/status")["disk_failing"] and not fetch(pool.url + "/readyz", 10)
         signal_all(pool, MAJORITY, signal.SIGCONT)
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
         pool.await_audits()
         switch.unlink()
         spool = Path(pool.nodes["gateway:0"]["data_dir"]) / "spool"
         eventually(lambda: not metric(pool, "disk_failing") and not any(spool.iterdir()), "the spool is empty again")
+        eventually(lambda: fetch(pool.url + "/readyz", 10), "it is ready again")
 
 
 def complete(pool, tokens=28):

@@ -39,12 +39,15 @@ extern "C" int pthread_create(pthread_t *thread, const pthread_attr_t *how, void
     return ((decltype(&pthread_create))dlsym(RTLD_NEXT, "pthread_create"))(thread, how, late, start);
 }
 """
-# Connections to port FROM go to port TO.
+# Connections to each of the ports in CASES go to another.
 DETOUR = """
 extern "C" int connect(int socket, const sockaddr *address, socklen_t size) {
-    if (address->sa_family != AF_INET || ((sockaddr_in *)address)->sin_port != htons(FROM))
-        return syscall(SYS_connect, socket, address, size);
-    sockaddr_in other = {AF_INET, htons(TO), {htonl(INADDR_LOOPBACK)}};
+    int to;
+    switch (address->sa_family == AF_INET ? ntohs(((sockaddr_in *)address)->sin_port) : 0) {
+        CASES
+        default: return syscall(SYS_connect, socket, address, size);
+    }
+    sockaddr_in other = {AF_INET, htons(to), {htonl(INADDR_LOOPBACK)}};
     return syscall(SYS_connect, socket, &other, sizeof other);
 }
 """
@@ -76,12 +79,17 @@ def cut_volunteers_off_from_auditor(pool):
     return [restart_with(pool, name, source, awaits=False) for name in pool.named("volunteer")]
 
 
+def detours(ports):
+    """Sends a node to the port that is given for an address."""
+    return DETOUR.replace("CASES", "".join(f"case {address.rsplit(':', 1)[1]}: to = {port}; break;" for address, port in ports.items()))
+
+
 def line_to_verifier(pool, gateway):
     """Puts a `Line` between a gateway and the pool's only verifier."""
     [verifier] = tomllib.loads(Path(pool.cluster["pool"]).read_text())["verifiers"]
     host, port = verifier["address"].rsplit(":", 1)
     line = pool.enter_context(Line((host, int(port))))
-    restart_with(pool, gateway, DETOUR.replace("FROM", port).replace("TO", str(line.port)))
+    restart_with(pool, gateway, detours({verifier["address"]: line.port}))
     return line
 
 

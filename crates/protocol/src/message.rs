@@ -102,6 +102,8 @@ pub enum ToGateway {
     Leave,
     /// The sender has lately fallen behind, and each attempt keeps it busy for so many microseconds.
     Behind(u32),
+    /// A call from another gateway, about the copies of its unsaved batches that this one holds.
+    Copies(Bytes),
 }
 
 /// A volunteer introduces itself.

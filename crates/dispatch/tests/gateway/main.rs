@@ -6,6 +6,7 @@ mod full_checks;
 mod gathering;
 mod long_audits;
 mod look_backs;
+mod outage;
 mod overtaking;
 mod pool;
 mod quarantine;

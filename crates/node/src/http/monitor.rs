@@ -3,13 +3,14 @@
 //! Invariant: metrics are for operators only. Someone who watched a counter of canaries or of
 //! audits move could tell which request had moved it.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use axum::{
     Json, Router,
     http::{HeaderMap, header},
     routing::get,
 };
+use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_transport::Traffic;
 pub use prometheus_client::registry::Registry;
 use prometheus_client::{
@@ -25,6 +26,11 @@ use crate::Keyring;
 pub trait Monitored: Send + Sync + 'static {
     /// Why it cannot do its job now, if so. Public.
     fn trouble(&self) -> Option<&'static str>;
+
+    /// The same for trouble that shows only on trying.
+    fn probe(&self) -> BoxFuture<'_, Option<&'static str>> {
+        ready(None).boxed()
+    }
 
     /// Registers its metrics, as they are now.
     fn metrics(&self, registry: &mut Registry);
@@ -48,14 +54,14 @@ pub fn publish(registry: &mut Registry, links: Traffic, own: &[(&str, &str, u64)
 /// The routes, to merge into a role's own.
 pub fn monitoring(keyring: &Arc<Keyring>, role: Arc<dyn Monitored>) -> Router {
     let (keyring, watched) = (keyring.clone(), role.clone());
-    let ready = async move || match watched.trouble() {
+    let ready = async move || match trouble(&*watched).await {
         None => Ok(Json(json!({ "ready": true }))),
         Some(trouble) => Err(Problem::unavailable(trouble)),
     };
     let metrics = async move |headers: HeaderMap| {
         operator_only(bearer(&headers, &keyring)?)?;
+        let ready = ConstGauge::new(u64::from(trouble(&*role).await.is_none()));
         let (mut registry, mut text) = (Registry::with_prefix("hearthmesh"), String::new());
-        let ready = ConstGauge::new(u64::from(role.trouble().is_none()));
         registry.register("ready", "1 if this node can do its job", ready);
         role.metrics(&mut registry);
         prometheus_text::encode(&mut text, &registry).map_err(Problem::unavailable)?;
@@ -68,4 +74,11 @@ pub fn monitoring(keyring: &Arc<Keyring>, role: Arc<dyn Monitored>) -> Router {
         // Tools that were made for vLLM ask here before they start.
         .route("/health", get(ready))
         .route("/metrics", get(metrics))
+}
+
+async fn trouble(role: &dyn Monitored) -> Option<&'static str> {
+    match role.trouble() {
+        None => role.probe().await,
+        trouble => trouble,
+    }
 }

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
+use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::MAJORITY_LEASE_MS;
 use hearthmesh_ledger::{Ledger, Phase};
 use hearthmesh_transport::Endpoint;
@@ -12,6 +13,8 @@ use crate::{
     Keyring,
     http::{Monitored, Registry, monitoring, publish},
 };
+
+const NO_MAJORITY: &str = "no majority of verifiers can be reached";
 
 struct Gauges {
     ledger: Ledger<StateMachine>,
@@ -29,8 +32,13 @@ impl Monitored for Gauges {
             Phase::CatchingUp => Some("catching up with the other verifiers"),
             Phase::Failed(_) => Some("stopped on a fault; see /v1/replica"),
             _ if self.ledger.is_in_touch() => None,
-            _ => Some("no majority of verifiers can be reached"),
+            _ => Some(NO_MAJORITY),
         }
+    }
+
+    /// A leader that has lost its majority may still be heard from.
+    fn probe(&self) -> BoxFuture<'_, Option<&'static str>> {
+        self.ledger.read(|_, _| ()).map(|read| read.err().map(|_| NO_MAJORITY)).boxed()
     }
 
     fn metrics(&self, registry: &mut Registry) {

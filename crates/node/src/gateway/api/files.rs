@@ -1,24 +1,32 @@
 //! The pool file and a stage's weights, which it takes to serve that stage or to recheck a verdict on it.
 
-use std::sync::Arc;
+use std::{io, sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::Body,
     extract::{Request, State},
     http::HeaderMap,
     response::{IntoResponse, Response},
     routing::get,
 };
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use hearthmesh_model::Model;
 use hearthmesh_protocol::{Stage, encode};
-use tokio::sync::OnceCell;
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::timeout,
+};
 use tower_http::services::ServeFile;
 
 use crate::{
     Keyring, Trusted,
     http::{Problem, invited},
 };
+
+/// A volunteer whose download breaks off asks for the rest.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a gateway hands out.
 pub struct Files {
@@ -63,8 +71,14 @@ impl Files {
             let part = language.folder().zip(language.manifest().stages.get(stage.position()));
             let (folder, part) =
                 part.ok_or(Problem::not_found("this gateway has no file for that stage"))?;
-            let response = ServeFile::new(folder.join(&part.file)).try_call(request).await;
-            return response.map(IntoResponse::into_response).map_err(Problem::unavailable);
+            let opened = from_disk(ServeFile::new(folder.join(&part.file)).try_call(request)).await;
+            let response = opened.flatten().map_err(Problem::unavailable)?.into_response();
+            return Ok(response.map(|body| {
+                Body::from_stream(stream::try_unfold(body.into_data_stream(), async |rest| {
+                    let (piece, rest) = from_disk(rest.into_future()).await?;
+                    io::Result::Ok(piece.transpose().map_err(io::Error::other)?.zip(Some(rest)))
+                }))
+            }));
         }
         let file = self.model_file.get_or_try_init(async || {
             let model = self.model.clone();
@@ -73,4 +87,17 @@ impl Files {
         });
         file.await.cloned().map(IntoResponse::into_response)
     }
+}
+
+/// Sees `read` through, beside few others. Each takes a thread, and keeps it on a disk that hangs even
+/// after its caller has gone; with none left, no prompt could be read and no hit written.
+async fn from_disk<T: Send + 'static>(
+    read: impl Future<Output = T> + Send + 'static,
+) -> io::Result<T> {
+    static READERS: Semaphore = Semaphore::const_new(8);
+    let in_turn = async {
+        let turn = READERS.acquire().await;
+        tokio::spawn(async move { (read.await, turn).0 }).await
+    };
+    Ok(timeout(READ_TIMEOUT, in_turn).await??)
 }

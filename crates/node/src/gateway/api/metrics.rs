@@ -8,10 +8,7 @@ use prometheus_client::metrics::{
 };
 
 use crate::{
-    gateway::{
-        answers::{AnswerBook, Status},
-        core::Gateway,
-    },
+    gateway::{answers::Status, core::Gateway},
     http::{Problem, Registry, publish},
 };
 
@@ -55,10 +52,9 @@ impl Tally {
     }
 }
 
-pub fn register(registry: &mut Registry, core: &Gateway, book: &AnswerBook, tally: &Tally) {
+pub fn register(registry: &mut Registry, core: &Gateway, disk_failing: bool, tally: &Tally) {
     let (health, counts, roster) = (core.health(), core.counters(), core.roster());
     let flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged).count();
-    let disk_failing = book.disk_failing() || core.ledger.is_disk_failing();
     let own = [
         ("majority", "1 while a majority of verifiers is reached", health.lease.into()),
         ("auditors", "Auditors that are ready", health.auditors as u64),

@@ -39,6 +39,7 @@ async fn status(api: Shared) -> Json<Value> {
         "auditing": pool.verification && health.lease && health.auditors >= pool.auditors_needed() && !health.is_held_up,
         "verification": pool.verification,
         "majority": health.lease,
+        "disk_failing": api.is_disk_failing(),
         "auditors": health.auditors,
         "reachable": health.reachable,
         "release": env!("CARGO_PKG_VERSION"),

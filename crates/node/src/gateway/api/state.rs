@@ -96,6 +96,11 @@ impl Api {
         })
     }
 
+    /// Whether answers or findings cannot be saved.
+    pub fn is_disk_failing(&self) -> bool {
+        self.book.disk_failing() || self.core.ledger.is_disk_failing()
+    }
+
     pub fn caller<'a>(&self, headers: &'a HeaderMap) -> Result<Grant<'a>, Problem> {
         bearer(headers, &self.node.keyring)
     }
@@ -154,10 +159,13 @@ impl Monitored for Api {
         if self.peers.is_behind() {
             return Some(BEHIND);
         }
+        if self.is_disk_failing() {
+            return Some("its disk is full or hangs, so it answers but saves nothing");
+        }
         self.core.health().reachable.contains(&0).then_some("some stage has no volunteer")
     }
 
     fn metrics(&self, registry: &mut Registry) {
-        metrics::register(registry, &self.core, &self.book, &self.tally);
+        metrics::register(registry, &self.core, self.is_disk_failing(), &self.tally);
     }
 }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{
+    copies::Copies,
     ledger::Ledger,
     liveness,
     state::{Core, State, start_now},
@@ -40,6 +41,7 @@ pub(super) type Replier = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send 
 pub(super) struct GatewayHandler {
     core: Arc<Core>,
     ledger: Arc<Ledger>,
+    copies: Arc<Copies>,
     replier: Replier,
     /// When each invitation may next enrol. Grows only with the invitations that were issued.
     next_enrolment: Mutex<HashMap<u64, Instant>>,
@@ -67,6 +69,14 @@ impl Handler for GatewayHandler {
                 let answer = (self.replier)(question);
                 tokio::spawn(async move { reply.send(answer.await) });
             }
+            (Ok(ToGateway::Copies(errand)), Some(reply)) => {
+                match self.core.node.keyring.seat(Role::Gateway, link.peer()) {
+                    Some(owner) => {
+                        reply.send(self.copies.reply(owner, &errand).unwrap_or_default())
+                    }
+                    None => link.close(),
+                }
+            }
             _ => link.close(),
         }
     }
@@ -80,8 +90,13 @@ impl Handler for GatewayHandler {
 }
 
 impl GatewayHandler {
-    pub(super) fn new(core: Arc<Core>, ledger: Arc<Ledger>, replier: Replier) -> Self {
-        Self { core, ledger, replier, next_enrolment: Mutex::default() }
+    pub(super) fn new(
+        core: Arc<Core>,
+        ledger: Arc<Ledger>,
+        copies: Arc<Copies>,
+        replier: Replier,
+    ) -> Self {
+        Self { core, ledger, copies, replier, next_enrolment: Mutex::default() }
     }
 
     fn is_gateway(&self, key: PublicKey) -> bool {

@@ -59,7 +59,7 @@ pub(in crate::gateway) struct Ledger {
     /// Whether the gateway has caught up. Until then its roster must not move its pin.
     is_believed: AtomicBool,
     is_stuck: AtomicBool,
-    spool: Arc<Spool>,
+    pub(super) spool: Arc<Spool>,
     is_disk_failing: AtomicBool,
 }
 

@@ -7,6 +7,7 @@ mod auditors;
 mod canaries;
 mod client;
 mod confirm;
+mod copies;
 mod driver;
 mod exchange;
 mod flights;
@@ -24,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 use self::{
     canaries::Canaries,
     client::Client,
+    copies::Copies,
     driver::{Output, Request},
     handler::{GatewayHandler, Replier},
     ledger::Ledger,
@@ -99,12 +101,17 @@ impl Gateway {
     }
 
     /// Takes links, and begins its standing work.
-    pub(super) fn start(&self, replier: Replier) {
+    pub(super) fn start(self: &Arc<Self>, replier: Replier) {
         let (core, ledger) = (self.core.clone(), self.ledger.clone());
-        self.endpoint.serve(Arc::new(GatewayHandler::new(core.clone(), ledger.clone(), replier)));
+        let (this, copies) =
+            (self.clone(), Arc::new(Copies::new(core.clone(), ledger.spool.clone())));
+        let handler = GatewayHandler::new(core.clone(), ledger.clone(), copies.clone(), replier);
+        self.endpoint.serve(Arc::new(handler));
         tokio::spawn(async move {
+            let others = (0..).zip(&this.gateways).filter(|(index, _)| *index != core.index);
             tokio::join!(
                 ledger.keep(),
+                join_all(others.map(|(_, keeper)| copies.keep_at(keeper))),
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().presences.links()),
                 liveness::report_absences(&core)

@@ -94,14 +94,40 @@ impl Spool {
                 queue.stale.push(path);
                 continue;
             };
-            let (bytes, file) = (encode(&batch.reports).len(), Some((number, path)));
-            queue.push(Waiting { batch, attachments, bytes, completes: None, urgent: true, file });
+            queue.take_back(batch, attachments, Some((number, path)));
         }
         Self { dir, queue: Mutex::new(queue), adding: Mutex::default(), disk: Mutex::default() }
     }
 
     pub(super) fn len(&self) -> usize {
         self.queue.lock().waiting.len()
+    }
+
+    /// The batches that must not be lost, with their sizes.
+    pub(super) fn urgent(&self) -> Vec<(BatchId, usize)> {
+        let queue = self.queue.lock();
+        queue
+            .waiting
+            .iter()
+            .filter(|it| it.urgent)
+            .map(|it| (it.batch.id, it.all_bytes()))
+            .collect()
+    }
+
+    pub(super) fn copy(&self, id: BatchId) -> Option<Bytes> {
+        let queue = self.queue.lock();
+        queue
+            .waiting
+            .iter()
+            .find(|it| it.batch.id == id)
+            .map(|it| encode(&(&it.batch, &it.attachments)))
+    }
+
+    /// Adds a [`copy`](Self::copy) that an earlier start made.
+    pub(super) fn take_back(&self, copy: &[u8]) -> Option<()> {
+        let (batch, attachments) = decode(copy).ok()?;
+        self.queue.lock().take_back(batch, attachments, None);
+        Some(())
     }
 
     /// Adds the batch that `poll` gives, if any. Two callers cannot put theirs out of order.
@@ -119,7 +145,8 @@ impl Spool {
             let mut bytes = waiting.front()?.bytes;
             let others = waiting.iter().skip(1).take_while(|it| {
                 bytes += it.bytes;
-                bytes <= CALL_BYTES
+                // Only then does the last one's being saved show that all are.
+                bytes <= CALL_BYTES && it.batch.id.incarnation == waiting[0].batch.id.incarnation
             });
             *sent = 1 + others.count();
         }
@@ -178,7 +205,7 @@ impl Spool {
             let mut queue = self.queue.lock();
             let next = queue.waiting.iter().find(|it| it.lacks_file());
             let next = next.map(|it| (it.batch.clone(), it.attachments.clone()));
-            let last = queue.waiting.iter().rev().find_map(|it| it.file.as_ref());
+            let last = queue.waiting.iter().filter_map(|it| it.file.as_ref()).max();
             let number = last.map_or(0, |(last, _)| last + 1);
             let stale = std::mem::take(&mut queue.stale);
             drop(queue);
@@ -240,6 +267,26 @@ impl Queue {
                 Some((&mut audit.findings, stage, &attachments[..]))
             })
         })
+    }
+
+    /// Puts an earlier start's batch ahead of that start's later ones, after which the ledger would ignore it.
+    fn take_back(
+        &mut self,
+        batch: Batch,
+        attachments: Vec<Attached>,
+        file: Option<(u64, PathBuf)>,
+    ) {
+        let (id, bytes) = (batch.id, encode(&batch.reports).len());
+        if self.waiting.iter().any(|it| it.batch.id == id) {
+            return self.stale.extend(file.map(|(_, path)| path));
+        }
+        let new = Waiting { batch, attachments, bytes, completes: None, urgent: true, file };
+        let is_later = |it: &Waiting| {
+            it.batch.id.incarnation == id.incarnation && it.batch.id.sequence > id.sequence
+        };
+        let later = self.waiting.range(self.sent..).position(is_later);
+        self.bytes += new.all_bytes();
+        self.waiting.insert(later.map_or(self.waiting.len(), |at| self.sent + at), new);
     }
 
     fn push(&mut self, new: Waiting) {
@@ -390,6 +437,24 @@ mod tests {
         assert_eq!(first.message, again.message);
         spool.keep_on_disk().unwrap();
         assert_eq!(reports(&Spool::open(dir.path().into())), [begun(3), begun(98), LEAVE]);
+    }
+
+    #[test]
+    fn copies_come_back_once_and_in_order_and_share_no_call_with_another_start() {
+        let (lost, dir) = (Spool::open(PathBuf::new()), tempfile::tempdir().unwrap());
+        (1..=3).for_each(|sequence| add(&lost, sequence, vec![LEAVE]));
+        let spool = Spool::open(dir.path().into());
+        let id = BatchId { gateway: 0, incarnation: 8, sequence: 1 };
+        spool.extend(|| Some(Batch { id, time_ms: 0, entropy: [0; 32], reports: vec![LEAVE] }));
+        for at in [2, 0, 2, 1] {
+            spool.take_back(&lost.copy(lost.urgent()[at].0).unwrap()).unwrap();
+            spool.keep_on_disk().unwrap();
+        }
+        for spool in [Spool::open(dir.path().into()), spool] {
+            let id = |it: &Batch| (it.id.incarnation, it.id.sequence);
+            let calls = drain(&spool).into_iter().map(|it| Vec::from_iter(it.0.iter().map(id)));
+            assert_eq!(Vec::from_iter(calls), [vec![(8, 1)], vec![(7, 1), (7, 2), (7, 3)]]);
+        }
     }
 
     #[test]

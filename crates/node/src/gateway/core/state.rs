@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::{AuditOrder, Config, Dispatcher};
 use hearthmesh_judge::Budget;
-use hearthmesh_protocol::{Roster, message::AuditJob};
+use hearthmesh_protocol::{Finding, Outcome, Roster, message::AuditJob};
 use hearthmesh_transport::Endpoint;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
@@ -152,6 +152,12 @@ impl Core {
                 Some(job) => confirm::audit(&self.node, &self.auditors, order.serial, job).await,
                 None => None,
             };
+            for Finding { outcome, .. } in findings.iter().flat_map(|it| &it.hops) {
+                if let Outcome::Beyond { row_proof, .. } = outcome {
+                    let (key, request) = (row_proof.hop.volunteer, row_proof.hop.request.0);
+                    tracing::debug!(%key, request = %hex::encode(request), "a hit is confirmed");
+                }
+            }
             self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
