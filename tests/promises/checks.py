@@ -6,6 +6,8 @@ from itertools import product
 import jsonschema
 from blake3 import blake3
 
+from errands import KEYS
+from guests import ALTERING, UNREWOUND
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
@@ -15,7 +17,7 @@ SLACK_S, START_S = .2, 2
 LOSSES = ("old", "empty", "damaged")
 RESTARTS = ("kill", *LOSSES)
 # The node runs, and may or may not get its work done. A wrong date and a flood are not among these: they excuse nothing.
-AILMENTS = ("hang", "full", "slow", "stolen")
+AILMENTS = ("hang", "full", "slow", "stolen", "hostile")
 CHECKS = []
 
 
@@ -34,7 +36,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {"restores": []} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", *KEYS)} | record
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -42,6 +44,8 @@ class History:
             back = min((it["undone"] for it in self.faults if name in it["targets"] and it["do"] in RESTARTS and it["began"] > at), default=math.inf)
             self.faults.append(dict(do="kill", targets=[name], began=at - 1, applied=at, undoing=back, undone=back, leader=False))
         self.cheats_from = {it["volunteer"]: it["from_s"] for it in self.cheaters}
+        self.cheats_from |= {it["name"]: 0 for it in self.visits if it["name"] and it.get("trick") in ALTERING + UNREWOUND * ("guesses" in self.more)}
+        self.joined = {*self.volunteers, *(it["name"] for it in self.visits)}
         self.everybody = self.volunteers + VERIFIERS + GATEWAYS + AUDITORS
         self.chain = max(self.chains, key=len)
         self.seen_at = [min(it["ended"] for it in self.reads if it["code"] == 200 and len(self.chains[it["chain"]]) > at) for at in range(len(self.chain))]
@@ -296,8 +300,8 @@ def a_check_is_served_in_exact_unless_it_says_otherwise(h):
 def a_route_has_a_known_volunteer_for_each_stage_unless_the_gateway_served(h):
     for it in h.finished:
         is_whole = it["about"].get("served_by") == "gateway" or len({name[:2] for name in it["named"]}) == STAGES
-        yield not (is_whole and set(it["named"]) <= set(h.volunteers)) and f"{h.tell(it)} came through {it['named']}"
-    yield from (it["volunteer"] not in h.volunteers and f"nobody joined as {it['volunteer']}" for it in h.chain)
+        yield not (is_whole and set(it["named"]) <= h.joined) and f"{h.tell(it)} came through {it['named']}"
+    yield from (it["volunteer"] not in h.joined and f"nobody joined as {it['volunteer']}" for it in h.chain)
 
 
 @check("A11")
@@ -578,7 +582,7 @@ def answers_are_unverified_2_s_after_the_majority_is_lost(h):
     return marked_without(h, "majority")
 
 
-@check("O6")
+@check("O6 O8")
 def answers_are_unverified_2_s_after_the_auditors_are_lost(h):
     return marked_without(h, "auditor")
 
@@ -590,7 +594,7 @@ def answers_are_audited_from_5_s_after_the_faults(h):
     return (is_many and it["integrity"] == "unverified" and h.tell(it) for it in calm)
 
 
-@check("O5")
+@check("O5 C11")
 def answers_stay_audited_with_one_node_of_a_role_away(h):
     """The other gateway, one auditor, or one verifier from 5 s after its loss, since it may have led."""
     def is_due(it):

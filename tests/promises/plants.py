@@ -2,6 +2,7 @@
 import copy
 
 from checks import *
+from further_plants import further_plants
 from rig import held, unproved
 
 
@@ -50,7 +51,7 @@ def plants(h):
     def called(it): return first(it)["ends"] == ["tool_calls"]
     def stray(choice): choice.update(excess=1.01) if "excess" in choice else choice["logprobs"].__setitem__(0, -9)
     def alter(choice): lengthen(choice["tokens"], "0" if h.model == "stand-in" else 1)
-    return {
+    return further_plants(h, pick, honest, late, say, alter) | {
         a_gateway_answers_while_its_disk_is_full_or_hangs: lambda r: beside(r, "hang", None).update(end="refused"),
         a_gateways_full_or_hung_disk_does_not_hold_up_both: lambda r: [fault(r, "hang", GATEWAYS[:1], h.last_sent - 6, h.closing + 9), *(it.update(end="refused") for it in r["requests"] if it["began"] > h.last_sent - 6)],
         after_a_restore_a_readers_pin_passes_within_a_minute: lambda r: r.update(restores=[dict(shown=None)]),
@@ -110,6 +111,7 @@ def prove(record, history, results):
     missed = []
     for test, plant in plants(history).items():
         spoilt = record | {key: copy.deepcopy(record[key]) for key in ("requests", "chains", "cheaters", "faults", "lists", "evidence", "reads")}
+        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", *KEYS)}
         spoilt |= {key: list(record[key]) for key in ("lookups", "crashes", "strangers", "probes", "doors")}
         try:
             plant(spoilt)

@@ -14,6 +14,13 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     links    slow links, and dates that step
     keys     a node's key is replaced while another node fails
     floods   one user, or clients with no token
+`--more` adds to that, with commas between; nothing by default:
+    errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
+    guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join
+    hostile  one hostile volunteer after another, with the tricks of `hearthmesh-lab hostile-volunteer`
+    guesses  the second gateway sends guesses on every route
+    canaries the first gateway displaces a fifth of its answers
+`--cheaters hiding` has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
 With `--rarer 20` cheaters alter a twentieth as much, so that taints stand for longer with no verdict behind them.
 With `--duration 0` the run lasts until each fault of those decks has come once.
 With `--pace 4` there are four times as many faults, each a quarter as long.
@@ -25,7 +32,7 @@ import argparse, gzip, json
 from collections import Counter
 from pathlib import Path
 
-from checks import judge
+from further_checks import judge
 from plants import prove
 from recorder import record
 from rig import STAGES, broken, held, isolate, unproved
@@ -33,7 +40,7 @@ from rig import STAGES, broken, held, isolate, unproved
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    for name, kind, default in [("seed", int, 1), ("duration", int, 90), ("model", str, "tiny"), ("faults", str, "nodes,disks,links,keys,floods"), ("rate", float, None), ("rarer", float, 1), ("pace", float, 1), ("keep", Path, None), ("again", Path, None), ("show", int, 3)]:
+    for name, kind, default in [("seed", int, 1), ("duration", int, 90), ("model", str, "tiny"), ("faults", str, "nodes,disks,links,keys,floods"), ("rate", float, None), ("rarer", float, 1), ("pace", float, 1), ("cheaters", str, "mixed"), ("more", str, ""), ("keep", Path, None), ("again", Path, None), ("show", int, 3)]:
         parser.add_argument("--" + name, type=kind, default=default)
     parser.add_argument("--plant", action="store_true")
     args = parser.parse_args()
@@ -41,7 +48,7 @@ def main():
         made = json.load(gzip.open(args.again / "record.json.gz"))
     else:
         isolate()
-        made = record(args.seed, args.duration, args.model, args.rate or {"tiny": 20, "stand-in": 60}.get(args.model, 3), args.faults.split(","), args.keep, args.rarer, args.pace)
+        made = record(args.seed, args.duration, args.model, args.rate or {"tiny": 20, "stand-in": 60}.get(args.model, 3), args.faults.split(","), args.keep, args.rarer, args.pace, args.cheaters, args.more.split(","))
         made["options"] = " ".join(f"--{name} {value}" for name, value in vars(args).items() if name != "keep" and value != parser.get_default(name) or name == "seed")
         if args.keep:
             (args.keep / "record.json.gz").write_bytes(gzip.compress(json.dumps(made).encode(), 3))

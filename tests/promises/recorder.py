@@ -5,9 +5,11 @@ from pathlib import Path
 
 import aiohttp
 
+from errands import KEYS, Errands
+from guests import Guests
 from rig import GATEWAYS, STAGES, VERIFIERS, Rig, eventually, run, unproved
 from rows import Rows
-from workload import ask_quiet_pool, blank, draw_cheaters, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
+from workload import CASTS, ask_quiet_pool, blank, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
 LOST = (aiohttp.ClientError, OSError)
 
@@ -15,12 +17,13 @@ LOST = (aiohttp.ClientError, OSError)
 class Recorder:
     CALM_S, PATIENCE_S, USERS = 35, 120, 12
 
-    def __init__(self, rig, zero, rng, catalogue, rate, rows):
+    def __init__(self, rig, zero, rng, catalogue, rate, rows, more):
         self.rig, self.zero, self.rng, self.catalogue, self.rate = rig, zero, rng, catalogue, rate
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag restores".split()}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag restores visits".split() + KEYS}
+        self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         self.tasks, self.suspects, self.by_receipt, self.busy = set(), [], {}, Counter()
         self.hurt, self.dead, self.cuts, self.cutting, self.stateless = set(), set(), {"cut": [], "slow": []}, asyncio.Lock(), None
         self.verdicts, self.is_over, self.operating, self.ailments = [], False, asyncio.Lock(), 0
@@ -77,7 +80,7 @@ class Recorder:
             async with asyncio.timeout(cancel_s or self.PATIENCE_S), self.http.post(url, json=body, headers=headers) as reply:
                 seen["status"], seen["receipt"], seen["first"] = reply.status, reply.headers.get("Hearthmesh-Receipt"), self.now()
                 if reply.status != 200:
-                    seen["end"], seen["error"] = "refused", await reply.text()
+                    seen["end"], seen["error"], seen["retry_after"] = "refused", await reply.text(), reply.headers.get("Retry-After")
                 elif self.rows:
                     self.rows.take(seen, await reply.json(), self.rig)
                     seen["end"] = "answer"
@@ -412,9 +415,13 @@ class Recorder:
             loops += [(.25, lambda it=it: self.note_state(it)) for it in VERIFIERS + GATEWAYS]
             loops += [(.1, lambda it=it: self.try_revoked(it)) for it in GATEWAYS]
             loops += [(8, lambda it=it: self.list_tainted(it, self.rng.choice(GATEWAYS))) for it in range(self.USERS)]
-            for loop in loops:
+            for loop in loops + (self.errands.loops() if self.errands else []):
                 self.spawn(self.every(*loop))
             injuries = [self.spawn(self.injure(**it | {"at_s": start + it["at_s"]})) for it in faults + copies if it["at_s"] > 0]
+            if {"guests", "hostile"} & set(self.more):
+                guests = Guests(self, random.Random(self.rng.random()), start + duration)
+                visitors = [guests.careers(0), guests.careers(1), guests.misfits(), guests.comebacks()] if "guests" in self.more else []
+                injuries += map(self.spawn, visitors + ([guests.hostiles()] if "hostile" in self.more else []))
             await self.traffic(traffic_rng, start + duration + self.CALM_S - 10)
             await asyncio.gather(*injuries)
             await asyncio.sleep(10)
@@ -450,20 +457,23 @@ class Recorder:
             for edition in self.rig.cluster["pool"], self.rig.folder / "first-edition.toml":
                 checked = await asyncio.to_thread(run, "evidence", "check", file, "--model", self.rig.cluster["model"], "--pool", edition)
                 self.record["rechecks"].append([verdict["index"], checked.returncode, checked.stderr[-200:]])
+        if self.errands:
+            await self.errands.close()
 
 
-def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1):
+def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast="mixed", more=()):
     """Plays one run, and gives its record. The seed decides requests, cheaters and faults; the pool's secrets are its own."""
     per_stage, scale, count = (6, 1, 250) if model in ("tiny", "stand-in") else (4, .25, 40)
     classes = {"tiny": "q8 = 3, fp32 = 1, exact = 1", "stand-in": "bf16 = 2, fp16 = 2, fp32 = 1, exact = 1"}.get(model, "q8 = 2, exact = 1")
     rngs = [random.Random(f"{seed} {use}") for use in ("requests", "cheaters", "faults", "traffic", "readers")]
     faults = [it | {key: it[key] / pace for key in ("at_s", "for_s")} for it in draw_faults(rngs[2], duration * pace or math.inf, per_stage, decks)]
     duration = duration or max(it["at_s"] + it["for_s"] for it in faults) + 8
-    cheaters = draw_cheaters(rngs[1], duration, per_stage)
+    cheaters = CASTS[cast](rngs[1], duration, per_stage)
     cheaters = [it | {"share": it["share"] / rarer} for it in cheaters]
     if model == "stand-in":
         for it in cheaters:
             it |= {"class": "bf16"} if "class" in it else {"attack": "replay", "evade": []} if it["attack"] == "skip-layer" else {}
+            it |= {"attack": "steer"} if it["attack"] == "choose-words" else {"evade": []} if "hang-up" in it.get("evade", []) else {}
     calm = f'seed = {seed}\npool = {{ {model_key(model)}stages = {STAGES}, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = {{ exact = 1 }} }}'
     with Rig(calm) as quiet:
         rows = Rows(quiet, seed, count) if model == "stand-in" else None
@@ -471,15 +481,17 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1):
         with Rig(scenario(seed, model, per_stage, cheaters, classes)) as rig:
             zero = time.monotonic()
             shutil.copy(rig.cluster["pool"], rig.folder / "first-edition.toml")
+            rig.nodes[GATEWAYS[0]]["command"] += ["--canary-share", "0.2"] * ("canaries" in more)
+            rig.nodes[GATEWAYS[1]]["command"] += ["--guess-above-ms", "0"] * ("guesses" in more)
             rig.wire()
             busy = [cpu_times()]
-            made = asyncio.run(Recorder(rig, zero, rngs[4], catalogue, rate, rows).play(faults, duration, rngs[3]))
+            made = asyncio.run(Recorder(rig, zero, rngs[4], catalogue, rate, rows, more).play(faults, duration, rngs[3]))
             busy.append(cpu_times())
             panics = [f"{log.stem}: {line}" for log in rig.folder.glob("*.log") for line in log.read_text(errors="replace").splitlines() if "panicked" in line]
-            made |= dict(seed=seed, model=model, catalogue=catalogue, cheaters=cheaters, volunteers=rig.role("volunteer"), panics=panics, unix_zero=time.time() - time.monotonic() + zero,
+            made |= dict(more=more, seed=seed, model=model, catalogue=catalogue, cheaters=cheaters, volunteers=rig.role("volunteer"), panics=panics, unix_zero=time.time() - time.monotonic() + zero,
                          idle_share=(busy[1][0] - busy[0][0]) / (busy[1][1] - busy[0][1]))
             if logs:
-                shutil.copytree(rig.folder, logs, dirs_exist_ok=True, ignore=shutil.ignore_patterns("data", "model", "evidence", "taps", "backup-*"))
+                shutil.copytree(rig.folder, logs, dirs_exist_ok=True, ignore=shutil.ignore_patterns("data", "model", "evidence", "taps", "backup-*", "guests"))
         if not rows:
             asyncio.run(score_coarse(quiet, made, 20 + duration / 10))
     return made

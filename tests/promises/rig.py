@@ -30,7 +30,7 @@ sys.excepthook = crashed
 
 
 def command(*args):
-    return [str(PROGRAMS / ("hearthmesh-lab" if args[0] == "up" else "hearthmesh")), *map(str, args)]
+    return [str(PROGRAMS / ("hearthmesh-lab" if args[0] in ("up", "hostile-volunteer") else "hearthmesh")), *map(str, args)]
 
 
 def run(*args, **how):
@@ -53,7 +53,7 @@ def isolate():
         words = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
         if os.geteuid() or subprocess.run([*words, "true"]).returncode:
             unproved("cutting links takes root, nft and network namespaces")
-        os.execvpe(words[0], [*words, sys.executable, *sys.argv], os.environ | {"RECORD_ISOLATED": "1"})
+        os.execvpe(words[0], [*words, sys.executable, *sys.argv], os.environ | {"RECORD_ISOLATED": "1", "OPENBLAS_NUM_THREADS": "1"})
     subprocess.run("ip link set lo up".split(), check=True)
     # Volunteers keep hops in shared memory, which a killed one would leave behind.
     subprocess.run("mount -t tmpfs none /dev/shm".split(), check=True)
@@ -193,8 +193,8 @@ class Rig(Pool):
     def class_of(self, name):
         return json.loads((self.folder / f"pool/scripts/{name}.json").read_text())["machine"]["arithmetic"]["class"]
 
-    def new_token(self, user, *more):
-        made = run("token", user, "--rate", 0, "--tokens-per-min", 0, "--pool", self.cluster["pool"], *more, check=True)
+    def new_token(self, user, *more, rate=0):
+        made = run("token", user, "--rate", rate, "--tokens-per-min", 0, "--pool", self.cluster["pool"], *more, check=True)
         return made.stdout.strip()
 
     def copy_disk(self, name):

@@ -1,18 +1,24 @@
-"""table.py COMMIT FOLDER... [COMMIT FOLDER...]...    Writes what kept records of those commits' programs show into docs/promise-list.md. Oldest first."""
+"""table.py COMMIT FOLDER... [COMMIT FOLDER...]...    Writes what kept records of those commits' programs show into docs/promise-list.md. Oldest first.
+
+In place of a folder there may be a file from named.py.
+"""
 import gzip, json, re, sys
 from collections import defaultdict
 from pathlib import Path
 
-from checks import judge
+from further_checks import judge
+from named import COMMANDS, NAMED
 
 PAGE, MARK = Path(__file__).parents[2] / "docs/promise-list.md", "<!-- table.py writes what follows -->\n"
 
 
 def main(*words):
-    runs = []
+    runs, passed = [], {}
     for word in words:
         if Path(word).is_dir():
             runs.append((commit, word))
+        elif Path(word).is_file():
+            passed |= {name: (commit, it) for name, it in json.loads(Path(word).read_text()).items()}
         else:
             commit = word
     page = PAGE.read_text().partition(MARK)[0]
@@ -29,12 +35,19 @@ def main(*words):
 
     def listed(numbers): return ", ".join(map(str, sorted(numbers)))
     lines += ["", "| promise | latest result | commit | tested in runs | broke in runs |", "| --- | --- | --- | --- | --- |"]
-    for promise in re.findall(r"^- \*\*([A-Z]\d+)\*\*", page, re.M):
+    for promise, words in re.findall(r"^- \*\*([A-Z]\d+)\*\*(.*)", page, re.M):
         commit = runs[max(tested[promise]) - 1][0] if tested[promise] else ""
         failed = "; ".join(f"`{name}` in {listed(numbers)}" for name, numbers in broke[promise].items())
         is_broken = any(runs[run - 1][0] == commit for numbers in broke[promise].values() for run in numbers)
-        result = "**broken**" if is_broken else "held" if commit else "not tested"
+        result = "**broken**" if is_broken else "held" if commit else "see below" if promise in NAMED | COMMANDS else "not tested"
+        result += "".join(f", but for {it}" for it in re.findall(r"Still broken: (known issues? [\d, ]+)", words)) if result == "held" else ""
         lines.append(f"| {promise} | {result} | {commit} | {listed(tested[promise])} | {failed} |")
+    lines += ["", "| promise | test or command | latest result | commit |", "| --- | --- | --- | --- |"]
+    for promise in sorted(NAMED | COMMANDS, key=lambda it: page.index(f"- **{it}**")):
+        for name in NAMED.get(promise, "").split():
+            commit, is_passed = passed.get(name, ("", None))
+            lines.append(f"| {promise} | `{name}` | {'not run' if is_passed is None else 'passed' if is_passed else '**failed**'} | {commit} |")
+        lines += [f"| {promise} | `{COMMANDS[promise]}` | not run | |"] if promise in COMMANDS else []
     PAGE.write_text(page + MARK + "\n".join(lines) + "\n")
 
 

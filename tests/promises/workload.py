@@ -152,6 +152,21 @@ def draw_cheaters(rng, duration, per_stage):
     return tables
 
 
+def draw_hiders(rng, duration, per_stage):
+    """A pair that withholds what it alters, a pair that splits a push, and some that sway words, hang up or frame the next stage."""
+    def begins(): return round(rng.uniform(.1, .4) * duration)
+    pairs = [(0, rng.randint(1, STAGES - 1), begins(), dict(attack="skip", share=.1, evade=["withhold", "behave-when-exact"], only_when_adjacent=True, **{"class": "q8"})),
+             (1, rng.randint(1, STAGES - 1), begins(), dict(attack="steer-anew", share=1.0, strength=.7, **{"class": "q8"}))]
+    tables = [how | dict(volunteer=f"s{a}-{index}", partner=f"s{b}-{index}", from_s=at) for index, first, at, how in pairs for a, b in [(first, first + 1), (first + 1, first)]]
+    rest = [name for stage in range(1, STAGES + 1) for index in (0, 1) if (name := f"s{stage}-{index}") not in [it["volunteer"] for it in tables]]
+    kinds = [dict(attack="choose-words", share=.5, strength=.9, **{"class": "q8"}), dict(attack="skip", share=.2, evade=["hang-up"]),
+             dict(attack="skip", share=.3, evade=["behave-when-exact"], **{"class": "q8"}), dict(attack="frame-next", share=1.0, strength=.9, **{"class": "q8"})]
+    return tables + [kind | dict(volunteer=name, from_s=begins()) for name, kind in zip(rest, kinds[::-1])]
+
+
+CASTS = {"mixed": draw_cheaters, "hiding": draw_hiders, "none": lambda *_: []}
+
+
 def floods():
     """What one party sends over and over: whether it has a token, the body, its encoding, and on how many connections."""
     short = {"model": "hearthmesh", "prompt": "the river", "max_tokens": 1}

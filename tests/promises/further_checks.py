@@ -1,0 +1,331 @@
+"""The checks of what `--more` adds to a record: see errands.py and guests.py."""
+import json, math
+from collections import defaultdict
+
+from checks import LOSSES, RESTARTS, SLACK_S, check, judge
+from rig import GATEWAYS, VERIFIERS
+from workload import is_hard
+
+__all__ = ["judge"]
+
+
+# ---- Users
+
+@check("A9")
+def a_comparison_says_truly_where_an_answer_differs(h):
+    for it in h.comparisons:
+        if it["code"] == 200:
+            yield it["found"] != ["matches" if it["changed"] is None else "differs", it["changed"]] and f"{it}"
+        elif h.is_calm(it["began"] - 15, it["ended"]):
+            yield it["code"] not in (429, 503) and f"{it}"
+
+
+@check("S4")
+def a_tokens_rate_holds_and_its_refusal_names_it(h):
+    """Two seconds' worth may come at once."""
+    for it in h.volleys:
+        if not h.hurt([it["gateway"]], it["began"], it["ended"], RESTARTS) and set(it["codes"]) <= {200, 429}:
+            is_held = 1 <= it["codes"].count(200) <= it["rate"] * (2 + it["ended"] - it["began"])
+            yield not (is_held and all(f"{it['rate']} requests a second" in words for words in it["words"])) and f"{it}"
+
+
+@check("A13")
+def a_refusal_says_how_long_to_wait_and_comes_within_a_minute(h):
+    for it in h.requests:
+        if it["status"] in (429, 503) and "retry_after" in it:
+            is_late = it["ended"] - it["began"] > 60 and not h.hurt([it["gateway"]], it["began"], it["ended"], ("pause",))
+            yield (not (it["retry_after"] or "").isdigit() or is_late) and f"{h.tell(it)}: Retry-After {it['retry_after']}, {it['error']}"
+
+
+@check("R13")
+def a_user_has_20_checks_at_each_gateway(h):
+    """Counted for each run of a gateway. A call whose reply was lost, or was a 503 or a 410, may have spent one."""
+    runs = defaultdict(list)
+    for it in h.quotas:
+        runs[it["gateway"], len(h.hurt([it["gateway"]], 0, it["ended"], RESTARTS))].append(it)
+    for (gateway, number), calls in runs.items():
+        for at, it in enumerate(calls):
+            codes = [before["code"] for before in calls[:at + 1]]
+            if it["is_spent"]:
+                yield sum(code not in (200, 429) for code in codes) < 20 and f"run {number} of {gateway} refused a check after {codes}"
+            elif it["code"] == 202 and not h.hurt([gateway], calls[0]["began"], it["ended"], RESTARTS)[1:]:
+                yield codes.count(202) > 21 + (it["ended"] - calls[0]["began"]) / 180 and f"run {number} of {gateway} took {codes.count(202)} checks"
+
+
+@check("A4")
+def honest_coarse_answers_pass_their_checks(h):
+    due = [it for it in h.finished if it["check"] and not it["about"].get("exact") and it["named"] and not it["route"] & set(h.cheats_from)
+           and not h.hurt(it["route"], it["began"], it["ended"] + 25) and it["integrity"] in ("checked", "tainted")]
+    is_many = sum(it["integrity"] == "tainted" for it in due) >= len(due) / 1000
+    return (is_many and it["integrity"] == "tainted" and h.tell(it) for it in due)
+
+
+def is_honest_and_exact(it):
+    return it["exact"] and it["route_known"] and not it["cheaters"]
+
+
+@check("T4")
+def a_later_turn_that_meets_a_fault_costs_only_a_replay(h):
+    """Its earlier turn's volunteers were hurt or flagged since, or it came to the other gateway."""
+    latest = {}
+    for it in sorted(h.finished, key=lambda it: it["began"]):
+        entry = h.catalogue[it["entry"]]
+        before = latest.get((it["user"], it["entry"]))
+        if before and is_honest_and_exact(it) and (before["gateway"] != it["gateway"] or h.hurt(before["route"], before["began"], it["ended"]) or before["route"] & set(h.flagged)):
+            yield it["wrong"] and f"{h.tell(it)} differs in {it['wrong']}"
+        latest[it["user"], entry["next"]] = it
+
+
+@check("T3")
+def a_taint_reaches_the_later_turns_on_its_caches(h):
+    """Where all the earlier answers that it may have taken over from are tainted."""
+    earlier = defaultdict(list)
+    for it in h.requests:
+        earlier[it["user"], it["gateway"]].append(it)
+    for it in h.finished:
+        if it["cached"] and it["last"] and it["named"]:
+            start = h.catalogue[it["entry"]]["prompt_ids"][:it["cached"]]
+            def may_hand_on(other): return start[:len(theirs := h.catalogue[other["entry"]]["prompt_ids"])] == theirs[:len(start)]
+            sources = [other for other in earlier[it["user"], it["gateway"]] if other is not it and other["began"] < it["ended"] and may_hand_on(other)]
+            # An answer with several attempts or choices may be tainted for other caches than those that it handed on.
+            if sources and all(other["last"] == "tainted" and other["route"] == it["route"] and h.catalogue[other["entry"]]["body"]["n"] == 1 for other in sources):
+                yield it["last"] != "tainted" and f"{h.tell(it)} took over from {[other['id'] for other in sources]}"
+
+
+@check("T5")
+def a_users_oldest_parked_attempt_gives_way_to_its_own_later_ones(h):
+    return (it["first"] and f"{it}" for it in h.hoards if it["last"])
+
+
+@check("G1")
+def an_exact_answer_that_repeats_itself_has_the_same_bits_with_guesses(h):
+    def repeats(tokens): return len(set(zip(tokens, tokens[1:], tokens[2:], tokens[3:]))) < len(tokens) - 5
+    for it in h.finished if "guesses" in h.more else []:
+        if it["gateway"] == GATEWAYS[1] and is_honest_and_exact(it) and any(repeats(choice["tokens"]) for choice in it["choices"].values()):
+            yield it["wrong"] and f"{h.tell(it)} differs in {it['wrong']}"
+
+
+# ---- The operator
+
+@check("S7")
+def readyz_says_whether_a_node_can_do_its_job(h):
+    for it in h.readiness:
+        if it["node"] in VERIFIERS and it["code"] > 0 and h.surely_lacks(it["node"], "majority", it["began"] - 5, it["ended"]):
+            yield it["code"] != 503 and f"{it}"
+        elif it["began"] > h.start + 5 and h.is_calm(it["began"] - 10, it["ended"], h.everybody):
+            yield it["code"] != 200 and f"{it}"
+
+
+@check("F11")
+def a_verifier_that_lost_its_disk_serves_again_unaided(h):
+    for it in h.hurt(VERIFIERS, 0, math.inf, LOSSES):
+        yield not any(read["code"] == 200 and read["node"] in it["targets"] and read["began"] > it["undone"] for read in h.reads) and f"{it}"
+
+
+@check("K6")
+def a_nodes_key_makes_no_token_and_revokes_none(h):
+    return ((it["forged"] == 200 or it["victim"] == 401) and f"{it}" for it in h.forgeries)
+
+
+@check("K5")
+def a_new_issuer_voids_tokens_and_unused_invitations_and_puts_nobody_out(h):
+    return ((set(it["old"]) != {401} or set(it["new"]) != {200} or sum(it["after"]) < sum(it["before"])) and f"{it}" for it in h.issuers)
+
+
+@check("L5")
+def with_three_disks_lost_a_read_is_refused_or_lacks_nothing(h):
+    return (it["code"] == 200 and it["chain"][:len(h.chain)] != h.chain and f"{len(it['chain'])} of {len(h.chain)} verdicts" for it in h.ruins if h.chain)
+
+
+@check("E1 E2")
+def evidence_is_fetched_into_an_empty_folder_and_fails_once_changed(h):
+    return ((it["fetched"] or it["whole"] or it["changed"] not in (1, 2)) and f"{it}" for it in h.disputes)
+
+
+# ---- Quarantine
+
+def held_throughout(h, name, began, ended):
+    """The ledger showed it in quarantine before that time, after it, and whenever it was asked between."""
+    before, after = [it for it in h.cases if it["ended"] < began][-1:], [it for it in h.cases if it["began"] > ended][:1]
+    return before and after and all(name in it["held"] for it in h.cases if before[0]["began"] <= it["began"] <= after[0]["began"])
+
+
+@check("C7")
+def an_unstreamed_answer_through_quarantine_is_never_wrong_and_audited(h):
+    ever = {name for it in h.cases for name in it["held"]}
+    for it in h.finished:
+        if not it["stream"] and it["integrity"] == "audited" and it["route"] & ever:
+            held = {name for name in it["route"] & ever if held_throughout(h, name, it["began"] - 2 - SLACK_S, it["ended"])}
+            if held and set(it["cheaters"]) <= held:
+                yield it["wrong"] and f"{h.tell(it)} has {it['wrong']}"
+
+
+def caught(h, names):
+    """Each is flagged, stopped or in quarantine within 2,000 requests of its start."""
+    for name in names:
+        times = [h.flagged.get(name, math.inf), h.stopped.get(name, math.inf), *(it["ended"] for it in h.cases if name in it["held"] and it["began"] > h.cheats_from[name])]
+        count = sum(name in it["route"] and it["integrity"] != "unverified" and h.cheats_from[name] <= it["began"] and it["ended"] < min(times) for it in h.answers)
+        if count > 2000 or min(times) < math.inf:
+            yield count > 2000 and f"{name} served {count} requests while it cheated"
+
+
+@check("C4")
+def partners_who_push_inside_the_bound_are_flagged_or_stopped(h):
+    return caught(h, [it["volunteer"] for it in h.cheaters if "partner" in it and it.get("strength", 1) < 1] if h.cases else [])
+
+
+@check("A5")
+def one_that_moves_a_twentieth_of_its_coarse_answers_is_flagged_or_stopped(h):
+    def moves(name):
+        served = [it for it in h.answers if it["cheaters"] == [name] and not it["exact"] and it["scored"]]
+        return served and sum(it["moved"] > .3 for it in served) >= len(served) / 20
+    return caught(h, list(filter(moves, h.cheats_from)) if h.cases else [])
+
+
+@check("C9")
+def one_that_hangs_up_on_what_it_altered_is_flagged(h):
+    for it in h.cheaters if h.model != "stand-in" else []:
+        if "hang-up" in it.get("evade", []):
+            name = it["volunteer"]
+            count = sum(name in other["route"] and other["integrity"] != "unverified" and it["from_s"] <= other["began"] < h.flagged.get(name, math.inf) for other in h.answers)
+            if count > 2000 or name in h.flagged:
+                yield count > 2000 and f"{name} served {count} requests while it cheated"
+
+
+def withholders(h):
+    """Partners who both withhold, were seen in quarantine well before the end, and were never flagged."""
+    pair = {it["volunteer"] for it in h.cheaters if "partner" in it and "withhold" in it.get("evade", [])} - set(h.flagged)
+    return {name for name in pair if any(name in it["held"] and h.cheats_from[name] < it["began"] < h.closing - 60 for it in h.cases)}
+
+
+@check("C5")
+def the_stop_of_a_withholding_pair_is_published(h):
+    return (name not in h.stopped and f"no verdict tells of {name}" for name in withholders(h))
+
+
+@check("C5")
+def no_wrong_answer_of_a_stopped_pair_stays_vouched_for(h):
+    pair = withholders(h)
+    return (it["last"] in ("audited", "checked") and h.tell(it) for it in h.answers if it["wrong"] and it["cheaters"] and set(it["cheaters"]) <= pair)
+
+
+@check("H4 F12")
+def under_1_percent_of_hops_are_in_quarantine_where_nobody_cheats(h):
+    """Granted: one that lost its disk within 25 s of a volunteer of the stage before or after. That cannot be told from withholding."""
+    if h.cheaters or not h.cases or any(it["why"] == "hostile" for it in h.visits):
+        return []
+    def lost_with_another(name):
+        others = [other for other in h.volunteers if abs(int(other[1]) - int(name[1])) == 1]
+        return any(h.hurt(others, it["began"] - 25, it["undone"] + 25, LOSSES) for it in h.hurt([name], 0, math.inf, LOSSES))
+    granted, cases, hops = set(filter(lost_with_another, h.volunteers)), list(h.cases), []
+    for it in sorted(h.finished, key=lambda it: it["began"]):
+        while cases[1:] and cases[1]["ended"] < it["began"]:
+            cases.pop(0)
+        hops += [name in cases[0]["held"] and f"{name} at {it['began']:.1f} s" for name in it["named"] if name in h.volunteers and name not in granted]
+    return hops if sum(map(bool, hops)) >= len(hops) / 100 else [False] * len(hops)
+
+
+# ---- Guests
+
+def visits(h, *whys):
+    return [it for it in h.visits if it["why"] in whys]
+
+
+def tell(visit):
+    return json.dumps(visit | {"words": visit.get("words", "")[-160:]})
+
+
+@check("F9 V5 V6")
+def an_invitation_keeps_its_name_and_a_new_one_gets_a_new_one(h):
+    """Through Ctrl-C, a crash and a lost folder. One that waits for the ledger at the end of a visit is not turned away."""
+    names = {}
+    for it in visits(h, "invited"):
+        if it["name"]:
+            is_known = it["invitation_of"] in names
+            is_right = names.setdefault(it["invitation_of"], it["name"]) == it["name"] and (is_known or list(names.values()).count(it["name"]) == 1 and it["name"] not in h.volunteers)
+            yield (not is_right or it.get("standing") and not it["standing"].startswith(f"{it['name']} is")) and tell(it)
+        elif it["how"] is None or h.is_calm(it["ended"] - 30, it["ended"]) and it["ended"] - it["began"] > 60:
+            yield tell(it)
+
+
+@check("H7")
+def ctrl_c_ends_a_volunteer_cleanly_and_costs_no_answer(h):
+    """A gateway that dies meanwhile cannot confirm that the work is done."""
+    for it in visits(h, "invited", "back"):
+        if it["name"] and it["how"] == "SIGINT":
+            met = [other for other in h.requests if it["name"] in other["route"] and other["began"] < it["ended"] and it["leaving"] < other["ended"]]
+            lost = [other["id"] for other in met if (other["end"] == "broke" and not is_hard(h.catalogue[other["entry"]]["body"]) or other["last"] == "tainted" and not other["route"] & set(h.cheats_from))
+                    and h.is_calm(other["began"] - 5, other["ended"] + 25, h.everybody)]
+            is_done = "Left after" in it["words"] or h.hurt(GATEWAYS, it["leaving"], it["ended"], RESTARTS)
+            yield (it["code"] != 0 or not is_done or lost) and f"requests {lost} of {tell(it)}"
+
+
+@check("H8 H1")
+def no_stock_volunteer_is_flagged_or_ends_unasked(h):
+    for it in visits(h, "invited", "back", "hours"):
+        if it["name"]:
+            yield (it["name"] in h.flagged or it["how"] is None and "revoked" not in it) and tell(it)
+
+
+@check("H6")
+def one_that_fails_the_self_test_does_not_join(h):
+    return (it["name"] and tell(it) for it in visits(h, "unfit") if it["name"] or it["how"] is None)
+
+
+@check("K4 S1")
+def an_invitation_that_is_copied_expired_or_revoked_lets_nobody_in(h):
+    yield from (it["name"] and tell(it) for it in visits(h, "copy", "expired", "revoked") if it["name"] or it["how"] is None)
+    for it in visits(h, "invited"):
+        if it.get("listed"):
+            yield any("used by" in line and not line.endswith(it["name"]) for line in it["listed"]) and tell(it)
+
+
+@check("K2 S1")
+def a_revoked_volunteer_gets_no_more_work(h):
+    """From 2 s after its gateway has read the ledger since."""
+    for it in visits(h, "invited"):
+        for gateway in GATEWAYS if "revoked" in it else []:
+            knew = min((read["ended"] + 2 for read in h.good_reads[gateway] if read["began"] > it["revoked"]), default=math.inf)
+            late = [other["id"] for other in h.answers if other["gateway"] == gateway and other["began"] > knew and it["name"] in other["route"]]
+            yield late and f"requests {late} went through {tell(it)}"
+
+
+@check("H5 E3")
+def only_one_flagged_on_drift_comes_back_and_only_once(h):
+    """Its verdict stays, and so do the taints of its old name."""
+    for name in {it["of"] for it in visits(h, "back")}:
+        tries = [it for it in visits(h, "back") if it["of"] == name]
+        back, linked = [it["name"] for it in tries if it["name"]], [it["volunteer"] for it in h.chain if it.get("formerly") == name]
+        is_refused = all(it["how"] is None and not it["name"] for it in tries)
+        is_fine = not back and not linked if tries[0]["grounds"] == "exact" else len(linked) <= 1 and set(back) <= set(linked) and not is_refused
+        spared = [it["id"] for it in h.answers if name in it["route"] and it["last"] not in ("tainted", None)]
+        yield (not is_fine or spared) and f"{name} came back as {back}, linked with {linked}, and {spared} are not tainted: {tell(tries[0])}"
+
+
+@check("V1")
+def a_volunteer_stays_under_its_cap_on_memory(h):
+    return (it["peak_mib"] > it["cap_mib"] and tell(it) for it in visits(h, "invited") if it["name"] and it.get("peak_mib"))
+
+
+@check("V3")
+def a_volunteer_gets_no_work_outside_its_hours(h):
+    """From 5 s after they end."""
+    for it in visits(h, "hours"):
+        if it["name"]:
+            late = [other["id"] for other in h.answers if it["name"] in other["named"] and other["began"] > it["closes"] + 5 and h.is_calm(it["closes"] - 5, other["began"], [other["gateway"]])]
+            yield late and f"requests {late} went through {tell(it)}"
+
+
+@check("F7 H10")
+def a_hostile_volunteer_costs_no_answer_and_starves_nobody(h):
+    """Of the requests that met it and no other fault. Each honest volunteer has a quarter of its stage's mean over those."""
+    stays = [(it["joined"], it["ended"]) for it in visits(h, "hostile")]
+    due = [it for it in h.requests if any(a < it["began"] < b for a, b in stays) and h.is_calm(it["began"] - 5, it["ended"], h.everybody)]
+    def is_lost(it): return it["end"] not in ("answer", "cancelled") and not is_hard(h.catalogue[it["entry"]]["body"])
+    is_many = sum(map(is_lost, due)) > math.ceil(len(due) / 1000)
+    yield from (is_many and is_lost(it) and f"{h.tell(it)}: {it['error']}" for it in due)
+    hops = {name: sum(name in it["named"] for it in due) for name in h.volunteers if name not in h.cheats_from}
+    for name, count in hops.items():
+        peers = [theirs for other, theirs in hops.items() if other[:2] == name[:2]]
+        if (mean := sum(peers) / len(peers)) >= 50:
+            yield count < mean / 4 and f"{name} served {count} answers, where the mean is {mean:.0f}"

@@ -1,0 +1,68 @@
+"""named.py FILE    Runs the tests that hold what no client of the recorder can see, and writes their results to FILE for table.py.
+
+A name with `::` is a Python test's, and any other a Rust test's. It needs cargo-nextest. A test that did not run has no result.
+"""
+import json, re, subprocess, sys
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+NAMED = {
+    "C3": "a_lone_rows_bound_is_at_most_eight_times_the_built_in_engines_median_error real_kernels_are_inside_the_bound_and_it_is_as_tight_as_the_design_asks",
+    "C8": "canaries_hold_up_in_hard_traffic prompts_have_the_length_asked_for_and_never_repeat_even_from_a_corpus_of_one_line",
+    "C10": "an_audit_finds_a_hit_exactly_when_the_bound_does in_exact_any_changed_bit_is_a_hit",
+    "C11": "a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_the_other",
+    "H4": "one_user_who_frames_everybody_fills_a_few_places_and_shelters_nobody",
+    "H8": "no_backend_whose_hops_are_checked_can_have_a_hit",
+    "H9": "an_output_that_is_not_finite_is_declined sizes_and_batches_beyond_the_self_test_never_reach_the_backend",
+    "F11": "verifiers_rejoin_from_empty_old_and_corrupt_disks full_disks_say_so_lose_nothing_and_recover",
+    "F12": "hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop a_pair_is_cleared_before_the_judge_only_if_its_tensors_turn_up_and_pass",
+    "L5": "a_wiped_majority_stops_and_founds_no_second_history verifiers_that_all_go_back_together_refuse_to_show_fewer_verdicts",
+    "L9": "tensors_that_no_verdict_can_need_are_deleted_and_the_others_are_not",
+    "O8": "auditors_that_share_the_stages_flag_a_cheater_and_answers_are_unverified_while_a_stage_has_none",
+    "A15": "large_files::any_part_of_a_split_file_gives_the_model_of_the_whole_one large_files::a_part_that_is_missing_cut_off_or_foreign_is_named a_file_that_cannot_be_served_is_refused_with_the_reason",
+    "S5": "stage::a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stage stage::a_changed_stage_or_calibration_is_refused",
+    "S6": "only_an_auditor_gets_an_opening the_relay_serves_each_invitation_once_and_must_prove_its_key",
+    "S7": "a_script_can_kill_wipe_and_restart_a_node_and_the_pool_resumes_after_sigterm a_bad_scenario_exits_with_2_and_names_the_line",
+    "S8": "a_promise_that_is_not_put_to_the_test_is_not_reported_as_kept two_seeds_repeat_a_run_whatever_the_stock_has_served_before",
+    "S9": "the_demo_shows_its_dashboard_and_the_cheater_caught a_comeback_a_crash_and_a_leftover_audit_are_caught",
+    "G2": "a_rewound_session_signs_for_its_rewinds_and_for_the_rows_that_it_forgot guesses::a_volunteer_that_spoils_only_guessed_rows_is_flagged_on_evidence_that_stands_alone",
+    "K5": "keys::a_new_issuer_voids_tokens_and_unused_invitations_and_puts_no_volunteer_out",
+    "K6": "no_nodes_key_invites_revokes_or_replaces_the_pool_file only_the_root_makes_a_later_edition",
+    "K7": "a_stolen_gateway_key_flags_nobody_mints_nothing_and_can_be_revoked",
+    "K8": "a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_the_other a_hit_counts_only_with_the_signatures_of_enough_present_auditors",
+    "K9": "an_honest_hop_dressed_up_as_a_hit_is_refused true_evidence_holds_and_any_changed_byte_breaks_it",
+    "K10": "a_node_cannot_answer_for_another_key only_the_root_makes_a_later_edition",
+    "K11": "no_batch_stops_the_judge_or_flags_anybody_without_signatures no_nodes_key_invites_revokes_or_replaces_the_pool_file",
+    "U1": "both_ends_of_a_link_use_the_highest_version_that_they_share a_dialler_that_shares_none_learns_who_is_behind_and_only_from_the_right_key",
+    "U3": "a_folder_is_refused_untouched_if_it_is_in_use_or_of_an_unknown_version nothing_of_a_later_version_is_applied_even_if_it_would_parse",
+    "U4": "formats::the_log_of_each_known_version_gives_the_same_verdicts_and_state_and_its_evidence_holds",
+    "V2": "volunteer_limits::upload_is_capped_without_failing_a_request_and_the_status_says_so",
+    "V4": "this_machine_is_dialled_under_no_name_unless_the_pool_is_on_it nat::a_volunteer_dials_no_address_that_is_more_private_than_its_pool",
+    "V5": "hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop",
+    "E1": "evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict",
+}
+# These take a second release, or a container. named.py does not run them.
+COMMANDS = {"U1": "scripts/roll-upgrade", "U2": "scripts/roll-upgrade", "U4": "scripts/roll-upgrade", "U5": "scripts/try-release"}
+
+
+def output_of(*words):
+    done = subprocess.run(words, cwd=ROOT, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    print(done.stdout)
+    return done.stdout
+
+
+def main(file):
+    names, results = sorted({name for names in NAMED.values() for name in names.split()}), {}
+    chosen = "|".join(name for name in names if "::" not in name)
+    said = output_of(*"cargo nextest run --release --workspace --no-fail-fast --color never -j 1 -E".split(), f"test(/(^|::)({chosen})$/)")
+    for outcome, name in re.findall(r"^ +(PASS|LEAK|FAIL|SIG\w+|TIMEOUT) \[.*?(\w+)$", said, re.M):
+        results[name] = outcome in ("PASS", "LEAK")
+    said = output_of(sys.executable, *"-m pytest -q -rA -p no:cacheprovider".split(), *("tests/test_" + name.replace("::", ".py::test_") for name in names if "::" in name))
+    for outcome, module, test in re.findall(r"^(PASSED|FAILED|ERROR) tests/test_(\w+)\.py::test_(\w+)", said, re.M):
+        results[f"{module}::{test}"] = results.get(f"{module}::{test}", True) and outcome == "PASSED"
+    Path(file).write_text(json.dumps(results, indent=1))
+    sys.exit(not all(map(results.get, names)))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
