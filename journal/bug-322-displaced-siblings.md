@@ -7,6 +7,6 @@ Canaries had taken the place of those two, each might have grown to the whole co
 
 **Fix.** Once one choice has been let in, the others wait for as long as it takes, or until the user hangs up.
 
-**Test.** `a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused`, in `crates/node/src/gateway/core/canaries.rs`.
+**Test.** `a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused`, in `crates/node/src/gateway/core/canaries.rs`. On real processes, the request above now gets all three choices.
 
 **Cost.** Such a request holds its share of the pool while it waits.

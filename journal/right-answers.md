@@ -7,14 +7,14 @@ The scripts are run from `tests/`. Python had `torch` 2.16, `transformers` 5.27,
 
 | what | how | at | result |
 | --- | --- | --- | --- |
-| The cases of 38 to 43, and 45 | as they are | 32fa79f | held |
-| The case of [44](bug-44-many-choices-on-an-idle-pool.md) | a copy that waits 500 s, and not 170 | 32fa79f | held, after 240 s |
-| The example backend | `pytest test_example_backend.py` | with 320 and 321 fixed | 9 passed, none skipped |
+| The cases of 38 to 43, and 45 | as they are | 32fa79f, 175a371 | held |
+| The case of [44](bug-44-many-choices-on-an-idle-pool.md) | a copy that waits 500 s, and not 170 | 32fa79f, 175a371 | held, after 240 s and 237 s |
+| The example backend | `pytest test_example_backend.py` | 32fa79f with 320 and 321 fixed | 9 passed, none skipped |
 | Random schemas | `SCHEMAS=5000 pytest test_schemas.py`, with seeds from 700,000 | the same | 1,050 refused; 7,120 answers and calls, none rejected |
 | Odder ones | `python -m manual.odd_schemas 5000 10000` | 32fa79f | bug 320 |
-| | the same | with 320 and 321 fixed | 2,443 refused; 4,755 answers and calls, none rejected. One request's number was too small for the script to divide |
-| Real models, row by row | `the_real_models_match_transformers` | with all three fixed | SmolLM2 within 1.1e-5 nats, Gemma within 6.3e-5 |
-| Real models, through a pool | `python -m manual.real_chats smol`, and `gemma` | 32fa79f | the same tokens and text, within 7e-5 nats |
+| | the same | 32fa79f with 320 and 321 fixed | 2,443 refused; 4,755 answers and calls, none rejected. One request's number was too small for the script to divide |
+| Real models, row by row | `the_real_models_match_transformers` | 3150bc8 | SmolLM2 within 1.1e-5 nats, Gemma within 6.3e-5 |
+| Real models, through a pool | `python -m manual.real_chats smol`, and `gemma` | 175a371 | the same tokens and text, within 7e-5 nats |
 | Canaries, guesses, turns, streams and kills | `python -m manual.same_answers`, with `200 0`, `1600 1001` and `1600 2000` | 32fa79f | 3,400 requests, each answered or refused as by a plain pool, to the last bit of each log-probability |
 
 In those 3,400, the gateway computed some of 1,262 answers, 730 reused an earlier turn, and there were 900 replays. They had stop strings, split characters, tools, schemas, up to 7 choices, and answers that filled the context.
