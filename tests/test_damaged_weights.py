@@ -7,6 +7,7 @@ import resource
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 import requests
 from attacks.hostile import complete, join
@@ -69,7 +70,8 @@ def flip_in_memory(pid, values, at):
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
             start, end = (int(it, 16) for it in line.split()[0].split("-"))
             with contextlib.suppress(OSError, OverflowError):
-                if line.split()[1][0] == "r" and (found := os.pread(memory.fileno(), end - start, start).find(values)) >= 0:
+                held, found = os.pread(memory.fileno(), end - start, start) if line.split()[1][0] == "r" else b"", -1
+                while (found := held.find(values, found + 1)) >= 0:
                     flipped += os.pwrite(memory.fileno(), bytes([values[at] ^ 64]), start + found + at)
     assert flipped
 
@@ -104,6 +106,37 @@ def test_a_bit_that_flips_in_memory_stops_that_node_alone(pool, victim, file, na
     all_is_right(pool, "gateway:0")
     assert [it for it in pool.nodes if pool.has_ended(it)] == [victim]
     pool.start(victim) if victim.startswith("s") else pool.restart(victim)
+
+
+def usual_errors_in_memory(pool):
+    written = json.loads((pool.files / "model/manifest.json").read_text())["calibration"][1]["usual_error"]["q8"]
+    return (np.frombuffer(bytes.fromhex(written), "<u2").astype("<u4") << 16).tobytes(), 3
+
+
+def rotary_frequencies_in_memory(pool):
+    """The first two, of which the second is damaged."""
+    fields = GGUFReader(pool.files / "model/stage-2.gguf").fields
+    base, size = (fields[f"llama.rope.{key}"].contents() for key in ("freq_base", "dimension_count"))
+    return np.array([1, base ** (-2 / size)], "<f8").tobytes(), 14
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may write another process's memory")
+@pytest.mark.parametrize("numbers", [usual_errors_in_memory, rotary_frequencies_in_memory])
+@pytest.mark.parametrize("victim", ["auditor:0", "s2-0"])
+def test_a_bit_that_flips_in_the_calibration_or_the_rotary_frequencies_stops_that_node_alone(tmp_path, victim, numbers):
+    is_coarse = numbers is usual_errors_in_memory
+    with Pool.up(tmp_path, SCENARIO.replace("exact", "q8") if is_coarse else SCENARIO) as pool:
+        asked = dict(prompt="Hello there", max_tokens=8, ignore_eos=True, hearthmesh=dict(exact=not is_coarse, check=True))
+
+        def has_stopped():
+            assert pool.gateways[0].call("POST", "/v1/completions", json=asked).json()["hearthmesh"]["integrity"] != "tainted"
+            return pool.has_ended(victim)
+
+        assert not has_stopped()
+        flip_in_memory(pool.nodes[victim]["pid"], *numbers(pool))
+        eventually(has_stopped, f"{victim} stops", 60)
+        assert "weights are damaged" in pool.log(victim).read_text()
+        assert [it for it in pool.nodes if pool.has_ended(it)] == [victim] and not pool.ledger()
 
 
 def flip(path, at):

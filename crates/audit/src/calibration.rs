@@ -12,7 +12,7 @@ use std::{
 };
 
 use hearthmesh_model::{
-    Class, Matrix, ModelError, lanes,
+    Class, Matrix, ModelError, Seal, lanes,
     language::{Attention, Cache, Calibration, Channels, Exact, Layers, Machine, Op},
 };
 use multiversion::multiversion;
@@ -98,13 +98,15 @@ pub fn measure(layers: &Layers, x: &Matrix) -> Result<(Calibration, Matrix), Mod
         first_row: Channels::new(x.row(0).into()),
         mean,
         deviation,
+        seal: Seal::default(),
     };
-    let weights = weights(&calibration, 0, x, &exact, Class::Fp32);
+    let weights = weights(&calibration.clone(), 0, x, &exact, Class::Fp32);
     if late != exact {
         let mut sizes = norms(&weighed_errors(&late, &exact, &weights));
         sizes.sort_by(f32::total_cmp);
         calibration.angle_error = sizes[sizes.len() / 2] / LATE_POSITION as f32;
     }
+    calibration.assert_intact();
     Ok((calibration, exact))
 }
 
@@ -126,6 +128,7 @@ pub(super) fn weights(
             *weight = 1.0 / ((own + usual) * root * growth);
         }
     }
+    calibration.assert_intact();
     weights
 }
 

@@ -24,6 +24,7 @@ pub use known::KnownAnswers;
 pub use language::Language;
 pub use model::Model;
 pub use rewinds::{Rewind, Rewinds};
+pub use sealed::Seal;
 pub use stand_in::Weights;
 pub use tensor::{Matrix, ShapeError, Tensor};
 

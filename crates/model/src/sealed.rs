@@ -1,4 +1,4 @@
-//! Weights in memory, which are checked each time that they are used.
+//! Weights in memory, and the other numbers that a model's results rest on, which are checked each time that they are used.
 //!
 //! One flipped bit would make an honest volunteer sign wrong hops, an auditor find hits in right ones,
 //! or a gateway pick wrong tokens. No audit can tell that from cheating, so the node has to notice.
@@ -12,7 +12,7 @@ use std::{
     io,
     ops::{Deref, Range},
     os::unix::fs::FileExt,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -20,6 +20,8 @@ use memmap2::MmapMut;
 
 /// The bytes under one checksum.
 const PAGE: usize = 2_048;
+const DAMAGED: &str =
+    "the model's weights are damaged in memory; test this machine's memory, and start again";
 
 /// Bytes with their checksums. Cheap to clone.
 #[derive(Clone)]
@@ -43,10 +45,7 @@ impl Sealed {
     pub fn assert_intact(&self, range: Range<usize>) {
         let pages = self.bytes.chunks(PAGE).zip(&*self.sums);
         let mut own = pages.take(range.end.div_ceil(PAGE)).skip(range.start / PAGE);
-        assert!(
-            own.all(|(page, sum)| crc32fast::hash(page) == *sum),
-            "the model's weights are damaged in memory; test this machine's memory, and start again"
-        );
+        assert!(own.all(|(page, sum)| crc32fast::hash(page) == *sum), "{DAMAGED}");
     }
 }
 
@@ -55,6 +54,20 @@ impl Deref for Sealed {
 
     fn deref(&self) -> &Bytes {
         &self.bytes
+    }
+}
+
+/// The checksum of numbers that are kept elsewhere.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Seal(OnceLock<u32>);
+
+impl Seal {
+    /// Panics unless `parts` are as they were at the first call, which is due as soon as they are made.
+    pub fn assert_holds<'a>(&self, parts: impl IntoIterator<Item = &'a [u8]>) {
+        let mut hasher = crc32fast::Hasher::new();
+        parts.into_iter().for_each(|part| hasher.update(part));
+        let sum = hasher.finalize();
+        assert!(*self.0.get_or_init(|| sum) == sum, "{DAMAGED}");
     }
 }
 

@@ -20,7 +20,7 @@ use safetensors::{Dtype, SafeTensorError, SafeTensors, tensor::TensorView};
 use crate::{
     Class, ModelError, STAGES_MAX, STAGES_MIN, WIDTH_MIN,
     language::{Architecture, Calibration, FEED_FORWARD, Gguf, Layers, Quantisation, Stored},
-    sealed::{self, Sealed},
+    sealed::{self, Seal, Sealed},
 };
 
 /// Generated weights are whole multiples of one over this.
@@ -36,8 +36,8 @@ pub struct Weights {
     /// Aligned `f32` values.
     matrices: Arc<LazyLock<[Sealed; 3], Load>>,
     layers: Arc<OnceLock<Arc<Layers>>>,
-    /// Where audits keep the calibration, and the usual length of the vector of hidden units.
-    pub usual: Arc<OnceLock<(Arc<Calibration>, f32)>>,
+    /// Where audits keep the calibration, and the usual length of the vector of hidden units with its seal.
+    pub usual: Arc<OnceLock<(Arc<Calibration>, f32, Seal)>>,
 }
 
 type Load = Box<dyn FnOnce() -> [Sealed; 3] + Send + Sync>;

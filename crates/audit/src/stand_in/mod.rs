@@ -10,7 +10,7 @@ mod usual;
 use std::sync::Arc;
 
 use hearthmesh_model::{
-    Class, Matrix, Weights,
+    Class, Matrix, Seal, Weights,
     language::{Calibration, Channels, Layers},
 };
 use itertools::izip;
@@ -48,7 +48,7 @@ impl StandIn {
     }
 
     /// The same in every process, so no file need hold it.
-    fn calibrated(&self) -> &(Arc<Calibration>, f32) {
+    fn calibrated(&self) -> &(Arc<Calibration>, f32, Seal) {
         self.weights.usual.get_or_init(|| {
             let mut rng = ChaCha8Rng::seed_from_u64(0);
             let mut x = Matrix::zeros(CALIBRATION_ROWS, self.width());
@@ -60,10 +60,13 @@ impl StandIn {
             // Users' rows are of size 1.
             let [first_row, deviation] = [&measured.first_row, &measured.deviation]
                 .map(|small| Channels(small.0.iter().map(|it| it / CALIBRATION_SIZE).collect()));
-            let calibration = Calibration { first_row, deviation, ..measured };
+            let calibration =
+                Calibration { first_row, deviation, seal: Seal::default(), ..measured };
             let lengths = Trace::of(&self.weights, &x).hidden.into_iter().sum::<f32>();
             let usual = (lengths / CALIBRATION_ROWS as f32).max(f32::MIN_POSITIVE);
-            (Arc::new(calibration), usual)
+            let calibrated = (Arc::new(calibration), usual, Seal::default());
+            assert_intact(&calibrated);
+            calibrated
         })
     }
 
@@ -71,7 +74,7 @@ impl StandIn {
     pub fn usual_bounds(&self, x: &Matrix, class: Class) -> Vec<RowBound> {
         let width = self.width();
         let stored = Matrix::new(width, stored(x.values(), class)).expect("the input's shape");
-        let (calibration, usual_hidden) = self.calibrated();
+        let (calibration, usual_hidden, _) = self.calibrated();
         // No pool gives it `q8`, whose operands have as many bits as `bf16`.
         let like = if class == Class::Q8 { Class::Bf16 } else { class };
         let usual = &calibration.usual_error[&like].0;
@@ -83,8 +86,15 @@ impl StandIn {
             reach: None,
             may_overflow: false,
         });
-        bounds.collect()
+        let bounds = bounds.collect();
+        assert_intact(self.calibrated());
+        bounds
     }
+}
+
+fn assert_intact((calibration, usual_hidden, seal): &(Arc<Calibration>, f32, Seal)) {
+    calibration.assert_intact();
+    seal.assert_holds([&usual_hidden.to_le_bytes()[..]]);
 }
 
 impl Block for StandIn {

@@ -26,6 +26,7 @@ impl Ends {
     /// Those of a whole model, or of a pool's file for them.
     pub fn new(file: Gguf) -> Result<Self, ModelError> {
         let architecture = Architecture::of(&file)?;
+        architecture.assert_intact();
         let tokens = file.tensors.get(EMBEDDING).map_or(0, Stored::rows);
         let matrix = |name| file.tensor(name, tokens, architecture.width);
         Ok(Self {
@@ -59,6 +60,7 @@ impl Ends {
             self.embedding.dequantise(token..token + 1, x.row_mut(row));
         }
         x.values_mut().iter_mut().for_each(|value| *value *= self.architecture.embedding_scale);
+        self.architecture.assert_intact();
         x
     }
 
@@ -87,6 +89,7 @@ impl Ends {
             let factor = (mean + f64::from(self.architecture.epsilon)).sqrt().recip() as f32;
             combine(normed.row_mut(row), &gains, |value, gain| value * factor * gain);
         }
+        self.architecture.assert_intact();
         normed
     }
 }

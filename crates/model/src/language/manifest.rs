@@ -50,6 +50,7 @@ impl Manifest {
         let manifest: Self = serde_json::from_slice(json)
             .map_err(|error| damaged(format!("cannot be read: {error}")))?;
         let Self { ends, stages, calibration, width, .. } = &manifest;
+        calibration.iter().for_each(|it| it.assert_intact());
         let named = stages.iter().enumerate().all(|(at, it)| it.file == Part::name(Some(at)));
         let calibrated =
             calibration.len() == stages.len() && calibration.iter().all(|it| it.fits(*width));

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use bytemuck::{bytes_of, cast_slice};
 use serde::{Deserialize, Serialize};
 
 use super::gguf::Metadata;
-use crate::{Class, Element, format};
+use crate::{Class, Element, Seal, format};
 
 /// Prose, code and numbers. The session is its first tokens.
 const TEXT: &str = "The ferry left at seven, and by noon the island was only a grey line behind us. \
@@ -35,6 +36,9 @@ pub struct Calibration {
     pub mean: Channels,
     /// Their standard deviation.
     pub deviation: Channels,
+    /// For [`Self::assert_intact`].
+    #[serde(skip)]
+    pub seal: Seal,
 }
 
 /// A number for each channel. Written as hexadecimal little-endian `bf16`.
@@ -43,6 +47,14 @@ pub struct Calibration {
 pub struct Channels(pub Vec<f32>);
 
 impl Calibration {
+    /// Panics if any of its numbers has changed since the first call. Call it after they were used.
+    pub fn assert_intact(&self) {
+        let classes: Vec<_> = self.usual_error.keys().map(|class| *class as u8).collect();
+        let rows = self.usual_error.values().chain([&self.first_row, &self.mean, &self.deviation]);
+        let plain = [&classes[..], bytes_of(&self.angle_error), bytes_of(&self.peak)];
+        self.seal.assert_holds(rows.map(|it| cast_slice(&it.0)).chain(plain));
+    }
+
     pub(super) fn fits(&self, width: usize) -> bool {
         let usable = |class| {
             let usual = self.usual_error.get(&class).filter(|it| it.0.len() == width);

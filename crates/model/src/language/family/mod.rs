@@ -12,11 +12,13 @@ mod qwen;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range};
 
+use bytemuck::{bytes_of, cast_slice};
+
 use super::{
     gguf::{Gguf, Metadata},
     layer::{ATTENTION, Chain, FEED_FORWARD},
 };
-use crate::{Class, ModelError, WIDTH_MIN};
+use crate::{Class, ModelError, Seal, WIDTH_MIN};
 
 type Depart = fn(&mut Architecture, &Keys) -> Result<(), ModelError>;
 
@@ -82,6 +84,7 @@ pub struct Architecture {
     global: Attention,
     /// What all but the last of every so many layers use.
     local: Option<(usize, Attention)>,
+    seal: Seal,
 }
 
 /// The function of the feed-forward block's gate.
@@ -147,6 +150,7 @@ impl Architecture {
             pairing: Pairing::Halves,
             global: Attention::new(None, 1.0, 0),
             local: None,
+            seal: Seal::default(),
         }
     }
 
@@ -163,6 +167,20 @@ impl Architecture {
         depart(&mut architecture, &keys)?;
         keys.refuse_the_rest()?;
         Ok(architecture)
+    }
+
+    /// Panics if any of its numbers has changed since the first call. Call it after they were used.
+    pub(super) fn assert_intact(&self) {
+        let (period, local) = self.local.as_ref().map_or((0, &self.global), |it| (it.0, &it.1));
+        let scales = [self.epsilon, self.attention_scale, self.embedding_scale];
+        let shape = [self.width, self.hidden, self.heads, self.kv_heads, self.head_size];
+        let choices = [self.layers.start, period, self.activation as usize, self.pairing as usize];
+        let windows = [self.global.window, local.window].map(|it| it.unwrap_or(0));
+        let rotary = [&self.global, local].into_iter().flat_map(|it| {
+            [cast_slice(&it.frequencies), bytes_of(&it.base), cast_slice(&it.scaling)]
+        });
+        let plain = [bytes_of(&scales), bytes_of(&shape), bytes_of(&choices), bytes_of(&windows)];
+        self.seal.assert_holds(rotary.chain(plain));
     }
 
     /// Whether a row sees earlier ones. Only the stand-in's do not.

@@ -56,6 +56,7 @@ impl Layers {
     }
 
     pub(crate) fn with(architecture: Architecture, file: &Gguf) -> Result<Self, ModelError> {
+        architecture.assert_intact();
         let layers =
             (0..architecture.layers.len()).map(|at| LayerWeights::new(file, &architecture, at));
         Ok(Self { layers: layers.collect::<Result<_, _>>()?, architecture })
@@ -126,6 +127,7 @@ impl Layers {
                 rows = pass.chain(model.layer, rows);
             }
         }
+        model.assert_intact();
         x.copy_from_slice(&rows);
         canonise(x);
     }
