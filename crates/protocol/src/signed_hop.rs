@@ -6,12 +6,10 @@
 //! A session goes through a route in steps, each with a ticket of its own. Digests run over all rows
 //! so far, so the last step's signed hops cover the whole session, and a KV cache needs no commitment.
 //!
-//! A signed hop is made out twice. Its signature convinces anyone, and costs 30 µs to check: the next
-//! stage checks it, and an auditor when the hop becomes evidence. Its MAC convinces only
-//! gateways, costs 1 µs, and is checked at every step. A MAC also covers every signed hop before it. So
-//! whoever spoils an earlier one is next to the last MAC that fails, and a trail whose MACs hold can
-//! have a bad signature only where two neighbours both broke the rules; those two could as well
-//! withhold the tensor between them.
+//! A signed hop is made out twice. Its signature convinces anyone. A gateway checks that at every step,
+//! since the next stage may be an accomplice: so no token comes of a hop that could not be evidence. Its
+//! MAC convinces only gateways, and also covers every signed hop before it. So whoever spoils an earlier
+//! one is next to the last MAC that fails.
 
 use std::sync::Arc;
 
@@ -195,10 +193,9 @@ impl Ticket {
         Some((self.hop(model, stage, signed_hops, signed_hop.output)?, signed_hop))
     }
 
-    /// Checks a trail as a gateway does: every MAC, and the last signature, which no stage has
-    /// checked. Fails with the last stage whose signed hop does not hold: the next one authenticated what it saw,
-    /// so one of those two is at fault.
-    pub fn check_macs(
+    /// Checks a trail as a gateway does: every MAC and every signature. Fails with the last stage whose
+    /// signed hop does not hold: the next one authenticated what it saw, so one of those two is at fault.
+    pub fn check_trail(
         &self,
         model: [u8; 32],
         keys: &[MacKey],
@@ -210,9 +207,7 @@ impl Ticket {
             let mac =
                 keys[stage.position()].mac(&hop, &signed_hop, &signed_hops[..stage.position()]);
             verify_slices_are_equal(&mac, &signed_hop.mac).map_err(|_| stage)?;
-            if stage.position() + 1 == ran {
-                hop.check(signed_hop.signature).map_err(|_| stage)?;
-            }
+            hop.check(signed_hop.signature).map_err(|_| stage)?;
         }
         Ok(())
     }
@@ -298,7 +293,7 @@ pub struct SignedHop {
     pub output: Digest,
     /// Its signature on the whole hop.
     pub signature: Signature,
-    /// A keyed hash of the same, which is all that a gateway checks; see [`MacKey::mac`].
+    /// A keyed hash of the same, which shows a gateway who spoilt a trail; see [`MacKey::mac`].
     pub mac: [u8; 16],
 }
 
@@ -419,12 +414,31 @@ mod tests {
                         spoil(&mut signed_hops[victim]);
                     }
                 }
-                let failed = ticket.check_macs([0; _], &keys, &signed_hops).unwrap_err().position();
+                let failed =
+                    ticket.check_trail([0; _], &keys, &signed_hops).unwrap_err().position();
                 assert!(
                     [failed, failed + 1].contains(&culprit),
                     "{culprit} spoilt {victim}: {failed}"
                 );
             }
+        }
+    }
+
+    /// Its hop would be no evidence. The next stage is an accomplice, and lets it pass.
+    #[test]
+    fn a_bad_signature_under_a_good_mac_fails_at_its_own_stage() {
+        let (ticket, volunteers, keys) = ticket();
+        for cheater in (0..8).map(Some).chain([None]) {
+            let mut signed_hops = Vec::new();
+            for (at, stage) in Stage::all(8).enumerate() {
+                let hop = ticket.hop([0; _], stage, &signed_hops, ticket.input.unwrap()).unwrap();
+                let mut signed_hop = hop.sign(&volunteers[at]);
+                signed_hop.signature.0[1][0] ^= u8::from(cheater == Some(at));
+                signed_hop.mac = keys[at].mac(&hop, &signed_hop, &signed_hops);
+                signed_hops.push(signed_hop);
+            }
+            let failed = ticket.check_trail([0; _], &keys, &signed_hops).err();
+            assert_eq!(failed.map(|stage| stage.position()), cheater);
         }
     }
 

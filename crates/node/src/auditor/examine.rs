@@ -63,7 +63,7 @@ impl Auditor {
                     last_error = residual.map(|residual| (stage, residual));
                     outcome
                 }
-                // Its MAC held, so it sent a bad signature and the next stage let that pass.
+                // Its gateway has checked it, so one of the two trusted machines errs.
                 Some(Err(BadSignature)) => {
                     findings.doubt_pair(stage, stages);
                     Outcome::Unseen

@@ -1,6 +1,6 @@
 //! One attempt's tensors and signed hops: what a gateway sends, and how it checks what comes back.
 //!
-//! Invariant: the transcript holds only steps that came back in order, with every MAC right and with
+//! Invariant: the transcript holds only steps that came back in order, with every MAC and signature right and with
 //! the output that the last hop signed for. A step that was refused ends it, with the input of all before.
 //! Rows taken over from an earlier turn are its first step, and
 //! the digests of every later one run over them.
@@ -253,7 +253,7 @@ impl Exchange {
             return failed(from);
         }
         if pool.verification {
-            if let Err(stage) = ticket.check_macs(pool.model, &transcript.mac_keys, &signed_hops) {
+            if let Err(stage) = ticket.check_trail(pool.model, &transcript.mac_keys, &signed_hops) {
                 return failed(stage);
             }
             let digest =
