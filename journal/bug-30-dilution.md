@@ -7,6 +7,7 @@
 **Fix.** With [the self-check](bug-28-framed-volunteers.md) the rate is 10⁻⁸, and 19 hits convict among 2²⁴ hops. Users' debts and the term for a diluted case are deleted: they sent the cheater to `exact`, where it could behave.
 
 **Tests.** `diluted_hits_convict` and `no_dilution_lets_the_rest_of_a_window_pass_without_a_verdict` in `crates/judge/tests/judge/quarantine.rs`.
+The first case is `test_a_cheater_that_fails_170_attempts_for_each_request_…` in `tests/test_shelter.py`. It has to ask for a check that is not `exact`, or the cheater's backend is passed by.
 
 **Cost.** The stand-in's draw rises from 15.5% to 15.7%.
 

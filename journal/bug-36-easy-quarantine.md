@@ -5,13 +5,16 @@
 | Rows overflow two stages later in `fp16`, and the attempt is not audited | Mended. Every hop before an overflow is audited, and so is one in a later chunk since [bug 57](bug-57-unpunished-failures.md). If all pass, two volunteers get a route penalty, and nobody is quarantined. Test: `an_overflow_has_every_hop_before_it_audited`, in `crates/dispatch/tests/gateway/excuses.rs`. |
 | Of 200 simulated pools, 24 had over 1% of honest hops in quarantine, and 3 let framers alter over 2,000 answers | Mended earlier: none did in [the second run](hundred-days.md#the-hundred-days-again), which was not repeated for this bug. |
 | 3 gave somebody under half its due | One did in the second run. It is the newcomer of [limits.md](../docs/limits.md), who joins just as the verifiers go down. |
-| Two neighbours are both down for 20 s | Open beyond about 23 s. A pair that shows its tensors within that time has its term undone. |
+| Two neighbours are both down for 20 s | Mended, unless a gateway serves 32,768 attempts before both are back. |
 | A neighbour echoes a coarse volunteer's error | Open. |
 
-**Neighbours that are both down.** Two cheaters that withhold a tensor can play dead for just as long, so the judge sees the same from both, and promise 2 orders a term for that.
-A longer recheck only moves the line, and the gateway would have to hold the attempt meanwhile.
-Test: `known_issue_neighbours_that_are_both_down_for_long_serve_a_term`, in `crates/lab/tests/simulate.rs`.
+**Neighbours that are both down.** They were asked again only for 20 s. But a pair that is down serves nothing, so waiting for it risks nothing. A recheck that fails on volunteers who were down is now repeated
+when both are back, and if all their tensors pass, the term is undone. The answer stays `tainted`, and the stop stands. The gateway has to remember all attempts since, and does so for 32,768.
+Tests: `neighbours_that_are_both_down_for_long_serve_no_term_once_they_are_back` in `crates/lab/tests/simulate.rs`; in `crates/dispatch/tests/gateway/withholding.rs`,
+`a_pair_that_was_down_throughout_its_recheck_…` and `known_issue_36_…`.
 
 **The echo.** A volunteer can work out the error of the stage before it, and add the same to its own output. The two hops are then those of colluders who split a push, whom the pool has to stop.
-Holding the sign against the second alone would let a first stage push beside one accomplice after another. So both serve a term in `exact`, which is no blame. A volunteer in `exact` has no error to echo.
+It was tried to hold the sign against the first only if its own hop is louder than an honest one. That frees the honest maker, but also the first of two colluders that each push at an honest level:
+`a_pair_that_pushes_only_side_by_side_goes_to_exact_without_blame` and `but_neighbours_who_split_a_push_only_on_repeats_go_to_exact` failed.
+No rule can do better. A colluder may sign an honest kernel's very bytes as its share, and then the two records are the same, while the promise is to stop both however they split a push. So both serve a term in `exact`, which is no blame. A volunteer in `exact` has no error to echo.
 Test: `known_issue_a_neighbour_that_echoes_a_coarse_error_takes_its_maker_to_exact_too`, in `crates/judge/tests/judge/signs.rs`.

@@ -4,19 +4,27 @@
 
 - **Gemma's self-test covered 11,000 of 32,768 rows.** [The self-check](bug-28-framed-volunteers.md) covers every row (`rows_beyond_those_that_the_self_test_tried_are_checked_too`).
 - **The accused could not fetch its evidence.** That was already mended, and `tests/test_evidence.py` holds it.
+- **A request that changed its route was counted early,** when its attempt ended. A cheater could so have its bad hops drawn whole cases apart, and was missed 3 times in a million.
+  Such an attempt is now always audited, and [the proof](../docs/statistics.md#changed-routes) holds with the same draw (`an_attempt_whose_request_goes_on_without_it_is_always_audited`).
+- **A cheater that knocked out a gateway** when it was asked to open a hop erased that draw. Its auditor now ends the audit, and tells another gateway, or the same one when it is back. The judge then has every hop of that volunteer
+  drawn for as long as a case lasts ([why that is enough](../docs/statistics.md#knocking-out-a-gateway)). Tests: `test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked` in `tests/test_shelter.py`,
+  `what_was_found_for_a_gateway_that_is_gone_…` and `an_erased_hit_ends_a_try_…`.
+- **A gateway sent a flagged volunteer 8 more requests.** That run cannot be repeated, but the code had such a gap. Verdicts are read apart from the roster, and only the roster steered work. If the majority went between the two,
+  the flag took effect only once the lease had run out and a read had failed, some seconds later. Now a verdict ends the work before the gateway shows it (`a_verdict_that_was_read_ends_its_volunteers_work_…`).
+- **Accomplices could fill the places in `exact`.** Places limit quarantine, but `exact` alone costs a volunteer that checks its hops nothing. So a term that several users' requests led to now waits in `exact`,
+  where a push is a hit (`a_pusher_is_held_in_exact_though_accomplices_seek_every_place`).
 
 ## Open
 
 Each has a test whose name begins `known_issue_37`.
 
-- **A gentle `choose-words` escapes.** No checked row drifts by more than 0.5, so any that does is now a sign, where it took 0.65 (`a_row_that_no_self_check_would_have_kept_is_a_sign`). A gentler push on few rows still goes unnoticed, unless it moves answers.
-- **The bound is over 8 times the median error** on rows that magnify rounding, and on late rows of some `fp32` stages. With the self-check, honest volunteers no longer need the shadows that widen it.
-  Taking those out changes every verdict's evidence and every figure of the bound, and was not tried.
-- **A request that changed its route is counted early,** when its attempt ends. A cheater could so have its bad hops drawn a whole case apart. Hits now convict however far apart they lie, which brings the
-  chance of a miss to 3 in a million for the oldest volunteer of the largest pool. One is promised.
-- **A cheater that can knock out a gateway** when it is asked to open a hop erases that draw, and is missed some 10 times in a million. A larger draw would pay for one such blow, and not for the next.
-  The mend is to save each draw with a majority before anybody is asked to open, which was not tried.
-- **Accomplices can fill the places in `exact`,** so that a pusher inside the bound is held only in its turns. More places would let a hostile user put over 5% of honest hops in quarantine, which promise 1 forbids.
-  To rank by past terms does not help, since accomplices can earn as many.
-
-That a gateway once sent a flagged volunteer 8 more requests after losing its majority was not seen again, and was not looked for.
+- **A gentle `choose-words` escapes.** No checked row drifts by more than 0.5, so any that does is a sign, where it took 0.65 (`a_row_that_no_self_check_would_have_kept_is_a_sign`). A gentler push on few rows goes unnoticed, unless it moves answers.
+  A self-check keeps a kernel's row only up to 0.25, so that limit was tried, with the rounded reference let through. It noticed pushes of 0.26 and 0.45, but was undone.
+  Faithful NumPy backends with no self-check went to `exact` within 400 requests, in `fp32`, `fp16` and `bf16`; a cheater with such a backend behaves there, and is stopped where it is now flagged.
+  Kept to `q8`, it failed `four_bit_weights_on_a_twentieth_of_sessions_…`, whose weights of 16 bits are harmless. And below 0.25 no test of one row can tell, since honest kernels sign such rows.
+- **The bound is over 8 times the median error on some rows.** Taking out the shadows' widening was tried, and does not mend it: the test's first row is still 23 times loose, since it errs far less than is usual.
+  And 9 of the 12 tests of kernels' own outputs in `crates/engine/tests/language/bound.rs` then fail, with drifts of up to 975, where promise 2 asks for the bound to be tested on those.
+  Without only the extra factor for sensitive rows, that row is as loose, and `fp16` is framed again. A bound that shadows could also narrow would have the self-check run them at every step.
+- **A gateway and its auditor that are knocked out together** still erase a draw, and so does a gateway between two parts of an audit. Each such blow makes a miss about 20 times likelier.
+  To draw every hop of the pool after any outage would mend it, but asks five times the work of the auditors just then. To save each draw with a majority first puts a write of the ledger before every audit. Neither was built.
+- **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.

@@ -1,10 +1,13 @@
 """Far inputs, diluted hits and long conversations shelter no cheater. The longer runs are commands in tests/attacks."""
 
+import shutil
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
+import requests
 from attacks import dilution, far_inputs
-from attacks.hostile import complete, join
+from attacks.hostile import complete, join, status
 from common import eventually
 from models.llama import Llama, distance, embeddings
 from pool import Pool
@@ -20,6 +23,40 @@ def test_a_cheater_behind_a_user_s_far_inputs_is_flagged_and_all_that_it_altered
 def test_a_stage_s_only_volunteer_that_fails_most_attempts_is_flagged(tmp_path):
     seen = dilution.run(tmp_path, "failing", 3)
     assert dilution.holds(seen), seen
+
+
+def test_a_cheater_that_fails_170_attempts_for_each_request_is_flagged_and_not_only_stopped(tmp_path):
+    """It wrecks every 20th request, which is checked in full, and then fails 3,400 attempts."""
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, ThreadPoolExecutor(8) as users:
+        stage, state = Llama(pool, 1), dict(does="work", failed=0)
+
+        def cheat(x, _):
+            if state["does"] == "fail":
+                state["failed"] += 1
+                return None
+            return stage(x) + (state["does"] == "wreck")
+
+        def ask(**wishes):
+            asked = dict(model="hearthmesh", prompt=[5, 6, 7], max_tokens=2, ignore_eos=True, stream=True, hearthmesh=wishes)
+            headers = {"Authorization": f"Bearer {pool.token}"}
+            return requests.post(pool.url + "/v1/completions", json=asked, headers=headers, timeout=120).text
+
+        def fail_until(count):
+            while state["failed"] < count and not pool.verdicts():
+                ask()
+
+        cheater, _ = join(pool, [(1, "bf16", cheat), (2, "exact", None)])
+        for done in range(1, 94):
+            state["does"] = "work"
+            assert all('"integrity"' in ask() for _ in range(19))
+            state["does"] = "wreck"
+            # A checked answer is `exact` unless it says otherwise, and that would pass the backend by.
+            assert '"tainted"' in ask(check=True, exact=False) or pool.verdicts()
+            state["does"] = "fail"
+            list(users.map(fail_until, [done * 3_400] * 8))
+            if pool.verdicts():
+                break
+        assert pool.verdicts() == {cheater: "flagged"}
 
 
 def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_flagged(tmp_path):
@@ -39,3 +76,29 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
                 break
         eventually(pool.verdicts, "there is a verdict")
         assert pool.verdicts() == {cheater: "flagged"}
+
+
+def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked(tmp_path):
+    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell."""
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        stage, push = Llama(pool, 1), 0
+        cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "exact", None)])
+        verifiers, answers = pool.named("verifier"), []
+        pool.kill(*verifiers)
+        push = 1
+
+        def is_found():
+            answers.extend(filter(None, [complete(pool, [5, 6, 7])]))
+            return any(status(pool, it) == "tainted" for it in answers)
+
+        eventually(is_found, "an audit finds a hit", 60)
+        push = 0
+        pool.kill("gateway:0")
+        [shutil.rmtree(it) for it in tmp_path.rglob("spool")]
+        [pool.start(it) for it in [*verifiers, "gateway:0"]]
+        profile = lambda: pool.gateways[0].get(f"/v1/cases/{cheater}", pool.operator)
+        eventually(lambda: pool.get("/v1/status").get("auditing") and complete(pool, [5, 6, 7]), "it audits again", 60)
+        before = profile()["clean_hops"]
+        assert all(complete(pool, [5, 6, 7]) for _ in range(100))
+        eventually(lambda: profile()["clean_hops"] >= before + 100, "every hop is checked", 30)
+        assert profile()["hits"] == 0 and not profile()["quarantined"] and not pool.ledger()

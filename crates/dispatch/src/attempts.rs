@@ -46,6 +46,9 @@ pub struct Departure {
     pub(crate) stepped_ms: u64,
     /// Some token of it has gone to its user, so it is too late to hold it for an audit.
     pub(crate) has_released: bool,
+    /// It has also ended while its request goes on, so it is drawn ahead of that request's place in the
+    /// order that promise 2 counts in.
+    pub(crate) is_early: bool,
     pub(crate) payload: Payload,
     /// The judge's time, from before `first` began.
     pub(crate) begun_after_ms: u64,

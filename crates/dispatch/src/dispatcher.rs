@@ -19,8 +19,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use hearthmesh_judge::{Budget, ECHOES_MAX, UNSETTLED_MAX};
 use hearthmesh_protocol::{
-    Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, Outcome, Progress, Report, RequestId,
-    Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, message::Scope,
+    Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, Outcome, Progress, PublicKey, Report,
+    RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, message::Scope,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -43,6 +43,9 @@ use crate::{
 const ATTEMPTS_KEPT_PER_PIPELINE: usize = 256;
 /// A smaller pool remembers as many attempts as one with this many pipelines.
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
+/// A pair that was down when it was asked for a tensor is asked again when it is back, unless so many
+/// attempts have ended since. All of those are remembered meanwhile.
+const ATTEMPTS_KEPT_FOR_THE_ABSENT: u64 = 1 << 15;
 /// Sessions that are too long to be audited in time are still drawn, but only so many at once.
 const TOO_LONG_UNDER_WAY_MAX: usize = 2;
 /// A forecast is linear, and goes by the quickest audit seen. An audit may take so many times longer.
@@ -121,6 +124,8 @@ pub struct Dispatcher {
     written_off: Vec<u64>,
     /// The hops that a stop has cast doubt on, and that have yet to pass, by attempt.
     doubted: BTreeMap<u64, StageSet>,
+    /// The rechecks that failed on volunteers who were down, by attempt.
+    postponed: BTreeMap<u64, AuditOrder>,
 }
 
 // Attempts, from their start to their draw.
@@ -143,6 +148,7 @@ impl Dispatcher {
             was_auditing: false,
             written_off: Vec::new(),
             doubted: BTreeMap::new(),
+            postponed: BTreeMap::new(),
         }
     }
 
@@ -213,6 +219,7 @@ impl Dispatcher {
             needed_ms: self.volunteers.needed_ms,
             stepped_ms: now_ms,
             has_released: false,
+            is_early: false,
             payload: *payload,
             begun_after_ms: earlier.map_or(self.settlement.judge_ms, |it| it.begun_after_ms),
             rows: payload.rows,
@@ -430,7 +437,7 @@ impl Dispatcher {
     pub(crate) fn quarantined(&self, route: &Route) -> StageSet {
         self.volunteers.on(route, |_, it| {
             let is_reported = it.reported_in > self.outbox.acted_on();
-            self.has_auditor && (it.orders.quarantined || it.orders.exact || is_reported)
+            self.has_auditor && (it.orders.quarantined || is_reported)
         })
     }
 }
@@ -456,9 +463,15 @@ impl Dispatcher {
     pub fn handle_reachable(&mut self, volunteer: VolunteerId, reachable: bool) {
         self.volunteers.update(&[volunteer], |_, it| {
             if std::mem::replace(&mut it.reachable, reachable) != reachable {
+                it.changed_ms = self.settlement.asked_at_ms();
                 it.pace.handle_reachable(self.settlement.asked_at_ms(), reachable, it.begun);
             }
         });
+    }
+
+    /// The ledger has shown a verdict that blames `volunteer`. The majority may go before any roster does.
+    pub fn handle_flag(&mut self, volunteer: PublicKey) {
+        self.volunteers.bar(volunteer);
     }
 
     /// A volunteer has KV caches for so many sessions, of all gateways together.
@@ -612,6 +625,11 @@ impl Dispatcher {
         let withholders = findings.as_ref().map(|it| order.withholders(it, has_recheck));
         conclusion.tainted |= findings.as_ref().is_some_and(|it| self.hides(order.serial, it));
 
+        let is_missing = |it: &Findings| it.hits().is_empty() && !unseen(it).is_empty();
+        if findings.as_ref().is_none_or(is_missing) {
+            self.postpone_if_down(order, route, ended_ms);
+        }
+
         // A hit is price enough, and a route penalty would only delay the verdict.
         let is_first = order.scope.due && order.cause != Cause::LookBack;
         if is_first && findings.as_ref().is_none_or(|findings| findings.hits().is_empty()) {
@@ -645,6 +663,29 @@ impl Dispatcher {
         }
         self.review_doubt(order.serial);
         conclusion
+    }
+
+    /// A recheck has failed. Its answer is tainted for good, but a pair that was only down can still
+    /// undo its term: it has served nothing meanwhile, so playing dead gains it nothing.
+    fn postpone_if_down(&mut self, order: &AuditOrder, route: Route, ended_ms: u64) {
+        let since_ms = order.repeated_ms.unwrap_or(ended_ms);
+        let down = self.volunteers.on(&route, |_, it| !it.reachable || it.changed_ms > since_ms);
+        if !down.intersection(order.reported).is_empty() {
+            self.postponed.insert(order.serial, *order);
+        }
+    }
+
+    /// Repeats the postponed rechecks whose volunteers are all back.
+    fn recheck_the_returned(&mut self, now_ms: u64) {
+        let oldest = self.attempts.serials().end.saturating_sub(ATTEMPTS_KEPT_FOR_THE_ABSENT);
+        self.postponed.retain(|serial, order| {
+            let attempt = self.attempts.get(*serial).filter(|_| *serial >= oldest);
+            let Some(route) = attempt.map(|it| it.departure.route) else { return false };
+            let back = self.volunteers.on(&route, |_, it| it.reachable && self.has_auditor);
+            let scope = Scope { answer: false, ..order.scope };
+            let again = AuditOrder { scope, repeated_ms: Some(now_ms), ..*order };
+            !(order.reported.without(back).is_empty() && self.queue.push(again, &mut self.attempts))
+        });
     }
 
     /// Queues `findings` for the ledger, and acts on them at once. So an outage of the ledger neither
@@ -868,7 +909,9 @@ impl Dispatcher {
         let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on());
         let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
         let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
-        let needed = self.queue.serials(Kind::FullCheck).chain(self.rechecks());
+        self.recheck_the_returned(now_ms);
+        let postponed = self.postponed.keys().copied();
+        let needed = self.queue.serials(Kind::FullCheck).chain(self.rechecks()).chain(postponed);
         drop(self.attempts.forget_below(
             needed.fold(self.settlement.finished_below.min(end.saturating_sub(kept)), u64::min),
         ));

@@ -9,7 +9,7 @@
 //! Invariants:
 //! - A token is picked only from a step that came back signed, and none that was released is rewound.
 //! - An attempt from which any token was released ends at the dispatcher, and so is drawn, however
-//!   it ends. Otherwise a cheater could tamper and then hang up.
+//!   it ends. Otherwise a cheater could tamper and then hang up. If its request goes on, it is drawn for sure.
 //! - An answer that nobody reads until it is whole waits for its hops in quarantine; a stream only for
 //!   those of a withholding pair. Held tokens all come from one attempt, and go with it.
 //! - The last token is released only once its attempt has ended, so requests end in the order of
@@ -628,6 +628,9 @@ impl Session {
         if is_replaced && dispatcher.lacks_room(self.now_ms, &attempt.departure) {
             return;
         }
+        attempt.departure.is_early = attempt.departure.has_released
+            && ending != Ending::Complete
+            && !matches!(self.state, State::Stopped(Err(_)));
         let ended = dispatcher.end(self.now_ms, &attempt.departure, ending);
         let Some((serial, release)) = ended else { return };
         self.actions.push_back(Action::Ended(attempt.departure.request, serial));

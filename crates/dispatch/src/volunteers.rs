@@ -9,8 +9,8 @@ use std::{collections::VecDeque, ops::Index, sync::Arc};
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    HOPS_KEPT, Member, Name, Orders, PerStage, Roster, RosterUpdate, Route, Stage, StageSet,
-    Standing, VolunteerId,
+    HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, Roster, RosterUpdate, Route, Stage,
+    StageSet, Standing, VolunteerId,
 };
 use rustc_hash::FxHashMap;
 
@@ -23,7 +23,11 @@ const HOPS_COUNTED_ON: u64 = HOPS_KEPT as u64 * 4 / 5;
 #[derive(Debug, Default)]
 pub struct Volunteer {
     pub(crate) serving: bool,
+    /// The ledger has shown a verdict on it that the roster does not show yet.
+    is_barred: bool,
     pub(crate) reachable: bool,
+    /// About when that last changed.
+    pub(crate) changed_ms: u64,
     pub(crate) orders: Orders,
     declares_exact: bool,
     /// How much longer than in its own class it takes in `exact`, by its own word: 0 for no longer.
@@ -164,11 +168,19 @@ impl Volunteers {
                 return false;
             };
             let it = self.each.entry(*id).or_default();
+            it.is_barred &= standing != Standing::Flagged;
             (it.serving, it.declares_exact) =
-                (standing == Standing::Serving, class == Class::Exact);
+                (standing == Standing::Serving && !it.is_barred, class == Class::Exact);
             orders.look_backs > std::mem::replace(&mut it.orders, orders).look_backs
         };
         touched.into_iter().filter(has_look_back).collect()
+    }
+
+    /// A verdict blames the member with this `key`.
+    pub(crate) fn bar(&mut self, key: PublicKey) {
+        let lags = |it: &Member| it.key == key && it.standing != Standing::Flagged;
+        let id = self.roster.members.iter().find(|(_, it)| lags(it)).map(|(id, _)| *id);
+        self.update(id.as_slice(), |_, it| (it.is_barred, it.serving) = (true, false));
     }
 
     /// Changes those of `ids` that are still on the roster.
@@ -208,7 +220,7 @@ impl Volunteers {
     }
 
     pub(crate) fn flagged(&self, route: &Route) -> StageSet {
-        self.on(route, |id, it| !it.serving && self.roster.is_flagged(id))
+        self.on(route, |id, it| !it.serving && (it.is_barred || self.roster.is_flagged(id)))
     }
 
     /// The stages of `route` that serve in `exact` even where a user has not asked for it. One that

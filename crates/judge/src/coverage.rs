@@ -73,10 +73,7 @@ fn miss_chance(judged: f64, hits_needed: u32) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::VolunteerId;
-
     use super::*;
-    use crate::budget::Span;
 
     /// Follows a cheater request by request, with no formula. It tosses coins, and as soon as the
     /// bad hops that cannot convict it would make enough, it places those and has won.
@@ -112,35 +109,13 @@ mod tests {
         }
     }
 
-    /// It is asked to open a hop, and knocks the gateway out before the audit is saved.
+    /// It is asked to open a hop, and knocks out both the gateway and the auditor.
     #[test]
     #[should_panic(expected = "missed")]
-    fn known_issue_37_a_cheater_that_can_erase_one_drawn_hop_is_missed_more_often() {
+    fn known_issue_37_a_cheater_that_can_erase_a_drawn_hop_without_a_trace_is_missed_more_often() {
         let judged = coverage(&Budget::LANGUAGE, 0);
         let passed = f64::from(enough_bad() + 1 - bad_hops_needed(&Budget::LANGUAGE));
         let missed = (1.0 - judged).powf(passed - 1.0) * (1.0 - judged + passed * judged);
-        assert!(missed <= MISS_CHANCE, "it is missed with a chance of {missed:e}");
-    }
-
-    /// Each altered request changes its route, and so is drawn long before it ends. In the order of the
-    /// draws they lie a whole case apart, so that no hit has the next bad hop checked.
-    #[test]
-    #[should_panic(expected = "missed")]
-    fn known_issue_37_bad_hops_that_are_drawn_a_case_apart_are_missed_more_often() {
-        let budget = Budget::LANGUAGE;
-        let span = Span { block: 1 << 25, hops: u64::from(enough_bad() * 2 * PROMISED_REQUESTS) };
-        let threshold = budget.for_hits(VolunteerId(u32::MAX));
-        let unconvicted = (0..).take_while(|hits| !budget.convicts(*hits, span, threshold));
-        let judged: Vec<_> =
-            unconvicted.map(|hits| coverage(&budget, hits) * (1.0 - ERASED_SHARE)).collect();
-        // By its hits so far.
-        let mut chances = vec![0.0; judged.len() + 1];
-        chances[0] = 1.0;
-        for hits in (0..enough_bad()).flat_map(|_| (0..judged.len()).rev()) {
-            let hit = chances[hits] * judged[hits];
-            (chances[hits], chances[hits + 1]) = (chances[hits] - hit, chances[hits + 1] + hit);
-        }
-        let missed = 1.0 - chances[judged.len()];
         assert!(missed <= MISS_CHANCE, "it is missed with a chance of {missed:e}");
     }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Budget, Grounds,
     budget::{BLOCK_HOPS, Span},
+    quarantine::TERM_REQUESTS,
 };
 
 /// So far back a hit is placed to the block. An older one may be placed half as far back again.
@@ -64,6 +65,10 @@ pub(crate) struct Hits {
     marks: Vec<(u64, Hops)>,
     /// Its hits ever.
     pub count: u32,
+    /// How often one was erased with its gateway, and the count of requests until which the latest has
+    /// every hop drawn.
+    erased: u32,
+    drawn_until: u64,
 }
 
 impl Hit {
@@ -114,6 +119,24 @@ impl Hits {
         while let Some(at) = self.marks.windows(3).position(is_needless) {
             self.marks.remove(at + 1);
         }
+    }
+
+    /// A hit may have been lost. Every hop is drawn for as long as its case would have lasted. Returns
+    /// whether that is news.
+    pub fn handle_erased(&mut self) -> bool {
+        let is_news = !self.is_drawn();
+        self.erased += u32::from(is_news);
+        self.drawn_until = self.latest.hops.ended + u64::from(TERM_REQUESTS);
+        is_news
+    }
+
+    pub fn is_drawn(&self) -> bool {
+        self.latest.hops.ended < self.drawn_until
+    }
+
+    /// The most tries at the draw that it has lost.
+    pub fn tries(&self) -> u32 {
+        self.count + self.erased
     }
 
     /// Whether another turn on the same KV cache has been a hit.

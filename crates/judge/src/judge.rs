@@ -110,6 +110,7 @@ impl Judge {
                 Report::Begun(counts) => {
                     counts.iter().for_each(|(id, hops)| self.count(*id, *hops))
                 }
+                Report::Erased(volunteer) => self.note_erased(*volunteer),
                 Report::Shown(..)
                 | Report::Withheld(_)
                 | Report::AnswerUpdates(..)
@@ -208,6 +209,12 @@ impl Judge {
         let Some(record) = self.records.get_mut(id) else { return };
         record.hits.count_hops(self.clock.now_ms, hops);
         self.hops_begun += hops.begun;
+    }
+
+    /// Only an auditor's word is left, so it blames nobody and holds no answer back.
+    fn note_erased(&mut self, id: VolunteerId) {
+        let Some(record) = self.records.get_mut(id) else { return };
+        record.quarantine.look_backs += u32::from(record.hits.handle_erased());
     }
 
     /// A gateway that starts in an outage does not know the judge's time. But none of its hops was

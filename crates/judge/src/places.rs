@@ -1,4 +1,4 @@
-//! Who serves a term in `exact` now. Anyone who chooses inputs can get an honest volunteer a term,
+//! Who serves a term in `exact` now, with every hop checked. Anyone who chooses inputs can get an honest volunteer a term,
 //! so there are only so many places, and they are held in turns.
 //!
 //! Invariants:

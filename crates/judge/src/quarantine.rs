@@ -4,6 +4,8 @@
 //! - Only requests that were checked and clean shorten anything. Stalling or leaving never does.
 //! - A cheater that behaves in `exact` can be convicted only in its own class. So a term in `exact`
 //!   does not begin while hits come at the pace of promise 2.
+//! - A term that several users' requests led to is in `exact` even while it waits for a place, so
+//!   filling the places shelters no push.
 
 use hearthmesh_protocol::{Audit, Cause, Orders, RequestId};
 use serde::{Deserialize, Serialize};
@@ -109,6 +111,7 @@ impl Quarantine {
     /// Opens a case, or keeps it open until every window of promise 2 that has begun is over. It is no
     /// longer for the hundredth hit than for the first, or stray hits would add up to a life in quarantine.
     pub fn handle_hit(&mut self) {
+        let was_exact = self.is_exact();
         self.look_backs += 1;
         let delay = if self.case.is_none() { DELAY_FIRST } else { DELAY_EACH };
         let case = self.case.get_or_insert_default();
@@ -117,7 +120,7 @@ impl Quarantine {
         let earlier_terms = self.doublings.saturating_sub(self.term.is_some().into());
         case.delay_left += delay >> earlier_terms;
         // Whoever has altered a hop in `exact` stays there until that is decided.
-        if let Some(term) = self.term.as_mut().filter(|term| term.placed_at.is_some()) {
+        if let Some(term) = self.term.as_mut().filter(|_| was_exact) {
             (term.requests_left, case.delay_left) = (term.requests_left.max(TERM_REQUESTS), 0);
         }
     }
@@ -166,6 +169,11 @@ impl Quarantine {
             self.term.as_ref().is_some_and(|it| it.placed_at.is_some());
     }
 
+    fn is_exact(&self) -> bool {
+        let waits_there = |term: &Term| term.claim.is_widely_seen && !self.is_delayed();
+        self.term.as_ref().is_some_and(|term| term.placed_at.is_some() || waits_there(term))
+    }
+
     fn is_delayed(&self) -> bool {
         self.case.as_ref().is_some_and(|case| case.delay_left > 0)
     }
@@ -193,12 +201,12 @@ impl Quarantine {
 
     pub fn orders(&self) -> Orders {
         let term = self.term.as_ref();
-        let (withheld, exact) =
+        let (withheld, has_place) =
             (self.unopened_left > 0, term.is_some_and(|it| it.placed_at.is_some()));
         Orders {
-            quarantined: withheld || exact || self.case.is_some(),
+            quarantined: withheld || has_place || self.case.is_some(),
             withheld,
-            exact,
+            exact: self.is_exact(),
             drawn: self.case.is_some(),
             answers: false,
             hits: 0,

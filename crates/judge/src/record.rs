@@ -34,7 +34,8 @@ impl Record {
         // More checks soon settle a rising sign, unless a term is to settle it.
         let is_rising = !self.quarantine.has_term() && self.signs.is_rising();
         let answers = is_rising && self.signs.are_answers_moving();
-        Orders { drawn: orders.drawn || is_rising, answers, hits: self.hits.count, ..orders }
+        let drawn = orders.drawn || is_rising || self.hits.is_drawn();
+        Orders { drawn, answers, hits: self.hits.tries(), ..orders }
     }
 }
 
@@ -51,7 +52,7 @@ impl Records {
 
     pub fn forget(&mut self, id: VolunteerId) {
         if let Some(record) =
-            self.take(id).filter(|it| it.hits.count > 0 || it.quarantine.has_past())
+            self.take(id).filter(|it| it.hits.tries() > 0 || it.quarantine.has_past())
         {
             self.forgotten.insert(record.key, record);
         }

@@ -358,8 +358,7 @@ fn known_issue_a_third_of_each_stage_that_is_slow_and_quiet_about_it_fails_reque
 }
 
 #[test]
-#[should_panic(expected = "hops in quarantine")]
-fn known_issue_neighbours_that_are_both_down_for_long_serve_a_term() {
+fn neighbours_that_are_both_down_for_long_serve_no_term_once_they_are_back() {
     let fault = |it| format!("{{ at_s = 20, for_s = 30, do = 'kill', target = '{it}' }}");
     let text = format!(
         "duration_s = 80

@@ -440,10 +440,9 @@ async fn signed_hashes_alone_show_who_altered_an_exact_route() {
     }
 }
 
-/// A gateway checks only MACs and the last signature, so the next stage can let a bad one pass.
+/// A gateway lets none pass, so this is only a second line.
 #[tokio::test]
-#[should_panic(expected = "no hit")]
-async fn known_issue_221_a_cheater_whose_neighbour_lets_a_bad_signature_pass_is_only_stopped() {
+async fn a_bad_hop_with_a_bad_signature_is_no_hit_and_still_taints() {
     let mut rig = Rig::new();
     let tensors = rig.tensors(1.0, |at, y| scaled(y, if at == 2 { 2.0 } else { 1.0 }));
     rig.join_route(&tensors).await;
@@ -451,5 +450,34 @@ async fn known_issue_221_a_cheater_whose_neighbour_lets_a_bad_signature_pass_is_
     job.trail.signed_hops[2].signature.0[1][0] ^= 1;
     let findings = rig.call(job).await.unwrap().0;
     assert!(findings.taints() && !findings.withheld.is_empty());
-    assert!(!findings.hits().is_empty(), "no hit");
+    assert!(findings.hits().is_empty());
+}
+
+/// The cheater is asked to open, and knocks the gateway out before the audit ends, or after.
+#[tokio::test]
+async fn what_was_found_for_a_gateway_that_is_gone_goes_to_the_others_until_one_has_saved_it() {
+    for waits_for_reply in [false, true] {
+        let mut rig = Rig { delay: Duration::from_millis(300), ..Rig::new() };
+        let tensors = rig.tensors(1.0, |at, y| scaled(y, if at == 2 { 2.0 } else { 1.0 }));
+        rig.join_route(&tensors).await;
+        let job = encode(&ToAuditor::Audit(rig.job(&tensors).into()));
+        let orphans = async |link: &Link, saved| -> Vec<PublicKey> {
+            decode(&link.call(encode(&ToAuditor::Orphans(saved)), LONG).await.unwrap()).unwrap()
+        };
+        let victim = rig.dial(rig.gateway.clone(), Opening::default()).await;
+        _ = victim.call(job, if waits_for_reply { LONG } else { rig.delay / 2 }).await;
+        assert_eq!(orphans(&victim, Vec::new()).await, []);
+        victim.close();
+
+        let heir = rig.dial(rig.gateway.clone(), Opening::default()).await;
+        let found = async {
+            while orphans(&heir, Vec::new()).await.is_empty() {
+                tokio::time::sleep(LONG / 300).await;
+            }
+        };
+        tokio::time::timeout(LONG, found).await.expect("the draw is erased");
+        let cheater = rig.route[2].public_key();
+        assert_eq!(orphans(&heir, Vec::new()).await, [cheater]);
+        assert_eq!(orphans(&heir, vec![cheater]).await, []);
+    }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, AnswerUpdate, Batch, BatchId, Finding, Findings, Invitation, MacKey, MacTicket, Name,
-    Progress, RequestId, SignedHop, StageSet, Standing, Trail, at_most,
+    Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, Trail, at_most,
 };
 
 /// To a volunteer.
@@ -210,6 +210,9 @@ pub enum ToAuditor {
     /// A gateway's call about another auditor's hit. The reply is an
     /// `Option<Option<Attestation>>`: none if it failed, and no attestation if it does not agree.
     Confirm(Finding),
+    /// A gateway's regular call, with those of the last reply that it has saved. The reply is a
+    /// `Vec<PublicKey>`: volunteers against whom something was found for a gateway that has since gone.
+    Orphans(Vec<PublicKey>),
     /// A gateway's call.
     Keeper(ToKeeper),
 }

@@ -82,13 +82,13 @@ pub struct Orders {
     pub quarantined: bool,
     /// That is for a withheld tensor. Beside another such, streams wait too.
     pub withheld: bool,
-    /// It is in quarantine: it serves in `exact`, whatever it declared, and every hop is checked.
+    /// It serves in `exact`, whatever it declared: in quarantine, or while it waits for a place there.
     pub exact: bool,
     /// Every hop of it is drawn. That holds no answer back.
     pub drawn: bool,
     /// With each of those the answer is tested too, since some that passed it have moved.
     pub answers: bool,
-    /// Its hits so far. Each gave it another try at the draw, so more of its hops are drawn.
+    /// Its hits so far, erased ones too. Each gave it another try at the draw, so more of its hops are drawn.
     pub hits: u32,
     /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
     pub look_backs: u32,

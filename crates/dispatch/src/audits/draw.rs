@@ -1,6 +1,6 @@
 //! Which hops get audited: the secret draw, canaries, quarantine and look-back.
 //!
-//! Invariant: the draw is made once every hop has signed, and nothing a volunteer did changes its odds.
+//! Invariant: the draw is made once every hop has signed, and nothing a volunteer did lowers its odds.
 
 use hearthmesh_judge::{Budget, coverage};
 use hearthmesh_protocol::{Cause, Orders, Stage, StageSet, VolunteerId, message::Scope};
@@ -55,7 +55,7 @@ impl Draw {
         let (cause, hops) = match attempt.departure.payload.canary {
             true => (Cause::Injected, ran),
             _ if is_drawn => (Cause::Drawn, ran),
-            _ if !is_finite => (undrawn, ran),
+            _ if !is_finite || attempt.departure.is_early && attempt.audited => (undrawn, ran),
             _ if !quarantined.is_empty() => (undrawn, alone),
             _ if !alone.is_empty() => (Cause::Drawn, alone),
             _ => return None,

@@ -24,6 +24,8 @@ pub struct AuditOrder {
     pub gate: StageSet,
     /// For a recheck: those that were reported for not opening, and are cleared if it passes.
     pub(crate) reported: StageSet,
+    /// When that was last repeated, since they had been down.
+    pub(crate) repeated_ms: Option<u64>,
 }
 
 /// The kinds of audit, in the order in which they are started.
@@ -50,7 +52,14 @@ pub struct Conclusion {
 
 impl AuditOrder {
     pub(crate) fn new(serial: u64, scope: Scope, cause: Cause) -> Self {
-        Self { serial, scope, cause, gate: StageSet::NONE, reported: StageSet::NONE }
+        Self {
+            serial,
+            scope,
+            cause,
+            gate: StageSet::NONE,
+            reported: StageSet::NONE,
+            repeated_ms: None,
+        }
     }
 
     /// A taint is final, so for a full check or a recheck volunteers that are only slow are waited for.

@@ -11,7 +11,7 @@ fn exact_is_asked_of_those_who_declare_it_or_are_in_quarantine_or_of_all_if_the_
     let mut pool = Pool::new(1, 1, 1);
     pool.amend(seat(2, 0), |it| it.class = Class::Exact);
     pool.amend(seat(4, 0), |it| it.orders.quarantined = true);
-    pool.amend(seat(6, 0), |it| it.orders.exact = true);
+    pool.amend(seat(6, 0), |it| (it.orders.exact, it.orders.quarantined) = (true, true));
     pool.sync_all();
     let mut asked = |mut payload| pool.gateways[0].start(0, &mut payload, &[]).unwrap().exact;
     assert_eq!(asked(REAL), [stage(2), stage(6)].into_iter().collect());
@@ -21,7 +21,7 @@ fn exact_is_asked_of_those_who_declare_it_or_are_in_quarantine_or_of_all_if_the_
 #[test]
 fn every_hop_in_quarantine_is_checked_and_the_judge_hears_its_class_and_its_user() {
     let mut pool = Pool::new(1, 1, 1);
-    pool.amend(seat(6, 0), |it| it.orders.exact = true);
+    pool.amend(seat(6, 0), |it| (it.orders.exact, it.orders.quarantined) = (true, true));
     for user in 0..300 {
         pool.sync_all();
         let gateway = &mut pool.gateways[0];
@@ -42,7 +42,7 @@ fn every_hop_in_quarantine_is_checked_and_the_judge_hears_its_class_and_its_user
 /// through a volunteer in quarantine whose speed there is `speed`, and all that its neighbour gets.
 fn work_in_quarantine(speed: f32, unstreamed_every: usize) -> [usize; 3] {
     let (mut pool, mut work) = (Pool::new(20, 1, 1), [0; 3]);
-    pool.amend(seat(3, 0), |it| it.orders.exact = true);
+    pool.amend(seat(3, 0), |it| (it.orders.exact, it.orders.quarantined) = (true, true));
     pool.sync_all();
     pool.gateways[0].handle_exact_speed(seat(3, 0), speed);
     for number in 1..=20_000 {
@@ -93,4 +93,32 @@ fn unseen_tokens_wait_for_a_quarantine_that_began_after_their_attempt_had_ended(
         pool.sync_all();
         assert_eq!(pool.gateways[0].release_of(serial), Release::Never);
     }
+}
+
+#[test]
+fn a_verdict_that_was_read_ends_its_volunteers_work_though_no_roster_ever_shows_it() {
+    let (mut pool, cheater) = (Pool::new(2, 1, 1), seat(3, 0));
+    pool.amend(cheater, |it| it.key.0 = [1; 32]);
+    pool.sync_all();
+    let mut starts = std::iter::repeat_with(|| pool.gateways[0].start(0, &mut { REAL }, &[]));
+    let out = starts.find_map(|it| it.ok().filter(|it| it.route.contains(&cheater))).unwrap();
+    pool.gateways[0].handle_flag(pool.roster.members[&cheater].key);
+    assert_eq!(pool.gateways[0].come_back(0, &out), Release::Never);
+    // A roster from before the verdict was on its way, and then the lease runs out.
+    pool.amend(cheater, |it| it.orders.hits = 2);
+    pool.sync_all();
+    for now_ms in (0..100).map(|count| count * 50) {
+        pool.now_ms = now_ms;
+        assert!(!pool.attempt(0, REAL).unwrap().route.contains(&cheater));
+    }
+}
+
+#[test]
+fn one_that_waits_in_exact_for_a_place_holds_no_answer_back() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.amend(seat(6, 0), |it| it.orders.exact = true);
+    pool.sync_all();
+    let attempt = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    assert_eq!(attempt.exact, StageSet::only(stage(6)));
+    assert_eq!(pool.gateways[0].come_back(0, &attempt), Release::Now);
 }

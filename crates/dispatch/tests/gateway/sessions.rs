@@ -189,7 +189,7 @@ fn hanging_up_does_not_shorten_a_quarantine() {
 }
 
 #[test]
-fn broken_and_cancelled_sessions_are_drawn_as_often_as_whole_ones() {
+fn cancelled_sessions_are_drawn_as_often_as_whole_ones_and_broken_ones_always() {
     for ending in 0..3 {
         let (mut pool, mut drawn) = (Pool::new(2, 1, ending), 0);
         for _ in 0..3_000 {
@@ -205,7 +205,8 @@ fn broken_and_cancelled_sessions_are_drawn_as_often_as_whole_ones() {
             pool.sync_all();
         }
         let share = drawn as f64 / 3_000.0 / hearthmesh_judge::coverage(&Default::default(), 0);
-        assert!((0.85..1.15).contains(&share), "{ending}: {share}");
+        let holds = if ending == 1 { drawn == 3_000 } else { (0.85..1.15).contains(&share) };
+        assert!(holds, "{ending}: {share}");
     }
 }
 
@@ -528,7 +529,7 @@ fn a_request_that_gets_no_step_back_is_refused_within_30_s_however_long_it_waite
 #[test]
 fn a_claim_to_be_slow_in_exact_is_no_licence_to_drip() {
     let (mut pool, dripper) = (quick_pool(4), seat(2, 0));
-    pool.amend(dripper, |it| it.orders.exact = true);
+    pool.amend(dripper, |it| (it.orders.exact, it.orders.quarantined) = (true, true));
     pool.sync_all();
     pool.gateways[0].handle_exact_speed(dripper, 0.01);
     let mut met = 0;
@@ -610,4 +611,21 @@ fn known_issue_a_whole_stage_that_hides_from_the_auditors_with_the_next_stops_th
         user.tell(&mut pool, Event::Audited(serial, conclusion));
     }
     assert!(user.result == Some(Ok(())), "no answer");
+}
+
+/// Else a cheater could have its bad hops drawn a whole case apart, and end their requests together.
+#[test]
+fn an_attempt_whose_request_goes_on_without_it_is_always_audited() {
+    let audited = |event: fn(RequestId) -> Event| {
+        let is_audited = |seed: &u8| {
+            let mut pool = Pool::new(2, 1, *seed);
+            let mut user = User::new(&mut pool, 10, 20);
+            user.steps(&mut pool, 3);
+            user.tell(&mut pool, event(user.current()));
+            pool.gateways[0].poll_audit().is_some_and(|it| it.scope.hops == StageSet::first(8))
+        };
+        (0..100).filter(is_audited).count()
+    };
+    assert_eq!(audited(|request| Event::Failed(request, None)), 100);
+    assert!(audited(|_| Event::Cancelled) < 40);
 }

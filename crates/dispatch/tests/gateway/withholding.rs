@@ -132,6 +132,49 @@ fn a_pair_is_cleared_before_the_judge_only_if_its_tensors_turn_up_and_pass() {
 }
 
 #[test]
+fn a_pair_that_was_down_throughout_its_recheck_is_asked_once_more_when_both_are_back() {
+    for is_shown in [true, false] {
+        let (mut pool, order) = drawn();
+        let gateway = &mut pool.gateways[0];
+        [3, 4].into_iter().for_each(|it| gateway.handle_reachable(seat(it, 0), false));
+        gateway.handle_findings(0, &order, Some(withheld(&order)));
+        let recheck = gateway.poll_audit().unwrap();
+        assert!(gateway.handle_findings(0, &recheck, Some(withheld(&recheck))).tainted);
+        for number in [3, 4] {
+            pool.now_ms += 3_600_000;
+            pool.sync_all();
+            assert!(pool.gateways[0].poll_audit().is_none());
+            pool.gateways[0].handle_reachable(seat(number, 0), true);
+        }
+        pool.sync_all();
+        let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
+        let again = gateway.poll_audit().expect("it is asked again");
+        let findings = if is_shown { clean(&again) } else { withheld(&again) };
+        gateway.handle_findings(now_ms, &again, Some(findings));
+        let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+        let cleared = reports.iter().filter(|it| matches!(it, Report::Shown(..))).count();
+        assert_eq!(cleared, if is_shown { 2 } else { 0 });
+        pool.sync_all();
+        assert_eq!(pool.gateways[0].audit_backlog(), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is not asked again")]
+fn known_issue_36_a_pair_that_is_down_for_too_many_attempts_serves_its_term() {
+    let (mut pool, order) = drawn();
+    pool.gateways[0].handle_findings(0, &order, Some(withheld(&order)));
+    let (recheck, batch) = (pool.gateways[0].poll_audit(), pool.gateways[0].poll_batch(0, 0));
+    pool.gateways[0].handle_saved(batch.unwrap().id, pool.roster.version);
+    (0..33_000).for_each(|_| drop(pool.smooth_attempt(REAL)));
+    pool.gateways[0].handle_reachable(seat(3, 0), false);
+    recheck.inspect(|it| _ = pool.gateways[0].handle_findings(0, it, Some(withheld(it))));
+    pool.gateways[0].handle_reachable(seat(3, 0), true);
+    pool.sync_all();
+    assert!(pool.gateways[0].poll_audit().is_some(), "it is not asked again");
+}
+
+#[test]
 fn one_that_is_down_is_not_put_in_quarantine_if_its_neighbours_show_its_tensors() {
     let (mut pool, order) = drawn();
     let findings = Findings { unopened: StageSet::only(stage(3)), ..clean(&order) };

@@ -184,7 +184,11 @@ fn one_that_pushes_between_its_terms_alters_under_2_000_of_any_100_000_answers()
 }
 
 fn in_exact(bench: &Bench) -> Vec<VolunteerId> {
-    (0..160).map(VolunteerId).filter(|id| bench.orders(*id).exact).collect()
+    (0..160).map(VolunteerId).filter(|id| has_place(bench, *id)).collect()
+}
+
+fn has_place(bench: &Bench, volunteer: VolunteerId) -> bool {
+    bench.orders(volunteer).exact && bench.orders(volunteer).quarantined
 }
 
 fn let_a_turn_pass(bench: &mut Bench) {
@@ -206,7 +210,7 @@ fn one_user_who_frames_everybody_fills_a_few_places_and_shelters_nobody() {
     bench.user = None;
     raise_sign(&mut bench, cheater);
     for _ in 0..100 {
-        assert!(in_exact(&bench).len() == 6 && bench.orders(cheater).exact);
+        assert!(in_exact(&bench).len() == 6 && has_place(&bench, cheater));
         let_a_turn_pass(&mut bench);
     }
 }
@@ -219,7 +223,7 @@ fn accomplices_who_fill_every_place_and_stall_there_keep_nobody_out_for_ever() {
     raise_sign(&mut bench, cheater);
     let turns = (0..8).find(|_| {
         let_a_turn_pass(&mut bench);
-        bench.orders(cheater).exact
+        has_place(&bench, cheater)
     });
     assert!(turns.is_some());
 }
@@ -279,12 +283,22 @@ fn hits_too_sparse_to_convict_do_not_put_off_a_later_flag() {
     assert_eq!(bench.flagged(), [THIRD]);
 }
 
-/// Its accomplices raise signs on several users' requests, as it does, and never serve their terms out.
+#[test]
+fn a_pusher_is_held_in_exact_though_accomplices_seek_every_place() {
+    push_beside_accomplices(None);
+}
+
 #[test]
 #[should_panic(expected = "altered")]
-fn known_issue_37_a_pusher_is_held_only_in_its_turns_if_accomplices_seek_every_place() {
+fn known_issue_37_a_push_on_one_users_requests_is_held_only_in_its_turns() {
+    push_beside_accomplices(Some(7));
+}
+
+/// They raise signs on several users' requests, and never serve their terms out.
+fn push_beside_accomplices(user: Option<u64>) {
     let (mut bench, pusher) = (Bench::with(Budget::LANGUAGE, 20, Class::Q8, 1), VolunteerId(159));
     (0..30).for_each(|accomplice| raise_sign(&mut bench, VolunteerId(accomplice)));
+    bench.user = user;
     let mut altered = 0;
     for number in 1..=20_000 {
         altered += u32::from(!bench.orders(pusher).exact);
@@ -294,4 +308,33 @@ fn known_issue_37_a_pusher_is_held_only_in_its_turns_if_accomplices_seek_every_p
         }
     }
     assert!(altered <= 2_000, "it altered {altered}");
+    assert_eq!((0..160).filter(|id| bench.orders(VolunteerId(*id)).quarantined).count(), 6);
+}
+
+#[test]
+fn a_hit_while_it_waits_for_a_place_does_not_let_it_out_of_exact() {
+    let (mut bench, pusher) = (Bench::with(Budget::LANGUAGE, 20, Class::Q8, 1), VolunteerId(159));
+    (0..30).chain([pusher.0]).for_each(|id| raise_sign(&mut bench, VolunteerId(id)));
+    assert!(bench.orders(pusher).exact && !bench.orders(pusher).quarantined);
+    let hit = bench.hit_in(true);
+    bench.report(pusher, Cause::Drawn, hit);
+    assert!(bench.orders(pusher).exact && bench.orders(pusher).quarantined);
+}
+
+#[test]
+fn an_erased_hit_ends_a_try_as_a_saved_one_would_and_puts_nobody_in_quarantine() {
+    let mut bench = language(1);
+    let seen = |bench: &Bench| {
+        let orders = bench.orders(THIRD);
+        assert!(!orders.quarantined && bench.verdicts.is_empty());
+        (orders.drawn, orders.hits, orders.look_backs)
+    };
+    for tries in 1..=30 {
+        // Each gateway may report it.
+        bench.submit(vec![Report::Erased(THIRD); 2]);
+        bench.submit(vec![Report::Begun([(THIRD, requests(2_149))].into())]);
+        assert_eq!(seen(&bench), (true, tries, tries));
+        bench.submit(vec![Report::Begun([(THIRD, requests(1))].into())]);
+        assert_eq!(seen(&bench), (false, tries, tries));
+    }
 }

@@ -10,6 +10,7 @@ mod baton;
 mod cores;
 mod examine;
 mod gather;
+mod orphans;
 mod volunteers;
 
 use std::{
@@ -33,6 +34,7 @@ use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 
 use self::{
     cores::{Cores, Lane},
+    orphans::Orphans,
     volunteers::Volunteers,
 };
 use crate::{
@@ -65,6 +67,7 @@ pub async fn run(node: Trusted, stages: StageSet) -> Result<()> {
         volunteers: Volunteers::default(),
         cores: Cores::new(),
         keeper: Keeper::start(&node.data_dir)?,
+        orphans: Orphans::default(),
         started: Instant::now(),
         is_cut_off: AtomicBool::new(false),
         hops_recomputed: AtomicU64::new(0),
@@ -99,6 +102,7 @@ struct Auditor {
     volunteers: Volunteers,
     cores: Cores,
     keeper: Keeper,
+    orphans: Orphans,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
@@ -208,8 +212,15 @@ impl Handler for LinkHandler {
         let (Some(Ok(message)), Some(reply)) = (message, reply) else { return link.close() };
         match (message, is_gateway) {
             (ToAuditor::Audit(job), true) => {
-                let audit = auditor.clone().audit(job.into());
-                tokio::spawn(async move { reply.send_or_close(encode(&audit.await)) });
+                let (auditor, link, job) = (auditor.clone(), link.clone(), Arc::from(job));
+                tokio::spawn(async move {
+                    let audited = auditor.clone().audit(Arc::clone(&job)).await;
+                    audited.iter().for_each(|(found, _)| auditor.orphans.note(&link, &job, found));
+                    reply.send_or_close(encode(&audited));
+                });
+            }
+            (ToAuditor::Orphans(saved), true) => {
+                reply.send(encode(&auditor.orphans.hand_over(link, &saved)));
             }
             (ToAuditor::Reference(stages, mut input, rewinds, user), true)
                 if input.width() == auditor.node.pool.width =>

@@ -95,6 +95,7 @@ impl Feed {
         let page = self.core.ledger.read(format!("/v1/feed/{after}")).await.ok()?;
         let (verdicts, flags): (Vec<Verdict>, Vec<Flag>) =
             serde_json::from_slice(&page.body).ok()?;
+        flags.iter().for_each(|flag| self.core.bar(flag.key));
         self.book.add_flags(&flags);
         self.verdicts.write().extend(verdicts);
         Some(())

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Finding, Findings, Outcome, STEP_ROWS_MAX, Stage, StageSet, decode, encode,
+    Finding, Findings, Outcome, PublicKey, STEP_ROWS_MAX, Stage, StageSet, decode, encode,
     message::{AuditJob, Part, Scope, ToAuditor},
 };
 use hearthmesh_transport::Endpoint;
@@ -115,6 +115,28 @@ impl Auditors {
             }
         };
         join_all((0..self.all.len()).map(watch_one)).await;
+    }
+
+    /// Asks every ready auditor, for ever, whom it doubts for a gateway that has gone, and has each saved.
+    pub(super) async fn adopt_orphans<F: Future<Output = bool>>(
+        &self,
+        save: impl Fn(PublicKey) -> F,
+    ) {
+        let adopt_from = async |index: usize| {
+            let ((client, ready), mut saved) = (&self.all[index], Vec::new());
+            loop {
+                sleep(PING_EVERY).await;
+                if ready.borrow().is_empty() {
+                    continue;
+                }
+                let call = encode(&ToAuditor::Orphans(std::mem::take(&mut saved)));
+                let reply = client.call(call, PING_TIMEOUT).await;
+                let orphans: Vec<_> = reply.and_then(|it| decode(&it).ok()).unwrap_or_default();
+                let are_saved = join_all(orphans.iter().copied().map(&save)).await;
+                saved.extend(orphans.into_iter().zip(are_saved).filter(|it| it.1).map(|it| it.0));
+            }
+        };
+        join_all((0..self.all.len()).map(adopt_from)).await;
     }
 
     /// Has `job` done, in as many parts as that takes, and says by whom. None if some stage has no auditor.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use hearthmesh_protocol::{
-    Report, Roster, encode,
+    PublicKey, Report, Roster, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
@@ -93,6 +93,7 @@ impl Ledger {
             self.report_progress(),
             self.leader.keep(),
             self.report_revocations(),
+            self.core.auditors.adopt_orphans(|key| self.report_erased(key)),
             self.save_batches(),
             self.spool_findings(),
             self.save_rosters()
@@ -157,6 +158,15 @@ impl Ledger {
             if has_lease {
                 futures::future::join_all(missing.map(|it| self.submit(Report::Notice(it)))).await;
             }
+        }
+    }
+
+    /// Whether the ledger now knows that a finding against `volunteer` may be lost, or has no use for that.
+    async fn report_erased(&self, volunteer: PublicKey) -> bool {
+        let roster = self.core.lock().dispatcher.roster().clone();
+        match roster.members.iter().find(|(_, it)| it.key == volunteer) {
+            Some((id, _)) => self.submit(Report::Erased(*id)).await.is_ok(),
+            None => self.core.lock().dispatcher.has_lease(self.core.now_ms()),
         }
     }
 

@@ -294,6 +294,11 @@ impl Gateway {
         core.room.notify_waiters();
     }
 
+    /// The ledger's verdict blames `volunteer`, which gets no work from now on, whatever the roster says.
+    pub(super) fn bar(&self, volunteer: PublicKey) {
+        self.core.decide(|state, _| state.dispatcher.handle_flag(volunteer));
+    }
+
     pub(super) fn roster(&self) -> Arc<Roster> {
         self.core.lock().dispatcher.roster().clone()
     }
