@@ -29,6 +29,15 @@ extern "C" int unlink(const char *path) noexcept {
     return syscall(SYS_unlinkat, -100, path, 0);
 }
 """
+# While it exists, the spool has no room for a file.
+FULL_SPOOL = """
+#include <errno.h>
+#include <string.h>
+extern "C" int open64(const char *path, int flags, int mode) {
+    if (strstr(path, "/spool/") && access(getenv("SWITCH"), F_OK) == 0) return errno = ENOSPC, -1;
+    return syscall(SYS_openat, -100, path, flags, mode);
+}
+"""
 # While it exists, no new thread gets to work.
 HUNG_THREADS = """
 struct Start { void *(*run)(void *); void *with; };

@@ -254,6 +254,8 @@ impl Ledger {
                 self.core.batch_due.notify_one();
             }
             if self.spool.is_on_disk() {
+                // The ledger may have saved what the disk refused.
+                self.is_disk_failing.store(false, Relaxed);
                 continue;
             }
             let spool = self.spool.clone();
