@@ -5,4 +5,8 @@ Alone: kill three followers of five. The leader says 503 within 2 s, and the las
 
 **Cause.** `is_in_touch` in `crates/ledger` takes recent word from a leader for a majority. A leader that has lost its majority goes on being heard.
 
-**Open.** Reads and labels do not rest on it; an operator's alert or a balancer might. `tests/test_readiness.py` shows it.
+**Fix.** `/readyz` and the metric `ready` make a real read.
+
+**Test.** `tests/test_readiness.py`.
+
+**Cost.** Without a majority, those take a second to answer.

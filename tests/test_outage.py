@@ -3,7 +3,6 @@
 import random
 import re
 import shutil
-import shutil
 import signal
 import time
 from pathlib import Path
@@ -116,6 +115,21 @@ def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
         switch.unlink()
         spool = Path(pool.nodes["gateway:0"]["data_dir"]) / "spool"
         eventually(lambda: not metric(pool, "disk_failing") and not any(spool.iterdir()), "the spool is empty again")
+        eventually(lambda: fetch(pool.url + "/readyz", 10), "it is ready again")
+
+
+def test_a_gateway_is_ready_again_once_the_ledger_has_what_its_full_spool_refused(tmp_path):
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        switch = ailments.restart_with(pool, "gateway:0", ailments.FULL_SPOOL)
+        eventually(lambda: pool.get("/v1/status")["reachable"][2] > 1, "the cheater is back")
+        signal_all(pool, MAJORITY, signal.SIGSTOP)
+        switch.touch()
+        eventually(lambda: [pool.infer(normal(1)) for _ in range(300)] and pool.get("/v1/status")["disk_failing"], "it says so", 60)
+        signal_all(pool, MAJORITY, signal.SIGCONT)
+        eventually(lambda: pool.blamed() == {CHEATER} and metric(pool, "batches_waiting") == 0, "all is saved")
+        # Any later batch would be written, and so hide the fault.
+        time.sleep(3)
+        switch.unlink()
         eventually(lambda: fetch(pool.url + "/readyz", 10), "it is ready again")
 
 

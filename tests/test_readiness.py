@@ -2,12 +2,10 @@
 
 import time
 
-import pytest
 from common import fetch
 from pool import Pool, small
 
 
-@pytest.mark.xfail(reason="bug 350: a follower takes its leader's heartbeats for a majority")
 def test_a_follower_of_a_leader_without_a_majority_is_not_ready(tmp_path):
     with Pool.up(tmp_path, small(5)) as pool:
         leader = pool.leader()
