@@ -10,7 +10,10 @@
 
 **Cost.** An unused invitation leaves a gap among the names. The count is in `names.json`, beside the issuer's key.
 
-**What is left.** With two copies of `names.json`, or an old one, two invitations can ask for one name. If both are first used after the backup, a restore can still swap them: `known_issue_two_invitations_…`. Names that follow from serials alone would end that, but all would have nine digits.
+**Two invitations for one name.** With two copies of `names.json`, or an old one, a restore can still give a name to the other of them. Names from serials alone would all have nine digits.
+So the past no longer goes by names: receipts, later routes, flags and stops hold 32 bits of the invitation's serial too, and are matched by those. A receipt shows the names of its own time.
+The tests are `test_a_volunteers_past_follows_it_…` in `tests/test_saved.py` and `flags_and_stops_follow_…` in `crates/node/src/gateway/answers/tests.rs`.
+It costs 5 bytes for each stage in a receipt's id and in the book. Two of a stage share those bits once in four billion pairs. Whoever compares an old route with the verdicts by name can still be misled; the receipt is right.
 
 **Checked independently.** A lost `names.json`, or a copy of the key alone, began the count at 0 again and so gave names out twice. It now begins at random (`test_a_copy_of_the_issuers_key_…` in `tests/test_saved.py`).
 Ids are reused after a restore. By reading, nobody can inherit a hit by that, since a hit is held to its volunteer's key; a batch that waited can at most send the newcomer away or to quarantine.

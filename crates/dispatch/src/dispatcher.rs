@@ -746,7 +746,7 @@ impl Dispatcher {
         let Some(member) = self.roster().members.get(&volunteer) else { return };
         let (seat, settled_below) =
             ((volunteer, member.name.stage), self.settlement.below(volunteer));
-        let stopped_ms = self.roster().stops.get(&member.name).copied().unwrap_or(0);
+        let stopped_ms = self.roster().stops.get(&member.holder()).copied().unwrap_or(0);
         for order in draw::look_back(&self.attempts, seat, settled_below) {
             self.queue.push(order, &mut self.attempts);
         }

@@ -34,7 +34,7 @@ pub fn decoders() -> Vec<Decoder> {
         Judge::default().apply(&batch((0..HITS_MIN as u8).map(findings))).remove(0).evidence;
     let known = Known {
         status: Status::Tainted,
-        later: vec![Name { stage: Stage::FIRST, index: 1 }],
+        later: vec![Holder { name: Name { stage: Stage::FIRST, index: 1 }, invitation: 9 }],
         route_complete: true,
         exact: false,
         by_gateway: true,

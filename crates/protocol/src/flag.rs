@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, Name, PublicKey, Signature, digest_of};
+use crate::{Holder, Identity, PublicKey, Signature, digest_of};
 
 const CONTEXT: &str = "hearthmesh flag";
 
@@ -11,7 +11,7 @@ const CONTEXT: &str = "hearthmesh flag";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Flag {
     /// Who is blamed.
-    pub name: Name,
+    pub holder: Holder,
     /// Its node key.
     pub key: PublicKey,
     signature: Signature,
@@ -19,12 +19,12 @@ pub struct Flag {
 
 impl Flag {
     /// Signs with the pool's `evidence` key.
-    pub fn new(evidence: &Identity, name: Name, key: PublicKey) -> Self {
-        Self { name, key, signature: evidence.sign(&digest_of(CONTEXT, &(name, key))) }
+    pub fn new(evidence: &Identity, holder: Holder, key: PublicKey) -> Self {
+        Self { holder, key, signature: evidence.sign(&digest_of(CONTEXT, &(holder, key))) }
     }
 
     /// Whether that key signed it.
     pub fn is_from(&self, evidence: PublicKey) -> bool {
-        evidence.verify(&digest_of(CONTEXT, &(self.name, self.key)), &self.signature).is_ok()
+        evidence.verify(&digest_of(CONTEXT, &(self.holder, self.key)), &self.signature).is_ok()
     }
 }

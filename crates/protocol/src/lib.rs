@@ -27,7 +27,7 @@ pub use audit::{
 pub use flag::Flag;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
-pub use names::{Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
+pub use names::{Holder, Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, Relay, RoleSecret, SignedPool};
 pub use register::{Binding, Notice, Register, Serial};
 pub use report::{

@@ -146,7 +146,7 @@ pub type PerStage<T> = tinyvec::ArrayVec<[T; STAGES_MAX]>;
 /// Who serves each stage of one request.
 pub type Route = PerStage<VolunteerId>;
 
-/// A volunteer's public name, `s<stage>-<index>`. Never reused.
+/// A volunteer's public name, `s<stage>-<index>`. No ledger gives one out twice, but see [`Holder`].
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
 )]
@@ -183,6 +183,23 @@ impl TryFrom<String> for Name {
 impl From<Name> for String {
     fn from(name: Name) -> Self {
         name.to_string()
+    }
+}
+
+/// A volunteer as its past work knows it. Two copies of the operator's folder can give out one name
+/// twice. The first to join gets it, and in a restored ledger that may be the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    /// Its name at the time, for showing.
+    pub name: Name,
+    /// The low bits of its invitation's serial, which is random and not its own choice.
+    pub invitation: u32,
+}
+
+impl Holder {
+    /// What is the same under any name.
+    pub fn identity(&self) -> (Stage, u32) {
+        (self.name.stage, self.invitation)
     }
 }
 

@@ -7,7 +7,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Audit, Invitation, Name, Notice, Outcome, PublicKey, RequestId, RowProof, VolunteerId,
+    Address, Audit, Holder, Invitation, Notice, Outcome, PublicKey, RequestId, RowProof,
+    VolunteerId,
 };
 
 /// Names a batch, so that one sent twice counts once.
@@ -89,7 +90,7 @@ pub struct AnswerUpdate {
     /// The answer's serial, and the start of the gateway that gave it.
     pub answer: (u64, u64),
     /// Those who took over in mid-answer.
-    pub joined: Vec<Name>,
+    pub joined: Vec<Holder>,
     /// Whether an audit found against it.
     pub is_tainted: bool,
     /// If it was shown as `checked`.

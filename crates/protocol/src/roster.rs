@@ -10,8 +10,8 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Binding, Flag, Name, PublicKey, Register, Serial, Signature, SignedPool, Stage,
-    VolunteerId,
+    Address, Binding, Flag, Holder, Name, PublicKey, Register, Serial, Signature, SignedPool,
+    Stage, VolunteerId,
 };
 
 /// The pool's volunteers and pipelines.
@@ -28,7 +28,7 @@ pub struct Roster {
     pub separated: BTreeSet<(VolunteerId, VolunteerId)>,
     /// The date on which each was last stopped for withholding a tensor. The draw vouches for none of
     /// its work until then, since it may have been hiding hits. This outlasts the member.
-    pub stops: BTreeMap<Name, u64>,
+    pub stops: BTreeMap<Holder, u64>,
     /// One for each flagged member. The judge has no key, so they are added as its verdicts are signed.
     pub flags: Vec<Flag>,
     /// The part that is no secret from auditors and the relay.
@@ -55,9 +55,14 @@ pub struct Member {
 }
 
 impl Member {
+    /// Who it is to receipts, flags and stops.
+    pub fn holder(&self) -> Holder {
+        Holder { name: self.name, invitation: self.invitation as u32 }
+    }
+
     /// Whether `flag` is about it.
     pub fn has(&self, flag: &Flag) -> bool {
-        (self.name, self.key) == (flag.name, flag.key)
+        (self.holder(), self.key) == (flag.holder, flag.key)
     }
 }
 
@@ -108,7 +113,7 @@ pub enum Change {
     /// Lets them be neighbours again.
     Reunite(VolunteerId, VolunteerId),
     /// Stops a volunteer on this date.
-    Stop(Name, u64),
+    Stop(Holder, u64),
     /// Adds the signature on a flag.
     Flag(Flag),
     /// Binds an invitation.
@@ -158,7 +163,7 @@ impl Roster {
             }
             Change::Separate(first, second) => drop(self.separated.insert((first, second))),
             Change::Reunite(first, second) => drop(self.separated.remove(&(first, second))),
-            Change::Stop(name, date_ms) => drop(self.stops.insert(name, date_ms)),
+            Change::Stop(holder, date_ms) => drop(self.stops.insert(holder, date_ms)),
             Change::Flag(flag) => self.flags.push(flag),
             Change::Bind(it) => drop(self.amend_register().bound.insert(it.terms.serial, it)),
             Change::Revoke(serial, by) => drop(self.amend_register().revoked.insert(serial, by)),

@@ -205,7 +205,7 @@ fn stopped() -> (Pool, BTreeSet<u64>) {
     let undrawn = attempts.filter(|it| it.1.is_empty()).map(|it| it.0.serial).collect();
     (0..2).for_each(|_| pool.sync_all());
     for id in [seat(3, 0), seat(4, 0)] {
-        pool.roster.apply(Change::Stop(pool.roster.members[&id].name, 1));
+        pool.roster.apply(Change::Stop(pool.roster.members[&id].holder(), 1));
         pool.amend(id, |it| it.orders.look_backs += 1);
     }
     pool.sync_all();

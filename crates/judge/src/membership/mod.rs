@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - An invitation is bound for good to the first key that uses it, and that key to it.
-//! - A name belongs to its invitation for good, and does not depend on who enrolled first. So a
-//!   verdict reaches all of its holder's past, and no other's, even in a ledger that was restored.
+//! - A name belongs to its invitation for good. Unless two invitations ask for one, it does not depend
+//!   on who enrolled first, so a ledger that was restored gives it out alike.
 //! - Ids are never reused, and the flagged and the revoked never serve again.
 //! - One that was flagged on drift alone may have one successor, which only ever serves in `exact`.
 //! - A member has a seat exactly when it is serving.
@@ -145,9 +145,9 @@ impl Membership {
 
     /// Casts doubt on a member's work until this date.
     pub fn stop(&mut self, id: VolunteerId, date_ms: u64) {
-        let Some(&Member { name, .. }) = self.member(id) else { return };
-        let earlier_ms = self.roster.stops.get(&name).copied().unwrap_or(0);
-        self.change(Change::Stop(name, date_ms.max(earlier_ms + 1)));
+        let Some(holder) = self.member(id).map(Member::holder) else { return };
+        let earlier_ms = self.roster.stops.get(&holder).copied().unwrap_or(0);
+        self.change(Change::Stop(holder, date_ms.max(earlier_ms + 1)));
     }
 
     /// Does what the operator says, unless it is old news.
@@ -184,8 +184,8 @@ impl Membership {
 
     /// Signs that with the pool's `evidence` key.
     pub(crate) fn sign_flag(&mut self, volunteer: VolunteerId, evidence: &Identity) {
-        let Some(&Member { name, key, .. }) = self.member(volunteer) else { return };
-        self.change(Change::Flag(Flag::new(evidence, name, key)));
+        let Some(member) = self.member(volunteer) else { return };
+        self.change(Change::Flag(Flag::new(evidence, member.holder(), member.key)));
     }
 
     /// Replaces a member's orders.

@@ -94,11 +94,19 @@ fn a_restored_ledger_gives_the_same_names_in_whatever_order_volunteers_come_back
     check_names_after_a_restore(&[2, 3, 0, 1]);
 }
 
-/// Bug 9.
 #[test]
-#[should_panic(expected = "names moved")]
-fn known_issue_two_invitations_for_one_name_can_swap_in_a_restore() {
-    check_names_after_a_restore(&[2, 2]);
+fn two_invitations_for_one_name_keep_their_identities_in_a_restore() {
+    let identities = |order: [u32; 2]| {
+        let mut restored = pool(2);
+        for mut enrolment in order.map(|it| application(0, it)) {
+            enrolment.invitation.terms.index = Some(2);
+            restored.enrol(&enrolment);
+        }
+        BTreeSet::from_iter(
+            restored.roster.members.values().map(|it| (it.holder().identity(), it.key)),
+        )
+    };
+    assert_eq!(identities([2, 3]), identities([3, 2]));
 }
 
 #[test]

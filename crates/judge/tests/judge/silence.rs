@@ -125,12 +125,12 @@ fn failing_to_open_during_a_doubled_term_starts_all_of_it_over() {
 #[test]
 fn a_tensor_that_stays_away_casts_doubt_on_the_past_once_in_each_term() {
     let mut bench = Bench::new(Class::Bf16);
-    let name = bench.judge.roster().members[&THIRD].name;
+    let holder = bench.judge.roster().members[&THIRD].holder();
     let withhold_at = |bench: &mut Bench, time_ms| {
         bench.batch.time_ms = time_ms;
         fail_to_open(bench);
         bench.submit(vec![Report::Withheld(THIRD)]);
-        (bench.judge.roster().stops[&name], bench.orders(THIRD).look_backs)
+        (bench.judge.roster().stops[&holder], bench.orders(THIRD).look_backs)
     };
     assert_eq!([1_000, 2_000].map(|it| withhold_at(&mut bench, it)), [(1_000, 1); 2]);
     serve_out_quarantine(&mut bench, THIRD);

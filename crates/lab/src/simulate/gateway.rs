@@ -245,7 +245,7 @@ impl Gateway {
             let Some(attempt) = ended.get_mut(serial) else { continue };
             pool.cheaters.write_off(attempt);
             let Roster { members, stops, .. } = &**dispatcher.roster();
-            let stopped_ms = |id| stops.get(&members.get(id)?.name).copied();
+            let stopped_ms = |id| stops.get(&members.get(id)?.holder()).copied();
             if *calm_from_us <= attempt.job.due_us
                 && std::mem::take(&mut attempt.is_vouched_for)
                 && !is_past(attempt.job.due_us, attempt.route.iter().filter_map(stopped_ms))

@@ -418,7 +418,7 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
     let roster = thief.roster();
     let verifiers = ["verifier:0", "verifier:1", "verifier:2"];
     verifiers.iter().for_each(|name| end(&thief.processes, name));
-    let forge = |it: &Member| Flag::new(&thief.keys[1], it.name, it.key);
+    let forge = |it: &Member| Flag::new(&thief.keys[1], it.holder(), it.key);
     let forged = Vec::from_iter(roster.members.values().map(forge));
     let with = |standing, flags: &[Flag]| {
         let mut roster = Roster { flags: flags.into(), ..roster.clone() };

@@ -109,7 +109,7 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
         let news = move |state: &StateMachine, all: &[Record]| {
             let verdicts = Vec::from_iter(all.iter().skip(after).map(Verdict::of));
             let is_new =
-                |flag: &&Flag| verdicts.iter().any(|it| it.decision.volunteer == flag.name);
+                |flag: &&Flag| verdicts.iter().any(|it| it.decision.volunteer == flag.holder.name);
             let flags: Vec<Flag> =
                 state.judge.roster().flags.iter().filter(is_new).copied().collect();
             (verdicts, flags)

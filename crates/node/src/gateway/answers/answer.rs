@@ -4,7 +4,7 @@
 //! [merged](Answer::merge) in any order, and any copy alone reads as no better than the answer then was.
 
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Name, PassedCheck};
+use hearthmesh_protocol::{Holder, PassedCheck};
 use serde::{Deserialize, Serialize};
 
 use super::{receipt_id::Stub, stops::Stop};
@@ -57,7 +57,7 @@ pub struct Answer {
     /// What its receipt id holds.
     pub stub: Option<Stub>,
     /// Who served it beside its first route, in the order in which they joined.
-    pub later: Vec<Name>,
+    pub later: Vec<Holder>,
     /// The stops that its volunteers had behind them as they joined it.
     pub after_stops: Vec<Stop>,
     /// Once it has been shown as `checked`. By itself it vouches for nothing.

@@ -37,7 +37,7 @@ pub use answer::{Answer, Check, Status, Trust};
 pub use copies::{News, NewsPage, as_updates};
 pub use database::Key;
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Flag, Identity, Name, RoleSecret};
+use hearthmesh_protocol::{Flag, Holder, Identity, RoleSecret};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
 use serde::{Deserialize, Serialize};
@@ -77,7 +77,7 @@ pub struct Known {
     /// What its receipt says.
     pub status: Status,
     /// Who served it beside its first route, in the order in which they joined.
-    pub later: Vec<Name>,
+    pub later: Vec<Holder>,
     /// Whether it has ended, and nothing that happened to it can have been forgotten.
     pub route_complete: bool,
     /// Whether every hop of it is known to have been in `exact`.
@@ -92,7 +92,7 @@ pub struct Known {
 
 impl Known {
     /// All who are known to have served the answer with this `stub`.
-    pub fn route(&self, stub: &Stub) -> Vec<Name> {
+    pub fn route(&self, stub: &Stub) -> Vec<Holder> {
         stub.route().chain(self.later.iter().copied()).collect()
     }
 }
@@ -161,10 +161,11 @@ impl AnswerBook {
 
     /// Enters an answer whose first part is about to be released, with a name for each stage in
     /// order, or none if that part is the gateway's own. Every answer has to be closed.
-    pub fn open(&self, user: UserId, route: &[Name]) -> Entry {
+    pub fn open(&self, user: UserId, route: &[Holder]) -> Entry {
         let mut memory = self.memory.lock();
         memory.last_serial = (memory.last_serial + 1).max(self.now_ms() * SERIALS_PER_MS);
-        let (serial, indices) = (memory.last_serial, route.iter().map(|it| it.index).collect());
+        let (serial, indices) =
+            (memory.last_serial, route.iter().map(|it| (it.name.index, it.invitation)).collect());
         let stub =
             Stub { gateway: self.gateway, incarnation: self.incarnation, serial, user, indices };
         let row = memory.change(stub.key());
@@ -175,9 +176,9 @@ impl AnswerBook {
     }
 
     /// An open answer goes on through `route`. Call it before anything from there is released.
-    pub fn add_route(&self, stub: &Stub, route: &[Name]) {
+    pub fn add_route(&self, stub: &Stub, route: &[Holder]) {
         let earlier = self.memory.lock().recall(stub.key()).0.later;
-        let is_new = |name: &Name| !earlier.contains(name) && !stub.route().any(|it| it == *name);
+        let is_new = |name: &Holder| !earlier.contains(name) && !stub.route().any(|it| it == *name);
         let later: Vec<_> = route.iter().copied().filter(is_new).collect();
         let after_stops = self.stops.of(&later);
         self.tell(stub.key(), &Answer { later, after_stops, ..Answer::default() });
@@ -287,9 +288,11 @@ impl AnswerBook {
         self.memory.lock().taints.iter().copied().collect()
     }
 
-    /// Those against any of `names`.
-    pub fn flags_of(&self, names: &[Name]) -> Vec<Flag> {
-        self.memory.lock().taints.iter().filter(|it| names.contains(&it.name)).copied().collect()
+    /// Those against any of `holders`, under whatever name.
+    pub fn flags_of(&self, holders: &[Holder]) -> Vec<Flag> {
+        let is_against =
+            |flag: &&Flag| holders.iter().any(|it| it.identity() == flag.holder.identity());
+        self.memory.lock().taints.iter().filter(is_against).copied().collect()
     }
 
     /// How an answer stands that is open, or has just been closed. Not for showing: that may not be saved yet.

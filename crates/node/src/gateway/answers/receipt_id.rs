@@ -6,7 +6,7 @@
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use hearthmesh_protocol::{Name, PerStage, RoleSecret, Stage, decode, encode};
+use hearthmesh_protocol::{Holder, Name, PerStage, RoleSecret, Stage, decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,9 @@ pub struct Stub {
     pub serial: u64,
     /// Who asked.
     pub user: UserId,
-    /// The index in the name of each volunteer of its first route. Empty if the gateway computed that part.
-    pub indices: PerStage<u32>,
+    /// Of each [`Holder`] of its first route: the index in its name, and its invitation. Empty if the gateway
+    /// computed that part.
+    pub indices: PerStage<(u32, u32)>,
 }
 
 impl Stub {
@@ -42,10 +43,10 @@ impl Stub {
     }
 
     /// Its first route. Only its gateway knows of later ones.
-    pub fn route(&self) -> impl Iterator<Item = Name> + Clone + use<> {
+    pub fn route(&self) -> impl Iterator<Item = Holder> + Clone + use<> {
         Stage::all(self.indices.len())
             .zip(self.indices.to_vec())
-            .map(|(stage, index)| Name { stage, index })
+            .map(|(stage, (index, invitation))| Holder { name: Name { stage, index }, invitation })
     }
 }
 

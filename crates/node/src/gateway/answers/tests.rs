@@ -3,7 +3,8 @@
 use std::{cell::RefCell, fs, thread::sleep, time::Instant};
 
 use futures::future::join_all;
-use hearthmesh_protocol::{Identity, Stage};
+
+use hearthmesh_protocol::{Identity, Name, Stage};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 
@@ -130,8 +131,11 @@ impl Keepers {
     }
 }
 
-fn pipeline(index: u32) -> [Name; 8] {
-    std::array::from_fn(|position| Name { stage: Stage::at(position).unwrap(), index })
+fn pipeline(index: u32) -> [Holder; 8] {
+    std::array::from_fn(|position| Holder {
+        name: Name { stage: Stage::at(position).unwrap(), index },
+        invitation: index,
+    })
 }
 
 fn answer(book: &AnswerBook, index: u32) -> Stub {
@@ -173,8 +177,8 @@ impl AnswerBook {
         stubs.iter().for_each(|stub| self.mark(stub.serial, trust));
     }
 
-    fn flag(&self, name: Name) {
-        self.add_flags(&[Flag::new(&Identity::from_seed([7; 32]), name, Default::default())]);
+    fn flag(&self, holder: Holder) {
+        self.add_flags(&[Flag::new(&Identity::from_seed([7; 32]), holder, Default::default())]);
     }
 
     fn rows_on_disk(&self) -> usize {
@@ -598,6 +602,24 @@ fn a_pin_that_cannot_hold_all_that_the_ledger_lacks_sends_a_start_to_every_keepe
     assert_eq!(keepers.only(3).status(&book, &stub), Some(Status::Tainted));
     let book = start_among_all(&copy(&dir, &[PIN]));
     assert_eq!(keepers.those(|it| it != 3).status(&book, &stub), None);
+}
+
+#[test]
+fn flags_and_stops_follow_a_volunteer_whose_name_has_gone_to_another() {
+    let dir = tempdir().unwrap();
+    let book = start(dir.path(), HOUR);
+    let stubs = [answer(&book, 1), moved(&book, &[1]), answer(&book, 2)];
+    book.close(stubs[1].serial, true);
+    book.mark_all(&stubs, Trust::Settled);
+    book.save();
+    let renamed = Holder { name: pipeline(2)[2].name, ..pipeline(1)[2] };
+    for book in [restart(&dir, HOUR), book] {
+        book.stops.follow(&[(renamed, 1)].into(), u64::MAX);
+        let expected = |status| [status, status, Status::Audited];
+        assert_eq!(stubs.map(|it| book.status(&it)), expected(Status::Unverified));
+        book.flag(renamed);
+        assert_eq!(stubs.map(|it| book.status(&it)), expected(Status::Tainted));
+    }
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl Peers {
     fn proves_flags(&self, roster: &Roster) -> bool {
         let mut flagged = roster.members.values().filter(|it| it.standing == Standing::Flagged);
         self.heed(&roster.flags)
-            && flagged.all(|it| self.book.flags_of(&[it.name]).iter().any(|flag| it.has(flag)))
+            && flagged.all(|it| self.book.flags_of(&[it.holder()]).iter().any(|flag| it.has(flag)))
     }
 
     async fn tell_ledger(&self, news: News) -> bool {

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Flag, Name, Roster, Serial, Signature, decode, encode};
+use hearthmesh_protocol::{Flag, Holder, Roster, Serial, Signature, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{sync::watch, time::timeout};
 
@@ -44,7 +44,7 @@ pub enum Question {
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
     Check(Stub),
     /// The reply is a [`View`] with the flags against these volunteers.
-    Flags(Vec<Name>),
+    Flags(Vec<Holder>),
     /// It is to keep a copy of this. The reply is whether it has saved that.
     Keep(News),
     /// The reply is a page of the news that it keeps, after this key.
@@ -274,7 +274,10 @@ mod tests {
     #[test]
     fn a_view_lends_its_currency_only_if_it_has_judged_the_whole_route() {
         let view = |later: &[&str], current| {
-            let later = later.iter().map(|it| it.parse().unwrap()).collect();
+            let later = later
+                .iter()
+                .map(|it| Holder { name: it.parse().unwrap(), invitation: 0 })
+                .collect();
             Some(View { value: Known { later, ..Known::default() }, current })
         };
         assert!(combine(view(&["s2-0"], true), view(&[], false)).current);

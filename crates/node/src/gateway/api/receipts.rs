@@ -161,9 +161,8 @@ fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
         Some(Check::Running) => Some(json!({ "state": "running" })),
         Some(Check::Failed(why)) => Some(failure(why)),
     };
-    let flags = api.book.flags_of(&route);
-    let flagged: Vec<_> =
-        route.iter().filter(|it| flags.iter().any(|flag| flag.name == **it)).collect();
+    let flagged = route.iter().filter(|it| !api.book.flags_of(&[**it]).is_empty());
+    let flagged = Vec::from_iter(flagged.map(|it| it.name));
     json!({
         "receipt": api.book.key.encrypt(stub),
         "status": view.value.status,
@@ -171,7 +170,7 @@ fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
         "check": check,
         "current": view.current,
         "time_ms": stub.time_ms(),
-        "route": route,
+        "route": Vec::from_iter(route.iter().map(|it| it.name)),
         "served_by": view.value.by_gateway.then_some(BY_GATEWAY),
         "route_complete": view.value.route_complete,
         "flagged": flagged,

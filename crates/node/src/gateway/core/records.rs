@@ -21,7 +21,7 @@ use std::{
 
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release};
 use hearthmesh_protocol::{
-    Cause, Name, Roster,
+    Cause, Holder, Roster,
     message::{AuditJob, Scope},
 };
 use parking_lot::Mutex;
@@ -236,15 +236,16 @@ impl<'a> Draft<'a> {
     /// Names an attempt's volunteers in the answer book, before any token of it is released.
     pub(super) fn enter(&self, roster: &Roster, departure: &Departure) {
         let Departure { route, exact, reused: cached_tokens, .. } = *departure;
-        let names: Vec<_> =
-            route.iter().filter_map(|id| Some(roster.members.get(id)?.name)).collect();
+        let holders: Vec<_> =
+            route.iter().filter_map(|id| Some(roster.members.get(id)?.holder())).collect();
         let mut parts = self.parts.lock();
-        parts.iter().for_each(|it| self.book.add_route(&it.served.entry.stub, &names));
+        parts.iter().for_each(|it| self.book.add_route(&it.served.entry.stub, &holders));
         let Parts { served, is_audited, .. } =
-            parts.get_or_insert_with(|| self.open(&names, cached_tokens));
-        *is_audited &= names.len() == route.len();
+            parts.get_or_insert_with(|| self.open(&holders, cached_tokens));
+        *is_audited &= holders.len() == route.len();
         served.exact &= exact.iter().count() == route.len();
-        let newcomers: Vec<_> = names.into_iter().filter(|it| !served.route.contains(it)).collect();
+        let names = holders.iter().map(|it| it.name);
+        let newcomers: Vec<_> = names.filter(|it| !served.route.contains(it)).collect();
         served.route.extend(newcomers);
     }
 
@@ -256,7 +257,7 @@ impl<'a> Draft<'a> {
         self.book.note_by_gateway(served.entry.stub.serial);
     }
 
-    fn open(&self, route: &[Name], cached_tokens: u32) -> Parts {
+    fn open(&self, route: &[Holder], cached_tokens: u32) -> Parts {
         let entry = self.book.open(self.user, route);
         let served =
             Served { entry, route: Vec::new(), by_gateway: false, exact: true, cached_tokens };
