@@ -1,7 +1,9 @@
-"""What `/readyz` says of a verifier that cannot do its job."""
+"""What a node says of itself when it cannot do its job."""
 
+import signal
 import time
 
+import pytest
 from common import fetch
 from pool import Pool, small
 
@@ -15,3 +17,16 @@ def test_a_follower_of_a_leader_without_a_majority_is_not_ready(tmp_path):
         for _ in range(20):
             assert fetch(pool.nodes[follower]["url"] + "/readyz", 10) is None
             time.sleep(0.25)
+
+
+@pytest.mark.xfail(reason="bug 351: an auditor counts as ready until a ping fails")
+def test_a_gateway_that_wakes_to_no_auditor_calls_no_answer_audited(tmp_path):
+    with Pool.up(tmp_path, small(1)) as pool:
+        pool.await_audits()
+        for name in ("gateway:0", "auditor:0"):
+            pool.signal(name, signal.SIGSTOP)
+        time.sleep(3)
+        pool.signal("gateway:0", signal.SIGCONT)
+        labels = {pool.gateways[0].answer()["integrity"] for _ in range(100)}
+        pool.signal("auditor:0", signal.SIGCONT)
+        assert "audited" not in labels
