@@ -19,4 +19,6 @@
 **Test.** `test_the_ledger_is_enough_after_a_damaged_disk_though_it_had_not_been_told_all` and `test_a_request_waits_for_a_gateway_that_starts_on_a_hung_disk` in `tests/test_gateway_disks.py`;
 `the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do` and `a_start_goes_on_without_a_book_that_hangs` in `crates/node/src/gateway/answers/tests.rs`.
 
+The same seed was recorded again with the fix, and all checks held.
+
 **Cost.** The pin can grow to some 100 kB, and its format has changed. While a gateway reads its weights, a call to it waits and is no longer refused. It cannot take its port before it has read its key and the pool file.
