@@ -5,9 +5,10 @@ By the same sum two users suffice where the room is four contexts, as on SmolLM2
 
 **Cause.** The fix of bug 62. Every language session waited for the reference's room before its coin, even if its user had booked none.
 
-**Fix.** A user with under an eighth of the room never waits. While twice the room is booked, nothing more is displaced.
+**Fix.** A user with under an eighth of the room never waits. At first nothing more was displaced while twice the room was booked, so that enough users could suspend a gateway's canaries.
+Now every answer that the coin picks is taken. Memory is bounded by the rows that caches really hold: beyond twice the room the longest give way, and are computed again later.
 
-**Tests.** `test_users_who_book_all_the_references_room_shut_nobody_else_out` in `tests/test_canaries.py`, and `users_who_fill_the_room_together_shut_nobody_else_out` in `gateway/reference.rs`.
+**Tests.** `test_users_who_book_all_the_references_room_shut_nobody_else_out` and `test_users_who_keep_displaced_answers_open_suspend_no_canary` in `tests/test_canaries.py`.
+In `gateway/reference.rs`, `users_who_fill_the_room_together_shut_nobody_else_out` and `answers_that_overfill_the_room_…`.
 
-**Cost.** The reference's caches may take twice the room. Enough users together can suspend a gateway's canaries; users' hops are drawn for audit as ever.
-That is still open, and `known_issue_260_…` shows it.
+**Cost.** The reference's caches may take twice the room, and a context for each thread. Users who really fill them make the canaries of longer sessions late, and users who keep displaced answers open slow down the pace.

@@ -13,16 +13,25 @@
 **Tests.** `tests/test_canaries.py`, the unit tests of `gateway/reference.rs` and `gateway/language/canary.rs`, and `crates/dispatch/tests/canary.rs`. The red team has one more clue, the longest gap between tokens.
 `tests/conftest.py` lists the Python tests that run with canaries. The others are about something else, and run with none.
 
-**Cost.** Every language session waits 8 ms, and 1.5 times the reference's time for its whole prompt, cached rows included. Its tokens come no faster than two thirds of one gateway core's speed. A gateway holds the whole model.
+**Cost.** Every language session waits at least 40 ms, and twice the reference's time for its whole prompt, cached rows included. Its tokens come at half of one gateway core's speed at most, and slower in a crowd. A gateway holds the whole model.
 
 **Checked independently.** By reading, and by running the drills and the tests of labels, outages, exact answers, turns, guesses and the demo with 25% to 85% of canaries.
 No wrong answer, false label or false blame was seen. That found bugs [260](bug-260-users-who-fill-the-references-room.md), [261](bug-261-displaced-answer-without-a-mark.md) and [262](bug-262-demo-drill-with-no-tainted-answer.md), all fixed.
 
+## Late canaries
+
+The first pace allowed for one displaced answer on each thread of an idle machine. On the tiny model with 30% of canaries, 22% were late and the first stage scored 0.567. Run again at 32fa79f, 16% were late and it scored 0.549.
+Only a few clues differed between canaries and the rest, and all said the same: sessions that are on time leave together at a timer's tick, and a late one left alone.
+
+Now the pace follows the number of sessions and the machine's load, the reference works on whatever is due soonest, and a late canary leaves at a tick too.
+The same drill then had no late canary among 6,785, and scored 0.507 (0.498 to 0.516). So lateness was all of the leak that a drill of that size can see.
+
+A displaced answer of the stand-in is computed after its canary, and a user who waited for each answer sent the next request later: 24 ms in place of 18, with 256 rows. Now every answer is held back alike.
+
+**Tests.** `test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once`, `test_the_stand_ins_user_waits_as_long_…`, and the unit tests of `gateway/pace.rs`. The red team's load has answers that end by themselves (`ending_share`).
+
 ## What is left
 
-- The pace allows for one displaced answer on each thread. More at once are late: `test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once` is expected to fail. A pace that allowed for it would slow everybody several times over.
-- On the tiny model, with 30% of canaries and all nodes on four cores, 22% were late and the first stage scored 0.567 (0.558 to 0.576). Lateness is the likely cause, but that was not shown. A drill at 15% was overloaded, and scored 0.519 (0.510 to 0.528). None has been run at 2%.
-- No drill had faults, cheaters, guesses or later turns, and the red team's load has no answers that end by themselves.
-- The late share on SmolLM2 has not been measured under load, nor with schemas.
-- A displaced answer of the stand-in is computed after its canary, so a user who waits for each answer sends the next request a little later.
-- When the prompts of one or two tokens are used up, those are always real.
+- The pace learns that the machine has slowed down only from a displaced answer, so a sudden change can make that one late. The stand-in's wait does not follow the load.
+- No drill had guesses.
+- Prompts of one or two tokens [run out](bug-340-the-shortest-prompts-run-out.md).

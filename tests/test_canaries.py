@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -92,6 +93,20 @@ def is_alike(a, b):
     return a.shape == b.shape and np.abs(a - b).max() < 0.01
 
 
+def test_the_stand_ins_user_waits_as_long_for_a_real_answer_as_for_a_displaced_one(tmp_path):
+    """Or the request after a canary would come later."""
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        restart(pool, 0, "--canary-share", "0.5")
+        serve_stand_in(pool)
+        waits = {True: [], False: []}
+        for _ in range(300):
+            x, began = normal(256), time.monotonic()
+            about = pool.infer(x)[1]
+            waits["served_by" in about].append(time.monotonic() - began)
+        # The fastest are those that a busy machine did not delay.
+        assert np.quantile(waits[True], 0.05) < 1.2 * np.quantile(waits[False], 0.05)
+
+
 def test_a_displaced_answer_is_right_and_its_receipt_true_whatever_becomes_of_the_canary(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
         restart(pool, 0, "--canary-share", "1")
@@ -132,6 +147,21 @@ def test_users_who_book_all_the_references_room_shut_nobody_else_out(tmp_path):
             stream = streams.enter_context(contextlib.closing(begin(pool, tokens(9), 4000, token))).getresponse()
             assert stream.status == 200 and stream.readline()
         complete(Gateway(gateway.url, users[0]), prompt=tokens(9), max_tokens=2)
+
+
+def test_users_who_keep_displaced_answers_open_suspend_no_canary(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
+        restart(pool, 0, "--canary-share", "1")
+        for stage in (1, 2):
+            pool.volunteer(f"roomy-{stage}", pool.invite(stage), "--class", "exact", "--cache-mib", "8192").says("Joined")
+        await_volunteers(pool)
+        [gateway], users = pool.gateways, [pool.new_token(f"user-{number}") for number in range(41)]
+        for token in users[1:] * 2:
+            stream = streams.enter_context(contextlib.closing(begin(pool, tokens(9), 4000, token))).getresponse()
+            assert stream.status == 200 and stream.readline()
+        last = Gateway(gateway.url, users[0])
+        assert_displaced(last, complete(last, prompt=tokens(9), max_tokens=2)["hearthmesh"])
+        assert metric(pool, gateway, "canaries") == 81
 
 
 class Steps:
@@ -269,7 +299,6 @@ def test_users_who_hang_up_before_or_after_their_first_token_leave_the_reference
     assert not pool.blamed()
 
 
-@pytest.mark.xfail(reason="bug 62: the pace allows for one displaced answer a thread")
 def test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once(pool):
     gateway = pool.gateways[0]
     before = metric(pool, gateway, "late_canaries")

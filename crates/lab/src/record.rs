@@ -113,7 +113,9 @@ pub struct Answer {
 pub struct Stream {
     /// The tokens of its prompt.
     pub prompt: Vec<u32>,
-    /// The tokens that came.
+    /// The model's end tokens, if they were kept out of it until one ended it.
+    pub ends: Vec<u32>,
+    /// The tokens that came, without that one.
     pub tokens: Vec<u32>,
     /// When each came.
     pub times_s: Vec<f64>,

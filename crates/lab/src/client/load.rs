@@ -31,6 +31,7 @@ use super::{
 };
 use crate::{
     arrivals::{Arrival, Arrivals, InputPlan},
+    cheater::mix,
     clock::Clock,
     inputs::Inputs,
     progress::Progress,
@@ -49,6 +50,8 @@ const WARM_UP_AT_ONCE: usize = 64;
 const WARM_UP_TOKENS: usize = 12;
 /// Prompts that begin with so many equal tokens may be turns of one conversation.
 const SHARED_TOKENS: usize = 32;
+/// The `max_tokens` of an answer that ends by itself, unless it is long.
+const ENDING_TOKENS_MAX: usize = 128;
 /// How soon a wait for the next request notices that the load is to stop.
 const STOP_CHECK: Duration = Duration::from_millis(100);
 
@@ -243,7 +246,13 @@ impl Load {
                 let first_step = prompt.tokens.len().min(STEP_ROWS_MAX as usize);
                 let x = language.embed(&prompt.tokens[..first_step]);
                 let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
-                let question = Question::text(user, exact, prompt, max_tokens, cancel_after);
+                let room = context - prompt.tokens.len();
+                let lot = mix(seed) as f64 / u64::MAX as f64;
+                let ends = lot < self.scenario.traffic.ending_share && room > max_tokens;
+                let ending =
+                    ends.then(|| (prompts.ends(), room.min(ENDING_TOKENS_MAX.max(2 * max_tokens))));
+                let question =
+                    Question::text(user, exact, prompt, max_tokens, cancel_after, ending);
                 (Tensor::round(&x, Element::F32), question, x)
             }
             None => {

@@ -31,6 +31,8 @@ pub enum Kind {
         prompt: Vec<u32>,
         max_tokens: usize,
         cancel_after: Option<usize>,
+        /// If it is to end by itself, with one of these after its `max_tokens`.
+        ends: Vec<u32>,
     },
 }
 
@@ -76,20 +78,29 @@ impl Question {
         Self { user, exact, kind: Kind::Rows(body.slice(head.len()..)), body }
     }
 
+    /// With an `ending`, the gateway is given that higher limit, and one of those tokens ends the answer.
     pub fn text(
         user: u32,
         exact: bool,
         prompt: Prompt,
         max_tokens: usize,
         cancel_after: Option<usize>,
+        ending: Option<(&[u32], usize)>,
     ) -> Self {
         // Only of a greedy answer can the reference say which tokens are right.
-        let body = json!({
+        let mut body = json!({
             "model": "hearthmesh", "prompt": prompt.text, "max_tokens": max_tokens,
             "temperature": 0, "stream": true, "ignore_eos": true, "return_token_ids": true,
             "hearthmesh": {"exact": exact},
         });
-        let kind = Kind::Text { prompt: prompt.tokens, max_tokens, cancel_after };
+        if let Some((ends, limit)) = ending {
+            body["max_tokens"] = limit.into();
+            body["min_tokens"] = max_tokens.into();
+            body["ignore_eos"] = false.into();
+            body["logit_bias"] = ends.iter().map(|end| (end.to_string(), 100)).collect();
+        }
+        let ends = ending.map(|it| it.0.into()).unwrap_or_default();
+        let kind = Kind::Text { prompt: prompt.tokens, max_tokens, cancel_after, ends };
         Self { user, exact, body: body.to_string().into(), kind }
     }
 
@@ -117,17 +128,21 @@ impl Question {
                 let answer = self.answer(Provenance::deserialize(&json["parameters"])?)?;
                 Ok((answer, Some([x.clone(), body.slice(length..)])))
             }
-            Kind::Text { prompt, max_tokens, cancel_after } => {
+            Kind::Text { prompt, max_tokens, cancel_after, ends } => {
                 let request = Request::post(format!("{url}/v1/completions"));
                 let body =
                     send(request.header(CONTENT_TYPE, "application/json")).await?.into_body();
-                let (mut answer, stream) = self.read_stream(body, *cancel_after, heard).await?;
+                let (mut answer, mut stream) = self.read_stream(body, *cancel_after, heard).await?;
+                let has_ended = stream.tokens.pop_if(|it| ends.contains(it)).is_some();
+                ensure!(has_ended || stream.cancelled || ends.is_empty(), "it had no end token");
+                stream.times_s.truncate(stream.tokens.len());
                 let count = stream.tokens.len();
                 ensure!(
                     stream.cancelled || count == *max_tokens,
                     "it had {count} of {max_tokens} tokens"
                 );
-                answer.stream = Some(Stream { prompt: prompt.clone(), ..stream });
+                answer.stream =
+                    Some(Stream { prompt: prompt.clone(), ends: ends.clone(), ..stream });
                 Ok((answer, None))
             }
         }

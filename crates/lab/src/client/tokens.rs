@@ -59,7 +59,14 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
     let language = model.language().expect("only a language model streams");
     let Some((_, fed_back)) = stream.tokens.split_last() else { return Miss::default() };
     let x = language.embed(&[&stream.prompt, fed_back].concat());
-    let logits = |y: Matrix| language.logits(&y.slice(stream.prompt.len() - 1..y.rows()));
+    let allowed = |y: Matrix| {
+        let mut logits = language.logits(&y);
+        for row in 0..logits.rows() {
+            stream.ends.iter().for_each(|end| logits.row_mut(row)[*end as usize] = f32::MIN);
+        }
+        logits
+    };
+    let logits = |y: Matrix| allowed(y.slice(stream.prompt.len() - 1..y.rows()));
     let exact = logits(language.reference_from(0, &x));
     let rows =
         stream.tokens.iter().enumerate().map(|(row, token)| shortfall(exact.row(row), *token));
@@ -95,7 +102,7 @@ pub fn miss(model: &Model, classes: &[Class], stream: &Stream) -> Miss {
         let (x, draws) =
             (x.slice(0..rows), (SEARCH_ROWS / rows).clamp(SEARCH_DRAWS.0, SEARCH_DRAWS.1));
         (1..=draws).into_par_iter().any(|draw| {
-            let logits = language.logits(&noisy(&x, draw).slice(rows - 1..rows));
+            let logits = allowed(noisy(&x, draw).slice(rows - 1..rows));
             shortfall(logits.row(0), stream.tokens[row]).0 <= ALWAYS_ALLOWED
         })
     };

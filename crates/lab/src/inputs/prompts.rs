@@ -57,6 +57,11 @@ impl Prompts {
         Prompt { tokens: self.encode(&text), text }
     }
 
+    /// The tokens with which the model ends an answer.
+    pub fn ends(&self) -> &[u32] {
+        self.text.ends()
+    }
+
     fn encode(&self, text: &str) -> Vec<u32> {
         // A text that the tokenizer refuses is refused by the gateway too, and so is reported.
         self.text.prompt(text).unwrap_or_else(|_| vec![0; text.len()])

@@ -135,6 +135,8 @@ pub struct Traffic {
     pub texts: Option<Arc<[String]>>,
     /// The share of requests whose user hangs up in mid-stream.
     pub cancel_share: f64,
+    /// The share of answers that the model's end token ends, well before their `max_tokens`.
+    pub ending_share: f64,
     /// Whether a request goes to the gateway with the fewest open, and not to any.
     pub balanced: bool,
     /// The share of requests that ask for `exact`.

@@ -116,9 +116,13 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
     positive(scenario.duration_s, "duration_s")?;
     pool(&scenario.pool)?;
     traffic(&scenario.traffic)?;
-    for path in
-        ["traffic.output_tokens", "traffic.prompts", "traffic.cancel_share", "traffic.turns"]
-    {
+    for path in [
+        "traffic.output_tokens",
+        "traffic.prompts",
+        "traffic.cancel_share",
+        "traffic.ending_share",
+        "traffic.turns",
+    ] {
         let is_given = Flaw::new(path, "").is_given(&scenario.source);
         require(scenario.pool.model.is_some() || !is_given, path, NEEDS_LANGUAGE)?;
     }
@@ -187,6 +191,7 @@ fn traffic(traffic: &Traffic) -> Checked {
     sizes(traffic.rows, "traffic.rows")?;
     sizes(traffic.output_tokens, "traffic.output_tokens")?;
     share(traffic.cancel_share, "traffic.cancel_share")?;
+    share(traffic.ending_share, "traffic.ending_share")?;
     share(traffic.exact_share, "traffic.exact_share")?;
     sizes(traffic.turns, "traffic.turns")?;
     share(traffic.repeat_share, "traffic.repeat_share")?;

@@ -1,27 +1,39 @@
 //! The reference as a gateway runs it, for the answers whose place a canary took.
 //!
 //! Invariants:
-//! - It takes a few threads, a chunk of rows at a time, and no one user has all of them.
-//! - No one user has much over half of its room for KV caches, and one who has little never waits for room.
-//! - All together exceed twice that room by at most one answer's caches.
+//! - It takes a few threads, a chunk of rows at a time, first for the answer that the [`Pace`] wants soonest.
+//! - No one user books much over half of its room for KV caches, and one who has little never waits to book.
+//! - It takes any number of answers, so no coin is ever ignored. Their caches stay within twice that
+//!   room, and one for each thread: the longest give way, and are computed again later.
 
-use std::{collections::HashMap, sync::Arc, thread::available_parallelism, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread::available_parallelism,
+    time::Duration,
+};
 
 use anyhow::Result;
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
-    Element, Model, Tensor,
+    Element, Matrix, Model, Tensor,
     language::{Cache, Exact, Layers},
 };
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Notify, oneshot},
     task::spawn_blocking,
-    time::timeout,
+    time::{Instant, timeout},
 };
 
+use super::pace::{Pace, Place};
+
 /// Rows that are computed before another answer has its turn.
-pub(super) const CHUNK_ROWS: usize = 48;
+const CHUNK_ROWS: usize = 48;
 /// Half of the cores, within these.
 const THREADS: (usize, usize) = (2, 4);
 /// The room for KV caches is this, or so many whole contexts if that is more.
@@ -33,30 +45,80 @@ const ANSWERS_MAX: usize = 128;
 const SURE_PART: usize = 8;
 /// A session that finds no room in this time is refused.
 const ROOM_WAIT: Duration = Duration::from_secs(20);
+/// Each timing is the least of so many, or of as many as fit in this time.
+const TIMINGS: usize = 3;
+const TIMING_MAX: Duration = Duration::from_millis(300);
+/// For a thread to wake, and to be heard from.
+const WAKING_S: f64 = 1e-4;
+/// What a product in attention costs, in those with weights: in a prompt, and for a token.
+const ATTENTION_COSTS: [f64; 2] = [1.5, 4.0];
+/// The chunk that may hold up another answer is taken to be this far into its prompt.
+const USUAL_ROWS: usize = 1_024;
 
 pub(super) struct Reference {
-    pub(super) stages: Vec<Arc<Layers>>,
-    threads: Arc<Semaphore>,
-    threads_of_a_user: usize,
+    stages: Vec<Arc<Layers>>,
+    pub(super) costs: Costs,
+    pub(super) pace: Arc<Pace>,
     /// In rows.
     room: usize,
-    /// Those who have a seat: the rows that they have booked, and their threads.
-    users: Mutex<HashMap<u64, (usize, Arc<Semaphore>)>>,
+    seats: Mutex<Seats>,
+    next_seat: AtomicU64,
     freed: Notify,
 }
 
-/// One answer's room and caches.
-pub(super) struct Seat {
-    reference: Arc<Reference>,
+/// The seconds that its work takes on an idle core.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Costs {
+    /// In a whole chunk, and alone.
+    row: f64,
+    lone_row: f64,
+    /// What a row's attention to each earlier one would take, at the speed of products with weights.
+    attention: f64,
+    head: f64,
+}
+
+/// Who has the threads and the caches.
+struct Seats {
+    /// Oldest first.
+    all: BTreeMap<u64, Taken>,
+    threads: usize,
+    rows_max: usize,
+}
+
+#[derive(Default)]
+struct Taken {
     user: u64,
-    rows: usize,
-    threads: Arc<Semaphore>,
-    caches: Vec<Cache>,
+    /// The rows that it may come to have, that it has been given, and that its caches are counted for.
+    booked: usize,
+    given: usize,
+    held: usize,
+    /// With the rows in them. None while they are in use, and once they have given way.
+    caches: Option<(Vec<Cache>, usize)>,
+    /// On the pace's clock.
+    due: f64,
+    /// It keeps its thread between two steps, or the more urgent would have only every other turn.
+    has_thread: bool,
+    waiter: Option<oneshot::Sender<()>>,
+}
+
+/// One answer's share of the reference.
+pub(super) struct Seat {
+    claim: Arc<Claim>,
+    /// All its rows so far, in chunks.
+    input: Vec<Tensor>,
+}
+
+/// It outlasts its seat if a step does.
+struct Claim {
+    reference: Arc<Reference>,
+    number: u64,
+    place: Arc<Place>,
 }
 
 impl Reference {
-    /// Loads every stage of `model`, for sessions of up to `context` rows.
-    pub(super) fn open(model: &Model, context: usize) -> Result<Arc<Self>> {
+    /// Loads every stage of `model` and times them, for this `share` of sessions of up to `context` rows.
+    /// Blocks.
+    pub(super) fn open(model: &Model, context: usize, share: f64) -> Result<Arc<Self>> {
         let stages = (0..model.stages()).map(|position| model.layers(position).cloned());
         let stages = stages.collect::<Result<Vec<_>, _>>()?;
         let kept = |it: &Arc<Layers>| {
@@ -64,12 +126,14 @@ impl Reference {
         };
         let row_bytes = size_of::<f32>() * stages.iter().map(kept).sum::<usize>();
         let threads = (available_parallelism()?.get() / 2).clamp(THREADS.0, THREADS.1);
+        let room = (ROOM_BYTES / row_bytes.max(1)).max(CONTEXTS_MIN * context);
         Ok(Arc::new(Self {
+            costs: Costs::measure(&stages, model),
             stages,
-            threads: Semaphore::new(threads).into(),
-            threads_of_a_user: threads - 1,
-            room: (ROOM_BYTES / row_bytes.max(1)).max(CONTEXTS_MIN * context),
-            users: Mutex::default(),
+            pace: Pace::new(share, threads),
+            room,
+            seats: Seats { all: BTreeMap::new(), threads, rows_max: 2 * room }.into(),
+            next_seat: 0.into(),
             freed: Notify::new(),
         }))
     }
@@ -78,8 +142,11 @@ impl Reference {
     /// is tossed: a canary that was skipped or refused afterwards would give the others away.
     pub(super) async fn admit(&self, user: u64, waited: Duration) -> Result<(), SessionError> {
         let has_room = || {
-            let own = self.users.lock().get(&user).map_or(0, |it| it.0);
-            own < self.room / SURE_PART || own + self.booked() < self.room
+            let seats = self.seats.lock();
+            let own: usize =
+                seats.all.values().filter(|it| it.user == user).map(|it| it.booked).sum();
+            own < self.room / SURE_PART
+                || own + seats.all.values().map(|it| it.booked).sum::<usize>() < self.room
         };
         let admitted = async {
             while let freed = self.freed.notified()
@@ -93,148 +160,308 @@ impl Reference {
             .map_err(|_| SessionError::Overloaded)
     }
 
-    /// Whether no more answers may be displaced. It takes several users who book all that they can,
-    /// and going without canaries meanwhile is better than refusing everybody else.
-    pub(super) fn is_overbooked(&self) -> bool {
-        self.booked() >= 2 * self.room
-    }
-
-    fn booked(&self) -> usize {
-        self.users.lock().values().map(|it| it.0).sum()
-    }
-
-    /// For an answer that may grow to so many `rows`.
-    pub(super) fn seat(self: &Arc<Self>, user: u64, rows: usize) -> Seat {
-        let (mut users, rows) = (self.users.lock(), rows.max(self.room / ANSWERS_MAX));
-        let (booked, threads) =
-            users.entry(user).or_insert_with(|| (0, Semaphore::new(self.threads_of_a_user).into()));
-        *booked += rows;
-        let (threads, caches) = (threads.clone(), self.new_caches());
-        Seat { reference: self.clone(), user, rows, threads, caches }
-    }
-
-    pub(super) fn new_caches(&self) -> Vec<Cache> {
-        vec![Cache::default(); self.stages.len()]
-    }
-
-    /// The last stage's output for the rows `x`, which follow those in `caches`. Blocks.
-    pub(super) fn forward(&self, x: &Tensor, caches: &mut [Cache]) -> Tensor {
-        let stages = self.stages.iter().zip(caches);
-        let y = stages.fold(x.unpack(), |x, (layers, cache)| layers.forward(&x, cache, &mut Exact));
-        Tensor::round(&y, Element::F32)
+    /// For the answer of the session in this `place`, which may grow to so many `rows`.
+    pub(super) fn seat(self: &Arc<Self>, place: Arc<Place>, rows: usize) -> Seat {
+        let (number, booked) =
+            (self.next_seat.fetch_add(1, Relaxed), rows.max(self.room / ANSWERS_MAX));
+        let taken = Taken { user: place.user, booked, due: place.began, ..Taken::default() };
+        self.seats.lock().all.insert(number, taken);
+        place.note_displaced(true);
+        Seat { claim: Claim { reference: self.clone(), number, place }.into(), input: Vec::new() }
     }
 }
 
-/// `input`, a chunk at a time.
-pub(super) fn chunks(input: Tensor) -> impl Iterator<Item = Tensor> {
-    let (rows, input) = (input.rows(), [input]);
-    let chunk = move |first| Tensor::join(&input, first..rows.min(first + CHUNK_ROWS));
-    (0..rows).step_by(CHUNK_ROWS).filter_map(chunk)
+/// The last stage's output for the rows `x`, which follow those in `caches`. Blocks.
+fn forward(stages: &[Arc<Layers>], x: Matrix, caches: &mut [Cache]) -> Matrix {
+    stages.iter().zip(caches).fold(x, |x, (layers, cache)| layers.forward(&x, cache, &mut Exact))
+}
+
+impl Costs {
+    fn measure(stages: &[Arc<Layers>], model: &Model) -> Self {
+        let x = |rows| {
+            let mut x = Matrix::zeros(rows, model.width());
+            x.values_mut().iter_mut().zip(0..).for_each(|(it, at)| *it = (at % 7 - 3) as f32);
+            x
+        };
+        let of =
+            |rows| time(|| _ = forward(stages, x(rows), &mut vec![Cache::default(); stages.len()]));
+        let (lone_row, row) = (of(1), of(CHUNK_ROWS) / CHUNK_ROWS as f64);
+        let (mut weights, mut products) = (0, 0);
+        for stage in stages {
+            let shape = stage.architecture();
+            weights += stage.weights();
+            products += 2 * stage.layers.len() * shape.heads * shape.head_size;
+        }
+        let head = model.language().map_or(0.0, |it| time(|| _ = it.logits(&x(1))));
+        Self { row, lone_row, attention: row * products as f64 / weights as f64, head }
+    }
+
+    /// Of so many `rows` in one step, after so many `earlier` ones.
+    fn step(self, earlier: usize, rows: usize) -> f64 {
+        let products = rows as f64 * (earlier as f64 + rows as f64 / 2.0);
+        let attention = ATTENTION_COSTS[usize::from(rows == 1)] * self.attention * products;
+        WAKING_S + self.lone_row.max(self.row * rows as f64) + attention
+    }
+
+    fn pick(self) -> f64 {
+        WAKING_S + self.head
+    }
+
+    /// Of a prompt of so many `rows`, with its first token.
+    pub(super) fn prompt(self, rows: usize) -> f64 {
+        let chunk = |first| self.step(first, CHUNK_ROWS.min(rows - first));
+        (0..rows).step_by(CHUNK_ROWS).map(chunk).sum::<f64>() + self.pick()
+    }
+
+    /// Of so many `tokens` more.
+    pub(super) fn tokens(self, rows: usize, tokens: usize) -> f64 {
+        (self.step(rows + tokens / 2, 1) + self.pick()) * tokens as f64
+    }
+
+    /// Of a long step, which nothing interrupts.
+    pub(super) fn chunk(self) -> f64 {
+        self.step(USUAL_ROWS, CHUNK_ROWS)
+    }
+}
+
+/// By the thread's own clock, which a busy machine does not move.
+fn time(work: impl Fn()) -> f64 {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let began = now();
+    let timings = (0..TIMINGS).take_while(|count| *count == 0 || now() - began < TIMING_MAX);
+    let timings = timings.map(|_| {
+        let before = now();
+        work();
+        now() - before
+    });
+    timings.min().unwrap_or_default().as_secs_f64()
+}
+
+impl Seats {
+    /// Gives each free thread to the most urgent answer that has room, and makes that room.
+    fn hand_out(&mut self) {
+        // By doublings, so that two answers do not take turns at computing each other's caches again.
+        let rank = |(number, it): (&u64, &Taken)| (it.given.max(1).ilog2(), *number);
+        let held = |all: &BTreeMap<u64, Taken>| all.values().map(|it| it.held).sum::<usize>();
+        while self.all.values().filter(|it| it.has_thread).count() < self.threads {
+            let in_all = held(&self.all);
+            let has_room = |seat: &(&u64, &Taken)| {
+                let before = self.all.iter().filter(|it| rank(*it) < rank(*seat));
+                in_all + seat.1.given - seat.1.held <= self.rows_max
+                    || before.map(|it| it.1.held).sum::<usize>() + seat.1.given <= self.rows_max
+            };
+            let waiting = self.all.iter().filter(|it| it.1.waiter.is_some()).filter(has_room);
+            let Some((&next, _)) = waiting.min_by(|a, b| a.1.due.total_cmp(&b.1.due)) else {
+                break;
+            };
+            let seat = self.seat(next);
+            (seat.has_thread, seat.held) = (true, seat.given);
+            _ = seat.waiter.take().map(|it| it.send(()));
+            while held(&self.all) > self.rows_max
+                && let Some((_, last)) = self.all.iter().filter(|it| it.1.held > 0).map(rank).max()
+            {
+                let seat = self.seat(last);
+                (seat.held, seat.caches) = (0, None);
+            }
+        }
+    }
+
+    fn seat(&mut self, number: u64) -> &mut Taken {
+        self.all.get_mut(&number).expect("it is kept as long as its claim")
+    }
 }
 
 impl Seat {
-    /// The last stage's output for the answer's next `chunk`.
-    pub(super) async fn forward(&mut self, chunk: Tensor) -> Tensor {
-        let (reference, mut caches) = (self.reference.clone(), std::mem::take(&mut self.caches));
-        let output;
-        (output, self.caches) =
-            self.run(move || (reference.forward(&chunk, &mut caches), caches)).await;
-        output
+    /// The last stage's output for the answer's next `rows`, in chunks.
+    pub(super) async fn forward(&mut self, rows: Tensor) -> Vec<Tensor> {
+        let (first, count, rows) = (self.input.len(), rows.rows(), [rows]);
+        let chunk = |at| Tensor::join(&rows, at..count.min(at + CHUNK_ROWS));
+        self.input.extend((0..count).step_by(CHUNK_ROWS).filter_map(chunk));
+        let (reference, mut outputs) = (&self.claim.reference, Vec::new());
+        let mut earlier = self.claim.change(|it| {
+            it.given += count;
+            it.given - count
+        });
+        for x in &self.input[first..] {
+            let work = reference.costs.step(earlier, x.rows());
+            self.claim.change(|it| it.due = self.claim.place.due(it.due, work));
+            outputs.push(loop {
+                if let Some(output) = self.step(earlier, x).await {
+                    break output;
+                }
+            });
+            earlier += x.rows();
+        }
+        outputs
     }
 
-    /// Does `work` on one of the reference's threads.
-    pub(super) async fn run<T: Send + 'static>(
+    /// The output for `x`, which follows so many `earlier` rows. None if its caches lack some of those,
+    /// which it then has a chunk more of.
+    async fn step(&self, earlier: usize, x: &Tensor) -> Option<Tensor> {
+        let (claim, stages) = (&self.claim, self.claim.reference.stages.clone());
+        claim.wait_for_thread().await;
+        let kept = claim.change(|it| it.caches.take());
+        let (mut caches, cached) =
+            kept.unwrap_or_else(|| (vec![Cache::default(); stages.len()], 0));
+        let lacking = (cached < earlier).then_some(cached..earlier.min(cached + CHUNK_ROWS));
+        let x =
+            lacking.and_then(|rows| Tensor::join(&self.input, rows)).unwrap_or_else(|| x.clone());
+        let (rows, work) = (cached + x.rows(), claim.reference.costs.step(cached, x.rows()));
+        let step = move || {
+            (Tensor::round(&forward(&stages, x.unpack(), &mut caches), Element::F32), caches)
+        };
+        let (output, caches) = claim.run(work, step).await;
+        claim.change(|it| {
+            it.caches = (it.held > 0).then_some((caches, rows));
+            // The pace allows for no row twice, so this waits behind the answers that are on time.
+            it.due = claim.place.due(it.due, if cached < earlier { work } else { 0.0 });
+        });
+        (cached == earlier).then_some(output)
+    }
+
+    /// Does the work of picking a token on one of the reference's threads.
+    pub(super) async fn pick<T: Send + 'static>(
         &self,
-        work: impl FnOnce() -> T + Send + 'static,
+        pick: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let own = self.threads.clone().acquire_owned().await;
-        let any = self.reference.threads.clone().acquire_owned().await;
-        let done = spawn_blocking(move || (work(), drop((own, any))).0);
-        done.await.expect("a panic ends the process")
+        let work = self.claim.reference.costs.pick();
+        self.claim.change(|it| it.due = self.claim.place.due(it.due, work));
+        self.claim.wait_for_thread().await;
+        self.claim.run(work, pick).await
+    }
+
+    /// Leaves its thread to others, while it waits for something else.
+    pub(super) fn rest(&self) {
+        self.claim.leave_thread(None);
     }
 }
 
-impl Drop for Seat {
+impl Claim {
+    fn change<T>(&self, change: impl FnOnce(&mut Taken) -> T) -> T {
+        change(self.reference.seats.lock().seat(self.number))
+    }
+
+    fn leave_thread(&self, waiter: Option<oneshot::Sender<()>>) {
+        let mut seats = self.reference.seats.lock();
+        let seat = seats.seat(self.number);
+        (seat.has_thread, seat.waiter) = (false, waiter);
+        seats.hand_out();
+    }
+
+    async fn wait_for_thread(&self) {
+        let (waiter, granted) = oneshot::channel();
+        self.leave_thread(Some(waiter));
+        _ = granted.await;
+    }
+
+    async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: f64,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (began, claim) = (Instant::now(), self.clone());
+        let done = spawn_blocking(move || (step(), drop(claim)).0).await;
+        self.place.note_work(work, self.change(|it| it.due), began.elapsed());
+        done.expect("a panic ends the process")
+    }
+}
+
+impl Drop for Claim {
     fn drop(&mut self) {
-        let mut users = self.reference.users.lock();
-        users.entry(self.user).and_modify(|it| it.0 -= self.rows);
-        users.retain(|_, it| it.0 > 0);
+        self.place.note_displaced(false);
+        let mut seats = self.reference.seats.lock();
+        seats.all.remove(&self.number);
+        seats.hand_out();
         self.reference.freed.notify_waiters();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use futures::{FutureExt, future::join_all};
     use hearthmesh_audit::Calibrated;
 
     use super::*;
 
+    fn seat(reference: &Arc<Reference>, user: u64, rows: usize) -> Seat {
+        reference.seat(reference.pace.enter(user), rows)
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_user_whose_every_answer_is_displaced_is_refused_while_others_are_let_in() {
         for rows in [1, 1 << 30] {
-            let (reference, mut seats) = (Reference::open(&Model::tiny(2), rows).unwrap(), vec![]);
+            let reference = Reference::open(&Model::tiny(2), rows, 1.0).unwrap();
+            let mut seats = vec![];
             while reference.admit(1, Duration::ZERO).await.is_ok() {
-                seats.push(reference.seat(1, rows));
+                seats.push(seat(&reference, 1, rows));
             }
             assert!((2..=ANSWERS_MAX / 2 + 1).contains(&seats.len()), "{}", seats.len());
             assert_eq!(reference.admit(2, Duration::ZERO).now_or_never(), Some(Ok(())));
             let (admitted, ()) =
                 tokio::join!(reference.admit(1, Duration::ZERO), async { seats.clear() });
             assert_eq!(admitted, Ok(()));
-            assert!(reference.users.lock().is_empty());
+            assert!(reference.seats.lock().all.is_empty());
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn users_who_fill_the_room_together_shut_nobody_else_out() {
-        let context = 1 << 30;
-        let (reference, mut seats) = (Reference::open(&Model::tiny(2), context).unwrap(), vec![]);
+        let (context, model, mut seats) = (1 << 30, Model::tiny(2), vec![]);
+        let reference = Reference::open(&model, context, 1.0).unwrap();
+        let row = Tensor::round(&model.language().unwrap().embed(&[5]), Element::F32);
         for user in 1..100 {
             for rows in [context / 100, context - 1].into_iter().cycle() {
-                if reference.admit(user, Duration::ZERO).await.is_err() || reference.is_overbooked()
-                {
+                if reference.admit(user, Duration::ZERO).await.is_err() {
                     break;
                 }
-                seats.push(reference.seat(user, rows));
+                seats.push(seat(&reference, user, rows));
             }
-            assert_eq!(
-                reference.admit(0, Duration::ZERO).now_or_never(),
-                Some(Ok(())),
-                "after {user} users"
-            );
-            let _own = reference.seat(0, context / 4);
-            assert_eq!(
-                reference.admit(0, Duration::ZERO).now_or_never(),
-                Some(Ok(())),
-                "after {user} users"
-            );
-        }
-        assert!(seats.iter().map(|it| it.rows).sum::<usize>() <= 2 * reference.room + context);
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "canaries are suspended")]
-    async fn known_issue_260_users_who_keep_displaced_answers_open_suspend_canaries() {
-        let context = 1 << 30;
-        let (reference, mut seats) = (Reference::open(&Model::tiny(2), context).unwrap(), vec![]);
-        for user in 1..100 {
-            assert_eq!(reference.admit(user, Duration::ZERO).await, Ok(()));
-            seats.push(reference.seat(user, context));
-            assert!(!reference.is_overbooked(), "canaries are suspended");
+            let admitted = || reference.admit(0, Duration::ZERO).now_or_never();
+            assert_eq!(admitted(), Some(Ok(())), "after {user} users");
+            let mut own = seat(&reference, 0, context / 4);
+            assert_eq!(admitted(), Some(Ok(())), "after {user} users");
+            assert_eq!(own.forward(row.clone()).await.len(), 1);
         }
     }
 
     #[tokio::test]
-    async fn one_users_work_leaves_a_thread_for_another() {
-        let reference = Reference::open(&Model::tiny(2), 64).unwrap();
-        let (own, other) = (reference.seat(1, 1), reference.seat(2, 1));
-        let gate = Arc::new(Semaphore::new(0));
-        let stuck = (0..2 * THREADS.1).map(|_| {
-            let gate = gate.clone();
-            own.run(move || drop(futures::executor::block_on(gate.acquire())))
-        });
-        let opener = gate.clone();
-        tokio::join!(futures::future::join_all(stuck), other.run(move || opener.close()));
+    async fn answers_that_overfill_the_room_all_end_right_and_their_caches_stay_within_it() {
+        let (model, rows_max) = (Model::tiny(2), 400);
+        let reference = Reference::open(&model, 200, 1.0).unwrap();
+        let embed = |it: &[u32]| Tensor::round(&model.language().unwrap().embed(it), Element::F32);
+        let answer = async |user: u32| {
+            let mut seat = seat(&reference, user.into(), 200);
+            let mut outputs = seat.forward(embed(&vec![user + 5; 10 * user as usize + 1])).await;
+            for token in 0..80 {
+                outputs.extend(seat.forward(embed(&[token])).await);
+                let seats = reference.seats.lock();
+                let cached = seats.all.values().filter_map(|it| Some(it.caches.as_ref()?.1));
+                assert!(cached.sum::<usize>() <= seats.rows_max);
+            }
+            Vec::from_iter(outputs.iter().map(|it| it.bytes().to_vec()))
+        };
+        let with_room = join_all((0..12).map(&answer)).await;
+        reference.seats.lock().rows_max = rows_max;
+        assert!(join_all((0..12).map(&answer)).await == with_room);
+    }
+
+    #[tokio::test]
+    async fn one_users_work_does_not_hold_up_anothers() {
+        let reference = Reference::open(&Model::tiny(2), 64, 1.0).unwrap();
+        let steps = Mutex::new(0);
+        let work = async |seat: Seat, count| {
+            for _ in 0..count {
+                seat.pick(|| ()).await;
+                *steps.lock() += 1;
+            }
+            *steps.lock()
+        };
+        let own = Vec::from_iter((0..16).map(|_| seat(&reference, 1, 1)));
+        let other = seat(&reference, 2, 1);
+        // As if they had come at one moment.
+        reference.seats.lock().all.values_mut().for_each(|it| it.due = 0.0);
+        let own = join_all(own.into_iter().map(|it| work(it, 100)));
+        let (_, by_then) = tokio::join!(own, async { work(other, 1).await });
+        assert!(by_then < 400, "{by_then}");
     }
 }

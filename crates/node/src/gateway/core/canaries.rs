@@ -13,30 +13,70 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use async_trait::async_trait;
 use hearthmesh_dispatch::{
     Payload, SessionError,
     canary::{self, Coin},
 };
 use hearthmesh_model::Tensor;
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::{
     driver::{Output, Request, carry},
     state::Core,
 };
 use crate::gateway::{
+    answers::Entry,
     generator::Generator,
-    language::{Completion, Completions, Pace, Paced, ShortPrompts},
-    reference::{Reference, chunks},
+    language::{Completion, Completions, Paced, ShortPrompts},
+    reference::Reference,
 };
+
+/// The stand-in's answer is held back for so many times what the reference needs for it, and so much more.
+const HELD_FOR: (f64, f64) = (2.0, 0.001);
 
 pub(super) struct Canaries {
     core: Arc<Core>,
     coin: Mutex<Coin>,
     /// None in a pool without canaries.
     reference: Option<Arc<Reference>>,
-    language: Option<(Arc<Completions>, Pace)>,
+    language: Option<Arc<Completions>>,
     short_prompts: Arc<Mutex<ShortPrompts>>,
+}
+
+/// The stand-in's generator in a pool that has canaries. Every answer takes as long as a displaced one,
+/// or a user who waits for each would send the request after a canary later.
+struct Held<'a> {
+    output: &'a mut Output,
+    time: Duration,
+    /// With its user and that user's prompt.
+    displaced: Option<(&'a Arc<Reference>, u64, Tensor)>,
+}
+
+#[async_trait]
+impl Generator for Held<'_> {
+    async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
+        let held = sleep(self.time);
+        match &self.displaced {
+            None => self.output.0 = Some(output),
+            Some((reference, user, prompt)) if self.output.0.is_none() => {
+                let mut seat = reference.seat(reference.pace.enter(*user), prompt.rows());
+                self.output.0 = Tensor::join(&seat.forward(prompt.clone()).await, 0..prompt.rows());
+            }
+            Some(_) => {}
+        }
+        held.await;
+        None
+    }
+
+    fn release(&mut self, _: usize, _: Option<&Entry>) {}
+
+    fn rewind(&mut self, _: usize) {}
+
+    async fn cancelled(&self) {
+        self.output.cancelled().await;
+    }
 }
 
 impl Canaries {
@@ -49,15 +89,10 @@ impl Canaries {
         let (model, pool) = (&core.node.model, &core.node.pool);
         let open = || {
             (0..pool.stages).try_for_each(|position| pool.reference.check(model, position))?;
-            Reference::open(model, pool.max_rows)
+            Reference::open(model, pool.max_rows, share)
         };
         let reference = (pool.verification && share > 0.0).then(open).transpose();
         let reference = reference.context("for its canaries, a gateway has to run every stage")?;
-        let pace = |(it, reference): (Arc<Completions>, &Arc<Reference>)| {
-            let pace = Pace::measure(reference, &it.model);
-            (it, pace)
-        };
-        let language = language.zip(reference.as_ref()).map(pace);
         let short_prompts =
             ShortPrompts::open(&core.node.data_dir, core.index, pool.gateways.len())?;
         let (coin, short_prompts) =
@@ -78,18 +113,12 @@ impl Canaries {
         let prompt = &request.prompt;
         let made_up = canary::rows(prompt.rows(), prompt.width(), &mut rand::rng());
         let made_up = Tensor::round(&made_up, prompt.element());
-        if !self.coin.lock().toss(None) {
-            return carry(&self.core, request, output).await;
-        }
-        let (user, prompt) = self.displace(&mut request, made_up);
-        carry(&self.core, request, &mut Output::default()).await?;
-        let (rows, mut parts) = (prompt.rows(), Vec::new());
-        let mut seat = reference.seat(user, rows);
-        for chunk in chunks(prompt) {
-            parts.push(seat.forward(chunk).await);
-        }
-        output.0 = Tensor::join(&parts, 0..rows);
-        Ok(())
+        let held_s = HELD_FOR.0 * reference.costs.prompt(prompt.rows()) + HELD_FOR.1;
+        let user = request.payload.user.unwrap_or_default();
+        let is_chosen = self.coin.lock().toss(None);
+        let displaced = is_chosen.then(|| (reference, user, self.displace(&mut request, made_up)));
+        let mut held = Held { output, time: Duration::from_secs_f64(held_s), displaced };
+        carry(&self.core, request, &mut held).await
     }
 
     /// Runs the session of one `answer`, as a later turn if it can be one.
@@ -99,8 +128,7 @@ impl Canaries {
         answer: &mut Completion,
     ) -> Result<(), SessionError> {
         let ((owner, tokens), user) = (request.turn, request.payload.user.unwrap_or_default());
-        let Some((reference, (language, pace))) =
-            self.reference.as_ref().zip(self.language.as_ref())
+        let Some((reference, language)) = self.reference.as_ref().zip(self.language.as_ref())
         else {
             request.earlier = self.core.turns.lock().take(owner, tokens);
             return carry(&self.core, request, answer).await;
@@ -113,23 +141,21 @@ impl Canaries {
         }
         request.earlier = self.core.turns.lock().take(owner, tokens);
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
-        let mut paced = Paced::new(answer, *pace, tokens.len());
+        let place = reference.pace.enter(user);
+        let mut paced = Paced::new(answer, (place.clone(), reference.costs), tokens.len());
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
-        if is_chosen && reference.is_overbooked() {
+        let kept = earlier.and_then(|(it, rows)| it.made_up.as_ref()?.get(..*rows as usize));
+        let chosen =
+            is_chosen.then(|| (kept.unwrap_or_default().into(), reference.seat(place, most)));
+        let displaced = async {
+            let (kept, seat) = chosen?;
+            let made_up = language.make_up((kept, tokens.len()), self.short_prompts.clone()).await;
             // A canary's rows are not this prompt's.
-            request.earlier = None;
-        } else if is_chosen {
-            let kept = earlier.and_then(|(it, rows)| it.made_up.as_ref()?.get(..*rows as usize));
-            let (kept, seat) = (kept.unwrap_or_default().into(), reference.seat(user, most));
-            match language.make_up((kept, tokens.len()), self.short_prompts.clone()).await {
-                Some(made_up) => {
-                    let (_, prompt) = self.displace(&mut request, made_up.rows.clone());
-                    paced.displace(prompt, made_up, seat);
-                }
-                None => request.earlier = None,
-            }
-        }
-        let ended = match paced.wait_to_leave().await {
+            request.earlier.take_if(|_| made_up.is_none());
+            let prompt = self.displace(&mut request, made_up.as_ref()?.rows.clone());
+            Some((prompt, made_up?, seat))
+        };
+        let ended = match paced.wait_to_leave(displaced).await {
             Ok(()) => carry(&self.core, request, &mut paced).await,
             hung_up => hung_up,
         };
@@ -139,11 +165,11 @@ impl Canaries {
         ended
     }
 
-    /// Gives the user and its prompt. The canary keeps that user, who chose its size and its moment.
-    fn displace(&self, request: &mut Request<'_>, made_up: Tensor) -> (u64, Tensor) {
+    /// Gives the user's prompt. The canary keeps that user, who chose its size and its moment.
+    fn displace(&self, request: &mut Request<'_>, made_up: Tensor) -> Tensor {
         self.core.lock().counters.canaries += 1;
         request.payload = Payload { canary: true, repeat: false, ..request.payload };
-        (request.payload.user.unwrap_or_default(), std::mem::replace(&mut request.prompt, made_up))
+        std::mem::replace(&mut request.prompt, made_up)
     }
 }
 
@@ -173,11 +199,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused() {
         let (context, asker) = (1 << 30, (1, Duration::ZERO));
-        let reference = Reference::open(&Model::tiny(2), context).unwrap();
+        let reference = Reference::open(&Model::tiny(2), context, 1.0).unwrap();
         let ([request, other], mut seats) = ([false; 2].map(AtomicBool::new), Vec::new());
         for _ in 0..2 {
             admit(&reference, asker, &request).await.unwrap();
-            seats.push(reference.seat(1, context));
+            seats.push(reference.seat(reference.pace.enter(1), context));
         }
         let siblings = async {
             tokio::time::sleep(Duration::from_secs(600)).await;

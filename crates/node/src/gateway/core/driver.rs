@@ -174,7 +174,7 @@ impl Driver<'_> {
             actions.iter().for_each(|action| self.record(state, now_ms, action));
             actions
         });
-        // Ahead of the answer, which a canary's user has yet to get from the reference.
+        // Ahead of the answer.
         audits.into_iter().for_each(start_now);
         actions
     }

@@ -1,4 +1,4 @@
-//! A language session in a pool that has canaries. It keeps to the [`Pace`]. If it is a canary, it
+//! A language session in a pool that has canaries. It keeps to the pace. If it is a canary, it
 //! steps along with the answer whose place it took, which the reference writes meanwhile.
 //!
 //! Invariants:
@@ -8,9 +8,10 @@
 //!   and guessed right.
 //! - No token, bias, grammar or seed of a user's goes into a canary.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::future::maybe_done;
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
     Tensor,
@@ -20,18 +21,21 @@ use parking_lot::Mutex;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::{JoinHandle, spawn_blocking},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Completion, Completions, Grammar, Pace, Piece, ShortPrompts};
+use super::{Completion, Completions, Grammar, Piece, ShortPrompts};
 use crate::gateway::{
     answers::Entry,
     generator::Generator,
-    reference::{Seat, chunks},
+    pace::Place,
+    reference::{Costs, Seat},
 };
 
 /// A bias that outweighs any logit.
 const DECISIVE: f32 = 1e4;
+/// Timers tick so often.
+const TICK: Duration = Duration::from_millis(1);
 
 /// A made-up prompt.
 pub struct MadeUp {
@@ -43,15 +47,17 @@ pub struct MadeUp {
 /// The generator of one session.
 pub struct Paced<'a> {
     answer: &'a mut Completion,
-    pace: Pace,
+    place: Arc<Place>,
+    costs: Costs,
     /// The rows of its prompt.
     rows: usize,
-    leaves: Instant,
+    /// When it left, on the pace's clock.
+    left: f64,
     canary: Option<Canary>,
 }
 
-/// A token of the displaced answer, and how long its grammar took to allow it.
-type Written = (Piece, Duration);
+/// A token of the displaced answer, how long its grammar took to allow it, and when it was ready.
+type Written = (Piece, Duration, Instant);
 
 struct Canary {
     writer: JoinHandle<Option<Grammar>>,
@@ -87,33 +93,53 @@ impl Completions {
 }
 
 impl<'a> Paced<'a> {
-    /// For a prompt of so many `rows`. Its wait begins now.
-    pub fn new(answer: &'a mut Completion, pace: Pace, rows: usize) -> Self {
-        Self { answer, pace, rows, leaves: Instant::now() + pace.lead(rows), canary: None }
+    /// For a prompt of so many `rows`.
+    pub(in crate::gateway) fn new(
+        answer: &'a mut Completion,
+        (place, costs): (Arc<Place>, Costs),
+        rows: usize,
+    ) -> Self {
+        Self { answer, place, costs, rows, left: 0.0, canary: None }
     }
 
-    /// Makes it a canary. The reference answers the user's `prompt`.
-    pub(in crate::gateway) fn displace(&mut self, prompt: Tensor, made_up: MadeUp, seat: Seat) {
-        let (sender, news) = unbounded_channel();
-        let writer = tokio::spawn(write(self.answer.twin(), prompt, seat, sender));
-        let (tokens, seed) = (made_up.tokens, rand::random());
-        let (written, guessed, is_late) = Default::default();
-        self.canary = Some(Canary { writer, news, written, tokens, seed, guessed, is_late });
-    }
-
-    /// Waits until the session may leave. A canary that is late leaves late, which shows far less than
-    /// a pause after its prompt would.
-    pub async fn wait_to_leave(&mut self) -> Result<(), SessionError> {
+    /// Waits until the session may leave. It becomes a canary meanwhile, if its user's prompt is
+    /// `displaced`. One that is late leaves late, which shows far less than a pause after its prompt would.
+    pub(in crate::gateway) async fn wait_to_leave(
+        &mut self,
+        displaced: impl Future<Output = Option<(Tensor, MadeUp, Seat)>>,
+    ) -> Result<(), SessionError> {
+        let Self { answer, place, costs, rows, canary, .. } = self;
+        let mut due = pin!(maybe_done(async {
+            place.wait_to_leave(costs.prompt(*rows), costs.chunk()).await;
+            Instant::now()
+        }));
+        let mut displaced = pin!(displaced);
+        let displaced = tokio::select! {
+            biased;
+            displaced = &mut displaced => displaced,
+            () = &mut due => displaced.await,
+        };
+        *canary = displaced.map(|(prompt, made_up, seat)| {
+            let (sender, news) = unbounded_channel();
+            let writer = tokio::spawn(write(answer.twin(), prompt, seat, sender));
+            let (tokens, seed) = (made_up.tokens, rand::random());
+            let (written, guessed, is_late) = Default::default();
+            Canary { writer, news, written, tokens, seed, guessed, is_late }
+        });
         let ready = async {
-            sleep_until(self.leaves).await;
-            if let Some(canary) = &mut self.canary {
-                canary.written(0).await;
+            (&mut due).await;
+            if let Some((canary, due)) = canary.as_mut().zip(due.take_output()) {
+                canary.is_late = canary.written(0).await.2 > due;
+                if canary.is_late {
+                    // Every other session leaves at a tick.
+                    sleep(TICK).await;
+                }
             }
         };
         tokio::select! {
             biased;
-            () = self.answer.cancelled() => return Err(SessionError::Cancelled),
-            () = ready => self.leaves = Instant::now(),
+            () = answer.cancelled() => return Err(SessionError::Cancelled),
+            () = ready => self.left = place.now(),
         }
         Ok(())
     }
@@ -130,7 +156,6 @@ impl<'a> Paced<'a> {
 impl Canary {
     async fn written(&mut self, place: usize) -> &Written {
         if place == self.written.len() {
-            self.is_late |= self.news.is_empty();
             self.written.push(self.news.recv().await.expect("the reference writes to the end"));
         }
         &self.written[place]
@@ -146,11 +171,17 @@ impl Canary {
 impl Generator for Paced<'_> {
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
         let (place, answer) = (self.answer.picked(), &mut *self.answer);
-        wait_until(self.leaves + self.pace.due(self.rows, place)).await;
+        let due = self.place.due(self.left, self.costs.tokens(self.rows, place));
+        self.place.wait_until(due).await;
         let Some(canary) = &mut self.canary else { return answer.pick(output).await };
-        let (piece, grammar_took) = canary.written(place).await.clone();
-        if let Some(last_picked) = answer.last_picked.filter(|_| !grammar_took.is_zero()) {
-            wait_until((last_picked + grammar_took).into()).await;
+        let wanted = Instant::now();
+        let (piece, grammar_took, ready) = canary.written(place).await.clone();
+        let asked = answer.last_picked.filter(|_| !grammar_took.is_zero());
+        let allowed = asked.map_or(wanted, |it| wanted.max((it + grammar_took).into()));
+        canary.is_late |= ready > allowed;
+        // A timer would round a time that has passed up to its next tick.
+        if allowed > Instant::now() {
+            sleep_until(allowed).await;
         }
 
         let ends = answer.shared.model.text.ends().iter().filter(|_| !answer.settings.ignore_eos);
@@ -203,13 +234,6 @@ impl Generator for Paced<'_> {
     }
 }
 
-/// A timer would round a time that has passed up to its next tick.
-async fn wait_until(time: Instant) {
-    if time > Instant::now() {
-        sleep_until(time).await;
-    }
-}
-
 /// Writes the whole `answer` by the reference, or until nobody reads it. Gives back its grammar.
 async fn write(
     mut answer: Completion,
@@ -220,23 +244,40 @@ async fn write(
     let grammar_cpu = |it: &Completion| it.grammar.as_ref().map_or(Duration::ZERO, |it| it.cpu);
     let mut input = Some(prompt);
     while let Some(rows) = input.take() {
-        let mut output = None;
-        for chunk in chunks(rows).take_while(|_| !reader.is_closed()) {
-            output = Some(seat.forward(chunk).await);
-        }
-        let Some(output) = output.filter(|_| !reader.is_closed()) else { break };
-        let (before, steering) = (grammar_cpu(&answer), answer.steering().await);
-        let took = grammar_cpu(&answer).saturating_sub(before);
+        let asked = Instant::now();
+        let output = tokio::select! {
+            biased;
+            () = reader.closed() => None,
+            mut chunks = seat.forward(rows) => chunks.pop(),
+        };
+        let Some(output) = output else { break };
+        let (before, mut waited) = (grammar_cpu(&answer), Duration::ZERO);
+        let steering = {
+            let mut steering = pin!(answer.steering());
+            if let Ok(steering) = timeout(TICK, &mut steering).await {
+                steering
+            } else {
+                seat.rest();
+                let steering = steering.await;
+                waited = asked.elapsed();
+                steering
+            }
+        };
+        let took = grammar_cpu(&answer).saturating_sub(before).max(waited);
         let (model, sampling) = (answer.shared.model.clone(), answer.sampling());
-        let picked = seat.run(move || {
+        let picked = seat.pick(move || {
             let last = output.unpack().slice(output.rows() - 1..output.rows());
             let pick = sampling.pick(model.language().logits(&last).row_mut(0), &steering);
             (model.embed(&[pick.token]), pick)
         });
-        let (next, pick) = picked.await;
+        let (next, pick) = tokio::select! {
+            biased;
+            () = reader.closed() => break,
+            picked = picked => picked,
+        };
         let piece = answer.take(pick).await;
         input = piece.finish.is_none().then_some(next);
-        _ = reader.send((piece, took));
+        _ = reader.send((piece, took, Instant::now()));
         answer.release(answer.picked(), None);
     }
     answer.grammar
@@ -255,29 +296,45 @@ mod tests {
     async fn a_session_keeps_the_pace_whether_or_not_it_is_a_canary() {
         let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
         let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
-        let reference = Reference::open(&model, 4096).unwrap();
-        let (pace, prompt) =
-            (Pace::measure(&reference, &shared.model), shared.model.embed(&[5; 200]));
+        let reference = Reference::open(&model, 4096, 0.02).unwrap();
+        let (costs, prompt) = (reference.costs, shared.model.embed(&[5; 200]));
         let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
         let mut both = Vec::new();
         for is_canary in [false, true] {
             let settings = Settings { max_tokens: 30, ignore_eos: true, ..Settings::default() };
             let (mut answer, _reader) = Completion::new(shared.clone(), settings);
-            let (began, mut paced) = (Instant::now(), Paced::new(&mut answer, pace, 200));
-            if is_canary {
-                let made_up = shared.make_up((Vec::new(), 200), short.clone()).await.unwrap();
-                paced.displace(prompt.clone(), made_up, reference.seat(1, 230));
-            }
-            paced.wait_to_leave().await.unwrap();
+            let (began, place) = (Instant::now(), reference.pace.enter(1));
+            let mut paced = Paced::new(&mut answer, (place.clone(), costs), 200);
+            let displaced = async {
+                let seat = is_canary.then(|| reference.seat(place, 230))?;
+                Some((
+                    prompt.clone(),
+                    shared.make_up((Vec::new(), 200), short.clone()).await?,
+                    seat,
+                ))
+            };
+            paced.wait_to_leave(displaced).await.unwrap();
             let (mut times, mut next) = (vec![began.elapsed()], Some(prompt.clone()));
             while let Some(rows) = next {
                 next = paced.pick(rows).await;
                 times.push(began.elapsed());
             }
             assert!(!paced.end().await, "it was late");
-            assert!(times[0] >= pace.lead(200) && times[30] >= times[0] + pace.due(200, 29));
+            assert!(times[0].as_secs_f64() >= 1.5 * costs.prompt(200));
+            assert!((times[30] - times[0]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
             both.push(times);
         }
         assert_eq!(both[0], both[1]);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "none is left")]
+    async fn known_issue_340_prompts_of_one_token_run_out() {
+        let dir = tempfile::tempdir().unwrap();
+        let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
+        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
+        for _ in 0..=shared.model.text.vocabulary() {
+            shared.make_up((Vec::new(), 1), short.clone()).await.expect("none is left");
+        }
     }
 }

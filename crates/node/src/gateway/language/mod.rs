@@ -9,7 +9,6 @@ mod completion;
 mod grammar;
 mod head;
 mod look_up;
-mod pace;
 mod patterns;
 mod short_prompts;
 mod validation;
@@ -30,7 +29,6 @@ pub use self::{
     comparison::Given,
     completion::{Completion, Finish, Piece, Reader, Settings},
     grammar::{Grammar, serve_grammars},
-    pace::Pace,
     short_prompts::ShortPrompts,
 };
 use self::{grammar::Grammars, head::Head};
