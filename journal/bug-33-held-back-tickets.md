@@ -15,7 +15,7 @@ It was not flagged, 15 of its 16 wrong answers stayed `audited`, and 12 honest v
 **Tests.** In `crates/node/tests/volunteer/hostile.rs`: `tickets_that_were_held_back_push_no_later_hop_off_the_disk`, `an_attempt_that_need_no_longer_be_kept_is_not_begun` and
 `no_ticket_from_before_a_restart_hides_a_hop_or_ages_it`. In `crates/dispatch/tests/gateway/sessions.rs`: `a_step_that_has_not_come_back_has_kept_no_hop_on_any_disk`.
 Both attacks run on real processes in `tests/test_hostile_volunteers.py`. There the attacker is the only first stage, since after [bug 54](bug-54-refusing-for-free.md) its refusals would
-otherwise leave it too few tickets to try.
+otherwise leave it too few tickets to try. For that reason the two first cases, run as they were written, now prove nothing.
 
 **Cost.** About 8 bytes for each stage in each ticket, and 4 for each step on disk. Under this attack kept hops may take twice the room.
 A session is `unverified` if 410 attempts begin at one of its volunteers during two of its steps; it used to be during one.

@@ -14,6 +14,9 @@
 - **Accomplices could fill the places in `exact`.** Places limit quarantine, but `exact` alone costs a volunteer that checks its hops nothing. So a term that several users' requests led to now waits in `exact`,
   where a push is a hit (`a_pusher_is_held_in_exact_though_accomplices_seek_every_place`).
 
+**Cost.** `tests/scenarios/streams.toml` overloads four cores of a busy machine. There 1,190 of 5,804 requests failed before these fixes and that of bug 221, and 2,143 of 5,681 after, in one run each with other fixes between.
+Both runs broke the same three checks of availability, and no other.
+
 ## Open
 
 Each has a test whose name begins `known_issue_37`.

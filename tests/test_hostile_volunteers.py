@@ -168,4 +168,6 @@ def has_delivered(trick, folder):
         hostile.says("Altered")
         statuses = lambda: {pool.gateways[0].status(it, pool.operator) for it in answers}
         eventually(lambda: statuses() <= {"tainted"}, "all its answers are tainted")
+        # An audit that was under way at the verdict may have doubted somebody since.
+        assert is_flagged()
         return trick == "hoard" or "Delivered" in hostile.log.read_text()
