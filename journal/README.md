@@ -151,7 +151,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [stricter-scorer](stricter-scorer.md) | Which exemptions the scorer lost, and how a drill knows that the pool had room. |
 | [one-scorer](one-scorer.md) | Drills and simulations share one set of rules, which excuses less. The one wrong answer in 85,000 fits the token check's own tail. |
 | [two-programs](two-programs.md) | The lab includes the shipped commands, and runs the shipped program where it is up to date. |
-| [fault-campaign](fault-campaign.md) | Random faults on real processes found nothing; random pools found three bugs. |
+| [fault-campaign](fault-campaign.md) | Random faults on real processes found nothing until hits were counted; random pools found three bugs. |
 | [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
 | [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |
 | [independent-results](independent-results.md) | What that checker saw of each promise, up to 550ddfb. |

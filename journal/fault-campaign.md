@@ -31,6 +31,32 @@ requests, and verdicts resumed within 1.68 s. So did those scenarios, now with 3
 Its client moves to the other gateway when one fails, but a refusal by a gateway that is well counts as a failure all the same. A kill
 on one machine drops no unsynced write, so power cuts are not among these faults.
 
+## Counting hits
+
+That campaign has no hung disk and no slow link, and counts neither hits nor revocations. `tests/promises/campaign.py` does; its first lines say how. It needs root.
+
+```sh
+.venv/bin/python tests/promises/campaign.py
+```
+
+| seeds 1 to 5, on four shared cores, just after [bug 305](bug-305-disk-stayed-failing.md)'s fix | |
+| --- | --- |
+| faults | 1,050, in 105 rounds, beside 90,838 requests |
+| kill, pause | 215, 79 |
+| links: cut, 100 kB/s with losses, 700 ms round trip | 94, 110, 104 |
+| disks: hung, full, old, empty, damaged | 210, 112, 48, 42, 36 |
+| the pool resumed unaided | each time: after 0.4 s at the median, and 1.6 s at most |
+| verdicts lost | 0 of 80 |
+| revocations lost | 0 of 397 |
+| hits of volunteers that were not yet flagged | 76, of which 7 were exposed |
+| hits lost | **3, all of them exposed:** see [bug 304](bug-304-hits-lived-on-one-disk.md) |
+
+Another 192 hits could not be counted, since their volunteers were flagged in the same round. Each of the three planted faults is found.
+
+Seed 2 was run twice. The first time, the shell that had started it ended while all verifiers were paused, and they died. A stopped process of such a shell was then seen to get SIGHUP, and a running one not.
+
+Earlier runs found two bugs. Before bug 304's fix, 10 of 76 hits were lost. Pools that took up to 23 s to be ready led to bug 305.
+
 ## Random scenarios found more than random faults
 
 The campaign varies the faults on one comfortable pool. `scripts/random-drills --first 1001 --count 60` varies the pool too. On

@@ -1,6 +1,6 @@
 """Random faults on real processes under load. No verdict, hit or revocation may be lost, and the pool has to resume unaided.
 
-    campaign.py [--seeds 1 2 ..] [--jobs N]    each seed is a pool of its own and 210 faults; the five usual ones take 15 minutes
+    campaign.py [--seeds 1 2 ..] [--jobs N]    each seed is a pool of its own and 210 faults; the five usual ones take 10 minutes
     campaign.py --plant spool|past|cut         proves the checks: it must exit with 1
 
 A round is ten faults that overlap: kills and pauses; cut, slow and late links; and hung, full, old, empty and damaged disks. They hit
@@ -12,7 +12,8 @@ nobody touches the pool, and within a minute all this has to hold:
     hits         a volunteer that is not flagged has in the ledger as many hits as the gateways have logged, and no fewer than before
 The load rests while hits are counted, or new ones would make up for those that are lost.
 Until the ledger has a hit, it is on its gateway's disk and in the other's memory. It is *exposed* if faults may have destroyed or prevented
-both copies; such hits are counted apart, and may be lost. Odd seeds serve the stand-in, and even ones a tiny language model. It needs what record.py does.
+both copies; such hits are counted apart, and may be lost. Odd seeds serve the stand-in, and even ones a tiny language model. It needs what record.py does,
+and /dev/net/tun. Start it under `setsid` if its shell may end first: that would hang up on the nodes that are paused.
 """
 import argparse, asyncio, contextlib, fcntl, hashlib, json, os, random, re, shutil, struct, subprocess, sys, time
 from collections import Counter
@@ -321,7 +322,8 @@ class Campaign:
             self.given_up[name] += (lost := min(exposed[name], missing[name]))
             self.counts.update({"hits seen in the ledger": count - missing[name], "hits exposed": exposed[name], "hits exposed and lost": lost})
         self.counted, self.is_resting = set(self.found), False
-        self.breaks += [f"resumes: {name} has ended" for name in self.rig.nodes if not self.rig.alive(name)]
+        codes = {child.pid: child.poll() for child in self.rig.children}
+        self.breaks += [f"resumes: {name} has ended with {codes[node['pid']]}" for name, node in self.rig.nodes.items() if not self.rig.alive(name)]
 
     # Planted faults, which no note excuses
 
@@ -333,7 +335,9 @@ class Campaign:
     async def plant_spool(self):
         """As if gateways kept their hits in memory alone."""
         self.rig.kill(*VERIFIERS)
-        await asyncio.sleep(ROUND_S)
+        while not self.found:
+            await asyncio.sleep(1)
+            self.read_logs()
         self.rig.kill(*GATEWAYS)
         for name in GATEWAYS:
             shutil.rmtree(Path(self.rig.nodes[name]["data_dir"], "spool"), ignore_errors=True)
