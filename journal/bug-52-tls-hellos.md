@@ -16,6 +16,8 @@ queue, which then dropped everybody's.
 **The cost.** Up to 4,096 more open sockets on each port. An address that has more than that waiting loses its oldest, where the kernel would have had it try again.
 
 **Still open.** Whoever shares the flooder's address shares its line, and loses more connections there than the kernel's queue lost before. A flood from thousands of addresses gets thousands of shares.
-Before a handshake nothing but the address tells a replayed hello from a user's. The first is a case in `tests/test_tls_flood.py` that is expected to fail.
+Before a handshake nothing but the address tells a replayed hello from a user's. Three more remedies were considered, and none was built. Refusing a hello that was seen before is undone by changing one of its random bytes.
+Asking for a second hello costs the flooder one read, and no arithmetic. Serving the newest first gives a user the same odds as each of the flooder's connections.
+The token comes only after the signature, so whatever the gateway does, it does to both. The first is a case in `tests/test_tls_flood.py` that is expected to fail.
 
-**Checked independently.** 12,000 addresses each left a hello of 64 kB unfinished at the port of the links. The gateway grew by 270 MB, and no answer was slower. The test floods for half as long as the original, with a dearer key, and allows no loss either.
+**Checked independently.** 12,000 addresses each left a hello of 64 kB unfinished at the port of the links. The gateway grew by 270 MB, and no answer was slower. The test has a dearer key than the original, and allows no loss either. It has since been made to flood for as long.

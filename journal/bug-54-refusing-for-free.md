@@ -9,4 +9,6 @@
 **Tests.** `test_one_that_fails_every_attempt_starves_nobody_in_its_pipeline` in `tests/test_hostile_volunteers.py`, and
 `a_retry_prefers_a_volunteer_that_is_behind_to_the_one_that_has_just_refused_it` in `crates/dispatch/tests/gateway/routing.rs`.
 
+`test_a_first_stage_that_refuses_beside_slow_ones_fails_no_request`, in the first, repeats the case that showed it.
+
 **Cost.** A retry may wait in a slow volunteer's queue.

@@ -17,4 +17,5 @@ And a second link that replaces the first counts as hanging up, since the ticket
 **Cost.** None.
 
 **Checked independently.** With the fixes taken out, `word_of_a_closed_attempt_is_not_heard` fails, and so does the new `a_later_turn_that_fails_once_it_is_late_is_not_excused`.
-The case `redial` passes without the rule on second links, so no test holds that rule.
+The case `redial` passes without the rule on second links, so `test_a_second_link_strands_the_attempts_of_the_first` was added to hold it.
+The test of starving now asks for a third of each share in 25 s, as the original case did, and covers the NaN too.

@@ -10,6 +10,8 @@ so a pool that is slow everywhere costs few replays.
 
 **Tests.** `a_session_leaves_a_route_that_drips_though_no_step_is_late` and `a_pool_that_is_slow_on_every_route_costs_a_session_few_replays`, in `crates/dispatch/tests/gateway/sessions.rs`.
 
+`test_one_that_drips_holds_no_answer_for_a_minute`, in `tests/test_hostile_volunteers.py`, repeats the case that showed it.
+
 **Cost.** An honest volunteer that is that much slower than its pool loses sessions too, each at the price of a replay. A hostile one can still hold each token for 0.4 s.
 
 **Checked independently.** It broke for [a volunteer in `exact`](bug-234-dripping-in-exact.md).

@@ -7,12 +7,13 @@ import random
 import re
 import signal
 import threading
+import time
 from pathlib import Path
 
 import pytest
 import requests
 from attacks.hostile import complete
-from common import LAB, eventually, normal
+from common import LAB, eventually, hearthmesh, normal
 from pool import Pool
 from pool.gateway import INFER, request_for
 
@@ -23,8 +24,8 @@ def tiny(stages, pipelines, more=""):
     return f'pool = {{ model = "tiny", stages = {stages}, pipelines = {pipelines}, {ALL_EXACT} }}\n{more}'
 
 
-def start(pool, stage, trick):
-    return pool.run("hostile", LAB, "hostile-volunteer", pool.cluster["pool"], pool.model, pool.invite(stage), trick, "600")
+def start(pool, stage, trick, invitation=None):
+    return pool.run("hostile", LAB, "hostile-volunteer", pool.cluster["pool"], pool.model, invitation or pool.invite(stage), trick, "600")
 
 
 def take_seat(pool, stage, trick):
@@ -43,21 +44,62 @@ def route(answer):
     return answer["route"].split(",") if isinstance(answer["route"], str) else answer["route"]
 
 
-@pytest.mark.parametrize("stage, trick", [(1, "refuse"), (2, "sit-and-dodge"), (2, "redial")])
-def test_one_that_fails_every_attempt_starves_nobody_in_its_pipeline(stage, trick, tmp_path):
-    with Pool.up(tmp_path, tiny(stages=4, pipelines=3)) as pool:
+def traffic(pool, users, pause_s, rows, tokens, is_enough):
+    """Each user asks one question after another, until `is_enough(answers, seconds)`. One that fails gives None."""
+    answers, began = [], time.monotonic()
+
+    def ask(token):
+        while not is_enough(answers, time.monotonic() - began):
+            answers.append(ask_as(pool, token, rows, tokens))
+            time.sleep(pause_s)
+
+    with concurrent.futures.ThreadPoolExecutor(users) as threads:
+        list(threads.map(ask, [pool.new_token(f"user-{at}") for at in range(users)]))
+    return answers
+
+
+def ask_as(pool, token, rows, tokens):
+    headers = {"Authorization": f"Bearer {token}"}
+    return requests.post(pool.url + "/v1/completions", json=completion(rows, tokens)(), headers=headers, timeout=60).json().get("hearthmesh")
+
+
+@pytest.mark.parametrize("stage, trick, rows", [(1, "refuse", 8), (2, "sit-and-dodge", 8), (2, "redial", 8), (1, "late-nan", 140)])
+def test_one_that_fails_every_attempt_starves_nobody_in_its_pipeline(stage, trick, rows, tmp_path):
+    with Pool.up(tmp_path, tiny(stages=4, pipelines=4)) as pool:
         take_seat(pool, stage, trick)
-        served = collections.Counter()
-        is_fair = lambda: all(served[name] >= 20 for name in set(pool.named("volunteer")) - {f"s{stage}-0"})
+        answers = traffic(pool, 4, 0.1, rows, 2, lambda answers, seconds: seconds > 25 and len(answers) >= 240)
+        assert all(answers), "a request failed"
+        served = collections.Counter(name for answer in answers for name in route(answer))
+        assert all(served[name] >= len(answers) / 4 / 3 for name in set(pool.named("volunteer")) - {f"s{stage}-0"}), served
 
-        def ask_some():
-            for _ in range(5):
-                answer = complete(pool, prompt(8))
-                assert answer, "a request failed"
-                served.update(route(answer))
-            return is_fair()
 
-        eventually(ask_some, "every honest volunteer has served 20 answers", 120)
+def test_a_first_stage_that_refuses_beside_slow_ones_fails_no_request(tmp_path):
+    slow = ", ".join(f'{{ volunteer = "s1-{it}", at_s = 0, change = "slow", step_ms = 200 }}' for it in range(2))
+    with Pool.up(tmp_path, tiny(stages=2, pipelines=2, more=f"quirk = [{slow}]")) as pool:
+        # By then the honest ones have said that they are behind.
+        assert all(traffic(pool, 24, 0.5, 8, 1, lambda _, seconds: seconds > 5))
+        start(pool, 1, "refuse").says("Joined")
+        assert all(traffic(pool, 24, 0.5, 8, 1, lambda _, seconds: seconds > 20))
+
+
+def test_one_that_drips_holds_no_answer_for_a_minute(tmp_path):
+    with Pool.up(tmp_path, tiny(stages=2, pipelines=4)) as pool, concurrent.futures.ThreadPoolExecutor(40) as threads:
+        take_seat(pool, 2, "drip")
+        assert all(threads.map(lambda token: ask_as(pool, token, 8, 40), [pool.new_token(f"user-{at}") for at in range(40)]))
+
+
+def test_a_second_link_strands_the_attempts_of_the_first(tmp_path):
+    """Otherwise each would wait until it is late, which is 3 s at the least."""
+    with Pool.up(tmp_path, tiny(stages=2, pipelines=2)) as pool:
+        take_seat(pool, 2, "redial")
+        redials = lambda: pool.log("gateway:0").read_text().count("a second link")
+
+        def is_moved_at_once():
+            before, began = redials(), time.monotonic()
+            assert complete(pool, prompt(8), tokens=1), "a request failed"
+            return time.monotonic() < began + 2.5 and redials() > before
+
+        eventually(is_moved_at_once, "a request that meets it is not kept waiting", 60)
 
 
 def test_a_nan_in_a_later_chunk_is_audited_though_its_refusal_overtakes_the_first(tmp_path):
@@ -108,6 +150,28 @@ def test_an_auditor_decodes_no_large_frame_of_a_volunteer(tmp_path):
         hostile.says("Knocked", within_s=60)
         # Four are on their way at once. Decoding one takes five times its size.
         assert frame_mb < peak_mb() - before < 7 * frame_mb
+
+
+@pytest.mark.parametrize("is_revoked", [True, False])
+def test_large_frames_at_the_auditors_leave_every_answer_audited(is_revoked, tmp_path):
+    # With so many rows a frame has 167 MB, as on Gemma 3.
+    with Pool.by_hand(tmp_path, options=["--stages", 2, "--max-rows", 81_600]) as pool:
+        for stage in (1, 2):
+            pool.volunteer(f"stage-{stage}", pool.invite(stage), "--class", "exact").says("Joined")
+        pool.await_audits()
+        invited = hearthmesh("invite", "--stage", 2, "--pool", pool.cluster["pool"])
+        if is_revoked:
+            serial = re.search(r"revoke invitation (\d+)", invited.stderr)[1]
+            assert "is revoked" in pool.command("revoke", "invitation", serial)
+        hostile, labels = start(pool, 2, "large-frames", invited.stdout.strip()), collections.Counter()
+        assert int(hostile.says(r"Each frame has (\d+) MB")) >= 167
+
+        def ask():
+            labels[pool.infer(normal(1))[1]["integrity"]] += 1
+            return labels.total() >= 50 and (is_revoked or hostile.log.read_text().count("Knocked") >= 3)
+
+        eventually(ask, "it has knocked thrice", 120)
+        assert set(labels) == {"audited"}
 
 
 @contextlib.contextmanager
