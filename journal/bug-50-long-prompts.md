@@ -11,7 +11,16 @@ and such a session then turns `unverified` while its audit goes on. At the audit
 
 **Cost.** Five times the audits of those sessions. In a pool of one pipeline that is any whose audit is forecast at over 1 s; a larger and calmer pool allows more.
 
-## Still open
+## When long sessions were most of the traffic
 
-"Unusual" is four times the median, so long sessions that are most of a gateway's requests are usual, and do not give way. Dropping that condition would audit every session of a large model,
-which no pool is sized for. `known_issue_a_long_audit_does_not_give_way_once_long_sessions_are_most_of_the_traffic` shows it.
+"Unusual" was four times the median of requests, so one user could make its own length usual, if only by choosing a gateway that nobody else used.
+
+**Fix.** A session is also unusual if it is four times the median of half of the gateway's *other* users, the latest 32. With no others it is, since they may be elsewhere or have yet to come.
+Such a session gives way only to other users: progress reports now say whose requests wait. So a pool with one user loses no `audited` by it. Its audits cannot pile up either:
+with two that have given way, the user's next long sessions are `unverified` before the draw, and with 64 under way its requests wait.
+
+**Tests,** in `crates/dispatch/tests/gateway/long_audits.rs`: `a_long_audit_gives_way_to_another_user_though_long_sessions_are_all_the_traffic_so_far`, and the three after it.
+
+**Cost.** A gateway with one user audits five times as many of its long sessions, in that user's share of the auditors' threads.
+
+A length that most users send is still only sampled, and does not give way. That takes more than one user, and a pool has to be sized for it.

@@ -1,12 +1,29 @@
 # Bug 61: what many hostile volunteers can do together
 
-All three parts are open. Each takes a third of a stage or more; one volunteer alone can do none of it.
+Each part takes a third of a stage or more; one volunteer alone can do none of it.
 
-**A third of each stage is slow, and keeps quiet about it.** In `scenarios/slow/every-stage.toml`, simulated with no volunteer saying that it is behind, 2,380 of 10,007 requests fail.
-Every dealt pipeline then has a slow volunteer, so the pool looks slow as a whole and is waited for. [slow-volunteers.md](slow-volunteers.md) has the remedies that were tried, and their failures.
-The lag of [bug 58](bug-58-dripping-volunteer.md) does not help: these requests have one step, and a lag is measured against the pool's quickest quarter.
-A fix would have to try routes that were not dealt, and time them. That was not built.
-Test: `known_issue_a_third_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests`, in `crates/lab/tests/simulate.rs`.
+## Fixed: a third of each stage is slow, and keeps quiet about it
+
+**How it showed.** In `scenarios/slow/every-stage.toml`, simulated with no volunteer saying that it is behind, 2,380 of 10,007 requests failed.
+
+**Cause.** Most pipelines then have a slow volunteer, so the pool looks slow as a whole and is waited for. No step is late, so none is traced, and no other route is tried.
+
+**Fix.** A step that takes four times the *quickest* of its size is probed: traced, for a route penalty, and tried on another route. No volunteer can raise the quickest.
+In a pool that really is slow that would only add to the load, so probes are paid for by quick attempts (`crates/dispatch/src/probes.rs`), and none is made if somebody on the route has said that it is behind.
+
+| also tried | failed, of 74,787 in 300 s; three seeds |
+| --- | --- |
+| 20 probes a second | 0, 341, 159 |
+| and a window of one attempt, as in TCP, for both volunteers of a traced pair | 0, 0, 864; with more probes, up to 10,374 |
+
+**Tests.** `a_third_of_each_stage_that_is_slow_and_quiet_about_it_costs_no_request` and `nor_does_it_on_a_language_model`, in `crates/lab/tests/simulate.rs`.
+`a_pool_that_has_slowed_down_and_does_not_say_so_is_soon_probed_only_seldom`, in `crates/dispatch/tests/gateway/sessions.rs`, holds the cost.
+On a language model, six seeds lost 0 to 3 of 1,943 requests, where about 200 were lost without probes of sessions; slow volunteers that do say so lose as many. It was not run on real processes.
+
+## Open
+
+**Half of each stage is slow, and keeps quiet.** With two volunteers a stage, one route in 256 is quick, and every penalty falls on a quick volunteer too. A fifth of the requests or more fail, with each remedy above.
+Test: `known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests`, in `crates/lab/tests/simulate.rs`.
 
 **A stage that hides from the auditors stops the pool.** If all of two neighbouring stages withhold, no route has a tensor between them that anybody will show, and requests fail.
 Nothing tells their answers from wrong ones, and in `tests/scenarios/stonewall.toml` some are wrong. To serve them would let any such pair go on altering, against promise 2. So this stays by choice.

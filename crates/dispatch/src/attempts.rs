@@ -167,6 +167,8 @@ pub(crate) struct Ended {
     pub(crate) audited: bool,
     /// Its audit may hold others up. So it is drawn for sure, and gives way if it does.
     pub(crate) is_long: bool,
+    /// It is long only beside other users' sessions, and gives way only to theirs.
+    pub(crate) is_usual_here: bool,
     pub(crate) audits: Audits,
 }
 

@@ -7,7 +7,7 @@
 //! - Nothing here is logged. A new leader knows nothing, so it gives out no mark until every
 //!   gateway has reported or has been silent for long enough to have lost its lease.
 
-use hearthmesh_protocol::{Marks, Progress, RosterUpdate, Settled, Stamp};
+use hearthmesh_protocol::{Marks, Progress, RosterUpdate, Settled, Stamp, Waiting};
 
 use crate::settlement::LEASE_MS;
 
@@ -66,7 +66,7 @@ impl Clock {
             stamp: self.now,
             marks: earliest(live.clone().map(|progress| &progress.marks))?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
-            lacks_room: live.clone().any(|progress| progress.lacks_room),
+            waiting: live.clone().map(|it| it.waiting).fold(Waiting::Nobody, Waiting::and),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             judge_ms,
             roster,

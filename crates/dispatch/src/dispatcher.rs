@@ -7,6 +7,7 @@
 //!   long audit, ends unverified.
 //! - A session whose audit may take that long is always drawn, and gives way to those that lack room: it
 //!   becomes unverified itself. With no draw to lose, that lets no undrawn answer of a cheater stand.
+//!   A length that most other users' sessions have is exempt, but no user can make its own length that.
 //! - Whether any other attempt is audited is decided before its draw, and so tells nothing of it.
 //! - An attempt stays audited only while the gateway has had a lease and an auditor ever since it
 //!   ended, or until it is settled.
@@ -20,12 +21,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use hearthmesh_judge::{Budget, ECHOES_MAX, UNSETTLED_MAX};
 use hearthmesh_protocol::{
     Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, Outcome, Progress, PublicKey, Report,
-    RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, message::Scope,
+    RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, Waiting,
+    message::Scope,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustc_hash::FxHashMap;
 
 use crate::{
-    attempts::{Audits, CheckError, Departure, Ended, Ending, FullCheck, Payload, Retention},
+    attempts::{Audits, CheckError, Departure, Ended, Ending, FullCheck, Payload, Retention, Sent},
     audits::{
         AuditOrder, Conclusion, Durations, Kind, Queue,
         draw::{self, Draw},
@@ -33,6 +36,7 @@ use crate::{
     },
     log::Log,
     outbox::Outbox,
+    probes::Probes,
     routing::{NoRoute, Router, Wish},
     settlement::{Asked, Pressure, STUCK_AFTER_MS, Settlement},
     timeouts::TimeoutEstimator,
@@ -48,6 +52,9 @@ const PIPELINES_KEPT_FOR_MIN: usize = 8;
 const ATTEMPTS_KEPT_FOR_THE_ABSENT: u64 = 1 << 15;
 /// Sessions that are too long to be audited in time are still drawn, but only so many at once.
 const TOO_LONG_UNDER_WAY_MAX: usize = 2;
+/// A user's next request waits while so many of its long sessions are being audited, so that those never
+/// fill the queue of audits.
+const LONG_AUDITS_FOR_ONE_USER_MAX: usize = 64;
 /// A forecast is linear, and goes by the quickest audit seen. An audit may take so many times longer.
 const FORECAST_SLACK: u64 = 4;
 /// A long audit gives way only once it is this old: a short wait for room harms nobody.
@@ -60,8 +67,7 @@ const CACHE_AGE_MAX: u64 = 1_024;
 const CUTS_MAX: u64 = 8;
 /// A later turn waits so long for the one before it to settle, and is then replayed.
 const HAND_ON_WITHIN_MS: u64 = 1_000;
-/// Volunteers keep a hop for so long at least, since its attempt may be open. What they must keep beyond
-/// that is worked out so often.
+/// Volunteers keep a hop for so long at least. What they must keep beyond that is worked out so often.
 const NEEDED_FOR_MS: u64 = 60_000;
 const NEEDED_EVERY_MS: u64 = 5_000;
 /// Half of the time that a request may wait for a route.
@@ -112,10 +118,15 @@ pub struct Dispatcher {
     router: Router,
     /// That of requests that ask for `exact` comes second: they may be far slower than the others.
     pub(crate) timeouts: [TimeoutEstimator; 2],
+    pub(crate) probes: Probes,
     attempts: Log<Ended>,
     draw: Draw,
     queue: Queue,
     durations: Durations,
+    /// The attempts that are long only beside other users', and whose due audits have yet to end.
+    long_for_others: Vec<u64>,
+    /// Of each attempt that is out, when its last step was sent that has come back.
+    stepped_ms: FxHashMap<RequestId, u64>,
     settlement: Settlement,
     outbox: Outbox,
     has_auditor: bool,
@@ -138,10 +149,13 @@ impl Dispatcher {
             volunteers: Volunteers::new(config.stages, roster),
             router: Router::default(),
             timeouts: [config.slow_row_time; 2].map(TimeoutEstimator::new),
+            probes: Probes::default(),
             attempts: Log::default(),
             draw: Draw::new(config.budget),
             queue: Queue::default(),
             durations: Durations::default(),
+            long_for_others: Vec::new(),
+            stepped_ms: FxHashMap::default(),
             settlement: Settlement::default(),
             outbox: Outbox::new(config.gateway, config.incarnation),
             has_auditor: false,
@@ -173,7 +187,8 @@ impl Dispatcher {
         history: (&[VolunteerId], u64),
     ) -> Result<Departure, NoRoute> {
         let quota = self.is_auditing(now_ms).then(|| self.quota());
-        if quota.is_some() && self.queue.is_full(Kind::Due) {
+        let is_ahead = self.long_audits_of(payload.user).count() >= LONG_AUDITS_FOR_ONE_USER_MAX;
+        if quota.is_some() && (self.queue.is_full(Kind::Due) || is_ahead) {
             return Err(NoRoute::Congested);
         }
         let earlier = self.earlier_turn(payload).filter(|_| history.0.is_empty());
@@ -187,7 +202,7 @@ impl Dispatcher {
         let mut route = self.route(now_ms, (payload, usual), history, quota);
         if route == Err(NoRoute::Congested) {
             self.settlement.press(Pressure::Congested);
-            if self.settlement.handle_lack(now_ms) {
+            if self.settlement.handle_lack(now_ms, payload.user) {
                 route = self.route(now_ms, (payload, usual), history, None);
             }
         }
@@ -228,6 +243,7 @@ impl Dispatcher {
         if self.config.verification {
             self.outbox.count_begun(now_ms, &route);
         }
+        self.stepped_ms.insert(request, now_ms);
         payload.repeat = true;
         Ok(departure)
     }
@@ -297,13 +313,20 @@ impl Dispatcher {
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }
 
+    /// A step of an attempt has come back.
+    pub(crate) fn handle_step(&mut self, departure: &mut Departure, sent: Sent) {
+        departure.handle_return(&self.volunteers, sent);
+        self.stepped_ms.insert(departure.request, departure.stepped_ms);
+    }
+
     /// An attempt of many steps has given its first token.
     pub(crate) fn handle_first_token(&mut self, route: &Route) {
-        self.router.penalties.handle_end(route);
+        self.router.penalties.handle_first_token(route);
     }
 
     /// Gives up an attempt. Nothing that comes of it may reach a user.
-    pub fn abandon(&mut self, Departure { route, .. }: &Departure) {
+    pub fn abandon(&mut self, Departure { request, route, .. }: &Departure) {
+        self.stepped_ms.remove(request);
         self.router.penalties.handle_end(route);
         self.volunteers.update(route, |_, it| it.in_flight = it.in_flight.saturating_sub(1));
     }
@@ -317,27 +340,44 @@ impl Dispatcher {
         ending: Ending,
     ) -> Option<(u64, Release)> {
         let (route, serial) = (departure.route, self.attempts.serials().end);
-        let is_too_long = self.is_too_long(now_ms, departure.rows);
+        let (rows, user) = (departure.rows, departure.payload.user);
+        let is_usual_here = !self.durations.is_unusual(rows);
+        let is_unusual = !is_usual_here
+            || user.is_some_and(|user| self.durations.is_unusual_for_others(rows, user));
+        let is_too_long = match is_usual_here {
+            true => is_unusual && self.has_given_way(user),
+            false => self.is_too_long(now_ms, rows),
+        };
         let is_auditable = self.is_auditing(now_ms) && departure.is_held(&self.volunteers);
         let audited = match is_auditable && !is_too_long {
             true if !self.is_at_quota(&route) => true,
-            true if !self.settlement.handle_lack(now_ms) => return None,
+            true if !self.settlement.handle_lack(now_ms, user) => return None,
             _ => false,
         };
         self.abandon(departure);
-        self.durations.handle_session(departure.rows);
+        self.durations.handle_session(rows, user);
         self.volunteers.update(&route, |id, it| {
             it.handle_end(serial, audited, self.settlement.below(id));
         });
         let (ended_ms, ended_after, audits) = (now_ms, self.settlement.latest, Audits::default());
         let (departure, is_long) =
-            (*departure, is_too_long || self.is_long(now_ms, departure.rows));
-        let attempt = Ended { departure, ending, ended_ms, ended_after, audited, is_long, audits };
+            (*departure, is_too_long || is_unusual && self.is_long(now_ms, rows));
+        let attempt = Ended {
+            departure,
+            ending,
+            ended_ms,
+            ended_after,
+            audited,
+            is_long,
+            is_usual_here,
+            audits,
+        };
         if attempt.is_whole() {
             self.outbox.count_ended(&route);
         }
         let order = self.draw(serial, &attempt, is_too_long);
         self.attempts.push(attempt);
+        self.long_for_others.extend(order.filter(|_| is_long && is_usual_here).map(|_| serial));
         match order {
             Some(order) => _ = self.queue.push(order, &mut self.attempts),
             None => self.penalise_if_not_finite(now_ms, route, ending),
@@ -405,7 +445,7 @@ impl Dispatcher {
     /// Whether the audit of a session of so many `rows` would last until other requests had used up
     /// the quota. Then it is this one that is unverified, and not those.
     fn is_too_long(&self, now_ms: u64, rows: u32) -> bool {
-        let Some(forecast_ms) = self.durations.forecast_ms(rows) else { return false };
+        let forecast_ms = self.durations.forecast_ms(rows);
         let alike = self.long_audits().filter(|it| it.departure.rows < 2 * rows);
         let takes_ms = alike.map(|it| now_ms - it.ended_ms).fold(forecast_ms, u64::max);
         self.fill_ms(now_ms).is_some_and(|fill_ms| takes_ms > STUCK_AFTER_MS.max(fill_ms))
@@ -413,11 +453,16 @@ impl Dispatcher {
 
     /// Whether it might, if the forecast is wrong or a quiet pool gets busy.
     fn is_long(&self, now_ms: u64, rows: u32) -> bool {
-        let Some(forecast_ms) = self.durations.forecast_ms(rows) else { return false };
+        let forecast_ms = self.durations.forecast_ms(rows);
         let busy_ms = STUCK_AFTER_MS * self.roster().pipelines() as u64;
         let fill_ms = self.fill_ms(now_ms).unwrap_or(busy_ms).min(busy_ms);
         !self.durations.has_measured(rows)
             || FORECAST_SLACK * forecast_ms > STUCK_AFTER_MS.max(fill_ms)
+    }
+
+    /// Whether audits of `user` that have given way are still going on. More would only pile up.
+    fn has_given_way(&self, user: Option<u64>) -> bool {
+        self.long_audits_of(user).filter(|it| !it.audited).count() >= TOO_LONG_UNDER_WAY_MAX
     }
 
     /// How long recent traffic took to fill every pipeline's quota.
@@ -429,7 +474,13 @@ impl Dispatcher {
     /// The unusually long sessions whose audits are due.
     fn long_audits(&self) -> impl Iterator<Item = &Ended> {
         let open = self.queue.serials(Kind::Due).filter_map(|serial| self.attempts.get(serial));
-        open.filter(|it| self.durations.forecast_ms(it.departure.rows).is_some())
+        open.filter(|it| it.is_long || self.durations.is_unusual(it.departure.rows))
+    }
+
+    /// Those of `user` that are long only beside other users'.
+    fn long_audits_of(&self, user: Option<u64>) -> impl Iterator<Item = &Ended> {
+        let open = self.long_for_others.iter().filter_map(|serial| self.attempts.get(*serial));
+        open.filter(move |it| it.departure.payload.user == user)
     }
 
     /// The hops of `route` that have to be recomputed before what comes of them is released. None
@@ -526,6 +577,13 @@ impl Dispatcher {
         }
     }
 
+    /// A step has taken far longer than the pool has been seen to need, though it is not late. Gives
+    /// whether to trace it, and to try another route.
+    pub(crate) fn may_probe(&mut self, now_ms: u64, route: &Route) -> bool {
+        let is_explained = !self.volunteers.on(route, |_, it| it.pace.holds(now_ms)).is_empty();
+        !is_explained && self.volunteers.have_choice() && self.probes.take()
+    }
+
     /// An overflow may be nobody's fault, but it costs what declining the step would have.
     fn penalise_if_not_finite(&mut self, now_ms: u64, route: Route, ending: Ending) {
         if let Ending::NotFinite { ran } = ending {
@@ -608,6 +666,7 @@ impl Dispatcher {
         mut findings: Option<Findings>,
     ) -> Conclusion {
         self.queue.end(order);
+        self.long_for_others.retain(|serial| *serial != order.serial || !order.scope.due);
         self.is_auditing(now_ms);
         let Some(attempt) = self.attempts.get(order.serial) else { return Conclusion::default() };
         let Ended { departure: Departure { route, rows, .. }, ending, ended_ms, audited, .. } =
@@ -855,6 +914,8 @@ impl Dispatcher {
         for serial in self.queue.serials(Kind::Due) {
             let Some(attempt) = self.attempts.get_mut(serial) else { continue };
             let is_due = attempt.is_long && now_ms >= attempt.ended_ms + GIVE_WAY_AFTER_MS;
+            let own = attempt.departure.payload.user.filter(|_| attempt.is_usual_here);
+            let is_due = is_due && own.map(Waiting::Only) != Some(self.settlement.pool_waiting);
             if is_due && std::mem::take(&mut attempt.audited) {
                 self.written_off.push(serial);
             }
@@ -903,7 +964,7 @@ impl Dispatcher {
         if !self.is_auditing(now_ms) {
             self.settlement.write_off(end);
         }
-        if self.settlement.pool_lacks_room {
+        if self.settlement.pool_waiting != Waiting::Nobody {
             self.give_way(now_ms);
         }
         let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on());
@@ -921,6 +982,7 @@ impl Dispatcher {
         let is_due = now_ms / NEEDED_EVERY_MS > self.settlement.asked_at_ms() / NEEDED_EVERY_MS;
         if is_due && self.forgotten_below() > 0 {
             let steps = self.attempts.since(0).map(|(_, it)| it.departure.stepped_ms);
+            let steps = steps.chain(self.stepped_ms.values().copied());
             let oldest_ms = steps.fold(now_ms.saturating_sub(NEEDED_FOR_MS), u64::min);
             self.volunteers.needed_ms = self.volunteers.needed_ms.max(oldest_ms);
         }
@@ -932,8 +994,9 @@ impl Dispatcher {
         }
         let (asked, pace_ms) = self.settlement.ask(now_ms, end);
         let (gateway, roster_version) = (self.config.gateway, self.roster().version);
-        let (wants_lease, lacks_room) = (asked.wants_lease, self.is_short_of_room(now_ms));
-        (asked, Progress { gateway, roster_version, marks, pace_ms, wants_lease, lacks_room })
+        let waiting = Some(self.settlement.waiting).filter(|_| self.is_short_of_room(now_ms));
+        let (wants_lease, waiting) = (asked.wants_lease, waiting.unwrap_or_default());
+        (asked, Progress { gateway, roster_version, marks, pace_ms, wants_lease, waiting })
     }
 
     /// Takes the leader's answer: the lease, the marks and the roster's changes.

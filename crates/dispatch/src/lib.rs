@@ -10,6 +10,7 @@ mod dispatcher;
 mod log;
 mod outbox;
 mod pace;
+mod probes;
 mod recent;
 mod routing;
 mod session;

@@ -173,6 +173,8 @@ struct Attempt {
     lag: Duration,
     /// If that is too much, it is given up at the first step that takes this long.
     last_chance: Option<Duration>,
+    /// Its oldest step has had its one chance of a probe.
+    is_spared: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -298,7 +300,12 @@ impl Session {
             _ => return None,
         };
         let wait = attempt.last_chance.map_or(wait, |slow| slow.min(wait));
+        let wait = if attempt.is_spared { wait } else { wait.min(self.suspicious()) };
         Some(attempt.since_ms + wait.as_millis() as u64)
+    }
+
+    fn suspicious(&self) -> Duration {
+        self.waits.suspicious * (self.hedges + 1)
     }
 
     /// A request that has shown its user nothing is refused sooner than a stream is broken.
@@ -425,6 +432,7 @@ impl Session {
                     has_given: false,
                     lag: Duration::ZERO,
                     last_chance: None,
+                    is_spared: false,
                 });
             }
             Err(why) => self.unrouted = Some((since_ms, why)),
@@ -455,10 +463,21 @@ impl Session {
         if self.worry_at_ms(&self.attempts[at]).is_none_or(|at_ms| at_ms > self.now_ms) {
             return;
         }
-        let attempt = &mut self.attempts[at];
+        let (suspicious, attempt) = (self.suspicious(), &mut self.attempts[at]);
         let waited_ms = u128::from(self.now_ms - attempt.since_ms);
+        let is_suspicious =
+            waited_ms >= suspicious.as_millis() && !std::mem::replace(&mut attempt.is_spared, true);
+        // Unless quicker routes are seen to exist, no attempt is closed to make room for a probe.
+        let has_room = self.hedges as usize + 1 < ATTEMPTS_OUT_MAX
+            || dispatcher.probes.quick_ms > attempt.since_ms;
+        let is_probed = is_suspicious
+            && has_room
+            && dispatcher.may_probe(self.now_ms, &attempt.departure.route);
+        if is_suspicious && !is_probed {
+            return self.worry(dispatcher, at);
+        }
         let is_given_up = attempt.last_chance.is_some_and(|slow| waited_ms >= slow.as_millis());
-        if attempt.phase == Phase::Out && !is_given_up {
+        if attempt.phase == Phase::Out && !is_given_up && !is_probed {
             attempt.phase = Phase::Overdue;
             return self.actions.push_back(Action::Ping(attempt.departure.route, self.waits.ping));
         }
@@ -497,7 +516,7 @@ impl Session {
         self.refused_ms = None;
         let attempt = &mut self.attempts[at];
         if let Some(sent) = attempt.out.pop_front().filter(|_| went) {
-            attempt.departure.handle_return(dispatcher.volunteers(), sent);
+            dispatcher.handle_step(&mut attempt.departure, sent);
         }
         let back_rows = self.steps.next(attempt.back_rows, attempt.sent_rows);
         // A chunk that follows another through the pipeline tells nothing of a whole passage.
@@ -507,6 +526,7 @@ impl Session {
         }
         (attempt.back_rows, attempt.since_ms, self.moved_ms) =
             (back_rows, self.now_ms, self.now_ms);
+        attempt.is_spared = false;
         if attempt.phase != Phase::Stranded {
             attempt.phase = Phase::Out;
         }
@@ -514,6 +534,9 @@ impl Session {
             return self.fail(dispatcher, at, Ending::BrokenOff);
         }
         if back_rows == rows {
+            if !attempt.has_given {
+                dispatcher.probes.handle_first_token(self.now_ms, took < self.waits.suspicious);
+            }
             if !std::mem::replace(&mut attempt.has_given, true) && self.steps == Steps::Many {
                 dispatcher.handle_first_token(&attempt.departure.route);
             }

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hearthmesh_protocol::{Marks, Settled, Stamp, VolunteerId};
+use hearthmesh_protocol::{Marks, Settled, Stamp, VolunteerId, Waiting};
 use rustc_hash::FxHashMap;
 
 use crate::{attempts::Ended, log::Log};
@@ -72,8 +72,10 @@ pub(crate) struct Settlement {
     moved_ms: u64,
     /// When a request first and last found no room, in the latest run of such.
     lack_ms: Option<(u64, u64)>,
-    /// Whether requests wait for room at any gateway.
-    pub(crate) pool_lacks_room: bool,
+    /// Whose they were.
+    pub(crate) waiting: Waiting,
+    /// Whose requests wait for room at any gateway.
+    pub(crate) pool_waiting: Waiting,
     /// The last report has had no answer.
     is_unanswered: bool,
 
@@ -94,9 +96,14 @@ impl Settlement {
         self.laggards_below.get(&volunteer).copied().unwrap_or(self.rest_below)
     }
 
-    /// A request finds no room. Gives whether it [is stuck](Self::is_stuck).
-    pub(crate) fn handle_lack(&mut self, now_ms: u64) -> bool {
-        self.lack_ms = Some((self.lacks_room_since(now_ms).unwrap_or(now_ms), now_ms));
+    /// A request of `user` finds no room. Gives whether it [is stuck](Self::is_stuck).
+    pub(crate) fn handle_lack(&mut self, now_ms: u64, user: Option<u64>) -> bool {
+        let since_ms = self.lacks_room_since(now_ms);
+        let before = since_ms.map_or(Waiting::Nobody, |_| self.waiting);
+        self.waiting = before.and(user.map_or(Waiting::Several, Waiting::Only));
+        // The first user's own audits have had no cause to give way yet.
+        let since_ms = since_ms.filter(|_| self.waiting == before);
+        self.lack_ms = Some((since_ms.unwrap_or(now_ms), now_ms));
         self.is_stuck(now_ms)
     }
 
@@ -170,7 +177,7 @@ impl Settlement {
             self.cuts.clear();
         }
         (self.latest, self.judge_ms) = (settled.stamp, settled.judge_ms);
-        (self.is_unanswered, self.pool_lacks_room) = (false, settled.lacks_room);
+        (self.is_unanswered, self.pool_waiting) = (false, settled.waiting);
         if !asked.wants_lease {
             self.pool_pace_ms = Some(QUICKEST_PACE_MS);
             return true;

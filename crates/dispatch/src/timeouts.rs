@@ -35,6 +35,10 @@ const SLOWER_THAN_QUARTILE_MAX: f32 = 3.0;
 /// A session's step is slow if it takes this many times the lower quartile of its size, and is overdue
 /// in any pool. A volunteer can raise the mean by itself, but not that quartile.
 const SLOW_IN_QUARTILES: u32 = 4;
+/// A step is suspicious if it takes so many times the quickest of its size, which no volunteer can raise.
+const SLOW_IN_QUICKEST: u32 = 4;
+/// But not before this: the stand-in's, and a session's.
+const SHORTEST_FOR_PROBE: [Duration; 2] = [Duration::from_millis(500), SHORTEST_IN_SESSION[2]];
 /// A request is given up after this, or after several tries if even its quickest attempts take seconds.
 /// With its wait in line, that is still before the 30 s after which many clients stop listening.
 const DEADLINE: Duration = Duration::from_secs(24);
@@ -83,6 +87,8 @@ pub(crate) struct Waits {
     pub(crate) ping: Duration,
     /// Then another attempt starts, though all have answered.
     pub(crate) hedge: Duration,
+    /// Then it may be traced and hedged at once, though the whole pool seems to be that slow.
+    pub(crate) suspicious: Duration,
     /// Beyond this, a session's step adds to its attempt's lag.
     pub(crate) slow: Duration,
     /// Then the request fails. An overload does not put this off.
@@ -150,7 +156,10 @@ impl TimeoutEstimator {
             self.time_for(STEP_ROWS_MAX, longest_usual).min(self.slow_row_time * STEP_ROWS_MAX);
         let [late, lost] = CHUNKS_AHEAD.map(|chunks| chunks * chunk);
         let slow = least_overdue.max(SLOW_IN_QUARTILES * self.usual(rows)) + late;
-        Waits { overdue, ping, hedge: hedge + late, slow, deadline: deadline + lost }
+        let suspicious = SLOW_IN_QUICKEST * self.time_for(rows, |it| it.quickest);
+        let suspicious =
+            suspicious.max(SHORTEST_FOR_PROBE[usize::from(steps == Steps::Many)]) + late;
+        Waits { overdue, ping, hedge: hedge + late, suspicious, slow, deadline: deadline + lost }
     }
 
     /// The lag for which a session leaves its route: a late step's time, and that of a replay of so many

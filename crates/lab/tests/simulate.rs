@@ -345,16 +345,49 @@ fn volunteers_that_were_frozen_are_not_taken_for_slow_to_open_once_they_are_back
     assert!(report.figures["least_share_of_due"] > 0.5);
 }
 
-#[test]
-#[should_panic(expected = "requests fail")]
-fn known_issue_a_third_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests() {
+/// Runs `every-stage.toml` with these changes, and with nobody saying that it is behind.
+fn slow_and_quiet(changes: &[(&str, &str)]) {
     let settings = Settings { keep_quiet: true, ..Settings::new(1, Scores::Pooled) };
-    let text = include_str!("../../../scenarios/slow/every-stage.toml");
-    let requests = run_with(text, settings).report.requests;
+    let text = include_str!("../../../scenarios/slow/every-stage.toml").to_owned();
+    let text = changes.iter().fold(text, |text, (from, to)| {
+        assert!(text.contains(from));
+        text.replace(from, to)
+    });
+    let report = run_with(&text, settings).report;
+    let requests = &report.requests;
     assert!(
         (requests.sent - requests.answered) * 1_000 <= requests.sent,
-        "requests fail: {requests:?}"
+        "requests fail: {requests:?} {changes:?}"
     );
+    assert!(report.passed(), "{:?} {changes:?}", report.violations);
+}
+
+#[test]
+fn a_third_of_each_stage_that_is_slow_and_quiet_about_it_costs_no_request() {
+    for step in ["step_ms = 30", "step_ms = 100", "step_ms = 400"] {
+        slow_and_quiet(&[("step_ms = 100", step)]);
+    }
+    slow_and_quiet(&[("at_s = 5", "at_s = 0")]);
+    slow_and_quiet(&[("duration_s = 40", "duration_s = 300")]);
+}
+
+#[test]
+fn nor_does_it_on_a_language_model() {
+    slow_and_quiet(&[
+        ("duration_s = 40", "duration_s = 100"),
+        ("pipelines = 2", "model = 'tiny', pipelines = 2"),
+        ("rate = 250", "rate = 20"),
+        (
+            "rows = { median = 2, p99 = 8, max = 16 }",
+            "output_tokens = { median = 20, p99 = 60, max = 60 }",
+        ),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "requests fail")]
+fn known_issue_half_of_each_stage_that_is_slow_and_quiet_about_it_fails_requests() {
+    slow_and_quiet(&[("spares = 1", "spares = 0")]);
 }
 
 #[test]

@@ -22,6 +22,29 @@ pub struct Marks {
     pub laggards: Vec<(VolunteerId, Stamp)>,
 }
 
+/// Whose requests wait for settlement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Waiting {
+    /// None does.
+    #[default]
+    Nobody,
+    /// Those of this user alone.
+    Only(u64),
+    /// Those of several users.
+    Several,
+}
+
+impl Waiting {
+    /// Both together.
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Nobody, it) | (it, Self::Nobody) => it,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
+}
+
 /// A gateway's regular word to the leader.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -35,8 +58,8 @@ pub struct Progress {
     pub pace_ms: u32,
     /// If not, it has none and takes none from the answer, so nobody need wait for it.
     pub wants_lease: bool,
-    /// Whether requests wait there for settlement.
-    pub lacks_room: bool,
+    /// Whose requests wait there for settlement.
+    pub waiting: Waiting,
 }
 
 /// The leader's answer, given only while a majority has lately acknowledged it.
@@ -50,8 +73,8 @@ pub struct Settled {
     pub everyone_has: u64,
     /// The quickest pace that any gateway needs.
     pub pace_ms: u32,
-    /// Whether requests wait for settlement at any of them.
-    pub lacks_room: bool,
+    /// Whose requests wait for settlement at any of them.
+    pub waiting: Waiting,
     /// The judge's time.
     pub judge_ms: u64,
     /// What the gateway's roster lacks.

@@ -2,8 +2,8 @@
 //!
 //! The rule: a failure penalises the two neighbours between whom it happened as a pair, and each of
 //! them by itself too if it has had no success since its last failure. A penalty lasts twice as long
-//! each time. After it comes a probation, until an attempt succeeds: only one at a time may await its
-//! first token. A stream may last for minutes, and its user may hang up, so its end is not waited for.
+//! each time. After it comes a probation, until an attempt gives a token: only one at a time may
+//! await that. A stream may last for minutes, and its user may hang up, so its end is not waited for.
 //!
 //! So a volunteer that fails now and then runs out of neighbours, while each of those loses only one.
 //!
@@ -95,7 +95,12 @@ impl Penalties {
         self.move_probations(route, Probation::Running);
     }
 
-    /// It has given a token, or is over.
+    /// It has given a token. The failures are remembered.
+    pub(crate) fn handle_first_token(&mut self, route: &Route) {
+        self.move_probations(route, Probation::Over);
+    }
+
+    /// It is over.
     pub(crate) fn handle_end(&mut self, route: &Route) {
         self.move_probations(route, Probation::Due);
     }

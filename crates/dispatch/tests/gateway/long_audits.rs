@@ -88,14 +88,83 @@ fn a_long_audit_gives_way_to_requests_at_any_gateway_whenever_they_come() {
     }
 }
 
-#[test]
-#[should_panic(expected = "another user's answer is unverified")]
-fn known_issue_a_long_audit_does_not_give_way_once_long_sessions_are_most_of_the_traffic() {
+const HOG: Payload = Payload { canary: false, user: Some(5), ..LONG };
+const OTHER: Payload = Payload { user: Some(6), ..REAL };
+
+/// A pool whose first gateway has been sent long sessions by so many users in turn, and nothing else. Their
+/// audits took 2 s each.
+fn used_to_long_sessions(users: u64) -> Pool {
     let mut pool = Pool::new(1, 2, 7);
-    (0..400).for_each(|_| drop(pool.smooth_attempt(LONG)));
-    pool.attempt(0, LONG).unwrap();
-    pool.gateways[0].poll_audit().unwrap();
-    assert!(!serve(&mut pool, 8, REAL).contains(&Ok(false)), "another user's answer is unverified");
+    for turn in 0..400 {
+        pool.attempt(0, Payload { user: Some(5 + turn % users), ..HOG }).unwrap();
+        for _ in 0..4 {
+            pool.now_ms += 500;
+            pool.sync_all();
+        }
+        pool.clear_audits(0);
+    }
+    (0..2).for_each(|_| pool.sync_all());
+    pool
+}
+
+#[test]
+fn a_long_audit_gives_way_to_another_user_though_long_sessions_are_all_the_traffic_so_far() {
+    for (own_s, busy) in [(0, 0), (0, 1), (8, 0), (8, 1)] {
+        let mut pool = used_to_long_sessions(1);
+        let serial = pool.attempt(0, HOG).unwrap().serial;
+        let stalled = std::iter::from_fn(|| pool.gateways[0].poll_audit()).count();
+        serve(&mut pool, own_s, Payload { rows: 1, ..HOG });
+        let mut served = 0;
+        for _ in 0..1_000 {
+            pool.now_ms += 10;
+            if let Ok(attempt) = pool.attempt(busy, OTHER) {
+                let is_audited = pool.gateways[busy].is_audited(pool.now_ms, attempt.serial);
+                assert!(is_audited, "another user's answer is unverified");
+                served += 1;
+            }
+            let stands = pool.gateways[0].is_audited(pool.now_ms, serial);
+            assert!(served <= 150 || !stands, "promise 2 counts on it");
+            pool.clear_audits(busy);
+            pool.sync_all();
+        }
+        assert!(stalled == 1 && served > 800, "{stalled} {served}");
+    }
+}
+
+#[test]
+fn one_user_s_long_audits_do_not_pile_up_whether_or_not_others_wait() {
+    for (others, most) in [(0, 64), (20, 4)] {
+        let (mut pool, mut stalled) = (used_to_long_sessions(1), 0);
+        for turn in 0..400 {
+            pool.now_ms += 250;
+            pool.sync_all();
+            if others == 0 || turn % 4 == 0 {
+                _ = pool.attempt(0, HOG);
+            }
+            stalled += std::iter::from_fn(|| pool.gateways[0].poll_audit()).count();
+            for it in (0..others).filter_map(|_| pool.attempt(1, OTHER).ok()).collect::<Vec<_>>() {
+                assert!(pool.gateways[1].is_audited(pool.now_ms, it.serial));
+            }
+            pool.clear_audits(1);
+        }
+        assert!((1..=most).contains(&stalled), "{stalled}");
+    }
+}
+
+#[test]
+fn a_long_session_of_a_usual_length_does_not_give_way_to_its_own_user() {
+    let mut pool = used_to_long_sessions(1);
+    let serial = pool.attempt(0, HOG).unwrap().serial;
+    pool.gateways[0].poll_audit();
+    serve(&mut pool, 8, Payload { rows: 1, ..HOG });
+    assert!(pool.gateways[0].is_audited(pool.now_ms, serial));
+}
+
+#[test]
+fn a_length_that_most_users_send_is_only_sampled() {
+    let mut pool = used_to_long_sessions(3);
+    let drawn = (0..200).filter(|_| !pool.smooth_attempt(HOG).1.is_empty()).count();
+    assert!(drawn < 60, "{drawn}");
 }
 
 #[test]

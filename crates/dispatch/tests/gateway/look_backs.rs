@@ -60,7 +60,8 @@ fn look_backs_on_the_whole_pool_fill_a_bounded_queue_and_cost_no_request_its_aud
 #[test]
 fn volunteers_are_told_to_drop_only_hops_that_no_audit_can_ask_for() {
     let (mut pool, mut began_ms) = (Pool::new(8, 8, 1), Vec::new());
-    let stalled = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    let given_up = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    pool.gateways[0].abandon(&given_up);
     for _ in 0..1_000 {
         pool.now_ms += 500;
         pool.sync_all();
@@ -71,10 +72,33 @@ fn volunteers_are_told_to_drop_only_hops_that_no_audit_can_ask_for() {
     let needed_ms = gateway.start(pool.now_ms, &mut { REAL }, &[]).unwrap().needed_ms;
     let oldest_ms = began_ms[gateway.forgotten_below() as usize];
     assert!((oldest_ms - 6_000..=oldest_ms).contains(&needed_ms), "{needed_ms} {oldest_ms}");
-    // Its volunteers have begun too few hops to have pushed it out, but have been told to drop it.
+}
+
+/// Sends so many requests beside one whose step is slow, and gives whether that one is then audited.
+fn is_audited_after(pipelines: u32, others: usize) -> bool {
+    let mut pool = Pool::new(pipelines, 8, 1);
+    let slow = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    for _ in 0..others {
+        pool.now_ms += 100;
+        pool.sync_all();
+        pool.smooth_attempt(REAL);
+    }
+    let gateway = &mut pool.gateways[0];
+    assert_eq!(gateway.start(pool.now_ms, &mut { REAL }, &[]).unwrap().needed_ms, 0);
     let (serial, _) =
-        gateway.end(pool.now_ms, &stalled, hearthmesh_dispatch::Ending::Complete).unwrap();
-    assert!(!gateway.is_audited(pool.now_ms, serial));
+        gateway.end(pool.now_ms, &slow, hearthmesh_dispatch::Ending::Complete).unwrap();
+    gateway.is_audited(pool.now_ms, serial)
+}
+
+#[test]
+fn nobody_is_told_to_drop_the_hops_of_an_attempt_that_is_still_out() {
+    assert!(is_audited_after(8, 1_000));
+}
+
+#[test]
+#[should_panic(expected = "it is unverified")]
+fn known_issue_a_step_that_hundreds_of_attempts_overtake_outlives_its_session_s_hops() {
+    assert!(is_audited_after(1, 450), "it is unverified");
 }
 
 /// One chunk can take a large model minutes.

@@ -6,7 +6,9 @@ use hearthmesh_dispatch::{
     Action, Conclusion, Ending, Event, Payload, Session, SessionError, Steps,
 };
 use hearthmesh_judge::UNSETTLED_MAX;
-use hearthmesh_protocol::{Cause, RequestId, Route, STEP_ROWS_MAX, StageSet, Standing};
+use hearthmesh_protocol::{
+    Cause, RequestId, Route, STEP_ROWS_MAX, StageSet, Standing, VolunteerId,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::pool::{CANARY, Pool, REAL, seat, stage};
@@ -432,6 +434,27 @@ fn a_probation_that_is_spent_on_long_streams_starves_nobody() {
     assert!(served >= 20, "{served} of a due of 30");
 }
 
+/// As in `scenarios/streams-at-peak.toml`, but first tokens take 1 s. No stream ends meanwhile.
+#[test]
+fn beside_long_streams_a_volunteer_has_its_share_again_soon_after_a_crash() {
+    let (mut pool, victim) = (Pool::new(5, 1, 22), seat(6, 0));
+    (0..40).for_each(|id| pool.gateways[0].handle_sessions_max(VolunteerId(id), Some(1_000)));
+    (0..2).for_each(|_| pool.gateways[0].handle_desertion(0, victim));
+    pool.now_ms += 8_000;
+    let (mut starting, mut served) = (VecDeque::new(), 0);
+    for turn in 0..300 {
+        pool.now_ms += 80;
+        pool.sync_all();
+        let user = User::new(&mut pool, 4, 1_000);
+        served += u32::from(turn >= 50 && user.attempts[&user.current()].route.contains(&victim));
+        starting.push_back(user);
+        if starting.len() > 12 {
+            starting.pop_front().unwrap().steps(&mut pool, 1);
+        }
+    }
+    assert!(served >= 40, "{served} of a due of 50");
+}
+
 #[test]
 fn an_attempt_that_was_replaced_waits_for_room_however_long_settlement_is_held_up() {
     let mut pool = roomy_pool();
@@ -547,6 +570,31 @@ fn a_claim_to_be_slow_in_exact_is_no_licence_to_drip() {
         pool.clear_audits(0);
     }
     assert!(met > 0);
+}
+
+#[test]
+fn a_pool_that_has_slowed_down_and_does_not_say_so_is_soon_probed_only_seldom() {
+    let mut pool = Pool::new(3, 1, 1);
+    let mut attempts_for = |requests, halves_s| {
+        let one = |_| {
+            let mut user = User::new(&mut pool, 4, 1);
+            let first = user.current();
+            for _ in 0..halves_s {
+                pool.now_ms += 500;
+                pool.sync_all();
+                user.tell(&mut pool, Event::Tick);
+            }
+            user.bring_back(&mut pool, first);
+            assert_eq!(user.result, Some(Ok(())));
+            pool.clear_audits(0);
+            pool.sync_all();
+            user.attempts.len()
+        };
+        (0..requests).map(one).sum::<usize>()
+    };
+    assert_eq!(attempts_for(50, 0), 50);
+    assert!(attempts_for(300, 12) <= 300 + 256 + 20);
+    assert!((401..=426).contains(&attempts_for(400, 12)));
 }
 
 #[test]

@@ -171,7 +171,7 @@ async fn report_progress(
             marks,
             pace_ms: 250,
             wants_lease: true,
-            lacks_room: false,
+            waiting: Default::default(),
         };
         let (settled, _): (Settled, u16) = feeder.call(&ToVerifier::Progress(progress)).await;
         let (took, bytes) = (began.elapsed(), encode(&settled.roster).len());

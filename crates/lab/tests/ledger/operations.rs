@@ -76,7 +76,7 @@ fn a_gateway_that_reaches_only_a_follower_gets_its_lease_and_saves_verdicts() {
         marks: Marks::default(),
         pace_ms: 250,
         wants_lease: true,
-        lacks_room: false,
+        waiting: Default::default(),
     };
     // On a busy machine an election may get in between.
     wait_for(|| {

@@ -176,7 +176,7 @@ impl Thief {
             marks: Marks::default(),
             pace_ms: 250,
             wants_lease: true,
-            lacks_room: false,
+            waiting: Default::default(),
         };
         let (settled, _): (Settled, u16) = self.call_ledger(&ToVerifier::Progress(ask)).unwrap();
         let RosterUpdate::Whole(roster) = settled.roster else { panic!("it asked for all") };
