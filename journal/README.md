@@ -102,6 +102,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [slowest-requests](slowest-requests.md) | How soon a frozen volunteer is given up, and why a lost gateway still holds up a small pool. |
 | [overload](overload.md) | Requests begin a few at a time, refusals are rationed, and a pool that is slow as a whole is waited for. |
 | [sharing-a-thread](sharing-a-thread.md) | Each connection's time is charged to its user or to the public, so a flood slows only its sender. |
+| [all-attacks-together](all-attacks-together.md) | Ten minutes of every attack of one party cost another user 1 request in 6,000, and most of them where caches were few. |
 | [one-admission](one-admission.md) | One queue for connections and one for users' requests replace seven limits. Cache rows are booked before a request starts, and its choices take turns. |
 | [http-libraries](http-libraries.md) | Metrics and write timeouts come from libraries. axum's server with tower's limits, utoipa and mimalloc were built, measured and not kept. |
 | [http-path](http-path.md) | A JSON tensor's numbers are read by hand, and tokens carry their own rights. |

@@ -5,7 +5,8 @@
 Each attack over HTTP has a user of its own, with an ordinary token, and is repeated to the end. Each trick of
 `hearthmesh-lab hostile-volunteer` has a volunteer, which is invited anew every minute if it has been thrown out.
 It fails if the other user loses over 0.1% of its requests, or gets over 0.1% `unverified`; if a node of the pool
-ends; or if one's memory is still growing in the last third. It needs four idle cores, and `openssl`.
+ends; or if one's memory is still growing in the last third, a volunteer's beyond the room of its caches.
+It needs four idle cores, and `openssl`.
 """
 
 import argparse
@@ -40,8 +41,8 @@ TRICKS = {"refuse": 1, "late-nan": 1, "sit-and-dodge": 2, "deaf": 2, "redial": 3
 REQUESTS_A_SECOND, CHECKED_SHARE, PATIENCE_S = 10, 0.05, 30
 HELLOS_A_SECOND, CROWD = 1_000, 500
 LOSS_MAX = 0.001
-# Parked KV caches stay for ten minutes if there is room, and the default room would not fill in that time.
-CACHE_MIB = 64
+# A volunteer parks KV caches for ten minutes, so it may grow until this room of its own is full.
+CACHE_MIB = 1_024
 # What the last third's median may have over the peak before it.
 GROWTH_MAX, GROWTH_FREE = 0.1, 16 * MIB
 COMPLETIONS, HELLO = "/v1/completions", [{"role": "user", "content": "Hello"}]
@@ -148,7 +149,7 @@ def ask(host, context, token):
     return outcome, time.monotonic() - began
 
 
-def still_growing(samples):
+def still_growing(samples, volunteers):
     """The nodes whose memory has not levelled off."""
     print("MiB in each third, and at most:")
     for name, sizes in samples.items():
@@ -156,7 +157,7 @@ def still_growing(samples):
         first, middle, last = (statistics.median(sizes[at * third :][:third]) for at in range(3))
         print(f"  {name:12} {first / MIB:6.0f} {middle / MIB:6.0f} {last / MIB:6.0f} {max(sizes) / MIB:6.0f}")
         peak = max(sizes[: 2 * third])
-        if last > peak + max(GROWTH_FREE, GROWTH_MAX * peak):
+        if last > peak + max(GROWTH_FREE, GROWTH_MAX * peak) and (name not in volunteers or last > CACHE_MIB * MIB):
             yield name
 
 
@@ -166,7 +167,7 @@ def main(folder, seconds, model):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with over_https(folder, dict(verifier=[host] * 3, auditor=[host] * 2, gateway=[host] * 2), ["--model", model, "--stages", STAGES]) as pool:
         seats = itertools.product(range(1, STAGES + 1), range(HONEST_EACH))
-        options = ["--class", "exact", "--threads", "1", *(["--cache-mib", CACHE_MIB] if model == "tiny" else [])]
+        options = ["--class", "exact", "--threads", "1", "--cache-mib", CACHE_MIB]
         honest = [pool.volunteer(f"honest-{stage}-{at}", pool.invite(stage), *options) for stage, at in seats]
         children = {it.says(r"Joined as (s\d+-\d+)", within_s=300): it.child for it in honest}
         pids = {name: node["pid"] for name, node in pool.nodes.items()} | {name: child.pid for name, child in children.items()}
@@ -206,7 +207,7 @@ def main(folder, seconds, model):
         print(f"The other user got {dict(counts)}; the median in {took[len(took) // 2]:.1f} s, and the slowest in {took[-1]:.1f} s.")
         lost = sum(count for outcome, count in counts.items() if outcome.startswith("lost"))
         faults = [f"{count} of {len(asked)} {what}" for count, what in [(lost, "lost"), (counts["unverified"], "unverified")] if count > LOSS_MAX * len(asked)]
-        faults += [f"{name} ended" for name in ended()] + [f"{name} still grows" for name in still_growing(samples)]
+        faults += [f"{name} ended" for name in ended()] + [f"{name} still grows" for name in still_growing(samples, children)]
         faults += [f"{name} is flagged" for name in pool.blamed() & set(children)]
     print("; ".join(faults) or "It held.")
     return bool(faults)

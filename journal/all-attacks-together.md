@@ -1,0 +1,17 @@
+# All attacks of one party, together
+
+`cd tests && python -m manual.all_attacks FOLDER` runs the attacks of bugs 46 to 52, 54 to 58 and 61's strangers for ten minutes, on the tiny model with 16 honest volunteers.
+Eight users, eight volunteers and two strangers attack at once. Another user sends 10 requests a second, each on a new TLS connection.
+
+Each run had four cores, which a compiler also used, so none had processors to spare. No process ended in any of them, and no answer was `unverified`.
+
+| programs | for | volunteers' caches | lost | memory |
+| --- | --- | --- | --- | --- |
+| `32fa79f` | 600 s | 1,024 MiB, the default | 1 of 6,000 | The gateway's medians by thirds were 394, 550 and 580 MiB. Some volunteers still grew, up to 332 MiB. |
+| with [probes](bug-61-volunteers.md) | 120 s | the default | 0 of 1,200 | too short to tell |
+| with probes | 600 s | 64 MiB | **3,944 of 6,000** | The gateway's were 251, 452 and 496 MiB. Volunteers levelled off under 83 MiB. |
+
+A volunteer parks caches for ten minutes while it has room, so the script now lets it grow until that room is full. It also compares the last third with the earlier peak, and not with the middle third's median, by which one auditor had failed the first run (103 to 124 MiB).
+
+**The third run is not explained.** Honest volunteers had up to 8 sessions each, and eight users kept long ones open, so the pool had no room. But each hostile volunteer claims 1,024 sessions,
+and a gateway adds such claims up when it gives users their shares. With one at every stage, that may have let the attackers take more than their shares. It has not been run without them, nor on the older programs.
