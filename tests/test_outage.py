@@ -167,6 +167,18 @@ def test_a_gateway_that_gives_up_on_the_leader_s_answers_costs_another_no_audit(
         assert labels.count("audited") == len(labels)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 360: a running gateway has its roster from the ledger alone")
+def test_a_volunteer_that_joined_just_before_an_outage_gets_work_from_every_gateway(tmp_path):
+    with Pool.up(tmp_path, "[pool]\nstages = 2\npipelines = 1\nspares = 0\nverifiers = 1\ngateways = 2\nauditors = 1\n") as pool:
+        # The pause stands for the quarter of a second between two of its calls for the roster.
+        pool.signal("gateway:1", signal.SIGSTOP)
+        name = pool.volunteer("newcomer", pool.invite(2), "--class", "exact").says(r"Joined as (s2-\d+)")
+        pool.kill("verifier:0")
+        pool.signal("gateway:1", signal.SIGCONT)
+        for gateway in pool.gateways:
+            eventually(lambda: name in gateway.answer()["route"].split(","), f"{gateway.url} gives it work", 10)
+
+
 def test_an_auditor_that_answers_pings_and_ends_no_audit_loses_its_work_to_another(tmp_path):
     with Pool.up(tmp_path, TINY + "pipelines = 1\nauditors = 2\n") as pool:
         pool.kill("auditor:1")

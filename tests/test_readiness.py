@@ -3,7 +3,6 @@
 import signal
 import time
 
-import pytest
 from common import fetch
 from pool import Pool, small
 
@@ -19,7 +18,6 @@ def test_a_follower_of_a_leader_without_a_majority_is_not_ready(tmp_path):
             time.sleep(0.25)
 
 
-@pytest.mark.xfail(reason="bug 351: an auditor counts as ready until a ping fails")
 def test_a_gateway_that_wakes_to_no_auditor_calls_no_answer_audited(tmp_path):
     with Pool.up(tmp_path, small(1)) as pool:
         pool.await_audits()

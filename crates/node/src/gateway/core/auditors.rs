@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::client::Client;
@@ -23,6 +23,8 @@ use crate::{Trusted, operator::Role};
 /// Together, well within the 2 s in which results have to be marked.
 const PING_EVERY: Duration = Duration::from_millis(400);
 const PING_TIMEOUT: Duration = Duration::from_millis(1_100);
+/// An answer to a ping counts for so long from the ping, so that a gateway that was paused believes none.
+const PING_LEASE: Duration = Duration::from_millis(1_900);
 /// An auditor that failed an audit is left alone for this long, though it answers pings.
 const REST: Duration = Duration::from_secs(1);
 /// An auditor that ends no call at all for so long, while it has a due audit, is taken to hang, though it
@@ -49,6 +51,8 @@ pub(super) struct Auditors {
     /// Each with the stages that it is ready for. That has one receiver for each call that it has under
     /// way, and one for its watcher.
     all: Vec<(Client, watch::Sender<StageSet>)>,
+    /// Until when each auditor's last answer to a ping counts.
+    leases: Mutex<Vec<Instant>>,
     latest: Mutex<Vec<Latest>>,
     /// When each auditor's calls that are under way were made.
     open: Mutex<Vec<BTreeSet<Instant>>>,
@@ -68,6 +72,7 @@ impl Auditors {
         let row_time = SLOW_ROWS_PER_ROW * node.model.slow_row_time()
             + SHOWING_A_VALUE * node.pool.width as u32;
         Self {
+            leases: vec![Instant::now(); all.len()].into(),
             open: vec![BTreeSet::new(); all.len()].into(),
             all: all.map(|it| (it, Default::default())).collect(),
             latest,
@@ -84,7 +89,11 @@ impl Auditors {
 
     /// How many are ready for the stage that has the fewest.
     pub(super) fn ready(&self) -> usize {
-        let holders = |stage| self.all.iter().filter(|it| it.1.borrow().contains(stage)).count();
+        let (leases, now) = (self.leases.lock(), Instant::now());
+        let holders = |stage| {
+            let all = self.all.iter().zip(leases.iter());
+            all.filter(|(it, until)| now < **until && it.1.borrow().contains(stage)).count()
+        };
         Stage::all(self.stages).map(holders).min().unwrap_or(0)
     }
 
@@ -102,16 +111,21 @@ impl Auditors {
                     }
                     probed = Instant::now();
                 }
+                let sent = Instant::now();
                 let pong = client.call(encode(&ToAuditor::Ping), PING_TIMEOUT).await;
                 let held = pong.and_then(|pong| decode(&pong).ok()).unwrap_or(StageSet::NONE);
+                let had_lapsed = !held.is_empty()
+                    && std::mem::replace(&mut self.leases.lock()[index], sent + PING_LEASE)
+                        <= Instant::now();
                 let has_failed = failed.has_changed().is_ok_and(|it| it);
-                if has_failed || held != *ready.borrow() {
+                if has_failed || had_lapsed || held != *ready.borrow() {
                     ready.send_replace(if has_failed { StageSet::NONE } else { held });
                     let stages = failed.borrow_and_update().iter().count();
                     tracing::info!(auditor = index, stages, "an auditor's state changed");
                     on_change();
                 }
-                sleep(if has_failed { REST } else { PING_EVERY }).await;
+                sleep_until(if has_failed { Instant::now() + REST } else { sent + PING_EVERY })
+                    .await;
             }
         };
         join_all((0..self.all.len()).map(watch_one)).await;

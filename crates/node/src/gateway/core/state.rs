@@ -128,6 +128,7 @@ impl Core {
     ) -> (T, Vec<Work>) {
         let (mut state, now_ms, mut audits) = (self.lock(), self.now_ms(), Vec::new());
         let batch_was_due = state.dispatcher.next_batch_ms();
+        state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
         let result = change(&mut state, now_ms);
         let State { dispatcher, records, .. } = &mut *state;
         while let Some(order) = dispatcher.poll_audit() {
@@ -161,18 +162,15 @@ impl Core {
             self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
                 counters.hops_recomputed +=
                     findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
-                dispatcher.handle_auditors(now_ms, self.auditors.suffice());
                 records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
             });
         })
     }
 
-    /// Tells the dispatcher whether any auditor is ready, for ever.
+    /// Starts what waits for an auditor whenever one is ready, for ever.
     pub(super) async fn watch_auditors(self: &Arc<Self>) {
         let on_change = || {
-            self.decide(|state, now_ms| {
-                state.dispatcher.handle_auditors(now_ms, self.auditors.suffice())
-            });
+            self.decide(|_, _| {});
             self.room.notify_waiters();
         };
         if self.node.pool.verification {
