@@ -13,5 +13,4 @@ Each run had four cores, which a compiler also used, so none had processors to s
 
 A volunteer parks caches for ten minutes while it has room, so the script now lets it grow until that room is full. It also compares the last third with the earlier peak, and not with the middle third's median, by which one auditor had failed the first run (103 to 124 MiB).
 
-**The third run is not explained.** Honest volunteers had up to 8 sessions each, and eight users kept long ones open, so the pool had no room. But each hostile volunteer claims 1,024 sessions,
-and a gateway adds such claims up when it gives users their shares. With one at every stage, that may have let the attackers take more than their shares. It has not been run without them, nor on the older programs.
+The third run is [bug 333](bug-333-claimed-caches.md).

@@ -331,3 +331,13 @@ fn known_issue_one_that_is_separated_from_half_a_stage_is_starved_by_the_other_h
     let shares = [2, 4, 8].map(share_between_a_separation_and_refusers);
     assert!(shares.iter().all(|share| *share >= 0.5), "it is starved: {shares:?}");
 }
+
+#[test]
+#[should_panic(expected = "users' shares grow")]
+fn known_issue_one_volunteer_at_each_stage_can_inflate_the_caches_that_users_share() {
+    let gateway = &mut Pool::new(3, 1, 18).gateways[0];
+    (0..24).for_each(|id| gateway.handle_sessions_max(VolunteerId(id), Some(16)));
+    let honest = gateway.volunteers().sessions_max();
+    (1..=8).for_each(|stage| gateway.handle_sessions_max(seat(stage, 0), Some(1_024)));
+    assert!(gateway.volunteers().sessions_max() <= 2 * honest, "users' shares grow");
+}
