@@ -28,8 +28,21 @@ just then, probably because neighbours could keep no hops. Taints were also lost
 
 ## After the fixes
 
-The runs are those of [the list](../docs/promise-list.md#latest-results), made independently, on four cores each that other work kept busy. Fixes went on landing meanwhile, so they span several commits.
+These runs were made independently, on four cores each that other work kept busy. Fixes went on landing meanwhile, so they span several commits.
 No run showed a wrong answer from an honest route, a lost verdict or revocation, a taint that was taken back, or a flag on anybody honest.
+
+| run | commit | `python tests/promises/record.py` | requests | faults |
+| --- | --- | --- | --- | --- |
+| 1 | d8116b2 | `--seed 201 --duration 300` | 8,990 | 50 |
+| 2 | d8116b2 | `--seed 202 --duration 300 --model stand-in --rarer 20.0` | 19,643 | 46 |
+| 3 | a7927b9 | `--seed 203 --duration 300 --rate 8.0 --pace 4.0` | 3,756 | 240 |
+| 4 | a7927b9 | `--seed 204 --duration 200 --model smol --rate 1.0` | 316 | 31 |
+| 5 | a7927b9 | `--seed 205 --duration 300 --model stand-in --rate 40.0 --rarer 5.0 --pace 4.0` | 13,068 | 240 |
+| 6 | ddb384e | `--seed 206 --duration 300 --rate 10.0 --rarer 20.0` | 4,796 | 47 |
+| 7 | 20482a7 with 368dd2f | `--seed 207 --duration 0 --model stand-in --faults disks,keys,floods --rate 40.0 --rarer 5.0` | 10,939 | 45 |
+| 8 | 20482a7 with 368dd2f | `--seed 208 --duration 300 --rate 8.0 --rarer 5.0 --pace 4.0` | 3,595 | 220 |
+| 9 | 93f0432 | `--seed 205 --duration 300 --model stand-in --rate 40.0 --rarer 5.0 --pace 4.0` | 13,071 | 241 |
+| 10 | 93f0432 | `--seed 209 --duration 130 --rate 8.0 --rarer 20.0 --pace 4.0` | 1,691 | 103 |
 
 | what broke | runs | cause |
 | --- | --- | --- |
@@ -46,4 +59,33 @@ No run showed a wrong answer from an honest route, a lost verdict or revocation,
 
 The restore now follows the runbook's step 4: a reader's pin has to pass before the gateways start. Each of the 49 checks found its planted error in run 6.
 
-**Never met yet:** a stopped cheater's wrong answer.
+Of six more runs at 021441d, five held, and one showed [bug 270](bug-270-late-receipts-after-a-damaged-disk.md).
+
+## The wider record
+
+`--more` and `--cheaters` added users' and the operator's errands, stock volunteers that come and go, hostile ones, guesses, many displaced answers, and pairs that withhold or split a push.
+The runs are those of [the list](../docs/promise-list.md#latest-results), made independently on four cores, which builds shared for some of them.
+None showed a wrong answer from an honest route, a lost verdict or revocation, a taint that was taken back, or a flag on anybody honest. Each of the new checks found the error that `--plant` put into the record of seed 407.
+
+| what broke | seed | cause |
+| --- | --- | --- |
+| A verifier was ready without a majority. | 403 | [350](bug-350-ready-without-a-majority.md), since fixed |
+| A gateway that was started on a hung disk kept its port closed. | 406 | [270](bug-270-late-receipts-after-a-damaged-disk.md), since fixed. The same command then held. |
+| A gateway that woke from a pause said `audited` with no auditor. | 409 | [351](bug-351-audited-after-a-pause.md), since fixed |
+| A withholding pair's stop was not published. | 409 | 130, since fixed. It was published in seed 410. |
+| A stopped pair's wrong answer ended `unverified`, and not `tainted`. It was only 71 hops old, but its gateway had come back with an old disk since. | 410 | Known issue 8 |
+
+**Overload.** Seed 201 was run again at 20 requests a second. The cores were 5% idle, up to 1,000 requests were open, and six checks failed. They are unchanged.
+
+- 58 answers took over 120 s. The 27 streams among them were still getting tokens. No promise sets a time for a whole answer.
+- 19 streams were silent for 26 to 61 s. All fell silent when a whole stage was killed, and hundreds of sessions replayed at once. F6 counts steps, and a replay's steps give no token, so a client cannot tell whether it held. By reading, it does, and 12 attempts bound the silence.
+- 31 requests got a 429 after 25 s. The pool had no room, so F7 does not cover them. A gateway with a hung disk ended 1 of 32 requests in time, and its peer 2 of 29.
+- 8 answers said `audited` 2.5 to 3.2 s after an outage began. Two had ended before it and waited for a check, and their receipts stayed `audited`. Six were handed over after their gateway had stalled for 2 s.
+  **By the letter those six break O3** ([bug 352](bug-352-late-labels-under-overload.md)).
+
+**Changed after a first failure,** both in the new parts, after seed 403:
+
+- The hostile volunteers know of no rewinds, so with guesses they spoil steps. In such runs they count as cheaters.
+- A volunteer cannot say that its work is done if a gateway dies while it leaves.
+
+One run, of seed 405, was lost to an error of the recorder's own.
