@@ -7,7 +7,7 @@
 **Fix.** The *keepers* are the other gateways, the ledger, and each auditor and verifier by itself, in a file of its own that needs no majority. A taint or a later route is shown only once it is synced, and a keeper has saved it, or trying has failed for up to 2 s.
 It goes on being offered to all of them, and the pin beside the gateway's key holds up to 1,024 pieces that the ledger lacks. A verdict's taint is written to the answer's own row as it is first shown.
 After a start the book and each keeper give each other what they lack. If the pin cannot say who has it all, a gateway that has lost its disk waits for every keeper. Other gateways keep the whole retention window, and the rest up to 524,288 entries.
-An auditor's or a verifier's copies are masked with the gateways' secret, so that it cannot make one up.
+An auditor's or a verifier's copies bear a MAC from the gateways' secret, so that it cannot make one up.
 
 **Test.** `test_a_taint_from_an_outage_outlives_every_disk_in_turn` and `test_a_taint_outlives_its_disk_in_any_one_other_place` in `tests/test_gateway_disks.py`; `a_lost_disk_takes_back_no_taint_and_forgets_no_replacement_that_any_keeper_has` and `news_that_only_the_disk_has_is_sent_again_after_a_start` in `crates/node/src/gateway/answers/tests.rs`; `the_ledger_keeps_the_updates_of_a_whole_window_once_each`.
 
@@ -17,3 +17,4 @@ An auditor's or a verifier's copies are masked with the gateways' secret, so tha
 The last case of `test_a_taint_outlives_its_disk_in_any_one_other_place` shows it. Only hiding such a taint from its user could close that.
 
 **Checked independently.** A start with a date that was ahead threw the copies away ([bug 213](bug-213-wrong-date-at-a-start.md)).
+The keepers were attacked by reading, which found bugs [381](bug-381-one-keeper-held-up-and-filled-the-others.md) and [383](bug-383-a-keeper-took-the-last-of-a-full-disk.md), and with `python tests/promises/labels.py SEED SECONDS`, under which no label went back.

@@ -14,3 +14,5 @@
 `bad_news_that_was_shown_while_the_disk_hung_is_not_vouched_against_after_a_kill` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** A kill during such a save counts as a lost disk. With all disks hung and any keeper away, a new taint reads as 503. A gateway that restarts and reaches fewer than two other trusted nodes serves, but refuses look-ups of earlier answers.
+
+**Checked independently.** By reading, and with `tests/promises/labels.py`. A failed write could leave the pin level: bug [382](bug-382-a-pin-that-was-not-far-enough-ahead.md).

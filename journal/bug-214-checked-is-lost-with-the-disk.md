@@ -9,3 +9,5 @@
 **Test.** `test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk` in `tests/test_gateway_disks.py`; `what_was_shown_outlives_disk_and_pin_at_any_one_keeper_and_nothing_less_is_said_meanwhile` and `no_other_node_can_make_an_answer_checked` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** The first look at a passed check waits for one more sync and a copy. A gateway that has a new key *and* has lost its disk believes no copy from before, since a thief could have made it.
+
+**Checked independently.** No kill, cut or disk in `tests/promises/labels.py` took `checked` back. A stolen gateway could get round the MAC: bug [380](bug-380-a-stolen-gateways-copies-raised-labels.md).

@@ -12,3 +12,5 @@ After a start, or once it has taken a peer's roster, it asks the ledger for the 
 **Cost.** The roster, the book and gateways' questions have changed. Each start of a gateway fetches the whole roster.
 
 **What a thief can still do.** Lie about the rest of the roster until the ledger is back, and have any one answer called `tainted`. Neither names anybody as flagged.
+
+**Checked independently.** By reading. No way was found to plant a flag, but a thief could raise a label: bug [380](bug-380-a-stolen-gateways-copies-raised-labels.md).

@@ -10,3 +10,5 @@ The date in a stop only tells it from the next, so one with a lower date, as aft
 **Test.** `after_a_restart_a_stop_is_against_just_the_answers_before_it_whatever_the_dates` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** The book's format has changed. An answer that began after a stop, but before its gateway heard of that, turns `unverified` in a restart.
+
+**Checked independently.** By reading; nothing was found. Its test is stricter than the one that showed the bug.

@@ -22,3 +22,5 @@
 The same seed was recorded again with the fix, and all checks held.
 
 **Cost.** The pin can grow to some 100 kB, and its format has changed. While a gateway reads its weights, a call to it waits and is no longer refused. It cannot take its port before it has read its key and the pool file.
+
+**Checked independently.** Both tests on real processes fail on the programs of 32fa79f, each with its own symptom. A keeper that never came kept the pin empty: bug [385](bug-385-a-keeper-that-never-came.md).

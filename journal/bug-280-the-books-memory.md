@@ -7,3 +7,5 @@
 **Test.** `news_that_a_disk_never_takes_fills_no_memory_and_comes_back_from_the_keepers` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** After so long a fault, that start's and all earlier `audited` answers turn `unverified` as they leave memory.
+
+**Checked independently.** By reading; nothing was found.

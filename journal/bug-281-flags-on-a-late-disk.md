@@ -5,3 +5,5 @@
 **Fix.** Every read and every save first loads the flags, until that has worked.
 
 **Test.** `flags_on_a_disk_that_was_away_at_the_start_count_once_it_is_back` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Checked independently.** By reading; nothing was found.

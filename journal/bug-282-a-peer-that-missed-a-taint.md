@@ -5,3 +5,5 @@
 **Fix.** The pin also holds the news that any other gateway lacks, or says that it cannot. Then the peers are not enough.
 
 **Test.** `a_peer_that_missed_a_taint_does_not_stand_in_for_the_ledger` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Checked independently.** By reading, which found bug [384](bug-384-a-peer-with-a-lost-disk-stood-in-for-the-ledger.md).

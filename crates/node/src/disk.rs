@@ -66,8 +66,9 @@ pub fn replace(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
         (std::path::absolute(path)?.with_file_name(""), path.with_added_extension("partial"));
     fs::create_dir_all(&dir)?;
     let mut file = File::create(&partial)?;
-    parts.iter().try_for_each(|part| file.write_all(part))?;
-    file.sync_data()?;
+    let written = parts.iter().try_for_each(|part| file.write_all(part));
+    // It would keep the last of a full disk's room.
+    written.and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(&partial))?;
     fs::rename(partial, path)?;
     File::open(dir)?.sync_all()
 }

@@ -38,7 +38,8 @@ impl Keeper {
         let (calls, called) = mpsc::sync_channel::<Call>(CALLS_WAITING_MAX);
         let (path, mut open) = (dir.join("answer-updates"), None);
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
-            for (call, reply) in called {
+            // Those who have stopped waiting call again.
+            for (call, reply) in called.iter().filter(|(_, reply)| !reply.is_closed()) {
                 open = open.take().or_else(|| Copies::read(path.clone()).ok());
                 if let Some(Ok(page)) = open.as_mut().map(|it| it.handle(call)) {
                     _ = reply.send(page);
@@ -81,7 +82,9 @@ impl Copies {
         };
         let count = self.kept.iter().len();
         if !self.path.exists() || self.lines > 2 * count + AnswerUpdates::PAGE {
-            disk::replace(&self.path, &[text_of(self.kept.iter()).as_bytes()])?;
+            // With no room for a second file it adds to the first, and tries again as much later.
+            disk::replace(&self.path, &[text_of(self.kept.iter()).as_bytes()])
+                .or_else(|_| disk::sync_name(&self.path))?;
             self.lines = count;
         }
         let mut file = File::options().append(true).open(&self.path)?;
@@ -119,5 +122,21 @@ mod tests {
         start().handle(keep(2, 1)).unwrap();
         assert_eq!(start().handle(ToKeeper::Page((0, 0))).unwrap(), taints);
         assert!(fs::metadata(&path).unwrap().len() < 1_000);
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_compacted_takes_no_more_room_and_still_takes_copies() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, partial) = (dir.path().join("copies"), dir.path().join("copies.partial"));
+        let mut copies = Copies::read(path.clone()).unwrap();
+        let keep = |serial, times| {
+            let update = AnswerUpdate { answer: (serial, 7), ..Default::default() };
+            ToKeeper::Keep(vec![update; times], 0)
+        };
+        copies.handle(keep(1, 2 * AnswerUpdates::PAGE)).unwrap();
+        std::os::unix::fs::symlink("/dev/full", &partial).unwrap();
+        copies.handle(keep(2, 1)).unwrap();
+        assert!(!partial.is_symlink());
+        assert_eq!(Copies::read(path).unwrap().kept.iter().len(), 2);
     }
 }

@@ -95,6 +95,8 @@ pub struct AnswerUpdate {
     pub is_tainted: bool,
     /// If it was shown as `checked`.
     pub passed: Option<Box<PassedCheck>>,
+    /// At an auditor or a lone verifier the gateway's start is here, and a MAC has its place in `answer`.
+    pub incarnation: Option<u64>,
 }
 
 impl AnswerUpdate {

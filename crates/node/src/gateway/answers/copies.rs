@@ -7,11 +7,14 @@
 //! - News goes to every keeper, again and again until it is taken. The pin holds what the ledger lacks.
 //! - After a start or a loss, the book and each keeper give each other what they lack.
 //! - Until enough of them have, of an earlier answer nothing is said but a taint.
+//! - No keeper's word makes an answer better, and none is waited for while another has to wait.
 
 use std::{
     collections::BTreeMap,
+    ops::{Bound, RangeBounds},
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, encode};
@@ -21,7 +24,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Answer, AnswerBook, Key, SCAN_WAIT_MAX, Trust, WAIT_MAX};
+use super::{Answer, AnswerBook, Key, SCAN_WAIT_MAX, Trust, WAIT_MAX, database::Span};
 use crate::gateway::pin::Pinned;
 
 /// Rows in one message.
@@ -34,13 +37,14 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Rows, or the parts of them that are news.
 pub type News = Vec<(Key, Answer)>;
 
-/// As the ledger, the lone keepers and the pin hold it.
+/// As the ledger and the pin hold it.
 pub fn as_updates<'a>(news: impl IntoIterator<Item = &'a (Key, Answer)>) -> Vec<AnswerUpdate> {
     let update = |(key, it): &(Key, Answer)| AnswerUpdate {
         answer: *key,
         joined: it.later.clone(),
         is_tainted: it.trust == Trust::Tainted,
         passed: it.passed.clone(),
+        incarnation: None,
     };
     news.into_iter().map(update).collect()
 }
@@ -58,15 +62,23 @@ pub struct NewsPage {
 
 impl From<Vec<AnswerUpdate>> for NewsPage {
     fn from(updates: Vec<AnswerUpdate>) -> Self {
-        let next = updates.last().filter(|_| updates.len() >= AnswerUpdates::PAGE);
-        let next = next.map(|it| it.answer);
-        let news =
-            updates.into_iter().map(|AnswerUpdate { answer, joined, is_tainted, passed }| {
+        let next = next_after(&updates);
+        let news = updates.into_iter().map(
+            |AnswerUpdate { answer, joined, is_tainted, passed, .. }| {
                 let trust = if is_tainted { Trust::Tainted } else { Trust::Unsettled };
                 (answer, Answer { later: joined, trust, passed, ..Answer::default() })
-            });
+            },
+        );
         Self { news: news.collect(), next, is_informed: true }
     }
+}
+
+fn next_after(page: &[AnswerUpdate]) -> Option<Key> {
+    page.last().filter(|_| page.len() >= AnswerUpdates::PAGE).map(|it| it.answer)
+}
+
+fn span(after: Key, last: Option<Key>) -> Span {
+    (Bound::Excluded(after), last.map_or(Bound::Unbounded, Bound::Included))
 }
 
 /// How far a keeper's news has come back.
@@ -106,12 +118,19 @@ pub struct Copies {
     was_told: bool,
     /// The same, of each other gateway.
     were_peers_told: bool,
-    /// Held by the one exchange that may have more than a page in memory.
+    /// When it started, and how long the answers from before then last.
+    earlier: (Instant, Duration),
+    /// Held by the one exchange that has this book's news in memory, and never while a keeper is awaited.
     exchange: Mutex<()>,
 }
 
 impl Copies {
-    pub fn new(gateway: u16, (gateways, lone): (u16, u16), pinned: &Pinned) -> Self {
+    pub fn new(
+        gateway: u16,
+        (gateways, lone): (u16, u16),
+        pinned: &Pinned,
+        retention: Duration,
+    ) -> Self {
         let (was_told, were_peers_told) = (pinned.untold.is_some(), pinned.covers_peers);
         let keepers = vec![Keeper::default(); (gateways + lone).into()];
         let (state, exchange) = (watch::Sender::new(State { keepers, losses: 0 }), Mutex::new(()));
@@ -121,6 +140,7 @@ impl Copies {
             lone: gateways.into(),
             was_told,
             were_peers_told,
+            earlier: (Instant::now(), retention),
             exchange,
         }
     }
@@ -145,7 +165,9 @@ impl Copies {
             false => (&keepers[self.ledger..=self.ledger], self.was_told),
         };
         let has_heard_all = keepers.iter().all(|it| it.heard > Heard::Silent);
-        let is_known = (were_told || has_heard_all) && those.iter().all(|it| it.skipped == 0);
+        let has_expired = self.earlier.0.elapsed() > self.earlier.1;
+        let is_known =
+            (were_told || has_heard_all || has_expired) && those.iter().all(|it| it.skipped == 0);
         those.iter().map(|it| it.taken).min().filter(|_| is_known)
     }
 
@@ -211,14 +233,30 @@ impl AnswerBook {
         (pin.covers_peers, pin.untold) = (widest.is_some(), widest.or_else(|| untold(false)));
     }
 
-    /// Masks `news` for a lone keeper, or unmasks it. What that one changes or makes up is then about an
-    /// incarnation that never was.
-    pub fn toggle_mask(&self, news: &mut News) {
-        for piece in news {
-            let update = AnswerUpdate { answer: (piece.0.0, 0), ..as_updates([&*piece]).remove(0) };
-            let mac = blake3::keyed_hash(&self.mask_key, &encode(&update));
-            piece.0.1 ^= u64::from_le_bytes(mac.as_bytes().as_chunks().0[0]);
-        }
+    /// As a lone keeper holds it: each piece under its MAC, so that it is merged with no other.
+    pub fn for_lone_keeper(&self, news: &News) -> Vec<AnswerUpdate> {
+        let with_mac = |it: AnswerUpdate| AnswerUpdate {
+            answer: (it.answer.0, self.mac(&it)),
+            incarnation: Some(it.answer.1),
+            ..it
+        };
+        as_updates(news).into_iter().map(with_mac).collect()
+    }
+
+    /// A lone keeper's page, less what it has changed or made up.
+    pub fn read_lone_page(&self, updates: Vec<AnswerUpdate>) -> NewsPage {
+        let next = next_after(&updates);
+        let original = |it: AnswerUpdate| {
+            let (serial, mac) = it.answer;
+            let it = AnswerUpdate { answer: (serial, it.incarnation?), incarnation: None, ..it };
+            (self.mac(&it) == mac).then_some(it)
+        };
+        NewsPage { next, ..Vec::from_iter(updates.into_iter().filter_map(original)).into() }
+    }
+
+    fn mac(&self, update: &AnswerUpdate) -> u64 {
+        let mac = blake3::keyed_hash(&self.copies_key, &encode(update));
+        u64::from_le_bytes(mac.as_bytes().as_chunks().0[0])
     }
 
     /// How many there are, the ledger among them.
@@ -274,40 +312,57 @@ impl AnswerBook {
         loop {
             let is_due = |it: &State| it.keepers[keeper].heard < Heard::Informed;
             let losses = state.wait_for(is_due).await.map(|it| it.losses).ok();
-            let heard = self.exchange_news(&fetch).await.unwrap_or(Heard::Silent);
-            self.copies.state.send_modify(|state| {
-                let it = &mut state.keepers[keeper];
-                if Some(state.losses) == losses && heard > it.heard {
-                    it.heard = heard;
+            let note = |heard| {
+                self.copies.state.send_modify(|state| {
+                    let it = &mut state.keepers[keeper];
+                    if Some(state.losses) == losses && heard > it.heard {
+                        it.heard = heard;
+                    }
+                });
+            };
+            let mut exchange = pin!(self.exchange_news(&fetch));
+            let heard = match timeout(SCAN_WAIT_MAX, &mut exchange).await {
+                Ok(heard) => heard,
+                Err(_) => {
+                    // Until it has done, it counts as away.
+                    note(Heard::Silent);
+                    exchange.await
                 }
-            });
+            };
+            note(heard);
             if heard < Heard::Informed {
                 sleep(ASK_AGAIN_AFTER).await;
             }
         }
     }
 
-    /// What only one of the two has is spread again, so that every keeper comes to have it.
     async fn exchange_news<F: Future<Output = Option<NewsPage>>>(
         self: &Arc<Self>,
         fetch: &impl Fn(Key) -> F,
-    ) -> Option<Heard> {
-        let (mut theirs, mut after, mut is_informed) = (Vec::new(), Some((0, 0)), true);
-        let mut turn = None;
-        while let Some(key) = after {
-            let page = fetch(key).await?;
-            if turn.is_none() {
-                turn = Some(self.copies.exchange.lock().await);
+    ) -> Heard {
+        let (mut next, mut heard) = (Some((0, 0)), Heard::Informed);
+        while let Some(after) = next {
+            let goes_on = |page: &NewsPage| page.next.is_none_or(|next| next > after);
+            let Some(page) = fetch(after).await.filter(goes_on) else { return Heard::Silent };
+            next = page.next;
+            let _turn = self.copies.exchange.lock().await;
+            if heard > Heard::Silent
+                && let Some(own) = self.read_news(span(after, next), usize::MAX).await
+            {
+                self.even_out(own.news, self.as_copies(page.news));
+                heard = if page.is_informed { heard } else { Heard::Uninformed };
+            } else {
+                self.apply_copies(page.news);
+                heard = Heard::Silent;
             }
-            (after, is_informed) = (page.next, is_informed && page.is_informed);
-            theirs.extend(page.news);
         }
-        let Some(own) = self.read_news((0, 0), usize::MAX).await else {
-            self.apply_copies(theirs);
-            return None;
-        };
+        heard
+    }
+
+    /// What only one of the two has is spread again, so that every keeper comes to have it.
+    fn even_out(&self, own: News, theirs: News) {
         let mut both = BTreeMap::<Key, [Answer; 2]>::new();
-        for (side, news) in [own.news, theirs].into_iter().enumerate() {
+        for (side, news) in [own, theirs].into_iter().enumerate() {
             news.iter().for_each(|(key, it)| both.entry(*key).or_default()[side].merge(it));
         }
         let mut memory = self.memory.lock();
@@ -325,25 +380,27 @@ impl AnswerBook {
         }
         drop(memory);
         self.wake_for_news();
-        Some(if is_informed { Heard::Informed } else { Heard::Uninformed })
     }
 
     /// For another gateway: the news that this one keeps, `after` a key.
     pub async fn news_page(self: &Arc<Self>, after: Key) -> Option<NewsPage> {
-        self.read_news(after, PAGE_ROWS).await
+        self.read_news(span(after, None), PAGE_ROWS).await
     }
 
-    async fn read_news(self: &Arc<Self>, after: Key, limit: usize) -> Option<NewsPage> {
-        let is_informed = self.copies.is_informed();
+    async fn read_news(self: &Arc<Self>, span: Span, limit: usize) -> Option<NewsPage> {
+        let (is_informed, losses) = (self.copies.is_informed(), self.copies.state.borrow().losses);
         let mut news: News = {
             let memory = self.memory.lock();
-            let rows = memory.unsaved.iter().map(|key| (*key, &memory.rows[key].answer));
-            let unsaved = rows.filter(|(_, it)| after == (0, 0) && it.has_news());
-            unsaved.map(|(key, it)| (key, it.to_copy())).collect()
+            let keys = memory.unsaved.iter().filter(|key| span.contains(*key));
+            let rows = keys.map(|key| (*key, &memory.rows[key].answer));
+            rows.filter(|(_, it)| it.has_news()).map(|(key, it)| (key, it.to_copy())).collect()
         };
-        let saved = self.read_disk(SCAN_WAIT_MAX, move |it| it.database.news(after, limit)).await?;
+        let saved = self.read_disk(SCAN_WAIT_MAX, move |it| it.database.news(span, limit)).await?;
         let next = saved.last().filter(|_| saved.len() == limit).map(|(key, _)| *key);
+        news.retain(|(key, _)| next.is_none_or(|last| *key <= last));
         news.extend(saved.iter().map(|(key, it)| (*key, it.to_copy())));
+        // This very read may have found the disk lost.
+        let is_informed = is_informed && losses == self.database.losses.load(Relaxed);
         Some(NewsPage { news, next, is_informed })
     }
 
@@ -354,7 +411,16 @@ impl AnswerBook {
     }
 
     fn apply_copies(&self, news: News) {
-        let mut memory = self.memory.lock();
-        news.iter().for_each(|(key, it)| _ = memory.apply(*key, &it.to_copy()));
+        let (news, mut memory) = (self.as_copies(news), self.memory.lock());
+        news.iter().for_each(|(key, it)| _ = memory.apply(*key, it));
+    }
+
+    /// As much of another node's `news` as is taken on its word. Only this incarnation ends its own answers.
+    fn as_copies(&self, news: News) -> News {
+        let copy = |(key, it): (Key, Answer)| {
+            let ended_ms = it.ended_ms.filter(|_| key.1 != self.incarnation);
+            (key, Answer { ended_ms, ..it.to_copy() })
+        };
+        news.into_iter().map(copy).collect()
     }
 }

@@ -32,6 +32,8 @@ use crate::{
 
 /// An answer's serial, and the incarnation that gave it. So rows are in order of time.
 pub type Key = (u64, u64);
+/// The keys that one page covers.
+pub type Span = (Bound<Key>, Bound<Key>);
 
 pub(super) const ANSWERS: TableDefinition<Key, &[u8]> = TableDefinition::new("answers");
 /// The keys of those that [have news](Answer::has_news).
@@ -147,12 +149,12 @@ impl Database {
         })
     }
 
-    /// The rows with news that come `after` a key, in order, and at most `limit`.
-    pub fn news(&self, after: Key, limit: usize) -> Result<Vec<(Key, Answer)>> {
+    /// The rows with news in a `span`, in order, and at most `limit`.
+    pub fn news(&self, span: Span, limit: usize) -> Result<Vec<(Key, Answer)>> {
         self.with(|database| {
             let transaction = database.begin_read()?;
             let (keys, answers) = (transaction.open_table(NEWS)?, transaction.open_table(ANSWERS)?);
-            let keys = keys.range((Bound::Excluded(after), Bound::Unbounded))?;
+            let keys = keys.range(span)?;
             let rows = keys.take(limit).map(|key| {
                 let key = key?.0.value();
                 Ok((key, row_at(key, answers.get(key)?.ok_or(Damaged)?.value())?))

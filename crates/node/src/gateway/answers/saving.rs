@@ -35,6 +35,9 @@ const FIRST_TIDY_AFTER: Duration = Duration::from_secs(600);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// A gateway starts without a disk that takes longer.
 const LOAD_WAIT_MAX: Duration = Duration::from_secs(3);
+/// How far the pin goes ahead. The disk may be past the edition that is known here, by writes that
+/// landed though they failed, or just before a crash.
+const LEAD: u64 = 1 << 16;
 pub const READERS_MAX: usize = 8;
 pub const PIN_DATE_EVERY_MS: u64 = 60_000;
 
@@ -144,7 +147,7 @@ impl AnswerBook {
         let retractions = self.memory.lock().retractions;
         let is_pinned = self.pin.update(|pin| {
             self.saving.is_overdue.store(true, Relaxed);
-            pin.edition = self.database.edition().map(|it| it + 2);
+            pin.edition = self.database.edition().map(|it| it + LEAD);
             self.pin_untold(pin);
         });
         self.saving.cover(if is_pinned { retractions } else { 0 });
@@ -175,8 +178,8 @@ impl AnswerBook {
             });
             let is_pinned = self.pin.update(|pin| {
                 let is_overdue = self.saving.is_overdue.load(Relaxed);
-                let lacks = u64::from(is_overdue || has_bad_news && written.is_err());
-                pin.edition = self.database.edition().map(|edition| edition + lacks);
+                let lead = if is_overdue || has_bad_news && written.is_err() { LEAD } else { 0 };
+                pin.edition = self.database.edition().map(|edition| edition + lead);
                 self.pin_untold(pin);
                 // Not on a full disk, where trying would cost the whole pin.
                 let date_ms = self.dates().lasting_ms;

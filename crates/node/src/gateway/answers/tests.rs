@@ -4,7 +4,7 @@ use std::{cell::RefCell, fs, thread::sleep, time::Instant};
 
 use futures::future::join_all;
 
-use hearthmesh_protocol::{Identity, Name, Stage};
+use hearthmesh_protocol::{AnswerUpdate, Identity, Name, Stage};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 
@@ -542,13 +542,176 @@ fn a_lone_keeper_can_neither_make_a_copy_up_nor_change_one() {
     let (book, stub, _) = settled_among_all(&dir);
     let later = Answer { later: pipeline(3).into(), ..Answer::default() };
     let taint = Answer { trust: Trust::Tainted, ..later.clone() };
-    let mut news = vec![(stub.key(), later.clone())];
-    book.toggle_mask(&mut news);
-    news.extend([(news[0].0, taint.clone()), (stub.key(), taint)]);
-    let mut news = NewsPage::from(as_updates(&news)).news;
-    book.toggle_mask(&mut news);
-    news.retain(|(key, _)| *key == stub.key());
+    let mut page = book.for_lone_keeper(&vec![(stub.key(), later.clone())]);
+    let made_up = as_updates(&[(stub.key(), taint)]).remove(0);
+    page.extend([
+        AnswerUpdate { is_tainted: true, ..page[0].clone() },
+        AnswerUpdate { incarnation: Some(1), ..page[0].clone() },
+        AnswerUpdate { answer: (u64::MAX, page[0].answer.1), ..page[0].clone() },
+        AnswerUpdate { incarnation: Some(stub.incarnation), ..made_up.clone() },
+        made_up,
+    ]);
+    let news = book.read_lone_page(page).news;
     assert_eq!(news, [(stub.key(), later)]);
+}
+
+#[test]
+fn a_stolen_gateways_copies_make_no_answer_better_and_hide_none() {
+    let lie = |stub: &Stub, trust| {
+        let (later, ended_ms) = (pipeline(3).into(), Some(date_ms()));
+        let rest = Answer { is_exact: true, is_withdrawn: true, ..Answer::default() };
+        vec![(stub.key(), Answer { stub: Some(*stub), later, ended_ms, trust, ..rest })]
+    };
+    for (trust, is_pushed) in
+        [(Trust::Checked, false), (Trust::Settled, false), (Trust::Checked, true)]
+    {
+        let dir = tempdir().unwrap();
+        let live = start(dir.path(), HOUR);
+        let earlier = answer(&live, 0);
+        live.save();
+        let book = restart(&dir, HOUR);
+        let open = moved(&book, &[]);
+        let news = [lie(&earlier, trust), lie(&open, trust)].concat();
+        let keepers = Keepers::up(&[LEDGER, PEER]);
+        match is_pushed {
+            true => assert!(keepers.run(&book, book.keep_copies(news))),
+            false => *keepers.0[usize::from(PEER)].as_ref().unwrap().borrow_mut() = news,
+        }
+        let said = |stub| keepers.run(&book, book.look_up(stub)).map(|it| (it.status, it.exact));
+        assert_eq!(said(&earlier), Some((Status::Unverified, false)));
+        book.close(open.serial, false);
+        assert_eq!(said(&open), Some((Status::Unverified, false)));
+        book.flag(pipeline(0)[0]);
+        assert_eq!(book.listed(ADA).len(), 2);
+    }
+}
+
+/// Does `work` in virtual time, while the book hears from each keeper what `fetch` gives.
+fn while_hearing<T>(
+    book: &Arc<AnswerBook>,
+    fetch: impl AsyncFn(u16, Key) -> Option<NewsPage>,
+    work: impl Future<Output = T>,
+) -> T {
+    let fetch = &fetch;
+    let keepers = (0..book.keepers()).map(|it| book.recover_from(it, move |key| fetch(it, key)));
+    Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(
+        async {
+            tokio::select! {
+                done = work => done,
+                _ = join_all(keepers) => unreachable!(),
+            }
+        },
+    )
+}
+
+#[test]
+fn a_keeper_whose_pages_never_end_holds_up_no_other_and_no_look_up() {
+    let dir = tempdir().unwrap();
+    let (_, stub, keepers) = settled_among_all(&dir);
+    let book = start_among_all(&copy(&dir, &[FILE, PIN]));
+    let fetch = async |keeper, (serial, _): Key| {
+        tokio::time::sleep(Duration::from_millis(if keeper == 2 { 100 } else { 200 })).await;
+        let news = keepers.0[usize::from(keeper)].as_ref()?.borrow().clone();
+        Some(NewsPage { news, next: (keeper == 2).then_some((serial + 1, 0)), is_informed: true })
+    };
+    let said = while_hearing(&book, fetch, async {
+        tokio::time::sleep(2 * SCAN_WAIT_MAX).await;
+        book.look_up(&stub).await
+    });
+    assert_eq!(said.map(|it| it.status), Some(Status::Audited));
+}
+
+#[test]
+fn over_many_pages_two_gateways_spread_just_what_one_of_them_lacks() {
+    let (dirs, count) = ([(); 2].map(|()| tempdir().unwrap()), 3_000);
+    let [book, peer] = [0, 1].map(|at| start_as(at, dirs[usize::from(at)].path(), HOUR));
+    let first = date_ms() * SERIALS_PER_MS;
+    let taints = |from, step| {
+        let taint = |at| ((first + at, 7), Answer { trust: Trust::Tainted, ..Answer::default() });
+        Vec::from_iter((from..count).step_by(step).map(taint))
+    };
+    let keep = |book: &AnswerBook, news: News| {
+        news.iter().for_each(|(key, it)| _ = book.memory.lock().apply(*key, it))
+    };
+    for (book, lacks) in [(&book, 1), (&peer, 2)] {
+        (3..10).for_each(|from| keep(book, taints(from, 10)));
+        book.save();
+        [0, 3 - lacks].into_iter().for_each(|from| keep(book, taints(from, 10)));
+    }
+    let fetch = async |keeper, after| peer.news_page(after).await.filter(|_| keeper == PEER);
+    while_hearing(&book, fetch, async { tokio::time::sleep(Duration::from_millis(100)).await });
+    let mut spread = Vec::from(book.memory.lock().news.clone());
+    let mut expected = [taints(1, 10), taints(2, 10)].concat();
+    [&mut spread, &mut expected].into_iter().for_each(|it| it.sort_by_key(|(key, _)| *key));
+    assert!(spread == expected, "{} were spread", spread.len());
+}
+
+#[test]
+fn a_gateway_that_has_just_found_its_disk_lost_does_not_stand_in_for_the_ledger() {
+    let dir = tempdir().unwrap();
+    let (book, _, keepers) = settled_among_all(&dir);
+    let is_informed = || {
+        let page = while_hearing(&book, async |_, _| None, book.news_page((0, 0)));
+        page.unwrap().is_informed
+    };
+    assert!(is_informed());
+    // What a read does that opens the file anew, and finds it empty.
+    book.database.losses.fetch_add(1, Relaxed);
+    assert!(!is_informed());
+    book.save();
+    keepers.run(&book, book.copies.have_been_asked());
+    assert!(is_informed());
+}
+
+#[test]
+fn a_write_that_reached_the_disk_unconfirmed_does_not_pass_for_a_later_one_that_failed() {
+    let dir = tempdir().unwrap();
+    let (earlier, stub, keepers) = settled_among_all(&dir);
+    let disk = copy(&dir, &[PIN]);
+    // The file moves on, and the pin never hears of it.
+    earlier.mark(answer(&earlier, 0).serial, Trust::Tainted);
+    earlier.save();
+    fs::create_dir(disk.join(FILE)).unwrap();
+    let book = start_among_all(&disk);
+    book.tell(stub.key(), &Answer { trust: Trust::Tainted, ..Answer::default() });
+    // So the pin holds none of it.
+    let told = keepers.those(|it| it <= PEER);
+    told.run_with(false, &book, async { tokio::time::sleep(WAIT_MAX).await });
+    assert_eq!(told.status(&book, &stub), Some(Status::Tainted));
+    book.save();
+
+    fs::remove_dir(disk.join(FILE)).unwrap();
+    fs::copy(dir.path().join(FILE), disk.join(FILE)).unwrap();
+    assert_eq!(keepers.those(|it| it > PEER).status(&start_among_all(&disk), &stub), None);
+}
+
+#[test]
+fn a_keeper_that_never_comes_is_waited_for_only_as_long_as_earlier_answers_last() {
+    let (dir, window) = (tempdir().unwrap(), Duration::from_millis(50));
+    let (book, keepers) = (start_with((0, 2), dir.path(), window), Keepers::up(&[LEDGER, PEER, 3]));
+    keepers.run(&book, book.copies.have_been_asked());
+    sleep(2 * window);
+    let stub = answer(&book, 0);
+    book.save();
+    let book = start_among_all(&copy(&dir, &[PIN]));
+    assert_eq!(keepers.status(&book, &stub), Some(Status::Unverified));
+}
+
+#[test]
+#[should_panic(expected = "it is vouched for again")]
+fn known_issue_386_a_machine_that_goes_back_whole_needs_a_keeper_that_took_its_taint() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    let (machines, holder) = ([(); 2].map(|()| copy(&dir, &[FILE, PIN])), keepers.only(2));
+    book.mark(stub.serial, Trust::Tainted);
+    assert_eq!(holder.status(&book, &stub), Some(Status::Tainted));
+    let said = |keepers: Keepers, at: usize| keepers.status(&start_among_all(&machines[at]), &stub);
+    assert_eq!(said(holder.with_the_rest(), 0), Some(Status::Tainted));
+    assert_ne!(
+        said(keepers.those(|it| it != 2), 1),
+        Some(Status::Audited),
+        "it is vouched for again"
+    );
 }
 
 #[test]

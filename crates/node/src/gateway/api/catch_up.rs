@@ -78,10 +78,10 @@ impl Peers {
         let keepers = (0..self.book.keepers()).map(async |keeper| {
             let is_ledger = keeper == this.book.gateway;
             let lone = keeper.checked_sub(this.gateways).map(usize::from);
-            let send = async |mut news| match lone {
+            let send = async |news| match lone {
                 Some(at) => {
-                    this.book.toggle_mask(&mut news);
-                    let call = ToKeeper::Keep(as_updates(&news), this.book.recent_from());
+                    let call =
+                        ToKeeper::Keep(this.book.for_lone_keeper(&news), this.book.recent_from());
                     this.core.ask_keeper(at, call, KEEPER_WAIT).await.is_some()
                 }
                 None if is_ledger => this.tell_ledger(news).await,
@@ -90,11 +90,8 @@ impl Peers {
             let fetch = async |after| match lone {
                 Some(at) => {
                     let limit = if after == (0, 0) { KEEPER_WAIT } else { ASK_WAIT };
-                    let mut page = NewsPage::from(
-                        this.core.ask_keeper(at, ToKeeper::Page(after), limit).await?,
-                    );
-                    this.book.toggle_mask(&mut page.news);
-                    Some(page)
+                    let page = this.core.ask_keeper(at, ToKeeper::Page(after), limit).await?;
+                    Some(this.book.read_lone_page(page))
                 }
                 None if is_ledger => this.ask_ledger(after).await,
                 None => this.ask(keeper, Question::News(after)).await,

@@ -1,0 +1,8 @@
+# Bug 384: a peer that had just lost its disk stood in for the ledger
+
+**How it showed.** By an independent reading of the fix of [bug 282](bug-282-a-peer-that-missed-a-taint.md). If a gateway's question made its peer find its own book lost, the peer sent an empty page, and said that this was all that the ledger has.
+A tainted answer could then read `unverified`, and not 503.
+
+**Fix.** A page says so only if no loss has been found since the peer last heard the ledger.
+
+**Test.** `a_gateway_that_has_just_found_its_disk_lost_…` in `crates/node/src/gateway/answers/tests.rs`.
