@@ -51,6 +51,10 @@ impl Rig {
     }
 
     fn of(model: Model) -> Self {
+        Self::with_memory(model, 8 << 30)
+    }
+
+    fn with_memory(model: Model, spare_bytes: usize) -> Self {
         let secret = RoleSecret(rand::random());
         let (gateway, identity) = (Identity::generate(), Identity::generate());
         let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
@@ -85,7 +89,7 @@ impl Rig {
             data_dir,
             wire,
         };
-        tokio::spawn(auditor::run(node.clone(), StageSet::first(STAGES_DEFAULT)));
+        tokio::spawn(auditor::run_in(node.clone(), StageSet::first(STAGES_DEFAULT), spare_bytes));
         let route = std::array::from_fn(|_| Identity::generate());
         Self {
             node,
@@ -480,4 +484,36 @@ async fn what_was_found_for_a_gateway_that_is_gone_goes_to_the_others_until_one_
         assert_eq!(orphans(&heir, Vec::new()).await, [cheater]);
         assert_eq!(orphans(&heir, vec![cheater]).await, []);
     }
+}
+
+#[tokio::test]
+async fn audits_that_do_not_fit_in_memory_together_take_turns() {
+    const AUDITS: u32 = 8;
+    let mut rig = Rig::with_memory(Model::generate(1, WIDTH), 0);
+    (rig.patient, rig.delay) = (true, Duration::from_millis(300));
+    let tensors = rig.tensors(1.0, |_, y| y);
+    rig.join_route(&tensors).await;
+    let link = rig.dial(rig.gateway.clone(), Opening::default()).await;
+    let (job, began) =
+        (encode(&ToAuditor::Audit(rig.job(&tensors).into())), std::time::Instant::now());
+    for reply in futures::future::join_all((0..AUDITS).map(|_| link.call(job.clone(), LONG))).await
+    {
+        let (findings, _) = decode::<AuditReply>(&reply.unwrap()).unwrap().unwrap();
+        assert!(!findings.taints() && findings.hops.len() == STAGES_DEFAULT);
+    }
+    assert!(began.elapsed() >= AUDITS * rig.delay, "their tensors were fetched together");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it held them all")]
+async fn known_issue_jobs_that_wait_for_memory_are_limited_only_by_number() {
+    let mut rig = Rig::with_memory(Model::generate(1, WIDTH), 0);
+    (rig.patient, rig.delay) = (true, Duration::from_millis(10));
+    let tensors = rig.tensors(1.0, |_, y| y);
+    rig.join_route(&tensors).await;
+    let link = rig.dial(rig.gateway.clone(), Opening::default()).await;
+    let job = encode(&ToAuditor::Audit(rig.job(&tensors).into()));
+    let replies = futures::future::join_all((0..100).map(|_| link.call(job.clone(), LONG))).await;
+    let is_done = |reply: &Bytes| decode::<AuditReply>(reply).is_ok_and(|it| it.is_some());
+    assert!(replies.iter().flatten().filter(|it| is_done(it)).count() < 100, "it held them all");
 }

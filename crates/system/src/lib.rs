@@ -35,3 +35,26 @@ pub fn limit_retransmission(socket: &SockRef) -> io::Result<()> {
     }
     Ok(())
 }
+
+/// Lets about so many `bytes` wait in the kernel unsent, and no more.
+pub fn limit_unsent(socket: &SockRef, bytes: u32) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(bytes)?;
+    Ok(())
+}
+
+/// The memory that this process could still take: the machine's, or its control group's if that is less.
+pub fn spare_memory_bytes() -> Option<usize> {
+    let number = |path: &str, name: &str| {
+        let text = fs::read_to_string(path).ok()?;
+        text.split_once(name)?.1.split_whitespace().next()?.parse::<usize>().ok()
+    };
+    let in_group = || {
+        let group = fs::read_to_string("/proc/self/cgroup").ok()?;
+        let group = group.lines().find_map(|line| line.strip_prefix("0::"))?;
+        let limit = number(&format!("/sys/fs/cgroup{group}/memory.max"), "")?;
+        Some(limit.saturating_sub(number("/proc/self/status", "VmRSS:")? << 10))
+    };
+    let in_machine = number("/proc/meminfo", "MemAvailable:")? << 10;
+    Some(in_machine.min(in_group().unwrap_or(usize::MAX)))
+}

@@ -39,7 +39,7 @@ pub(super) struct Cores {
     turns: Semaphore,
     threads: Semaphore,
     /// For work that is not due: one thread for each share, of so many, and spare ones for anybody.
-    shares: Mutex<HashMap<Option<u64>, Weak<Semaphore>>>,
+    shares: Shares,
     own: Semaphore,
     spare: Semaphore,
     /// After arithmetic, the links' thread does none for as long again.
@@ -52,7 +52,7 @@ impl Cores {
         Self {
             turns: Semaphore::new(cores),
             threads: Semaphore::new(THREADS_PER_CORE * cores),
-            shares: Mutex::default(),
+            shares: Shares::default(),
             own: Semaphore::new(THREADS_PER_CORE * cores),
             spare: Semaphore::new(cores.div_ceil(2)),
             links_only_until: Mutex::new(Instant::now()),
@@ -74,7 +74,7 @@ impl Cores {
             return Some(result);
         }
         if let Lane::Of(user) = lane {
-            let share = self.share_of(user);
+            let share = self.shares.of(user, 1);
             let _thread = tokio::select! {
                 biased;
                 own = async { (share.acquire().await, self.own.acquire().await) } => (own.0, Some(own.1)),
@@ -91,11 +91,18 @@ impl Cores {
         drop(turn);
         running.await.ok()
     }
+}
 
-    fn share_of(&self, user: Option<u64>) -> Arc<Semaphore> {
-        let mut shares = self.shares.lock();
+/// A semaphore for each user that is using one.
+#[derive(Default)]
+pub(super) struct Shares(Mutex<HashMap<Option<u64>, Weak<Semaphore>>>);
+
+impl Shares {
+    pub(super) fn of(&self, user: Option<u64>, size: usize) -> Arc<Semaphore> {
+        let mut shares = self.0.lock();
         shares.retain(|_, share| share.strong_count() > 0);
-        let share = shares.get(&user).and_then(Weak::upgrade).unwrap_or(Semaphore::new(1).into());
+        let share =
+            shares.get(&user).and_then(Weak::upgrade).unwrap_or(Semaphore::new(size).into());
         shares.insert(user, Arc::downgrade(&share));
         share
     }

@@ -10,6 +10,7 @@ mod baton;
 mod cores;
 mod examine;
 mod gather;
+mod memory;
 mod orphans;
 mod volunteers;
 
@@ -34,6 +35,7 @@ use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 
 use self::{
     cores::{Cores, Lane},
+    memory::{Memory, arithmetic_bytes, tensor_bytes},
     orphans::Orphans,
     volunteers::Volunteers,
 };
@@ -51,10 +53,18 @@ const VOLUNTEER_QUEUE_BYTES: usize = 1 << 20;
 const JOB_TENSORS_MAX: usize = 5;
 /// After a start, volunteers need a moment to dial it.
 const WARM_UP: Duration = Duration::from_secs(1);
+/// What is taken to be spare where the system does not say.
+const UNKNOWN_MEMORY_BYTES: usize = 8 << 30;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Runs an auditor of some `stages` until it cannot listen.
+/// Runs an auditor of some `stages` until it cannot listen. Its audits share the memory that is spare.
 pub async fn run(node: Trusted, stages: StageSet) -> Result<()> {
+    let spare_bytes = hearthmesh_system::spare_memory_bytes().unwrap_or(UNKNOWN_MEMORY_BYTES);
+    run_in(node, stages, spare_bytes).await
+}
+
+/// The same, with so much memory.
+pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Result<()> {
     let queue_bytes = node.links().queue_bytes.max(2 * node.pool.max_findings_bytes());
     let links =
         Config { queue_bytes, frame_limit_bytes: node.pool.max_message_bytes(2), ..node.links() };
@@ -66,6 +76,7 @@ pub async fn run(node: Trusted, stages: StageSet) -> Result<()> {
         stages,
         volunteers: Volunteers::default(),
         cores: Cores::new(),
+        memory: Memory::new(spare_bytes),
         keeper: Keeper::start(&node.data_dir)?,
         orphans: Orphans::default(),
         started: Instant::now(),
@@ -101,6 +112,7 @@ struct Auditor {
     stages: StageSet,
     volunteers: Volunteers,
     cores: Cores,
+    memory: Memory,
     keeper: Keeper,
     orphans: Orphans,
     started: Instant,
@@ -115,6 +127,8 @@ impl Auditor {
         let work = self.work(job.scope.hops.iter().count().max(1), ticket.rows as usize);
         let lane = if job.scope.is_prompt() { Lane::Due } else { Lane::Of(job.scope.user) };
         self.holds(&job.part.stages).then_some(())?;
+        let (model, rows, own) = (&self.node.model, ticket.rows as usize, &job.part.stages);
+        let arithmetic_bytes = arithmetic_bytes(model, (own.start, own.len()), rows);
         let is_exact = ticket.route.iter().all(|it| it.class == Class::Exact);
         if is_exact && job.scope.answer && signed_hops.len() == ticket.route.len() {
             let (this, job) = (self.clone(), job.clone());
@@ -122,10 +136,13 @@ impl Auditor {
                 let (findings, baton) = this.examine_hashes(&job)?;
                 Some((this.attest(&job, findings), baton))
             };
+            let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;
             if let Some(reply) = self.cores.run(work, lane, examine).await? {
                 return Some(reply);
             }
         }
+        let _tensors =
+            self.memory.tensors.book(lane, tensor_bytes(model, own.len() + 1, rows)).await?;
         let (gathered, this) = (gather::gather(&self.volunteers, &job).await, self.clone());
         self.is_cut_off.fetch_or(gathered.is_none(), Relaxed);
         let gathered = gathered?;
@@ -133,6 +150,7 @@ impl Auditor {
             let (findings, baton) = this.examine(&job, &gathered)?;
             Some((this.attest(&job, findings), baton))
         };
+        let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;
         self.cores.run(work, lane, examine).await?
     }
 
@@ -145,6 +163,8 @@ impl Auditor {
     ) -> Option<Tensor> {
         self.holds(&stages).then_some(())?;
         let (work, model) = (self.work(stages.len(), input.rows()), self.node.model.clone());
+        let bytes = arithmetic_bytes(&model, (stages.start, 1), input.rows());
+        let _room = self.memory.arithmetic.book(Lane::Of(user), bytes).await?;
         let output = move || stages.fold(input.unpack(), |x, at| model.reference(at, &x)).into();
         self.cores.run(work, Lane::Of(user), output).await
     }
