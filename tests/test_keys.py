@@ -215,3 +215,19 @@ def test_a_verifier_that_was_down_while_keys_were_replaced_rejoins_by_itself(tmp
             pool.restart(name)
         pool.restart("verifier:0")
         eventually(lambda: tomllib.loads(own.read_text())["edition"] == 3, "it saves the new file")
+
+
+def test_a_relay_that_restarts_without_the_ledger_still_refuses_a_revoked_invitation(tmp_path):
+    with Pool.by_hand(tmp_path, relay=True, options=["--stages", 2]) as pool:
+        good, revoked = (pool.command("invite", "--stage", 1, "--name", name) for name in ("ann", "bob"))
+        admitted = with_own_files(pool, "ann", good)
+        admitted.says("Joined")
+        admitted.stop()
+        pool.command("revoke", "invitation", "bob")
+        eventually(lambda: (pool.files / "keys/relay.revoked").exists(), "the relay saves the revocation")
+        for name in pool.named("verifier", "relay"):
+            pool.kill(name)
+        pool.start("relay")
+        admitted.start()
+        admitted.says("Joined")
+        with_own_files(pool, "bob", revoked).says("the pool's relay is down, or refuses")

@@ -13,7 +13,10 @@ use crate::output::Output;
 pub struct Args {
     /// What to log: a level, or a list such as `warn,hearthmesh_node=debug`
     #[arg(long, global = true, env = "HEARTHMESH_LOG", value_name = "FILTER")]
-    #[arg(default_value = "warn,hearthmesh=info,openraft=error,tk_encode=error")]
+    // iroh warns of each packet that it drops, and a peer chooses how many those are.
+    #[arg(
+        default_value = "warn,hearthmesh=info,iroh::socket=error,openraft=error,tk_encode=error"
+    )]
     log: Targets,
     /// Log one JSON object a line
     #[arg(long, global = true, env = "HEARTHMESH_LOG_JSON")]

@@ -27,9 +27,9 @@ const LINKS_PER_KEY: usize = 4;
 /// Links from `connect` that carry nothing for one to two of these are closed.
 const IDLE: Duration = Duration::from_secs(120);
 /// A handshake or two for each round of the node's other tasks.
-const STRANGERS_SLICE: Duration = Duration::from_micros(500);
+pub(crate) const STRANGERS_SLICE: Duration = Duration::from_micros(500);
 /// How long a handshake may take, and after it a stranger's hello.
-const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A handle to a node's endpoint. Cheap to clone.
 #[derive(Clone)]
@@ -83,9 +83,9 @@ impl Endpoint {
             Listen::Quic(local) => {
                 let socket = quic.insert(quic::Socket::bind(&config, local).await?);
                 let (direct, start) = (socket.direct_addresses(), rand::random());
-                let arrivals = socket.incoming().map(|(from, incoming)| {
-                    Ok((from.map(party_at), quic::answer(incoming).boxed()))
-                });
+                let arrivals = socket
+                    .incoming()
+                    .map(|(from, incoming)| Ok((from, quic::answer(incoming).boxed())));
                 (Some(Address::Quic { direct, start }), Some(arrivals.boxed()))
             }
         };

@@ -15,7 +15,7 @@ use std::{
     cmp::Reverse,
     collections::VecDeque,
     future::poll_fn,
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     io,
     net::IpAddr,
     sync::{Arc, LazyLock},
@@ -33,8 +33,8 @@ use crate::lane::{Lane, Party};
 const SEATED_PER_TURN: usize = 64;
 /// In all lines together, besides those for which there are seats.
 const WAITING_MAX: usize = 4_096;
-/// Stands for the address of every connection that came through a relay.
-const RELAYED: Party = 0;
+/// Stands for the address of every connection whose own is not known.
+const UNKNOWN: Party = 0;
 /// A party with no work, whose turn comes once each of the others has had one.
 const NOBODY: Party = 1;
 
@@ -55,11 +55,15 @@ struct Standing {
 
 /// The party that an address stands for. One IPv6 subscriber has a whole /64 to dial from.
 pub fn party_at(address: IpAddr) -> Party {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
     match address.to_canonical() {
-        IpAddr::V6(v6) => HASHER.hash_one(v6.to_bits() >> 64),
-        v4 => HASHER.hash_one(v4),
+        IpAddr::V6(v6) => party_of(v6.to_bits() >> 64),
+        v4 => party_of(v4),
     }
+}
+
+pub(crate) fn party_of(name: impl Hash) -> Party {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    HASHER.hash_one(name)
 }
 
 /// Runs `serve` for each of `arrivals`, in at most so many `seats`. They come with their addresses, if
@@ -83,7 +87,7 @@ pub async fn admit<C, F: Future<Output = ()> + Send + 'static>(
             arrival = arrivals.next() => match arrival {
                 None => return,
                 Some(Ok((address, connection))) => {
-                    let address = address.unwrap_or(RELAYED);
+                    let address = address.unwrap_or(UNKNOWN);
                     if lines.waiting + Arc::strong_count(&open) > seats + WAITING_MAX {
                         lines.shorten();
                     }
@@ -174,7 +178,7 @@ fn thin(seated: &mut Vec<(Seat, Task<()>)>, seats: Option<usize>) {
     let [mut by_party, mut by_holder] = Default::default();
     // Of those that have no holder, the ones from the address with the most go first.
     seated.sort_by_cached_key(|(seat, _)| {
-        rank(&mut by_party, Some(seat.0.lock().party).filter(|party| *party != RELAYED))
+        rank(&mut by_party, Some(seat.0.lock().party).filter(|party| *party != UNKNOWN))
     });
     seated.sort_by_cached_key(|(seat, _)| {
         let Standing { holder, is_served, .. } = *seat.0.lock();

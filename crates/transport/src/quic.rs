@@ -5,10 +5,12 @@
 //! is no port mapping, no public relay, no DNS and no candidate from any other interface.
 
 use std::{
+    collections::HashMap,
+    future::ready,
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use async_trait::async_trait;
@@ -27,15 +29,19 @@ use iroh_relay::{RelayConfig, RelayQuicConfig, tls::CaTlsConfig};
 use tokio::net::{UdpSocket, lookup_host};
 
 use crate::{
-    Config,
+    Config, Party,
     carrier::{Carrier, Sink},
     frame::Frame,
-    keys, versions,
+    keys,
+    queue::{party_at, party_of},
+    versions,
 };
 
 /// QUIC has no reset from a dead process's kernel, so only silence tells that a peer is gone.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
 const SILENCE_MS: u32 = 10_000;
+/// From one party. iroh holds some 16 KB for a minute for each new key, before we can refuse it.
+const HANDSHAKES_PER_S: usize = 32;
 
 /// A UDP socket, and the way to the relay.
 #[derive(Clone)]
@@ -123,15 +129,29 @@ impl Socket {
         Ok(carrier(connection.open_bi().await?, connection))
     }
 
-    /// The connections that others make, each with the address that it claims, unless it is relayed.
-    pub fn incoming(&self) -> impl Stream<Item = (Option<IpAddr>, Incoming)> + use<> {
-        stream::unfold(self.endpoint.clone(), async |endpoint| {
-            let incoming = endpoint.accept().await?;
+    /// The connections that others make, each with the address that it claims, or the key that the relay saw.
+    pub fn incoming(&self) -> impl Stream<Item = (Option<Party>, Incoming)> + use<> {
+        let all = stream::unfold(self.endpoint.clone(), async |endpoint| {
+            Some((endpoint.accept().await?, endpoint))
+        });
+        let (mut since, mut counts) = (Instant::now(), HashMap::<_, usize>::new());
+        all.filter_map(move |incoming| {
             let origin = match incoming.remote_addr() {
-                IncomingAddr::Ip(address) => Some(address.ip()),
+                IncomingAddr::Ip(address) => Some(party_at(address.ip())),
+                IncomingAddr::Relay { endpoint_id, .. } => Some(party_of(endpoint_id)),
                 _ => None,
             };
-            Some(((origin, incoming), endpoint))
+            if since.elapsed() >= Duration::from_secs(1) {
+                (since, counts) = (Instant::now(), HashMap::new());
+            }
+            let count = counts.entry(origin).or_default();
+            *count += 1;
+            if *count > HANDSHAKES_PER_S {
+                // Its dialler sends it again.
+                incoming.ignore();
+                return ready(None);
+            }
+            ready(Some((origin, incoming)))
         })
     }
 

@@ -42,7 +42,7 @@ const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// The dialler tests a connection that is silent this long, so it soon finds a peer that lost power.
 const DIALLER_KEEP_ALIVE: Duration = Duration::from_secs(4);
 /// The other side hears those tests, and sends its own only when they stop.
-const LISTENER_KEEP_ALIVE: Duration = Duration::from_secs(10);
+pub(crate) const LISTENER_KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 thread_local! {
     /// One read buffer for each thread, not for each of its thousands of links.
@@ -88,7 +88,7 @@ pub(crate) async fn answer(keys: Keys, socket: TcpStream) -> io::Result<Carrier>
     carrier(socket, tls.into())
 }
 
-fn tune(socket: TcpStream, keep_alive_after: Duration) -> io::Result<TcpStream> {
+pub(crate) fn tune(socket: TcpStream, keep_alive_after: Duration) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let keep_alive =
         TcpKeepalive::new().with_time(keep_alive_after).with_interval(Duration::from_secs(1));

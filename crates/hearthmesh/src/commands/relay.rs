@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::{Keyring, operator::read_secret};
+use hearthmesh_node::{Keyring, Revocations, operator::read_secret};
 use hearthmesh_protocol::Identity;
 use hearthmesh_transport::{Config, Endpoint, Listen, RelayServer};
 
@@ -26,11 +26,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Outcome> {
     let pool = Arc::new(args.pool.load()?);
-    let keyring = Keyring::new(pool.clone(), Some(args.pool.pool.clone()));
     let relay = pool.relay.as_ref().context("the pool file has no [relay]; see `init --relay`")?;
     let path = args.key.unwrap_or_else(|| args.pool.dir().relay_key_file());
     let identity = Identity::from_seed(read_secret(&path).context("give --key the relay's key")?);
     ensure!(identity.public_key() == relay.key, "{} is not this relay's key", path.display());
+    let revoked = path.with_extension("revoked");
+    let revocations = Revocations::open(revoked.clone())
+        .with_context(|| format!("cannot read {}", revoked.display()))?;
+    let keyring =
+        Keyring::with_revocations(pool.clone(), Some(args.pool.pool.clone()), revocations);
     let listen = args.listen.or_else(|| socket_for(&relay.address)).with_context(|| {
         format!("the relay's address `{}` in the pool file must be `host:port`", relay.address)
     })?;
@@ -44,6 +48,8 @@ pub fn run(args: Args) -> Result<Outcome> {
             loop {
                 tracing::info!(carried_bytes = server.carried_bytes(), "relaying on {listen}");
                 tokio::time::sleep(REPORT_EVERY).await;
+                // An unused invitation expires with no change to the register.
+                server.review();
             }
         };
         tokio::select! {

@@ -225,3 +225,11 @@ async fn a_flood_of_small_messages_leaves_other_links_their_turn() {
     let turns = [longest_turn(MEMBER).await, longest_turn(STRANGER).await];
     assert!(turns[0] < 200 && turns[1] <= 2, "{turns:?}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_address_gets_few_quic_handshakes_a_second() {
+    let (victim, hostile) = (Node::start(quic(), MEMBER).await, Node::start(quic(), MEMBER).await);
+    let began = std::time::Instant::now();
+    futures::future::join_all((0..70).map(|_| hostile.dial(&victim))).await;
+    assert!(began.elapsed() > Duration::from_secs(1));
+}

@@ -3,18 +3,22 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hearthmesh_protocol::{Invitation, Pool, Register, Relay, Stage, Terms, message::Refusal};
-use hearthmesh_transport::{RelayPass, RelayServer};
+use hearthmesh_transport::{RelayPass, RelayServer, Scope};
 use tokio::time::timeout;
 
 use super::*;
 
 async fn behind(relay: &Relay, authority: &Identity, serial: u64) -> Node {
+    Node::start(relayed(relay, authority, serial), MEMBER).await
+}
+
+fn relayed(relay: &Relay, authority: &Identity, serial: u64) -> Config {
     let terms = Terms { serial, stage: Stage::FIRST, index: None, formerly: None };
     let pass = RelayPass {
         relay: relay.clone(),
         invitation: Invitation::issue(authority, Default::default(), terms, u64::MAX),
     };
-    Node::start(Config { relay: Some(pass), ..quic() }, MEMBER).await
+    Config { relay: Some(pass), ..quic() }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -64,4 +68,41 @@ async fn the_relay_puts_out_one_whose_invitation_is_revoked_while_it_is_there() 
     let caller = behind(&relay, &key, 3).await;
     assert_eq!(caller.dial(&stays).await.call("ping".into(), LONG).await.unwrap(), "ping");
     assert!(caller.endpoint.dial(goes.key, &goes.address()).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_volunteers_handshakes_through_the_relay_displace_no_others() {
+    let key = Identity::generate();
+    let server = RelayServer::start(&key, ([127, 0, 0, 1], 0).into(), Box::new(|_, _| Ok(())));
+    let server = server.await.unwrap();
+    let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+    let (honest, hostile) = (behind(&relay, &key, 1).await, behind(&relay, &key, 2).await);
+    let victim =
+        Node::start(Config { stranger_seats: 16, ..relayed(&relay, &key, 3) }, MEMBER).await;
+    for node in [&honest, &hostile, &victim] {
+        timeout(LONG, node.endpoint.reachable()).await.unwrap();
+    }
+    // A link has a seat until its first frame.
+    let (link, address) = (honest.dial(&victim).await, victim.address());
+    let _flood =
+        futures::future::join_all((0..64).map(|_| hostile.endpoint.dial(victim.key, &address)))
+            .await;
+    assert_eq!(link.call("ping".into(), LONG).await.unwrap(), "ping");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a probe came")]
+async fn known_issue_whoever_dials_over_quic_can_have_probes_sent_to_a_private_address() {
+    let victim = Node::start(Config { scope: Scope::Public, ..quic() }, Admission::Refuse).await;
+    let Address::Quic { direct, .. } = victim.address() else { unreachable!() };
+    let printer = tokio::net::UdpSocket::bind("127.0.0.9:0").await.unwrap();
+    let stranger = iroh::Endpoint::builder(iroh::endpoint::presets::Minimal).clear_ip_transports();
+    let stranger =
+        stranger.bind_addr("127.0.0.1:0").unwrap().external_addr(printer.local_addr().unwrap());
+    let stranger = stranger.bind().await.unwrap();
+    let at = iroh::EndpointAddr::new(iroh::PublicKey::from_bytes(&victim.key.0).unwrap());
+    let name = format!("hearthmesh/v{}", hearthmesh_protocol::VERSIONS.end());
+    let _held = stranger.connect(at.with_ip_addr(direct[0]), name.as_bytes()).await.unwrap();
+    let probe = timeout(LONG, printer.recv_from(&mut [0; 2_000])).await;
+    assert!(!probe.is_ok_and(|it| it.unwrap().1 == direct[0]), "a probe came");
 }
