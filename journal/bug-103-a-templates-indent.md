@@ -7,3 +7,5 @@
 **Fix.** An indent over 16 is refused.
 
 **Tests.** That test, with the same seed, and two more rows in `a_template_has_pythons_methods_may_refuse_and_cannot_run_away`.
+
+**Checked independently.** The kind is not gone: [bug 379](bug-379-templates-and-memory.md).

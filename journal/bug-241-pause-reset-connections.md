@@ -8,3 +8,5 @@
 A first version left out the handshake, and pauses that began late in the wait; an independent reading found both.
 
 **Test.** `tests/test_paused_gateway.py`.
+
+**Checked independently.** The second version still had a gap of half a second: [bug 378](bug-378-a-pause-that-ends-at-the-timeout.md).

@@ -12,4 +12,4 @@ where its limit is lower, strangers could bring that about. The test lowers the 
 **Cost.** That audit stays open meanwhile, so answers behind it are `unverified`.
 
 **Checked independently.** Each node of a pool with canaries was left without a spare file in turn, under chats, schemas, checks and several choices. None ended, nobody was blamed, and every answer was right.
-Only requests with a schema failed, with a 503, while it was the gateway's turn. That run had no cheater. By reading: a stage's file that can never be read, but is still there, keeps its hit waiting for good.
+Only requests with a schema failed, with a 503, while it was the gateway's turn. That run had no cheater. By reading: a stage's file that can never be read, but is still there, kept its hit waiting for good ([bug 375](bug-375-a-stage-that-is-never-readable.md)).

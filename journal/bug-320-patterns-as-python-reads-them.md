@@ -10,3 +10,5 @@
 **Tests.** `test_an_answer_has_to_fit_a_pattern_as_python_reads_it_too` and the one after it, in `tests/test_schemas.py`.
 
 **Cost.** Such an answer fits the standard, and now ends with `invalid_schema`. A class that is spelt out, such as `[^0-9]`, is not affected.
+
+**Checked independently.** Of 36 odd patterns, four passed a wrong answer: [bug 377](bug-377-more-patterns.md). Four schemas made to be costly got a 400 within half a second; the second reading runs in the answer's own limited process.

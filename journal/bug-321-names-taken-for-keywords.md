@@ -10,3 +10,5 @@ The same held for `dependentSchemas`, and for the names `description`, `default`
 **Test.** `test_a_property_that_is_named_like_a_keyword_keeps_its_dependants` in `tests/test_schemas.py`.
 
 **Cost.** None.
+
+**Checked independently.** By reading only; nothing was found.

@@ -10,3 +10,5 @@ Canaries had taken the place of those two, each might have grown to the whole co
 **Test.** `a_choice_outwaits_its_displaced_siblings_and_another_request_is_refused`, in `crates/node/src/gateway/core/canaries.rs`. On real processes, the request above now gets all three choices.
 
 **Cost.** Such a request holds its share of the pool while it waits.
+
+**Checked independently.** By reading only: a choice that waits ends when its user hangs up, and holds no more than that user's share.

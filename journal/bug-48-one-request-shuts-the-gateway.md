@@ -15,3 +15,5 @@ any one user holds. The limit on inputs is at least three of the model's longest
 **The tests** are `memory_is_never_overbooked…` and `many_choices_give_volunteers_no_more_rows…` in `admission.rs`.
 
 **The cost.** With a long prompt, only two choices for each pipeline run at a time.
+
+**Checked independently.** Twelve clients of one user sent 16 choices each, with long prompts, with 8,000 tokens and with unread streams. Another user got every answer, within 0.2 s.

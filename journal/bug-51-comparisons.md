@@ -9,3 +9,5 @@
 **Test.** `nor_another_user_s_check_nor_a_look_back`.
 
 **Cost.** Up to four such threads for each core run beside the due audits.
+
+**Checked independently.** By reading, and with twelve clients of one user asking for full checks, beside which another's answers came within 0.2 s. Those threads had no limit on memory: [bug 376](bug-376-audits-and-memory.md).

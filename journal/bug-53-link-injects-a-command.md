@@ -12,3 +12,5 @@ is plain. The ledger's file is for its owner only.
 **The tests** are `test_no_word_of_a_link_gets_into_its_page` and `test_a_path_that_a_proxy_ignores…` in `tests/test_dashboard.py`. `tests/test_saved.py` holds the file's mode.
 
 **The cost.** None.
+
+**Checked independently.** By reading `web/`: no other part of an address reaches a path or a command, and nothing is set as HTML.

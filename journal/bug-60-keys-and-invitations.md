@@ -14,3 +14,5 @@ All seven points had been mended by the work in [keys.md](keys.md) and [versions
 
 **What is left** is in [limits.md](../docs/limits.md): the probes of hole punching can go to any address, each role's shared secret is never replaced, and a gateway's and an auditor's key together flag anybody.
 A volunteer's kept hops carry no version, since one that does not match its digests is passed over.
+
+**Checked independently.** The relay and QUIC were attacked on real processes: bugs [370](bug-370-a-volunteer-cut-others-off-the-relay.md), [371](bug-371-strangers-filled-the-relay.md), [372](bug-372-revoked-at-the-relay.md), [373](bug-373-quic-handshakes-at-a-volunteer.md) and [374](bug-374-probes-to-any-address.md). Reading found no way to pass for another key, on a link or at the relay.

@@ -196,6 +196,25 @@ def test_a_gateway_that_cannot_read_a_stage_stops_sooner_than_call_a_hit_false(o
     assert eventually(blamed, "the cheater is flagged", 120) == {cheater}
 
 
+def test_a_gateway_whose_stage_is_there_but_never_readable_stops_and_says_so(one_auditor):
+    pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1
+    join(pool, [(1, "q8", None), (2, "fp32", lambda x, notes: gain * stage(x))])
+    # Root may read any file, but not a link to itself.
+    file = pool.files / "model/stage-2.gguf"
+    file.unlink()
+    file.symlink_to(file.name)
+    gain = 1.5
+
+    def has_stopped():
+        with contextlib.suppress(requests.RequestException):
+            pool.gateways[0].call("POST", "/v1/completions", json=dict(prompt="Hello", max_tokens=2))
+        return pool.has_ended("gateway:0", within_s=1)
+
+    eventually(has_stopped, "the gateway stops", 90)
+    log = pool.log("gateway:0").read_text()
+    assert "hit is false" not in log and "stage-2.gguf: Too many levels" in log.rpartition("a hit waits")[2].partition("\n")[2]
+
+
 def test_a_gateway_that_is_out_of_open_files_keeps_a_hit_until_it_has_one(one_auditor):
     """Strangers' connections can do that to it, where its limit is low."""
     pool, stage, gain = one_auditor, Llama(one_auditor, 2), 1

@@ -154,7 +154,8 @@ def test_a_property_that_is_named_like_a_keyword_keeps_its_dependants(pool, name
 @pytest.mark.parametrize(
     ("pattern", "text"),
     [(r"^\W$", "é"), (r"^[^\w-]$", "é"), (r"^\D$", "١"), (r"^\S$", "\x85"), (r"^[^\s]$", "\x1c"), (r"^[a\s]$", "\ufeff"), (r"^[\Wa]$", "²"),
-     (r"^\W$", "€"), (r"^\D$", "²"), (r"^\S{1,500}$", "é"), (r"^[\wé-]{1,500}$", "é"), (r"^[é\w\-.]\w?$", "é"), (r"^[^$]$", "\n"), (r"^\\w|é$", "é")],
+     (r"^\W$", "€"), (r"^\D$", "²"), (r"^\S{1,500}$", "é"), (r"^[\wé-]{1,500}$", "é"), (r"^[é\w\-.]\w?$", "é"), (r"^[^$]$", "\n"), (r"^\\w|é$", "é"),
+     (r"^a{1, 2}$", "a"), (r"^a{1,2} b$", "a b"), (r"(?i)^[^i]$", "ı"), (r"(?i)^[^a-z]+$", "İ"), (r"(?i)^[^a]+[^b]$", "ıı"), (r"(?x)^[^a b]$", " "), (r"^(?:[a b])$", " ")],
 )
 def test_an_answer_has_to_fit_a_pattern_as_python_reads_it_too(pool, pattern, text):
     def status(schema, **more):

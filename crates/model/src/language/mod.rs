@@ -145,7 +145,12 @@ impl Language {
 }
 
 fn read(path: &Path, part: &Part) -> Result<Gguf, ModelError> {
-    let named = |it: io::Error| io::Error::new(it.kind(), format!("{}: {it}", path.display()));
+    // The standard library has no kind for being out of open files, in the system or in the process.
+    let kind = |it: &io::Error| match it.raw_os_error() {
+        Some(23 | 24) => io::ErrorKind::QuotaExceeded,
+        _ => it.kind(),
+    };
+    let named = |it: io::Error| io::Error::new(kind(&it), format!("{}: {it}", path.display()));
     let file = File::open(path).map_err(named)?;
     let bytes = sealed::read(&file, 0..file.metadata()?.len() as usize).map_err(named)?;
     seal(bytes, part, path.display())

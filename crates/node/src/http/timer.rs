@@ -16,6 +16,9 @@ const LATE: Duration = Duration::from_millis(500);
 
 /// Ends at `due`, or if the process was not running then, once it has run for a moment.
 pub(super) async fn wait_until(due: Instant) {
+    // In two parts, since a pause that ends only just after `due` does not make it late.
+    sleep_until(due.checked_sub(LATE).unwrap_or(due).into()).await;
+    let due = Instant::now() + LATE;
     sleep_until(due.into()).await;
     if due.elapsed() > LATE {
         sleep(LATE).await;

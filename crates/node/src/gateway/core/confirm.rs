@@ -20,6 +20,8 @@ use crate::Trusted;
 /// A gateway's cores are for its users.
 static THREADS: Semaphore = Semaphore::const_new(2);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// For any other reason than a lack of open files or of memory.
+const READ_FAILURES_MAX: u32 = 10;
 
 /// None if no auditor could make it, or a second one has to sign a hit and none did.
 pub(super) async fn audit(
@@ -97,13 +99,17 @@ async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
     spawn_blocking(recheck).await.ok()
 }
 
-/// Returns once the stage is in memory, or its file is known to be lost or damaged. Strangers'
-/// connections can use up the open files, and that must not stop a gateway.
+/// Returns once the stage is in memory, or its file is known to be lost, damaged or unreadable.
+/// Strangers' connections can use up the open files, and that must not stop a gateway.
 fn await_stage(model: &Model, position: usize) {
+    let mut failures = 0;
     while position < model.stages()
         && let Err(ModelError::Io(error)) = model.layers(position)
         && error.kind() != ErrorKind::NotFound
+        && failures < READ_FAILURES_MAX
     {
+        failures +=
+            u32::from(!matches!(error.kind(), ErrorKind::QuotaExceeded | ErrorKind::OutOfMemory));
         tracing::warn!(%error, "cannot read a stage yet, so a hit waits");
         std::thread::sleep(READ_AGAIN_AFTER);
     }

@@ -10,6 +10,11 @@ use serde_json::Value;
 
 static DIGIT: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\p{Nd}").expect("it is valid"));
 static WORD: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"[\p{L}\p{N}_]").expect("it is valid"));
+/// What follows the brace of a count with spaces in it, which to Python is plain text.
+static SPACED_COUNT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^[0-9,]*\s[0-9,\s]*\}").expect("it is valid"));
+static IGNORES_CASE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\(\?[a-z]*i").expect("it is valid"));
 
 /// A schema that says of `answer` what Python makes of `schema`. None if `schema` itself does.
 pub(super) fn as_python_reads(schema: &Value, answer: &Value) -> Option<Value> {
@@ -66,6 +71,9 @@ fn rewrite_all(schema: &Value, letters: &BTreeSet<char>) -> Value {
 /// For a text of these `letters` only, since a whole class of Unicode is too large to be repeated.
 fn rewrite(pattern: &str, letters: &BTreeSet<char>) -> String {
     let (mut written, mut rest, mut in_class) = (String::new(), pattern.chars().peekable(), false);
+    // Where case is ignored, Python takes these two for an `i`.
+    let has_odd_i = IGNORES_CASE.is_match(pattern) && "ıİ".chars().any(|it| letters.contains(&it));
+    let mut class_from = 0;
     while let Some(letter) = rest.next() {
         let escaped = rest.next_if(|_| letter == '\\');
         match (letter, escaped.and_then(|class| members(class, letters))) {
@@ -76,13 +84,34 @@ fn rewrite(pattern: &str, letters: &BTreeSet<char>) -> String {
             }
             (_, Some(members)) => written += &format!("[{members}]"),
             ('$', _) if !in_class && letters.contains(&'\n') => written += r"(?:\n?$)",
+            // Under `(?x)` Python keeps a space in a class.
+            (space, _) if in_class && space.is_whitespace() && pattern.contains("(?") => {
+                written += &format!(r"\u{{{:x}}}", u32::from(space));
+            }
+            ('{', _)
+                if !in_class
+                    && SPACED_COUNT.is_match(&String::from_iter(rest.clone().take(32))) =>
+            {
+                written += r"\{";
+            }
+            (']', _) if in_class && has_odd_i && leaves_out_i(&written[class_from..]) => {
+                written.insert_str(class_from, "(?:(?![ıİ])");
+                (written, in_class) = (written + "])", false);
+            }
             _ => {
+                class_from = if in_class { class_from } else { written.len() };
                 in_class = letter == '[' || (in_class && letter != ']');
                 written.extend([letter].into_iter().chain(escaped));
             }
         }
     }
     written
+}
+
+/// Whether a `class`, which lacks its closing bracket, is of all but some letters, and `i` is one of those.
+fn leaves_out_i(class: &str) -> bool {
+    class.starts_with("[^")
+        && Regex::new(&format!("(?i){class}]")).is_ok_and(|it| !it.is_match("i"))
 }
 
 /// Those of `letters` that Python has in the escape `class`, if JSON Schema has others.
