@@ -19,17 +19,18 @@ use tokio::{runtime::Handle, sync::OnceCell, task::AbortHandle, time::timeout};
 
 use crate::{
     Admission, Config, DialError, Handler, Lane, Link, Listen, Party, Scope, Traffic, admit,
-    carrier::Carrier, keys::Keys, party_at, pump, quic, tcp, wire::Path,
+    carrier::Carrier,
+    keys::Keys,
+    party_at, pump,
+    queue::{HELLO_TIMEOUT, STRANGERS_SLICE},
+    quic, tcp,
+    wire::Path,
 };
 
 /// A restarted peer's old links may linger, and a node may have more than one endpoint.
 const LINKS_PER_KEY: usize = 4;
 /// Links from `connect` that carry nothing for one to two of these are closed.
 const IDLE: Duration = Duration::from_secs(120);
-/// A handshake or two for each round of the node's other tasks.
-pub(crate) const STRANGERS_SLICE: Duration = Duration::from_micros(500);
-/// How long a handshake may take, and after it a stranger's hello.
-pub(crate) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A handle to a node's endpoint. Cheap to clone.
 #[derive(Clone)]

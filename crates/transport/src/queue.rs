@@ -30,6 +30,10 @@ use rustc_hash::FxHashMap;
 
 use crate::lane::{Lane, Party};
 
+/// A handshake or two for each round of the node's other tasks.
+pub(crate) const STRANGERS_SLICE: Duration = Duration::from_micros(500);
+/// How long a handshake may take, and after it a stranger's hello.
+pub(crate) const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const SEATED_PER_TURN: usize = 64;
 /// In all lines together, besides those for which there are seats.
 const WAITING_MAX: usize = 4_096;

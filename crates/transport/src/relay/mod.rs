@@ -41,9 +41,9 @@ use tokio::{
 
 use self::{arrival::Socket, inbox::Inbox};
 use crate::{
-    Lane, admit,
-    endpoint::{HELLO_TIMEOUT, STRANGERS_SLICE},
-    keys, party_at, tcp,
+    Lane, admit, keys, party_at,
+    queue::{HELLO_TIMEOUT, STRANGERS_SLICE},
+    tcp,
 };
 
 /// For TCP and for UDP each. A volunteer that loses its seat on UDP has its address, and asks again later.

@@ -112,8 +112,8 @@ async fn an_odd_packet_does_not_reach_its_receiver_or_put_it_out() {
     let crumbs = [&[5][..], key_of(1).public().as_bytes(), &[0, 0, 1], &[0; 60_000]].concat();
     for odd in [packet(1, &[]), packet(1, &[0; MAX_PACKET_SIZE - 33]), Message::binary(crumbs)] {
         let mut hostile = enter(&relay, 3).await;
-        hostile.send(odd).await.unwrap();
-        // It is either answered or put out.
+        // It is either answered or put out, and that may be before it has sent all.
+        _ = hostile.send(odd).await;
         _ = hostile.send(Message::binary(vec![9; 9])).await;
         next(&mut hostile).await;
         honest.send(packet(1, b"after")).await.unwrap();
@@ -180,7 +180,8 @@ async fn an_invitation_holds_one_connection() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stranger_that_proves_no_key_is_put_out() {
     let (_server, relay, _) = start().await;
-    assert!(is_put_out(knock(&relay, "").await).await);
+    let mut stranger = knock(&relay, "").await;
+    while next(&mut stranger).await.is_some() {}
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
