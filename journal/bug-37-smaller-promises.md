@@ -30,4 +30,6 @@ Each has a test whose name begins `known_issue_37`.
   Without only the extra factor for sensitive rows, that row is as loose, and `fp16` is framed again. A bound that shadows could also narrow would have the self-check run them at every step.
 - **A gateway and its auditor that are knocked out together** still erase a draw, and so does a gateway between two parts of an audit. Each such blow makes a miss about 20 times likelier.
   To draw every hop of the pool after any outage would mend it, but asks five times the work of the auditors just then. To save each draw with a majority first puts a write of the ledger before every audit. Neither was built.
+- **Settlement does not wait for the audit of a gateway that has gone.** Bad hops that a cheater hurries through another gateway until the auditor's word is saved have only the usual draw, and then a look-back.
+  To wait would stop all audited answers for some seconds whenever a gateway falls. That was not built.
 - **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.

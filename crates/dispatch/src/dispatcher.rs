@@ -603,11 +603,13 @@ impl Dispatcher {
 
     /// The next audit to start.
     pub fn poll_audit(&mut self) -> Option<AuditOrder> {
-        let order = self.queue.start(&mut self.attempts, &self.volunteers, self.has_auditor)?;
+        let mut order = self.queue.start(&mut self.attempts, &self.volunteers, self.has_auditor)?;
         // Its volunteers are excused, so the undrawn attempts around it cannot be vouched for either.
         let attempt = self.attempts.get(order.serial)?;
-        if order.scope.due && attempt.audited && !attempt.departure.is_held(&self.volunteers) {
-            self.write_off();
+        match (order.scope.due && attempt.audited, attempt.departure.is_held(&self.volunteers)) {
+            (true, true) => order.was_counted = true,
+            (true, false) => self.write_off(),
+            (false, _) => {}
         }
         Some(order)
     }
@@ -672,13 +674,19 @@ impl Dispatcher {
         let Ended { departure: Departure { route, rows, .. }, ending, ended_ms, audited, .. } =
             *attempt;
         findings.iter_mut().for_each(|findings| order.excuse(attempt, findings));
+        let is_held = attempt.departure.is_held(&self.volunteers);
+        for stage in findings.iter().flat_map(|it| order.erased(attempt, it, is_held).iter()) {
+            let id = route[stage.position()];
+            let batch = self.outbox.push(now_ms, Report::Erased(id));
+            self.volunteers.update(&[id], |_, it| it.reported_in = batch);
+        }
         let recheck = findings.as_ref().and_then(|findings| order.recheck(findings));
         let has_recheck = recheck.is_some_and(|it| self.queue.push(it, &mut self.attempts));
         let attempt = self.attempts.get_mut(order.serial).expect("it was just there");
         let ran = attempt.ran();
         // Its volunteers may have been asked at any time until now.
         if let FullCheck::UnderWay { was_held } = &mut attempt.audits.full_check {
-            *was_held &= attempt.departure.is_held(&self.volunteers);
+            *was_held &= is_held;
         }
         let mut conclusion = order.conclude(attempt, findings.as_ref(), has_recheck);
         let withholders = findings.as_ref().map(|it| order.withholders(it, has_recheck));
@@ -711,6 +719,7 @@ impl Dispatcher {
                 }
                 let scope = Scope { due: false, answer: false, ..order.scope };
                 let again = AuditOrder::new(order.serial, scope, Cause::LookBack);
+                let again = AuditOrder { was_counted: order.was_counted, ..again };
                 self.queue.push(again, &mut self.attempts);
             }
             None => {
@@ -734,7 +743,8 @@ impl Dispatcher {
         }
     }
 
-    /// Repeats the postponed rechecks whose volunteers are all back.
+    /// Repeats the postponed rechecks whose volunteers are all back. Those can have that done again and
+    /// again, so half of the room is kept for first ones.
     fn recheck_the_returned(&mut self, now_ms: u64) {
         let oldest = self.attempts.serials().end.saturating_sub(ATTEMPTS_KEPT_FOR_THE_ABSENT);
         self.postponed.retain(|serial, order| {
@@ -743,7 +753,9 @@ impl Dispatcher {
             let back = self.volunteers.on(&route, |_, it| it.reachable && self.has_auditor);
             let scope = Scope { answer: false, ..order.scope };
             let again = AuditOrder { scope, repeated_ms: Some(now_ms), ..*order };
-            !(order.reported.without(back).is_empty() && self.queue.push(again, &mut self.attempts))
+            !(order.reported.without(back).is_empty()
+                && !self.queue.is_half_full(Kind::Recheck)
+                && self.queue.push(again, &mut self.attempts))
         });
     }
 

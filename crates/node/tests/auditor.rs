@@ -517,3 +517,27 @@ async fn known_issue_jobs_that_wait_for_memory_are_limited_only_by_number() {
     let is_done = |reply: &Bytes| decode::<AuditReply>(reply).is_ok_and(|it| it.is_some());
     assert!(replies.iter().flatten().filter(|it| is_done(it)).count() < 100, "it held them all");
 }
+
+/// That finding may be a decoy: a clean hop that is withheld, and shown a little later.
+#[tokio::test]
+async fn a_new_finding_for_a_gateway_that_is_back_hides_none_that_it_lost() {
+    let mut rig = Rig::new();
+    let tensors = rig.tensors(1.0, |at, y| scaled(y, if at == 2 { 2.0 } else { 1.0 }));
+    rig.join_route(&tensors).await;
+    let job = encode(&ToAuditor::Audit(rig.job(&tensors).into()));
+    let victim = rig.dial(rig.gateway.clone(), Opening::default()).await;
+    victim.call(job.clone(), LONG).await.unwrap();
+    victim.close();
+
+    let heir = rig.dial(rig.gateway.clone(), Opening::default()).await;
+    heir.call(job, LONG).await.unwrap();
+    let orphans = async || -> Vec<PublicKey> {
+        decode(&heir.call(encode(&ToAuditor::Orphans(Vec::new())), LONG).await.unwrap()).unwrap()
+    };
+    let found = async {
+        while orphans().await.is_empty() {
+            tokio::time::sleep(LONG / 300).await;
+        }
+    };
+    tokio::time::timeout(LONG, found).await.expect("the draw is erased");
+}

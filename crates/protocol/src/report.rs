@@ -71,7 +71,8 @@ pub enum Report {
     AnswerUpdates(Vec<AnswerUpdate>, u64),
     /// This edition of the pool file lists all who signed the hits of the batch. It is added at each sending.
     Edition(u64),
-    /// An audit found against a volunteer, and its gateway has gone, perhaps before that was saved.
+    /// An outage may have erased a hit: the gateway went before it was saved, or the hop was not shown
+    /// and its attempt had become unverified meanwhile.
     Erased(VolunteerId),
 }
 

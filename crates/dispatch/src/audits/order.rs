@@ -26,6 +26,9 @@ pub struct AuditOrder {
     pub(crate) reported: StageSet,
     /// When that was last repeated, since they had been down.
     pub(crate) repeated_ms: Option<u64>,
+    /// It, or the one that it makes up for, began while its attempt counted for promise 2. So a
+    /// cheater may have learned of the draw, and then have brought an outage about.
+    pub(crate) was_counted: bool,
 }
 
 /// The kinds of audit, in the order in which they are started.
@@ -59,6 +62,7 @@ impl AuditOrder {
             gate: StageSet::NONE,
             reported: StageSet::NONE,
             repeated_ms: None,
+            was_counted: false,
         }
     }
 
@@ -131,6 +135,13 @@ impl AuditOrder {
         let tainted = findings.taints() && !pending || is_missing;
         attempt.audits.is_tainted |= tainted;
         Conclusion { tainted, checked }
+    }
+
+    /// The hops that its `findings` lack, if only an outage since the draw excuses that. An audit that is
+    /// made again may come after honest volunteers have dropped them.
+    pub(crate) fn erased(&self, attempt: &Ended, findings: &Findings, is_held: bool) -> StageSet {
+        let is_erased = self.was_counted && !attempt.audited && (self.scope.due || is_held);
+        if is_erased { unseen(findings) } else { StageSet::NONE }
     }
 
     /// Takes out of its `findings` the silence that is no fault.

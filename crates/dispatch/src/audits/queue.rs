@@ -48,6 +48,10 @@ impl Queue {
         self.count(kind) >= limits(kind).0
     }
 
+    pub(crate) fn is_half_full(&self, kind: Kind) -> bool {
+        self.count(kind) >= limits(kind).0 / 2
+    }
+
     /// The attempts of those of this `kind`.
     pub(crate) fn serials(&self, kind: Kind) -> impl Iterator<Item = u64> {
         let waiting = self.waiting[kind as usize].iter().map(|order| order.serial);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Release};
 use hearthmesh_protocol::{Change, Findings, Outcome, Report, StageSet, VolunteerId};
 
-use crate::pool::{ComeBack, Pool, REAL, clean, hit, seat, stage};
+use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
 
 /// One pipeline, and the audit of an answer that is out.
 fn drawn() -> (Pool, AuditOrder) {
@@ -251,4 +251,103 @@ fn known_issue_a_wrong_answer_whose_hop_is_no_longer_held_is_only_unverified() {
     let wrong = *undrawn.first().unwrap();
     let [tainted, _] = look_back(&mut pool, |serial| serial == wrong);
     assert!(tainted.contains(&wrong), "a wrong answer is not tainted");
+}
+
+fn erased(pool: &mut Pool) -> Vec<VolunteerId> {
+    let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports.into_iter();
+    reports.filter_map(|it| if let Report::Erased(id) = it { Some(id) } else { None }).collect()
+}
+
+/// It is asked to open a bad hop, and has the gateway lose its lease before its time is up.
+#[test]
+fn a_pair_whose_silence_is_excused_only_after_it_was_asked_loses_its_try() {
+    let (mut pool, order) = drawn();
+    pool.gateways[0].handle_findings(10_000, &order, Some(withheld(&order)));
+    assert_eq!(erased(&mut pool), [seat(3, 0), seat(4, 0)]);
+}
+
+/// The audit that has failed, and is being made again once an auditor is back after so many `attempts`.
+fn tried_again(attempts: usize) -> (Pool, AuditOrder) {
+    let (mut pool, order) = drawn();
+    pool.gateways[0].handle_auditors(0, false);
+    pool.gateways[0].handle_findings(0, &order, None);
+    (0..attempts).for_each(|_| _ = pool.attempt(0, REAL));
+    pool.gateways[0].handle_auditors(0, true);
+    let again = pool.gateways[0].poll_audit().unwrap();
+    (pool, again)
+}
+
+#[test]
+fn so_does_one_that_knocks_out_the_auditors_and_hides_from_the_audit_that_is_made_again() {
+    let (mut pool, again) = tried_again(100);
+    pool.gateways[0].handle_findings(0, &again, Some(withheld(&again)));
+    assert_eq!(erased(&mut pool), [seat(3, 0), seat(4, 0)]);
+
+    let (mut pool, again) = tried_again(100);
+    pool.gateways[0].handle_findings(0, &again, Some(clean(&again)));
+    assert_eq!(erased(&mut pool), []);
+}
+
+#[test]
+#[should_panic(expected = "without a trace")]
+fn known_issue_400_a_cheater_that_keeps_the_auditors_away_until_its_hop_is_gone_erases_a_draw() {
+    let (mut pool, again) = tried_again(600);
+    pool.gateways[0].handle_findings(0, &again, Some(withheld(&again)));
+    assert!(!erased(&mut pool).is_empty(), "it is erased without a trace");
+}
+
+/// Such hops go missing in honest pools, and nobody learned of the draw while it counted.
+#[test]
+fn silence_on_an_attempt_that_was_unverified_when_its_audit_began_costs_no_try() {
+    let mut pool = Pool::new(1, 1, 1);
+    pool.now_ms = 10_000;
+    pool.attempt(0, CANARY).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    pool.gateways[0].handle_findings(10_000, &order, Some(withheld(&order)));
+    assert_eq!(erased(&mut pool), []);
+}
+
+/// Pairs that go down and come back again and again have their rechecks repeated for ever.
+#[test]
+fn repeated_rechecks_leave_room_for_a_pair_that_is_only_late() {
+    let mut pool = Pool::new(1, 1, 1);
+    let flap = |pool: &mut Pool, is_up| pool.gateways[0].handle_reachable(seat(3, 0), is_up);
+    // Gives the recheck.
+    let withhold = |pool: &mut Pool| {
+        pool.attempt(0, CANARY).unwrap();
+        let (gateway, version) = (&mut pool.gateways[0], pool.roster.version);
+        let order = gateway.poll_audit().unwrap();
+        gateway.handle_findings(0, &order, Some(withheld(&order)));
+        let batch = gateway.poll_batch(u64::MAX, 0).unwrap();
+        gateway.handle_saved(batch.id, version);
+        gateway.poll_audit()
+    };
+    let mut open = Vec::new();
+    while open.len() < 512 {
+        open.extend(withhold(&mut pool));
+        pool.sync_all();
+    }
+    flap(&mut pool, false);
+    open.iter().for_each(|it| _ = pool.gateways[0].handle_findings(0, it, Some(withheld(it))));
+    flap(&mut pool, true);
+    pool.sync_all();
+    assert!(std::iter::from_fn(|| pool.gateways[0].poll_audit()).count() > 0);
+    assert!(withhold(&mut pool).is_some(), "it gets no recheck");
+}
+
+/// Its auditor has yet to say what it found, and meanwhile the cheater has only the usual draw.
+#[test]
+#[should_panic(expected = "have settled")]
+fn known_issue_37_hops_settle_while_the_audit_of_a_gateway_that_has_gone_is_still_under_way() {
+    let mut pool = Pool::new(1, 2, 1);
+    pool.attempt(0, CANARY).unwrap();
+    pool.gateways[0].poll_audit().unwrap();
+    pool.sync_all();
+    for _ in 0..30 {
+        pool.now_ms += 100;
+        pool.sync(1);
+        pool.attempt(1, REAL).unwrap();
+        pool.clear_audits(1);
+    }
+    assert_eq!(pool.gateways[1].finished_below(), 0, "later hops have settled");
 }

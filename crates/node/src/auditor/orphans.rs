@@ -3,7 +3,7 @@
 //! A cheater learns of a draw when it is asked to open, and might then knock out the gateway. By then an
 //! auditor has the job. It ends the audit all the same, and tells any other gateway whom it doubts.
 //!
-//! Invariant: there is at most one entry for each volunteer and each gateway's key.
+//! Invariant: there are at most two entries for each volunteer and each gateway's key.
 
 use std::{
     collections::BTreeMap,
@@ -19,9 +19,9 @@ const GONE_AFTER: Duration = Duration::from_secs(2);
 /// One that still calls so long after a finding has saved it, or has it on its disk.
 const SAVED_AFTER: Duration = Duration::from_secs(120);
 
-/// By volunteer and gateway.
+/// By volunteer and gateway, and whether that has since asked on a new link.
 #[derive(Default)]
-pub(super) struct Orphans(Mutex<BTreeMap<(PublicKey, PublicKey), Found>>);
+pub(super) struct Orphans(Mutex<BTreeMap<(PublicKey, PublicKey, bool), Found>>);
 
 struct Found {
     /// The link on which the audit was asked for.
@@ -42,14 +42,17 @@ impl Orphans {
         for waypoint in doubted.filter_map(|hop| job.trail.ticket.route.get(hop.stage.position())) {
             let at = Instant::now();
             let found = Found { owner: owner.clone(), at, heard: at };
-            self.0.lock().insert((waypoint.key, owner.peer()), found);
+            let (mut all, key) = (self.0.lock(), |is_old| (waypoint.key, owner.peer(), is_old));
+            if let Some(old) = all.insert(key(false), found).filter(|it| it.owner != *owner) {
+                all.insert(key(true), old);
+            }
         }
     }
 
     /// Those that `caller` is to report, now that it has `saved` some.
     pub(super) fn hand_over(&self, caller: &Link, saved: &[PublicKey]) -> Vec<PublicKey> {
         let (mut all, mut orphans) = (self.0.lock(), Vec::new());
-        all.retain(|(volunteer, _), found| {
+        all.retain(|(volunteer, ..), found| {
             if found.owner == *caller {
                 found.heard = Instant::now();
                 return found.at.elapsed() < SAVED_AFTER;

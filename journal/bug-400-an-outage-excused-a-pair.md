@@ -1,0 +1,12 @@
+# 400. A short outage erased a withholding pair's draw
+
+**Seen** by reading the fix of [bug 37](bug-37-smaller-promises.md), and then in tests of the dispatcher; not on real processes. That fix left a trace only if the gateway went. But nobody has to show an attempt that has become unverified.
+So a pair that was asked to open a bad hop could keep silent, and knock out the leader or the auditors for a moment. It was then in no quarantine, and its try went on. Each such blow makes a miss about 20 times likelier.
+
+**Fix.** An audit remembers whether its attempt counted when it began, and so does the one that makes up for it. If it then lacks a hop, the gateway reports that as erased, and checks that volunteer's hops until the report is acted on.
+The judge draws all of them for 2,150 requests, which blames nobody.
+
+**Tests.** In `crates/dispatch/tests/gateway/withholding.rs`: `a_pair_whose_silence_is_excused_only_after_it_was_asked_loses_its_try`, `so_does_one_that_knocks_out_the_auditors_…` and `silence_on_an_attempt_that_was_unverified_…`.
+
+**Still open.** Any cheater erases a draw if it keeps all auditors away while the gateway begins some 500 attempts with it, or has the second audit fail too (`known_issue_400_…`, in the same file).
+To report those as well is one condition less. But then an honest pool would have every hop drawn after each long outage of its auditors, which is five times their work just when they have the most to do. That was not tried.
