@@ -17,3 +17,6 @@ The test that failed before now also sends `Withheld` reports and forged signatu
 So it can have a stop published, which is no blame and taints nothing. Each volunteer gets at most 16, so that it cannot fill the ledger.
 
 **Cost.** Two honest neighbours that lose their disks together are published as stopped. A signature for each hop that is not shown, or is in `exact` in a quarantine. Findings and the judge's state have changed.
+
+**Checked independently.** By reading, receipts, the dashboard, the commands, the scorers and the outside checks all take only `flagged` for blame. One stop goes unpublished: [bug 392](bug-392-silence-of-a-replaced-auditor.md).
+The earlier term may be one for silence, so an honest volunteer that has lately lost its disk can be published in its first term in `exact`. So can one whose neighbour twice takes it along (bug 36).

@@ -17,3 +17,5 @@ and promise 3 has those serve; so no rule can close that. `known_issue_two_machi
 
 **Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. A second check found that a restore could do better, as above.
 The model check pins at the moment of a commit, but a replica pins just after it applies, so disks that are all lost in between leave no sign.
+
+A third check read the rule for restores, and found no fault. `verifiers_that_all_go_back_together_…` now waits for each replica to say that it gives up, in place of 3 s, and looks at all three: it is as strict.

@@ -11,4 +11,7 @@ The ledger applies it only under that edition; otherwise the two swap pool files
 
 **Test.** `…_outlives_the_key_of_its_auditor` in `tests/test_outage.py`, where either side may know of the new key first, and `a_hit_of_a_replaced_auditor_…` in `crates/judge/tests/judge/vetting.rs`.
 
-**Cost.** Until an auditor with a listed key runs, such a hit waits, and so do that gateway's later reports, enrolments among them. A hit that every ready auditor refuses is given up, and logged.
+**Cost.** Until an auditor with a listed key runs, such a hit waits, and so do that gateway's later reports, enrolments among them. A hit that the auditors refuse is given up, and logged.
+
+**Checked independently.** It held on real processes with `two_auditors` and both keys replaced under a running gateway, which is now a test. By reading, signing again gives a thief no call that it did not have.
+Two other ways lost hits: bugs [390](bug-390-hits-with-one-signature.md) and [391](bug-391-one-auditors-no.md). The changed tests ask for more than before, but for one thing: the verdict now waits for an auditor.

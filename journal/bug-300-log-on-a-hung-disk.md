@@ -11,3 +11,5 @@
 **Cost.** Lines beyond that MiB are lost. Such a node takes up to 4 s longer to end.
 
 **Not covered.** A progress bar on a terminal that is stopped holds up a volunteer's start.
+
+**Checked independently.** By reading: every way out but a signal that kills waits for the output, a panic too. Last words are lost only behind a full MiB, or an output that stays stuck for 2 s.

@@ -7,3 +7,5 @@
 **Tests.** `test_a_gateway_whose_spool_hangs_…` in `tests/test_outage.py`, and `test_a_gateway_answers_through_900_…` in `tests/test_hangs.py`.
 
 **Cost.** A balancer that goes by `/readyz` sends it nobody. If all gateways' disks fail together, have it go by `/healthz` meanwhile.
+
+**Checked independently.** By reading, no fault was found.

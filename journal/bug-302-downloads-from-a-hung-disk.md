@@ -9,3 +9,5 @@
 **Test.** `test_downloads_from_a_hung_disk_stop_no_completion` in `tests/test_hangs.py`.
 
 **Cost.** One more task for each piece of a download.
+
+**Checked independently.** By reading, no fault was found.

@@ -9,3 +9,5 @@
 **Test.** `a_backup_replaces_no_file_but_…` in `crates/lab/tests/ledger/operations.rs`.
 
 **Cost.** The earlier backup is read once more. One that is damaged, or of an older format, has to be moved away by hand.
+
+**Checked independently.** By reading, no fault was found. It compares verdicts alone, so a ledger that has lost only hits or revocations still replaces the file.

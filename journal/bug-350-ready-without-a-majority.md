@@ -10,3 +10,5 @@ Alone: kill three followers of five. The leader says 503 within 2 s, and the las
 **Test.** `tests/test_readiness.py`.
 
 **Cost.** Without a majority, those take a second to answer.
+
+**Checked independently.** By reading, no fault was found.

@@ -62,6 +62,53 @@ def test_a_verdict_that_was_earned_without_a_majority_outlives_the_key_of_its_au
         eventually(lambda: metric(pool, "batches_waiting") == 0, "all is saved")
 
 
+def earn_a_verdict_without_a_majority(pool):
+    pool.kill(*pool.named("verifier"))
+    eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
+    for _ in range(500):
+        pool.infer(normal(1))
+    pool.kill(CHEATER)
+
+
+def test_hits_that_wait_outlive_the_keys_of_both_auditors_that_have_to_sign(tmp_path):
+    with Pool.up(tmp_path, ALWAYS_CHEATS.replace("auditors = 1", "auditors = 2\ntwo_auditors = true")) as pool:
+        earn_a_verdict_without_a_majority(pool)
+        pool.kill("auditor:0", "auditor:1")
+        for whose in "auditor-0", "auditor-1":
+            pool.command("rotate", whose, "--offline")
+        pool.restart(*pool.named("verifier"))
+        pool.start("auditor:1")
+        eventually(lambda: (it := pool.get("/v1/status"))["majority"] and it["auditors"] == 1, "one auditor is back")
+        assert pool.blamed() == set()
+        pool.start("auditor:0")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+        eventually(lambda: metric(pool, "batches_waiting") == 0, "all is saved")
+
+
+@pytest.mark.parametrize("found", ["before", "after"])
+def test_hits_with_one_signature_get_a_second_once_the_pool_asks_for_two(tmp_path, found):
+    """The ledger asks for two at once, and a gateway learns to get them only at its next start."""
+    with Pool.up(tmp_path, ALWAYS_CHEATS.replace("auditors = 1", "auditors = 2")) as pool:
+        file = Path(pool.cluster["pool"])
+        pool.kill("auditor:1")
+
+        def ask_for_two(*options):
+            file.write_text(file.read_text().replace("two_auditors = false", "two_auditors = true"))
+            pool.command("publish", *options)
+
+        if found == "after":
+            ask_for_two()
+        earn_a_verdict_without_a_majority(pool)
+        if found == "before":
+            ask_for_two("--offline")
+        pool.restart(*pool.named("verifier"))
+        eventually(lambda: "two_auditors = true" in pool.gateways[0].call("GET", "/v1/pool.toml").text, "the gateway knows")
+        assert pool.blamed() == set()
+        pool.start("auditor:1")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+        eventually(lambda: metric(pool, "batches_waiting") == 0, "all is saved")
+
+
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
 def test_hits_that_were_found_while_the_verifiers_are_silent_outlive_their_gateway(tmp_path, how):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:

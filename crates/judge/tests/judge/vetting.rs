@@ -194,6 +194,20 @@ fn a_withholders_stop_is_published_once_in_each_term_and_only_on_an_auditors_wor
     assert_eq!(bench.named(VerdictKind::Stopped), [THIRD; 2]);
 }
 
+/// Bug 392. Unlike a hit, silence leaves nothing that another auditor could sign again.
+#[test]
+#[should_panic(expected = "the stop is not published")]
+fn known_issue_a_silence_whose_auditor_was_replaced_while_it_waited_publishes_no_stop() {
+    let mut bench = founded(|_| {});
+    let audit = silence(&mut bench, THIRD);
+    bench.submit(vec![pool(ROOT, |it| {
+        (it.edition, it.auditors[0].key) = (1, key(20).public_key())
+    })]);
+    let stops = witness(&mut bench, audit, AUDITORS[0], &[Report::Withheld(THIRD)]);
+    assert!(bench.orders(THIRD).quarantined);
+    assert_eq!(stops, 1, "the stop is not published");
+}
+
 #[test]
 fn one_signature_on_silence_cannot_fill_the_ledger() {
     let mut bench = founded(|_| {});

@@ -5,7 +5,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -45,6 +45,8 @@ struct Loot {
     lies: AtomicUsize,
     /// What it says to another gateway, by the kind of question.
     replies: Mutex<BTreeMap<u8, Bytes>>,
+    /// Whether it pretends to confirm other auditors' hits.
+    pretends: AtomicBool,
 }
 
 /// Answers as a gateway or an auditor does, but finds a hit in every hop, and confirms no other's.
@@ -72,7 +74,10 @@ impl Handler for Impostor {
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
             (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&StageSet::first(2)),
-            (Role::Auditor, _, Ok(ToAuditor::Confirm(..))) => encode(&Some(None::<Attestation>)),
+            (Role::Auditor, _, Ok(ToAuditor::Confirm(hit))) => {
+                let worthless = Attestation::new(key, &hit, RequestId(rand::random()), link.peer());
+                encode(&Some(loot.pretends.load(Relaxed).then_some(worthless)))
+            }
             (Role::Auditor, _, Ok(ToAuditor::Audit(job))) => {
                 loot.lies.fetch_add(1, Relaxed);
                 let tensors = [job.input, job.output].map(|it| it.unwrap_or_else(rows));
@@ -484,4 +489,51 @@ fn a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_t
             serde_json::from_reader(http::get(&status, None).unwrap().as_reader()).unwrap();
         status["auditors"] == 0
     });
+}
+
+#[test]
+fn a_stolen_auditors_no_loses_no_hit_that_waits_for_the_other_to_be_replaced() {
+    check_that_waiting_hits_outlive_a_thief(false);
+}
+
+#[test]
+fn a_stolen_auditors_worthless_signature_loses_no_such_hit() {
+    check_that_waiting_hits_outlive_a_thief(true);
+}
+
+fn check_that_waiting_hits_outlive_a_thief(pretends: bool) {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let scenario = POOL.replace("pipelines = 3", "pipelines = 1")
+        + "cheater = [{ volunteer = \"s1-0\", share = 1 }]";
+    let thief = Thief::of(Role::Auditor, dir.path(), &scenario);
+    thief.loot.pretends.store(pretends, Relaxed);
+    let cluster = read_json(&thief.files.0.join("cluster.json"));
+    let start = |name| again(thief.processes.iter().find(|it| it["name"] == name).unwrap());
+    let get = |path| {
+        let body = http::get(&format!("{}/v1/{path}", thief.pool.gateways[0].url), None);
+        body.unwrap().read_to_string().unwrap()
+    };
+    let status = |of: &str| serde_json::from_str::<Value>(&get("status")).unwrap()[of].clone();
+    eventually("the thief is taken for an auditor", || status("auditors") == 2);
+
+    let verifiers = ["verifier:0", "verifier:1", "verifier:2"];
+    verifiers.iter().for_each(|name| end(&thief.processes, name));
+    eventually("the loss is seen", || status("majority") == false);
+    eventually("both auditors have had many audits", || {
+        thief.infer(cluster["token"].as_str().unwrap());
+        thief.loot.lies.load(Relaxed) > 300
+    });
+    // No later audit can make up for a hit.
+    ["s1-0", "s2-0", "auditor:0"].iter().for_each(|name| end(&thief.processes, name));
+    let first_edition = get("pool.toml");
+    let mut rotate = hearthmesh();
+    rotate.args(["rotate", "auditor-0", "--offline"]).current_dir(&thief.files.0);
+    assert!(rotate.output().unwrap().status.success());
+    let _verifiers = verifiers.map(start);
+    eventually("the gateway knows", || get("pool.toml") != first_edition);
+    // Time to lose them.
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(thief.flagged().is_empty());
+    let _auditor = start("auditor:0");
+    eventually("the cheater is flagged", || thief.flagged() == ["s1-0"]);
 }

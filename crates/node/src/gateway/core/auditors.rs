@@ -97,6 +97,12 @@ impl Auditors {
         Stage::all(self.stages).map(holders).min().unwrap_or(0)
     }
 
+    /// Whether the one at `seat` is ready for `stage`, or else away.
+    pub(super) fn may_hold(&self, seat: usize, stage: Stage) -> bool {
+        let held = self.all.get(seat).map(|it| *it.1.borrow());
+        held.is_none_or(|held| held.is_empty() || held.contains(stage))
+    }
+
     /// Pings every auditor, for ever.
     pub(super) async fn watch(&self, on_change: impl Fn()) {
         let watch_one = async |index: usize| {

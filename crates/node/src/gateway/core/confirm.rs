@@ -12,7 +12,7 @@ use hearthmesh_protocol::{
     Attestation, Finding, Findings, Outcome, Peer, Pool,
     message::{AuditJob, ToAuditor},
 };
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
 
 use super::auditors::{Among, Auditors};
 use crate::Trusted;
@@ -22,6 +22,9 @@ static THREADS: Semaphore = Semaphore::const_new(2);
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// For any other reason than a lack of open files or of memory.
 const READ_FAILURES_MAX: u32 = 10;
+/// One auditor's no may be a lie, so those that are away are waited for. But it may be true of a thief's
+/// hit, and they may be gone for good.
+const AWAIT_OTHERS_FOR: Duration = Duration::from_secs(600);
 
 /// None if no auditor could make it, or a second one has to sign a hit and none did.
 pub(super) async fn audit(
@@ -60,32 +63,61 @@ async fn second_opinion(
     auditors.ask(others, hit.stage.position(), |_| ToAuditor::Confirm(hit.clone())).await?.0
 }
 
-/// The signatures that a `hit` needs in `pool`: those of `signed` that still count, and new ones. None
-/// while it has to wait for an auditor.
+/// Those of `signed` that the ledger counts for a `hit` whose attachments are detached, each with its seat.
+pub(super) fn that_count(
+    pool: &Pool,
+    hit: &Finding,
+    signed: &[Attestation],
+) -> Vec<(usize, Attestation)> {
+    let Outcome::Beyond { row_proof, .. } = &hit.outcome else { return Vec::new() };
+    let of_seat = |(seat, auditor): (usize, &Peer)| {
+        let first = signed.iter().find(|it| (it.stage, it.auditor) == (hit.stage, auditor.key))?;
+        first.covers(hit, row_proof.hop.request, row_proof.hop.volunteer).then_some((seat, *first))
+    };
+    pool.auditors.iter().enumerate().filter_map(of_seat).collect()
+}
+
+/// A hit that the ledger would not count.
+pub(super) struct Unsigned {
+    /// As the ledger is sent it, and with its attachments.
+    pub(super) hit: Finding,
+    pub(super) whole: Finding,
+    pub(super) signed: Vec<(usize, Attestation)>,
+}
+
+/// The signatures that a hit has in `pool` once they are enough, or it is given up. None while it has to
+/// wait for an auditor. `first_refusal` is the latest edition in which one was refused, and since when.
 pub(super) async fn sign_again(
     auditors: &Auditors,
     pool: &Pool,
-    (hit, mut signed): (Finding, Vec<Attestation>),
+    Unsigned { hit, whole, mut signed }: Unsigned,
+    first_refusal: &mut Option<(u64, Instant)>,
 ) -> Option<Vec<Attestation>> {
-    let seat_of = |it: &Attestation| Peer::index_in(&pool.auditors, it.auditor);
-    signed.retain(|it| seat_of(it).is_some());
-    let mut asked = Vec::from_iter(signed.iter().filter_map(seat_of));
+    let mut asked = Vec::from_iter(signed.iter().map(|(seat, _)| *seat));
     while signed.len() < pool.auditors_needed() {
-        let confirm = |_| ToAuditor::Confirm(hit.clone());
+        let confirm = |_| ToAuditor::Confirm(whole.clone());
         match auditors.ask::<Option<Attestation>>((0, &asked), hit.stage.position(), confirm).await
         {
             Some((signature, _, seat)) => {
-                signed.extend(signature);
+                let good = that_count(pool, &hit, signature.as_slice());
+                signed.extend(good.into_iter().filter(|it| it.0 == seat));
                 asked.push(seat);
             }
             None if asked.len() == signed.len() => return None,
             None => {
-                tracing::error!("no auditor confirms a replaced auditor's hit, so it is given up");
+                first_refusal.take_if(|(edition, _)| *edition != pool.edition);
+                let (_, since) = first_refusal.get_or_insert((pool.edition, Instant::now()));
+                let mut others = (0..pool.auditors.len()).filter(|seat| !asked.contains(seat));
+                let may_sign = |seat| auditors.may_hold(seat, hit.stage);
+                if since.elapsed() < AWAIT_OTHERS_FOR && others.any(may_sign) {
+                    return None;
+                }
+                tracing::error!("too few auditors sign a hit that waits, so it is given up");
                 break;
             }
         }
     }
-    Some(signed)
+    Some(signed.into_iter().map(|(_, signature)| signature).collect())
 }
 
 /// What is left of a `hit` once it has been recomputed here.

@@ -280,7 +280,7 @@ impl Ledger {
 
     /// Hands batches to the ledger in order, whatever the disk is doing.
     async fn save_batches(&self) {
-        let (core, mut failing_since) = (&self.core, None);
+        let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
         loop {
             self.gather();
             let pool = core.node.keyring.pool();
@@ -294,13 +294,16 @@ impl Ledger {
                 }
                 continue;
             };
-            if let Some(hit) = self.spool.outdated_hit(&pool) {
+            if let Some(hit) = self.spool.unsigned_hit(&pool) {
                 // It is not the leader that saves nothing, and reports must go on to bring new pool files.
                 failing_since = None;
                 self.is_stuck.store(false, Relaxed);
-                match confirm::sign_again(&core.auditors, &pool, hit).await {
-                    Some(signed) => self.spool.replace_signatures(&pool, signed),
-                    None => sleep(SIGN_AGAIN_AFTER).await,
+                match confirm::sign_again(&core.auditors, &pool, hit, &mut first_refusal).await {
+                    // Under a later edition, a good signature may have looked like a refusal.
+                    Some(signed) if core.node.keyring.pool().edition == pool.edition => {
+                        self.spool.replace_signatures(&pool, signed)
+                    }
+                    _ => sleep(SIGN_AGAIN_AFTER).await,
                 }
                 continue;
             }

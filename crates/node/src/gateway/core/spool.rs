@@ -16,13 +16,14 @@ use std::{
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Attestation, Batch, BatchId, Finding, Findings, Outcome, Peer, Pool, Report, Stage, decode,
-    encode, message::ToVerifier,
+    Attestation, Audit, Batch, BatchId, Findings, Outcome, Pool, Report, decode, encode,
+    message::ToVerifier,
 };
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
 
+use super::confirm::{Unsigned, that_count};
 use crate::disk;
 
 /// Clean batches are kept only for a short outage, so that catching up takes a few calls.
@@ -137,7 +138,7 @@ impl Spool {
     }
 
     /// The same as before, until that is saved. Not to be sent while it has an
-    /// [`outdated_hit`](Self::outdated_hit) in the pool file of this `edition`.
+    /// [`unsigned_hit`](Self::unsigned_hit) in the pool file of this `edition`.
     pub(super) fn next_call(&self, edition: u64) -> Option<Call> {
         let Queue { waiting, sent, .. } = &mut *self.queue.lock();
         let repeats = sent.checked_sub(1).map(|last| waiting[last].batch.id);
@@ -162,25 +163,27 @@ impl Spool {
         Some(Call { message: encode(&ToVerifier::Submit(batches)), attachments, repeats, has_hits })
     }
 
-    /// The first hit of that call which somebody signed whom `pool` does not list: whole, and with its signatures.
-    pub(super) fn outdated_hit(&self, pool: &Pool) -> Option<(Finding, Vec<Attestation>)> {
+    /// The first hit of that call that has too few good signatures in `pool`.
+    pub(super) fn unsigned_hit(&self, pool: &Pool) -> Option<Unsigned> {
         let mut queue = self.queue.lock();
-        let (findings, stage, attached) = queue.outdated(pool)?;
-        let mut hit = findings.hops.iter().find(|it| it.stage == stage)?.clone();
-        let signed = findings.attestations.iter().filter(|it| it.stage == stage).copied().collect();
+        let (findings, at, attached) = queue.unsigned(pool)?;
+        let (hit, mut whole) = (findings.hops[at].clone(), findings.hops[at].clone());
+        let signed = that_count(pool, &hit, &findings.attestations);
         let attached: BTreeMap<_, _> = attached.iter().cloned().collect();
         drop(queue);
-        if let Outcome::Beyond { row_proof, .. } = &mut hit.outcome {
+        if let Outcome::Beyond { row_proof, .. } = &mut whole.outcome {
             let pieces =
                 row_proof.attachments.iter().filter_map(|it| attached.get(&it.hash).cloned());
             row_proof.attach(&mut &Vec::from_iter(pieces).concat()[..]);
         }
-        Some((hit, signed))
+        Some(Unsigned { hit, whole, signed })
     }
 
-    /// Gives that hit these signatures instead. Its file keeps the old ones, which can be replaced again.
+    /// Gives that hit these good signatures instead, or gives it up if they are too few. Its file stays as it is.
     pub(super) fn replace_signatures(&self, pool: &Pool, signed: Vec<Attestation>) {
-        if let Some((findings, stage, _)) = self.queue.lock().outdated(pool) {
+        if let Some((findings, at, _)) = self.queue.lock().unsigned(pool) {
+            let stage = findings.hops[at].stage;
+            findings.hops.retain(|it| it.stage != stage || signed.len() >= pool.auditors_needed());
             findings.attestations.retain(|it| it.stage != stage);
             findings.attestations.extend(signed);
         }
@@ -256,15 +259,18 @@ impl Queue {
         batch.reports.splice(..0, (!begun.is_empty()).then_some(Report::Begun(begun)));
     }
 
-    fn outdated(&mut self, pool: &Pool) -> Option<(&mut Findings, Stage, &[Attached])> {
+    fn unsigned(&mut self, pool: &Pool) -> Option<(&mut Findings, usize, &[Attached])> {
         self.waiting.range_mut(..self.sent).find_map(|Waiting { batch, attachments, .. }| {
             batch.reports.iter_mut().find_map(|report| {
-                let Report::Audit(audit) = report else { return None };
-                let stage = audit.findings.attestations.iter().find_map(|it| {
-                    let is_listed = Peer::index_in(&pool.auditors, it.auditor).is_some();
-                    (!is_listed && audit.findings.hits().contains(it.stage)).then_some(it.stage)
+                let Report::Audit(Audit { findings, .. }) = report else { return None };
+                // The ledger counts none of those, and two hits of one stage would undo each other's.
+                findings.hops.is_sorted_by(|a, b| a.stage < b.stage).then_some(())?;
+                let at = findings.hops.iter().position(|it| {
+                    matches!(it.outcome, Outcome::Beyond { .. })
+                        && that_count(pool, it, &findings.attestations).len()
+                            < pool.auditors_needed()
                 })?;
-                Some((&mut audit.findings, stage, &attachments[..]))
+                Some((findings, at, &attachments[..]))
             })
         })
     }
