@@ -17,4 +17,4 @@ An auditor's or a verifier's copies bear a MAC from the gateways' secret, so tha
 The last case of `test_a_taint_outlives_its_disk_in_any_one_other_place` shows it. Only hiding such a taint from its user could close that.
 
 **Checked independently.** A start with a date that was ahead threw the copies away ([bug 213](bug-213-wrong-date-at-a-start.md)).
-The keepers were attacked by reading, which found bugs [381](bug-381-one-keeper-held-up-and-filled-the-others.md) and [383](bug-383-a-keeper-took-the-last-of-a-full-disk.md), and with `python tests/promises/labels.py SEED SECONDS`, under which no label went back.
+The keepers were attacked by reading, which found bugs [381](bug-381-one-keeper-held-up-and-filled-the-others.md) and [383](bug-383-a-keeper-took-the-last-of-a-full-disk.md), and with `python tests/promises/labels.py SEED SECONDS`, under which no label went back, but which found bug [387](bug-387-a-flipped-version-left-the-book-without-a-disk.md).

@@ -204,6 +204,8 @@ impl Database {
             .create(&self.path);
         let is_corrupt = match &opened {
             Err(DatabaseError::Storage(StorageError::Corrupted(_))) => true,
+            // The folder's mark has shown that no other version wrote it.
+            Err(DatabaseError::UpgradeRequired(_)) => true,
             Err(DatabaseError::Storage(StorageError::Io(error))) => {
                 matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
             }

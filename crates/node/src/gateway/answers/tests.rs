@@ -828,6 +828,27 @@ fn no_flipped_bit_of_a_row_raises_its_label() {
 }
 
 #[test]
+fn no_flipped_bit_of_the_files_header_leaves_the_book_without_a_disk_or_raises_a_label() {
+    let dir = tempdir().unwrap();
+    let book = start(dir.path(), HOUR);
+    let stub = answer(&book, 0);
+    for trust in [Trust::Settled, Trust::Unverified] {
+        book.mark(stub.serial, trust);
+        book.save();
+    }
+    let (whole, mut bad) = (fs::read(dir.path().join(FILE)).unwrap(), Vec::new());
+    for at in 0..320 {
+        let (disk, mut damaged) = (copy(&dir, &[PIN]), whole.clone());
+        damaged[at] ^= 1;
+        fs::write(disk.join(FILE), damaged).unwrap();
+        let said = start(&disk, HOUR).known(&stub).map(|it| it.status);
+        bad.extend((said != Some(Status::Unverified)).then_some((at, said)));
+        fs::remove_dir_all(disk).unwrap();
+    }
+    assert_eq!(bad, []);
+}
+
+#[test]
 fn look_ups_on_a_disk_that_hangs_all_end_and_leave_threads_for_inference() {
     let dir = tempdir().unwrap();
     let earlier = start(dir.path(), HOUR);
