@@ -9,3 +9,5 @@ Gateways allow only 5 such turns, so this made a miss likelier than proved, and 
 **Test.** `an_echo_has_every_later_hop_checked_as_any_hit_does` in `crates/judge/tests/judge/hits.rs`.
 
 **Cost.** After a flipped bit in a cache, an honest volunteer's case counts from the last spoilt turn, and not from the first.
+
+**Checked independently.** By reading only; nothing was found.

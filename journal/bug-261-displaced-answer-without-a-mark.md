@@ -7,3 +7,5 @@
 **Fix.** The footer also shows if it has a mark. That costs nothing.
 
 **Test.** `test_the_chat_page_says_that_the_gateway_computed_an_answer` in `tests/test_canaries.py`.
+
+**Checked independently.** By reading the style sheet only; nothing was found.

@@ -12,3 +12,5 @@
 `test_a_first_stage_that_refuses_beside_slow_ones_fails_no_request`, in the first, repeats the case that showed it.
 
 **Cost.** A retry may wait in a slow volunteer's queue.
+
+**Checked independently.** Its case was run again and held. No new way to refuse was tried.
