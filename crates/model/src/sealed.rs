@@ -20,8 +20,6 @@ use memmap2::MmapMut;
 
 /// The bytes under one checksum.
 const PAGE: usize = 2_048;
-const DAMAGED: &str =
-    "the model's weights are damaged in memory; test this machine's memory, and start again";
 
 /// Bytes with their checksums. Cheap to clone.
 #[derive(Clone)]
@@ -45,7 +43,7 @@ impl Sealed {
     pub fn assert_intact(&self, range: Range<usize>) {
         let pages = self.bytes.chunks(PAGE).zip(&*self.sums);
         let mut own = pages.take(range.end.div_ceil(PAGE)).skip(range.start / PAGE);
-        assert!(own.all(|(page, sum)| crc32fast::hash(page) == *sum), "{DAMAGED}");
+        stop_unless(own.all(|(page, sum)| crc32fast::hash(page) == *sum));
     }
 }
 
@@ -67,8 +65,15 @@ impl Seal {
         let mut hasher = crc32fast::Hasher::new();
         parts.into_iter().for_each(|part| hasher.update(part));
         let sum = hasher.finalize();
-        assert!(*self.0.get_or_init(|| sum) == sum, "{DAMAGED}");
+        stop_unless(*self.0.get_or_init(|| sum) == sum);
     }
+}
+
+fn stop_unless(is_intact: bool) {
+    assert!(
+        is_intact,
+        "the model's weights are damaged in memory; test this machine's memory, and start again"
+    );
 }
 
 /// A copy of some bytes of `file`, aligned to a page.
