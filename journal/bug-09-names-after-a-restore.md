@@ -18,3 +18,4 @@ It costs 5 bytes for each stage in a receipt's id and in the book. Two of a stag
 **Checked independently.** A lost `names.json`, or a copy of the key alone, began the count at 0 again and so gave names out twice. It now begins at random (`test_a_copy_of_the_issuers_key_…` in `tests/test_saved.py`).
 Ids are reused after a restore. By reading, nobody can inherit a hit by that, since a hit is held to its volunteer's key; a batch that waited can at most send the newcomer away or to quarantine.
 Matching by the invitation's serial was read, and nothing was found.
+The former known-issue test asked that names stay. Its successor asks only that identities do, so it is weaker: two such names can still swap.

@@ -10,3 +10,4 @@
 
 **Checked independently.** No hang was found by reading. Rows with bad news are not dropped, so those do grow while the disk is away. See also [bug 210](bug-210-taint-shown-on-a-hung-disk.md).
 The case that first showed it is now `test_a_gateway_answers_through_900_…` in `tests/test_hangs.py`, with the whole disk hung in place of one file. Downloads could still take every thread: [bug 302](bug-302-downloads-from-a-hung-disk.md).
+That copy was compared with the case independently, and is as strict. It runs without canaries; with them it passed once too.

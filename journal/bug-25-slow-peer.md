@@ -16,3 +16,4 @@ and `test_a_gateway_that_is_held_up_keeps_few_tensors`.
 
 **Checked independently.** By reading, and in drills with a majority killed, paused and cut off. No answer was `audited` 2 s into an outage.
 The case that first showed it is now `test_an_idle_gateway_700_ms_…` in `tests/test_hangs.py`, with the same times and shares. It redirects connections, since a changed pool file no longer holds.
+That copy was compared with the case independently, and is as strict. It runs without canaries; with them it passed once too.

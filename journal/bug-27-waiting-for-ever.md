@@ -12,3 +12,4 @@
 
 **Checked independently.** A pipe that fills without closing still stopped any node: [bug 203](bug-203-output-that-nobody-reads.md). The test of the hung disk is as strict as the case that it came from.
 `test_a_volunteer_whose_disk_hangs_…` in `tests/test_hangs.py` is that case with the whole disk hung, log and all. It failed until [bug 300](bug-300-log-on-a-hung-disk.md) was fixed.
+That copy was compared with the case independently, and is as strict. It runs without canaries; with them it passed once too.
