@@ -26,6 +26,8 @@ Only a few clues differed between canaries and the rest, and all said the same: 
 Now the pace follows the number of sessions and the machine's load, the reference works on whatever is due soonest, and a late canary leaves at a tick too.
 The same drill then had no late canary among 6,785, and scored 0.507 (0.498 to 0.516). So lateness was all of the leak that a drill of that size can see.
 
+Four longer drills followed, once each, and all held: [canaries.md](../docs/canaries.md#figures) has them. The refusals in `short-faults` are not the pace's: its first minute failed 652 requests, and 806 at 32fa79f.
+
 A displaced answer of the stand-in is computed after its canary, and a user who waited for each answer sent the next request later: 24 ms in place of 18, with 256 rows. Now every answer is held back alike.
 
 **Tests.** `test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once`, `test_the_stand_ins_user_waits_as_long_…`, and the unit tests of `gateway/pace.rs`. The red team's load has answers that end by themselves (`ending_share`).
@@ -33,5 +35,5 @@ A displaced answer of the stand-in is computed after its canary, and a user who 
 ## What is left
 
 - The pace learns that the machine has slowed down only from a displaced answer, so a sudden change can make that one late. The stand-in's wait does not follow the load.
-- No drill had guesses.
+- No drill had guesses, none of a language model ran at 2%, and SmolLM2 has had only 157 canaries. The new pace has not been checked independently.
 - Prompts of one or two tokens [run out](bug-340-the-shortest-prompts-run-out.md).
