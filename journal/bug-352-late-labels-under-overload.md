@@ -1,8 +1,18 @@
-# Bug 352: an overloaded gateway handed over `audited` answers 3 s into an outage
+# Bug 352: answers were handed over as `audited` 3 s into an outage
 
-**How it showed.** `python tests/promises/record.py --seed 201 --duration 300` at 32fa79f, on four cores that were 5% idle. Three verifiers were killed. A gateway then answered nothing for 2 s,
-and 2.9 to 3.2 s after the kill it handed over six answers as `audited`, among others that were `unverified`. O3 allows 2 s.
+**How it showed.** `python tests/promises/record.py --seed 201 --duration 300` at 32fa79f, on four cores that were 5% idle. Eight answers said `audited` 2.5 to 3.2 s after an outage began. O3 allows 2 s.
 
-**Cause.** Not established. They may have settled before the lease ran out and been handed over late, in which case their labels were true. The gateway lost its disk a second later, so their receipts cannot say.
+**Cause.** There were two.
 
-**Open, with no test.** It could not be repeated: a gateway that was frozen through such an outage called all 95 open answers `unverified`, in four tries.
+- Six came after what looked like a gateway's stall. It was the recorder that stalled: from 200.98 to 202.66 s it began no call and read no byte at any node, while both gateways logged the loss of the majority at 201.31 s.
+  So their labels were most likely taken within the lease, and read late. The recorder missed its own stall because it looked only half of the time.
+- Two had ended before the outage and waited for a check, which failed. That is a real fault. Whether sampling was live was asked only as an answer ended, and the hand-over read the book.
+  So whatever held an answer between the two, a check, a slow reader or a stall, let `audited` out in an outage.
+
+**Fix.** `Gateway::label` asks the dispatcher after its last wait, at the present time. In an outage it marks the answer `unverified` in the book first, so the receipt agrees.
+Nothing can bound the time that the bytes then take to reach a reader.
+
+**Cost.** An answer that had settled before an outage, and is handed over in it, is `unverified` though its audits had ended. Each `audited` answer takes the gateway's lock once more.
+
+**Test.** `test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_it` in `tests/test_readiness.py` holds an answer with a reader that stalls. Without the fix it says `audited`.
+Seed 201 was not run again.

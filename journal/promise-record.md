@@ -80,12 +80,20 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 - 58 answers took over 120 s. The 27 streams among them were still getting tokens. No promise sets a time for a whole answer.
 - 19 streams were silent for 26 to 61 s. All fell silent when a whole stage was killed, and hundreds of sessions replayed at once. F6 counts steps, and a replay's steps give no token, so a client cannot tell whether it held. By reading, it does, and 12 attempts bound the silence.
 - 31 requests got a 429 after 25 s. The pool had no room, so F7 does not cover them. A gateway with a hung disk ended 1 of 32 requests in time, and its peer 2 of 29.
-- 8 answers said `audited` 2.5 to 3.2 s after an outage began. Two had ended before it and waited for a check, and their receipts stayed `audited`. Six were handed over after their gateway had stalled for 2 s.
-  **By the letter those six break O3** ([bug 352](bug-352-late-labels-under-overload.md)).
+- 8 answers said `audited` 2.5 to 3.2 s after an outage began. Two had ended before it and waited for a check, and their receipts stayed `audited`. Six were read after the recorder itself had stalled for 1.7 s.
+  The first two were a fault, since fixed ([bug 352](bug-352-late-labels-under-overload.md)).
 
 **Changed after a first failure,** both in the new parts, after seed 403:
 
-- The hostile volunteers know of no rewinds, so with guesses they spoil steps. In such runs they count as cheaters.
+- Three hostile volunteers knew of no rewinds, so with guesses they spoiled steps. In such runs they were counted as cheaters.
 - A volunteer cannot say that its work is done if a gateway dies while it leaves.
+
+**Checked independently.** Both checks had been wrong, and both allowances were wider than need be.
+
+- The three did compute at the wrong positions, and one was flagged for it in seed 411. But the allowance also excused their answers at the gateway that sends no guesses, and those with no rewind.
+  **It is undone:** they now follow rewinds, and count as honest. The tables judge every record by the present checks, so they show those three's wrong answers in seeds 403 and 411 as breaks.
+- In all seven visits that ended "with work unfinished" beside a gateway's restart, the gateway died after the Ctrl-C. The allowance also covered one that had died up to 2 s before, or was still down. It no longer does, and the volunteer has to say that its work is unfinished.
+- One planted error had been missed in seed 407, in the older check of H3. Starving a volunteer took its stage's mean from 56 answers to 43, under the 50 from which a stage is judged. A stage is now judged too if the others' mean is 50, and the plant is found.
+- The recorder looked for its own stalls only half of the time. It now looks all the time.
 
 One run, of seed 405, was lost to an error of the recorder's own.

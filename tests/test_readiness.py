@@ -1,9 +1,12 @@
 """What a node says of itself when it cannot do its job."""
 
+import json
 import signal
+import socket
 import time
+from urllib.parse import urlsplit
 
-from common import fetch
+from common import eventually, fetch
 from pool import Pool, small
 
 
@@ -28,3 +31,24 @@ def test_a_gateway_that_wakes_to_no_auditor_calls_no_answer_audited(tmp_path):
         labels = {pool.gateways[0].answer()["integrity"] for _ in range(100)}
         pool.signal("auditor:0", signal.SIGCONT)
         assert "audited" not in labels
+
+
+def test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_it(tmp_path):
+    """A reader that stalls holds the answer between its end and its hand-over. Its stream is larger than the sockets' buffers."""
+    with Pool.up(tmp_path, small(1).replace("{", '{ model = "tiny",')) as pool, socket.socket() as slow:
+        gateway, address = pool.gateways[0], urlsplit(pool.gateways[0].url)
+        body = json.dumps({"messages": [{"role": "user", "content": "Hello"}], "n": 12, "max_tokens": 400, "ignore_eos": True, "stream": True, "logprobs": True, "top_logprobs": 20})
+        slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
+        slow.settimeout(60)
+        slow.connect((address.hostname, address.port))
+        slow.sendall(f"POST /v1/chat/completions HTTP/1.0\r\nAuthorization: Bearer {gateway.token}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+        chunks = (json.loads(line[6:]) for line in slow.makefile("rb") if line.startswith(b"data: {"))
+        answer = {"receipt": next(chunks)["id"]}
+        eventually(lambda: gateway.get(f"/v1/receipts/{answer['receipt']}")["route_complete"], "it ends unread", 120)
+        # It settles, so that the outage does not write it off.
+        time.sleep(2)
+        pool.kill("verifier:0")
+        eventually(lambda: not gateway.get("/v1/status")["auditing"], "the outage begins")
+        assert [*chunks][-1]["hearthmesh"]["integrity"] == "unverified"
+        pool.restart("verifier:0")
+        assert gateway.status(answer) == "unverified"

@@ -7,7 +7,7 @@ import jsonschema
 from blake3 import blake3
 
 from errands import KEYS
-from guests import ALTERING, UNREWOUND
+from guests import ALTERING
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
@@ -44,7 +44,7 @@ class History:
             back = min((it["undone"] for it in self.faults if name in it["targets"] and it["do"] in RESTARTS and it["began"] > at), default=math.inf)
             self.faults.append(dict(do="kill", targets=[name], began=at - 1, applied=at, undoing=back, undone=back, leader=False))
         self.cheats_from = {it["volunteer"]: it["from_s"] for it in self.cheaters}
-        self.cheats_from |= {it["name"]: 0 for it in self.visits if it["name"] and it.get("trick") in ALTERING + UNREWOUND * ("guesses" in self.more)}
+        self.cheats_from |= {it["name"]: 0 for it in self.visits if it["name"] and it.get("trick") in ALTERING}
         self.joined = {*self.volunteers, *(it["name"] for it in self.visits)}
         self.everybody = self.volunteers + VERIFIERS + GATEWAYS + AUDITORS
         self.chain = max(self.chains, key=len)
@@ -621,7 +621,8 @@ def the_honest_get_their_share_after_the_faults(h):
     hops = Counter(name for it in h.finished if it["began"] > h.last_sent - 25 for name in it["named"])
     for name in set(h.volunteers) - set(h.cheats_from):
         peers = [hops[other] for other in h.volunteers if other[:2] == name[:2] and other not in h.cheats_from]
-        if (due := sum(peers) / len(peers)) >= 50:
+        # Its own want of work must not make its stage seem too quiet to judge.
+        if max(due := sum(peers) / len(peers), (sum(peers) - hops[name]) / max(1, len(peers) - 1)) >= 50:
             yield hops[name] < due / 2 and f"{name} served {hops[name]} answers, where the mean is {due:.0f}"
 
 

@@ -256,7 +256,8 @@ def ctrl_c_ends_a_volunteer_cleanly_and_costs_no_answer(h):
             met = [other for other in h.requests if it["name"] in other["route"] and other["began"] < it["ended"] and it["leaving"] < other["ended"]]
             lost = [other["id"] for other in met if (other["end"] == "broke" and not is_hard(h.catalogue[other["entry"]]["body"]) or other["last"] == "tainted" and not other["route"] & set(h.cheats_from))
                     and h.is_calm(other["began"] - 5, other["ended"] + 25, h.everybody)]
-            is_done = "Left after" in it["words"] or h.hurt(GATEWAYS, it["leaving"], it["ended"], RESTARTS)
+            has_died = any(fault["applied"] > it["leaving"] for fault in h.hurt(GATEWAYS, it["leaving"], it["ended"], RESTARTS))
+            is_done = "Left after" in it["words"] or has_died and "Stopped with work unfinished" in it["words"]
             yield (it["code"] != 0 or not is_done or lost) and f"requests {lost} of {tell(it)}"
 
 

@@ -13,8 +13,6 @@ from backend import Backend, with_sessions
 MEMORY_MIB, JOINING_S = 400, 90
 # These alter what they pass on. The others only fail, stall or flood.
 ALTERING = ["nan", "late-nan", "hoard", "hoard-sessions"]
-# These compute rightly, but know of no rewinds, so they spoil the steps that follow a wrong guess.
-UNREWOUND = ["drip", "deaf", "hellos"]
 TRICKS = ["refuse", "sit-and-dodge", "redial", "drip", "deaf", "hellos", "large-frames"]
 
 

@@ -245,11 +245,14 @@ class Recorder:
             self.record["states"].append([ended, node, state])
         self.states[node] = state
 
-    async def note_health(self):
+    async def note_lag(self):
+        """It rests nowhere else, so that no stall of the clients goes unseen."""
         before = self.now()
         await asyncio.sleep(.1)
         if self.now() - before > .25:
             self.record["lag"].append([before, self.now()])
+
+    async def note_health(self):
         self.free_bytes = min(self.free_bytes, shutil.disk_usage(self.rig.folder).free)
         for name in set(self.rig.nodes) - self.dead:
             if not self.rig.alive(name):
@@ -410,7 +413,7 @@ class Recorder:
         copies = [dict(do="copy", targets=[name], at_s=it["at_s"] - self.rng.uniform(3, 40), for_s=0)
                   for it in faults if it["do"] == "old" for name in (VERIFIERS if it["targets"] == ["leader"] else it["targets"])]
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=3), timeout=aiohttp.ClientTimeout(), read_bufsize=1 << 20) as self.http:
-            loops = [(.1, self.note_health), (.1, self.watch_suspects), (.5, self.sample_evidence), (3, self.revoke), (.3, self.try_door)]
+            loops = [(0, self.note_lag), (.2, self.note_health), (.1, self.watch_suspects), (.5, self.sample_evidence), (3, self.revoke), (.3, self.try_door)]
             loops += [(.25, lambda it=it: self.read_verdicts(it)) for it in (VERIFIERS + GATEWAYS) * 2]
             loops += [(.25, lambda it=it: self.note_state(it)) for it in VERIFIERS + GATEWAYS]
             loops += [(.1, lambda it=it: self.try_revoked(it)) for it in GATEWAYS]

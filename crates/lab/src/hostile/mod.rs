@@ -220,8 +220,8 @@ impl Peer {
         for job in inbox {
             let (Ticket { request, position, .. }, input) = (job.ticket.ticket.clone(), &job.input);
             let session = u128::from_le_bytes(request.0) as u64;
-            let step =
-                Step { session, position: position as usize, input: input.clone(), dither: 0 };
+            let row = job.ticket.ticket.rewinds.position(position as usize);
+            let step = Step { session, position: row, input: input.clone(), dither: 0 };
             let Ok(mut y) = engine.run_steps(&[step]).remove(0).map(|it| it.unpack()) else {
                 continue;
             };

@@ -146,7 +146,7 @@ pub struct About<'a> {
 impl<'a> About<'a> {
     /// To be taken just as the answer is handed over.
     pub async fn of(api: &Api, Served { entry, route, by_gateway, exact, .. }: &'a Served) -> Self {
-        let integrity = api.book.label(entry.stub).await;
+        let integrity = api.core.label(entry.stub).await;
         let route = Vec::from_iter(route.iter().map(ToString::to_string)).join(",");
         let served_by = by_gateway.then_some(BY_GATEWAY);
         Self { integrity, route, served_by, receipt: &entry.receipt, exact: *exact }

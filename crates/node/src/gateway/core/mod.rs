@@ -46,7 +46,7 @@ use self::{
     state::{Core, State},
 };
 use super::{
-    answers::{AnswerBook, Check, Trust},
+    answers::{AnswerBook, Check, Status, Stub, Trust},
     generator::Generator,
     language::{Completion, Completions},
     served::{Caller, Counters, Health, Served},
@@ -208,6 +208,18 @@ impl Gateway {
             Some(why) => Err(why),
             None => served.ok_or(SessionError::Cancelled),
         }
+    }
+
+    /// The label for the response that hands an answer over. However long ago that ended, it is not
+    /// `audited` in an outage, which nothing else may have noticed yet if the gateway has stalled.
+    pub(super) async fn label(&self, stub: Stub) -> Status {
+        let (core, book) = (&self.core, &self.core.book);
+        let label = book.label(stub).await;
+        if label != Status::Audited || core.decide(|it, now_ms| it.dispatcher.is_auditing(now_ms)) {
+            return label;
+        }
+        book.mark(stub.serial, Trust::Unverified);
+        book.label(stub).await
     }
 
     /// Starts to recompute every hop of an answer. The outcome goes into the answer book.
