@@ -11,3 +11,6 @@
 **Cost.** The first look at a passed check waits for one more sync and a copy. A gateway that has a new key *and* has lost its disk believes no copy from before, since a thief could have made it.
 
 **Checked independently.** No kill, cut or disk in `tests/promises/labels.py` took `checked` back. A stolen gateway could get round the MAC: bug [380](bug-380-a-stolen-gateways-copies-raised-labels.md).
+
+**A test that this outdated.** `test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints` wanted `unverified` after the lost disk even of an answer that had been drawn and shown as `checked`, as 54 of 300 were.
+So it failed now and then. It now wants `checked` of such an answer, and `unverified` of any other as before. Both ways were seen to pass.

@@ -138,7 +138,8 @@ def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
     pool.kill("gateway:0")
     shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
     pool.restart("gateway:0")
-    assert [own.status(answer, pool.ada) for answer in (fine, bad)] == ["unverified", "tainted"]
+    # One that happened to be drawn is `checked`, and other nodes keep that.
+    assert [own.status(answer, pool.ada) for answer in (fine, bad)] == [{"audited": "unverified", "checked": "checked"}[before], "tainted"]
     # How many of the lost disk's the list has back depends on which had been copied. It must not say that it has all.
     listed = set(tainted(other, pool.ada, complete=False))
     assert {it["receipt"] for it in pool.answers[1::2] if it in pool.bad} <= listed <= {it["receipt"] for it in pool.bad}
