@@ -11,3 +11,5 @@ So such a hop alters no answer, and every hop that does can be evidence. Nobody 
 **Test.** `a_bad_signature_under_a_good_mac_fails_at_its_own_stage` in `crates/protocol/src/signed_hop.rs`. The auditor's test stays, for a signature that goes bad later.
 
 **Cost.** About 30 µs for each stage and step.
+
+**Checked independently.** By reading: a bad signature fails its step before any token is picked, and the trail of the steps before it is still drawn. No way was found to avoid a flag with it.

@@ -15,3 +15,5 @@ The first case is `test_a_cheater_that_fails_170_attempts_for_each_request_…` 
 No test can mend that: neighbours that pick out an honest machine's flipped bits give it [the same record](../docs/statistics.md#dilution). Such a cheater stays in quarantine.
 
 **Checked independently.** The tests that were changed or removed were read: each that accepted a stop now demands a flag. No new attack was run.
+
+The test in `tests/test_shelter.py` was later compared with the first case, is as strict, and passed ten times of ten on busy cores. The case itself holds once it asks for a check that is not `exact`.

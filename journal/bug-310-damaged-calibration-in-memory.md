@@ -8,3 +8,5 @@ With one bit flipped in the frequencies a node computed a wrong reference, and w
 **Test.** `test_a_bit_that_flips_in_the_calibration_or_the_rotary_frequencies_stops_that_node_alone` in `tests/test_damaged_weights.py`, for an auditor and a volunteer.
 
 **Cost.** A checksum of some kilobytes for each step.
+
+**Checked independently.** By reading only, which found no way round. The changed `flip_in_memory` damages every copy where it damaged the first of each mapping, and demands the same.

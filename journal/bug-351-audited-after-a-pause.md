@@ -10,3 +10,5 @@ Alone it is worse: pause a gateway and its only auditor, and after 3 s wake the 
 **Cost.** After a stall that long, answers are `unverified` until a ping is answered. So they are if two pings in a row take 1.9 s together.
 
 **Test.** `test_a_gateway_that_wakes_to_no_auditor_calls_no_answer_audited` in `tests/test_readiness.py`.
+
+**Checked independently.** By reading only. Draws and a quarantine's gate lapse with the lease, as in any loss of the auditors, and only answers that are `unverified` go without them. It flaps only while pings take 0.95 to 1.1 s each.

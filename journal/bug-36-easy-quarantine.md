@@ -18,3 +18,6 @@ It was tried to hold the sign against the first only if its own hop is louder th
 `a_pair_that_pushes_only_side_by_side_goes_to_exact_without_blame` and `but_neighbours_who_split_a_push_only_on_repeats_go_to_exact` failed.
 No rule can do better. A colluder may sign an honest kernel's very bytes as its share, and then the two records are the same, while the promise is to stop both however they split a push. So both serve a term in `exact`, which is no blame. A volunteer in `exact` has no error to echo.
 Test: `known_issue_a_neighbour_that_echoes_a_coarse_error_takes_its_maker_to_exact_too`, in `crates/judge/tests/judge/signs.rs`.
+
+**Checked independently.** By reading, a term is undone only when every hop that was withheld in it has passed, so playing dead shelters no bad hop. Pairs that keep going down could fill the queue ([401](bug-401-repeated-rechecks-filled-the-queue.md)),
+and on real processes a pair that was paused beside a cheater was stopped ([403](bug-403-a-hit-stopped-a-late-pair.md)).

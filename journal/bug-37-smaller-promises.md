@@ -33,3 +33,10 @@ Each has a test whose name begins `known_issue_37`.
 - **Settlement does not wait for the audit of a gateway that has gone.** Bad hops that a cheater hurries through another gateway until the auditor's word is saved have only the usual draw, and then a look-back.
   To wait would stop all audited answers for some seconds whenever a gateway falls. That was not built.
 - **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.
+
+## Checked independently
+
+Reading found two more ways to erase a draw ([400](bug-400-an-outage-excused-a-pair.md), [402](bug-402-a-new-finding-hid-a-lost-one.md)), and that the proof claimed too much for a gateway that falls. The proof for changed routes held. The changed tests are as strict.
+
+The rise in failed requests under "Cost" did not show again. The pool of `streams.toml` ran for 55 s with six faults of volunteers and no canaries, on 32fa79f and on efc8bad side by side, each on two busy cores, once at each rate.
+At 12 requests a second, 1 and 0 of 647 failed. At 24, which overloads them, 409 and 312 of 1,308 did. No answer was `unverified`. In the simulator such faults failed no request on either, and a fifth more hops were recomputed.

@@ -80,12 +80,13 @@ impl AuditOrder {
         }
     }
 
-    /// The recheck of the hops that its `findings` lack, if those alone stand against the answer.
+    /// The recheck of the hops that its `findings` lack. After a hit it can only clear their volunteers,
+    /// against whom a moved answer must not be held.
     pub(crate) fn recheck(&self, findings: &Findings) -> Option<Self> {
         let (hops, is_clean) = (unseen(findings), findings.hits().is_empty());
-        let recheck = Self::patient(self.serial, hops, self.scope.answer, Cause::LookBack);
-        let is_wanted =
-            self.scope.due && is_clean && !findings.withheld.is_empty() && !hops.is_empty();
+        let recheck =
+            Self::patient(self.serial, hops, self.scope.answer && is_clean, Cause::LookBack);
+        let is_wanted = self.scope.due && !findings.withheld.is_empty() && !hops.is_empty();
         is_wanted.then_some(Self { reported: findings.unopened, ..recheck })
     }
 
@@ -131,7 +132,7 @@ impl AuditOrder {
             Kind::Due | Kind::Older => !self.gate.without(cleared).is_empty(),
         };
         // An answer that is still held can be dropped, and need not wait.
-        let pending = has_recheck && self.gate.is_empty();
+        let pending = has_recheck && self.gate.is_empty() && findings.hits().is_empty();
         let tainted = findings.taints() && !pending || is_missing;
         attempt.audits.is_tainted |= tainted;
         Conclusion { tainted, checked }

@@ -351,3 +351,18 @@ fn known_issue_37_hops_settle_while_the_audit_of_a_gateway_that_has_gone_is_stil
     }
     assert_eq!(pool.gateways[1].finished_below(), 0, "later hops have settled");
 }
+
+/// Else a cheater would have the honest ones of its route stopped whenever two of them are late.
+#[test]
+fn a_hit_elsewhere_on_its_route_taints_at_once_and_costs_a_late_pair_no_recheck() {
+    let (mut pool, order) = drawn();
+    let (gateway, mut findings) = (&mut pool.gateways[0], withheld(&order));
+    findings.hops[0].outcome = hit(stage(1));
+    assert!(gateway.handle_findings(0, &order, Some(findings)).tainted);
+    let recheck = gateway.poll_audit().filter(|it| it.scope.patient).expect("it is asked again");
+    assert!(recheck.scope.hops == pair() && !recheck.scope.answer);
+    assert!(!gateway.handle_findings(0, &recheck, Some(clean(&recheck))).checked);
+    let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+    assert!(!reports.iter().any(|it| matches!(it, Report::Withheld(_))));
+    assert_eq!(reports.iter().filter(|it| matches!(it, Report::Shown(..))).count(), 2);
+}
