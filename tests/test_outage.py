@@ -124,10 +124,7 @@ def test_hits_that_were_found_while_the_verifiers_are_silent_outlive_their_gatew
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
 
 
-NO_COPY = pytest.mark.xfail(reason="bug 304: no other gateway holds a copy", strict=True)
-
-
-@pytest.mark.parametrize("peer", ["runs", "has restarted", pytest.param("is down", marks=NO_COPY)])
+@pytest.mark.parametrize("peer", ["runs", "has restarted", "is down"])
 def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway(tmp_path, peer):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         pool.kill(*pool.named("verifier"), *(["gateway:1"] if peer == "is down" else []))
@@ -139,11 +136,69 @@ def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gatew
             pool.kill("gateway:1")
             pool.restart("gateway:1")
         # Nothing shows when a copy has been made. One is due ten times a second.
-        time.sleep(0 if peer == "is down" else 5)
+        time.sleep(5)
         pool.kill("gateway:0")
         shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
         pool.restart(*pool.named("verifier"), "gateway:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 3 if peer == "is down" else 30)
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 30)
+
+
+def has_copied(pool, keeper):
+    """Whether the disk of `keeper` has as many copies as the first gateway's has batches. Each has a piece at least."""
+    order, spool = (Path(pool.nodes[name]["data_dir"], file) for name, file in [(keeper, "spool-copies/0/order"), ("gateway:0", "spool")])
+    return order.exists() and len(order.read_bytes()) // 8 >= len(list(spool.iterdir()))
+
+
+@pytest.mark.parametrize("model, keeper", [("stand-in", "auditor:0"), ("stand-in", "gateway:1"), ("tiny", "auditor:0")])
+def test_hits_outlive_a_stop_of_every_node_if_one_other_disk_is_left(tmp_path, model, keeper):
+    """A language model's hits take several pieces each."""
+    cheater = "s2-0" if model == "tiny" else CHEATER
+    plan = TINY + f'pipelines = 2\nauditors = 1\n[[cheater]]\nvolunteer = "{cheater}"\nshare = 1.0\n' if model == "tiny" else ALWAYS_CHEATS
+    with Pool.up(tmp_path, plan) as pool:
+        holders = pool.named("gateway") + pool.named("auditor")
+        pool.kill(*pool.named("verifier"))
+        eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
+        for _ in range(500):
+            complete(pool, 200) if model == "tiny" else pool.infer(normal(1))
+        pool.kill(cheater)
+        time.sleep(5)
+        eventually(lambda: has_copied(pool, keeper), "the copies are on disk")
+        pool.kill(*holders)
+        for name in set(holders) - {keeper}:
+            shutil.rmtree(pool.nodes[name]["data_dir"])
+        pool.start(*holders)
+        pool.restart(*pool.named("verifier"))
+        eventually(lambda: pool.blamed() == {cheater}, "the cheater is flagged")
+        eventually(lambda: not Path(pool.nodes[keeper]["data_dir"], "spool-copies/0").exists(), "the copies are gone")
+
+
+@pytest.mark.parametrize("fault", ["hung", "damaged"])
+def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault):
+    """Either no disk took the hits, or the gateway's has only the last, after which the ledger would ignore the others."""
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        pool.nodes["gateway:0"]["command"][:0] = ["env", "HEARTHMESH_LOG=info,hearthmesh_node::gateway::core::state=debug"]
+        source = ailments.HUNG_SPOOL.replace("/spool/", "/spool")
+        switches = [ailments.restart_with(pool, name, source) for name in ("auditor:0", "gateway:1", "gateway:0")]
+        pool.kill(*pool.named("verifier"))
+        eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
+        [switch.touch() for switch in switches if fault == "hung"]
+        found = lambda: len(set(re.findall(r"a hit is confirmed.*", pool.log("gateway:0").read_text())))
+        while found() < 2:
+            pool.infer(normal(1))
+            time.sleep(0.05)
+        pool.kill(CHEATER)
+        time.sleep(5)
+        pool.kill("gateway:0")
+        if fault == "damaged":
+            files = sorted(Path(pool.nodes["gateway:0"]["data_dir"], "spool").iterdir(), key=lambda it: int(it.stem))
+            [file.write_bytes(b"damage") for file in files[:-1]]
+        else:
+            switches[-1].unlink()
+        pool.restart(*pool.named("verifier"), "gateway:0")
+        saved = lambda: pool.gateways[0].call("GET", f"/v1/cases/{CHEATER}", pool.operator).json().get("hits")
+        eventually(lambda: saved() == found() and metric(pool, "batches_waiting") == 0, "the ledger has each")
+        time.sleep(1)
+        assert saved() == found()
 
 
 def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):

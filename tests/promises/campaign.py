@@ -11,8 +11,8 @@ nobody touches the pool, and within a minute all this has to hold:
     revocations  the ledger lists every token whose revocation it confirmed, and every node refuses it; nor did a gateway take it meanwhile
     hits         a volunteer that is not flagged has in the ledger as many hits as the gateways have logged, and no fewer than before
 The load rests while hits are counted, or new ones would make up for those that are lost.
-Until the ledger has a hit, it is on its gateway's disk and in the other's memory. It is *exposed* if faults may have destroyed or prevented
-both copies; such hits are counted apart, and may be lost. Odd seeds serve the stand-in, and even ones a tiny language model. It needs what record.py does,
+Until the ledger has a hit, it is on its gateway's disk, and the other gateway and the auditors have copies. It is *exposed* if faults may have destroyed or prevented
+both the first and the one in the other gateway's memory; such hits are counted apart, and may be lost. Odd seeds serve the stand-in, and even ones a tiny language model. It needs what record.py does,
 and /dev/net/tun. Start it under `setsid` if its shell may end first: that would hang up on the nodes that are paused.
 """
 import argparse, asyncio, contextlib, fcntl, hashlib, json, os, random, re, shutil, struct, subprocess, sys, time
@@ -333,15 +333,16 @@ class Campaign:
         await asyncio.sleep(3)
 
     async def plant_spool(self):
-        """As if gateways kept their hits in memory alone."""
+        """As if hits and their copies were kept in memory alone."""
         self.rig.kill(*VERIFIERS)
         while not self.found:
             await asyncio.sleep(1)
             self.read_logs()
-        self.rig.kill(*GATEWAYS)
-        for name in GATEWAYS:
-            shutil.rmtree(Path(self.rig.nodes[name]["data_dir"], "spool"), ignore_errors=True)
-        self.rig.start(*VERIFIERS, *GATEWAYS)
+        self.rig.kill(*GATEWAYS, *AUDITORS)
+        for name in GATEWAYS + AUDITORS:
+            for folder in Path(self.rig.nodes[name]["data_dir"]).glob("spool*"):
+                shutil.rmtree(folder)
+        self.rig.start(*TRUSTED)
 
     async def plant_past(self):
         """All trusted machines go back to the start, with the files beside their keys."""

@@ -11,6 +11,7 @@ mod keyring;
 pub mod operator;
 mod revocations;
 mod setup;
+mod spool_copies;
 pub mod verifier;
 pub mod volunteer;
 

@@ -215,6 +215,8 @@ pub enum ToAuditor {
     Orphans(Vec<PublicKey>),
     /// A gateway's call.
     Keeper(ToKeeper),
+    /// A gateway's call, as [`ToGateway::Copies`].
+    Copies(Bytes),
 }
 
 /// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The

@@ -44,6 +44,7 @@ use crate::{
     http::{self, Monitored, Registry},
     keeper::{self, Keeper},
     operator::Role,
+    spool_copies::SpoolCopies,
 };
 
 const HELLO_BYTES_MAX: usize = 256;
@@ -78,6 +79,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         cores: Cores::new(),
         memory: Memory::new(spare_bytes),
         keeper: Keeper::start(&node.data_dir)?,
+        spool_copies: SpoolCopies::start(&node.data_dir, node.pool.gateways.len())?,
         orphans: Orphans::default(),
         started: Instant::now(),
         is_cut_off: AtomicBool::new(false),
@@ -114,6 +116,7 @@ struct Auditor {
     cores: Cores,
     memory: Memory,
     keeper: Keeper,
+    spool_copies: SpoolCopies,
     orphans: Orphans,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
@@ -260,6 +263,11 @@ impl Handler for LinkHandler {
             (ToAuditor::Keeper(call), true) => {
                 let answer = auditor.keeper.answer(call);
                 tokio::spawn(async move { reply.send(answer.await) });
+            }
+            (ToAuditor::Copies(errand), true) => {
+                let owner = auditor.node.keyring.seat(Role::Gateway, link.peer());
+                let answer = owner.and_then(|it| auditor.spool_copies.reply(it, &errand));
+                reply.send(answer.unwrap_or_default());
             }
             (ToAuditor::Ping, true) => {
                 reply.send(encode(&auditor.trouble().map_or(auditor.stages, |_| StageSet::NONE)));

@@ -64,7 +64,7 @@ pub async fn run(
     )?;
     let api = api::Api::new(&node, gateway.clone(), book.clone());
     let peers = api.peers.clone();
-    gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()));
+    gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
     tokio::spawn(book.keep());
     tokio::spawn(api.peers.clone().keep());
     tokio::spawn(api.feed.clone().keep());

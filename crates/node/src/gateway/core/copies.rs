@@ -1,134 +1,191 @@
-//! Copies of the spool in the other gateways' memory, so that hits outlive a disk that is lost in an outage.
+//! Copies of the spool at the auditors and the other gateways, so that hits outlive a disk that is lost in an outage.
 //!
 //! Invariants:
 //! - A keeper holds a beginning of the owner's spool, so no hit comes back without the counts before it.
 //! - An owner changes nothing at a keeper before it has taken back what its earlier starts left there.
-//! - A copy bears its owner's MAC, so no keeper can put words in its mouth.
+//! - A copy is encrypted and bears its owner's MAC, so no keeper can read it or put words in its mouth.
+//! - Copies go in small calls, one at a time, since they share a link with audits and pings.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use hearthmesh_ledger::call_timeout;
-use hearthmesh_protocol::{BatchId, decode, encode, message::ToGateway};
+use hearthmesh_protocol::{
+    BatchId, decode, encode,
+    message::{ToAuditor, ToGateway},
+};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::time::sleep;
+use serde::de::DeserializeOwned;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{client::Client, spool::Spool, state::Core};
+use crate::spool_copies::{BYTES_MAX, Errand, PIECES_MAX, PieceId, Pieces, ids_of, with_id};
 
-/// A batch that the ledger saves sooner is seldom copied.
+/// A hit goes at once. Any other batch that the ledger saves sooner is seldom copied.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A keeper may have lost what it held.
+const CHECK_EVERY: Duration = Duration::from_millis(500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
-const COPIES_MAX: usize = 1_024;
-/// Of one owner's at one keeper, and of one copy, which has to fit a message.
-const BYTES_MAX: usize = 64 << 20;
-const COPY_BYTES_MAX: usize = 12 << 20;
+/// Of one piece, and of those in one call.
+const CALL_BYTES: usize = 32 << 10;
 
-/// What an owner asks of a keeper.
-#[derive(Serialize, Deserialize)]
-enum Errand {
-    /// To hold these and no others. One that it lacks may come along. The reply is how many it holds.
-    Hold(Vec<BatchId>, Option<(BatchId, Bytes)>),
-    /// The reply names each that it holds, with its size.
-    List,
-    /// The reply is that copy.
-    Give(BatchId),
-}
+/// With the message that carries an errand to it.
+type Keeper<'a> = (&'a Client, fn(Bytes) -> Bytes);
 
 pub(super) struct Copies {
     core: Arc<Core>,
     spool: Arc<Spool>,
-    /// Of each other gateway.
-    held: Vec<Mutex<Vec<(BatchId, Bytes)>>>,
+    /// Each batch is sealed once for all keepers. A piece's first byte says whether it is the last.
+    sealed: Mutex<BTreeMap<BatchId, Pieces>>,
     mac_key: [u8; 32],
+    cipher_key: [u8; 32],
 }
 
 impl Copies {
     pub(super) fn new(core: Arc<Core>, spool: Arc<Spool>) -> Self {
-        let held = core.node.pool.gateways.iter().map(|_| Mutex::default()).collect();
-        let mac_key = blake3::derive_key("hearthmesh spool copies", &core.node.identity.seed());
-        Self { core, spool, held, mac_key }
+        let [mac_key, cipher_key] = ["hearthmesh spool copies", "hearthmesh spool cipher"]
+            .map(|purpose| blake3::derive_key(purpose, &core.node.identity.seed()));
+        Self { core, spool, sealed: Mutex::default(), mac_key, cipher_key }
     }
 
-    /// The reply to an errand of the gateway at `owner`.
-    pub(super) fn reply(&self, owner: usize, errand: &[u8]) -> Option<Bytes> {
-        let held = &mut *self.held.get(owner)?.lock();
-        Some(match decode(errand).ok()? {
-            Errand::Hold(ids, next) => {
-                let mut all: Vec<_> = held.drain(..).chain(next).collect();
-                let mut bytes = 0;
-                held.extend(ids.iter().take(COPIES_MAX).map_while(|id| {
-                    let copy = all.swap_remove(all.iter().position(|it| it.0 == *id)?);
-                    bytes += copy.1.len();
-                    (bytes <= 2 * BYTES_MAX).then_some(copy)
-                }));
-                encode(&held.len())
-            }
-            Errand::List => encode(&Vec::from_iter(held.iter().map(|it| (it.0, it.1.len())))),
-            Errand::Give(id) => encode(&held.iter().find(|it| it.0 == id)?.1),
-        })
-    }
-
-    /// Keeps a copy of the spool at `keeper`, for ever.
-    pub(super) async fn keep_at(&self, keeper: &Client) {
-        while self.take_back(keeper).await.is_none() {
-            sleep(ASK_AGAIN_AFTER).await;
+    /// Keeps the copies for ever. Each keeper holds a receiver of `unheard` until its own are taken back.
+    pub(super) fn keep<'a>(
+        &'a self,
+        (auditors, gateways): (&'a [Client], &'a [Client]),
+        unheard: &watch::Sender<()>,
+    ) -> impl Future<Output = Vec<()>> + use<'a> {
+        let mut keepers: Vec<Keeper<'a>> = Vec::new();
+        for auditor in auditors {
+            keepers.push((auditor, |it| encode(&ToAuditor::Copies(it))));
         }
-        // What it is known to hold. After a failure it is asked, since a large copy may yet arrive.
-        let mut held: Option<Vec<BatchId>> = None;
+        for (_, gateway) in (0..).zip(gateways).filter(|(index, _)| *index != self.core.index) {
+            keepers.push((gateway, |it| encode(&ToGateway::Copies(it))));
+        }
+        join_all(Vec::from_iter(
+            keepers.into_iter().map(|it| self.keep_at(it, unheard.subscribe())),
+        ))
+    }
+
+    async fn keep_at(&self, keeper: Keeper<'_>, unheard: watch::Receiver<()>) {
+        let mut fetched = HashMap::new();
+        let mut held = loop {
+            match self.take_back(keeper, &mut fetched).await {
+                Some(held) => break held,
+                None => sleep(ASK_AGAIN_AFTER).await,
+            }
+        };
+        drop((unheard, fetched));
+        // When it last said what it holds. A call that fails may yet arrive.
+        let (mut told, mut hits) = (Some(Instant::now()), self.spool.hits.subscribe());
         loop {
-            let (mut bytes, urgent) = (0, self.spool.urgent().into_iter().take(COPIES_MAX));
-            let fitting = urgent.take_while(|(_, size)| {
-                bytes += size;
-                *size <= COPY_BYTES_MAX && bytes <= BYTES_MAX
+            let pieces = self.pieces();
+            let (ids, has) = (ids_of(&pieces), HashSet::<&PieceId>::from_iter(&held));
+            let (had, mut bytes) = (ids.iter().take_while(|id| has.contains(id)).count(), 0);
+            let new = pieces.into_iter().skip(had).map(|it| it.1).take_while(|piece| {
+                bytes += piece.len();
+                bytes <= CALL_BYTES
             });
-            let ids = Vec::from_iter(fitting.map(|(id, _)| id));
-            let next = held.as_ref().and_then(|held| ids.iter().find(|id| !held.contains(id)));
-            let next = next.and_then(|id| Some((*id, self.seal(&self.spool.copy(*id)?))));
-            let (before, sends) = (held.as_ref().map(Vec::len), next.is_some());
-            if !ids.is_empty() || before != Some(0) {
-                let count = ask(keeper, &Errand::Hold(ids.clone(), next), 0).await;
-                held = count.map(|count| ids.into_iter().take(count).collect());
+            let is_known = told.is_some_and(|at| held.is_empty() || at.elapsed() < CHECK_EVERY);
+            if ids != held || !is_known {
+                let count = ask(keeper, &Errand::Hold(ids.clone(), new.collect())).await;
+                told = count.map(|_| Instant::now());
+                if let Some(count) = count {
+                    held = ids.into_iter().take(count).collect();
+                    if held.len() > had && bytes > CALL_BYTES {
+                        continue;
+                    }
+                }
             }
-            if !sends || held.as_ref().map(Vec::len) <= before {
-                sleep(LOOK_EVERY).await;
-            }
+            _ = timeout(LOOK_EVERY, hits.changed()).await;
         }
     }
 
-    async fn take_back(&self, keeper: &Client) -> Option<()> {
-        let listed: Vec<(BatchId, usize)> = ask(keeper, &Errand::List, 0).await?;
-        for (id, size) in listed.into_iter().take(COPIES_MAX) {
-            if self.spool.urgent().iter().all(|it| it.0 != id) {
-                let copy: Bytes = ask(keeper, &Errand::Give(id), size.min(BYTES_MAX)).await?;
+    /// As much of the spool as a keeper holds.
+    fn pieces(&self) -> Pieces {
+        let (sealed, mut all, mut bytes) = (&mut *self.sealed.lock(), Pieces::new(), 0);
+        let mut before = std::mem::take(sealed);
+        for (id, size) in self.spool.urgent() {
+            let seal = || (bytes + size <= BYTES_MAX).then(|| self.spool.copy(id))?;
+            let Some(pieces) = before.remove(&id).or_else(|| Some(self.seal(seal()?.into())))
+            else {
+                break;
+            };
+            bytes += pieces.iter().map(|it| it.1.len()).sum::<usize>();
+            let pieces = sealed.entry(id).or_insert(pieces);
+            if bytes > BYTES_MAX || all.len() + pieces.len() > PIECES_MAX {
+                break;
+            }
+            all.extend(pieces.iter().cloned());
+        }
+        all
+    }
+
+    /// Gives what `keeper` holds. A second try goes on from what the first has `fetched`.
+    async fn take_back(
+        &self,
+        keeper: Keeper<'_>,
+        fetched: &mut HashMap<PieceId, Bytes>,
+    ) -> Option<Vec<PieceId>> {
+        let mut listed: Vec<PieceId> = ask(keeper, &Errand::List).await?;
+        listed.truncate(PIECES_MAX);
+        fetched.extend(self.pieces());
+        let wanted = HashSet::<&PieceId>::from_iter(&listed);
+        fetched.retain(|id, _| wanted.contains(id));
+        let mut sealed = Vec::new();
+        for id in &listed {
+            if !fetched.contains_key(id) {
+                let piece: Bytes = ask(keeper, &Errand::Give(*id)).await?;
+                fetched.insert(*id, Some(piece).filter(|it| it.len() <= CALL_BYTES)?);
+            }
+            let (is_last, part) = fetched[id].split_first()?;
+            sealed.extend_from_slice(part);
+            if *is_last != 0 {
                 // One that fails is from before this gateway's key was replaced, or is forged.
-                let Some(()) = self.unseal(&copy).and_then(|it| self.spool.take_back(it)) else {
-                    break;
-                };
+                let copy = self.unseal(std::mem::take(&mut sealed));
+                let Some(()) = copy.and_then(|it| self.spool.take_back(&it)) else { break };
                 self.core.write_due.notify_one();
                 self.core.batch_due.notify_one();
             }
         }
-        Some(())
+        Some(listed)
     }
 
-    fn seal(&self, copy: &[u8]) -> Bytes {
-        [blake3::keyed_hash(&self.mac_key, copy).as_bytes(), copy].concat().into()
+    fn seal(&self, mut copy: Vec<u8>) -> Pieces {
+        let mac = *blake3::keyed_hash(&self.mac_key, &copy).as_bytes();
+        self.toggle_cipher(&mac, &mut copy);
+        copy.extend(mac);
+        let parts = copy.chunks(CALL_BYTES - 1);
+        let last = parts.len() - 1;
+        let piece = |(at, part)| with_id([&[u8::from(at == last)][..], part].concat().into());
+        parts.enumerate().map(piece).collect()
     }
 
-    fn unseal<'a>(&self, sealed: &'a [u8]) -> Option<&'a [u8]> {
-        let (mac, copy) = sealed.split_first_chunk()?;
-        (blake3::keyed_hash(&self.mac_key, copy) == *mac).then_some(copy)
+    fn unseal(&self, mut sealed: Vec<u8>) -> Option<Vec<u8>> {
+        let mac = *sealed.last_chunk()?;
+        sealed.truncate(sealed.len() - size_of_val(&mac));
+        self.toggle_cipher(&mac, &mut sealed);
+        (blake3::keyed_hash(&self.mac_key, &sealed) == mac).then_some(sealed)
+    }
+
+    /// The MAC is the nonce, so a batch has the same pieces after a restart.
+    fn toggle_cipher(&self, mac: &[u8; 32], bytes: &mut [u8]) {
+        let mut mask = vec![0; bytes.len()];
+        blake3::Hasher::new_keyed(&self.cipher_key).update(mac).finalize_xof().fill(&mut mask);
+        bytes.iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
     }
 }
 
-async fn ask<T: DeserializeOwned>(
-    keeper: &Client,
-    errand: &Errand,
-    reply_bytes: usize,
-) -> Option<T> {
-    let message = encode(&ToGateway::Copies(encode(errand)));
-    let limit = call_timeout(message.len() + reply_bytes);
+async fn ask<T: DeserializeOwned>((keeper, carry): Keeper<'_>, errand: &Errand) -> Option<T> {
+    let message = carry(encode(errand));
+    let limit = call_timeout(message.len().max(CALL_BYTES));
     keeper.expect_silence(limit - call_timeout(0));
     decode(&keeper.call(message, limit + call_timeout(0)).await?).ok()
 }

@@ -17,12 +17,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{
-    copies::Copies,
     ledger::Ledger,
     liveness,
     state::{Core, State, start_now},
 };
-use crate::operator::Role;
+use crate::{operator::Role, spool_copies::SpoolCopies};
 
 /// Enough for a hello with many addresses; tickets repeat those, so this bounds them too.
 const HELLO_BYTES_MAX: usize = 1_024;
@@ -41,7 +40,7 @@ pub(super) type Replier = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send 
 pub(super) struct GatewayHandler {
     core: Arc<Core>,
     ledger: Arc<Ledger>,
-    copies: Arc<Copies>,
+    copies: SpoolCopies,
     replier: Replier,
     /// When each invitation may next enrol. Grows only with the invitations that were issued.
     next_enrolment: Mutex<HashMap<u64, Instant>>,
@@ -93,7 +92,7 @@ impl GatewayHandler {
     pub(super) fn new(
         core: Arc<Core>,
         ledger: Arc<Ledger>,
-        copies: Arc<Copies>,
+        copies: SpoolCopies,
         replier: Replier,
     ) -> Self {
         Self { core, ledger, copies, replier, next_enrolment: Mutex::default() }

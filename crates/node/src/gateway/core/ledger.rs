@@ -44,6 +44,10 @@ const SAVE_ROSTER_GAP: Duration = Duration::from_secs(2);
 /// A disk that takes longer to write what waits is said to be failing, and holds up no exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// While the disk is slow or fails, findings still reach the spool this often, to be copied from there.
+const GATHER_EVERY: Duration = Duration::from_millis(10);
+/// For copies of damaged batches, which the ledger would ignore after later ones.
+const COPIES_WAIT_MAX: Duration = Duration::from_secs(5);
 const ROSTER_FILE: &str = "roster";
 
 pub(in crate::gateway) struct Ledger {
@@ -60,6 +64,8 @@ pub(in crate::gateway) struct Ledger {
     is_believed: AtomicBool,
     is_stuck: AtomicBool,
     pub(super) spool: Arc<Spool>,
+    /// Has a receiver for each keeper whose copies of the spool have yet to be taken back.
+    pub(super) unheard: watch::Sender<()>,
     is_disk_failing: AtomicBool,
 }
 
@@ -83,6 +89,7 @@ impl Ledger {
             is_believed: false.into(),
             is_stuck,
             spool,
+            unheard: watch::Sender::new(()),
             is_disk_failing,
         })
     }
@@ -240,6 +247,24 @@ impl Ledger {
         self.spool.extend(|| core.lock().dispatcher.poll_batch(core.now_ms(), date_ms()));
     }
 
+    fn gather_urgent(&self) {
+        if self.core.lock().dispatcher.has_urgent_report() {
+            self.gather();
+            self.core.batch_due.notify_one();
+        }
+    }
+
+    /// Goes on gathering until a `wait` for the disk is over.
+    async fn gathering<T>(&self, wait: impl Future<Output = T>) -> T {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            match timeout(GATHER_EVERY, &mut wait).await {
+                Ok(ended) => return ended,
+                Err(_) => self.gather_urgent(),
+            }
+        }
+    }
+
     /// Puts urgent reports on disk as they come, whatever the ledger is doing.
     async fn spool_findings(&self) {
         let fail = |why: &dyn std::fmt::Display| {
@@ -249,10 +274,7 @@ impl Ledger {
         };
         loop {
             self.core.write_due.notified().await;
-            if self.core.lock().dispatcher.has_urgent_report() {
-                self.gather();
-                self.core.batch_due.notify_one();
-            }
+            self.gather_urgent();
             if self.spool.is_on_disk() {
                 // The ledger may have saved what the disk refused.
                 self.is_disk_failing.store(false, Relaxed);
@@ -260,17 +282,17 @@ impl Ledger {
             }
             let spool = self.spool.clone();
             let mut writing = spawn_blocking(move || spool.keep_on_disk());
-            let written = match timeout(WRITE_TIMEOUT, &mut writing).await {
+            let written = match self.gathering(timeout(WRITE_TIMEOUT, &mut writing)).await {
                 Ok(written) => written,
                 Err(_) => {
                     fail(&"the disk does not answer");
-                    writing.await
+                    self.gathering(writing).await
                 }
             };
             match written {
                 Ok(Err(error)) => {
                     fail(&error);
-                    sleep(WRITE_AGAIN_AFTER).await;
+                    self.gathering(sleep(WRITE_AGAIN_AFTER)).await;
                     self.core.write_due.notify_one();
                 }
                 _ => self.is_disk_failing.store(false, Relaxed),
@@ -280,6 +302,10 @@ impl Ledger {
 
     /// Hands batches to the ledger in order, whatever the disk is doing.
     async fn save_batches(&self) {
+        if self.spool.was_damaged {
+            self.heard().await;
+            _ = timeout(COPIES_WAIT_MAX, self.unheard.closed()).await;
+        }
         let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
         loop {
             self.gather();

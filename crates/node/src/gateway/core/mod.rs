@@ -25,7 +25,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -54,6 +54,7 @@ use super::{
 use crate::{
     Trusted,
     operator::{Role, UserId},
+    spool_copies::SpoolCopies,
 };
 
 const CHECK_POLL: Duration = Duration::from_millis(50);
@@ -101,22 +102,24 @@ impl Gateway {
     }
 
     /// Takes links, and begins its standing work.
-    pub(super) fn start(self: &Arc<Self>, replier: Replier) {
+    pub(super) fn start(self: &Arc<Self>, replier: Replier) -> Result<()> {
         let (core, ledger) = (self.core.clone(), self.ledger.clone());
-        let (this, copies) =
-            (self.clone(), Arc::new(Copies::new(core.clone(), ledger.spool.clone())));
-        let handler = GatewayHandler::new(core.clone(), ledger.clone(), copies.clone(), replier);
+        let (this, copies) = (self.clone(), Copies::new(core.clone(), ledger.spool.clone()));
+        let held = SpoolCopies::start(&core.node.data_dir, self.gateways.len())?;
+        let handler = GatewayHandler::new(core.clone(), ledger.clone(), held, replier);
         self.endpoint.serve(Arc::new(handler));
         tokio::spawn(async move {
-            let others = (0..).zip(&this.gateways).filter(|(index, _)| *index != core.index);
+            let auditors = &this.lone_keepers[..core.node.pool.auditors.len()];
+            let copying = copies.keep((auditors, &this.gateways), &ledger.unheard);
             tokio::join!(
                 ledger.keep(),
-                join_all(others.map(|(_, keeper)| copies.keep_at(keeper))),
+                copying,
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().presences.links()),
                 liveness::report_absences(&core)
             )
         });
+        Ok(())
     }
 
     pub(super) async fn infer(

@@ -21,7 +21,7 @@ use hearthmesh_protocol::{
 };
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::task::spawn_blocking;
+use tokio::{sync::watch, task::spawn_blocking};
 
 use super::confirm::{Unsigned, that_count};
 use crate::disk;
@@ -41,6 +41,10 @@ pub(super) struct Spool {
     /// Held while adding, and while writing.
     adding: Mutex<()>,
     disk: Mutex<()>,
+    /// Changes whenever a hit is added.
+    pub(super) hits: watch::Sender<()>,
+    /// Whether a batch that an earlier start left was unreadable.
+    pub(super) was_damaged: bool,
 }
 
 #[derive(Default)]
@@ -88,16 +92,18 @@ impl Spool {
         let number = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
         let mut files: Vec<(u64, _)> = paths.filter(|it| it.is_file()).filter_map(number).collect();
         files.sort();
-        let mut queue = Queue::default();
+        let (mut queue, mut was_damaged) = (Queue::default(), false);
         for (number, path) in files {
             let Some((batch, attachments)) = read_checked::<(Batch, _)>(&path) else {
                 tracing::warn!(path = %path.display(), "dropping a damaged batch");
                 queue.stale.push(path);
+                was_damaged = true;
                 continue;
             };
             queue.take_back(batch, attachments, Some((number, path)));
         }
-        Self { dir, queue: Mutex::new(queue), adding: Mutex::default(), disk: Mutex::default() }
+        let (adding, disk, hits) = Default::default();
+        Self { dir, queue: Mutex::new(queue), adding, disk, hits, was_damaged }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -134,7 +140,10 @@ impl Spool {
     /// Adds the batch that `poll` gives, if any. Two callers cannot put theirs out of order.
     pub(super) fn extend(&self, poll: impl FnOnce() -> Option<Batch>) {
         let _adding = self.adding.lock();
-        poll().into_iter().for_each(|batch| self.queue.lock().extend(batch));
+        let Some(mut batch) = poll() else { return };
+        let has_hit = batch.row_proofs_mut().next().is_some();
+        self.queue.lock().extend(batch);
+        self.hits.send_if_modified(|()| has_hit);
     }
 
     /// The same as before, until that is saved. Not to be sent while it has an
