@@ -4,6 +4,7 @@ import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import requests
 from attacks import dilution, far_inputs
@@ -79,8 +80,12 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
 
 
 def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked(tmp_path):
-    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell."""
+    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and it has no copy."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        pool.kill("auditor:0")
+        # It takes no copies while it cannot read those that it has.
+        Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/0/order").mkdir(parents=True)
+        pool.restart("auditor:0")
         stage, push = Llama(pool, 1), 0
         cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "exact", None)])
         verifiers, answers = pool.named("verifier"), []
