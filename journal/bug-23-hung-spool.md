@@ -9,6 +9,6 @@ A write that fails or takes 2 s sets the metric `disk_failing`, which has an ale
 
 **Test.** `test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting`.
 
-**Cost.** None. With a hung disk, no majority and a crash all at once, hits depend on [another gateway's copy](bug-304-hits-lived-on-one-disk.md).
+**Cost.** None. With a hung disk, no majority and a crash all at once, hits depend on [other nodes' copies](bug-304-hits-lived-on-one-disk.md).
 
 **Checked independently.** By reading: nothing that calls the ledger waits for the disk. But `/readyz` did not show it: [bug 301](bug-301-failing-disk-was-not-shown.md).

@@ -5,13 +5,19 @@ A verdict that was earned in an outage went with them.
 
 **Cause.** Until the ledger had a hit, the spool was its only copy.
 
-**Fix.** Ten times a second, a gateway gives the others a copy of what waits in its spool. They hold it in memory, and it takes that back after a start.
-The batches keep their numbers and the counts of hops that came before, so none counts twice, and no hit among too few hops. A MAC keeps a stolen gateway from forging them.
+**First fix, now replaced.** The other gateways held copies in memory, made ten times a second. In 1,050 faults, 3 hits were still lost where faults met both gateways.
 
-**Tests.** `test_hits_that_were_found_without_a_majority_outlive_the_disk_…` in `tests/test_outage.py`, and `copies_come_back_once_…` in `spool.rs`.
+**Fix.** Every auditor and every other gateway keeps a copy of what waits in a gateway's spool (`spool_copies.rs`), and the gateway takes that back after a start (`gateway/core/copies.rs`).
 
-**Cost.** A new message between gateways, and up to 64 MiB of memory for each other gateway in an outage.
+- A hit is copied at once, even while the gateway's own disk hangs. A keeper has it in memory first, and one thread syncs it, so no call waits for a disk.
+- Batches keep their numbers and the counts of hops that came before, so none counts twice, and no hit among too few hops.
+- The ledger ignores a batch after a later one. So a gateway that finds a damaged batch asks the keepers first, for at most 5 s once it has a majority.
+- Copies are encrypted and bear a MAC. They go in pieces of 32 KiB, so that a large hit holds up no ping on a slow link.
 
-**What is left.** Hits are still lost with their gateway's disk if no other gateway could take a copy, or if those restart before the owner is back.
-Copies end at 1,024 batches, at 64 MiB, and at the first batch over 12 MiB. The test's case `is down` shows the first, and is expected to fail. The cheater is then caught only by new hits.
-In 1,050 faults since, 3 hits were lost where faults met both gateways.
+**Tests.** In `tests/test_outage.py`: `…_outlive_the_disk_of_their_gateway`, `…_if_one_other_disk_is_left` and `test_each_hit_counts_once_…`; and those in `spool_copies.rs`.
+The campaign's planted fault `spool` now takes the copies away too, and the test of lost hits in `tests/test_shelter.py` keeps its auditor from taking any.
+
+**Cost.** Each hit is sent to every keeper. A keeper holds up to 64 MiB for each gateway, in memory and on disk, and the gateway as much again in memory.
+
+**Limits.** A hit is lost if its gateway's disk and every copy are, or if that disk fails before any keeper could be reached. Copies end at 64 MiB or 4,096 pieces.
+A keeper that is away for those 5 s, or a stolen one that gives back only the later batches, can have the earlier ones ignored. A gateway whose key was replaced cannot read its copies.
