@@ -86,8 +86,9 @@ impl Copies {
         // When it last said what it holds. A call that fails may yet arrive.
         let (mut told, mut hits) = (Some(Instant::now()), self.spool.hits.subscribe());
         loop {
-            let pieces = self.pieces();
-            let (ids, has) = (ids_of(&pieces), HashSet::<&PieceId>::from_iter(&held));
+            let has = HashSet::from_iter(&held);
+            let pieces = held_first(self.batches(), &has);
+            let ids = ids_of(&pieces);
             let (had, mut bytes) = (ids.iter().take_while(|id| has.contains(id)).count(), 0);
             let new = pieces.into_iter().skip(had).map(|it| it.1).take_while(|piece| {
                 bytes += piece.len();
@@ -109,8 +110,9 @@ impl Copies {
     }
 
     /// As much of the spool as a keeper holds.
-    fn pieces(&self) -> Pieces {
-        let (sealed, mut all, mut bytes) = (&mut *self.sealed.lock(), Pieces::new(), 0);
+    fn batches(&self) -> Vec<Pieces> {
+        let (sealed, mut all) = (&mut *self.sealed.lock(), Vec::new());
+        let (mut bytes, mut count) = (0, 0);
         let mut before = std::mem::take(sealed);
         for (id, size) in self.spool.urgent() {
             let seal = || (bytes + size <= BYTES_MAX).then(|| self.spool.copy(id))?;
@@ -119,11 +121,12 @@ impl Copies {
                 break;
             };
             bytes += pieces.iter().map(|it| it.1.len()).sum::<usize>();
+            count += pieces.len();
             let pieces = sealed.entry(id).or_insert(pieces);
-            if bytes > BYTES_MAX || all.len() + pieces.len() > PIECES_MAX {
+            if bytes > BYTES_MAX || count > PIECES_MAX {
                 break;
             }
-            all.extend(pieces.iter().cloned());
+            all.push(pieces.clone());
         }
         all
     }
@@ -136,7 +139,7 @@ impl Copies {
     ) -> Option<Vec<PieceId>> {
         let mut listed: Vec<PieceId> = ask(keeper, &Errand::List).await?;
         listed.truncate(PIECES_MAX);
-        fetched.extend(self.pieces());
+        fetched.extend(self.batches().concat());
         let wanted = HashSet::<&PieceId>::from_iter(&listed);
         fetched.retain(|id, _| wanted.contains(id));
         let mut sealed = Vec::new();
@@ -183,9 +186,29 @@ impl Copies {
     }
 }
 
+/// A keeper drops all behind a piece that it lacks, and this start's batches may be ahead of an earlier one's.
+fn held_first(mut batches: Vec<Pieces>, held: &HashSet<&PieceId>) -> Pieces {
+    let lacks = |piece: Option<&(PieceId, Bytes)>| piece.is_some_and(|it| !held.contains(&it.0));
+    batches.sort_by_key(|it| (lacks(it.last()), lacks(it.first())));
+    batches.concat()
+}
+
 async fn ask<T: DeserializeOwned>((keeper, carry): Keeper<'_>, errand: &Errand) -> Option<T> {
     let message = carry(encode(errand));
     let limit = call_timeout(message.len().max(CALL_BYTES));
     keeper.expect_silence(limit - call_timeout(0));
     decode(&keeper.call(message, limit + call_timeout(0)).await?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_batch_pushes_out_nothing_that_a_keeper_holds() {
+        let batch = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|it| with_id(vec![*it].into())));
+        let spool = vec![batch(&[1, 2]), batch(&[3, 4]), batch(&[5]), batch(&[6])];
+        let held = ids_of(&batch(&[5, 3]));
+        assert_eq!(held_first(spool, &HashSet::from_iter(&held)), batch(&[5, 3, 4, 1, 2, 6]));
+    }
 }
