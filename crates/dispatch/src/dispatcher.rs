@@ -53,7 +53,7 @@ const ATTEMPTS_KEPT_FOR_THE_ABSENT: u64 = 1 << 15;
 /// Sessions that are too long to be audited in time are still drawn, but only so many at once.
 const TOO_LONG_UNDER_WAY_MAX: usize = 2;
 /// A user's next request waits while so many of its long sessions are being audited, so that those never
-/// fill the queue of audits.
+/// fill the queue of audits. If none of them ends, it goes on unverified.
 const LONG_AUDITS_FOR_ONE_USER_MAX: usize = 64;
 /// A forecast is linear, and goes by the quickest audit seen. An audit may take so many times longer.
 const FORECAST_SLACK: u64 = 4;
@@ -187,8 +187,11 @@ impl Dispatcher {
         history: (&[VolunteerId], u64),
     ) -> Result<Departure, NoRoute> {
         let quota = self.is_auditing(now_ms).then(|| self.quota());
-        let is_ahead = self.long_audits_of(payload.user).count() >= LONG_AUDITS_FOR_ONE_USER_MAX;
-        if quota.is_some() && (self.queue.is_full(Kind::Due) || is_ahead) {
+        let user = payload.user;
+        if quota.is_some()
+            && (self.queue.is_full(Kind::Due)
+                || self.is_ahead(user) && !self.settlement.handle_lack(now_ms, user))
+        {
             return Err(NoRoute::Congested);
         }
         let earlier = self.earlier_turn(payload).filter(|_| history.0.is_empty());
@@ -202,7 +205,7 @@ impl Dispatcher {
         let mut route = self.route(now_ms, (payload, usual), history, quota);
         if route == Err(NoRoute::Congested) {
             self.settlement.press(Pressure::Congested);
-            if self.settlement.handle_lack(now_ms, payload.user) {
+            if self.settlement.handle_lack(now_ms, user) {
                 route = self.route(now_ms, (payload, usual), history, None);
             }
         }
@@ -344,8 +347,9 @@ impl Dispatcher {
         let is_usual_here = !self.durations.is_unusual(rows);
         let is_unusual = !is_usual_here
             || user.is_some_and(|user| self.durations.is_unusual_for_others(rows, user));
+        let is_stuck_ahead = self.is_ahead(user) && self.settlement.is_stuck(now_ms);
         let is_too_long = match is_usual_here {
-            true => is_unusual && self.has_given_way(user),
+            true => is_unusual && (self.has_given_way(user) || is_stuck_ahead),
             false => self.is_too_long(now_ms, rows),
         };
         let is_auditable = self.is_auditing(now_ms) && departure.is_held(&self.volunteers);
@@ -463,6 +467,11 @@ impl Dispatcher {
     /// Whether audits of `user` that have given way are still going on. More would only pile up.
     fn has_given_way(&self, user: Option<u64>) -> bool {
         self.long_audits_of(user).filter(|it| !it.audited).count() >= TOO_LONG_UNDER_WAY_MAX
+    }
+
+    /// Whether `user` has all the long audits under way that one user may have.
+    fn is_ahead(&self, user: Option<u64>) -> bool {
+        self.long_audits_of(user).count() >= LONG_AUDITS_FOR_ONE_USER_MAX
     }
 
     /// How long recent traffic took to fill every pipeline's quota.
