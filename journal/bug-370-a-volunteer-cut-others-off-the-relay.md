@@ -12,3 +12,5 @@ Volunteers no longer log each packet that iroh drops.
 **Tests.** `an_odd_packet_…`, `a_flood_at_a_slow_receiver_…` and `small_packets_…` in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** A volunteer sends at most some 200 Mbit/s through the relay. We keep 400 lines that follow iroh's frames; `tests/test_nat.py` fails if those change.
+
+**Checked independently.** `take` was read against iroh's decoder, and no frame was found that ends a receiver's connection. Several flooders together gave [bug 440](bug-440-many-senders-at-the-relay.md).

@@ -11,3 +11,5 @@ a WebSocket ping ends a connection, and an invitation has one connection. The sa
 **Tests.** `nobody_can_pile_up_…`, `a_stranger_that_proves_no_key_…`, `strangers_that_ask_for_their_addresses_…` and `an_invitation_holds_one_connection`, in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** Beyond 1,024 volunteers, some have to ask for their public address anew, where they used to keep one connection for it. That was not tried at that size.
+
+**Checked independently.** The tests were run many times side by side, which gave [bug 442](bug-442-the-relays-port.md). A key that is only claimed, and a second key on an invitation in use, are refused (`a_key_that_is_only_claimed_…`).

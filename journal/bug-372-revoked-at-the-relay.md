@@ -9,3 +9,5 @@
 **Tests.** `a_second_connection_does_not_hide_…` in `crates/transport/src/relay/tests.rs`, and `test_a_relay_that_restarts_…` in `tests/test_keys.py`. The check each minute has no test.
 
 **Cost.** The relay writes in its key's folder.
+
+**Checked independently.** By reading only, the check each minute too: nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `one_volunteers_handshakes_…` and `one_address_gets_few_quic_handshakes_a_second`, in `crates/transport/tests/links`.
 
 **Cost.** If more than 32 neighbours behind one address dial a volunteer at once, some wait a second or more.
+
+**Checked independently.** Fresh keys on one invitation got round the limit: [bug 441](bug-441-fresh-keys-at-the-relay.md).

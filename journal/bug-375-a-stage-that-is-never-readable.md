@@ -9,3 +9,5 @@
 **Test.** `test_a_gateway_whose_stage_is_there_but_never_readable_…` in `tests/test_damaged_weights.py`.
 
 **Cost.** A disk that gives errors for over 10 s at that moment stops the gateway.
+
+**Checked independently.** By reading only: nothing was found.

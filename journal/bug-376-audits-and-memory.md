@@ -11,3 +11,6 @@ control group, had spare at the start. Due audits wait only for due ones, short 
 
 **Still open.** A job that waits holds its session's input and output, at the auditor and at the gateway. To refuse it would excuse a drawn audit, so they would have to go to disk, and that was not tried.
 Second opinions book nothing, and an audit that is larger than its room still runs. The test is `known_issue_jobs_that_wait_for_memory_…`.
+
+**Checked independently.** By reading only. Bookings are taken in one order, so none deadlocks. The cost above is real where memory is short: a gateway counts only replies to itself, so a wait behind another gateway's audits looks like a hang.
+And a recheck waits in the look-backs' share, so honest volunteers may have dropped its hops by then.

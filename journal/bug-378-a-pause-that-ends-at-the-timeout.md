@@ -9,3 +9,5 @@
 **Test.** The second in `tests/test_paused_gateway.py`.
 
 **Cost.** None.
+
+**Checked independently.** By reading only: nothing was found.

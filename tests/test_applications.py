@@ -29,6 +29,7 @@ from pool import Pool
 from pool.gateway import from_volunteers
 from pydantic import BaseModel, Field
 from test_dashboard import browser  # noqa: F401
+from test_hostile_template import runs_templates
 from test_language_files import HOSTS
 from test_openai import ENDLESS, HELLO, TINY, client
 
@@ -294,7 +295,7 @@ def test_schemas_leave_no_process_behind_and_their_parent_is_started_again(pool)
 
     with chat(pool, response_format=in_format(TRIPS), n=3, stream=True) as stream:
         next(stream)
-        [parent] = children(pool.nodes["gateway:0"]["pid"])
+        [parent] = [it for it in children(pool.nodes["gateway:0"]["pid"]) if not runs_templates(it)]
     eventually(lambda: not children(parent), "they end with their answers")
     os.kill(parent, signal.SIGKILL)
     eventually(lambda: ") Z" in read(Path(f"/proc/{parent}/stat")), "it has ended")

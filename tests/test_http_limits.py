@@ -19,6 +19,7 @@ from common import BINARY, eventually
 from models.llama import Llama
 from pool import Pool
 from test_applications import TRIPS, in_format
+from test_hostile_template import runs_templates
 from test_openai import ENDLESS, HELLO, TINY
 
 CHAT = "/v1/chat/completions"
@@ -129,7 +130,7 @@ def test_a_grammar_s_process_is_held_to_what_was_booked_for_it(pool):
     headers = {"Authorization": f"Bearer {pool.token}"}
     with pool.gateways[0].session.post(pool.url + CHAT, json=asked, headers=headers, stream=True) as stream:
         assert stream.status_code == 200
-        [parent] = children(pool.nodes["gateway:0"]["pid"])
+        [parent] = [it for it in children(pool.nodes["gateway:0"]["pid"]) if not runs_templates(it)]
         limits = [re.search(r"Max data size\s+(\d+)", Path(f"/proc/{pid}/limits").read_text())[1] for pid in children(parent)]
     assert len(limits) == 3 and all(int(limit) <= memory(parent, "VmData") + 65 * MIB for limit in limits)
 

@@ -20,7 +20,7 @@ mod volunteer;
 use std::sync::Arc;
 
 use anyhow::Result;
-use hearthmesh_node::gateway::language::serve_grammars;
+use hearthmesh_node::gateway::language::{serve_grammars, serve_templates};
 use hearthmesh_transport::Wire;
 use tokio::{
     runtime::Builder,
@@ -76,6 +76,9 @@ pub enum Command {
     /// What a gateway starts to follow users' schemas
     #[command(hide = true)]
     Grammars,
+    /// What a gateway starts to run its model's chat template
+    #[command(hide = true)]
+    Templates,
 }
 
 /// How a command ended that could do its job. One that could not gives an error.
@@ -125,6 +128,7 @@ impl Command {
             Self::Publish(args) => keys::publish(args),
             Self::Backup(args) => backup::backup(args),
             Self::Restore(args) => backup::restore(args),
+            Self::Templates => serve_templates().map(|()| Outcome::Fine),
             Self::Grammars => serve_grammars().map(|()| Outcome::Fine),
         }
     }

@@ -3,6 +3,7 @@
 use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use hearthmesh_model::text::Template;
 use hearthmesh_node::{auditor, gateway, http, operator::Role, verifier};
 use hearthmesh_protocol::{Stage, StageSet};
 
@@ -43,6 +44,7 @@ pub fn gateway(args: GatewayArgs) -> Result<Outcome> {
     let read = |path: &PathBuf| {
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
     };
+    Template::run_all_with(gateway::language::run_template);
     let corpus = args.canary_corpus.as_ref().map(read).transpose()?;
     run_node(
         args.threads,

@@ -10,7 +10,7 @@ mod vocabulary;
 pub use decoder::Decoder;
 pub use sampler::{Pick, Sampling, Steering};
 use serde_json::{Map, Value};
-pub use template::{Message, Template};
+pub use template::{Message, Template, TemplateJob};
 pub use tools::{Allowed, CallFormat, CallReader, Part};
 
 use self::{
@@ -26,7 +26,7 @@ const TRANSCRIPT: &str = "{{ bos_token }}{% for message in messages %}\
 const TRANSCRIPT_STOPS: &[&str] = &["\n\nUser:", "\n\nAssistant:"];
 
 /// Why text and tokens cannot be turned into each other.
-#[derive(Debug, thiserror::Error, PartialEq, Eq)]
+#[derive(Debug, thiserror::Error, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum TextError {
     /// The vocabulary is damaged, or of a kind that is not supported.
     #[error("the model's tokenizer cannot be used: {0}")]
@@ -34,6 +34,9 @@ pub enum TextError {
     /// The template is broken, or refuses this conversation.
     #[error("the model's chat template failed: {0}")]
     Template(String),
+    /// The process that runs templates cannot be started just now.
+    #[error("the model's chat template cannot be run now: {0}")]
+    NoRunner(String),
 }
 
 /// All that a gateway knows of a model's text.

@@ -1,9 +1,10 @@
 //! A model's chat template, run as `transformers` runs it.
 //!
 //! Invariant: a template comes from a downloaded file and its input from a user, so each run has a
-//! budget, which bounds its time and its memory.
+//! budget. Some operations are charged only once they are done, so a server also has them
+//! [run elsewhere](Template::run_all_with).
 
-use std::thread;
+use std::{sync::OnceLock, thread};
 
 use minijinja::{
     Environment, Error, ErrorKind, State, Value, context, filters,
@@ -24,6 +25,10 @@ const NAME: &str = "chat";
 /// The variable that holds a run's time. No template can spell it.
 const NOW: &str = "the time";
 
+type Runner = fn(&TemplateJob) -> Result<String, TextError>;
+
+static RUNNER: OnceLock<Runner> = OnceLock::new();
+
 /// One turn of a conversation.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 pub struct Message {
@@ -34,11 +39,71 @@ pub struct Message {
 }
 
 /// Writes a conversation the way that the model was trained on.
-pub struct Template(Environment<'static>);
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+pub struct Template {
+    source: String,
+    bos_token: String,
+    eos_token: String,
+}
+
+/// A template to compile, and the variables and the time to render it with, if any.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct TemplateJob(Template, Option<(Map<String, serde_json::Value>, i64)>);
+
+struct Compiled(Environment<'static>);
 
 impl Template {
-    /// Compiles `source`, for a model whose first and last tokens are spelt so.
+    /// Checks `source`, for a model whose first and last tokens are spelt so.
     pub fn new(source: &str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
+        let [source, bos_token, eos_token] = [source, bos_token, eos_token].map(str::to_owned);
+        let job = TemplateJob(Self { source, bos_token, eos_token }, None);
+        job.hand_in()?;
+        Ok(job.0)
+    }
+
+    /// From now on this process compiles and renders no template itself, but gives that to `runner`.
+    pub fn run_all_with(runner: Runner) {
+        RUNNER.get_or_init(|| runner);
+    }
+
+    /// The text after which the model writes the assistant's next turn.
+    pub fn render(&self, messages: &[Message]) -> Result<String, TextError> {
+        self.render_with(&Map::from_iter([("messages".into(), json!(messages))]))
+    }
+
+    /// As [`render`](Self::render), with `messages` and any others among the `variables`.
+    pub fn render_with(
+        &self,
+        variables: &Map<String, serde_json::Value>,
+    ) -> Result<String, TextError> {
+        self.render_at(variables, jiff::Timestamp::now().as_second())
+    }
+
+    /// The same at `time_s` since 1970, for a template that writes the date.
+    pub fn render_at(
+        &self,
+        variables: &Map<String, serde_json::Value>,
+        time_s: i64,
+    ) -> Result<String, TextError> {
+        TemplateJob(self.clone(), Some((variables.clone(), time_s))).hand_in()
+    }
+}
+
+impl TemplateJob {
+    /// Does it in this process.
+    pub fn run(&self) -> Result<String, TextError> {
+        let Self(Template { source, bos_token, eos_token }, input) = self;
+        let compiled = Compiled::new(source, bos_token, eos_token)?;
+        input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
+    }
+
+    fn hand_in(&self) -> Result<String, TextError> {
+        RUNNER.get().map_or_else(|| self.run(), |runner| runner(self))
+    }
+}
+
+impl Compiled {
+    fn new(source: &str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
         let mut jinja = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build();
         jinja.set_syntax(syntax?);
@@ -71,21 +136,7 @@ impl Template {
         Ok(Self(jinja))
     }
 
-    /// The text after which the model writes the assistant's next turn.
-    pub fn render(&self, messages: &[Message]) -> Result<String, TextError> {
-        self.render_with(&Map::from_iter([("messages".into(), json!(messages))]))
-    }
-
-    /// As [`render`](Self::render), with `messages` and any others among the `variables`.
-    pub fn render_with(
-        &self,
-        variables: &Map<String, serde_json::Value>,
-    ) -> Result<String, TextError> {
-        self.render_at(variables, jiff::Timestamp::now().as_second())
-    }
-
-    /// The same at `time_s` since 1970, for a template that writes the date.
-    pub fn render_at(
+    fn render(
         &self,
         variables: &Map<String, serde_json::Value>,
         time_s: i64,

@@ -7,15 +7,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use hearthmesh_protocol::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 /// More than QUIC lets one link have under way.
 const BYTES_MAX: usize = 2 << 20;
 const QUANTUM_BYTES: isize = 16 << 10;
-/// What a frame counts for at least: a small packet costs its receiver nearly as much as a full one.
-const FRAME_BYTES_MIN: usize = 512;
+/// What a packet counts for at least: a small one costs its receiver nearly as much as a full one.
+const PACKET_BYTES_MIN: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -24,19 +23,23 @@ pub(super) struct Inbox {
     filled: Notify,
 }
 
+/// With the number of packets in it.
+type Frame = (Bytes, usize);
+
 struct Sender {
-    key: PublicKey,
-    frames: VecDeque<Bytes>,
+    /// Its invitation's, since keys cost nothing.
+    serial: u64,
+    frames: VecDeque<Frame>,
     bytes: usize,
     credit_bytes: isize,
 }
 
 impl Inbox {
-    pub fn push(&self, key: PublicKey, frame: Bytes) {
+    pub fn push(&self, serial: u64, frame: Frame) {
         let mut senders = self.senders.lock();
-        let at = senders.iter().position(|it| it.key == key).unwrap_or_else(|| {
+        let at = senders.iter().position(|it| it.serial == serial).unwrap_or_else(|| {
             let frames = VecDeque::new();
-            senders.push_back(Sender { key, frames, bytes: 0, credit_bytes: QUANTUM_BYTES });
+            senders.push_back(Sender { serial, frames, bytes: 0, credit_bytes: QUANTUM_BYTES });
             senders.len() - 1
         });
         senders[at].bytes += cost(&frame);
@@ -47,7 +50,7 @@ impl Inbox {
         self.filled.notify_one();
     }
 
-    pub async fn next(&self) -> Bytes {
+    pub async fn next(&self) -> Frame {
         loop {
             if let Some(frame) = self.pop() {
                 return frame;
@@ -56,7 +59,7 @@ impl Inbox {
         }
     }
 
-    fn pop(&self) -> Option<Bytes> {
+    fn pop(&self) -> Option<Frame> {
         let mut senders = self.senders.lock();
         loop {
             let first = senders.front_mut()?;
@@ -74,11 +77,11 @@ impl Inbox {
 }
 
 impl Sender {
-    fn pop(&mut self) -> Option<Bytes> {
+    fn pop(&mut self) -> Option<Frame> {
         self.frames.pop_front().inspect(|frame| self.bytes -= cost(frame))
     }
 }
 
-fn cost(frame: &Bytes) -> usize {
-    frame.len().max(FRAME_BYTES_MIN)
+fn cost((bytes, packets): &Frame) -> usize {
+    bytes.len().max(packets * PACKET_BYTES_MIN)
 }

@@ -50,10 +50,14 @@ use crate::{
 const SEATS: usize = 1_024;
 /// QUIC sends ten at most. Each costs the receiver as much as a whole frame does.
 const PACKETS_PER_FRAME_MAX: usize = 16;
-/// Each member may send so often: 20,000 packets a second, or some 200 Mbit/s. A receiver that gets more
-/// than it can read drops everybody's alike.
+/// Each member may send so often, and is sent no more: 20,000 packets a second, or some 200 Mbit/s. A
+/// receiver that gets more than it can read drops everybody's alike.
 const PACKET_EVERY: Duration = Duration::from_micros(50);
 const BURST: Duration = Duration::from_millis(10);
+/// An invitation that is not bound yet fits any key, and each new one costs the volunteers that it dials.
+const NEW_KEY_EVERY: Duration = Duration::from_secs(1);
+/// For a port that the system picks, which it does for TCP alone.
+const PORT_TRIES: usize = 16;
 
 const PACKET: u8 = FrameType::ClientToRelayDatagram as u8;
 const PACKETS: u8 = FrameType::ClientToRelayDatagramBatch as u8;
@@ -84,11 +88,11 @@ struct Members {
     carried_bytes: AtomicU64,
 }
 
-/// The same members twice.
 #[derive(Default)]
 struct Present {
     by_key: HashMap<PublicKey, Arc<Member>>,
-    by_serial: HashMap<u64, PublicKey>,
+    /// Each invitation's latest key, which may have left, and when that first entered.
+    by_serial: HashMap<u64, (PublicKey, Instant)>,
 }
 
 /// One connection that was admitted.
@@ -102,13 +106,20 @@ struct Member {
 impl RelayServer {
     /// Listens on one port number, for both TCP and UDP.
     pub async fn start(identity: &Identity, listen: SocketAddr, door: Door) -> io::Result<Self> {
-        let listener = tcp::listen(listen)?;
-        let (address, lane) = (listener.local_addr()?, Lane::new(STRANGERS_SLICE));
         let tls = keys::for_relay(identity).map_err(io::Error::other)?;
+        let lane = Lane::new(STRANGERS_SLICE);
+        let bind = || {
+            let listener = tcp::listen(listen)?;
+            let address = listener.local_addr()?;
+            io::Result::Ok((listener, address, tell_addresses(tls.clone(), address, lane.clone())?))
+        };
+        let tries = if listen.port() == 0 { PORT_TRIES } else { 1 };
+        let (listener, address, telling) =
+            (1..tries).fold(bind(), |it, _| it.or_else(|_| bind()))?;
         let (present, carried_bytes) = Default::default();
         let (members, mut listeners) =
             (Arc::new(Members { door, present, carried_bytes }), JoinSet::new());
-        listeners.spawn(tell_addresses(tls.clone(), address, lane.clone())?);
+        listeners.spawn(telling);
 
         let arrivals = stream::poll_fn(move |cx| listener.poll_accept(cx).map(Some));
         let arrivals = arrivals.map_ok(|(socket, from)| (Some(party_at(from.ip())), socket));
@@ -206,8 +217,15 @@ impl Members {
         let invitation = invitation.ok_or("this relay is for one pool's volunteers")?;
         (self.door)(&invitation, key).map_err(|refusal| refusal.to_string())?;
         let (mut present, serial) = (self.present.write(), invitation.terms.serial);
-        if present.by_serial.get(&serial).is_some_and(|other| *other != key) {
-            return Err("another key is using this invitation".into());
+        match present.by_serial.get(&serial) {
+            Some((latest, _)) if *latest == key => {}
+            Some((other, since))
+                if since.elapsed() < NEW_KEY_EVERY
+                    || present.by_key.get(other).is_some_and(|it| it.serial() == serial) =>
+            {
+                return Err("another key is using this invitation".into());
+            }
+            _ => _ = present.by_serial.insert(serial, (key, Instant::now())),
         }
         if let Some(earlier) = present.by_key.get(&key).cloned() {
             present.remove(&earlier);
@@ -215,7 +233,6 @@ impl Members {
         let (inbox, put_out) = Default::default();
         let member = Arc::new(Member { key, invitation, inbox, put_out });
         present.by_key.insert(key, member.clone());
-        present.by_serial.insert(serial, key);
         Ok(member)
     }
 
@@ -227,15 +244,17 @@ impl Members {
             while let Some(Ok(frame)) = source.next().await
                 && let Some(packets) = self.take(member, &frame)
             {
-                let now = Instant::now();
-                paid_until = paid_until.max(now) + PACKET_EVERY * packets as u32;
-                if paid_until > now + BURST {
-                    sleep_until(paid_until - BURST).await;
-                }
-                consume_budget().await;
+                pay_for(packets, &mut paid_until).await;
             }
         };
-        let write = async { while sink.send(member.inbox.next().await).await.is_ok() {} };
+        let write = async {
+            let mut paid_until = Instant::now();
+            while let (frame, packets) = member.inbox.next().await
+                && sink.send(frame).await.is_ok()
+            {
+                pay_for(packets, &mut paid_until).await;
+            }
+        };
         tokio::select! {
             () = member.put_out.notified() => {}
             () = read => {}
@@ -250,7 +269,8 @@ impl Members {
     fn take(&self, sender: &Member, frame: &[u8]) -> Option<usize> {
         let (&kind, body) = frame.split_first()?;
         if (kind, body.len()) == (PING, 8) {
-            sender.inbox.push(sender.key, [&[FrameType::Pong as u8], body].concat().into());
+            let pong = [&[FrameType::Pong as u8], body].concat();
+            sender.inbox.push(sender.serial(), (pong.into(), 1));
             return Some(1);
         }
         let (receiver, rest) = body.split_first_chunk()?;
@@ -267,9 +287,25 @@ impl Members {
         if let Some(receiver) = receiver {
             self.carried_bytes.fetch_add(rest.len() as u64, Relaxed);
             let frame = [&[kind as u8][..], &sender.key.0, rest].concat();
-            receiver.inbox.push(sender.key, frame.into());
+            receiver.inbox.push(sender.serial(), (frame.into(), packets));
         }
         Some(packets)
+    }
+}
+
+/// Waits as long as it takes to keep one way of a connection to its rate.
+async fn pay_for(packets: usize, paid_until: &mut Instant) {
+    let now = Instant::now();
+    *paid_until = now.max(*paid_until) + PACKET_EVERY * packets as u32;
+    if *paid_until > now + BURST {
+        sleep_until(*paid_until - BURST).await;
+    }
+    consume_budget().await;
+}
+
+impl Member {
+    fn serial(&self) -> u64 {
+        self.invitation.terms.serial
     }
 }
 
@@ -278,7 +314,6 @@ impl Present {
         member.put_out.notify_one();
         if self.by_key.get(&member.key).is_some_and(|it| Arc::ptr_eq(it, member)) {
             self.by_key.remove(&member.key);
-            self.by_serial.remove(&member.invitation.terms.serial);
         }
     }
 }

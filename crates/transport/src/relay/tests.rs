@@ -6,17 +6,18 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt, stream};
+use futures::{SinkExt, StreamExt, future::join_all, stream};
 use hearthmesh_protocol::{Identity, Invitation, Relay, Stage, Terms, message::Refusal};
 use iroh::SecretKey;
 use iroh_relay::{MAX_PACKET_SIZE, quic::QuicClient};
 use rustls::{ClientConfig, crypto::aws_lc_rs};
 use tokio::{
     net::{TcpSocket, TcpStream},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
@@ -26,6 +27,7 @@ use super::RelayServer;
 use crate::keys;
 
 const LONG: Duration = Duration::from_secs(60);
+const CHALLENGE: &str = "iroh-relay handshake v1 challenge signature";
 
 type Socket = WebSocketStream<TlsStream<TcpStream>>;
 
@@ -66,17 +68,20 @@ async fn knock(relay: &Relay, token: &str) -> Socket {
 async fn enter_with(relay: &Relay, key: &SecretKey, invitation: &str) -> Option<Socket> {
     let mut socket = knock(relay, invitation).await;
     let challenge = next(&mut socket).await?;
-    let signed = blake3::derive_key("iroh-relay handshake v1 challenge signature", &challenge[1..]);
+    let signed = blake3::derive_key(CHALLENGE, &challenge[1..]);
     let proof = [&[1][..], key.public().as_bytes(), &[64], &key.sign(&signed).to_bytes()].concat();
     socket.send(Message::binary(proof)).await.ok()?;
     (next(&mut socket).await?[0] == 2).then_some(socket)
 }
 
+fn invitation(serial: u64) -> String {
+    let terms = Terms { serial, stage: Stage::FIRST, index: None, formerly: None };
+    Invitation::issue(&Identity::generate(), Default::default(), terms, u64::MAX).to_string()
+}
+
 /// The relay knows it by the time that this returns.
 async fn enter(relay: &Relay, serial: u64) -> Socket {
-    let terms = Terms { serial, stage: Stage::FIRST, index: None, formerly: None };
-    let invitation = Invitation::issue(&Identity::generate(), Default::default(), terms, u64::MAX);
-    let mut socket = enter_with(relay, &key_of(serial), &invitation.to_string()).await.unwrap();
+    let mut socket = enter_with(relay, &key_of(serial), &invitation(serial)).await.unwrap();
     ping(&mut socket).await;
     socket
 }
@@ -149,7 +154,7 @@ async fn a_flood_at_a_slow_receiver_loses_only_its_own_packets_and_is_overtaken(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn small_packets_are_passed_on_no_faster_than_a_volunteer_can_read_them() {
     let (_server, relay, _) = start().await;
-    let (mut hostile, began) = (enter(&relay, 3).await, std::time::Instant::now());
+    let (mut hostile, began) = (enter(&relay, 3).await, Instant::now());
     let sixteen = [&[5][..], key_of(1).public().as_bytes(), &[0, 0, 1], &[0; 16]].concat();
     let mut flood = stream::repeat(Message::binary(sixteen)).take(2_500).map(Ok);
     hostile.send_all(&mut flood).await.unwrap();
@@ -211,4 +216,57 @@ async fn strangers_that_ask_for_their_addresses_are_limited_and_displace_only_th
     };
     assert!(timeout(Duration::from_secs(20), thinned).await.is_ok(), "{} are open", open());
     assert_eq!(own.close_reason(), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_senders_together_reach_a_volunteer_no_faster_than_it_can_read() {
+    let (_server, relay, _) = start().await;
+    let (mut victim, mut honest) = (enter(&relay, 1).await, enter(&relay, 2).await);
+    let all = join_all((3..11).map(|serial| enter(&relay, serial))).await;
+    let (began, mut floods) = (Instant::now(), JoinSet::new());
+    for mut hostile in all {
+        let sixteen = [&[5][..], key_of(1).public().as_bytes(), &[0, 0, 1], &[0; 16]].concat();
+        let mut flood = stream::repeat(Message::binary(sixteen)).map(Ok);
+        floods.spawn(async move { hostile.send_all(&mut flood).await });
+    }
+    for _ in 0..2_500 {
+        next(&mut victim).await.unwrap();
+    }
+    assert!(began.elapsed() > Duration::from_millis(1_900), "{:?}", began.elapsed());
+    honest.send(packet(1, b"hello")).await.unwrap();
+    let heard = async { while !next(&mut victim).await.unwrap().ends_with(b"hello") {} };
+    timeout(LONG, heard).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unused_invitation_takes_a_new_key_only_now_and_then() {
+    let (_server, relay, _) = start().await;
+    let (began, invitation, mut keys) = (Instant::now(), invitation(1), 0);
+    while keys < 3 {
+        assert!(began.elapsed() < LONG, "a volunteer that lost its key is shut out");
+        keys += u32::from(enter_with(&relay, &SecretKey::generate(), &invitation).await.is_some());
+    }
+    assert!(began.elapsed() >= Duration::from_secs(2), "{:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_is_only_claimed_puts_nobody_out() {
+    let (_server, relay, _) = start().await;
+    let (mut victim, mut forger) = (enter(&relay, 1).await, knock(&relay, &invitation(2)).await);
+    let signed = blake3::derive_key(CHALLENGE, &next(&mut forger).await.unwrap()[1..]);
+    let signature = key_of(2).sign(&signed).to_bytes();
+    let proof = [&[1][..], key_of(1).public().as_bytes(), &[64], &signature].concat();
+    forger.send(Message::binary(proof)).await.unwrap();
+    assert!(next(&mut forger).await.is_none_or(|reply| reply[0] != 2));
+    assert!(enter_with(&relay, &key_of(2), &invitation(1)).await.is_none());
+    ping(&mut victim).await;
+}
+
+#[tokio::test]
+async fn a_relay_on_any_port_finds_one_that_is_free_for_udp_too() {
+    let _taken = Vec::from_iter((0..500).map(|_| std::net::UdpSocket::bind("127.0.0.1:0")));
+    for _ in 0..400 {
+        start().await;
+        tokio::task::yield_now().await;
+    }
 }

@@ -100,14 +100,20 @@ impl Grammars {
 
 fn start(text: &Text) -> Result<(Child, UnixStream)> {
     ensure!(!text.ends().is_empty(), "the model has no token that ends an answer");
-    let (mut control, theirs) = UnixStream::pair()?;
+    let (child, mut control) = spawn(COMMAND)?;
+    control.write_all(&frame(&vocabulary(text)))?;
+    Ok((child, control))
+}
+
+/// Runs one of this program's commands, with the other end of the socket as its input.
+pub(super) fn spawn(command: &str) -> io::Result<(Child, UnixStream)> {
+    let (control, theirs) = UnixStream::pair()?;
     let child = Command::new(std::env::current_exe()?)
-        .arg(COMMAND)
+        .arg(command)
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
         .stderr(Stdio::null())
         .spawn()?;
-    control.write_all(&frame(&vocabulary(text)))?;
     Ok((child, control))
 }
 
@@ -222,13 +228,13 @@ fn confine(shared_bytes: Option<u64>) -> Result<usize> {
 }
 
 /// What counts toward this process's [`Resource::Data`].
-fn data_bytes() -> Option<u64> {
+pub(super) fn data_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let kib: u64 = status.split_once("VmData:")?.1.split_whitespace().next()?.parse().ok()?;
     Some(kib << 10)
 }
 
-fn limit(what: Resource, to: u64) -> Result<()> {
+pub(super) fn limit(what: Resource, to: u64) -> Result<()> {
     Ok(setrlimit(what, Rlimit { current: Some(to), ..getrlimit(what) })?)
 }
 
@@ -302,12 +308,12 @@ fn first_line(error: anyhow::Error) -> String {
     error.to_string().lines().next().unwrap_or_default().to_owned()
 }
 
-fn frame<T: Serialize>(message: &T) -> Vec<u8> {
+pub(super) fn frame<T: Serialize>(message: &T) -> Vec<u8> {
     let body = encode(message);
     [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
 }
 
-fn read_frame<T: DeserializeOwned>(socket: &mut UnixStream) -> Result<T> {
+pub(super) fn read_frame<T: DeserializeOwned>(socket: &mut UnixStream) -> Result<T> {
     let mut length = [0; 4];
     socket.read_exact(&mut length)?;
     let mut bytes = vec![0; u32::from_le_bytes(length) as usize];

@@ -11,6 +11,7 @@ mod head;
 mod look_up;
 mod patterns;
 mod short_prompts;
+mod template;
 mod validation;
 
 use std::{
@@ -30,6 +31,7 @@ pub use self::{
     completion::{Completion, Finish, Piece, Reader, Settings},
     grammar::{Grammar, serve_grammars},
     short_prompts::ShortPrompts,
+    template::{run_template, serve_templates},
 };
 use self::{grammar::Grammars, head::Head};
 

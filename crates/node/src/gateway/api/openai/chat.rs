@@ -1,6 +1,6 @@
 //! The parts of a request that only a chat has: messages, tools and the answer's format. No I/O.
 
-use hearthmesh_model::text::{Allowed, Text};
+use hearthmesh_model::text::{Allowed, Text, TextError};
 use serde_json::{Map, Value, json};
 
 use super::{extent::Extent, fields::Fields};
@@ -68,7 +68,10 @@ impl Chat {
             return if one == other { Ok(one) } else { Err(Problem::invalid("answer", why)) };
         };
         let prompt = text.conversation(self.messages, self.tools, self.variables, time_s as i64);
-        prompt.map_err(|why| Problem::invalid("messages", why))
+        prompt.map_err(|why| match why {
+            TextError::NoRunner(_) => Problem::unavailable(why),
+            _ => Problem::invalid("messages", why),
+        })
     }
 }
 
