@@ -10,4 +10,4 @@
 
 **Cost.** The relay writes in its key's folder.
 
-**Checked independently.** By reading only, the check each minute too: nothing was found.
+**Checked independently.** Once, on real processes: the check each minute put out an unused invitation that had expired, and kept a used one of the same date. Nothing was found.
