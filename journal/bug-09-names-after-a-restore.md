@@ -19,3 +19,6 @@ It costs 5 bytes for each stage in a receipt's id and in the book. Two of a stag
 Ids are reused after a restore. By reading, nobody can inherit a hit by that, since a hit is held to its volunteer's key; a batch that waited can at most send the newcomer away or to quarantine.
 Matching by the invitation's serial was read, and nothing was found.
 The former known-issue test asked that names stay. Its successor asks only that identities do, so it is weaker: two such names can still swap.
+
+**Still open.** So it is a known issue again: a volunteer is to keep its name, and whoever reads `/v1/verdicts` beside an old route takes the honest one for the cheater.
+`test_a_restore_gives_nobody_the_name_of_another` in `tests/test_saved.py` shows it. Names from serials alone would mend it, and were not tried.

@@ -20,3 +20,7 @@ So it can have a stop published, which is no blame and taints nothing. Each volu
 
 **Checked independently.** By reading, receipts, the dashboard, the commands, the scorers and the outside checks all take only `flagged` for blame. One stop goes unpublished: [bug 392](bug-392-silence-of-a-replaced-auditor.md).
 The earlier term may be one for silence, so an honest volunteer that has lately lost its disk can be published in its first term in `exact`. So can one whose neighbour twice takes it along (bug 36).
+
+**Still open.** A pusher in its first term is stopped, as the promises use that word, and the ledger does not say so. If it never pushes again, it never will.
+The judge cannot tell that term from an honest volunteer's, so publishing it would list honest volunteers as `stopped` in calm pools. That was not tried.
+`known_issue_a_pushers_first_term_…` in `crates/judge/tests/judge/vetting.rs` shows it.

@@ -7,3 +7,6 @@
 **Fix.** It counts now. When nothing settles, that user's long sessions go on `unverified`, and add no audits to those that wait.
 
 **Test.** That one, in `tests/test_outage.py`, unchanged.
+
+**Checked independently.** Sessions of over a second did add audits: [bug 470](bug-470-long-audits-piled-up-again.md). By reading, the label is chosen before the draw, so nothing stays `audited` by it.
+In virtual time, another user's answers stayed `audited` beside such a user.

@@ -146,13 +146,24 @@ def test_a_copy_of_the_issuers_key_gives_out_none_of_the_same_names(tmp_path):
         assert join("second", second) != "s1-0" == join("first", first)
 
 
+def two_invitations_for_one_name(pool, copy):
+    copy.mkdir()
+    for file in ("pool.toml", "issuer.key", "names.json"):
+        shutil.copy(pool.files / file, copy)
+    return dict(honest=pool.invite(2), cheater=hearthmesh("invite", "--stage", 2, cwd=copy).stdout.strip())
+
+
+def restore(pool, backup):
+    pool.kill("gateway:0", "verifier:0")
+    shutil.rmtree(disk(pool, "verifier:0"))
+    hearthmesh("restore", backup, "--data-dir", disk(pool, "verifier:0"))
+    (disk(pool, "gateway:0") / "roster").unlink()
+    pool.restart("verifier:0", "gateway:0")
+
+
 def test_a_volunteers_past_follows_it_when_a_restore_gives_its_name_to_another(tmp_path):
     with Pool.up(tmp_path, small(1)) as pool:
-        gateway, copy = pool.gateways[0], tmp_path / "copy"
-        copy.mkdir()
-        for file in ("pool.toml", "issuer.key", "names.json"):
-            shutil.copy(pool.files / file, copy)
-        invitations = dict(honest=pool.invite(2), cheater=hearthmesh("invite", "--stage", 2, cwd=copy).stdout.strip())
+        gateway, invitations = pool.gateways[0], two_invitations_for_one_name(pool, tmp_path / "copy")
         pool.command("backup", tmp_path / "backup")
         names, answers = {}, {}
         for who, invitation in invitations.items():
@@ -161,17 +172,27 @@ def test_a_volunteers_past_follows_it_when_a_restore_gives_its_name_to_another(t
             answers[who] = eventually(lambda: names[who] in (it := gateway.answer())["route"].split(",") and it, "it serves")
             volunteer.stop(signal.SIGTERM)
 
-        pool.kill("gateway:0", "verifier:0")
-        shutil.rmtree(disk(pool, "verifier:0"))
-        hearthmesh("restore", tmp_path / "backup", "--data-dir", disk(pool, "verifier:0"))
-        (disk(pool, "gateway:0") / "roster").unlink()
-        pool.restart("verifier:0", "gateway:0")
+        restore(pool, tmp_path / "backup")
         skips = pool.backend(lambda x, **_: x)
         pool.volunteer("cheater", invitations["cheater"], "--backend", skips, "--class", "fp32", "--skip-self-test")
         eventually(lambda: [gateway.answer() for _ in range(10)] and pool.blamed() == {names["honest"]}, "it is flagged under the other's name", 90)
         said = {who: gateway.get(f"/v1/receipts/{answer['receipt']}") for who, answer in answers.items()}
         assert (said["cheater"]["status"], said["cheater"]["flagged"]) == ("tainted", [names["cheater"]])
         assert said["honest"]["status"] != "tainted" and said["honest"]["flagged"] == []
+
+
+@pytest.mark.xfail(reason="bug 9: two invitations for one name", strict=False)
+def test_a_restore_gives_nobody_the_name_of_another(tmp_path):
+    with Pool.up(tmp_path, small(1)) as pool:
+        invitations = two_invitations_for_one_name(pool, tmp_path / "copy")
+        pool.command("backup", tmp_path / "backup")
+        join = lambda who: pool.volunteer(who, invitations[who], "--class", "exact")
+        first = join("honest")
+        name = first.says(r"Joined as (s2-\d+)")
+        eventually(lambda: name in pool.gateways[0].answer()["route"].split(","), "it serves")
+        first.stop(signal.SIGTERM)
+        restore(pool, tmp_path / "backup")
+        assert join("cheater").says(r"Joined as (s2-\d+)") != name
 
 
 def test_a_confirmed_revocation_outlives_a_power_cut_that_leaves_no_majority(pool):

@@ -49,6 +49,8 @@ pub struct Departure {
     /// It has also ended while its request goes on, so it is drawn ahead of that request's place in the
     /// order that promise 2 counts in.
     pub(crate) is_early: bool,
+    /// Its user had no room for another long audit, and it went since nothing settled.
+    pub(crate) is_ahead: bool,
     pub(crate) payload: Payload,
     /// The judge's time, from before `first` began.
     pub(crate) begun_after_ms: u64,

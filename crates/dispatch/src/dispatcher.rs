@@ -188,9 +188,9 @@ impl Dispatcher {
     ) -> Result<Departure, NoRoute> {
         let quota = self.is_auditing(now_ms).then(|| self.quota());
         let user = payload.user;
-        if quota.is_some()
-            && (self.queue.is_full(Kind::Due)
-                || self.is_ahead(user) && !self.settlement.handle_lack(now_ms, user))
+        let is_ahead = quota.is_some() && self.is_ahead(user);
+        if quota.is_some() && self.queue.is_full(Kind::Due)
+            || is_ahead && !self.settlement.handle_lack(now_ms, user)
         {
             return Err(NoRoute::Congested);
         }
@@ -238,6 +238,7 @@ impl Dispatcher {
             stepped_ms: now_ms,
             has_released: false,
             is_early: false,
+            is_ahead,
             payload: *payload,
             begun_after_ms: earlier.map_or(self.settlement.judge_ms, |it| it.begun_after_ms),
             rows: payload.rows,
@@ -347,9 +348,9 @@ impl Dispatcher {
         let is_usual_here = !self.durations.is_unusual(rows);
         let is_unusual = !is_usual_here
             || user.is_some_and(|user| self.durations.is_unusual_for_others(rows, user));
-        let is_stuck_ahead = self.is_ahead(user) && self.settlement.is_stuck(now_ms);
+        let is_still_ahead = departure.is_ahead && self.is_ahead(user);
         let is_too_long = match is_usual_here {
-            true => is_unusual && (self.has_given_way(user) || is_stuck_ahead),
+            true => is_unusual && (self.has_given_way(user) || is_still_ahead),
             false => self.is_too_long(now_ms, rows),
         };
         let is_auditable = self.is_auditing(now_ms) && departure.is_held(&self.volunteers);

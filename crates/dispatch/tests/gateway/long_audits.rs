@@ -151,6 +151,46 @@ fn one_user_s_long_audits_do_not_pile_up_whether_or_not_others_wait() {
     }
 }
 
+/// Its sessions go in bursts, and last until none of its requests has waited for a while.
+#[test]
+fn a_user_that_goes_on_beside_its_stalled_audits_adds_none_however_long_its_sessions_last() {
+    let (mut pool, mut stalled, mut ended) = (used_to_long_sessions(1), 0, 0);
+    for _ in 0..20 {
+        let mut out = Vec::new();
+        for turn in 0..40 {
+            pool.now_ms += 250;
+            pool.sync_all();
+            while turn < 30 && out.len() < 8 {
+                let Ok(it) = pool.gateways[0].start(pool.now_ms, &mut { HOG }, &[]) else { break };
+                out.push(it);
+            }
+        }
+        for it in out {
+            let gateway = &mut pool.gateways[0];
+            let ending = hearthmesh_dispatch::Ending::Complete;
+            let (serial, _) = gateway.end(pool.now_ms, &it, ending).expect("it has room");
+            let drawn = std::iter::from_fn(|| gateway.poll_audit()).count();
+            assert_eq!(gateway.is_audited(pool.now_ms, serial), drawn == 1);
+            (stalled, ended) = (stalled + drawn, ended + 1);
+            assert!(stalled <= 64, "its audits pile up");
+        }
+    }
+    assert_eq!((stalled, ended), (64, 160));
+    for _ in 0..1_000 {
+        pool.now_ms += 10;
+        if let Ok(it) = pool.attempt(1, OTHER) {
+            assert!(pool.gateways[1].is_audited(pool.now_ms, it.serial), "another user pays");
+            ended += 1;
+        }
+        _ = pool.gateways[0]
+            .start(pool.now_ms, &mut { HOG }, &[])
+            .map(|it| pool.gateways[0].abandon(&it));
+        pool.clear_audits(1);
+        pool.sync_all();
+    }
+    assert!(ended > 160 + 800, "{ended}");
+}
+
 #[test]
 fn a_long_session_of_a_usual_length_does_not_give_way_to_its_own_user() {
     let mut pool = used_to_long_sessions(1);

@@ -235,6 +235,18 @@ fn a_pushers_stop_is_published_in_its_second_term_and_only_on_an_auditors_word()
 }
 
 #[test]
+#[should_panic(expected = "its stop is not published")]
+fn known_issue_a_pushers_first_term_in_exact_is_not_published() {
+    let mut bench = founded(|_| {});
+    raise_sign(&mut bench, THIRD);
+    assert!(bench.orders(THIRD).quarantined);
+    let clean = vec![bench.clean()];
+    let audit = bench.audit(THIRD, Cause::Quarantine, clean);
+    let audit = Audit { exact: StageSet::only(stage_of(THIRD)), ..audit };
+    assert_eq!(witness(&mut bench, audit, AUDITORS[0], &[]), 1, "its stop is not published");
+}
+
+#[test]
 fn no_nodes_key_invites_revokes_or_replaces_the_pool_file() {
     let bench = founded(|_| {});
     let Report::Enrol(newcomer) = bench.enrolment(VolunteerId(99)) else { panic!() };
