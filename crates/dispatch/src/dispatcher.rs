@@ -619,7 +619,7 @@ impl Dispatcher {
         match (order.scope.due && attempt.audited, attempt.departure.is_held(&self.volunteers)) {
             (true, true) => order.was_counted = true,
             (true, false) => self.write_off(),
-            (false, _) => {}
+            (false, is_held) => order.was_counted &= is_held,
         }
         Some(order)
     }
@@ -684,8 +684,7 @@ impl Dispatcher {
         let Ended { departure: Departure { route, rows, .. }, ending, ended_ms, audited, .. } =
             *attempt;
         findings.iter_mut().for_each(|findings| order.excuse(attempt, findings));
-        let is_held = attempt.departure.is_held(&self.volunteers);
-        for stage in findings.iter().flat_map(|it| order.erased(attempt, it, is_held).iter()) {
+        for stage in findings.iter().flat_map(|it| order.erased(attempt, it).iter()) {
             let id = route[stage.position()];
             let batch = self.outbox.push(now_ms, Report::Erased(id));
             self.volunteers.update(&[id], |_, it| it.reported_in = batch);
@@ -696,7 +695,7 @@ impl Dispatcher {
         let ran = attempt.ran();
         // Its volunteers may have been asked at any time until now.
         if let FullCheck::UnderWay { was_held } = &mut attempt.audits.full_check {
-            *was_held &= is_held;
+            *was_held &= attempt.departure.is_held(&self.volunteers);
         }
         let mut conclusion = order.conclude(attempt, findings.as_ref(), has_recheck);
         let withholders = findings.as_ref().map(|it| order.withholders(it, has_recheck));
@@ -778,10 +777,12 @@ impl Dispatcher {
         let (hits, late) = (findings.hits(), findings.late);
         let doubted = hits.union(findings.unopened);
         let (acted_on, batch) = (self.outbox.acted_on(), self.outbox.next_sequence());
-        if order.scope.hops.without(findings.cleared()).is_empty() {
-            for stage in order.reported.iter() {
-                self.outbox.push(now_ms, Report::Shown(route[stage.position()], request));
-            }
+        let shown = match order.scope.hops.without(findings.cleared()).is_empty() {
+            true => order.reported,
+            false => order.reported.intersection(attempt.audits.cleared).without(doubted),
+        };
+        for stage in shown.iter() {
+            self.outbox.push(now_ms, Report::Shown(route[stage.position()], request));
         }
         for (stage, id) in Stage::all(route.len()).zip(route) {
             let Some(volunteer) = self.volunteers.get_mut(id) else { continue };

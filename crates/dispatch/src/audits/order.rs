@@ -22,12 +22,13 @@ pub struct AuditOrder {
     pub cause: Cause,
     /// The hops that have to pass before the attempt's answer is released.
     pub gate: StageSet,
-    /// For a recheck: those that were reported for not opening, and are cleared if it passes.
+    /// For a recheck: those that were reported for not opening, and are cleared if their hops pass.
     pub(crate) reported: StageSet,
     /// When that was last repeated, since they had been down.
     pub(crate) repeated_ms: Option<u64>,
     /// It, or the one that it makes up for, began while its attempt counted for promise 2. So a
-    /// cheater may have learned of the draw, and then have brought an outage about.
+    /// cheater may have learned of the draw, and then have brought an outage about. Its volunteers
+    /// still had to hold the attempt when it began.
     pub(crate) was_counted: bool,
 }
 
@@ -138,10 +139,10 @@ impl AuditOrder {
         Conclusion { tainted, checked }
     }
 
-    /// The hops that its `findings` lack, if only an outage since the draw excuses that. An audit that is
-    /// made again may come after honest volunteers have dropped them.
-    pub(crate) fn erased(&self, attempt: &Ended, findings: &Findings, is_held: bool) -> StageSet {
-        let is_erased = self.was_counted && !attempt.audited && (self.scope.due || is_held);
+    /// The hops that its `findings` lack, if only an outage since the draw excuses that. A long session
+    /// has no draw to lose, and its user can make it give way.
+    pub(crate) fn erased(&self, attempt: &Ended, findings: &Findings) -> StageSet {
+        let is_erased = self.was_counted && !attempt.audited && !attempt.is_long;
         if is_erased { unseen(findings) } else { StageSet::NONE }
     }
 

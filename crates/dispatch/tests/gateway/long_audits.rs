@@ -88,6 +88,20 @@ fn a_long_audit_gives_way_to_requests_at_any_gateway_whenever_they_come() {
     }
 }
 
+/// It waits in its user's share of an auditor, while honest volunteers rightly drop its hops.
+#[test]
+fn a_long_audit_that_gave_way_and_finds_nothing_left_costs_nobody_a_try() {
+    let (mut pool, order) = misled();
+    serve(&mut pool, 10, REAL);
+    (0..600).for_each(|_| drop(pool.smooth_attempt(REAL)));
+    let (gateway, mut findings) = (&mut pool.gateways[0], clean(&order));
+    assert!(gateway.has_lease(pool.now_ms) && !gateway.is_audited(pool.now_ms, order.serial));
+    findings.hops.iter_mut().for_each(|hop| hop.outcome = Outcome::Unseen);
+    gateway.handle_findings(pool.now_ms, &order, Some(findings));
+    let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+    assert_eq!(reports.iter().filter(|it| matches!(it, Report::Erased(_))).count(), 0);
+}
+
 const HOG: Payload = Payload { canary: false, user: Some(5), ..LONG };
 const OTHER: Payload = Payload { user: Some(6), ..REAL };
 

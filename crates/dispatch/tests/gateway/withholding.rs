@@ -366,3 +366,32 @@ fn a_hit_elsewhere_on_its_route_taints_at_once_and_costs_a_late_pair_no_recheck(
     assert!(!reports.iter().any(|it| matches!(it, Report::Withheld(_))));
     assert_eq!(reports.iter().filter(|it| matches!(it, Report::Shown(..))).count(), 2);
 }
+
+/// It was asked while it still had to hold the hop, and an accomplice hurries requests through it.
+#[test]
+fn a_pair_cannot_outlast_the_audit_that_is_made_again() {
+    let (mut pool, again) = tried_again(100);
+    (0..600).for_each(|_| drop(pool.smooth_attempt(REAL)));
+    pool.gateways[0].handle_findings(0, &again, Some(withheld(&again)));
+    assert_eq!(erased(&mut pool), [seat(3, 0), seat(4, 0)]);
+}
+
+/// Stages 6 and 7 are only late. The other pair goes on hiding, or shows a hit at stage 3.
+#[test]
+fn a_late_volunteer_whose_hop_passes_is_cleared_whatever_else_its_recheck_finds() {
+    for (has_hit, cleared) in [(false, &[6, 7][..]), (true, &[4, 6, 7])] {
+        let (mut pool, order) = drawn();
+        let (gateway, mut findings) = (&mut pool.gateways[0], withheld(&order));
+        findings.hops[5..7].iter_mut().for_each(|hop| hop.outcome = Outcome::Unseen);
+        findings.doubt_pair(stage(6), 8);
+        gateway.handle_findings(0, &order, Some(findings));
+        let recheck = gateway.poll_audit().unwrap();
+        let mut findings = if has_hit { clean(&recheck) } else { withheld(&recheck) };
+        findings.hops[0].outcome = if has_hit { hit(stage(3)) } else { Outcome::Unseen };
+        assert!(gateway.handle_findings(0, &recheck, Some(findings)).tainted);
+        let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports.into_iter();
+        let shown = |report| if let Report::Shown(id, _) = report { Some(id) } else { None };
+        let cleared = Vec::from_iter(cleared.iter().map(|number| seat(*number, 0)));
+        assert_eq!(Vec::from_iter(reports.filter_map(shown)), cleared);
+    }
+}
