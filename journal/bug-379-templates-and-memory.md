@@ -11,3 +11,5 @@ that holds one long text 100,000 times. It takes a model's file that was made fo
 **Test.** `tests/test_hostile_template.py`. The limit on time has none. Two tests that took a gateway's only child for the grammars' parent now pass over this one.
 
 **Cost.** Chats are rendered one at a time, and the template is compiled for each. A chat gets a 503 if the process has ended and cannot be started. `init` and the lab still try a template in their own process.
+
+**Checked independently,** by reading only: the two tests that now skip the new child process are as strict. Nobody has tried whether one user's long chats hold up the others' there.

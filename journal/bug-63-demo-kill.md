@@ -14,3 +14,5 @@
 **Tests.** That test, now also with every reply 5 s late, and `test_only_requests_with_the_same_cache_key_share_a_cache_and_so_a_route`.
 
 **Checked independently.** By reading: the changed test keeps its limits and every assertion, and adds a case.
+
+`.ci/run` then passed three times in a row at 32fa79f, the last time beside eight builds, at a load of 42 to 57 on 32 cores.

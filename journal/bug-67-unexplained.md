@@ -13,7 +13,7 @@ With 36 canaries that is 0.17, so 0.84 reached 1.01. Intervals are now cut at 0 
 It was more likely a leak of the injector, which [is gone](bug-62-canaries-take-a-requests-place.md). A pool's first seconds have not been measured since.
 
 **7 of 4,460 answers were `unverified` in a Gemma drill. Not explained.** [Twelve such drills of fifteen](whole-route.md) had honest answers tainted, so hits and look-backs were frequent. An audit that stays open
-makes a gateway serve `unverified`, as in bug 50. That would fit, but it is a guess.
+makes a gateway serve `unverified`, as in bug 50. That would fit, but it is a guess. Since the self-check, [nine such drills](bug-34-gemmas-tainted-answers.md) had no `unverified` answer among 39,579.
 
 **Two tests of streams each failed once on a loaded machine. One such failure was repeated.** `streams_are_whole_and_right_though_a_volunteer_of_each_stage_is_killed_in_turn` allows a gap of 2.5 s between tokens, by the wall clock.
 It broke that limit when two runs of SmolLM2 shared its four cores, with every answer whole and right. Its drill, without the links' delay, had a longest gap of 0.14 s alone, and 2.2 s beside twelve busy loops, where the median went from 9 ms to 270.
