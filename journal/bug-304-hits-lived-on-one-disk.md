@@ -16,6 +16,7 @@ A verdict that was earned in an outage went with them.
 
 **Tests.** In `tests/test_outage.py`: `…_outlive_the_disk_of_their_gateway`, `…_if_one_other_disk_is_left` and `test_each_hit_counts_once_…`; and those in `spool_copies.rs`.
 The campaign's planted fault `spool` now takes the copies away too, and the test of lost hits in `tests/test_shelter.py` keeps its auditor from taking any.
+The same 1,050 faults now [lose none](fault-campaign.md#counting-hits) of 82 hits.
 
 **Cost.** Each hit is sent to every keeper. A keeper holds up to 64 MiB for each gateway, in memory and on disk, and the gateway as much again in memory.
 

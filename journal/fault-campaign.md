@@ -39,23 +39,26 @@ That campaign has no hung disk and no slow link, and counts neither hits nor rev
 .venv/bin/python tests/promises/campaign.py
 ```
 
-| seeds 1 to 5, on four shared cores, just after [bug 305](bug-305-disk-stayed-failing.md)'s fix | |
-| --- | --- |
-| faults | 1,050, in 105 rounds, beside 90,838 requests |
-| kill, pause | 215, 79 |
-| links: cut, 100 kB/s with losses, 700 ms round trip | 94, 110, 104 |
-| disks: hung, full, old, empty, damaged | 210, 112, 48, 42, 36 |
-| the pool resumed unaided | each time: after 0.4 s at the median, and 1.6 s at most |
-| verdicts lost | 0 of 80 |
-| revocations lost | 0 of 397 |
-| hits of volunteers that were not yet flagged | 76, of which 7 were exposed |
-| hits lost | **3, all of them exposed:** see [bug 304](bug-304-hits-lived-on-one-disk.md) |
+| seeds 1 to 5, on four shared cores | copies in the other gateway's memory | [copies on auditors' and gateways' disks](bug-304-hits-lived-on-one-disk.md) |
+| --- | --- | --- |
+| faults | 1,050, in 105 rounds, beside 90,838 requests | the same, beside 85,205 |
+| kill, pause | 215, 79 | the same |
+| links: cut, 100 kB/s with losses, 700 ms round trip | 94, 110, 104 | the same |
+| disks: hung, full, old, empty, damaged | 210, 112, 48, 42, 36 | the same |
+| the pool resumed unaided each time, after: median, longest | 0.4 s, 1.6 s | 0.8 s, 6.9 s |
+| verdicts lost | 0 of 80 | 0 of 77 |
+| revocations lost | 0 of 397 | 0 of 404 |
+| hits of volunteers that were not yet flagged | 76, of which 7 were exposed | 82, of which 10 were exposed |
+| hits lost | **3, all of them exposed** | **0** |
+| hits that could not be counted, since their volunteers were flagged in the same round | 192 | 179 |
 
-Another 192 hits could not be counted, since their volunteers were flagged in the same round. Each of the three planted faults is found.
+Each of the three planted faults is found. *Exposed* has the same meaning in both runs: it takes no account of the new copies.
 
-Seed 2 was run twice. The first time, the shell that had started it ended while all verifiers were paused, and they died. A stopped process of such a shell was then seen to get SIGHUP, and a running one not.
+In the first, seed 2 was run twice. The first time, the shell that had started it ended while all verifiers were paused, and they died. A stopped process of such a shell was then seen to get SIGHUP, and a running one not.
 
-Earlier runs found two bugs. Before bug 304's fix, 10 of 76 hits were lost. Pools that took up to 23 s to be ready led to bug 305.
+The second was run once, with a compiler on the same cores. Seeds 1 to 5 had 17, 16, 20, 15 and 14 hits, of which 2, 1, 3, 0 and 4 were exposed. Its longest wait was for volunteers to reach a gateway again.
+
+Earlier runs found two bugs. Before there were copies, 10 of 76 hits were lost. Pools that took up to 23 s to be ready led to bug 305.
 
 ## Random scenarios found more than random faults
 
