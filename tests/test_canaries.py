@@ -1,9 +1,13 @@
 """A canary takes a real request's place: volunteers see the same sessions either way, and users get the same answers."""
 
 import contextlib
+import itertools
 import json
+import os
 import random
 import re
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -304,3 +308,50 @@ def test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once(pool):
     before = metric(pool, gateway, "late_canaries")
     complete(gateway, prompt=tokens(600), n=16, max_tokens=1, hearthmesh={"exact": True})
     assert metric(pool, gateway, "late_canaries") == before
+
+
+@pytest.mark.xfail(reason="bug 461: the pace's wait for a first token has no limit")
+def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
+        restart(pool, 0, "--canary-share", "1")
+        join(pool, [(1, "exact", None), (2, "exact", None)])
+        await_volunteers(pool)
+        users = [pool.new_token(f"user-{number}") for number in range(100)]
+        asked = [(streams.enter_context(contextlib.closing(begin(pool, tokens(4000), 2, it))), time.monotonic()) for it in users]
+        for connection, began in asked:
+            connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
+            assert connection.getresponse().readline()
+
+
+@contextlib.contextmanager
+def crowded(pid):
+    """That process shares one core with five that never rest."""
+    core = {min(os.sched_getaffinity(0))}
+    others = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(5)]
+    try:
+        for task in [it.pid for it in others] + list(map(int, os.listdir(f"/proc/{pid}/task"))):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(task, core)
+        yield
+    finally:
+        for it in others:
+            it.kill(), it.wait()
+
+
+@pytest.mark.xfail(reason="bug 460: only a displaced answer tells the pace that the machine has become busy")
+def test_the_pace_is_the_same_before_and_after_a_canary_on_a_machine_that_has_become_busy(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        join(pool, [(1, "exact", None), (2, "exact", None)])
+
+        def ask():
+            began = time.monotonic()
+            return "served_by" in complete(pool.gateways[0], prompt=tokens(1000), max_tokens=1)["hearthmesh"], time.monotonic() - began
+
+        before = []
+        while len(before) < 3:
+            restart(pool, 0, *["--canary-share", "0.15"] * ("--canary-share" not in pool.nodes["gateway:0"]["command"]))
+            await_volunteers(pool)
+            with crowded(pool.nodes["gateway:0"]["pid"]):
+                before = [took for _, took in itertools.takewhile(lambda it: not it[0], iter(ask, None))]
+                after = [ask()[1] for _ in range(3)]
+        assert min(after) < 1.25 * min(before), (before, after)

@@ -22,7 +22,8 @@ const SLACK: f64 = 2.0;
 const SLACK_MAX: f64 = 16.0;
 /// The allowance is raised once it is under so many times what the reference has lately taken.
 const SLACK_MIN: f64 = 1.5;
-/// That is measured over so many seconds of its work, and half of a rise is gone after so many.
+/// That is measured over so many seconds of its work. Half of a rise that is no longer needed is gone
+/// after so many, and a gateway that has had no new session for as long forgets what was needed.
 const WINDOW_S: f64 = 0.25;
 const HALF_LIFE_S: f64 = 600.0;
 /// For threads to wake, and for a made-up prompt to be written. It grows with the allowance.
@@ -43,6 +44,10 @@ struct Clock {
     /// The answers that each thread is taken to be shared by, at least 1.
     crowd: f64,
     slack: f64,
+    /// The slack that the last window needed. If the slack fell below it, each canary would raise it again.
+    needed: f64,
+    /// When the last session came.
+    entered: Instant,
     /// The work done since the allowance was last looked at, and the seconds that it took.
     window: (f64, f64),
     /// How many sessions each user has.
@@ -65,9 +70,10 @@ pub(super) struct Place {
 impl Pace {
     /// For a reference with so many `threads`, and a coin that picks this `share`.
     pub(super) fn new(share: f64, threads: usize) -> Arc<Self> {
-        let (read, (window, users, weights, displaced)) =
-            ((0.0, Instant::now()), Default::default());
-        let clock = Clock { read, crowd: 1.0, slack: SLACK, window, users, weights, displaced };
+        let (entered, (window, users, weights, displaced)) = (Instant::now(), Default::default());
+        let (read, crowd, slack, needed) = ((0.0, entered), 1.0, SLACK, SLACK);
+        let clock =
+            Clock { read, crowd, slack, needed, entered, window, users, weights, displaced };
         Arc::new(Self { share, threads: threads as f64, clock: clock.into() })
     }
 
@@ -78,6 +84,7 @@ impl Pace {
             *own += 1;
             let weight = (self.threads / self.most_displaced(*own as f64)).min(1.0);
             clock.weights += weight;
+            clock.entered = clock.read.1;
             Arc::new(Place { pace: self.clone(), user, weight, began: clock.read.0 })
         })
     }
@@ -113,7 +120,10 @@ impl Clock {
         let now = Instant::now();
         let passed_s = (now - self.read.1).as_secs_f64();
         self.read = (self.read.0 + passed_s / self.slowness(), now);
-        self.slack = (self.slack * (-passed_s / HALF_LIFE_S).exp2()).max(SLACK);
+        if (now - self.entered).as_secs_f64() > HALF_LIFE_S {
+            self.needed = SLACK;
+        }
+        self.slack = (self.slack * (-passed_s / HALF_LIFE_S).exp2()).max(self.needed);
         self.read.0
     }
 
@@ -176,6 +186,9 @@ impl Place {
                 clock.slack = (SLACK * took_s / work).min(2.0 * clock.slack).min(SLACK_MAX);
             }
         }
+        if let Some((work, took_s)) = window {
+            clock.needed = (SLACK * took_s / work).min(clock.slack).max(SLACK);
+        }
     }
 }
 
@@ -236,6 +249,24 @@ mod tests {
         assert_eq!(slowness(&pace), before);
         places[4..].iter().for_each(|it| it.note_displaced(true));
         assert_eq!(slowness(&pace), SLACK * 20.0);
+    }
+
+    /// A step in the pace marks the session that caused it.
+    #[tokio::test(start_paused = true)]
+    async fn on_a_machine_that_stays_busy_only_the_first_of_rare_canaries_changes_it() {
+        let (pace, mut marked) = (Pace::new(0.02, 2), Vec::new());
+        let mut serve = async |session, took_s: f64| {
+            let (place, before) = (pace.enter(1), slowness(&pace));
+            if session % 50 == 0 {
+                place.note_work(1.0, place.due(place.began, 1.0), Duration::from_secs_f64(took_s));
+            }
+            marked.extend((slowness(&pace) != before).then_some(session));
+            sleep(Duration::from_secs(10)).await;
+        };
+        for session in 0..1_000 {
+            serve(session, if session < 800 { 2.0 } else { 1.0 }).await;
+        }
+        assert_eq!((marked, slowness(&pace)), (vec![0], SLACK));
     }
 
     #[tokio::test(start_paused = true)]
