@@ -5,7 +5,7 @@
 Each attack over HTTP has a user of its own, with an ordinary token, and is repeated to the end. Each trick of
 `hearthmesh-lab hostile-volunteer` has a volunteer, which is invited anew every minute if it has been thrown out.
 It fails if the other user loses over 0.1% of its requests, or gets over 0.1% `unverified`; if a node of the pool
-ends; or if one's memory is still growing in the last third, a volunteer's beyond the room of its caches.
+ends; or if one's memory is still growing in the last third. The samples are kept in FOLDER/memory.json.
 It needs four idle cores, and `openssl`.
 """
 
@@ -41,9 +41,9 @@ TRICKS = {"refuse": 1, "late-nan": 1, "sit-and-dodge": 2, "deaf": 2, "redial": 3
 REQUESTS_A_SECOND, CHECKED_SHARE, PATIENCE_S = 10, 0.05, 30
 HELLOS_A_SECOND, CROWD = 1_000, 500
 LOSS_MAX = 0.001
-# A volunteer parks KV caches for ten minutes, so it may grow until this room of its own is full.
-CACHE_MIB = 1_024
-# What the last third's median may have over the peak before it.
+# A volunteer parks KV caches for ten minutes while it has room. So little fills early, and is the harder case for users.
+CACHE_MIB = 64
+# What the last third's median may have over the middle third's.
 GROWTH_MAX, GROWTH_FREE = 0.1, 16 * MIB
 COMPLETIONS, HELLO = "/v1/completions", [{"role": "user", "content": "Hello"}]
 
@@ -149,25 +149,24 @@ def ask(host, context, token):
     return outcome, time.monotonic() - began
 
 
-def still_growing(samples, volunteers):
+def still_growing(samples):
     """The nodes whose memory has not levelled off."""
     print("MiB in each third, and at most:")
     for name, sizes in samples.items():
         third = len(sizes) // 3
         first, middle, last = (statistics.median(sizes[at * third :][:third]) for at in range(3))
         print(f"  {name:12} {first / MIB:6.0f} {middle / MIB:6.0f} {last / MIB:6.0f} {max(sizes) / MIB:6.0f}")
-        peak = max(sizes[: 2 * third])
-        if last > peak + max(GROWTH_FREE, GROWTH_MAX * peak) and (name not in volunteers or last > CACHE_MIB * MIB):
+        if last > middle + max(GROWTH_FREE, GROWTH_MAX * middle):
             yield name
 
 
-def main(folder, seconds, model):
+def main(folder, seconds, model, cache_mib):
     folder.mkdir()
     os.environ["SSL_CERT_FILE"], host = str(folder / "cert.pem"), own_loopback_address()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with over_https(folder, dict(verifier=[host] * 3, auditor=[host] * 2, gateway=[host] * 2), ["--model", model, "--stages", STAGES]) as pool:
         seats = itertools.product(range(1, STAGES + 1), range(HONEST_EACH))
-        options = ["--class", "exact", "--threads", "1", "--cache-mib", CACHE_MIB]
+        options = ["--class", "exact", "--threads", "1", "--cache-mib", cache_mib]
         honest = [pool.volunteer(f"honest-{stage}-{at}", pool.invite(stage), *options) for stage, at in seats]
         children = {it.says(r"Joined as (s\d+-\d+)", within_s=300): it.child for it in honest}
         pids = {name: node["pid"] for name, node in pool.nodes.items()} | {name: child.pid for name, child in children.items()}
@@ -203,11 +202,12 @@ def main(folder, seconds, model):
         [it.join() for it in [other, *attackers]]
         assert not any(it.exitcode for it in attackers), "an attack broke down"
 
+        (folder / "memory.json").write_text(json.dumps(samples))
         counts, took = outcomes(), sorted(it.result()[1] for it in asked)
         print(f"The other user got {dict(counts)}; the median in {took[len(took) // 2]:.1f} s, and the slowest in {took[-1]:.1f} s.")
         lost = sum(count for outcome, count in counts.items() if outcome.startswith("lost"))
         faults = [f"{count} of {len(asked)} {what}" for count, what in [(lost, "lost"), (counts["unverified"], "unverified")] if count > LOSS_MAX * len(asked)]
-        faults += [f"{name} ended" for name in ended()] + [f"{name} still grows" for name in still_growing(samples, children)]
+        faults += [f"{name} ended" for name in ended()] + [f"{name} still grows" for name in still_growing(samples)]
         faults += [f"{name} is flagged" for name in pool.blamed() & set(children)]
     print("; ".join(faults) or "It held.")
     return bool(faults)
@@ -218,5 +218,6 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seconds", type=int, default=600)
     parser.add_argument("--model", default="tiny")
+    parser.add_argument("--cache-mib", type=int, default=CACHE_MIB, help="of each honest volunteer")
     given = parser.parse_args()
-    sys.exit(main(given.folder.resolve(), given.seconds, given.model))
+    sys.exit(main(given.folder.resolve(), given.seconds, given.model, given.cache_mib))

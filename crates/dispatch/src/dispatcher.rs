@@ -326,6 +326,8 @@ impl Dispatcher {
     /// An attempt of many steps has given its first token.
     pub(crate) fn handle_first_token(&mut self, route: &Route) {
         self.router.penalties.handle_first_token(route);
+        self.volunteers
+            .update(route, |_, it| it.sessions_borne = it.sessions_borne.max(it.in_flight));
     }
 
     /// Gives up an attempt. Nothing that comes of it may reach a user.
@@ -568,6 +570,7 @@ impl Dispatcher {
     /// A volunteer fell silent or hung up while attempts through it were out.
     pub fn handle_desertion(&mut self, now_ms: u64, volunteer: VolunteerId) {
         self.router.penalties.fail_alone(now_ms, volunteer);
+        self.volunteers.update(&[volunteer], |_, it| it.sessions_borne = 0);
     }
 
     /// A step is still late, and these stages say that they `passed_on` their part. Any of them may

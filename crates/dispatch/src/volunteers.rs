@@ -34,6 +34,8 @@ pub struct Volunteer {
     pub(crate) exact_lag: f32,
     /// How many attempts it has room for at once, if it keeps KV caches.
     pub(crate) sessions_max: Option<u32>,
+    /// The most that it had when one of them gave its first token, since it last kept failing.
+    pub(crate) sessions_borne: u32,
     pub(crate) pace: Pace,
 
     /// The attempts that were begun with it, and those of them that have not ended.
@@ -291,8 +293,24 @@ impl Volunteers {
 
     /// How many of this gateway's sessions the tightest stage has KV caches for, retries apart.
     pub fn sessions_max(&self) -> usize {
-        let room = |id| self[id].sessions_max.map_or(u32::MAX, |most| most - most / 4) as usize;
-        Stage::all(self.stages).map(|stage| self.workers(stage).map(room).sum()).min().unwrap_or(0)
+        Stage::all(self.stages).map(|stage| self.sessions_at(stage)).min().unwrap_or(0)
+    }
+
+    /// Users' shares come of this, and fill the others' caches if a claim is false. So one that is not
+    /// seen to serve adds no free room, and a claim above the usual counts only as it is borne out.
+    fn sessions_at(&self, stage: Stage) -> usize {
+        let workers = || self.workers(stage).map(|id| &self[id]);
+        let claim = |it: &Volunteer| it.sessions_max.map_or(u32::MAX, |most| most - most / 4);
+        let is_any_seen = workers().any(|it| it.sessions_borne > 0);
+        let counts = |it: &&Volunteer| it.sessions_borne > 0 || !is_any_seen;
+        let mut claims = Vec::from_iter(workers().filter(counts).map(claim));
+        claims.sort_unstable();
+        let usual = claims.get(claims.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let believed = |it: &Volunteer| match counts(&it) {
+            true => usual.max(2 * it.sessions_borne),
+            false => usual.min(it.in_flight),
+        };
+        workers().map(|it| claim(it).min(believed(it)) as usize).sum()
     }
 
     /// Those whom the roster has in quarantine, each with its speed there as a share of its usual one.

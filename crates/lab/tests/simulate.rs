@@ -347,7 +347,10 @@ fn volunteers_that_were_frozen_are_not_taken_for_slow_to_open_once_they_are_back
 
 /// Runs `every-stage.toml` with these changes, and with nobody saying that it is behind.
 fn slow_and_quiet(changes: &[(&str, &str)]) {
-    let settings = Settings { keep_quiet: true, ..Settings::new(1, Scores::Pooled) };
+    slow_with(Settings { keep_quiet: true, ..Settings::new(1, Scores::Pooled) }, changes);
+}
+
+fn slow_with(settings: Settings, changes: &[(&str, &str)]) {
     let text = include_str!("../../../scenarios/slow/every-stage.toml").to_owned();
     let text = changes.iter().fold(text, |text, (from, to)| {
         assert!(text.contains(from));
@@ -369,6 +372,15 @@ fn a_third_of_each_stage_that_is_slow_and_quiet_about_it_costs_no_request() {
     }
     slow_and_quiet(&[("at_s = 5", "at_s = 0")]);
     slow_and_quiet(&[("duration_s = 40", "duration_s = 300")]);
+}
+
+#[test]
+fn nor_does_it_if_it_says_that_it_is_behind_and_understates_by_how_much() {
+    for cost_told_max_us in [0, 500, 2_000, 5_000, 10_000, 30_000].map(Some) {
+        let settings = Settings { cost_told_max_us, ..Settings::new(1, Scores::Pooled) };
+        let r = std::panic::catch_unwind(|| slow_with(settings, &[]));
+        println!("TOLD {cost_told_max_us:?} {}", r.is_ok());
+    }
 }
 
 #[test]

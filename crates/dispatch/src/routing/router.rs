@@ -111,6 +111,9 @@ impl Router {
         volunteers.update(&route[first..][..2], |_, it| {
             it.owed_since_ms = it.owed_since_ms.max(until_ms);
             it.streak = (it.streak - 1).clamp(-STREAK_MAX, -1);
+            if it.streak < -1 {
+                it.sessions_borne = 0;
+            }
         });
     }
 

@@ -72,6 +72,10 @@ fn volunteers_are_told_to_drop_only_hops_that_no_audit_can_ask_for() {
     let needed_ms = gateway.start(pool.now_ms, &mut { REAL }, &[]).unwrap().needed_ms;
     let oldest_ms = began_ms[gateway.forgotten_below() as usize];
     assert!((oldest_ms - 6_000..=oldest_ms).contains(&needed_ms), "{needed_ms} {oldest_ms}");
+    // Its volunteers have begun too few hops to have pushed it out, but have been told to drop it.
+    let (serial, _) =
+        gateway.end(pool.now_ms, &given_up, hearthmesh_dispatch::Ending::Complete).unwrap();
+    assert!(!gateway.is_audited(pool.now_ms, serial));
 }
 
 /// Sends so many requests beside one whose step is slow, and gives whether that one is then audited.

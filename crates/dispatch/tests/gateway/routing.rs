@@ -333,8 +333,7 @@ fn known_issue_one_that_is_separated_from_half_a_stage_is_starved_by_the_other_h
 }
 
 #[test]
-#[should_panic(expected = "users' shares grow")]
-fn known_issue_one_volunteer_at_each_stage_can_inflate_the_caches_that_users_share() {
+fn one_volunteer_at_each_stage_cannot_inflate_the_caches_that_users_share() {
     let gateway = &mut Pool::new(3, 1, 18).gateways[0];
     (0..24).for_each(|id| gateway.handle_sessions_max(VolunteerId(id), Some(16)));
     let honest = gateway.volunteers().sessions_max();

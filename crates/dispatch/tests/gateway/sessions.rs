@@ -305,6 +305,56 @@ fn new_sessions_leave_room_for_those_that_lose_a_volunteer() {
     assert_eq!(users[0].open().count(), 2);
 }
 
+/// Opens streams for as long as they fill under four fifths of the room, as one user may. Attempts that
+/// meet a `refuser` fail there.
+fn fill_share(pool: &mut Pool, refusers: &[VolunteerId]) -> Vec<User> {
+    let mut users = Vec::new();
+    while users.len() < pool.gateways[0].volunteers().sessions_max() * 4 / 5 {
+        let mut user = User::new(pool, 4, 1_000);
+        while let Some(request) = { user.open().next() } {
+            match user.attempts[&request].route.iter().position(|id| refusers.contains(id)) {
+                Some(at) => user.tell(pool, Event::Failed(request, Some(stage(at as u8 + 1)))),
+                None => {
+                    user.steps(pool, 1);
+                    break;
+                }
+            }
+        }
+        users.push(user);
+    }
+    users
+}
+
+#[test]
+fn caches_that_are_only_claimed_do_not_let_one_user_fill_the_real_ones() {
+    for (liars, claim, served_before) in [(1, 1_024, 0), (1, 16, 0), (4, 1_024, 0), (2, 1_024, 50)]
+    {
+        let mut pool = Pool::new(3 + liars, 1, 1);
+        let all = (0..8 * (3 + liars)).map(VolunteerId);
+        let refusers = Vec::from_iter(all.clone().skip(8 * 3));
+        all.for_each(|id| pool.gateways[0].handle_sessions_max(id, Some(16)));
+        refusers.iter().for_each(|id| pool.gateways[0].handle_sessions_max(*id, Some(claim)));
+        for _ in 0..served_before {
+            User::new(&mut pool, 4, 1).steps(&mut pool, 1);
+            pool.clear_audits(0);
+            pool.sync_all();
+        }
+        let (streams, honest) = (fill_share(&mut pool, &refusers).len(), 3 * 12);
+        // Those that fail only as a route's later stages are not found out, and count as usual ones.
+        let believed = honest + if served_before > 0 { liars as usize * 12 } else { 0 };
+        assert!(streams <= believed * 4 / 5, "{streams} streams, with {liars} that claim {claim}");
+    }
+}
+
+#[test]
+fn large_caches_count_once_they_are_borne_out_whatever_the_others_claim() {
+    let mut pool = Pool::new(3, 1, 1);
+    for id in 0..24 {
+        pool.gateways[0].handle_sessions_max(VolunteerId(id), Some(if id < 8 { 200 } else { 2 }));
+    }
+    assert_eq!(fill_share(&mut pool, &[]).len(), (150 + 2 + 2) * 4 / 5);
+}
+
 /// [`User`] checks the invariants. This adds that every session ends, and leaves nothing behind.
 #[test]
 fn no_schedule_loses_a_token_or_leaves_an_attempt_open() {

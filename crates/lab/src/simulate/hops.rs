@@ -95,7 +95,8 @@ impl Journey<'_, '_> {
             volunteer.serve(at_us, rows, self.attempt.is_exact(position), first);
         if let Some(cost_us) = cost_us.filter(|_| !self.pool.settings.keep_quiet) {
             let heard_us = at_us + volunteer.delay_us;
-            self.pool.events.plan(self.gateway, heard_us, Task::Behind(id, cost_us));
+            let told_us = cost_us.min(self.pool.settings.cost_told_max_us.unwrap_or(cost_us));
+            self.pool.events.plan(self.gateway, heard_us, Task::Behind(id, told_us));
         }
         if first_row + rows == self.attempt.sent_rows {
             self.attempt.passed_on_us.push(done_us);

@@ -37,6 +37,8 @@ pub struct Settings {
     pub tips_off: bool,
     /// No volunteer says that it is behind.
     pub keep_quiet: bool,
+    /// None owns to more than so many microseconds for an attempt.
+    pub cost_told_max_us: Option<u32>,
 }
 
 /// Where audited hops get their scores.

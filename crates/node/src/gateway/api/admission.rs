@@ -9,14 +9,14 @@
 //!   room for a user who has none.
 //! - What a request takes is known, tested as a whole, and booked, before it starts.
 //! - Memory is never overbooked, and the largest request fits beside all that any one user holds.
-//!   For anything else, a user's first request never waits.
+//!   For anything else, a user's first request never waits. Nor do a few short ones wait for caches.
 //! - A user who owes nothing and has no open request takes no memory for long.
 
 use std::{sync::Arc, time::Duration};
 
 use axum::http::StatusCode;
 use hearthmesh_dispatch::SessionError::Overloaded;
-use hearthmesh_engine::PLANNED_ROWS;
+use hearthmesh_engine::{PLANNED_ROWS, cache_rows};
 use hearthmesh_protocol::STEP_ROWS_MAX;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -32,6 +32,9 @@ use crate::{
 
 /// A user may hold so much of a resource for each unit that stays free: four fifths, if alone.
 const HELD_FOR_EACH_FREE: usize = 4;
+/// So many short sessions together have the rows of the one that every user may have. Where others hold
+/// all the caches, one step that a volunteer sits on would otherwise hold up all of a user's requests.
+const SHORT_SESSIONS: usize = 8;
 /// The stand-in's largest request is so much [`Resource::Work`], and its smallest is 1.
 pub const LARGEST_WORK: usize = 16;
 /// Of each kind of memory, a request may have a third and a user a half.
@@ -60,14 +63,22 @@ pub enum Resource {
     GrammarBytes,
     /// What volunteers have been given and have yet to answer: for a language model, rows of prompts.
     Work,
+    /// Sessions that soon end, and book no rows.
+    ShortSessions,
     /// Rows of the volunteers' KV caches.
     CacheRows,
 }
 
 impl Resource {
     /// What is free again once a request's sessions have ended.
-    pub const OF_SESSIONS: [Self; 5] =
-        [Self::Sessions, Self::InputBytes, Self::GrammarBytes, Self::Work, Self::CacheRows];
+    pub const OF_SESSIONS: [Self; 6] = [
+        Self::Sessions,
+        Self::InputBytes,
+        Self::GrammarBytes,
+        Self::Work,
+        Self::ShortSessions,
+        Self::CacheRows,
+    ];
 
     /// If it is memory, what for.
     fn memory_for(self) -> Option<&'static str> {
@@ -84,7 +95,8 @@ impl Resource {
 #[derive(Clone, Copy)]
 pub struct Needs {
     pub work: usize,
-    pub cache_rows: usize,
+    /// The most that its cache may grow to, if it has one.
+    pub rows: Option<usize>,
     pub input_bytes: usize,
 }
 
@@ -126,6 +138,7 @@ impl Room {
             Resource::Work if has_sessions => (2 * self.volunteers * STEP_ROWS_MAX as usize, ANY),
             // Enough for one user to keep each pipeline busy over long links.
             Resource::Work => ((64 * self.pipelines).clamp(128, 1_024), ANY),
+            Resource::ShortSessions => (SHORT_SESSIONS, self.sessions),
             Resource::CacheRows => (ANY, self.sessions.saturating_mul(PLANNED_ROWS)),
         }
     }
@@ -372,11 +385,14 @@ impl Slot {
         whole: &[(Resource, usize)],
         (sessions, needs): (usize, Needs),
     ) -> Result<usize, Problem> {
+        let is_short = sessions == 1
+            && needs.rows.is_some_and(|rows| rows <= PLANNED_ROWS / SHORT_SESSIONS)
+            && self.take(&[(Resource::ShortSessions, 1)]).is_ok();
         let session = [
             (Resource::Sessions, 1),
             (Resource::InputBytes, needs.input_bytes),
             (Resource::Work, needs.work),
-            (Resource::CacheRows, needs.cache_rows),
+            (Resource::CacheRows, needs.rows.filter(|_| !is_short).map_or(0, cache_rows)),
         ];
         self.wait_for(turn, &[whole, &session[1..]].concat()).await?;
         self.take(&session[..1])?;
@@ -418,7 +434,6 @@ mod tests {
     use std::iter::from_fn;
 
     use futures::FutureExt;
-    use hearthmesh_engine::cache_rows;
     use tokio::time::advance;
 
     use super::*;
@@ -449,7 +464,7 @@ mod tests {
     ) -> Result<(Slot, usize), Problem> {
         let slot = open(admission, user, 0)?;
         let turn = slot.turn(1).await?;
-        let needs = Needs { work, cache_rows: cache_rows(rows), input_bytes: 1 };
+        let needs = Needs { work, rows: Some(rows), input_bytes: 1 };
         let at_once = slot.start(&turn, &[], (choices, needs)).await?;
         Ok((slot, at_once))
     }
@@ -516,7 +531,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_user_who_fills_the_pool_waits_and_others_do_not() {
-        let (admission, small) = (admission(), (1, 1, 100));
+        let (admission, small) = (admission(), (1, 1, 300));
         let mut running = grab(&admission, 1, small);
         assert_eq!(running.len(), 80);
         let mut waiting = Box::pin(ask(&admission, 1, small));
@@ -525,6 +540,16 @@ mod tests {
         running.pop();
         let _admitted = waiting.now_or_never().unwrap().unwrap();
         assert_eq!(ask(&admission, 1, small).await.err().unwrap().status, 429, "in the end");
+    }
+
+    #[tokio::test]
+    async fn users_who_hold_all_the_caches_leave_another_several_short_requests_at_once() {
+        let admission = admission();
+        let _long = Vec::from_iter((1..9).map(|user| grab(&admission, user, (1, 1, 3_000))));
+        assert!(used(&admission, Resource::CacheRows) >= CACHE_ROWS);
+        assert_eq!(grab(&admission, 9, (1, 1, 12)).len(), SHORT_SESSIONS + 1);
+        let _crowd = Vec::from_iter((9..99).map(|user| grab(&admission, user, (1, 1, 12))));
+        assert!(used(&admission, Resource::ShortSessions) <= ROOM.sessions);
     }
 
     #[tokio::test]
@@ -542,7 +567,7 @@ mod tests {
 
     #[tokio::test]
     async fn many_choices_get_no_more_of_the_caches_than_as_many_requests_would() {
-        for rows in [100, 8_300, 30_000] {
+        for rows in [300, 8_300, 30_000] {
             let admission = admission();
             let singly = grab(&admission, 1, (1, 1, rows)).len();
             let together = grab(&admission, 1, (16, 16, rows));
@@ -561,9 +586,9 @@ mod tests {
     #[tokio::test]
     async fn a_session_that_overbooks_the_caches_does_not_hold_others_to_one_request() {
         let admission = admission();
-        let _short = ask(&admission, 2, (1, 1, 100)).await.unwrap();
+        let _short = ask(&admission, 2, (1, 1, 300)).await.unwrap();
         let _long = ask(&admission, 1, (1, 16, 2 * CACHE_ROWS)).await.unwrap();
-        assert!(grab(&admission, 2, (1, 1, 100)).len() >= 10);
+        assert!(grab(&admission, 2, (1, 1, 300)).len() >= 10);
     }
 
     #[tokio::test(start_paused = true)]
@@ -592,7 +617,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn in_an_overload_every_request_is_let_in_or_refused_before_its_client_gives_up() {
-        let (admission, small) = (admission(), (1, 1, 100));
+        let (admission, small) = (admission(), (1, 1, 300));
         let (_running, began) = (grab(&admission, 1, small), Instant::now());
         let waiting = futures::future::join_all((0..500).map(|_| ask(&admission, 1, small)));
         assert!(waiting.await.into_iter().all(|it| it.is_err_and(|why| why.status == 429)));

@@ -72,7 +72,7 @@ async fn infer(api: &Api, request: Request) -> Result<Response, Problem> {
     let rows = input.rows() * if form.exact { EXACT_PRICE } else { 1 };
     let work = (rows * LARGEST_WORK / shape.max_rows).clamp(1, LARGEST_WORK);
     let answer = [(Resource::AnswerBytes, bytes / size_of::<f32>() * BYTES_A_NUMBER)];
-    let needs = Needs { work, cache_rows: 0, input_bytes: bytes };
+    let needs = Needs { work, rows: None, input_bytes: bytes };
     slot.start(&slot.turn(bytes).await?, &answer, (1, needs)).await?;
     let caller = Caller {
         user: slot.user,

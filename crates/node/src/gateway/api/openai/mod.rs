@@ -33,7 +33,6 @@ use axum::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_dispatch::SessionError;
-use hearthmesh_engine::cache_rows;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::STEP_ROWS_MAX;
 use serde_json::{Value, json};
@@ -321,8 +320,7 @@ impl OpenAi {
         } else {
             // Each stage has at most one step of a prompt at a time.
             let work = prompt.len().min(pool.stages * STEP_ROWS_MAX as usize);
-            let needs =
-                Needs { work, cache_rows: cache_rows(prompt.len() + max_tokens), input_bytes };
+            let needs = Needs { work, rows: Some(prompt.len() + max_tokens), input_bytes };
             slot.start(turn, &whole, (choices, needs)).await
         };
         let due = |why: &Problem| if why.status == StatusCode::BAD_REQUEST { fine } else { 0 };
