@@ -9,3 +9,5 @@
 **Test.** `nobody_is_told_to_drop_the_hops_of_an_attempt_that_is_still_out`, in `crates/dispatch/tests/gateway/look_backs.rs`. The test before it used to demand the old `unverified`.
 
 **Cost.** While a step is out, volunteers keep all hops since, up to their limit of 512. That limit is [bug 331](bug-331-overtaken-step.md).
+
+**Checked independently.** By reading; no break was found. The test before it has its last assertion again, now of an attempt that was given up.

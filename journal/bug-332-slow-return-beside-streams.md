@@ -10,3 +10,5 @@
 The drill itself needs 32 idle cores, and has not been run again. Its check counts answers when they end, so it may still find the first half minute short.
 
 **Cost.** One that gives first tokens and fails later gets its whole share until it does. It could always have that for one short answer.
+
+**Checked independently.** By reading; nothing was found beyond that cost. A late first token from before the penalty ends the probation too.

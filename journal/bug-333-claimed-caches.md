@@ -1,11 +1,22 @@
-# Bug 333: hostile volunteers and greedy users together fill a pool that has few caches
+# Bug 333: hostile volunteers and greedy users together filled a pool that has few caches
 
-This is open. No fix was tried.
+**How it showed.** With caches of 64 MiB, [all attacks together](all-attacks-together.md) cost another user 3,944 of 6,000 requests. There were two causes.
 
-**How it shows.** With `CACHE_MIB = 64`, [all attacks together](all-attacks-together.md) cost another user 3,944 of 6,000 requests. In runs of 45 s, `32fa79f` lost 193 of 450,
-and today's programs without the hostile volunteers lost none.
+| in 45 s | lost, of 450 | with |
+| --- | --- | --- |
+| before | 151 | 503: the honest volunteers' caches were full |
+| with the first fix | 137 | 429: the user was held to one request at a time |
+| with both | 0, and 0 of 6,000 in ten minutes | |
 
-**The likely cause,** by reading. A gateway works out users' shares from the sessions that volunteers say they have room for. Each hostile one says 1,024, and serves none.
-With one at every stage the shares are far too large, and long streams fill the honest volunteers' caches. A claim should count only as far as it has been borne out.
+**Claims were believed.** Users' shares came of the sessions that volunteers said they had room for. Each hostile one said 1,024, so long streams filled the honest ones.
+Now a volunteer adds one free place at most until a token has come through it, and again after it has deserted or failed twice in a row. A claim above its stage's median counts up to about twice the sessions that it has had.
+So a false claim to little shrinks nobody else's either.
 
-**Test.** `known_issue_one_volunteer_at_each_stage_can_inflate_the_caches_that_users_share`, in `crates/dispatch/tests/gateway/routing.rs`, shows that cause, and not the loss.
+**Greedy users left a share of one.** Each takes four fifths of what is left, so three leave next to nothing. Then each step that a volunteer sat on held up all of the other user's requests.
+Now eight requests of up to 256 rows book no caches. Together they have the rows of the one session that every user may have anyway.
+
+**Tests.** `one_volunteer_at_each_stage_cannot_inflate…` in `crates/dispatch/tests/gateway/routing.rs`; `caches_that_are_only_claimed…` and `large_caches_count_once…` in `sessions.rs` there;
+`users_who_hold_all_the_caches…` in `admission.rs`. Five tests of shares in that file now use 300 rows for 100, so that their sessions still book caches.
+
+**What it does not do.** No stream is ended to make room. So a volunteer that serves for a while and then stops takes away room that was shared out, as a crash does. And beside several greedy users,
+longer requests than these still go one at a time: that pool has no room.

@@ -24,3 +24,6 @@ with two that have given way, the user's next long sessions are `unverified` bef
 **Cost.** A gateway with one user audits five times as many of its long sessions, in that user's share of the auditors' threads.
 
 A length that most users send is still only sampled, and does not give way. That takes more than one user, and a pool has to be sized for it.
+
+**Checked independently.** By reading only; no break was found. The former known-issue test now has users, and earlier audits of 2 s where they took no time.
+That is narrower: a usual length whose audits have always been quick is only sampled, and does not give way if one then stalls.

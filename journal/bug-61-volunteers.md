@@ -33,3 +33,6 @@ Test: `known_issue_a_whole_stage_that_hides_from_the_auditors_with_the_next_stop
 The router could waive a separation while every other neighbour has a penalty as a pair with it. But a gateway sees the very same failures from a colluder that spoils its own attempts,
 to get back to its partner. Any rule that feeds the one reunites the other, so the separation stays.
 Test: `known_issue_one_that_is_separated_from_half_a_stage_is_starved_by_the_other_half`, in `crates/dispatch/tests/gateway/routing.rs`.
+
+**Checked independently.** An understated word switches probes off: [bug 420](bug-420-understated-lag.md). By reading, a probe leads only to route penalties, and an attempt that it replaces is drawn if it gave any token.
+The former known-issue test, the starvation test and the TLS flood are at least as strict as before.

@@ -297,7 +297,7 @@ impl Volunteers {
     }
 
     /// Users' shares come of this, and fill the others' caches if a claim is false. So one that is not
-    /// seen to serve adds no free room, and a claim above the usual counts only as it is borne out.
+    /// seen to serve adds hardly any room, and a claim above the usual counts only as it is borne out.
     fn sessions_at(&self, stage: Stage) -> usize {
         let workers = || self.workers(stage).map(|id| &self[id]);
         let claim = |it: &Volunteer| it.sessions_max.map_or(u32::MAX, |most| most - most / 4);
@@ -307,8 +307,9 @@ impl Volunteers {
         claims.sort_unstable();
         let usual = claims.get(claims.len().saturating_sub(1) / 2).copied().unwrap_or(0);
         let believed = |it: &Volunteer| match counts(&it) {
-            true => usual.max(2 * it.sessions_borne),
-            false => usual.min(it.in_flight),
+            true => usual.max(2 * (it.sessions_borne + 1)),
+            // One place, or it might never be tried.
+            false => usual.min(it.in_flight + u32::from(it.streak >= 0)),
         };
         workers().map(|it| claim(it).min(believed(it)) as usize).sum()
     }

@@ -341,7 +341,7 @@ fn caches_that_are_only_claimed_do_not_let_one_user_fill_the_real_ones() {
         }
         let (streams, honest) = (fill_share(&mut pool, &refusers).len(), 3 * 12);
         // Those that fail only as a route's later stages are not found out, and count as usual ones.
-        let believed = honest + if served_before > 0 { liars as usize * 12 } else { 0 };
+        let believed = honest + liars as usize * if served_before > 0 { 12 } else { 1 };
         assert!(streams <= believed * 4 / 5, "{streams} streams, with {liars} that claim {claim}");
     }
 }
