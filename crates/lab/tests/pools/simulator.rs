@@ -9,57 +9,54 @@ use super::{lab, read_json, turn, write_scenario};
 const ATTACKS: [&str; 6] = ["noise", "steer", "one-row", "one-value", "scale", "skip"];
 const CHEATERS: usize = 24;
 
-/// Three cheaters in each stage at the edge of promise 2, and a pair that pushes inside its bounds.
-fn scenario() -> String {
+/// Those `others`, and a pair that pushes inside its bounds.
+fn scenario((duration_s, rate): (u32, u32), others: &str) -> String {
+    let pair = "attack = 'steer', share = 1, strength = 0.5";
+    format!(
+        "duration_s = {duration_s}
+        pool = {{ pipelines = 5, spares = 0 }}
+        traffic = {{ rate = {rate}, rows = {{ median = 1, p99 = 4, max = 8 }} }}
+        cheater = [{others}
+            {{ volunteer = 's3-3', partner = 's4-3', {pair} }}, {{ volunteer = 's4-3', {pair} }}]"
+    )
+}
+
+/// Three cheaters in each stage at the edge of promise 2.
+fn at_the_edge() -> String {
     let cheaters = (0..CHEATERS).map(|n| {
         let (stage, index, attack) = (n % 8 + 1, n / 8, ATTACKS[n % ATTACKS.len()]);
         format!("{{ volunteer = 's{stage}-{index}', attack = '{attack}', strength = 1.05 }},\n")
     });
-    let pair = "attack = 'steer', share = 1, strength = 0.5";
-    format!(
-        "duration_s = 60
-        pool = {{ pipelines = 5, spares = 0 }}
-        traffic = {{ rate = 180, rows = {{ median = 1, p99 = 4, max = 8 }} }}
-        cheater = [{}
-            {{ volunteer = 's3-3', partner = 's4-3', {pair} }}, {{ volunteer = 's4-3', {pair} }}]",
-        cheaters.collect::<String>()
-    )
+    cheaters.collect()
 }
 
-fn report(dir: &Path, arguments: &str) -> Value {
+fn report(dir: &Path, scenario: &str, arguments: &str) -> Value {
     let (mut command, path) = (lab(), dir.join("report.json"));
-    command.args(arguments.split(' ')).arg(write_scenario(dir, &scenario()));
+    command.args(arguments.split(' ')).arg(write_scenario(dir, scenario));
     let ended = command.arg("--report").arg(&path).output().unwrap();
     assert!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stdout));
     read_json(&path)
 }
 
-/// Each figure with its name, and the factor by which chance may move it in one run.
-fn figures(report: &Value) -> [(&'static str, f64, f64); 6] {
-    assert_eq!(report["honest_flagged"].as_array().unwrap().len(), 0);
-    let number = |pointer| report.pointer(pointer).and_then(Value::as_f64).unwrap();
-    let (edge, pair) = report["cheaters"].as_array().unwrap().split_at(CHEATERS);
-    let mean = |cheaters: &[Value], key: &str| {
-        let figures = cheaters.iter().map(|it| it[key].as_f64().expect("every cheater is flagged"));
-        figures.sum::<f64>() / cheaters.len() as f64
-    };
-    [
-        ("answers", number("/requests/answered"), 1.001),
-        ("canaries", number("/requests/canaries"), 1.5),
-        ("share recomputed", number("/hops/recomputed_by_trusted") / number("/hops/served"), 1.15),
-        ("requests to a verdict", mean(edge, "flagged_after_requests"), 3.0),
-        ("corrupt answers", mean(edge, "corrupt_answers"), 3.0),
-        ("requests to a verdict by direction", mean(pair, "flagged_after_requests"), 3.0),
-    ]
+fn mean(cheaters: &[Value], key: &str) -> f64 {
+    let figures = cheaters.iter().map(|it| it[key].as_f64().expect("every cheater is flagged"));
+    figures.sum::<f64>() / cheaters.len() as f64
 }
 
-#[test]
-fn both_kinds_of_scores_agree_with_a_drill() {
+/// Its name, its value, and the factor by which chance may move it in one run.
+type Figure = (&'static str, f64, f64);
+
+fn assert_agreement<const N: usize>(scenario: &str, figures: impl Fn(&Value) -> [Figure; N]) {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
-    let drilled = figures(&report(dir.path(), "drill"));
+    let figures = |report: &Value| {
+        assert_eq!(report["honest_flagged"].as_array().unwrap().len(), 0);
+        figures(report)
+    };
+    let drilled = figures(&report(dir.path(), scenario, "drill"));
     for (scores, runs) in [("real", 2), ("pooled", 20)] {
         let report = report(
             dir.path(),
+            scenario,
             &format!("simulate --secret-seed 1 --scores {scores} --runs {runs}"),
         );
         assert_eq!(report["runs"][0]["scores"], scores);
@@ -71,4 +68,31 @@ fn both_kinds_of_scores_agree_with_a_drill() {
             assert!((1.0 / factor..factor).contains(&(drilled / simulated)), "{name}");
         }
     }
+}
+
+#[test]
+fn both_kinds_of_scores_agree_with_a_drill() {
+    assert_agreement(&scenario((60, 180), &at_the_edge()), |report| {
+        let number = |pointer| report.pointer(pointer).and_then(Value::as_f64).unwrap();
+        let (edge, pair) = report["cheaters"].as_array().unwrap().split_at(CHEATERS);
+        let recomputed = number("/hops/recomputed_by_trusted") / number("/hops/served");
+        [
+            ("answers", number("/requests/answered"), 1.001),
+            ("canaries", number("/requests/canaries"), 1.5),
+            ("share recomputed", recomputed, 1.15),
+            ("requests to a verdict", mean(edge, "flagged_after_requests"), 3.0),
+            ("corrupt answers", mean(edge, "corrupt_answers"), 3.0),
+            // `flagged_after_requests` would leave out all that the pair carried inside its bounds.
+            ("requests to a verdict by direction", mean(pair, "carried"), 4.0),
+        ]
+    });
+}
+
+/// Requests come slowly, so that the figure counts the hits and not the time that a verdict takes to save.
+#[test]
+fn a_pusher_in_exact_is_convicted_as_soon_as_in_a_drill() {
+    assert_agreement(&scenario((45, 12), ""), |report| {
+        let pair = report["cheaters"].as_array().unwrap();
+        [("requests in exact to a verdict", mean(pair, "flagged_after_requests"), 3.0)]
+    });
 }
