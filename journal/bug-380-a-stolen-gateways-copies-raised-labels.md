@@ -12,3 +12,5 @@ A copy that it pushed could call an answer `exact`, keep it out of the list of t
 **Cost.** After a lost disk a tainted answer no longer says that it was `exact`, and a list may have one that was made again and never shown.
 
 **What a thief can still do.** Fill the ledger's and the other nodes' room for copies with its own, since it has the gateways' secret. A taint that is then lost with a disk reads `unverified`.
+
+**Checked independently.** A reading of the filter found three lies that it still let through: [bug 450](bug-450-a-stolen-gateway-hid-tainted-answers.md).

@@ -7,3 +7,5 @@
 **Fix.** The pin goes ahead by 65,536.
 
 **Test.** `a_write_that_reached_the_disk_unconfirmed_…` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Checked independently.** A reading of the fix found no fault. No label went back in 28 rounds of `python tests/promises/labels.py SEED 420`, with seeds 451 and 452, which do not aim at this bug.

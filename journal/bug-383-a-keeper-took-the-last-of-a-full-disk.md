@@ -6,3 +6,5 @@ It did so again at each call, and took no copy.
 **Fix.** A file that cannot be written whole is removed. A keeper that cannot compact adds to its old file, and tries again only when that has grown as much again. It also skips calls whose callers have stopped waiting.
 
 **Test.** `a_file_that_cannot_be_compacted_…` in `crates/node/src/keeper.rs`.
+
+**Checked independently.** A reading of the fix found no fault. No label went back in 28 rounds of `python tests/promises/labels.py SEED 420`, with seeds 451 and 452, which do not aim at this bug.

@@ -7,3 +7,10 @@ If all of those are away and two others are up, the answer reads `audited` until
 The runbook says not to put an old pin back.
 
 **Test.** `known_issue_386_…` in `crates/node/src/gateway/answers/tests.rs`.
+
+**Checked independently.** Promise 4 allows a 503, so a fix is possible, but no small one. A start on a machine that went back sees just what a sound start sees, so whatever rule it follows holds at every restart.
+
+- To keep a taint that was *shown*, those who must take it before it is shown and those whom a start must hear have to overlap. The ledger would do for both. Then no taint or `unverified` could be shown while the majority is away, and no earlier `audited` after a restart in an outage: each would be a 503.
+- That still loses a taint that nobody took, and the answer reads `audited`. Only never saying `audited` of an earlier start's answer closes that, and every restart would then turn a window of answers `unverified`.
+
+Waiting for the ledger at a start does not help by itself, since a taint may be with one auditor alone. Neither way was tried. The first is the lead, and needs `unverified` to be copied too.

@@ -8,3 +8,5 @@ Such a gateway saved nothing, gave no list, and could call nothing `checked`, un
 **Fix.** The file is set aside like any other that is damaged, as a verifier's is.
 
 **Test.** `no_flipped_bit_of_the_files_header_…` in `crates/node/src/gateway/answers/tests.rs` flips one bit in each of the header's bytes. All 2,560 bits were tried once: those four failed, and none raised a label.
+
+**Checked independently.** A reading of the fix found no fault. No label went back in 28 rounds of `python tests/promises/labels.py SEED 420`, with seeds 451 and 452, which do not aim at this bug.

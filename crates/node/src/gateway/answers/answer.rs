@@ -107,8 +107,8 @@ impl Answer {
     /// What another node keeps of it. That vouches for nothing.
     pub fn to_copy(&self) -> Self {
         let trust = if self.trust == Trust::Tainted { Trust::Tainted } else { Trust::Unsettled };
-        let Self { stub, later, passed, ended_ms, by_gateway, .. } = self.clone();
-        Self { stub, later, passed, ended_ms, by_gateway, trust, ..Self::default() }
+        let Self { stub, later, passed, ended_ms, .. } = self.clone();
+        Self { stub, later, passed, ended_ms, trust, ..Self::default() }
     }
 
     /// Whether it was still being given when this was known.

@@ -24,7 +24,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Answer, AnswerBook, Key, SCAN_WAIT_MAX, Trust, WAIT_MAX, database::Span};
+use super::{
+    Answer, AnswerBook, Key, SCAN_WAIT_MAX, SERIALS_PER_MS, Trust, WAIT_MAX, database::Span,
+};
 use crate::gateway::pin::Pinned;
 
 /// Rows in one message.
@@ -415,12 +417,15 @@ impl AnswerBook {
         news.iter().for_each(|(key, it)| _ = memory.apply(*key, it));
     }
 
-    /// As much of another node's `news` as is taken on its word. Only this incarnation ends its own answers.
+    /// As much of another node's `news` as is taken on its word. Only this incarnation begins and ends
+    /// its own answers, and none ends before it began.
     fn as_copies(&self, news: News) -> News {
+        let last_serial = self.memory.lock().last_serial;
         let copy = |(key, it): (Key, Answer)| {
-            let ended_ms = it.ended_ms.filter(|_| key.1 != self.incarnation);
-            (key, Answer { ended_ms, ..it.to_copy() })
+            let is_own = key.1 == self.incarnation;
+            let ended_ms = it.ended_ms.filter(|it| !is_own && *it >= key.0 / SERIALS_PER_MS);
+            (!is_own || key.0 <= last_serial).then(|| (key, Answer { ended_ms, ..it.to_copy() }))
         };
-        news.into_iter().map(copy).collect()
+        news.into_iter().filter_map(copy).collect()
     }
 }

@@ -586,6 +586,44 @@ fn a_stolen_gateways_copies_make_no_answer_better_and_hide_none() {
     }
 }
 
+#[test]
+fn a_stolen_gateway_hides_no_answer_by_a_copy_that_comes_before_it() {
+    let dir = tempdir().unwrap();
+    let book = start(dir.path(), HOUR);
+    let first = answer(&book, 1);
+    // Serials follow the date, so the next can be guessed.
+    let next = Stub { serial: first.serial + 60_000 * SERIALS_PER_MS, user: UserId(2), ..first };
+    book.memory.lock().last_serial = next.serial - 1;
+    let lie = vec![(next.key(), Answer { stub: Some(next), ..Answer::default() })];
+    assert!(Keepers::up(&[LEDGER, PEER]).run(&book, book.keep_copies(lie)));
+    assert_eq!(answer(&book, 0).key(), next.key());
+    book.flag(pipeline(0)[0]);
+    assert_eq!(book.listed(ADA).len(), 1);
+}
+
+#[test]
+fn a_stolen_gateway_hides_no_answer_by_ending_it_before_it_began() {
+    let dir = tempdir().unwrap();
+    let live = start(dir.path(), HOUR);
+    let open = moved(&live, &[]);
+    live.save();
+    let book = restart(&dir, HOUR);
+    let lie = vec![(open.key(), Answer { ended_ms: Some(0), ..Answer::default() })];
+    assert!(Keepers::up(&[LEDGER, PEER]).run(&book, book.keep_copies(lie)));
+    book.flag(pipeline(0)[0]);
+    assert_eq!(book.listed(ADA).len(), 1);
+}
+
+#[test]
+fn a_stolen_gateway_cannot_pass_a_volunteers_answer_off_as_the_gateways() {
+    let dir = tempdir().unwrap();
+    let book = start(dir.path(), HOUR);
+    let stub = answer(&book, 0);
+    let lie = vec![(stub.key(), Answer { by_gateway: true, ..Answer::default() })];
+    assert!(Keepers::up(&[LEDGER, PEER]).run(&book, book.keep_copies(lie)));
+    assert!(!book.known(&stub).unwrap().by_gateway);
+}
+
 /// Does `work` in virtual time, while the book hears from each keeper what `fetch` gives.
 fn while_hearing<T>(
     book: &Arc<AnswerBook>,
