@@ -43,6 +43,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [what-a-stop-taints](what-a-stop-taints.md) | Hops that are too old to recompute are tainted with the window before a stop. |
 | [review-of-stops](review-of-stops.md) | Far hits no longer prolong a quarantine, and a stop waits for no place. |
 | [hundred-days](hundred-days.md) | A level that was tolerated almost up to the bound, and one odd sample in 64. |
+| [campaigns-after-the-fixes](campaigns-after-the-fixes.md) | Short runs of four campaigns missed no cheater, and blamed nobody falsely. |
 | [old-figures](old-figures.md) | The judge beside four other ways of checking, and a pool of 40,000. |
 | [baselines-and-cases](baselines-and-cases.md) | Baselines learn only downward and never blame; cases are rationed. |
 | [hiding-a-case](hiding-a-case.md) | An escort cannot be hidden cheaply, so a suspect's answers are screened, and noticing gains it little. |

@@ -14,3 +14,5 @@
 
 **A test that this outdated.** `test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints` wanted `unverified` after the lost disk even of an answer that had been drawn and shown as `checked`, as 54 of 300 were.
 So it failed now and then. It now wants `checked` of such an answer, and `unverified` of any other as before. Both ways were seen to pass.
+
+That change was checked independently, by reading and with one run. It is as strict: each earlier label still allows exactly one later one, and an `audited` answer must still turn `unverified`.

@@ -16,3 +16,5 @@ Nothing can bound the time that the bytes then take to reach a reader.
 
 **Test.** `test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_it` in `tests/test_readiness.py` holds an answer with a reader that stalls. Without the fix it says `audited`.
 Seed 201 was not run again.
+
+**Checked independently.** By reading only. Both APIs take their label through `Gateway::label`, and no way was found to hand over `audited` in an outage.

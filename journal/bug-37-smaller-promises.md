@@ -40,3 +40,9 @@ Reading found two more ways to erase a draw ([400](bug-400-an-outage-excused-a-p
 
 The rise in failed requests under "Cost" did not show again. The pool of `streams.toml` ran for 55 s with six faults of volunteers and no canaries, on 32fa79f and on efc8bad side by side, each on two busy cores, once at each rate.
 At 12 requests a second, 1 and 0 of 647 failed. At 24, which overloads them, 409 and 312 of 1,308 did. No answer was `unverified`. In the simulator such faults failed no request on either, and a fifth more hops were recomputed.
+
+**Terms that wait in `exact`** are not bounded by promise 1's 5%. By reading, no promise is broken. Such a volunteer is in no quarantine as the glossary has it: its hops have the usual draw, and no answer waits for them.
+It gets fewer streams only if it says that it is slower in `exact`, and a stock one computes the reference anyway. One user cannot bring such a term about, since it takes three.
+One [echoing](bug-36-easy-quarantine.md) volunteer might, for much of the stage before it, if a hit of its own puts off its term. That was not run. Only the places count down a term, so those that wait stay in `exact` for longer.
+
+The campaigns were run again after these fixes: see [campaigns-after-the-fixes](campaigns-after-the-fixes.md).

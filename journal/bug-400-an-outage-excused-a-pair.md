@@ -10,3 +10,5 @@ The judge draws all of them for 2,150 requests, which blames nobody.
 
 **Still open.** Any cheater erases a draw if it keeps all auditors away while the gateway begins some 500 attempts with it, or has the second audit fail too (`known_issue_400_…`, in the same file).
 To report those as well is one condition less. But then an honest pool would have every hop drawn after each long outage of its auditors, which is five times their work just when they have the most to do. That was not tried.
+
+**Checked independently.** Reading and tests of the dispatcher found two faults in this fix: a pair could outlast the second audit ([480](bug-480-a-pair-outlasted-the-second-audit.md)), and one user could cost honest volunteers a try ([481](bug-481-a-long-session-cost-honest-tries.md)).

@@ -6,3 +6,5 @@ An honest pair that was only late then got no recheck, so its answer was tainted
 **Fix.** A recheck is repeated only while half of the places are free.
 
 **Test.** `repeated_rechecks_leave_room_for_a_pair_that_is_only_late` in `crates/dispatch/tests/gateway/withholding.rs`.
+
+**Checked independently.** By reading only, and nothing was found.

@@ -6,3 +6,5 @@ that was overwritten. A pair could bring this about with a clean hop that it wit
 **Fix.** A finding for an older link is kept beside the new one.
 
 **Test.** `a_new_finding_for_a_gateway_that_is_back_hides_none_that_it_lost` in `crates/node/tests/auditor.rs`.
+
+**Checked independently.** By reading the change only, and nothing was found.

@@ -8,3 +8,5 @@ Since [bug 37](bug-37-smaller-promises.md) every attempt that such a pause break
 **Fix.** The pair gets its recheck whatever else was found. The hit still taints at once, and the recheck does not test the answer.
 
 **Test.** `a_hit_elsewhere_on_its_route_taints_at_once_and_costs_a_late_pair_no_recheck` in `crates/dispatch/tests/gateway/withholding.rs`. The pause was also repeated on real processes, once without the fix and once with it: only the first stopped the pair.
+
+**Checked independently.** By reading, the hit taints at once and no recheck can make its answer `checked`. A late volunteer was still not cleared if the recheck itself found something ([482](bug-482-a-recheck-cleared-all-or-none.md)).
