@@ -9,3 +9,5 @@
 **Test.** `test_hits_with_one_signature_get_a_second_…` in `tests/test_outage.py`.
 
 **Cost.** A gateway checks each hit's signatures. Such a hit waits for a second auditor, and that gateway's later reports with it. Until then, or until the gateway restarts, it can hold up settlement at all gateways.
+
+**Checked independently.** In 30 s of that wait, every request was answered as `audited`, and the six wrong answers were then `tainted`. The verdict came once the auditor was back. This wait has no time limit.

@@ -10,3 +10,6 @@
 
 **Cost.** A thief's own hit may be one that no honest auditor signs. While a listed auditor is away, it then holds up its gateway's reports, and so settlement.
 So the wait ends ten minutes after the first no under an edition of the pool file, and a refused hit is then given up as before. No test waits that long.
+
+**Checked independently,** by reading only. No way was found for a volunteer or a user to make an honest auditor refuse a true hit, so the ten minutes take a stolen or damaged auditor.
+They run once for each edition: a hit that is refused later under the same one is given up at once.

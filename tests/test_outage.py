@@ -203,6 +203,20 @@ def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault)
         assert has_each()
 
 
+def test_hits_whose_files_are_gone_are_taken_back_before_a_later_batch_is_saved(tmp_path):
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        spool = Path(pool.nodes["gateway:0"]["data_dir"], "spool")
+        earn_a_verdict_without_a_majority(pool)
+        time.sleep(5)
+        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
+        pool.kill("gateway:0")
+        [file.unlink() for file in sorted(spool.iterdir(), key=lambda it: int(it.stem))[:-1]]
+        pool.restart(*pool.named("verifier"))
+        eventually(lambda: pool.gateways[1].get("/v1/status")["majority"], "the ledger is back")
+        pool.restart("gateway:0")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+
+
 def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         switch = ailments.restart_with(pool, "gateway:0", ailments.HUNG_SPOOL)

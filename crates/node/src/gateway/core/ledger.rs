@@ -48,6 +48,8 @@ const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const GATHER_EVERY: Duration = Duration::from_millis(10);
 /// For copies of damaged batches, which the ledger would ignore after later ones.
 const COPIES_WAIT_MAX: Duration = Duration::from_secs(5);
+/// The same for batches whose files are gone. Nothing shows that, so it is paid whenever any are left.
+const MISSING_WAIT_MAX: Duration = Duration::from_secs(2);
 const ROSTER_FILE: &str = "roster";
 
 pub(in crate::gateway) struct Ledger {
@@ -305,6 +307,8 @@ impl Ledger {
         if self.spool.was_damaged {
             self.heard().await;
             _ = timeout(COPIES_WAIT_MAX, self.unheard.closed()).await;
+        } else if self.spool.len() > 0 {
+            _ = timeout(MISSING_WAIT_MAX, self.unheard.closed()).await;
         }
         let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
         loop {
