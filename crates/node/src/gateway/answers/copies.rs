@@ -390,7 +390,9 @@ impl AnswerBook {
     }
 
     async fn read_news(self: &Arc<Self>, span: Span, limit: usize) -> Option<NewsPage> {
-        let (is_informed, losses) = (self.copies.is_informed(), self.copies.state.borrow().losses);
+        // In this order, so that a loss between the two is seen below.
+        let losses = self.copies.state.borrow().losses;
+        let is_informed = self.copies.is_informed();
         let mut news: News = {
             let memory = self.memory.lock();
             let keys = memory.unsaved.iter().filter(|key| span.contains(*key));
