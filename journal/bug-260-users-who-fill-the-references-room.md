@@ -12,3 +12,7 @@ Now every answer that the coin picks is taken. Memory is bounded by the rows tha
 In `gateway/reference.rs`, `users_who_fill_the_room_together_shut_nobody_else_out` and `answers_that_overfill_the_room_…`.
 
 **Cost.** The reference's caches may take twice the room, and a context for each thread. Users who really fill them make the canaries of longer sessions late, and users who keep displaced answers open slow down the pace.
+
+**Checked independently.** By reading, and by 20 runs of the unit tests, in which caches that gave way were computed again bit for bit. No cache was made to give way on real processes.
+By the pace's own sum, one user who keeps 64 displaced answers open slows everybody 14-fold on two threads, which brings on [bug 461](bug-461-no-limit-on-the-paces-wait.md) sooner.
+`one_users_work_does_not_hold_up_anothers` passed 392 times on busy cores. It is weaker than the test that it replaced: one user may now have every thread for a step, and no test has a step that never ends.

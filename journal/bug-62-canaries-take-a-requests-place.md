@@ -32,8 +32,16 @@ A displaced answer of the stand-in is computed after its canary, and a user who 
 
 **Tests.** `test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once`, `test_the_stand_ins_user_waits_as_long_…`, and the unit tests of `gateway/pace.rs`. The red team's load has answers that end by themselves (`ending_share`).
 
+**Checked independently.** Reading the new pace found bugs [460](bug-460-the-pace-tells-the-coin.md) and [461](bug-461-no-limit-on-the-paces-wait.md), but no wrong answer, false label or deadlock.
+`python -m manual.same_answers 400 0`, and `400 1`, found no wrong answer, `conversations.toml` held, and `tests/test_canaries.py` passed four times on busy cores.
+
+A longer run on SmolLM2 (`python -m manual.late_canaries 1 4 1260`) **failed, and gave no count**: a request got "failed on every route that was tried". Its four cores also ran two builds and up to three
+test suites, and each stage had one volunteer. The logs were not kept, so the cause is not known. That under 1% are late is still not shown.
+
+`short.toml` became stricter: twice the rate, at the real share. `short-language.toml` became lighter: half the rate, and a third of the canaries a second.
+
 ## What is left
 
 - The pace learns that the machine has slowed down only from a displaced answer, so a sudden change can make that one late. The stand-in's wait does not follow the load.
-- No drill had guesses, none of a language model ran at 2%, and SmolLM2 has had only 157 canaries. The new pace has not been checked independently.
+- No drill had guesses, none of a language model ran at 2%, and SmolLM2 has had only 157 canaries.
 - Prompts of one or two tokens [run out](bug-340-the-shortest-prompts-run-out.md).
