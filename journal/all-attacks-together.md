@@ -10,7 +10,9 @@ Each run had four cores, which a compiler also used, so none had processors to s
 | `32fa79f` | 600 s | 1,024 MiB, the default | 1 of 6,000 | The gateway's medians by thirds were 394, 550 and 580 MiB. Some volunteers still grew, up to 332 MiB. |
 | with [probes](bug-61-volunteers.md) | 120 s | the default | 0 of 1,200 | too short to tell |
 | with probes | 600 s | 64 MiB | **3,944 of 6,000** | The gateway's were 251, 452 and 496 MiB. Volunteers levelled off under 83 MiB. |
+| with the fix of [bug 333](bug-333-claimed-caches.md), but for a later small change | 600 s | 64 MiB | 0 of 6,000 | The gateway's were 237, 287 and 314 MiB. Auditors levelled off at 124. **Two of 16 volunteers failed the check:** 55 to 74 MiB, and 53 to 70. |
 
-A volunteer parks caches for ten minutes while it has room, so the script now lets it grow until that room is full. It also compares the last third with the earlier peak, and not with the middle third's median, by which one auditor had failed the first run (103 to 124 MiB).
+The third run is bug 333. Its journal file has three later, short runs, of which two lost requests.
 
-The third run is [bug 333](bug-333-claimed-caches.md).
+**The memory check** had been relaxed after the first run: volunteers could grow to 1 GiB, which none came near, and the last third was compared with the earlier peak. That could not show that memory levels off.
+It compares medians again, for every node, and caches of 64 MiB are the script's default, so that parked ones can fill in time. By that check the last run failed: [bug 421](bug-421-memory-under-attack.md).
