@@ -157,7 +157,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 | [separate-machines](separate-machines.md) | What real partitions and power cuts showed, on 14 virtual machines. |
 | [independent-check](independent-check.md) | A second checker that knows only the public interface, and every run of it. |
 | [independent-results](independent-results.md) | What that checker saw of each promise, up to 550ddfb. |
-| [right-answers](right-answers.md) | An independent attempt to get a wrong answer from an honest pool, and the three bugs that it found. |
+| [right-answers](right-answers.md) | An independent attempt to get a wrong answer from an honest pool, made twice, and the five bugs that it found. |
 | [promise-record](promise-record.md) | What the recorder saw of the list of promises, before and after the fixes. |
 | [one-harness](one-harness.md) | One pool, recorder and checker serve every black-box test. A check without evidence no longer passes, and the test command runs its steps side by side. |
 | [the-demo](the-demo.md) | The visitor's controls live in the demo's own process; its cheater skips its layers, since 3-bit weights gave a better answer. |

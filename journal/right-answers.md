@@ -22,3 +22,26 @@ In those 3,400, the gateway computed some of 1,262 answers, 730 reused an earlie
 One long prompt of SmolLM2's had other tokens in `transformers`, for a blank line before a digit. That difference is [known](text.md).
 
 Templates, start and end tokens and model files' keys were attacked only by reading, beyond their cases and the two real models. `scripts/compare-text` was not run again.
+
+## Again, at 1baed25
+
+By another checker, who wrote none of the code. It found bugs [490](bug-490-long-integers-in-a-prompt.md) and [491](bug-491-spelling-of-a-prompt.md), which are open.
+
+| what | how | result |
+| --- | --- | --- |
+| The cases of 38 to 43, and 45 | as they are | held |
+| The case of 44 | a copy that waits 600 s, and not 170 | held, after 288 s on busy cores |
+| Random schemas | `SCHEMAS=3000 pytest test_schemas.py`, with seeds from 900,000 | 661 refused; 4,183 answers and calls, none rejected |
+| Odder ones | `python -m manual.odd_schemas 2500 910000` | 1,255 refused; 2,338 answers and calls, none rejected |
+| Patterns | 32 by hand: POSIX and nested classes, operators in classes, possessive counts, `\b`, rare letters | none passed a text that Python rejects |
+| Real models, through a pool | `python -m manual.real_chats smol`, and `gemma` | the same tokens and text as `transformers`, within 7e-5 nats |
+| Canaries, guesses, turns, streams and kills | `python -m manual.same_answers 400 7` | 400 requests, each answered or refused as by a plain pool; 93 replays |
+| Stop strings | 120 random sets, half of them streamed, against the same answer cut in Python | the same |
+| Prompts, before and after templates got [a process](bug-379-templates-and-memory.md) | `python -m manual.same_prompts`, here and at 32fa79f: both real models, and a template with the date and tools | the same tokens for 46 chats each. Each of Gemma's begins with one start token |
+| Prompts against Jinja | the same, with llama.cpp's templates of Qwen 2.5 and 3, Llama 3.1 to 3.3 and Mistral Nemo | the same but for bugs 490 and 491 |
+| One user's costly chats | ten kinds, of up to 4 MB, on one to four real templates; the costliest on 8 connections | each took under 0.8 s. Another user's chats took up to 0.65 s, where they had taken 0.06 s |
+
+Those 46 chats have tools, keys out of order, large numbers, odd Unicode and control tokens in a user's text. SmolLM3, Qwen3-Coder and DeepSeek R1 get the plain format for calls, so their chats with tools
+cannot be compared with Jinja. The script's Jinja could not run the templates of Hermes 3 and Gemma 2. `the_real_models_match_transformers` and `scripts/compare-text` were not run again.
+
+`tests/test_cache_room.py` passes, but is less strict than the case of 44: its 16 choices take seconds, so none waits for its turn longer than a step's 24 s.

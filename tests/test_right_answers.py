@@ -71,3 +71,30 @@ def test_a_prompt_with_the_date_is_compared_as_of_its_own_time_or_not_at_all(gat
     compare = lambda **more: ask(gateway, "x", "comparisons", answer=kept | more, **asked)
     assert compare().status_code == 400 and "`created`" in compare().text
     assert [compare(created=got["created"] - it).json()["status"] for it in (0, 86_400)] == ["matches", "differs"]
+
+
+@pytest.fixture(scope="module")
+def shown(tmp_path_factory):
+    """The text that the model is given for a chat, or None if that is refused."""
+    folder = tmp_path_factory.mktemp("shown")
+    template = "{% for it in messages %}{{ it.content | trim }}{% endfor %}{{ more | default('') | tojson }}"
+    with Pool.up(folder, small.scenario(small.write(folder / "model.gguf", template=template))) as pool:
+
+        def text(**asked):
+            reply = ask(pool.gateways[0], "Hi", max_tokens=1, return_token_ids=True, **asked)
+            return None if reply.status_code == 400 else b"".join(b"he" if it == 256 else bytes([it]) for it in reply.json()["prompt_token_ids"]).decode()
+
+        yield text
+
+
+@pytest.mark.parametrize("number", [2**64 - 1, pytest.param(10**24 + 1, marks=pytest.mark.xfail(reason="bug 490: an integer beyond 64 bits is read as a float"))])
+def test_the_model_is_shown_every_digit_of_an_earlier_call(shown, number):
+    call = {"id": "a", "type": "function", "function": {"name": "now", "arguments": json.dumps({"amount": number})}}
+    text = shown(messages=[{"role": "user", "content": "Hi"}, {"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "Done"}], tools=TOOLS)
+    assert text is None or str(number) in text
+
+
+@pytest.mark.xfail(reason="bug 491: `trim` and `tojson` are not quite Python's")
+@pytest.mark.parametrize(("said", "more"), [("\x1ca\x1f", 1), ("a", 1e-7)])
+def test_a_prompt_is_spelt_as_python_would_spell_it(shown, said, more):
+    assert shown(messages=[{"role": "user", "content": said}], chat_template_kwargs={"more": more}) == said.strip() + json.dumps(more)
