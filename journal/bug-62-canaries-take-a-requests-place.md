@@ -39,7 +39,7 @@ A longer run on SmolLM2 (`python -m manual.late_canaries 1 4 1260`) **failed, an
 test suites, and each stage had one volunteer. The logs were not kept, so the cause is not known. That under 1% are late is still not shown.
 
 `short.toml` became stricter: twice the rate, at the real share. `short-language.toml` became lighter: half the rate, and a third of the canaries a second.
-Its earlier form was run again, once, on a busy machine, and the first stage scored 0.499 (0.489 to 0.508) with 3,994 canaries. About 11,900 of its 45,187 requests failed, for a cause that was not looked into.
+Its earlier form was run again, once, on a busy machine, and the first stage scored 0.499 (0.489 to 0.508) with 3,994 canaries, none late. About 13,000 of its 45,187 requests failed, for a cause that was not looked into.
 
 ## What is left
 
