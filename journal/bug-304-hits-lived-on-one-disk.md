@@ -20,8 +20,9 @@ The same 1,050 faults now [lose none](fault-campaign.md#counting-hits) of 82 hit
 
 **Cost.** Each hit is sent to every keeper. A keeper holds up to 64 MiB for each gateway, in memory and on disk, and the gateway as much again in memory.
 
-**Limits.** A hit is lost if its gateway's disk and every copy are, or if that disk fails before any keeper could be reached. Copies end at 64 MiB or 4,096 pieces.
-A keeper that is away for those 5 s, or a stolen one that gives back only the later batches, can have the earlier ones ignored. A gateway whose key was replaced cannot read its copies.
+**Still open.** A hit is lost if its gateway's disk and every copy are, or if that disk fails before any keeper could be reached. Copies end at 64 MiB or 4,096 pieces.
+A keeper that is away for those 5 s, or a stolen one that gives back only the later batches, can have the earlier ones ignored. A gateway whose key was replaced cannot read its copies,
+as `test_hits_outlive_the_disk_and_the_key_of_their_gateway` shows. No fix was tried for these.
 
 **Checked independently.** On real processes, a keeper gave each copy 300 times, gave one gateway's copies to the other, could not read its disk, or went back to copies that were already saved, while the gateway lost its disk four times.
 Where the count could be read it was exact, and otherwise the cheater was flagged. Missing files did lose hits: [bug 471](bug-471-a-missing-batch-was-overtaken.md). A keeper with a file that it cannot read keeps nothing until that is removed, and only logs a warning.

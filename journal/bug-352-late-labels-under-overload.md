@@ -15,6 +15,7 @@ Nothing can bound the time that the bytes then take to reach a reader.
 **Cost.** An answer that had settled before an outage, and is handed over in it, is `unverified` though its audits had ended. Each `audited` answer takes the gateway's lock once more.
 
 **Test.** `test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_it` in `tests/test_readiness.py` holds an answer with a reader that stalls. Without the fix it says `audited`.
+It once rightly got `checked`, since a lone user's long sessions [may all be audited](bug-50-long-prompts.md). Other users now ask for as much first, and it demands `audited` before the outage.
 Seed 201 was not run again.
 
 **Checked independently.** By reading only. Both APIs take their label through `Gateway::label`, and no way was found to hand over `audited` in an outage.

@@ -7,4 +7,4 @@ They then stayed within 2 MiB for the last two minutes, at what the others had. 
 
 The gateway passed narrowly, and still grew: 272 MiB after 200 s, 304 after 400 s and 320 at the end. The cause was not found. A longer run would tell a leak from something that fills slowly.
 
-**Test.** `cd tests && python -m manual.all_attacks FOLDER`. It is too long for CI.
+**Test.** `cd tests && python -m manual.all_attacks FOLDER`. It is too long for CI, so `tests/test_all_attacks.py` is marked as expected to fail, and runs only with `--runxfail`.

@@ -217,6 +217,19 @@ def test_hits_whose_files_are_gone_are_taken_back_before_a_later_batch_is_saved(
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="bug 304: only the gateway's own key opens its copies")
+def test_hits_outlive_the_disk_and_the_key_of_their_gateway(tmp_path):
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        earn_a_verdict_without_a_majority(pool)
+        time.sleep(5)
+        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
+        pool.kill("gateway:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        pool.command("rotate", "gateway-0", "--offline")
+        pool.restart(*pool.named("verifier"), "gateway:0")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 15)
+
+
 def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         switch = ailments.restart_with(pool, "gateway:0", ailments.HUNG_SPOOL)

@@ -37,6 +37,10 @@ def test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_
     """A reader that stalls holds the answer between its end and its hand-over. Its stream is larger than the sockets' buffers."""
     with Pool.up(tmp_path, small(1).replace("{", '{ model = "tiny",')) as pool, socket.socket() as slow:
         gateway, address = pool.gateways[0], urlsplit(pool.gateways[0].url)
+        # Sessions of a length that no other user has may all be audited, which would make the answer `checked`.
+        for user in ("ann", "bob", "cy"):
+            asked = {"messages": [{"role": "user", "content": "Hello"}], "n": 2, "max_tokens": 400, "ignore_eos": True}
+            assert gateway.call("POST", "/v1/chat/completions", pool.new_token(user), json=asked).status_code == 200
         body = json.dumps({"messages": [{"role": "user", "content": "Hello"}], "n": 12, "max_tokens": 400, "ignore_eos": True, "stream": True, "logprobs": True, "top_logprobs": 20})
         slow.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
         slow.settimeout(60)
@@ -47,6 +51,7 @@ def test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_
         eventually(lambda: gateway.get(f"/v1/receipts/{answer['receipt']}")["route_complete"], "it ends unread", 120)
         # It settles, so that the outage does not write it off.
         time.sleep(2)
+        assert gateway.status(answer) == "audited"
         pool.kill("verifier:0")
         eventually(lambda: not gateway.get("/v1/status")["auditing"], "the outage begins")
         assert [*chunks][-1]["hearthmesh"]["integrity"] == "unverified"

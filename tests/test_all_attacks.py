@@ -1,0 +1,10 @@
+"""All attacks together. That takes ten minutes, so pytest runs it only with --runxfail."""
+
+import pytest
+
+
+@pytest.mark.xfail(run=False, reason="bugs 333 and 421: on busy cores another user loses requests, and memory has not levelled off")
+def test_all_attacks_together_cost_another_user_nothing_and_memory_levels_off(tmp_path):
+    from manual.all_attacks import CACHE_MIB, main
+
+    assert not main(tmp_path / "run", 600, "tiny", CACHE_MIB)
