@@ -26,3 +26,4 @@ as `test_hits_outlive_the_disk_and_the_key_of_their_gateway` shows. No fix was t
 
 **Checked independently.** On real processes, a keeper gave each copy 300 times, gave one gateway's copies to the other, could not read its disk, or went back to copies that were already saved, while the gateway lost its disk four times.
 Where the count could be read it was exact, and otherwise the cheater was flagged. Missing files did lose hits: [bug 471](bug-471-a-missing-batch-was-overtaken.md). A keeper with a file that it cannot read keeps nothing until that is removed, and only logs a warning.
+The changed tests were read, not run: the one in `tests/test_shelter.py` and the planted `spool` keep every assertion, and `is down` now has to pass, but with the other cases' 5 s before the kill and 30 s for the verdict where it had 0 s and 3 s, so it does not show that an auditor gets its copy at once.

@@ -19,3 +19,4 @@ It once rightly got `checked`, since a lone user's long sessions [may all be aud
 Seed 201 was not run again.
 
 **Checked independently.** By reading only. Both APIs take their label through `Gateway::label`, and no way was found to hand over `audited` in an outage.
+The later change to its test was read too: it only adds other users and an assertion that the answer was `audited` before the outage, so the test is stricter.

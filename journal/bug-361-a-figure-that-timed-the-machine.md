@@ -14,3 +14,4 @@ The old figure is kept too, with its factor, in `a_pusher_in_exact_is_convicted_
 
 **Checked independently.** The old figure did time the machine: three hits convict, and the rest of it is delay. But the new figure alone was less strict. It let a conviction take some 55 more requests, where the old one let it take 9, so the second test was added.
 In 500 simulated runs the new figure was 11 to 69, around a mean of 28, and one drill gave 12. A factor of 3 would fail below 9.4, which is too near, so this figure has 4.
+A second reading found the change justified, and the old figure and factor kept, but only at 12 requests a second with no other cheater: at 180, a late verdict on the pair now meets only the looser bound on `carried`.

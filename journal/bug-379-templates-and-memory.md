@@ -13,3 +13,4 @@ that holds one long text 100,000 times. It takes a model's file that was made fo
 **Cost.** Chats are rendered one at a time, and the template is compiled for each. A chat gets a 503 if the process has ended and cannot be started. `init` and the lab still try a template in their own process.
 
 **Checked independently,** by reading only: the two tests that now skip the new child process are as strict. On real processes, prompts are as before, and with real templates one user's costly chats held up another's by under a second ([right-answers](right-answers.md)).
+A second reading agrees on those two tests: each still demands exactly one other child, and passes over only those that run templates.
