@@ -97,3 +97,14 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 - The recorder looked for its own stalls only half of the time. It now looks all the time.
 
 One run, of seed 405, was lost to an error of the recorder's own.
+
+## After the last fixes
+
+Seeds 501 and 502 ran while fixes were still landing, and held. Seeds 511 to 517 ran at 1baed25, independently, side by side on four cores each, for 300 s and once each, with no check changed.
+Three were of the tiny model, three of the stand-in and one of SmolLM2. They saw 44,542 requests and 985 faults. The cores were 3 to 15% idle, and the clients up to 3.8 s late; some checks excuse the time of such a stall.
+None showed a wrong answer from an honest route, a lost verdict or revocation, a taint that was taken back, or a flag on anybody honest. Six held throughout.
+
+| what broke | seed | cause |
+| --- | --- | --- |
+| A volunteer stopped with work unfinished, as a gateway's key was withdrawn while it left. | 513 | [430](bug-430-a-leaver-and-a-withdrawn-key.md), open |
+| Another did so with no gateway down. | 513 | [431](bug-431-a-leaver-stopped-early.md), open and unexplained |
