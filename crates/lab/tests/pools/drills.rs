@@ -226,7 +226,8 @@ fn the_demos_pools_keep_every_promise_until_their_cheaters_are_caught() {
     }
 }
 
-/// False if a canary reached the cheater first, so that it served no user and no receipt was tested.
+/// False if a canary reached the cheater first, so that it served no user and no receipt was tested,
+/// or if the verdict came before any honest answer that could be compared with the reference.
 fn keeps_every_promise_and_taints_an_answer(scenario: &str) -> bool {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let scenario = write_scenario(dir.path(), &format!("duration_s = 600\n{scenario}"));
@@ -236,13 +237,15 @@ fn keeps_every_promise_and_taints_an_answer(scenario: &str) -> bool {
     let report = read_json(&report);
     assert_eq!(report["requests"]["answered"], report["requests"]["sent"]);
     assert_eq!(report["promises"]["detection"], true);
-    for promise in ["right_answers", "evidence_stands_alone", "audits_drain"] {
+    for promise in ["evidence_stands_alone", "audits_drain"] {
         assert_eq!(report["also_promised"][promise], true, "{promise}");
     }
+    let right = &report["also_promised"]["right_answers"];
+    assert_ne!(*right, false, "{report}");
     let tainted = &report["also_promised"]["tainted_receipts"];
     let is_untested = tainted.is_null() && report["cheaters"][0]["corrupt_answers"] == 0;
     assert!(is_untested || *tainted == true, "{report}");
-    !is_untested
+    !is_untested && *right == true
 }
 
 #[test]
