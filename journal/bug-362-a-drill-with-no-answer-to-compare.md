@@ -5,3 +5,5 @@
 **Cause.** The drill is stopped at the verdict. Most likely that came before any honest answer could be compared with the reference, much as in bug 262. The report was not kept.
 
 **Fix.** Such a drill counts as no evidence, like one with no tainted receipt. A wrong answer in any drill still fails the test, and one drill must still show every promise kept.
+
+**Checked independently,** by reading. A first version also excused honest answers that went uncompared; now only a drill with none is excused.

@@ -241,11 +241,12 @@ fn keeps_every_promise_and_taints_an_answer(scenario: &str) -> bool {
         assert_eq!(report["also_promised"][promise], true, "{promise}");
     }
     let right = &report["also_promised"]["right_answers"];
-    assert_ne!(*right, false, "{report}");
+    let had_none = right.is_null() && report["figures"]["answers_from_honest_routes"] == 0.0;
+    assert!(had_none || *right == true, "{report}");
     let tainted = &report["also_promised"]["tainted_receipts"];
     let is_untested = tainted.is_null() && report["cheaters"][0]["corrupt_answers"] == 0;
     assert!(is_untested || *tainted == true, "{report}");
-    !is_untested && *right == true
+    !is_untested && !had_none
 }
 
 #[test]
