@@ -12,11 +12,11 @@ nobody touches the pool, and within a minute all this has to hold:
     hits         a volunteer that is not flagged has in the ledger as many hits as the gateways have logged, and no fewer than before
 The load rests while hits are counted, or new ones would make up for those that are lost.
 Until the ledger has a hit, it is on its gateway's disk, and the other gateway and the auditors have copies. It is *exposed* if faults may have destroyed or prevented
-both the first and the one in the other gateway's memory; such hits are counted apart, and may be lost. Odd seeds serve the stand-in, and even ones a tiny language model. It needs what record.py does,
+them all; such hits are counted apart, and may be lost. Odd seeds serve the stand-in, and even ones a tiny language model. It needs what record.py does,
 and /dev/net/tun. Start it under `setsid` if its shell may end first: that would hang up on the nodes that are paused.
 """
 import argparse, asyncio, contextlib, fcntl, hashlib, json, os, random, re, shutil, struct, subprocess, sys, time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
@@ -91,8 +91,8 @@ class Campaign:
         self.operator, self.user = rig.new_token("watcher", "--operator"), rig.new_token("ada")
         self.counts, self.breaks, self.waits, self.tasks, self.is_resting = Counter(), [], [], set(), False
         self.chain, self.evidence, self.revoked, self.saved_hits = [], {}, [], Counter()
-        # Hits by volunteer and request, with each gateway that logged it and when; and what each node has been through.
-        self.found, self.log_ends, self.history, self.given_up = {}, Counter(), {name: [] for name in rig.nodes}, Counter()
+        # Hits by volunteer and request, with each gateway that logged it and when; and what each node and link has been through.
+        self.found, self.log_ends, self.history, self.given_up = {}, Counter(), defaultdict(list), Counter()
         self.links, self.switches, self.wiring = dict(cut=[], slow=[], late=[]), Counter(), asyncio.Lock()
         self.turns = {name: asyncio.Lock() for name in rig.nodes}
 
@@ -170,7 +170,9 @@ class Campaign:
         self.counts[f"faults: {do}"] += 1
         if do in self.links:
             self.links[do].append(pairs := [(a, b) for a in targets for b in (self.rig.nodes if apart in (None, targets) else apart) if a != b])
-            with self.noted(GATEWAYS[0], do) if set(GATEWAYS) in map(set, pairs) else contextlib.nullcontext():
+            with contextlib.ExitStack() as notes:
+                for pair in set(map(frozenset, pairs)):
+                    notes.enter_context(self.noted(pair, do))
                 await self.rewire(do)
                 await asyncio.sleep(for_s)
                 self.links[do].remove(pairs)
@@ -224,16 +226,15 @@ class Campaign:
 
     def is_safe(self, gateway, found):
         """Whether a hit that was found at that time, in this round, must have kept a copy."""
-        return self.is_on_disk(gateway, found) or self.is_at_peer(gateway, found)
+        return self.is_on_disk(gateway, found) or any(self.is_kept_by(it, gateway, found) for it in GATEWAYS + AUDITORS if it != gateway)
 
-    def is_at_peer(self, gateway, found):
-        [peer] = set(GATEWAYS) - {gateway}
-        notes = [it for name in GATEWAYS for it in self.history[name] if it["do"] not in ("hang", "full")]
+    def is_kept_by(self, keeper, gateway, found):
+        notes = [it for name in (keeper, gateway, frozenset((keeper, gateway))) for it in self.history[name] if it["do"] not in ("hang", "full")]
         is_copied = not any(it["began"] < found + 2 * WRITE_S and it["ended"] > found - 3 for it in notes)
-        return is_copied and not any(it["do"] in ("kill", *LOST_DISKS) and it["ended"] > found for it in self.history[peer])
+        return is_copied and self.is_on_disk(keeper, found + WRITE_S)
 
     def is_on_disk(self, gateway, found):
-        later = [it for it in self.history[gateway] if it["ended"] > found and it["do"] not in self.links]
+        later = [it for it in self.history[gateway] if it["ended"] > found]
         killed = min((it["began"] for it in later if it["do"] == "kill" and it["began"] > found - WRITE_S and it["ended"] > found + .1), default=None)
         spells = [it for it in later if it["do"] != "kill"]
         begins = [found, *(it["ended"] for it in spells)]

@@ -8,13 +8,13 @@ from blake3 import blake3
 
 from errands import KEYS
 from guests import ALTERING
-from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS
+from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS
 from workload import is_hard
 
 TICK = .05
 # What a client's clock may add to a promised time, and what a process needs to start.
 SLACK_S, START_S = .2, 2
-LOSSES = ("old", "empty", "damaged")
+LOSSES = (*SWAPS, "damaged")
 RESTARTS = ("kill", *LOSSES)
 # The node runs, and may or may not get its work done. A wrong date and a flood are not among these: they excuse nothing.
 AILMENTS = ("hang", "full", "slow", "stolen", "hostile")
@@ -36,7 +36,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", *KEYS)} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", *KEYS)} | record
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -115,7 +115,8 @@ class History:
                 and set(nodes) & set(it["targets"])]
 
     def is_calm(self, began, ended, nodes=VERIFIERS + GATEWAYS + AUDITORS):
-        return not self.hurt(nodes, began, ended) and not any(a <= ended and began <= b and b - a > 1 for a, b in self.lag)
+        """A stall of the whole machine is a pause of every node. One of the clients alone excuses nothing."""
+        return not self.hurt(nodes, began, ended) and not any(a <= ended and began <= b and b - a > 1 for a, b in self.stalls)
 
     def lost_disk(self, request):
         return bool(self.hurt([request["gateway"]], request["began"] + START_S, math.inf, LOSSES))
@@ -125,6 +126,15 @@ class History:
         for loss in self.hurt([gateway], 0, ended, LOSSES):
             moments = [loss["undone"] + START_S + at / 2 for at in range(int(2 * (began - 5 - loss["undone"] - START_S)))]
             if not any(self.is_calm(at, at + 5, [gateway]) and len({name for f in self.hurt(VERIFIERS, at, at + 5) for name in f["targets"]} & set(VERIFIERS)) <= 1 for at in moments):
+                return True
+        return False
+
+    def lacks_a_keeper(self, gateway, began, ended):
+        """Whether it had lost its pin too, and some other trusted node may have been out of its reach ever since, for all but 5 s at a time."""
+        others = [it for it in VERIFIERS + GATEWAYS + AUDITORS if it != gateway]
+        for loss in self.hurt([gateway], 0, ended, ("bare",)):
+            moments = [loss["undone"] + START_S + at / 2 for at in range(1, int(2 * (began - 5 - loss["undone"] - START_S)))]
+            if not all(any(self.is_calm(at, at + 5, [gateway, other]) for at in moments) for other in others):
                 return True
         return False
 
@@ -187,13 +197,22 @@ def no_stream_or_read_is_silent_for_long(h):
         yield it["code"] == -1 and f"no reply in 60 s: {it}"
 
 
+@check("F4 F13")
+def a_stream_begins_or_is_refused_within_30_s(h):
+    """Not counting the time for which its gateway was paused, or the clients were late."""
+    for it in h.requests:
+        if it["stream"] and (waited := it["first"] or it["ended"]):
+            frozen = sum(f["undone"] - f["began"] for f in h.hurt([it["gateway"]], it["began"], waited, ("pause",))) + sum(b - a for a, b in h.lag if a <= waited <= b + 1)
+            yield waited - it["began"] - frozen > 30 + SLACK_S and f"{h.tell(it)} had no reply for {waited - it['began']:.1f} s"
+
+
 def failures(h, requests):
     for it in requests:
         began, ended = it["began"] - 2, it["ended"]
         own = [f for f in h.hurt([it["gateway"]], began, ended) if f["do"] in (*RESTARTS, "stolen") or f["do"] in ("cut", "slow") and not f["apart"]
                or f["do"] == "pause" and f["undone"] - f["began"] > 20]
         # With no roster on its disk, a gateway has to wait for the ledger.
-        own += [f for f in h.hurt([it["gateway"]], began - 15, ended, ("empty",)) if h.hurt(VERIFIERS, began - 5, ended)]
+        own += [f for f in h.hurt([it["gateway"]], began - 15, ended, ("empty", "bare")) if h.hurt(VERIFIERS, began - 5, ended)]
         stages = [[name for name in h.volunteers if name.startswith(f"s{stage}-") and name not in h.cheats_from] for stage in range(1, STAGES + 1)]
         # An answer that a cheater or a rounding has led to break a hard schema has to end in an error.
         is_astray = is_hard(h.catalogue[it["entry"]]["body"]) and it["status"] not in (429, 503)
@@ -239,10 +258,10 @@ def a_flood_costs_others_no_answer_and_no_audit(h):
     return (is_many and is_lost(it) and h.tell(it) for it in due)
 
 
-@check("F2 F10")
+@check("F2 F10 F14")
 def a_gateway_with_an_empty_disk_that_reaches_nobody_refuses(h):
     for it in h.requests:
-        for loss in h.hurt([it["gateway"]], 0, it["began"], ("empty",))[-1:]:
+        for loss in h.hurt([it["gateway"]], 0, it["began"], ("empty", "bare"))[-1:]:
             peer_is_dead = any(f["applied"] < loss["undoing"] and it["ended"] < f["undoing"] for f in h.hurt(set(GATEWAYS) - {it["gateway"]}, it["began"], it["ended"], RESTARTS))
             if it["began"] > loss["undoing"] and peer_is_dead and h.surely_lacks(it["gateway"], "majority", loss["undoing"], it["ended"]):
                 yield it["status"] == 200 and h.tell(it)
@@ -264,7 +283,7 @@ def misfit(body, choice):
         return f"{text!r}: {str(error).splitlines()[0]}"
 
 
-@check("A8 A14")
+@check("A8 A14 A17")
 def nobody_breaks_a_schema_or_a_call(h):
     for it in h.finished:
         body = h.catalogue[it["entry"]]["body"]
@@ -311,7 +330,7 @@ def an_answer_that_the_gateway_computed_alone_is_right_and_never_tainted(h):
             yield (it["wrong"] or "tainted" in (it["integrity"], it["last"])) and h.tell(it)
 
 
-@check("S1 S2 S3 A7")
+@check("S1 S2 S3 A7 A16")
 def calls_without_a_right_or_with_bad_parameters_are_refused(h):
     for it in h.doors:
         is_excused = it["code"] in (0, 503) and (h.hurt([it["gateway"]], it["began"] - 5, it["ended"]) or h.is_unsure(it["gateway"], it["began"], it["ended"]))
@@ -405,17 +424,20 @@ def a_receipt_names_all_who_served_or_says_that_it_may_not(h):
 
 @check("R5 H2")
 def honest_answers_are_not_tainted(h):
-    """Granted: two neighbours that were both hurt in the 25 s after it, and one coarse answer in 1,000."""
+    """Granted: two neighbours that both failed in the 25 s after it, and one coarse answer in 1,000. Pauses of under 15 s in all are no failure."""
+    def has_failed(name, it):
+        faults = h.hurt([name], it["began"], it["ended"] + 25)
+        return any(f["do"] != "pause" for f in faults) or sum(f["undone"] - f["began"] for f in faults) >= 15
     allowed = math.ceil(sum(not it["exact"] for it in h.answers) / 1000)
     for it in h.answers:
         if it["route_known"] and not it["route"] & set(h.cheats_from):
-            stages = {int(name[1]) for name in it["route"] if h.hurt([name], it["began"], it["ended"] + 25)}
+            stages = {int(name[1]) for name in it["route"] if has_failed(name, it)}
             is_bad = "tainted" in (it["last"], it["integrity"]) and not any(stage + 1 in stages for stage in stages)
             allowed -= is_bad and not it["exact"]
             yield is_bad and (it["exact"] or allowed < 0) and f"{h.tell(it)} through {sorted(it['route'])}"
 
 
-@check("R7")
+@check("R7 R14")
 def an_unverified_answer_never_turns_audited(h):
     for it in h.finished:
         times = [said["ended"] for said in h.said[it["id"]] if said["status"] == "unverified" and said["route_complete"]] + [it["ended"]] * (it["integrity"] == "unverified")
@@ -432,6 +454,26 @@ def a_checked_answer_stays_checked_or_turns_tainted(h):
         for said in h.said[it["id"]]:
             if said["began"] > since and said["gateway"] == it["gateway"] and not h.hurt([it["gateway"]], it["began"], said["ended"], LOSSES):
                 yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
+
+
+def checked_after_a_loss(h, with_key):
+    """In a current receipt, if the gateway's links were whole when it was shown."""
+    for it in h.answers:
+        since = min([said["ended"] for said in h.said[it["id"]] if said["status"] == "checked"] + [it["ended"]] * (it["integrity"] == "checked"), default=math.inf)
+        for said in h.said[it["id"]]:
+            if said["began"] > since and said["current"] and h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.hurt([it["gateway"]], since - 2, since, ("cut",)):
+                if bool(h.hurt([it["gateway"]], since, said["ended"], ("stolen",))) == with_key:
+                    yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
+
+
+@check("F3 F14")
+def a_checked_answer_outlives_its_gateways_disk(h):
+    return checked_after_a_loss(h, False)
+
+
+@check("F3 F14")
+def a_checked_answer_outlives_its_gateways_disk_and_key(h):
+    return checked_after_a_loss(h, True)
 
 
 @check("R8")
@@ -475,6 +517,7 @@ def any_gateway_looks_up_a_receipt_for_its_user_alone(h):
             owner = h.requests[it["request"]]["gateway"]
             is_excused = it["code"] in (0, 503) and h.hurt({owner, it["gateway"]}, it["began"] - 5, it["ended"])
             is_excused = is_excused or it["code"] == 503 and any(h.is_unsure(name, it["began"], it["ended"]) for name in (owner, it["gateway"]))
+            is_excused = is_excused or it["code"] == 503 and h.lacks_a_keeper(owner, it["began"], it["ended"])
             yield (it["code"] != 200 and not is_excused or it.get("status") == "expired") and f"request {it['request']} of {owner}: {look(it)}, faults {h.around(it['began'], it['ended'])}"
     for it in h.strangers:
         yield it["code"] not in (0, 404) and not (it["code"] == 503 and h.is_unsure(it["gateway"], it["began"], it["ended"])) and f"another user got {it}"
@@ -501,7 +544,16 @@ def verdicts_form_the_published_hash_chain(h):
         before = bytes.fromhex(it["hash"])
 
 
-@check("F3 L1 L6 K3")
+@check("L2 L3 L7")
+def the_stream_of_verdicts_resumes_from_an_index(h):
+    for it in h.streams:
+        if it["code"] == 200:
+            due = bisect.bisect_left(h.seen_at, it["began"]) if h.is_calm(it["began"] - 5, it["ended"]) and not any(a <= it["ended"] and it["began"] <= b for a, b in h.lag) else 0
+            got = it["events"][:len(h.chain) - it["after"]]
+            yield (got != h.chain[it["after"]:][:len(got)] or it["after"] + len(got) < due) and f"{it['node']} sent {[event.get('index') for event in got]} after {it['after']} at {it['began']:.2f} s"
+
+
+@check("F3 L1 L6 K3 L9")
 def evidence_is_the_same_everywhere_and_rechecks(h):
     digests = {it["index"]: it["digest"] for it in reversed(h.evidence) if it["digest"]}
     for it in h.evidence:
@@ -513,6 +565,12 @@ def evidence_is_the_same_everywhere_and_rechecks(h):
 @check("L8")
 def after_a_restore_a_readers_pin_passes_within_a_minute(h):
     return (not it["shown"] and f"{it}" for it in h.restores)
+
+
+@check("O4 O7 F11")
+def the_ledger_is_never_stuck_for_minutes(h):
+    """The operator's commands and a verifier's recovery were tried for that long, between faults that last seconds."""
+    return [f"{it}" for it in h.stuck] + [False] * len(h.hurt(VERIFIERS, 0, math.inf))
 
 
 @check("O1")
@@ -569,6 +627,15 @@ def a_revoked_token_stays_revoked_at_a_gateway_that_lost_its_disk(h):
     return revoked_in(h, True)
 
 
+@check("F2 F3 K12")
+def a_token_is_refused_once_every_gateway_has_confirmed_its_revocation(h):
+    """Whatever has become of the ledger and of the gateway since."""
+    for it in h.probes:
+        revocation = h.revocations[it["revocation"]]
+        if revocation.get("is_confirmed") and it["code"] > 0:
+            yield it["code"] == 200 and f"{it['gateway']} took a token at {it['began']:.2f} s that was revoked at {revocation['saved']:.2f} s, faults {h.around(it['began'], it['ended'])}"
+
+
 # ---- Outages
 
 def marked_without(h, what):
@@ -611,7 +678,8 @@ def answers_stay_audited_with_one_node_of_a_role_away(h):
 
 @check("H1 H2 C2")
 def nobody_honest_is_flagged(h):
-    for name in h.volunteers:
+    """Nor is a guest that only fails, stalls or floods."""
+    for name in h.joined - {None}:
         yield h.flagged.get(name, math.inf) < h.cheats_from.get(name, math.inf) and f"{name} was flagged at {h.flagged[name]:.1f} s"
 
 

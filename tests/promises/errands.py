@@ -1,10 +1,11 @@
 """What users and the operator do beside asking: comparisons, limits, quotas, cases and disputes. It judges nothing."""
-import asyncio, json, shutil
+import asyncio, json, shutil, subprocess
+from pathlib import Path
 
-from rig import GATEWAYS, VERIFIERS, run
+from rig import AUDITORS, GATEWAYS, VERIFIERS, run
 from workload import path_of
 
-KEYS = "comparisons volleys quotas readiness cases forgeries disputes hoards issuers ruins".split()
+KEYS = "comparisons volleys quotas readiness cases forgeries disputes hoards keyed issuers ruins downgrades".split()
 RATE, VOLLEY = 2, 12
 
 
@@ -16,7 +17,7 @@ class Errands:
         self.short = min(recorder.rows.bodies, key=lambda it: len(str(it))) if recorder.rows else {"model": "hearthmesh", "prompt": "the river", "max_tokens": 1}
 
     def loops(self):
-        loops = [(12, self.volley), (.7, self.doubt), (1, self.note_cases), (20, self.forge)] + [(2, self.compare), (45, self.hoard)] * (not self.it.rows)
+        loops = [(12, self.volley), (.7, self.doubt), (1, self.note_cases), (20, self.forge)] + [(2, self.compare), (45, self.hoard), (5, self.keep_apart)] * (not self.it.rows)
         return loops + [(1, lambda it=it: self.note_readiness(it)) for it in VERIFIERS + GATEWAYS]
 
     async def compare(self):
@@ -57,6 +58,16 @@ class Errands:
                 return
             cached.append(body["usage"]["prompt_tokens_details"]["cached_tokens"])
         self.record["hoards"].append(dict(ended=ended, last=cached[-2], first=cached[-1]))
+
+    async def keep_apart(self):
+        """One prompt under one `prompt_cache_key`, then under another, and again under that."""
+        gateway, prompt, cached = self.rng.choice(GATEWAYS), self.rng.choices(range(40, 120), k=40), []
+        for key in "abb":
+            _, _, code, body = await self.it.call("POST", gateway, "/v1/completions", self.comparer, json=self.short | {"prompt": prompt, "prompt_cache_key": key})
+            if code != 200:
+                return
+            cached.append(body["usage"]["prompt_tokens_details"]["cached_tokens"])
+        self.record["keyed"].append(dict(gateway=gateway, other=cached[1], same=cached[2]))
 
     async def note_readiness(self, node):
         began, ended, code, _ = await self.it.call("GET", node, "/readyz", raw=True)
@@ -118,8 +129,21 @@ class Errands:
             replies = await asyncio.gather(*(self.it.call("GET", node, "/v1/verdicts") for node in VERIFIERS + GATEWAYS))
             self.record["ruins"] += [dict(code=code, chain=body["verdicts"] if code == 200 else None) for _, _, code, body in replies]
 
+    def downgrade(self, name):
+        """Starts a node on its folder, marked as a later version would leave it."""
+        def files(): return {str(it): it.read_bytes() for it in disk.rglob("*") if it.is_file()}
+        self.rig.kill(name)
+        mark = next((disk := Path(self.rig.nodes[name]["data_dir"])).glob("version-*"), None)
+        if mark:
+            mark.rename(disk / f"version-{int(mark.name[8:]) + 1}")
+            before = files()
+            code = subprocess.run(["timeout", "20", *self.rig.nodes[name]["command"]], capture_output=True).returncode
+            self.record["downgrades"].append(dict(node=name, code=code, is_untouched=files() == before))
+
     async def close(self):
         for verdict in list(self.it.verdicts):
             await asyncio.to_thread(self.dispute, verdict["index"])
         await self.replace_issuer()
         await self.ruin()
+        for name in GATEWAYS[0], AUDITORS[0], self.rng.choice(VERIFIERS), "s1-2":
+            await asyncio.to_thread(self.downgrade, name)

@@ -1,6 +1,7 @@
 """The checks of what `--more` adds to a record: see errands.py and guests.py."""
 import json, math
 from collections import defaultdict
+from itertools import pairwise
 
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge
 from rig import GATEWAYS, VERIFIERS
@@ -97,9 +98,25 @@ def a_users_oldest_parked_attempt_gives_way_to_its_own_later_ones(h):
     return (it["first"] and f"{it}" for it in h.hoards if it["last"])
 
 
+@check("T6")
+def another_cache_key_reuses_nothing(h):
+    return (it["other"] and f"{it}" for it in h.keyed if it["same"] or it["other"])
+
+
+def repeats(tokens):
+    return len(set(zip(tokens, tokens[1:], tokens[2:], tokens[3:]))) < len(tokens) - 5
+
+
+@check("G2")
+def an_honest_answer_with_guesses_passes_its_check(h):
+    for it in h.finished if "guesses" in h.more else []:
+        if it["gateway"] == GATEWAYS[1] and it["integrity"] in ("checked", "tainted") and it["exact"] and any(repeats(choice["tokens"]) for choice in it["choices"].values()):
+            if not it["route"] & set(h.cheats_from) and not h.hurt(it["route"], it["began"], it["ended"]):
+                yield it["integrity"] != "checked" and h.tell(it)
+
+
 @check("G1")
 def an_exact_answer_that_repeats_itself_has_the_same_bits_with_guesses(h):
-    def repeats(tokens): return len(set(zip(tokens, tokens[1:], tokens[2:], tokens[3:]))) < len(tokens) - 5
     for it in h.finished if "guesses" in h.more else []:
         if it["gateway"] == GATEWAYS[1] and is_honest_and_exact(it) and any(repeats(choice["tokens"]) for choice in it["choices"].values()):
             yield it["wrong"] and f"{h.tell(it)} differs in {it['wrong']}"
@@ -114,6 +131,23 @@ def readyz_says_whether_a_node_can_do_its_job(h):
             yield it["code"] != 503 and f"{it}"
         elif it["began"] > h.start + 5 and h.is_calm(it["began"] - 10, it["ended"], h.everybody):
             yield it["code"] != 200 and f"{it}"
+
+
+@check("S10")
+def a_gateway_is_ready_without_a_majority_but_not_with_a_failing_disk(h):
+    """From 8 s after its disk has filled or hung."""
+    for it in h.readiness:
+        if it["node"] in GATEWAYS and it["code"] > 0:
+            faults = h.hurt([it["node"]], it["began"] - 10, it["ended"])
+            if len(faults) == 1 and faults[0]["do"] in ("hang", "full") and faults[0]["applied"] + 8 < it["began"] and it["ended"] < faults[0]["undoing"]:
+                yield it["code"] != 503 and f"{it} during {faults[0]}"
+            elif h.surely_lacks(it["node"], "majority", it["began"], it["ended"]) and h.is_calm(it["began"] - 10, it["ended"], [it["node"], *h.volunteers]):
+                yield it["code"] != 200 and not h.is_unsure(it["node"], it["began"], it["ended"]) and f"{it}, faults {h.around(it['began'], it['ended'])}"
+
+
+@check("U3")
+def a_folder_of_a_later_version_is_refused_untouched(h):
+    return ((it["code"] != 2 or not it["is_untouched"]) and f"{it}" for it in h.downgrades)
 
 
 @check("F11")
@@ -250,15 +284,12 @@ def an_invitation_keeps_its_name_and_a_new_one_gets_a_new_one(h):
 
 @check("H7")
 def ctrl_c_ends_a_volunteer_cleanly_and_costs_no_answer(h):
-    """A gateway that dies meanwhile cannot confirm that the work is done."""
     for it in visits(h, "invited", "back"):
         if it["name"] and it["how"] == "SIGINT":
             met = [other for other in h.requests if it["name"] in other["route"] and other["began"] < it["ended"] and it["leaving"] < other["ended"]]
             lost = [other["id"] for other in met if (other["end"] == "broke" and not is_hard(h.catalogue[other["entry"]]["body"]) or other["last"] == "tainted" and not other["route"] & set(h.cheats_from))
                     and h.is_calm(other["began"] - 5, other["ended"] + 25, h.everybody)]
-            has_died = any(fault["applied"] > it["leaving"] for fault in h.hurt(GATEWAYS, it["leaving"], it["ended"], RESTARTS))
-            is_done = "Left after" in it["words"] or has_died and "Stopped with work unfinished" in it["words"]
-            yield (it["code"] != 0 or not is_done or lost) and f"requests {lost} of {tell(it)}"
+            yield (it["code"] != 0 or "Left after" not in it["words"] or lost) and f"requests {lost}, faults {h.around(it['leaving'], it['ended'])} of {tell(it)}"
 
 
 @check("H8 H1")
@@ -315,6 +346,39 @@ def a_volunteer_gets_no_work_outside_its_hours(h):
         if it["name"]:
             late = [other["id"] for other in h.answers if it["name"] in other["named"] and other["began"] > it["closes"] + 5 and h.is_calm(it["closes"] - 5, other["began"], [other["gateway"]])]
             yield late and f"requests {late} went through {tell(it)}"
+
+
+@check("S6")
+def only_its_owner_can_read_a_volunteers_hops(h):
+    return (any(mode & 0o77 for mode in it["hops_modes"]) and tell(it) for it in h.visits if it.get("hops_modes"))
+
+
+@check("S5")
+def a_link_that_lies_lets_nobody_join_and_one_that_breaks_costs_no_byte_twice(h):
+    yield from (it["name"] and tell(it) for it in visits(h, "lied to") if it["spoilt"])
+    for it in visits(h, "cut off"):
+        if it["cuts"] and (it["name"] or h.is_calm(it["began"] - 5, it["joined"], GATEWAYS + VERIFIERS)):
+            yield (not it["name"] or it["carried"] > it["size"] * 1.05) and tell(it)
+
+
+@check("V2")
+def a_volunteer_stays_under_its_cap_on_upload(h):
+    """By the kernel's count of what it sent. It slows no session that has begun, but takes none while it is over 15 s ahead of its cap."""
+    for visit in visits(h, "capped"):
+        ahead_s = 0
+        for (began, before), (ended, after) in pairwise(visit.get("sent", [])):
+            is_ahead, ahead_s = ahead_s - (ended - began) > 15, max(0, ahead_s + (after - before) / visit["cap_kbit"] - (ended - began))
+            for it in h.finished:
+                if began <= it["began"] < ended and (is_ahead or visit["name"] in it["named"]):
+                    yield is_ahead and visit["name"] in it["named"] and f"{h.tell(it)} went through {visit['name']}, which was {ahead_s:.0f} s ahead"
+
+
+@check("H9")
+def a_backend_that_gives_no_finite_result_gets_nobody_blamed(h):
+    for it in visits(h, "not finite"):
+        if it["name"] and it["steps"]:
+            wrong = [other["id"] for other in h.answers if it["name"] in other["route"] and other["wrong"] and not other["cheaters"]]
+            yield (it["name"] in h.flagged or it["how"] is None or wrong) and f"requests {wrong} of {tell(it)}"
 
 
 @check("F7 H10")

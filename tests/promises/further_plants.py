@@ -49,6 +49,16 @@ def further_plants(h, pick, honest, late, say, alter):
     def guess(r):
         r["more"] = ["guesses"]
         first(pick(r, lambda it: it["exact"] and honest(it) and it["gateway"] == GATEWAYS[1]))["tokens"] = [7] * 20
+    def spoil_guess(r):
+        r["more"] = ["guesses"]
+        it = pick(r, lambda it: it["exact"] and honest(it) and it["gateway"] == GATEWAYS[1])
+        first(it)["tokens"], it["about"]["integrity"] = [7] * 20, "tainted"
+    def fill(r):
+        r["faults"].append(dict(do="full", targets=GATEWAYS[:1], began=h.closing + 80, applied=h.closing + 80, undoing=h.closing + 99, undone=h.closing + 99))
+        r["readiness"].append(dict(node=GATEWAYS[0], began=h.closing + 90, ended=h.closing + 90, code=200))
+    def overspend(r):
+        (it := visit(r, "capped")).update(sent=[[h.closing + at, 99 * at * it["cap_kbit"]] for at in range(3)])
+        serve(r, it["name"], 1, h.closing + 1.5)
     def lose(r): r["faults"].append(dict(do="empty", targets=VERIFIERS[:1], began=h.closing + 99, applied=h.closing + 99, undoing=h.closing + 99, undone=h.closing + 99))
     def haunt(r):
         r["visits"].append(dict(why="hostile", name=None, joined=0, ended=math.inf))
@@ -87,5 +97,13 @@ def further_plants(h, pick, honest, late, say, alter):
         f.only_one_flagged_on_drift_comes_back_and_only_once: come_back,
         f.a_volunteer_stays_under_its_cap_on_memory: lambda r: visit(r, "invited").update(peak_mib=401),
         f.a_volunteer_gets_no_work_outside_its_hours: lambda r: [(it := visit(r, "hours")).update(closes=h.closing + 30), serve(r, it["name"], 1, h.closing + 50)],
+        f.another_cache_key_reuses_nothing: lambda r: one(r, "keyed").update(other=39),
+        f.an_honest_answer_with_guesses_passes_its_check: spoil_guess,
+        f.a_gateway_is_ready_without_a_majority_but_not_with_a_failing_disk: fill,
+        f.a_folder_of_a_later_version_is_refused_untouched: lambda r: one(r, "downgrades").update(is_untouched=False),
+        f.only_its_owner_can_read_a_volunteers_hops: lambda r: one(r, "visits", lambda it: it.get("hops_modes")).update(hops_modes=[0o700, 0o755]),
+        f.a_link_that_lies_lets_nobody_join_and_one_that_breaks_costs_no_byte_twice: lambda r: [visit(r, "cut off").update(carried=1 << 40), visit(r, "lied to", lambda it: it["spoilt"]).update(name="s9-9")],
+        f.a_volunteer_stays_under_its_cap_on_upload: overspend,
+        f.a_backend_that_gives_no_finite_result_gets_nobody_blamed: lambda r: visit(r, "not finite", lambda it: it.get("steps")).update(name=next(iter(h.flagged))),
         f.a_hostile_volunteer_costs_no_answer_and_starves_nobody: haunt,
     }

@@ -45,6 +45,7 @@ class Guests:
         visit |= dict(leaving=self.it.now(), how=None if child.poll() is not None or not how else how.name)
         if child.poll() is None:
             visit["peak_mib"] = int([*re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{child.pid}/status").read_text()), 0][0]) >> 10
+            visit["hops_modes"] = [it.stat().st_mode & 0o777 for it in map(child.folder.joinpath, ("volunteer-data/hops", "volunteer-data/hops/ram")) if it.exists()]
             how and child.send_signal(how)
         while child.poll() is None and self.it.now() < visit["leaving"] + within_s:
             await asyncio.sleep(.05)

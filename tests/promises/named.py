@@ -39,10 +39,18 @@ NAMED = {
     "V2": "volunteer_limits::upload_is_capped_without_failing_a_request_and_the_status_says_so",
     "V4": "this_machine_is_dialled_under_no_name_unless_the_pool_is_on_it nat::a_volunteer_dials_no_address_that_is_more_private_than_its_pool",
     "V5": "hops_in_memory_survive_a_crash_and_reach_the_disk_only_at_a_clean_stop",
+    "F14": "gateway_disks::what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk outage::hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gateway",
+    "F15": "a_bit_that_flips_in_any_tensor_in_memory_stops_whoever_uses_it damaged_weights::a_bit_that_flips_in_memory_stops_that_node_alone",
+    "F16": "audits_that_do_not_fit_in_memory_together_take_turns hostile_template::a_template_cannot_take_all_of_a_gateways_memory",
+    "H11": "each_term_is_twice_the_last_until_a_long_clean_record",
+    "H12": "volunteer_limits::ctrl_c_finishes_or_hands_over_a_stream_and_a_second_one_stops_at_once",
+    "A18": "right_answers::a_prompt_with_the_date_is_compared_as_of_its_own_time_or_not_at_all right_answers::a_chat_has_one_start_token_whether_or_not_its_template_spells_it",
+    "A19": "exact::an_exact_pool_turns_a_coarse_volunteer_away",
+    "L10": "a_backup_replaces_no_file_but_one_whose_verdicts_it_holds_too",
     "E1": "evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict",
 }
-# These take a second release, or a container. named.py does not run them.
-COMMANDS = {"U1": "scripts/roll-upgrade", "U2": "scripts/roll-upgrade", "U4": "scripts/roll-upgrade", "U5": "scripts/try-release"}
+# These take a second release, a container or a fresh clone. named.py does not run them.
+COMMANDS = {"U1": "scripts/roll-upgrade", "U2": "scripts/roll-upgrade", "U4": "scripts/roll-upgrade", "U5": "scripts/try-release", "S11": "scripts/test"}
 
 
 def output_of(*words):

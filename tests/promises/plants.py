@@ -73,6 +73,14 @@ def plants(h):
         each_request_gets_one_whole_answer_or_one_clear_error: lambda r: first(pick(r, lambda it: first(it)["ends"] == ["length"]))["tokens"].pop(),
         no_stream_or_read_is_silent_for_long: lambda r: pick(r, calm)["pauses"].append([h.closing, h.closing + 30, 0]),
         requests_fail_only_with_their_gateway_or_a_whole_stage: lambda r: pick(r, late).update(end="broke"),
+        a_stream_begins_or_is_refused_within_30_s: lambda r: pick(r, lambda it: late(it) and it["stream"]).update(first=h.closing + 99),
+        a_checked_answer_outlives_its_gateways_disk: lambda r: [say(r, pick(r, late), "checked", h.closing + 90), lose_disk(r, h.closing + 95), say(r, pick(r, late), "unverified")],
+        a_checked_answer_outlives_its_gateways_disk_and_key: lambda r: [
+            say(r, pick(r, late), "checked", h.closing + 90), fault(r, "stolen", GATEWAYS, h.closing + 93, h.closing + 94), lose_disk(r, h.closing + 95), say(r, pick(r, late), "unverified")],
+        the_stream_of_verdicts_resumes_from_an_index: lambda r: next(it for it in r["streams"] if it["events"][1:])["events"].pop(0),
+        a_token_is_refused_once_every_gateway_has_confirmed_its_revocation: lambda r: r["probes"].append(
+            next(it for it in r["probes"] if r["revocations"][it["revocation"]].get("is_confirmed")) | dict(code=200)),
+        the_ledger_is_never_stuck_for_minutes: lambda r: r.update(stuck=[*h.stuck, "a backup"]),
         no_node_ends_unasked: lambda r: r["crashes"].append([1, "gateway:0"]),
         no_wrong_answer_is_ever_checked: lambda r: alter(first(pick(r, lambda it: it["exact"] and "checked" in (it["integrity"], it["last"])))),
         a_taint_is_never_taken_back_by_a_current_receipt: lambda r: say(r, tainted(r), "unverified"),
@@ -111,7 +119,7 @@ def prove(record, history, results):
     missed = []
     for test, plant in plants(history).items():
         spoilt = record | {key: copy.deepcopy(record[key]) for key in ("requests", "chains", "cheaters", "faults", "lists", "evidence", "reads")}
-        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", *KEYS)}
+        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS)}
         spoilt |= {key: list(record[key]) for key in ("lookups", "crashes", "strangers", "probes", "doors")}
         try:
             plant(spoilt)

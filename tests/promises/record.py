@@ -8,15 +8,17 @@ They are killed, paused, cut off, and restarted with the same, an old or an empt
 each request comes from a second, quiet pool. An `exact` answer must equal it in every token and log-probability; a coarse one must be
 within 1 nat of the reference along its own tokens. Ids such as R4 are those of docs/promise-list.md.
 The stand-in's coarse answers are held to a reference in NumPy, within the noise of their route's classes.
-`--faults` names the decks to draw from, with commas between; all by default:
+`--faults` names the decks to draw from, with commas between; all but the last by default:
     nodes    kills, pauses, cuts, and old and empty disks
     disks    hung, full and damaged disks, a restore, and a gateway that has lost its state and finds nobody
     links    slow links, and dates that step
     keys     a node's key is replaced while another node fails
     floods   one user, or clients with no token
+    machines a node's whole machine goes back or is lost, pins and all, and a gateway's key is replaced with it
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
     guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join
+    oddities stock volunteers behind a link that breaks or lies, with a cap on their upload, or with a backend that gives no finite result
     hostile  one hostile volunteer after another, with the tricks of `hearthmesh-lab hostile-volunteer`
     guesses  the second gateway sends guesses on every route
     canaries the first gateway displaces a fifth of its answers
@@ -59,7 +61,7 @@ def main():
     print(f"seed {h.seed}, {h.model}: {len(h.requests)} requests {dict(Counter(it['end'] for it in h.requests))}, {sum(bool(it['wrong']) for it in h.requests)} wrong, "
           f"{sum(len(it['route']) > STAGES * h.catalogue[it['entry']]['body']['n'] for it in h.answers)} moved to other volunteers; {len(h.faults)} faults; "
           f"{len(h.flagged)} flagged and {len(h.stopped)} stopped of {len(h.cheaters)} cheaters; cores {h.idle_share:.0%} idle, "
-          f"clients at most {max((b - a - .1 for a, b in h.lag), default=.15):.2f} s late")
+          f"clients at most {max((b - a - .1 for a, b in h.lag), default=.15):.2f} s late, and the machine {max((b - a - .1 for a, b in h.stalls), default=.15):.2f} s")
     for name, (promise, count, wrong) in results.items():
         print(f"{'BROKEN' if wrong else 'held' if count else 'untested':9}{promise:13}{len(wrong):>5} of {count:<7}{name.replace('_', ' ')}")
         for words in wrong[::max(1, len(wrong) // args.show)][:args.show] if args.show else []:

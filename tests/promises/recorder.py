@@ -1,5 +1,5 @@
 """The clients, the faults, and what the clients saw. It judges nothing."""
-import asyncio, hashlib, json, math, os, random, shutil, time
+import asyncio, contextlib, hashlib, json, math, os, random, shutil, sys, time
 from collections import Counter
 from pathlib import Path
 
@@ -7,11 +7,19 @@ import aiohttp
 
 from errands import KEYS, Errands
 from guests import Guests
-from rig import GATEWAYS, STAGES, VERIFIERS, Rig, eventually, run, unproved
+from oddities import Oddities
+from rig import GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run
 from rows import Rows
 from workload import CASTS, ask_quiet_pool, blank, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
 LOST = (aiohttp.ClientError, OSError)
+# A process that only sleeps. When it is late, the machine has stalled, and not just the clients.
+SLEEPER = """import time
+now = time.monotonic()
+while not time.sleep(.1):
+    before, now = now, time.monotonic()
+    if now - before > .25:
+        print(before, now, flush=True)"""
 
 
 class Recorder:
@@ -22,7 +30,7 @@ class Recorder:
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag restores visits".split() + KEYS}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         self.tasks, self.suspects, self.by_receipt, self.busy = set(), [], {}, Counter()
         self.hurt, self.dead, self.cuts, self.cutting, self.stateless = set(), set(), {"cut": [], "slow": []}, asyncio.Lock(), None
@@ -201,6 +209,18 @@ class Recorder:
                 for gateway in GATEWAYS:
                     self.spawn(self.look_up(request, gateway))
 
+    async def follow_verdicts(self):
+        """From some index on, for two seconds."""
+        node, after, events = self.rng.choice(VERIFIERS + GATEWAYS), self.rng.randint(0, len(self.verdicts)), []
+        how = self.rng.choice([dict(params={"after": after}), dict(params={"after": 0}, headers={"Last-Event-ID": str(after)})])
+        note = dict(node=node, after=after, began=self.now(), code=None, events=events)
+        with contextlib.suppress(*LOST):
+            async with asyncio.timeout(2), self.http.get(self.rig.nodes[node]["url"] + "/v1/verdicts/stream", **how) as reply:
+                note["code"] = reply.status
+                async for line in reply.content:
+                    events += [json.loads(line[5:])] if line.startswith(b"data:") else []
+        self.record["streams"].append(note | dict(ended=self.now()))
+
     async def read_evidence(self, node, index):
         began, ended, code, body = await self.call("GET", node, f"/v1/verdicts/{index}/evidence", self.operator, raw=True)
         digest = hashlib.sha256(body).hexdigest() if code == 200 else None
@@ -214,8 +234,9 @@ class Recorder:
     async def revoke(self):
         """Revocations are writes that the ledger confirms, and that a client can read back."""
         token = await asyncio.to_thread(self.rig.new_token, user := f"leaver{self.now() * 1000:.0f}")
-        if await asyncio.to_thread(self.rig.operate, "revoke", "token", user):
-            self.record["revocations"].append(dict(token=token, saved=self.now()))
+        done = await asyncio.to_thread(run, "revoke", "token", user, "--pool", self.rig.cluster["pool"])
+        if not done.returncode:
+            self.record["revocations"].append(dict(token=token, saved=self.now(), is_confirmed="has not confirmed" not in done.stderr))
 
     async def try_revoked(self, gateway):
         if saved := self.record["revocations"]:
@@ -232,6 +253,7 @@ class Recorder:
         doors += [("GET", it, token, None, [401, 403]) for it in ("/metrics", "/v1/cases") for token in (None, user)]
         if not self.rows:
             doors += [("POST", path, user, short | it, [400]) for it in ({"n": 0}, {"temperature": -1}, {"best_of": 3}, {"prompt": [1 << 30]})]
+            doors += [("POST", path, user, short | {"user": json.loads("[" * 65 + "]" * 65)}, [400, 413])]
             doors += [("GET", "/v1/verdicts/1/evidence", token, None, [401, 403]) for token in (None, user) if self.verdicts]
         method, path, token, body, due = self.rng.choice(doors)
         began, ended, code, _ = await self.call(method, node, path, token, raw=True, json=body)
@@ -268,7 +290,7 @@ class Recorder:
         note = dict(do=do, began=self.now(), leader=bool(set(leaders) & set(targets)))
         if do in ("rotate", "restore"):
             async with self.operating:
-                return await getattr(self, do)(targets, for_s)
+                return await (self.rotate(targets, for_s, how or "kill") if do == "rotate" else self.restore(targets, for_s))
         if do in ("hang", "full", "clock", "flood"):
             note |= dict(targets=targets, how=off_s if do == "clock" else how, applied=self.now())
             await (self.flood(*targets, how, for_s) if do == "flood" else self.switch(*targets, do, off_s, for_s))
@@ -282,7 +304,7 @@ class Recorder:
             await self.set_cuts(do, lambda: self.cuts[do].remove(pairs))
             return self.record["faults"].append(note | dict(undone=self.now()))
         targets = [name for name in targets if name not in self.hurt]
-        loses_ledger = do in ("old", "empty", "damaged") and targets and targets[0] in VERIFIERS
+        loses_ledger = do in (*SWAPS, "damaged") and targets and targets[0] in VERIFIERS
         if loses_ledger and self.stateless:
             # The promise covers one replica with lost state at a time.
             do, loses_ledger = "kill", False
@@ -298,7 +320,7 @@ class Recorder:
             await asyncio.to_thread(self.rig.kill, *targets)
         note |= dict(do=do, targets=targets, applied=self.now())
         await asyncio.sleep(for_s)
-        for name in targets if do in ("old", "empty") else []:
+        for name in targets if do in SWAPS else []:
             await asyncio.to_thread(self.rig.swap_disk, name, do)
         for name in targets if do == "damaged" else []:
             await asyncio.to_thread(self.rig.damage_disk, name, self.rng)
@@ -310,10 +332,12 @@ class Recorder:
             self.dead.difference_update(targets)
         self.hurt.difference_update(targets)
         self.record["faults"] += [note | dict(undone=self.now())] if targets else []
-        while loses_ledger and not self.is_over:
+        while loses_ledger and self.now() < note["undoing"] + 120:
             if ((await self.call("GET", targets[0], "/v1/replica"))[3] or {}).get("phase") in ("following", "leading"):
                 self.stateless, loses_ledger = None, False
             await asyncio.sleep(.1)
+        if loses_ledger:
+            self.record["stuck"].append(dict(what=f"{targets[0]} did not catch up", began=note["undoing"], ended=self.now()))
 
     async def switch(self, name, what, value, for_s):
         self.rig.switch(name, what, value)
@@ -341,41 +365,46 @@ class Recorder:
             task.cancel()
 
     async def until(self, is_time):
+        """Whether that came within two minutes."""
         deadline = self.now() + 120
-        while not is_time():
-            if self.now() > deadline:
-                unproved(f"the faults on {self.hurt or self.stateless} did not end")
+        while not is_time() and self.now() < deadline:
             await asyncio.sleep(.1)
+        return is_time()
 
-    async def rotate(self, targets, for_s):
+    async def rotate(self, targets, for_s, then):
         """The node runs on with its old key for 5 s, as a thief's would, and then comes back with the new one."""
-        await self.until(lambda: not self.hurt & set(targets))
+        if not await self.until(lambda: not self.hurt & set(targets)):
+            return
         self.hurt.update(targets)
         note = dict(do="stolen", targets=targets, began=self.now(), leader=False)
         is_saved = await asyncio.to_thread(self.rig.operate, "rotate", targets[0].replace(":", "-"))
         while not is_saved:
             if self.now() > note["began"] + 120:
-                unproved(f"the new key of {targets} could not be published")
+                self.record["stuck"].append(dict(what=f"the new key of {targets[0]} could not be published", began=note["began"], ended=self.now()))
+                break
             await asyncio.sleep(1)
             is_saved = await asyncio.to_thread(self.rig.operate, "publish")
         note["applied"] = self.now()
         await asyncio.sleep(5)
         self.record["faults"].append(note | dict(undoing=self.now(), undone=self.now()))
         self.hurt.difference_update(targets)
-        await self.injure("kill", targets, self.now() - 1, for_s)
+        await self.injure(then, targets, self.now() - 1, for_s)
 
     async def restore(self, lost, for_s):
         """The runbook's steps, from a backup that is 4 s old. The two disks that survive have had a second to catch up."""
         backup, nodes = self.rig.folder / f"backup-{self.now()}", VERIFIERS + GATEWAYS
         if not await asyncio.to_thread(eventually, lambda: self.rig.operate("backup", backup), 120):
-            unproved("no backup could be taken")
+            return self.record["stuck"].append(dict(what="no backup could be taken", began=self.now() - 120, ended=self.now()))
         await asyncio.sleep(4)
-        await self.until(lambda: not (self.hurt & set(nodes) or self.stateless or self.ailments or any(self.cuts.values())))
+        if not await self.until(lambda: not (self.hurt & set(nodes) or self.stateless or self.ailments or any(self.cuts.values()))):
+            return
         self.hurt.update(nodes)
         notes, self.stateless, pin = [], lost[0], self.rig.folder / "reader.pin"
         def is_shown(): return eventually(lambda: self.rig.operate("verdicts", "--pin", pin), 60)
         if not await asyncio.to_thread(is_shown):
-            unproved("no reader's pin could be taken")
+            self.hurt.difference_update(nodes)
+            self.stateless = None
+            return self.record["stuck"].append(dict(what="no reader's pin could be taken", began=self.now() - 60, ended=self.now()))
         for names, rest_s in (GATEWAYS, 1), (VERIFIERS, for_s):
             self.dead.update(names)
             began = self.now()
@@ -411,9 +440,9 @@ class Recorder:
             self.rig.copy_disk(name)
         # An old disk is one from 3 to 40 s before, or from the start.
         copies = [dict(do="copy", targets=[name], at_s=it["at_s"] - self.rng.uniform(3, 40), for_s=0)
-                  for it in faults if it["do"] == "old" for name in (VERIFIERS if it["targets"] == ["leader"] else it["targets"])]
+                  for it in faults if it["do"] in ("old", "past") for name in (VERIFIERS if it["targets"] == ["leader"] else it["targets"])]
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=3), timeout=aiohttp.ClientTimeout(), read_bufsize=1 << 20) as self.http:
-            loops = [(0, self.note_lag), (.2, self.note_health), (.1, self.watch_suspects), (.5, self.sample_evidence), (3, self.revoke), (.3, self.try_door)]
+            loops = [(0, self.note_lag), (.2, self.note_health), (.1, self.watch_suspects), (.5, self.sample_evidence), (1, self.follow_verdicts), (3, self.revoke), (.3, self.try_door)]
             loops += [(.25, lambda it=it: self.read_verdicts(it)) for it in (VERIFIERS + GATEWAYS) * 2]
             loops += [(.25, lambda it=it: self.note_state(it)) for it in VERIFIERS + GATEWAYS]
             loops += [(.1, lambda it=it: self.try_revoked(it)) for it in GATEWAYS]
@@ -425,6 +454,8 @@ class Recorder:
                 guests = Guests(self, random.Random(self.rng.random()), start + duration)
                 visitors = [guests.careers(0), guests.careers(1), guests.misfits(), guests.comebacks()] if "guests" in self.more else []
                 injuries += map(self.spawn, visitors + ([guests.hostiles()] if "hostile" in self.more else []))
+            if "oddities" in self.more:
+                injuries.append(self.spawn(Oddities(self, random.Random(self.rng.random()), start + duration).come()))
             await self.traffic(traffic_rng, start + duration + self.CALM_S - 10)
             await asyncio.gather(*injuries)
             await asyncio.sleep(10)
@@ -487,9 +518,11 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             rig.nodes[GATEWAYS[0]]["command"] += ["--canary-share", "0.2"] * ("canaries" in more)
             rig.nodes[GATEWAYS[1]]["command"] += ["--guess-above-ms", "0"] * ("guesses" in more)
             rig.wire()
+            rig.spawn([sys.executable, "-c", SLEEPER], "stalls")
             busy = [cpu_times()]
             made = asyncio.run(Recorder(rig, zero, rngs[4], catalogue, rate, rows, more).play(faults, duration, rngs[3]))
             busy.append(cpu_times())
+            made["stalls"] = [[float(at) - zero for at in line.split()] for line in (rig.folder / "stalls.log").read_text().splitlines()]
             panics = [f"{log.stem}: {line}" for log in rig.folder.glob("*.log") for line in log.read_text(errors="replace").splitlines() if "panicked" in line]
             made |= dict(more=more, seed=seed, model=model, catalogue=catalogue, cheaters=cheaters, volunteers=rig.role("volunteer"), panics=panics, unix_zero=time.time() - time.monotonic() + zero,
                          idle_share=(busy[1][0] - busy[0][0]) / (busy[1][1] - busy[0][1]))

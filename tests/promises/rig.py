@@ -8,6 +8,7 @@ PROGRAMS = Path(os.environ.get("HEARTHMESH_PROGRAMS", Path(__file__).parents[2] 
 STAGES, FIRST_GROUP = 4, 20000
 GATEWAYS, AUDITORS = ["gateway:0", "gateway:1"], ["auditor:0", "auditor:1"]
 VERIFIERS = [f"verifier:{i}" for i in range(5)]
+PINS, SWAPS = (".pin", ".revoked"), ("old", "empty", "past", "bare")
 
 
 def end(code, words):
@@ -207,7 +208,13 @@ class Rig(Pool):
         for hop in Path(disk).glob("hops/ram/*"):
             if hop.is_file():
                 shutil.copy(hop, disk + ".old/hops")
+        for file in self.beside_key(name):
+            shutil.copy(file, f"{disk}.old{file.suffix}")
         self.resume(name)
+
+    def beside_key(self, name):
+        """What a trusted node keeps beside its key, to tell a disk that has gone back."""
+        return [file for suffix in PINS if (file := self.folder / f"pool/keys/{name.replace(':', '-')}{suffix}").exists()]
 
     def damage_disk(self, name, rng):
         """Flips some bits in each of a dead node's files."""
@@ -221,9 +228,12 @@ class Rig(Pool):
                 path.write_bytes(spoilt)
 
     def swap_disk(self, name, how):
-        """Gives a dead node an `empty` disk, or the `old` one that was last copied."""
+        """Gives a dead node an `empty` disk, or the `old` one that was last copied. On a `bare` or a `past` machine the same goes for its pins."""
         disk = self.nodes[name]["data_dir"]
         shutil.rmtree(Path(disk, "hops/ram").resolve(), ignore_errors=True)
         shutil.rmtree(disk, ignore_errors=True)
-        if how == "old":
+        if how in ("old", "past"):
             shutil.copytree(disk + ".old", disk)
+        for file in self.beside_key(name) if how in ("bare", "past") else []:
+            copy = Path(f"{disk}.old{file.suffix}")
+            shutil.copy(copy, file) if how == "past" and copy.exists() else file.unlink()

@@ -223,7 +223,15 @@ def draw_faults(rng, duration, per_stage, decks):
     keys = [lambda role=role, do=do: [f("rotate", one(role), .5, 2), f(do, rng.choice(anybody)(), 2, 6, rng.uniform(0, 2))]
             for role, do in zip((GATEWAYS, AUDITORS, VERIFIERS) * 2, ("kill", "pause", "cut", "old", "kill", "pause"))]
     crowds = [lambda how=how: [f("flood", gateway(), 6, 10, how=how)] for how in floods()]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds)[name]]
+    def apart_then_alone(do):
+        """It comes back among just the two verifiers that it could not reach before."""
+        (name, peer), unreached = both(), rng.sample(VERIFIERS, 2)
+        return [f("cut", [name], 13, 13, apart=unreached), f(do, [name], .5, 1, 12), f("kill", [peer, *AUDITORS, *(it for it in VERIFIERS if it not in unreached)], 9, 11, 12)]
+    machines = [lambda do=do, pick=pick: [f(do, pick(), .5, 3)] for do in ("past", "bare") for pick in (gateway, lambda: ["leader"])]
+    machines += [lambda do=do: [f("kill", three(), 9, 12), f(do, gateway(), .5, 2, 3)] for do in ("past", "bare")]
+    machines += [lambda do=do: apart_then_alone(do) for do in ("past", "bare")]
+    machines += [lambda: [f("rotate", gateway(), .5, 2, how="bare")], lambda: [f("rotate", gateway(), 3, 5, how="bare"), f("kill", three(), 8, 10, 4)]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
