@@ -76,6 +76,14 @@ def test_a_link_that_keeps_breaking_carries_each_byte_once_and_only_of_that_stag
     assert "stage-1.gguf" in hearthmesh("self-test", "--model", model, "--stage", 1, expect=2).stderr
 
 
+def test_the_stand_ins_weights_come_over_such_a_link_too(tmp_path):
+    cut = lambda path, answer, client: client.sendall(answer[:1_000_000] if path.endswith("model") else answer)
+    with Pool.by_hand(tmp_path) as pool, link(pool, cut) as (url, asked):
+        volunteer = pool.run("cut-off", BINARY, "volunteer", "--join", url, "--invitation", pool.invite(2))
+        volunteer.says("Joined as s2-")
+        assert len(asked) == (volunteer.folder / "volunteer-data/model.safetensors").stat().st_size // 1_000_000 + 1
+
+
 @pytest.mark.parametrize("damaged", [False, True])
 def test_a_volunteer_that_is_killed_resumes_unless_what_it_had_is_damaged(pool, damaged):
     def stall_once(path, answer, client):

@@ -1,6 +1,6 @@
-//! Fetches one stage's file, which may be many gigabytes, over a link that may break.
+//! Fetches a file of weights, which may be many gigabytes, over a link that may break.
 //!
-//! Invariant: a file gets its own name only once it has the manifest's hash. Until then it is a
+//! Invariant: a file gets its own name only once it has the hash that the pool names. Until then it is a
 //! `.partial` one, from whose end the next try, or the next run, goes on.
 
 use std::{
@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use hearthmesh_model::{language::Part, progress::Progress};
+use hearthmesh_model::{Model, language::Part, progress::Progress};
 use indicatif::{HumanBytes, ProgressStyle};
 
 use crate::http::get_from;
@@ -21,41 +21,72 @@ use crate::http::get_from;
 const PAUSES_S: [u64; 5] = [1, 2, 4, 8, 15];
 const BAR: &str = "{wide_bar} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
 
+/// What is known of a file's length in bytes.
+#[derive(Clone, Copy)]
+enum Length {
+    Exactly(u64),
+    AtMost(u64),
+}
+
 /// Makes sure that `folder` has the file of `part`.
 pub fn stage(url: &str, word: &str, part: &Part, folder: &Path) -> Result<()> {
-    let path = folder.join(&part.file);
-    if is_whole(&path, part) {
+    let hash = |file| blake3::Hasher::new().update_reader(file).map(|hasher| hasher.finalize());
+    let is_whole = |path: &Path| File::open(path).and_then(hash).is_ok_and(|it| it == part.blake3);
+    fetch(url, word, &folder.join(&part.file), Length::Exactly(part.bytes), is_whole)
+}
+
+/// Makes sure that `path` holds the stand-in's weights with this `id`.
+pub fn stand_in(url: &str, word: &str, id: [u8; 32], bytes_max: u64, path: &Path) -> Result<()> {
+    let is_whole = |path: &Path| Model::open(path).is_ok_and(|model| model.id() == id);
+    fetch(url, word, path, Length::AtMost(bytes_max), is_whole)
+}
+
+fn fetch(
+    url: &str,
+    word: &str,
+    path: &Path,
+    length: Length,
+    is_whole: impl Fn(&Path) -> bool,
+) -> Result<()> {
+    if is_whole(path) {
         return Ok(());
     }
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
     let partial = path.with_extension("partial");
     // What an earlier run left may be damaged, or another model's. Then it is worth a fresh start.
     loop {
-        let resumed = fill(url, word, part, &partial)?;
-        if is_whole(&partial, part) {
+        let resumed = fill(url, word, &name, length, &partial)?;
+        if is_whole(&partial) {
             return Ok(fs::rename(partial, path)?);
         }
         fs::remove_file(&partial)?;
         if !resumed {
-            bail!("the {} that it sent does not have the manifest's hash", part.file);
+            bail!("the {name} that it sent does not have the manifest's hash");
         }
     }
 }
 
 /// Brings `partial` to its full length, and says whether it had a beginning already.
-fn fill(url: &str, word: &str, part: &Part, partial: &Path) -> Result<bool> {
+fn fill(url: &str, word: &str, name: &str, length: Length, partial: &Path) -> Result<bool> {
+    let (Length::Exactly(bytes) | Length::AtMost(bytes)) = length;
+    let is_exact = matches!(length, Length::Exactly(_));
     let mut file = File::options().append(true).create(true).open(partial)?;
     let found = file.metadata()?.len();
     let from = if found > 0 { format!(", from byte {found}") } else { String::new() };
-    tracing::info!("Fetching {} ({}){from}", part.file, HumanBytes(part.bytes));
-    let progress = Progress::new(format!("Fetching {}", part.file), part.bytes);
+    let at_most = if is_exact { "" } else { "at most " };
+    tracing::info!("Fetching {name} ({at_most}{}){from}", HumanBytes(bytes));
+    let progress = Progress::new(format!("Fetching {name}"), bytes);
     let bar = progress.bar.clone().with_style(ProgressStyle::with_template(BAR)?);
     let (bar, mut have, mut pauses) = (bar.with_position(found), found, PAUSES_S.iter());
     bar.reset_eta();
-    while have < part.bytes {
+    while have < bytes {
         let copied = get_from(url, Some(word), have).and_then(|body| {
-            let mut rest = bar.wrap_read(body.into_reader().take(part.bytes - have));
+            let mut rest = bar.wrap_read(body.into_reader().take(bytes - have));
             Ok(io::copy(&mut rest, &mut file)?)
         });
+        if copied.is_ok() && !is_exact {
+            break;
+        }
         let had = std::mem::replace(&mut have, file.metadata()?.len());
         if have > had {
             pauses = PAUSES_S.iter();
@@ -69,9 +100,4 @@ fn fill(url: &str, word: &str, part: &Part, partial: &Path) -> Result<bool> {
         sleep(Duration::from_secs(*pause));
     }
     Ok(found > 0)
-}
-
-fn is_whole(path: &Path, part: &Part) -> bool {
-    let hash = |file| blake3::Hasher::new().update_reader(file).map(|hasher| hasher.finalize());
-    File::open(path).and_then(hash).is_ok_and(|hash| hash == part.blake3)
 }

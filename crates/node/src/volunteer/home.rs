@@ -7,7 +7,7 @@
 use std::{fs, io, path::PathBuf, sync::Once, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hearthmesh_model::{Model, STAGES_MAX, language::Manifest};
+use hearthmesh_model::{STAGES_MAX, language::Manifest};
 use hearthmesh_protocol::{
     Name, Pass, Pool, PublicKey, SignedPool, Stage, Standing, VERSION, decode, message::Refusal,
 };
@@ -106,7 +106,7 @@ fn update(dir: &PoolDir, url: &str, pass: &Pass) -> Result<()> {
 }
 
 /// Fills `dir` from `url/pool` and `url/model`, showing `word`. The pool must have this `root`, if one
-/// is given. The stand-in is not checked here, but against the pool file by whoever loads the two.
+/// is given.
 pub fn fetch_stage(
     dir: &PoolDir,
     (url, word): (&str, &str),
@@ -132,13 +132,10 @@ pub fn fetch_stage(
         fs::create_dir_all(&folder)?;
         download::stage(&model_url, word, part, &folder)?;
         replace(&folder.join(Manifest::FILE), &[&manifest])?;
-    } else if !Model::open(dir.model_file()).is_ok_and(|model| model.id() == pool.model) {
-        let partial = dir.model_file().with_extension("partial");
+    } else {
         let weights_bytes = MODEL_BYTES_PER_WIDTH_SQUARED * (pool.width as u64).pow(2);
         let limit_bytes = 2 * weights_bytes + MODEL_HEADER_BYTES_MAX;
-        let body = get(&model_url, Some(word))?.into_with_config();
-        io::copy(&mut body.limit(limit_bytes).reader(), &mut fs::File::create(&partial)?)?;
-        fs::rename(partial, dir.model_file())?;
+        download::stand_in(&model_url, word, pool.model, limit_bytes, &dir.model_file())?;
     }
     Ok(replace(&dir.pool_file(), &[pool.text.as_bytes()])?)
 }

@@ -6,7 +6,10 @@ use axum::{
     Router,
     body::Body,
     extract::{Request, State},
-    http::HeaderMap,
+    http::{
+        HeaderMap, StatusCode,
+        header::{CONTENT_RANGE, RANGE},
+    },
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -65,7 +68,7 @@ impl Files {
         encode(&(&self.keyring.pool().text, &self.manifest))
     }
 
-    /// The stand-in's weights, or else that stage's, from disk and in any range.
+    /// The stand-in's weights from any byte on, or else that stage's, from disk and in any range.
     pub(super) async fn stage(&self, stage: Stage, request: Request) -> Result<Response, Problem> {
         if let Some(language) = self.model.language() {
             let part = language.folder().zip(language.manifest().stages.get(stage.position()));
@@ -85,8 +88,22 @@ impl Files {
             let file = tokio::task::spawn_blocking(move || model.to_file()).await;
             file.map_err(Problem::unavailable)?.map(Bytes::from).map_err(Problem::unavailable)
         });
-        file.await.cloned().map(IntoResponse::into_response)
+        let (start, file) = (range_start(request.headers()), file.await?);
+        Ok(match start {
+            None | Some(0) => file.clone().into_response(),
+            Some(start) => {
+                // One that is past the end gets nothing more, and so goes on to check what it has.
+                let (start, length) = (start.min(file.len()), file.len());
+                let range = format!("bytes {start}-{}/{length}", length - 1);
+                (StatusCode::PARTIAL_CONTENT, [(CONTENT_RANGE, range)], file.slice(start..))
+                    .into_response()
+            }
+        })
     }
+}
+
+fn range_start(headers: &HeaderMap) -> Option<usize> {
+    headers.get(RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.strip_suffix('-')?.parse().ok()
 }
 
 /// Sees `read` through, beside few others. Each takes a thread, and keeps it on a disk that hangs even
