@@ -241,6 +241,17 @@ def test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk(tmp_path
             assert (said["status"], said.get("exact")) == ("checked", True), how
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")
+def test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway(tmp_path):
+    with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
+        asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
+        ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
+        answer = eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
+        pool.command("rotate", "gateway-0")
+        come_back(pool, "empty")
+        assert first_word(pool.gateways[0], answer)["status"] == "checked"
+
+
 def test_a_gateway_that_is_cut_off_from_the_ledger_is_current_only_of_a_whole_route(tmp_path):
     cheater = '[[cheater]]\nvolunteer = "s2-0"\nshare = 0.1\nstrength = 4\n'
     with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n' + cheater) as pool:

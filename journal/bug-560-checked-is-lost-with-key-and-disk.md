@@ -1,0 +1,12 @@
+# Bug 560: `checked` is lost if a gateway's key and disk are both replaced (open)
+
+**How it showed.** In `record.py --seed 603 --duration 200 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities`, at 9d2a8b1. After `rotate`, the runbook starts a gateway on a clean machine.
+Its earlier `checked` answers then read `unverified`. No taint was lost, and no label rose. Seed 601 showed the same where the disk was lost first, and the key replaced later: a copy is checked again at each look.
+
+**Cause.** Other nodes' copies of a passed check bear a MAC from the gateway's own key ([bug 214](bug-214-checked-is-lost-with-the-disk.md)), and the new key cannot check that.
+
+**Why it is open.** It could, if it were given the old key or a secret that outlasts it. But a key is replaced because a thief may have it, since a time that nobody knows. With it the thief can make the very copies that the gateway makes, for any answer.
+An auditor's signature would not help: it says that some hops passed, and only the gateway knows which answer those made, and that they were all of it. So whatever believes the true copies believes the thief's, and the clean gateway would call a wrong answer `checked`.
+That is worse than `unverified`. A user can still have such an answer [compared](../docs/using.md#compare-an-old-answer), and a gateway that keeps its disk keeps its checks.
+
+**Test.** `test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway` in `tests/test_gateway_disks.py` is expected to fail.
