@@ -241,6 +241,20 @@ def test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk(tmp_path
             assert (said["status"], said.get("exact")) == ("checked", True), how
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="bug 563: a disk and a pin that go back together look like a restart")
+def test_a_machine_that_goes_back_in_an_outage_takes_no_revoked_token(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        leaver, pin = pool.new_token("leaver"), next(tmp_path.rglob("gateway-0.pin"))
+        eventually(Path(pool.nodes[OWNER]["data_dir"], "roster").exists, "its roster is saved")
+        old_pin = pin.read_bytes()
+        copy_disk(pool)
+        pool.command("revoke", "token", leaver)
+        pool.kill(OWNER, PEER, *pool.named("verifier"))
+        pin.write_bytes(old_pin)
+        come_back(pool, "old")
+        assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")
 def test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway(tmp_path):
     with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:

@@ -31,7 +31,9 @@ def plants(h):
         alter(first(it))
         r["requests"] += [it | dict(id=len(r["requests"]) + at, began=began, ended=began, about=it["about"] | dict(route=name, integrity="audited")) for at in range(count)]
     def starve(r):
-        name = next(name for name in h.volunteers if name not in h.cheats_from)
+        """One of the busiest stage, since a quiet one is not judged."""
+        hops = Counter(name for it in h.finished if it["began"] > h.last_sent - 25 for name in it["named"])
+        name = max(set(h.volunteers) - set(h.cheats_from), key=lambda it: hops[it])
         r["requests"] = [it | {"about": it["about"] and it["about"] | {"route": it["about"]["route"].replace(name, "s9-9")}} for it in r["requests"]]
     def lose_disk(r, at): r["faults"].append(dict(do="empty", targets=GATEWAYS, began=at, applied=at, undoing=at, undone=at))
     def probe(r): r["probes"].append(dict(revocation=0, gateway=GATEWAYS[0], began=h.closing + 50, ended=h.closing + 50, code=200))

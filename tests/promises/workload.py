@@ -230,6 +230,7 @@ def draw_faults(rng, duration, per_stage, decks):
     machines = [lambda do=do, pick=pick: [f(do, pick(), .5, 3)] for do in ("past", "bare") for pick in (gateway, lambda: ["leader"])]
     machines += [lambda do=do: [f("kill", three(), 9, 12), f(do, gateway(), .5, 2, 3)] for do in ("past", "bare")]
     machines += [lambda do=do: apart_then_alone(do) for do in ("past", "bare")]
+    machines += [lambda: [f("kill", [peer, *VERIFIERS], 9, 11) if at else f("past", [peer], .5, 2, 1) for at, peer in enumerate(both())]]
     machines += [lambda: [f("rotate", gateway(), .5, 2, how="bare")], lambda: [f("rotate", gateway(), 3, 5, how="bare"), f("kill", three(), 8, 10, 4)]]
     deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines)[name]]
     faults, at, hand = [], 8, []
