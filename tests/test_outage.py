@@ -136,17 +136,17 @@ def test_hits_that_were_found_without_a_majority_outlive_the_disk_of_their_gatew
             pool.kill("gateway:1")
             pool.restart("gateway:1")
         # Nothing shows when a copy has been made. One is due ten times a second.
-        time.sleep(5)
+        time.sleep(0 if peer == "is down" else 5)
         pool.kill("gateway:0")
         shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
         pool.restart(*pool.named("verifier"), "gateway:0")
-        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 30)
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 3 if peer == "is down" else 30)
 
 
 def has_copied(pool, keeper):
     """Whether the disk of `keeper` has as many copies as the first gateway's has batches. Each has a piece at least."""
-    order, spool = (Path(pool.nodes[name]["data_dir"], file) for name, file in [(keeper, "spool-copies/0/order"), ("gateway:0", "spool")])
-    return order.exists() and len(order.read_bytes()) // 8 >= len(list(spool.iterdir()))
+    copies, spool = (Path(pool.nodes[name]["data_dir"], file) for name, file in [(keeper, "spool-copies/0"), ("gateway:0", "spool")])
+    return sum(it.is_file() for it in copies.glob("?" * 16)) >= len(list(spool.iterdir()))
 
 
 @pytest.mark.parametrize("model, keeper", [("stand-in", "auditor:0"), ("stand-in", "gateway:1"), ("tiny", "auditor:0")])
@@ -174,7 +174,7 @@ def test_hits_outlive_a_stop_of_every_node_if_one_other_disk_is_left(tmp_path, m
 
 @pytest.mark.parametrize("fault", ["hung", "damaged"])
 def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault):
-    """Either no disk took the hits, or the gateway's has only the last, after which the ledger would ignore the others."""
+    """Either no disk took the hits, or the gateway's has only the last, which so overtakes the others."""
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         pool.nodes["gateway:0"]["command"][:0] = ["env", "HEARTHMESH_LOG=info,hearthmesh_node::gateway::core::state=debug"]
         source = ailments.HUNG_SPOOL.replace("/spool/", "/spool")
@@ -183,9 +183,11 @@ def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault)
         eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
         [switch.touch() for switch in switches if fault == "hung"]
         found = lambda: len(set(re.findall(r"a hit is confirmed.*", pool.log("gateway:0").read_text())))
-        while found() < 2:
-            pool.infer(normal(1))
-            time.sleep(0.05)
+        # It serves only two requests, since a third hit would bring a verdict, which ends the count.
+        for served in 1, 2:
+            answer = eventually(lambda: CHEATER in (it := pool.gateways[0].answer())["route"].split(",") and it, "the cheater serves")
+            pool.gateways[0].call("POST", f"/v1/receipts/{answer['receipt']}/check")
+            eventually(lambda: found() == served, "its hop is a hit")
         pool.kill(CHEATER)
         time.sleep(5)
         pool.kill("gateway:0")
@@ -196,14 +198,12 @@ def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault)
             switches[-1].unlink()
         pool.restart(*pool.named("verifier"), "gateway:0")
         saved = lambda: (pool.gateways[0].call("GET", f"/v1/cases/{CHEATER}", pool.operator).json() or {}).get("hits")
-        # A burst of audits may have found enough for a verdict, which ends the count.
-        has_each = lambda: saved() == found() or found() >= 3 and pool.blamed() == {CHEATER}
-        eventually(lambda: has_each() and metric(pool, "batches_waiting") == 0, "the ledger has each")
+        eventually(lambda: saved() == found() and metric(pool, "batches_waiting") == 0, "the ledger has each")
         time.sleep(1)
-        assert has_each()
+        assert saved() == found() == 2
 
 
-def test_hits_whose_files_are_gone_are_taken_back_before_a_later_batch_is_saved(tmp_path):
+def test_hits_whose_files_are_gone_are_taken_back(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         spool = Path(pool.nodes["gateway:0"]["data_dir"], "spool")
         earn_a_verdict_without_a_majority(pool)
@@ -217,7 +217,47 @@ def test_hits_whose_files_are_gone_are_taken_back_before_a_later_batch_is_saved(
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug 304: only the gateway's own key opens its copies")
+@pytest.mark.parametrize("keeper", ["is away", "has only the later ones"])
+def test_hits_count_that_come_back_after_later_ones_are_saved(tmp_path, keeper):
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        pool.kill(*pool.named("verifier"))
+        eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
+        spool, copies = Path(pool.nodes["gateway:0"]["data_dir"], "spool"), Path(pool.nodes["gateway:1"]["data_dir"], "spool-copies/0")
+        for hits in range(1, 6):
+            earlier = [*spool.glob("*"), *copies.glob("*")]
+            answer = eventually(lambda: CHEATER in (it := pool.gateways[0].answer())["route"].split(",") and it, "the cheater serves")
+            pool.gateways[0].call("POST", f"/v1/receipts/{answer['receipt']}/check")
+            eventually(lambda: pool.gateways[0].status(answer) == "tainted" and set(spool.glob("*[0-9]")) - set(earlier), "its hop is a hit")
+            eventually(lambda: has_copied(pool, "auditor:0") and has_copied(pool, "gateway:1"), "the copies are on disk")
+        pool.kill(CHEATER, "gateway:0", "gateway:1", "auditor:0")
+        if keeper == "is away":
+            [file.unlink(missing_ok=True) for file in earlier if file.parent == spool]
+        else:
+            shutil.rmtree(spool)
+            [file.unlink(missing_ok=True) for file in earlier]
+            pool.start("gateway:1")
+        pool.restart(*pool.named("verifier"))
+        pool.start("gateway:0")
+        saved = lambda: pool.gateways[0].call("GET", f"/v1/cases/{CHEATER}", pool.operator).json().get("hits")
+        eventually(lambda: pool.get("/v1/status").get("majority") and saved() == 1, "the last hit is saved")
+        pool.start("auditor:0")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+
+
+def test_a_node_keeps_copies_beside_files_that_it_cannot_read(tmp_path):
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        pool.kill("auditor:0", "gateway:1")
+        Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/0", "0" * 16).mkdir(parents=True)
+        Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/1").write_text("no folder")
+        pool.restart("auditor:0")
+        earn_a_verdict_without_a_majority(pool)
+        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
+        pool.kill("gateway:0", "auditor:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        pool.restart(*pool.named("verifier"), "auditor:0", "gateway:0")
+        eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged")
+
+
 def test_hits_outlive_the_disk_and_the_key_of_their_gateway(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         earn_a_verdict_without_a_majority(pool)

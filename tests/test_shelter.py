@@ -4,7 +4,6 @@ import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import requests
 from attacks import dilution, far_inputs
@@ -80,12 +79,8 @@ def test_a_cheater_that_keeps_its_bad_hops_to_the_turns_of_one_conversation_is_f
 
 
 def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_checked(tmp_path):
-    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and it has no copy."""
+    """No verifier is up to take the hits, and the gateway's disk is lost with it. Only the auditor is left to tell, and its copies cannot be opened."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
-        pool.kill("auditor:0")
-        # It takes no copies while it cannot read those that it has.
-        Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/0/order").mkdir(parents=True)
-        pool.restart("auditor:0")
         stage, push = Llama(pool, 1), 0
         cheater, _ = join(pool, [(1, "fp32", lambda x, _: stage(x) + push), (2, "exact", None)])
         verifiers, answers = pool.named("verifier"), []
@@ -100,6 +95,8 @@ def test_a_cheater_whose_hits_go_down_with_their_gateway_has_every_later_hop_che
         push = 0
         pool.kill("gateway:0")
         [shutil.rmtree(it) for it in tmp_path.rglob("spool")]
+        [key] = tmp_path.rglob("gateway-0.key")
+        key.write_text("\n".join([*key.read_text().split()[:2], "0" * 64]))
         [pool.start(it) for it in [*verifiers, "gateway:0"]]
         profile = lambda: pool.gateways[0].get(f"/v1/cases/{cheater}", pool.operator)
         eventually(lambda: pool.get("/v1/status").get("auditing") and complete(pool, [5, 6, 7]), "it audits again", 60)

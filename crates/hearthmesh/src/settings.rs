@@ -137,7 +137,8 @@ impl TrustedArgs {
         first: impl FnOnce(SocketAddr) -> Result<T>,
     ) -> Result<(Trusted, T)> {
         let pool = self.public.load()?;
-        let [seed, secret] = read_secrets(&self.key).context("give --key this node's key file")?;
+        let [seed, secret, seat_secret] =
+            read_secrets(&self.key).context("give --key this node's key file")?;
         let identity = Identity::from_seed(seed);
         let peer = self.entry_of(&pool, role, &identity)?;
         let listen = self.listen.or_else(|| socket_for(&peer.address)).with_context(|| {
@@ -169,6 +170,7 @@ impl TrustedArgs {
             ),
             pool,
             secret: RoleSecret(secret),
+            seat_secret,
             identity,
             key_file: self.key.clone(),
             model,

@@ -2,12 +2,11 @@
 //!
 //! Invariants:
 //! - The state is a function of the batches applied, bit for bit, on any processor.
-//! - A batch counts once, and so does a hit, whatever batch brings it.
+//! - A batch counts once, whenever it comes, and so does a hit, whatever batch brings it.
+//! - A hit that overtakes an earlier batch is still counted among that batch's hops.
 //! - Only a hop's own hit is evidence against its volunteer. All else ends in quarantine at most.
 //! - Orders follow from a volunteer's record, and are given when a batch ends.
 //! - A volunteer has a record from its enrolment until it is flagged or forgotten.
-
-use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_protocol::{
     Attachment, Audit, Batch, BatchId, Cause, Enrolment, Finding, Hops, Identity, Name, Outcome,
@@ -17,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Budget, Enrolled, Evidence, Membership, Sign, VerdictKind,
+    applied::Applied,
     clock::Clock,
     hits::{Hit, Run},
     places::{self, TURN_HOPS},
@@ -25,8 +25,6 @@ use crate::{
     watch,
 };
 
-/// Starts of each gateway whose last batch is remembered.
-const INCARNATIONS_KEPT: usize = 256;
 const DAY_MS: u64 = 24 * 3_600_000;
 /// A hit holds part of a user's conversation, so one that leads to no verdict is not kept for ever.
 const HITS_KEPT_MS: u64 = 30 * DAY_MS;
@@ -36,9 +34,7 @@ const HITS_KEPT_MS: u64 = 30 * DAY_MS;
 pub struct Judge {
     pub(crate) budget: Budget,
     membership: Membership,
-    /// For each gateway, the last batch of each incarnation, the most recently heard first. With it is
-    /// the judge's time at that incarnation's first.
-    applied: BTreeMap<u16, VecDeque<(BatchId, u64)>>,
+    applied: Applied,
     clock: Clock,
     pub(crate) records: Records,
     /// By all volunteers together: the clock for turns in `exact`.
@@ -93,7 +89,7 @@ impl Judge {
         }
         let day = self.clock.now_ms / DAY_MS;
         self.clock.advance(batch);
-        let heard_ms = self.note_applied(batch.id);
+        let heard_ms = self.note_applied(batch);
         if self.clock.now_ms / DAY_MS > day {
             self.records.forget_hits_before(self.clock.date_ms.saturating_sub(HITS_KEPT_MS));
         }
@@ -114,7 +110,8 @@ impl Judge {
                 Report::Shown(..)
                 | Report::Withheld(_)
                 | Report::AnswerUpdates(..)
-                | Report::Edition(_) => {}
+                | Report::Edition(_)
+                | Report::Follows(..) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
                 Report::Audit(audit) => self.weigh(audit, heard_ms, &mut verdicts),
@@ -173,19 +170,23 @@ impl Judge {
         self.tally
     }
 
-    /// Whether it has taken this batch, or a later one of the same incarnation.
+    /// Whether it has taken this batch, or knows it for given up.
     pub fn has_applied(&self, id: BatchId) -> bool {
-        let mut lasts = self.applied.get(&id.gateway).into_iter().flatten();
-        lasts.any(|(last, _)| last.incarnation == id.incarnation && id.sequence <= last.sequence)
+        self.applied.has(id)
     }
 
     /// Gives the time of its incarnation's first batch.
-    fn note_applied(&mut self, id: BatchId) -> u64 {
-        let lasts = self.applied.entry(id.gateway).or_default();
-        let known = lasts.iter().position(|(last, _)| last.incarnation == id.incarnation);
-        let heard_ms = known.and_then(|at| lasts.remove(at)).map_or(self.clock.now_ms, |it| it.1);
-        lasts.push_front((id, heard_ms));
-        lasts.truncate(INCARNATIONS_KEPT);
+    fn note_applied(&mut self, batch: &Batch) -> u64 {
+        let follows = batch.reports.iter().find_map(|report| match report {
+            Report::Follows(sequence, begun) => Some((*sequence, begun)),
+            _ => None,
+        });
+        let (heard_ms, is_early) =
+            self.applied.add(batch.id, follows.map_or(0, |it| it.0), self.clock.now_ms);
+        // They count again if those batches come, which only makes a run longer.
+        for (id, begun) in follows.filter(|_| is_early).into_iter().flat_map(|it| it.1) {
+            self.count(*id, Hops { begun: *begun, ended: 0 });
+        }
         heard_ms
     }
 

@@ -8,6 +8,7 @@
 //! `watch`, leads to `quarantine` in the class `exact`, where any change at all is a hit.
 //! `docs/statistics.md` has the hypotheses and the proofs.
 
+mod applied;
 mod budget;
 mod clock;
 mod coverage;

@@ -2,7 +2,8 @@
 //!
 //! Invariant: whatever blames, publishes a stop, admits or revokes reaches the judge only with the signature of a key
 //! that the pool file in the ledger lists for that, and no gateway holds such a key. A verifier
-//! checks its own revocations, which may be of an issuer since replaced.
+//! checks its own revocations, which may be of an issuer since replaced, and a silence may be signed by
+//! an auditor since replaced.
 
 use hearthmesh_protocol::{
     Attestation, Audit, Batch, BatchId, Finding, Notice, Outcome, Peer, Pool, PublicKey, Report,
@@ -63,12 +64,16 @@ fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
     signers.take(needed).count() == needed
 }
 
-/// A present auditor's signature on a finding that bears on a stop, against that very member's key.
+/// An auditor's signature on a finding that bears on a stop, against that very member's key.
+/// Nobody can sign again for a silence, so a replaced key will do for one. That gives no thief anything: an honest
+/// gateway got the signature while the key was listed, and a stolen one can have a true one for the asking.
 fn witness(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> Option<Attestation> {
     let signed = *audit.findings.witnessed.iter().find(|it| it.stage == hop.stage)?;
     let member = roster.members.get(audit.route.get(hop.stage.position())?)?;
+    let is_listed = Peer::index_in(&pool.auditors, signed.auditor).is_some();
+    let was_listed = roster.register.auditors_ever.contains(&signed.auditor);
     let is_good = audit.findings.bears_on_stop(hop, audit.exact.contains(hop.stage))
-        && Peer::index_in(&pool.auditors, signed.auditor).is_some()
+        && (is_listed || hop.outcome == Outcome::Unseen && was_listed)
         && signed.covers(hop, audit.request, member.key);
     is_good.then_some(signed)
 }

@@ -313,8 +313,8 @@ pub enum ToVerifier {
     /// none if it still has this version.
     Register(u64),
     /// For the leader, before batches are sent again. Gives an `Option<u64>`: the roster's version, if
-    /// this one is saved.
-    HasSaved(BatchId),
+    /// all of these are saved.
+    HasSaved(Vec<BatchId>),
     /// For the leader, before hits are sent again: the gateway's pool file. Gives an `Option<String>`: its
     /// own, if that is later.
     Pool(String),

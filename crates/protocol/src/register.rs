@@ -1,7 +1,7 @@
 //! Whose keys, invitations and tokens are good now. The ledger keeps it, as part of the roster. It
 //! shows no case, so auditors and the relay follow it too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub struct Register {
     pub version: u64,
     /// The latest edition of the pool file.
     pub pool: Option<SignedPool>,
+    /// Those of every edition so far.
+    pub auditors_ever: BTreeSet<PublicKey>,
     /// The invitations that were used, by serial.
     pub bound: BTreeMap<u64, Binding>,
     /// What the operator has withdrawn, with the signature that it takes to say so again.

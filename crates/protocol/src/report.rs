@@ -18,8 +18,7 @@ pub struct BatchId {
     pub gateway: u16,
     /// Random for each start of the gateway, so that an old or empty disk repeats no name.
     pub incarnation: u64,
-    /// From 1. A batch is sent only behind all before it that are neither saved nor given up, so one
-    /// that is not above the last applied is to be ignored.
+    /// From 1. All before it are saved or given up, unless it [says otherwise](Report::Follows).
     pub sequence: u64,
 }
 
@@ -69,11 +68,14 @@ pub enum Report {
     /// Something happened to these answers after their receipts' ids were made. Those with serials
     /// below the number are past the retention window.
     AnswerUpdates(Vec<AnswerUpdate>, u64),
-    /// This edition of the pool file lists all who signed the hits of the batch. It is added at each sending.
+    /// This edition of the pool file lists all who signed the hits and silences of the batch. It is added at each sending.
     Edition(u64),
     /// An outage may have erased a hit: the gateway went before it was saved, or the hop was not shown
     /// and its attempt had become unverified meanwhile.
     Erased(VolunteerId),
+    /// When the batch was made, those up to this number still waited, so they count even if they come later.
+    /// They tell of so many hops begun by each volunteer that has a hit in it.
+    Follows(u64, BTreeMap<VolunteerId, u64>),
 }
 
 /// Counts of one volunteer's hops.
@@ -191,7 +193,7 @@ impl Report {
             Self::Audit(Audit { findings, .. }) => {
                 findings.taints() || !findings.unopened.is_empty()
             }
-            Self::Begun(_) => false,
+            Self::Begun(_) | Self::Follows(..) => false,
             _ => true,
         }
     }

@@ -167,7 +167,11 @@ impl Roster {
             Change::Flag(flag) => self.flags.push(flag),
             Change::Bind(it) => drop(self.amend_register().bound.insert(it.terms.serial, it)),
             Change::Revoke(serial, by) => drop(self.amend_register().revoked.insert(serial, by)),
-            Change::Pool(pool) => self.amend_register().pool = Some(pool),
+            Change::Pool(pool) => {
+                let register = self.amend_register();
+                register.auditors_ever.extend(pool.auditors.iter().map(|it| it.key));
+                register.pool = Some(pool);
+            }
         }
     }
 

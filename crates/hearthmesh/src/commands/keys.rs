@@ -42,7 +42,7 @@ pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
         ("issuer", _) => (Some(pool.issuer), dir.issuer_file()),
         ("relay", _) => (pool.relay.as_ref().map(|it| it.key), dir.relay_key_file()),
         (_, Some((role, seat))) => {
-            secrets.push(role.secret(&root).0);
+            secrets.extend(role.secrets(&root, seat));
             (role.peers(&pool).get(seat).map(|it| it.key), dir.key_file(role, seat))
         }
         _ => (None, PathBuf::new()),

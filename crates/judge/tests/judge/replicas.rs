@@ -1,8 +1,11 @@
 //! What the ledger relies on: observations count once, and a snapshot changes nothing.
 
+use std::collections::BTreeSet;
+
 use hearthmesh_judge::Judge;
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Cause, Report, decode, encode};
+use hearthmesh_protocol::{Batch, BatchId, Cause, Hops, Report, decode, encode};
+use rand::seq::IndexedRandom;
 
 use crate::bench::{Bench, SECRET, THIRD};
 
@@ -18,6 +21,56 @@ fn a_batch_that_is_sent_again_counts_once() {
         bench.judge.apply(batch);
     }
     assert!(bench.judge == before && before.tally().clean_hops == 2);
+}
+
+/// Another start's batches, each with some hops of `THIRD` and a hit, as a spool that could save none has them.
+fn waiting(bench: &mut Bench, sequences: &[u64], begun: u64) -> Vec<Batch> {
+    let mut batches = Vec::<Batch>::new();
+    for sequence in sequences {
+        let hit = bench.hit();
+        let mut reports = vec![
+            Report::Begun([(THIRD, Hops { begun, ended: 0 })].into()),
+            Report::Audit(bench.audit(THIRD, Cause::Drawn, vec![hit])),
+        ];
+        let before = [(THIRD, begun * batches.len() as u64)].into();
+        reports.extend(batches.last().map(|it| Report::Follows(it.id.sequence, before)));
+        let id = BatchId { incarnation: 2, sequence: *sequence, ..bench.batch.id };
+        batches.push(Batch { id, reports, ..bench.batch.clone() });
+    }
+    batches
+}
+
+#[test]
+fn batches_count_once_each_in_any_order_and_however_often_they_come() {
+    let mut bench = Bench::new(Class::Bf16);
+    // So many hops that no verdict ends the count.
+    let batches = waiting(&mut bench, &[2, 3, 4, 9, 10, 20, 21, 40], 1 << 48);
+    for _ in 0..300 {
+        let (mut judge, mut given) = (bench.judge.clone(), BTreeSet::new());
+        while given.len() < batches.len() {
+            let batch = batches.choose(&mut bench.rng).unwrap();
+            assert_eq!(judge.has_applied(batch.id), !given.insert(batch.id));
+            assert_eq!(judge.apply(batch), []);
+            assert_eq!(judge.tally().hits, given.len() as u64);
+        }
+    }
+}
+
+#[test]
+fn hits_that_overtake_other_batches_are_counted_among_those_batches_hops() {
+    let mut bench = Bench::new(Class::Bf16);
+    let mut batches = waiting(&mut bench, &[1, 2, 3, 4, 5, 6], 1 << 48);
+    // Nearly all hops are in the first, which never comes.
+    for batch in &mut batches[1..] {
+        batch.reports[0] = Report::Begun([(THIRD, Hops { begun: 1, ended: 1 })].into());
+    }
+    let is_flagged = |batches: &[Batch]| {
+        let mut judge = bench.judge.clone();
+        batches.iter().any(|it| !judge.apply(it).is_empty())
+    };
+    assert!(!is_flagged(&batches[1..]));
+    batches.iter_mut().for_each(|it| it.reports.truncate(2));
+    assert!(is_flagged(&batches[1..]), "without those hops they would convict");
 }
 
 #[test]

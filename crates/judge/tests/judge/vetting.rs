@@ -196,8 +196,7 @@ fn a_withholders_stop_is_published_once_in_each_term_and_only_on_an_auditors_wor
 
 /// Bug 392. Unlike a hit, silence leaves nothing that another auditor could sign again.
 #[test]
-#[should_panic(expected = "the stop is not published")]
-fn known_issue_a_silence_whose_auditor_was_replaced_while_it_waited_publishes_no_stop() {
+fn a_silence_whose_auditor_was_replaced_while_it_waited_still_publishes_its_stop() {
     let mut bench = founded(|_| {});
     let audit = silence(&mut bench, THIRD);
     bench.submit(vec![pool(ROOT, |it| {

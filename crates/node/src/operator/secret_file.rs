@@ -16,7 +16,7 @@ pub fn read_secret(path: &Path) -> Result<[u8; 32]> {
     read_secrets(path).map(|[first]| first)
 }
 
-/// The first so many. A trusted node's file has its own key, and then its role's secret.
+/// The first so many. A trusted node's file has its own key, its role's secret and its seat's.
 pub fn read_secrets<const N: usize>(path: &Path) -> Result<[[u8; 32]; N]> {
     let shown = path.display();
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;

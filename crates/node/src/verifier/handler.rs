@@ -106,9 +106,9 @@ impl LinkHandler {
             (Ok(ToVerifier::Lacks(attachments)), _) => {
                 reply.send(told(self.leading().and(self.ledger.lacks(&attachments).ok())));
             }
-            (Ok(ToVerifier::HasSaved(batch)), _) => {
+            (Ok(ToVerifier::HasSaved(batches)), _) => {
                 let version = self.ledger.peek(|StateMachine { judge, .. }, _| {
-                    judge.has_applied(batch).then(|| judge.roster().version)
+                    batches.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
                 });
                 reply.send(told(self.leading().and(version.ok())));
             }

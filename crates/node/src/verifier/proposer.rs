@@ -78,7 +78,7 @@ impl Proposer {
             let reports = notices.into_iter().map(Report::Notice).collect();
             batches.insert(0, Batch { id, time_ms, entropy: rand::random(), reports });
         }
-        let last = batches.last().map(|it| it.id);
+        let ids = Vec::from_iter(batches.iter().map(|it| it.id));
         let common = self.peers.common_version(self.seat).unwrap_or_default();
         let version = ledger.peek(|state, _| state.version)?.max(common);
         let named =
@@ -88,7 +88,7 @@ impl Proposer {
             bytes: encode(&(version, &batches)),
         };
         let outcome = |StateMachine { judge, .. }: &StateMachine| {
-            last.is_none_or(|id| judge.has_applied(id)).then(|| judge.roster().version)
+            ids.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
         };
         ledger.propose(command, outcome).await
     }

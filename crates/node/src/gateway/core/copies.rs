@@ -1,9 +1,10 @@
 //! Copies of the spool at the auditors and the other gateways, so that hits outlive a disk that is lost in an outage.
 //!
 //! Invariants:
-//! - A keeper holds a beginning of the owner's spool, so no hit comes back without the counts before it.
+//! - Each batch comes back by itself, from whichever keeper has it, at whatever time.
 //! - An owner changes nothing at a keeper before it has taken back what its earlier starts left there.
 //! - A copy is encrypted and bears its owner's MAC, so no keeper can read it or put words in its mouth.
+//!   The keys for that belong to the owner's seat, and so outlast its node key.
 //! - Copies go in small calls, one at a time, since they share a link with audits and pings.
 
 use std::{
@@ -21,10 +22,7 @@ use hearthmesh_protocol::{
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{client::Client, spool::Spool, state::Core};
 use crate::spool_copies::{BYTES_MAX, Errand, PIECES_MAX, PieceId, Pieces, ids_of, with_id};
@@ -33,6 +31,8 @@ use crate::spool_copies::{BYTES_MAX, Errand, PIECES_MAX, PieceId, Pieces, ids_of
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A keeper may have lost what it held.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// One that holds nothing may have found some on its disk.
+const CHECK_EMPTY_EVERY: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Of one piece, and of those in one call.
 const CALL_BYTES: usize = 32 << 10;
@@ -43,7 +43,7 @@ type Keeper<'a> = (&'a Client, fn(Bytes) -> Bytes);
 pub(super) struct Copies {
     core: Arc<Core>,
     spool: Arc<Spool>,
-    /// Each batch is sealed once for all keepers. A piece's first byte says whether it is the last.
+    /// Each batch is sealed once for all keepers.
     sealed: Mutex<BTreeMap<BatchId, Pieces>>,
     mac_key: [u8; 32],
     cipher_key: [u8; 32],
@@ -52,15 +52,15 @@ pub(super) struct Copies {
 impl Copies {
     pub(super) fn new(core: Arc<Core>, spool: Arc<Spool>) -> Self {
         let [mac_key, cipher_key] = ["hearthmesh spool copies", "hearthmesh spool cipher"]
-            .map(|purpose| blake3::derive_key(purpose, &core.node.identity.seed()));
+            .map(|purpose| blake3::derive_key(purpose, &core.node.seat_secret));
         Self { core, spool, sealed: Mutex::default(), mac_key, cipher_key }
     }
 
-    /// Keeps the copies for ever. Each keeper holds a receiver of `unheard` until its own are taken back.
+    /// Keeps the copies for ever.
     pub(super) fn keep<'a>(
         &'a self,
-        (auditors, gateways): (&'a [Client], &'a [Client]),
-        unheard: &watch::Sender<()>,
+        auditors: &'a [Client],
+        gateways: &'a [Client],
     ) -> impl Future<Output = Vec<()>> + use<'a> {
         let mut keepers: Vec<Keeper<'a>> = Vec::new();
         for auditor in auditors {
@@ -69,20 +69,22 @@ impl Copies {
         for (_, gateway) in (0..).zip(gateways).filter(|(index, _)| *index != self.core.index) {
             keepers.push((gateway, |it| encode(&ToGateway::Copies(it))));
         }
-        join_all(Vec::from_iter(
-            keepers.into_iter().map(|it| self.keep_at(it, unheard.subscribe())),
-        ))
+        join_all(Vec::from_iter(keepers.into_iter().map(|it| self.keep_at(it))))
     }
 
-    async fn keep_at(&self, keeper: Keeper<'_>, unheard: watch::Receiver<()>) {
+    async fn keep_at(&self, keeper: Keeper<'_>) {
         let mut fetched = HashMap::new();
-        let mut held = loop {
-            match self.take_back(keeper, &mut fetched).await {
-                Some(held) => break held,
-                None => sleep(ASK_AGAIN_AFTER).await,
+        loop {
+            if let Some(held) = self.take_back(keeper, &mut fetched).await {
+                fetched = HashMap::new();
+                self.copy_to(keeper, held).await;
             }
-        };
-        drop((unheard, fetched));
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// Makes what `keeper` has `held` follow the spool, until it has found more on its disk.
+    async fn copy_to(&self, keeper: Keeper<'_>, mut held: Vec<PieceId>) {
         // When it last said what it holds. A call that fails may yet arrive.
         let (mut told, mut hits) = (Some(Instant::now()), self.spool.hits.subscribe());
         loop {
@@ -94,11 +96,13 @@ impl Copies {
                 bytes += piece.len();
                 bytes <= CALL_BYTES
             });
-            let is_known = told.is_some_and(|at| held.is_empty() || at.elapsed() < CHECK_EVERY);
-            if ids != held || !is_known {
-                let count = ask(keeper, &Errand::Hold(ids.clone(), new.collect())).await;
+            let check_after = if held.is_empty() { CHECK_EMPTY_EVERY } else { CHECK_EVERY };
+            if ids != held || told.is_none_or(|at| at.elapsed() >= check_after) {
+                let count: Option<Option<usize>> =
+                    ask(keeper, &Errand::Hold(ids.clone(), new.collect())).await;
                 told = count.map(|_| Instant::now());
                 if let Some(count) = count {
+                    let Some(count) = count else { return };
                     held = ids.into_iter().take(count).collect();
                     if held.len() > had && bytes > CALL_BYTES {
                         continue;
@@ -142,33 +146,47 @@ impl Copies {
         fetched.extend(self.batches().concat());
         let wanted = HashSet::<&PieceId>::from_iter(&listed);
         fetched.retain(|id, _| wanted.contains(id));
-        let mut sealed = Vec::new();
+        let mut batches = HashMap::<_, BTreeMap<_, _>>::new();
         for id in &listed {
             if !fetched.contains_key(id) {
                 let piece: Bytes = ask(keeper, &Errand::Give(*id)).await?;
                 fetched.insert(*id, Some(piece).filter(|it| it.len() <= CALL_BYTES)?);
             }
-            let (is_last, part) = fetched[id].split_first()?;
-            sealed.extend_from_slice(part);
-            if *is_last != 0 {
-                // One that fails is from before this gateway's key was replaced, or is forged.
-                let copy = self.unseal(std::mem::take(&mut sealed));
-                let Some(()) = copy.and_then(|it| self.spool.take_back(&it)) else { break };
-                self.core.write_due.notify_one();
-                self.core.batch_due.notify_one();
+            let Some((name, rest)) = fetched[id].split_first_chunk::<8>() else { continue };
+            let Some((place, part)) = rest.split_first_chunk::<4>() else { continue };
+            let (at, count) = place.split_at(2);
+            let parts = batches.entry(*name).or_default();
+            parts.insert(at.to_vec(), fetched[id].slice_ref(part));
+            if count == (parts.len() as u16).to_be_bytes() {
+                let sealed = Vec::from_iter(std::mem::take(parts).into_values()).concat();
+                self.open(sealed);
             }
         }
         Some(listed)
     }
 
+    /// Puts a copy in the spool, unless it is forged.
+    fn open(&self, sealed: Vec<u8>) {
+        let (core, copy) = (&self.core, self.unseal(sealed));
+        if copy.and_then(|it| self.spool.take_back(&it, core.index, &core.node.pool)).is_some() {
+            core.write_due.notify_one();
+            core.batch_due.notify_one();
+        } else {
+            tracing::warn!("a copy of the spool is forged, and is left out");
+        }
+    }
+
+    /// Each piece begins with a name for its batch, its place in that, and how many there are.
     fn seal(&self, mut copy: Vec<u8>) -> Pieces {
         let mac = *blake3::keyed_hash(&self.mac_key, &copy).as_bytes();
         self.toggle_cipher(&mac, &mut copy);
         copy.extend(mac);
-        let parts = copy.chunks(CALL_BYTES - 1);
-        let last = parts.len() - 1;
-        let piece = |(at, part)| with_id([&[u8::from(at == last)][..], part].concat().into());
-        parts.enumerate().map(piece).collect()
+        let parts = copy.chunks(CALL_BYTES - 12);
+        let count = (parts.len() as u16).to_be_bytes();
+        let piece = |(at, part): (u16, _)| {
+            with_id([&mac[..8], &at.to_be_bytes(), &count, part].concat().into())
+        };
+        (0..).zip(parts).map(piece).collect()
     }
 
     fn unseal(&self, mut sealed: Vec<u8>) -> Option<Vec<u8>> {
@@ -188,9 +206,10 @@ impl Copies {
 
 /// A keeper drops all behind a piece that it lacks, and this start's batches may be ahead of an earlier one's.
 fn held_first(mut batches: Vec<Pieces>, held: &HashSet<&PieceId>) -> Pieces {
-    let lacks = |piece: Option<&(PieceId, Bytes)>| piece.is_some_and(|it| !held.contains(&it.0));
-    batches.sort_by_key(|it| (lacks(it.last()), lacks(it.first())));
-    batches.concat()
+    batches.sort_by_key(|it| it.iter().all(|it| !held.contains(&it.0)));
+    let mut pieces = batches.concat();
+    pieces.sort_by_key(|it| !held.contains(&it.0));
+    pieces
 }
 
 async fn ask<T: DeserializeOwned>((keeper, carry): Keeper<'_>, errand: &Errand) -> Option<T> {

@@ -46,10 +46,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// While the disk is slow or fails, findings still reach the spool this often, to be copied from there.
 const GATHER_EVERY: Duration = Duration::from_millis(10);
-/// For copies of damaged batches, which the ledger would ignore after later ones.
-const COPIES_WAIT_MAX: Duration = Duration::from_secs(5);
-/// The same for batches whose files are gone. Nothing shows that, so it is paid whenever any are left.
-const MISSING_WAIT_MAX: Duration = Duration::from_secs(2);
 const ROSTER_FILE: &str = "roster";
 
 pub(in crate::gateway) struct Ledger {
@@ -66,8 +62,6 @@ pub(in crate::gateway) struct Ledger {
     is_believed: AtomicBool,
     is_stuck: AtomicBool,
     pub(super) spool: Arc<Spool>,
-    /// Has a receiver for each keeper whose copies of the spool have yet to be taken back.
-    pub(super) unheard: watch::Sender<()>,
     is_disk_failing: AtomicBool,
 }
 
@@ -91,7 +85,6 @@ impl Ledger {
             is_believed: false.into(),
             is_stuck,
             spool,
-            unheard: watch::Sender::new(()),
             is_disk_failing,
         })
     }
@@ -304,12 +297,6 @@ impl Ledger {
 
     /// Hands batches to the ledger in order, whatever the disk is doing.
     async fn save_batches(&self) {
-        if self.spool.was_damaged {
-            self.heard().await;
-            _ = timeout(COPIES_WAIT_MAX, self.unheard.closed()).await;
-        } else if self.spool.len() > 0 {
-            _ = timeout(MISSING_WAIT_MAX, self.unheard.closed()).await;
-        }
         let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
         loop {
             self.gather();
@@ -364,15 +351,16 @@ impl Ledger {
 
     /// Gives the roster's version once `call` is saved. If only its reply was lost, it does not go again:
     /// a link that is too slow for it would be so every time.
-    async fn send(&self, Call { message, attachments, repeats, has_hits }: Call) -> Option<u64> {
-        if let Some(last) = repeats
+    async fn send(&self, Call { message, attachments, repeats, has_edition }: Call) -> Option<u64> {
+        let is_repeat = repeats.is_some();
+        if let Some(ids) = repeats
             && let saved @ Some(_) =
-                self.leader.call(encode(&ToVerifier::HasSaved(last)), SUBMIT_TIMEOUT).await?
+                self.leader.call(encode(&ToVerifier::HasSaved(ids)), SUBMIT_TIMEOUT).await?
         {
             return saved;
         }
         // The ledger takes hits only from a gateway that has the same pool file.
-        if repeats.is_some() && has_hits {
+        if is_repeat && has_edition {
             let keyring = &self.core.node.keyring;
             let own = encode(&ToVerifier::Pool(keyring.pool().text.clone()));
             let later: Option<String> = self.leader.upload(own, SUBMIT_TIMEOUT).await?;

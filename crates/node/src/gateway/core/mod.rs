@@ -110,7 +110,7 @@ impl Gateway {
         self.endpoint.serve(Arc::new(handler));
         tokio::spawn(async move {
             let auditors = &this.lone_keepers[..core.node.pool.auditors.len()];
-            let copying = copies.keep((auditors, &this.gateways), &ledger.unheard);
+            let copying = copies.keep(auditors, &this.gateways);
             tokio::join!(
                 ledger.keep(),
                 copying,

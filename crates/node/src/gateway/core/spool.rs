@@ -4,19 +4,20 @@
 //! - A batch that could lead to a verdict goes to disk at once, whatever the network is doing, and is
 //!   sent again after a restart. Nothing that the ledger's client calls waits for the disk.
 //! - No count of attempts is lost while a later hit is kept, and none is told twice.
+//! - A batch names the last before it that must not be lost, so the ledger takes them in any order.
 //! - A batch is cut into parts that a slow link carries in time. Each is a batch to the ledger.
-//! - A batch with a hit says which pool file its signers were looked up in, and is saved under no other.
+//! - A batch with a hit or a silence says which pool file its signers were looked up in, and is saved under no other.
 //! - The spool is bounded. Batches of clean findings are given up first: they only teach baselines.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, HashSet, VecDeque},
     fs, io,
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Attestation, Audit, Batch, BatchId, Findings, Outcome, Pool, Report, decode, encode,
+    Attestation, Audit, Batch, BatchId, Finding, Findings, Outcome, Pool, Report, decode, encode,
     message::ToVerifier,
 };
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ const CLEAN_MAX: usize = 32;
 /// No part and no call holds more, unless a single report does. One batch to a call, a backlog would cost
 /// two wide-area round trips for each; much more, and a call would hold up the lease on a slow link.
 const CALL_BYTES: usize = 64 << 10;
+/// Above any single report or attachment.
+const PART_BYTES_MAX: usize = 8 << 20;
 /// A few hits for each cheater wait here, and one in a long session takes many megabytes. Past this
 /// the newest are given up.
 const BYTES_MAX: usize = 2 << 30;
@@ -43,8 +46,6 @@ pub(super) struct Spool {
     disk: Mutex<()>,
     /// Changes whenever a hit is added.
     pub(super) hits: watch::Sender<()>,
-    /// Whether a batch that an earlier start left was unreadable.
-    pub(super) was_damaged: bool,
 }
 
 #[derive(Default)]
@@ -67,9 +68,9 @@ pub(super) struct Call {
     pub(super) message: Bytes,
     /// What they name, and the ledger must be given first.
     pub(super) attachments: Vec<Attached>,
-    /// The last of them, if they have been sent before.
-    pub(super) repeats: Option<BatchId>,
-    pub(super) has_hits: bool,
+    /// Their names, if they have been sent before.
+    pub(super) repeats: Option<Vec<BatchId>>,
+    pub(super) has_edition: bool,
 }
 
 struct Waiting {
@@ -92,18 +93,17 @@ impl Spool {
         let number = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
         let mut files: Vec<(u64, _)> = paths.filter(|it| it.is_file()).filter_map(number).collect();
         files.sort();
-        let (mut queue, mut was_damaged) = (Queue::default(), false);
+        let mut queue = Queue::default();
         for (number, path) in files {
             let Some((batch, attachments)) = read_checked::<(Batch, _)>(&path) else {
                 tracing::warn!(path = %path.display(), "dropping a damaged batch");
                 queue.stale.push(path);
-                was_damaged = true;
                 continue;
             };
             queue.take_back(batch, attachments, Some((number, path)));
         }
         let (adding, disk, hits) = Default::default();
-        Self { dir, queue: Mutex::new(queue), adding, disk, hits, was_damaged }
+        Self { dir, queue: Mutex::new(queue), adding, disk, hits }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -130,9 +130,10 @@ impl Spool {
             .map(|it| encode(&(&it.batch, &it.attachments)))
     }
 
-    /// Adds a [`copy`](Self::copy) that an earlier start made.
-    pub(super) fn take_back(&self, copy: &[u8]) -> Option<()> {
-        let (batch, attachments) = decode(copy).ok()?;
+    /// Adds a [`copy`](Self::copy) that an earlier start of this `gateway` made.
+    pub(super) fn take_back(&self, copy: &[u8], gateway: u16, pool: &Pool) -> Option<()> {
+        let (batch, attachments): (Batch, Vec<_>) = decode(copy).ok()?;
+        (batch.id.gateway == gateway && can_be_saved(&batch, &attachments, pool)).then_some(())?;
         self.queue.lock().take_back(batch, attachments, None);
         Some(())
     }
@@ -150,26 +151,31 @@ impl Spool {
     /// [`unsigned_hit`](Self::unsigned_hit) in the pool file of this `edition`.
     pub(super) fn next_call(&self, edition: u64) -> Option<Call> {
         let Queue { waiting, sent, .. } = &mut *self.queue.lock();
-        let repeats = sent.checked_sub(1).map(|last| waiting[last].batch.id);
+        let repeats = (*sent > 0).then(|| waiting.range(..*sent).map(|it| it.batch.id).collect());
         if repeats.is_none() {
             let mut bytes = waiting.front()?.bytes;
             let others = waiting.iter().skip(1).take_while(|it| {
                 bytes += it.bytes;
-                // Only then does the last one's being saved show that all are.
+                // A hit of one start may have to be signed again, which should not hold up another's.
                 bytes <= CALL_BYTES && it.batch.id.incarnation == waiting[0].batch.id.incarnation
             });
             *sent = 1 + others.count();
         }
         let mut batches = Vec::from_iter(waiting.range(..*sent).map(|it| it.batch.clone()));
-        let mut has_hits = false;
+        let mut has_edition = false;
         for batch in &mut batches {
-            if batch.row_proofs_mut().next().is_some() {
+            if batch.row_proofs_mut().next().is_some() || batch.reports.iter().any(has_silence) {
                 batch.reports.push(Report::Edition(edition));
-                has_hits = true;
+                has_edition = true;
             }
         }
         let attachments = waiting.range(..*sent).flat_map(|it| it.attachments.clone()).collect();
-        Some(Call { message: encode(&ToVerifier::Submit(batches)), attachments, repeats, has_hits })
+        Some(Call {
+            message: encode(&ToVerifier::Submit(batches)),
+            attachments,
+            repeats,
+            has_edition,
+        })
     }
 
     /// The first hit of that call that has too few good signatures in `pool`.
@@ -245,6 +251,7 @@ impl Queue {
         for mut part in cut(batch) {
             self.sequence += 1;
             part.batch.id.sequence = self.sequence;
+            part.batch.reports.extend(self.precedes(&part.batch));
             self.push(part);
         }
         if is_urgent {
@@ -253,6 +260,26 @@ impl Queue {
         let unsent = self.waiting.iter().enumerate().skip(self.sent).rev();
         let clean = unsent.filter(|(_, it)| !it.urgent && !it.has_counts()).map(|(at, _)| at);
         Vec::from_iter(clean.skip(CLEAN_MAX)).into_iter().for_each(|at| drop(self.remove(at)));
+    }
+
+    /// What the ledger has to know if the `new` batch should overtake those that wait.
+    fn precedes(&self, new: &Batch) -> Option<Report> {
+        let kept = self.waiting.iter().filter(|it| it.urgent || it.has_counts());
+        let kept = kept.map(|it| &it.batch).filter(|it| it.id.incarnation == new.id.incarnation);
+        let mut begun = BTreeMap::new();
+        for report in &new.reports {
+            let Report::Audit(Audit { route, findings, .. }) = report else { continue };
+            begun.extend(
+                findings.hits().iter().filter_map(|it| Some((*route.get(it.position())?, 0))),
+            );
+        }
+        let mut last = None;
+        for batch in kept {
+            last = last.max(Some(batch.id.sequence));
+            let Some(Report::Begun(counts)) = batch.reports.first() else { continue };
+            begun.iter_mut().for_each(|(id, sum)| *sum += counts.get(id).map_or(0, |it| it.begun));
+        }
+        Some(Report::Follows(last?, begun))
     }
 
     /// Takes them out of the batches that may yet be given up.
@@ -284,7 +311,7 @@ impl Queue {
         })
     }
 
-    /// Puts an earlier start's batch ahead of that start's later ones, after which the ledger would ignore it.
+    /// Puts an earlier start's batch ahead of that start's later ones, if it can still go first.
     fn take_back(
         &mut self,
         batch: Batch,
@@ -335,6 +362,31 @@ fn is_count(report: &Report) -> bool {
     matches!(report, Report::Begun(_))
 }
 
+fn has_silence(report: &Report) -> bool {
+    matches!(report, Report::Audit(audit) if !audit.findings.unopened.is_empty())
+}
+
+/// A copy may have been left by the thief of a key since replaced. One that the ledger or an auditor would
+/// never answer would hold up all later batches for ever.
+fn can_be_saved(batch: &Batch, attached: &[Attached], pool: &Pool) -> bool {
+    let is_small = |bytes: &[u8]| bytes.len() <= PART_BYTES_MAX;
+    let hashes = HashSet::<_>::from_iter(attached.iter().map(|it| it.0));
+    let is_fit = |hop: &Finding| {
+        let Outcome::Beyond { row_proof, .. } = &hop.outcome else { return true };
+        let named = row_proof.attachments.iter();
+        let bytes = encode(hop).len() + named.clone().map(|it| it.bytes as usize).sum::<usize>();
+        hop.stage.position() < pool.stages
+            && bytes <= pool.max_message_bytes(4)
+            && named.map(|it| it.hash).all(|it| hashes.contains(&it))
+    };
+    is_small(&encode(batch))
+        && attached.iter().all(|(hash, piece)| is_small(piece) && blake3::hash(piece) == *hash)
+        && batch.reports.iter().all(|report| match report {
+            Report::Audit(audit) => audit.findings.hops.iter().all(is_fit),
+            report => !matches!(report, Report::Edition(_)),
+        })
+}
+
 /// Gives at least one part. They have yet to be numbered.
 fn cut(Batch { id, time_ms, reports, .. }: Batch) -> Vec<Waiting> {
     let of = |reports| Batch { id, time_ms, entropy: rand::random(), reports };
@@ -383,7 +435,10 @@ pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
-    use hearthmesh_protocol::{Hops, VolunteerId};
+    use hearthmesh_model::{Class, Matrix, Tensor};
+    use hearthmesh_protocol::{
+        Cause, Digest, Hop, Hops, Identity, RequestId, RowProof, Stage, VolunteerId,
+    };
 
     use super::*;
 
@@ -409,7 +464,13 @@ mod tests {
     }
 
     fn reports(spool: &Spool) -> Vec<Report> {
-        drain(spool).into_iter().flat_map(|it| it.0).flat_map(|it| it.reports).collect()
+        told(drain(spool).into_iter().flat_map(|it| it.0)).collect()
+    }
+
+    /// What the dispatcher had put in them.
+    fn told(batches: impl IntoIterator<Item = Batch>) -> impl Iterator<Item = Report> {
+        let all = batches.into_iter().flat_map(|it| it.reports);
+        all.filter(|it| !matches!(it, Report::Follows(..)))
     }
 
     #[test]
@@ -462,7 +523,7 @@ mod tests {
         let id = BatchId { gateway: 0, incarnation: 8, sequence: 1 };
         spool.extend(|| Some(Batch { id, time_ms: 0, entropy: [0; 32], reports: vec![LEAVE] }));
         for at in [2, 0, 2, 1] {
-            spool.take_back(&lost.copy(lost.urgent()[at].0).unwrap()).unwrap();
+            spool.take_back(&lost.copy(lost.urgent()[at].0).unwrap(), 0, &Pool::default()).unwrap();
             spool.keep_on_disk().unwrap();
         }
         for spool in [Spool::open(dir.path().into()), spool] {
@@ -470,6 +531,82 @@ mod tests {
             let calls = drain(&spool).into_iter().map(|it| Vec::from_iter(it.0.iter().map(id)));
             assert_eq!(Vec::from_iter(calls), [vec![(8, 1)], vec![(7, 1), (7, 2), (7, 3)]]);
         }
+    }
+
+    fn hit(stage: usize, proof_bytes: usize) -> Report {
+        let (key, tensor) = (Identity::generate(), Tensor::pack(&Matrix::zeros(1, 1)));
+        let (request, stage, digest) =
+            (RequestId(rand::random()), Stage::at(stage).unwrap(), Digest::of(&tensor));
+        let hop = Hop {
+            rewinds: None,
+            request,
+            first: request,
+            model: [0; 32],
+            stage,
+            volunteer: key.public_key(),
+            class: Class::Exact,
+            rows: 1,
+            width: 1,
+            input: digest,
+            output: digest,
+        };
+        let mut row_proof =
+            RowProof::of_input(&hop.check(hop.sign(&key).signature).unwrap(), &tensor);
+        row_proof.input_proof = vec![7; proof_bytes].into();
+        let outcome = Outcome::Beyond { drift: 2.0, row_proof: row_proof.into() };
+        let findings = Findings { hops: vec![Finding { stage, outcome }], ..Findings::default() };
+        let route = (0..2).map(VolunteerId).collect();
+        Report::Audit(Audit::new(request, route, Cause::Drawn, findings))
+    }
+
+    #[test]
+    fn a_batch_names_the_last_that_must_not_be_lost_and_a_hit_the_hops_before_it() {
+        let spool = Spool::open(PathBuf::new());
+        add(&spool, 1, vec![begun(3)]);
+        spool.next_call(1);
+        add(&spool, 2, vec![begun(20)]);
+        add(&spool, 3, vec![begun(100), hit(0, 9)]);
+        add(&spool, 4, vec![begun(1)]);
+        add(&spool, 5, vec![hit(0, 9)]);
+        let mut batches = Vec::from_iter(drain(&spool).into_iter().flat_map(|it| it.0));
+        add(&spool, 6, vec![hit(0, 9)]);
+        batches.extend(drain(&spool).remove(0).0);
+        let follows = batches.iter().map(|batch| {
+            batch.reports.iter().find_map(|it| match it {
+                Report::Follows(last, begun) => Some((*last, begun.values().sum::<u64>())),
+                _ => None,
+            })
+        });
+        let expected = [None, Some((1, 0)), Some((1, 3)), Some((3, 0)), Some((3, 123)), None];
+        assert_eq!(Vec::from_iter(follows), expected);
+    }
+
+    #[test]
+    fn a_copy_that_could_never_be_saved_is_not_taken_back() {
+        let pool = Pool { stages: 2, max_rows: 64, width: 256, ..Pool::default() };
+        let is_taken = |report, edit: fn(&mut Batch, &mut Vec<Attached>)| {
+            let lost = Spool::open(PathBuf::new());
+            add(&lost, 1, vec![report]);
+            let mut copy: (_, _) = decode(&lost.copy(lost.urgent()[0].0).unwrap()).unwrap();
+            edit(&mut copy.0, &mut copy.1);
+            Spool::open(PathBuf::new()).take_back(&encode(&copy), 0, &pool).is_some()
+        };
+        assert!(is_taken(hit(1, 3 << 16), |_, _| {}));
+        assert!(!is_taken(hit(2, 9), |_, _| {}) && !is_taken(hit(1, 1 << 20), |_, _| {}));
+        assert!(!is_taken(hit(1, 3 << 16), |_, attached| attached.clear()));
+        assert!(!is_taken(hit(1, 3 << 16), |_, attached| attached[0].1.truncate(1)));
+        assert!(!is_taken(LEAVE, |batch, _| batch.id.gateway = 1));
+        assert!(!is_taken(LEAVE, |batch, _| batch.reports.push(Report::Edition(0))));
+    }
+
+    #[test]
+    fn a_silence_waits_for_the_ledger_to_know_its_auditor() {
+        let (spool, mut silence) = (Spool::open(PathBuf::new()), hit(0, 9));
+        let Report::Audit(Audit { findings, .. }) = &mut silence else { unreachable!() };
+        findings.unopened = findings.hits();
+        findings.hops[0].outcome = Outcome::Unseen;
+        add(&spool, 1, vec![silence.clone()]);
+        assert_eq!(reports(&spool), [silence, Report::Edition(1)]);
     }
 
     #[test]
@@ -481,7 +618,7 @@ mod tests {
         let (batches, saved): (Vec<_>, Vec<_>) = drain(&spool).into_iter().unzip();
         let (batches, (last, others)) = (batches.concat(), saved.split_last().unwrap());
         assert!(batches.is_sorted_by(|a, b| a.id.sequence < b.id.sequence));
-        assert!(batches.into_iter().flat_map(|it| it.reports).eq(all.into_iter().chain([LEAVE])));
+        assert!(told(batches).eq(all.into_iter().chain([LEAVE])));
         assert!(others.concat().is_empty() && last.iter().map(|id| id.sequence).eq([1, 2]));
     }
 }
