@@ -172,22 +172,36 @@ def test_hits_outlive_a_stop_of_every_node_if_one_other_disk_is_left(tmp_path, m
         eventually(lambda: not Path(pool.nodes[keeper]["data_dir"], "spool-copies/0").exists(), "the copies are gone")
 
 
+LOGS_HITS = ["env", "HEARTHMESH_LOG=info,hearthmesh_node::gateway::core::state=debug"]
+
+
+def hits_found(pool):
+    return len(set(re.findall(r"a hit is confirmed.*", pool.log("gateway:0").read_text())))
+
+
+def find_one_more_hit(pool):
+    """The cheater serves just once. After its first hit, an answer waits for its audit, and is then made again elsewhere."""
+    gateway, before = pool.gateways[0], hits_found(pool)
+    while hits_found(pool) == before:
+        if CHEATER in (answer := gateway.answer())["route"].split(","):
+            gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check")
+            eventually(lambda: hits_found(pool) > before and gateway.status(answer) == "tainted", "its hop is a hit")
+    assert hits_found(pool) == before + 1
+
+
 @pytest.mark.parametrize("fault", ["hung", "damaged"])
 def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault):
     """Either no disk took the hits, or the gateway's has only the last, which so overtakes the others."""
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
-        pool.nodes["gateway:0"]["command"][:0] = ["env", "HEARTHMESH_LOG=info,hearthmesh_node::gateway::core::state=debug"]
+        pool.nodes["gateway:0"]["command"][:0] = LOGS_HITS
         source = ailments.HUNG_SPOOL.replace("/spool/", "/spool")
         switches = [ailments.restart_with(pool, name, source) for name in ("auditor:0", "gateway:1", "gateway:0")]
         pool.kill(*pool.named("verifier"))
         eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
         [switch.touch() for switch in switches if fault == "hung"]
-        found = lambda: len(set(re.findall(r"a hit is confirmed.*", pool.log("gateway:0").read_text())))
-        # It serves only two requests, since a third hit would bring a verdict, which ends the count.
-        for served in 1, 2:
-            answer = eventually(lambda: CHEATER in (it := pool.gateways[0].answer())["route"].split(",") and it, "the cheater serves")
-            pool.gateways[0].call("POST", f"/v1/receipts/{answer['receipt']}/check")
-            eventually(lambda: found() == served, "its hop is a hit")
+        # A third would bring a verdict, which ends the count.
+        find_one_more_hit(pool)
+        find_one_more_hit(pool)
         pool.kill(CHEATER)
         time.sleep(5)
         pool.kill("gateway:0")
@@ -198,9 +212,9 @@ def test_each_hit_counts_once_though_several_nodes_give_it_back(tmp_path, fault)
             switches[-1].unlink()
         pool.restart(*pool.named("verifier"), "gateway:0")
         saved = lambda: (pool.gateways[0].call("GET", f"/v1/cases/{CHEATER}", pool.operator).json() or {}).get("hits")
-        eventually(lambda: saved() == found() and metric(pool, "batches_waiting") == 0, "the ledger has each")
+        eventually(lambda: saved() == 2 and metric(pool, "batches_waiting") == 0, "the ledger has each")
         time.sleep(1)
-        assert saved() == found() == 2
+        assert saved() == hits_found(pool) == 2
 
 
 def test_hits_whose_files_are_gone_are_taken_back(tmp_path):
@@ -220,15 +234,18 @@ def test_hits_whose_files_are_gone_are_taken_back(tmp_path):
 @pytest.mark.parametrize("keeper", ["is away", "has only the later ones"])
 def test_hits_count_that_come_back_after_later_ones_are_saved(tmp_path, keeper):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        pool.nodes["gateway:0"]["command"][:0] = LOGS_HITS
+        pool.kill("gateway:0")
+        pool.restart("gateway:0")
         pool.kill(*pool.named("verifier"))
-        eventually(lambda: not pool.get("/v1/status")["majority"], "the loss is seen")
+        eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
         spool, copies = Path(pool.nodes["gateway:0"]["data_dir"], "spool"), Path(pool.nodes["gateway:1"]["data_dir"], "spool-copies/0")
+        # Only a batch with a hit is so large.
+        with_hits = lambda folder: sum(it.stat().st_size > 1_000 for it in folder.glob("*") if not it.suffix)
         for hits in range(1, 6):
             earlier = [*spool.glob("*"), *copies.glob("*")]
-            answer = eventually(lambda: CHEATER in (it := pool.gateways[0].answer())["route"].split(",") and it, "the cheater serves")
-            pool.gateways[0].call("POST", f"/v1/receipts/{answer['receipt']}/check")
-            eventually(lambda: pool.gateways[0].status(answer) == "tainted" and set(spool.glob("*[0-9]")) - set(earlier), "its hop is a hit")
-            eventually(lambda: has_copied(pool, "auditor:0") and has_copied(pool, "gateway:1"), "the copies are on disk")
+            find_one_more_hit(pool)
+            eventually(lambda: with_hits(spool) == with_hits(copies) == hits and has_copied(pool, "auditor:0"), "the copies are on disk")
         pool.kill(CHEATER, "gateway:0", "gateway:1", "auditor:0")
         if keeper == "is away":
             [file.unlink(missing_ok=True) for file in earlier if file.parent == spool]
@@ -338,7 +355,6 @@ def test_a_gateway_that_gives_up_on_the_leader_s_answers_costs_another_no_audit(
         assert labels.count("audited") == len(labels)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 360: a running gateway has its roster from the ledger alone")
 def test_a_volunteer_that_joined_just_before_an_outage_gets_work_from_every_gateway(tmp_path):
     with Pool.up(tmp_path, "[pool]\nstages = 2\npipelines = 1\nspares = 0\nverifiers = 1\ngateways = 2\nauditors = 1\n") as pool:
         # The pause stands for the quarter of a second between two of its calls for the roster.

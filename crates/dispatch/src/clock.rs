@@ -70,6 +70,7 @@ impl Clock {
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             judge_ms,
             roster,
+            signature: None,
         })
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RosterUpdate, VolunteerId};
+use crate::{Identity, PublicKey, Roster, RosterUpdate, Signature, VolunteerId, digest_of};
 
 /// A moment on the leader's logical clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,4 +79,91 @@ pub struct Settled {
     pub judge_ms: u64,
     /// What the gateway's roster lacks.
     pub roster: RosterUpdate,
+    /// The verifiers' signature on that, if it is news.
+    pub signature: Option<Signature>,
+}
+
+impl Settled {
+    /// Signs the news for a roster of this `version`, with the pool's `evidence` key.
+    pub fn sign(&mut self, evidence: &Identity, version: u64) {
+        let is_news = !matches!(&self.roster, RosterUpdate::Changes(it) if it.is_empty());
+        let digest = || SignedUpdate::digest(version, self.judge_ms, &self.roster);
+        self.signature = is_news.then(|| evidence.sign(&digest()));
+    }
+
+    /// That news, if there is any.
+    pub fn signed_update(&self, version: u64) -> Option<SignedUpdate> {
+        let (signature, judge_ms) = (self.signature?, self.judge_ms);
+        Some(SignedUpdate { version, judge_ms, update: self.roster.clone(), signature })
+    }
+}
+
+/// What the ledger told one gateway of the roster, in a form that it can prove to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SignedUpdate {
+    /// Of the roster that it was made for.
+    version: u64,
+    judge_ms: u64,
+    update: RosterUpdate,
+    signature: Signature,
+}
+
+impl SignedUpdate {
+    fn digest(version: u64, judge_ms: u64, update: &RosterUpdate) -> [u8; 32] {
+        digest_of("hearthmesh roster", &(version, judge_ms, update))
+    }
+
+    /// The version that it leads to.
+    pub fn leads_to(&self) -> u64 {
+        match &self.update {
+            RosterUpdate::Changes(changes) => self.version.saturating_add(changes.len() as u64),
+            RosterUpdate::Whole(roster) => roster.version,
+        }
+    }
+
+    /// Takes `roster` further, if `evidence` signed it and nothing is missing in between. A restored ledger gives
+    /// versions out again, so it must be no older than what was last heard from the ledger, at `heard_ms`.
+    pub fn advance(self, roster: &mut Roster, evidence: PublicKey, heard_ms: u64) {
+        let digest = Self::digest(self.version, self.judge_ms, &self.update);
+        let is_news = self.leads_to() > roster.version && self.judge_ms >= heard_ms;
+        if !is_news || evidence.verify(&digest, &self.signature).is_err() {
+            return;
+        }
+        match (self.update, roster.version.checked_sub(self.version)) {
+            (RosterUpdate::Whole(whole), _) => *roster = *whole,
+            (RosterUpdate::Changes(changes), Some(known)) => {
+                changes.into_iter().skip(known as usize).for_each(|it| roster.apply(it));
+            }
+            (RosterUpdate::Changes(_), None) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Change;
+
+    #[test]
+    fn a_roster_takes_only_signed_and_recent_changes_that_follow_on_its_own() {
+        let (evidence, thief) = (Identity::generate(), Identity::generate());
+        let pairs = [1, 2, 3].map(|it| (VolunteerId(0), VolunteerId(it)));
+        let taken = |signer: &Identity, version, heard_ms, edit: fn(&mut SignedUpdate)| {
+            let update = RosterUpdate::Changes(pairs.map(|(a, b)| Change::Separate(a, b)).into());
+            let signature = signer.sign(&SignedUpdate::digest(10, 500, &update));
+            let mut signed = SignedUpdate { version: 10, judge_ms: 500, update, signature };
+            let mut roster = Roster { version, ..Roster::default() };
+            edit(&mut signed);
+            signed.advance(&mut roster, evidence.public_key(), heard_ms);
+            assert_eq!(roster.version - version, roster.separated.len() as u64);
+            Vec::from_iter(roster.separated)
+        };
+        assert_eq!(taken(&evidence, 10, 500, |_| {}), pairs);
+        assert_eq!(taken(&evidence, 12, 0, |_| {}), pairs[2..]);
+        assert_eq!([9, 13].map(|version| taken(&evidence, version, 0, |_| {})), [[], []]);
+        assert_eq!(taken(&thief, 10, 0, |_| {}), []);
+        assert_eq!(taken(&evidence, 10, 501, |_| {}), []);
+        assert_eq!(taken(&evidence, 10, 501, |it| it.judge_ms = 501), []);
+        assert_eq!(taken(&evidence, 9, 0, |it| it.version = 9), []);
+    }
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use hearthmesh_dispatch::{Clock, MAJORITY_LEASE_MS};
 use hearthmesh_ledger::{Ledger, Seat};
 use hearthmesh_protocol::{
-    Pool, Progress, PublicKey, Register, Settled, decode, encode,
+    Identity, Pool, Progress, PublicKey, Register, Settled, decode, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -41,6 +41,7 @@ pub struct LinkHandler {
     pool: Arc<Pool>,
     keyring: Arc<Keyring>,
     seat: Seat,
+    signer: Identity,
     peers: Arc<Verifiers>,
     ledger: Ledger<StateMachine>,
     proposer: Proposer,
@@ -65,6 +66,7 @@ impl LinkHandler {
             keyring,
             proposer,
             seat,
+            signer: node.secret.signer(),
             peers,
             ledger,
             router: router.with_state(()),
@@ -162,7 +164,9 @@ impl LinkHandler {
         let mut clock = self.clock.lock();
         clock.take_if(|clock| clock.term() != term);
         let clock = clock.get_or_insert_with(|| Clock::new(term, self.pool.gateways.len(), now_ms));
-        clock.handle(now_ms, progress, roster)
+        let mut settled = clock.handle(now_ms, progress, roster)?;
+        settled.sign(&self.signer, version);
+        Some(settled)
     }
 }
 

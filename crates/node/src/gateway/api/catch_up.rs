@@ -3,7 +3,8 @@
 //! Invariant: it takes no token, and so gives no work, until its roster is the ledger's, or a peer's
 //! that lacks no flag or revocation that its pin knows of, or its own from a disk that has not gone
 //! back. In that last case it has still asked its peers first. A peer's word is taken for no flag and no
-//! revocation, and for the rest of its roster only until the ledger is heard.
+//! revocation, and for the rest of its roster only until the ledger is heard. From then on it takes from peers
+//! only what the verifiers have signed.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,8 +16,8 @@ use axum::{
 };
 use futures::future::join_all;
 use hearthmesh_protocol::{
-    AnswerUpdate, Notice, Report, Roster, Serial, Signature, Standing, decode, encode,
-    message::ToKeeper,
+    AnswerUpdate, Notice, Report, Roster, Serial, Signature, SignedUpdate, Standing, decode,
+    encode, message::ToKeeper,
 };
 use tokio::{
     task::spawn_blocking,
@@ -103,6 +104,8 @@ impl Peers {
                 () = self.core.ledger.heard() => self.rest_on(Footing::Ledger),
                 () = self.follow_peers() => {}
             }
+            let peers = (0..self.gateways).filter(|it| *it != self.book.gateway);
+            join_all(peers.map(|peer| self.follow_updates(peer))).await;
         };
         tokio::join!(catch_up, join_all(keepers), self.pin_bars());
     }
@@ -177,6 +180,30 @@ impl Peers {
             }
             limit = ASK_WAIT;
             sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// In each outage, takes what only `peer` has heard from the ledger, such as that somebody has joined.
+    async fn follow_updates(self: &Arc<Self>, peer: u16) {
+        loop {
+            sleep(ASK_EVERY).await;
+            if self.core.has_lease() {
+                continue;
+            }
+            let updates: Option<Vec<SignedUpdate>> =
+                self.ask(peer, Question::Updates(self.core.roster().version)).await;
+            let Some(updates) = updates.filter(|it| !it.is_empty()) else { continue };
+            let (own, heard_ms) = (self.core.roster(), self.core.ledger.updates.lock().heard_ms);
+            let evidence = self.keyring.pool().evidence;
+            let advanced = spawn_blocking(move || {
+                let mut roster = Roster::clone(&own);
+                updates.into_iter().for_each(|it| it.advance(&mut roster, evidence, heard_ms));
+                Some(roster).filter(|it| it.version > own.version)
+            });
+            if let Ok(Some(roster)) = advanced.await {
+                self.book.add_flags(&roster.flags);
+                self.core.adopt(Some(roster));
+            }
         }
     }
 

@@ -52,6 +52,9 @@ pub enum Question {
     /// From one that is catching up, and whose roster has this version. The reply is a
     /// [`Briefing`].
     Roster(u64),
+    /// The same from one that has lost the ledger. The reply is a list of
+    /// [`SignedUpdate`](hearthmesh_protocol::SignedUpdate)s.
+    Updates(u64),
 }
 
 impl Question {
@@ -62,9 +65,11 @@ impl Question {
             // A look-up may be waiting for these.
             Self::Keep(_) | Self::News((0, 0)) => Duration::from_millis(1_500),
             // It may also have to scan its book, or to finish the answer's own audits.
-            Self::Tainted(..) | Self::Check(_) | Self::News(_) | Self::Roster(_) => {
-                Duration::from_secs(8)
-            }
+            Self::Tainted(..)
+            | Self::Check(_)
+            | Self::News(_)
+            | Self::Roster(_)
+            | Self::Updates(_) => Duration::from_secs(8),
         }
     }
 }
@@ -149,6 +154,11 @@ impl Peers {
                 Question::Keep(news) => encode(&book.keep_copies(news).await),
                 Question::News(after) => encode(&book.news_page(after).await?),
                 Question::Roster(version) => encode(&self.brief(version)),
+                // While the roster goes on changing, this would keep undoing the asker's way back to the ledger.
+                Question::Updates(_) if self.core.has_lease() => return None,
+                Question::Updates(version) => {
+                    encode(&self.core.ledger.updates.lock().after(version))
+                }
             })
         };
         reply.await.unwrap_or_default()

@@ -15,6 +15,7 @@ use hearthmesh_protocol::{
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     task::spawn_blocking,
@@ -27,6 +28,7 @@ use super::{
     leader::LeaderClient,
     spool::{self, Call, Spool},
     state::{Core, State},
+    updates::Updates,
 };
 use crate::{date_ms, operator::Role};
 
@@ -62,6 +64,7 @@ pub(in crate::gateway) struct Ledger {
     is_believed: AtomicBool,
     is_stuck: AtomicBool,
     pub(super) spool: Arc<Spool>,
+    pub(in crate::gateway) updates: Mutex<Updates>,
     is_disk_failing: AtomicBool,
 }
 
@@ -85,6 +88,7 @@ impl Ledger {
             is_believed: false.into(),
             is_stuck,
             spool,
+            updates: Mutex::default(),
             is_disk_failing,
         })
     }
@@ -192,11 +196,13 @@ impl Ledger {
             if !is_ledgers {
                 progress.roster_version = 0;
             }
+            let told_version = progress.roster_version;
             let mut settled = match may_report && !self.is_stuck.load(Relaxed) {
                 false => None,
                 true if is_behind => self.leader.catch_up(progress).await,
                 true => self.leader.report(progress, PROGRESS_TIMEOUT, had_lease).await,
             };
+            settled.iter().for_each(|it| self.updates.lock().note(told_version, it));
             // Such an answer is no ground to ask for a lease, which would hold the other gateways up.
             let slow = settled.take_if(|_| is_behind && began.elapsed() > PROGRESS_TIMEOUT);
             failures = if settled.is_some() { 0 } else { failures + 1 };

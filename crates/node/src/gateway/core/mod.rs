@@ -20,6 +20,7 @@ mod records;
 mod spool;
 mod state;
 mod turns;
+mod updates;
 
 use std::{sync::Arc, time::Duration};
 
@@ -312,6 +313,10 @@ impl Gateway {
     /// The ledger's verdict blames `volunteer`, which gets no work from now on, whatever the roster says.
     pub(super) fn bar(&self, volunteer: PublicKey) {
         self.core.decide(|state, _| state.dispatcher.handle_flag(volunteer));
+    }
+
+    pub(super) fn has_lease(&self) -> bool {
+        self.core.lock().dispatcher.has_lease(self.core.now_ms())
     }
 
     pub(super) fn roster(&self) -> Arc<Roster> {
