@@ -18,7 +18,7 @@ So it can have a stop published, which is no blame and taints nothing. Each volu
 
 **Cost.** Two honest neighbours that lose their disks together are published as stopped. A signature for each hop that is not shown, or is in `exact` in a quarantine. Findings and the judge's state have changed.
 
-**Checked independently.** By reading, receipts, the dashboard, the commands, the scorers and the outside checks all take only `flagged` for blame. One stop goes unpublished: [bug 392](bug-392-silence-of-a-replaced-auditor.md).
+**Checked independently.** By reading, receipts, the dashboard, the commands, the scorers and the outside checks all take only `flagged` for blame. One stop went unpublished: [bug 392](bug-392-silence-of-a-replaced-auditor.md).
 The earlier term may be one for silence, so an honest volunteer that has lately lost its disk can be published in its first term in `exact`. So can one whose neighbour twice takes it along (bug 36).
 
 **Still open.** A pusher in its first term is stopped, as the promises use that word, and the ledger does not say so. If it never pushes again, it never will.

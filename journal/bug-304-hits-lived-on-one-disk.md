@@ -11,19 +11,25 @@ A verdict that was earned in an outage went with them.
 
 - A hit is copied at once, even while the gateway's own disk hangs. A keeper has it in memory first, and one thread syncs it, so no call waits for a disk.
 - Batches keep their numbers and the counts of hops that came before, so none counts twice, and no hit among too few hops.
-- The ledger ignores a batch after a later one. So a gateway that finds a damaged batch asks the keepers first, for at most 5 s once it has a majority.
 - Copies are encrypted and bear a MAC. They go in pieces of 32 KiB, so that a large hit holds up no ping on a slow link.
 
-**Tests.** In `tests/test_outage.py`: `…_outlive_the_disk_of_their_gateway`, `…_if_one_other_disk_is_left` and `test_each_hit_counts_once_…`; and those in `spool_copies.rs`.
-The campaign's planted fault `spool` now takes the copies away too, and the test of lost hits in `tests/test_shelter.py` keeps its auditor from taking any.
-The same 1,050 faults now [lose none](fault-campaign.md#counting-hits) of 82 hits.
+**What that left, and its fix.** Three ways still lost hits.
 
-**Cost.** Each hit is sent to every keeper. A keeper holds up to 64 MiB for each gateway, in memory and on disk, and the gateway as much again in memory.
+- *The ledger ignored a batch after a later one,* so a keeper that was away for some seconds, or gave back only the later batches, lost the earlier ones. Now a batch names the last before it that must not be lost,
+  and the judge remembers the gaps (`crates/judge/src/applied.rs`). No gateway waits for a keeper any more. A hit that overtakes other batches [brings their count of hops along](../docs/statistics.md#2-promise-1).
+- *Only the gateway's own key opened its copies.* Now a secret of its seat does, which follows from the root key and so outlasts `rotate`. The thief of the old key may have left copies, so one that could never be saved is left out.
+- *A keeper with a file that it could not read kept nothing.* Now each piece stands alone. Such a file is left there and tried again, and once it is read, its owner is made to ask for it.
 
-**Still open.** A hit is lost if its gateway's disk and every copy are, or if that disk fails before any keeper could be reached. Copies end at 64 MiB or 4,096 pieces.
-A keeper that is away for those 5 s, or a stolen one that gives back only the later batches, can have the earlier ones ignored. A gateway whose key was replaced cannot read its copies,
-as `test_hits_outlive_the_disk_and_the_key_of_their_gateway` shows. No fix was tried for these.
+**Tests.** In `tests/test_outage.py`: `…_outlive_the_disk_of_their_gateway`, `…_if_one_other_disk_is_left`, `test_each_hit_counts_once_…`, `…_after_later_ones_are_saved`, `…_and_the_key_of_their_gateway` and `…_that_it_cannot_read`.
+Also `crates/judge/tests/judge/replicas.rs`, and those in `spool.rs` and `spool_copies.rs`.
+The campaign's planted fault `spool` now takes the copies away too, and the test of lost hits in `tests/test_shelter.py` makes them useless to its gateway.
+With copies, the same 1,050 faults [lost none](fault-campaign.md#counting-hits) of 82 hits.
 
-**Checked independently.** On real processes, a keeper gave each copy 300 times, gave one gateway's copies to the other, could not read its disk, or went back to copies that were already saved, while the gateway lost its disk four times.
-Where the count could be read it was exact, and otherwise the cheater was flagged. Missing files did lose hits: [bug 471](bug-471-a-missing-batch-was-overtaken.md). A keeper with a file that it cannot read keeps nothing until that is removed, and only logs a warning.
-The changed tests were read, not run: the one in `tests/test_shelter.py` and the planted `spool` keep every assertion, and `is down` now has to pass, but with the other cases' 5 s before the kill and 30 s for the verdict where it had 0 s and 3 s, so it does not show that an auditor gets its copy at once.
+**Cost.** Each hit is sent to every keeper. A keeper holds up to 64 MiB for each gateway, in memory and on disk, and the gateway as much again in memory. An idle keeper is called every 2 s.
+Key files have a third line. Hops that an overtaking hit brought along count twice if their own batch comes after all.
+
+**What is left.** A hit is lost if its gateway's disk and every copy are, or if that disk fails before any keeper could be reached. Copies end at 64 MiB or 4,096 pieces.
+
+**Checked independently,** before those three fixes. On real processes, a keeper gave each copy 300 times, gave one gateway's copies to the other, could not read its disk, or went back to copies that were already saved, while the gateway lost its disk four times.
+Where the count could be read it was exact, and otherwise the cheater was flagged. Missing files did lose hits: [bug 471](bug-471-a-missing-batch-was-overtaken.md).
+Two tests had become weaker, and are as strict as before again: `is down` has 0 s before the kill and 3 s for the verdict, and `test_each_hit_counts_once_…` takes no verdict for a count.

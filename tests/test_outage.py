@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -52,7 +53,9 @@ def test_a_verdict_that_was_earned_without_a_majority_outlives_the_key_of_its_au
         for name in ["gateway:0"] if knows_first == "verifier" else verifiers:
             own = shutil.copy(file, file.with_name(f"{name}.toml"))
             pool.nodes[name]["command"] = [word.replace(str(file), str(own)) for word in pool.nodes[name]["command"]]
+        [auditor] = tomllib.loads(file.read_text())["auditors"]
         pool.command("rotate", "auditor-0", "--offline")
+        assert tomllib.loads(file.read_text())["former_auditors"] == [auditor["key"]]
         pool.restart(*verifiers)
         pool.start("gateway:0")
         eventually(lambda: pool.get("/v1/status").get("majority"), "the gateway is back")

@@ -47,6 +47,9 @@ pub struct Pool {
     /// a second that is away.
     #[serde(default)]
     pub two_auditors: bool,
+    /// The keys that auditors had before. They count only on a silence, which nobody can sign for again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_auditors: Vec<PublicKey>,
     /// What its reference must compute.
     pub reference: KnownAnswers,
     /// The pool's own relay, for volunteers that cannot reach each other directly.

@@ -170,6 +170,8 @@ impl Roster {
             Change::Pool(pool) => {
                 let register = self.amend_register();
                 register.auditors_ever.extend(pool.auditors.iter().map(|it| it.key));
+                // The ledger may have missed an edition.
+                register.auditors_ever.extend(&pool.former_auditors);
                 register.pool = Some(pool);
             }
         }

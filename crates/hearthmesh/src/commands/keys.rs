@@ -50,8 +50,9 @@ pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
     let old =
         old.context("name `issuer`, `relay`, or one of the pool's nodes, such as gateway-0")?;
     let edited = pool.text.replace(&old.to_string(), &new.public_key().to_string());
-    let (pool, partial) =
-        (Pool::from_toml(&edited)?.sign(&root)?, path.with_added_extension("partial"));
+    let mut edited = Pool::from_toml(&edited)?;
+    edited.former_auditors.extend(matches!(node, Some((Role::Auditor, _))).then_some(old));
+    let (pool, partial) = (edited.sign(&root)?, path.with_added_extension("partial"));
     fs::create_dir_all(dir.0.join("keys"))?;
     _ = fs::remove_file(&partial);
     write_secret(&partial, &secrets)?;

@@ -208,6 +208,17 @@ fn a_silence_whose_auditor_was_replaced_while_it_waited_still_publishes_its_stop
 }
 
 #[test]
+fn so_does_one_whose_auditor_came_and_went_in_an_edition_that_the_ledger_never_had() {
+    let mut bench = founded(|_| {});
+    let (audit, withheld) = (silence(&mut bench, THIRD), [Report::Withheld(THIRD)]);
+    assert_eq!(witness(&mut bench, audit.clone(), 20, &withheld), 0);
+    bench.submit(vec![pool(ROOT, |it| {
+        (it.edition, it.former_auditors) = (2, vec![key(20).public_key()])
+    })]);
+    assert_eq!(witness(&mut bench, audit, 20, &withheld), 1);
+}
+
+#[test]
 fn one_signature_on_silence_cannot_fill_the_ledger() {
     let mut bench = founded(|_| {});
     let audit = silence(&mut bench, THIRD);
