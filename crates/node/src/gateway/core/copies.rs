@@ -206,9 +206,10 @@ impl Copies {
 
 /// A keeper drops all behind a piece that it lacks, and this start's batches may be ahead of an earlier one's.
 fn held_first(mut batches: Vec<Pieces>, held: &HashSet<&PieceId>) -> Pieces {
-    batches.sort_by_key(|it| it.iter().all(|it| !held.contains(&it.0)));
+    let lacks = |piece: &(PieceId, Bytes)| !held.contains(&piece.0);
+    batches.sort_by_key(|it| (it.iter().any(lacks), it.iter().all(lacks)));
     let mut pieces = batches.concat();
-    pieces.sort_by_key(|it| !held.contains(&it.0));
+    pieces.sort_by_key(lacks);
     pieces
 }
 
