@@ -1,9 +1,13 @@
-# Bug 340: the shortest prompts run out, and are then always real (open)
+# Bug 340: the shortest prompts ran out, and were then always real
 
-**How it shows.** A model has only so many prompts of one token, and no canary is sent twice. Once a gateway has sent them all, the coin cannot displace a prompt of that length.
-That adds half of such prompts' share of the traffic to the AUC. With thousands of words to choose from, it takes some hundred thousand requests of one token. A chat is never that short.
+**How it showed.** A model has only so many prompts of one token, and no canary is sent twice. Once a gateway had sent them all, the coin could not displace a prompt of that length.
+That added half of such prompts' share of the traffic to the AUC.
 
-**Why it stays.** After that, a session of that length is real, or is a repeat, or is not sent at all. A repeat breaks promise 5 too. If the gateway computed all such answers by itself,
-any user could have it do all the work. A longer canary in its place makes that other length likelier to be a canary.
+**Cause.** A canary had to be made of tokens. But the first stage takes rows, and those do not run out.
 
-**Test.** `known_issue_340_prompts_of_one_token_run_out` in `gateway/language/canary.rs`.
+**Fix.** When no prompt of some length is left, or the disk does not take its record, the canary's first row has each of its values from one of 16 random tokens' rows. So no coin is ever ignored.
+A later turn keeps that row, since its volunteers have it in their caches and its audit has to begin with it.
+
+**Cost.** The first stage can see from its content that such a row is no token's. Content is not promised.
+
+**Tests.** `prompts_of_one_token_neither_run_out_nor_come_twice` in `gateway/language/canary.rs`, and `test_prompts_of_one_token_are_displaced_however_many_come_…` in `tests/test_canaries.py`.

@@ -290,6 +290,25 @@ def test_a_user_cannot_keep_a_displaced_conversation_going(pool):
     pytest.fail("the seventeenth turn was never tossed for anew")
 
 
+def test_prompts_of_one_token_are_displaced_however_many_come_and_their_later_turns_too(pool):
+    gateway, asked = pool.gateways[0], {"prompt": [50], "ignore_eos": True}
+    before = metric(pool, gateway, "canaries")
+    for _ in range(20):
+        assert_displaced(gateway, complete(gateway, **asked, n=16, max_tokens=1)["hearthmesh"])
+    assert metric(pool, gateway, "canaries") == before + 320
+
+    def goes_on():
+        first = complete(gateway, **asked)["choices"][0]["token_ids"]
+        attempts = metric(pool, gateway, "attempts")
+        pool.stage.seen.clear()
+        later = complete(gateway, **asked | {"prompt": [50] + first + tokens(3)})
+        assert_displaced(gateway, later["hearthmesh"])
+        return metric(pool, gateway, "attempts") == attempts + 1 and pool.stage.seen[0][0]
+
+    eventually(goes_on, "a later turn takes over the cache, and is not tried again")
+    assert not pool.blamed()
+
+
 def test_users_who_hang_up_before_or_after_their_first_token_leave_the_reference_free(pool):
     gateway = pool.gateways[0]
 
@@ -310,7 +329,6 @@ def test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once(pool):
     assert metric(pool, gateway, "late_canaries") == before
 
 
-@pytest.mark.xfail(reason="bug 461: the pace's wait for a first token has no limit")
 def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
         restart(pool, 0, "--canary-share", "1")
@@ -325,9 +343,9 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
 
 @contextlib.contextmanager
 def crowded(pid):
-    """That process shares one core with five that never rest."""
+    """That process shares one core with twenty that never rest, which is more than the pace allows for."""
     core = {min(os.sched_getaffinity(0))}
-    others = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(5)]
+    others = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(20)]
     try:
         for task in [it.pid for it in others] + list(map(int, os.listdir(f"/proc/{pid}/task"))):
             with contextlib.suppress(ProcessLookupError):
@@ -338,7 +356,6 @@ def crowded(pid):
             it.kill(), it.wait()
 
 
-@pytest.mark.xfail(reason="bug 460: only a displaced answer tells the pace that the machine has become busy")
 def test_the_pace_is_the_same_before_and_after_a_canary_on_a_machine_that_has_become_busy(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         join(pool, [(1, "exact", None), (2, "exact", None)])
@@ -352,6 +369,8 @@ def test_the_pace_is_the_same_before_and_after_a_canary_on_a_machine_that_has_be
             restart(pool, 0, *["--canary-share", "0.15"] * ("--canary-share" not in pool.nodes["gateway:0"]["command"]))
             await_volunteers(pool)
             with crowded(pool.nodes["gateway:0"]["pid"]):
+                # Ten probes are due in this time, and no request.
+                time.sleep(5)
                 before = [took for _, took in itertools.takewhile(lambda it: not it[0], iter(ask, None))]
                 after = [ask()[1] for _ in range(3)]
         assert min(after) < 1.25 * min(before), (before, after)

@@ -383,6 +383,10 @@ impl Session {
                 match (self.state, self.unrouted) {
                     (_, Some((_, NoRoute::Unserved(_)))) => SessionError::NoRoute,
                     (State::Finishing, _) | (_, Some(_)) => SessionError::Overloaded,
+                    // Its wait to be admitted has left its routes too little time.
+                    _ if self.now_ms < self.moved_ms + self.waits.deadline.as_millis() as u64 => {
+                        SessionError::Overloaded
+                    }
                     _ => SessionError::Failed,
                 },
             );

@@ -596,6 +596,7 @@ fn a_request_that_gets_no_step_back_is_refused_within_30_s_however_long_it_waite
         }
         let took_ms = 1_000 * waited_s + pool.now_ms - began_ms;
         assert!((24_000..30_000).contains(&took_ms), "{waited_s} s: {took_ms} ms");
+        assert!(waited_s == 0 || user.result == Some(Err(SessionError::Overloaded)));
     }
 }
 

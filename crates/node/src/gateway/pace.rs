@@ -3,12 +3,14 @@
 //! displaced answer.
 //!
 //! Each session takes a [`Place`] before its coin is tossed, and is allowed the time that the reference
-//! would need for it. That time is counted on one clock, which runs slower the more sessions there are.
+//! would need for it. That time is counted on its user's clock, which runs slower the more sessions that
+//! user has. Users' clocks are driven by a common one, which runs slower the more sessions there are.
 //!
 //! Invariants:
-//! - The displaced answers together never ask for more than the reference's threads can do.
-//! - The clock's speed tells nothing of the coins, but for a chance of [`RISK`] at any moment, and for
-//!   a step when the machine is found to have become slower.
+//! - Only sessions and probes change a clock's speed. No coin does, and no displaced answer.
+//! - The displaced answers never ask for more than the reference's threads can do, but for a chance of
+//!   [`RISK`] at any moment. Those beyond that are [stretched](Pace::stretch), and are late.
+//! - No one user makes the others' clocks more than half as slow again.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -20,83 +22,154 @@ const RISK: f64 = 0.001;
 /// The reference is allowed so many times what it takes, and never over so many times its best.
 const SLACK: f64 = 2.0;
 const SLACK_MAX: f64 = 16.0;
-/// The allowance is raised once it is under so many times what the reference has lately taken.
-const SLACK_MIN: f64 = 1.5;
-/// That is measured over so many seconds of its work. Half of a rise that is no longer needed is gone
-/// after so many, and a gateway that has had no new session for as long forgets what was needed.
-const WINDOW_S: f64 = 0.25;
-const HALF_LIFE_S: f64 = 600.0;
-/// For threads to wake, and for a made-up prompt to be written. It grows with the allowance.
+/// What it usually takes is a mean over about so many probes.
+const USUAL_PROBES: f64 = 32.0;
+/// For threads to wake, and for a made-up prompt to be written. It grows with the highest allowance,
+/// of which so much is kept at each probe. The clock does not, or it would let fewer sessions through.
 const MARGIN_S: f64 = 0.02;
+const PEAK_KEPT: f64 = 0.995;
 /// How soon a session that waits notices that the clock has become faster.
-const LOOK_EVERY_S: f64 = 0.25;
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A session leaves within this time of its request, or is refused: many clients give up after 30 s.
+pub(super) const WAIT_MAX: Duration = Duration::from_secs(25);
+/// A prompt that would come near that all alone has so many times its wait, or it could never be served.
+const WAIT_MAX_IN_LONE_WAITS: f64 = 2.5;
+/// A new session's wait may take this share of its time, or the second if a crowd makes it over so many
+/// times as long. The rest is for the sessions that come after it, and for its volunteers.
+const WAIT_SHARES: [f64; 2] = [0.8, 0.5];
+const CROWDED: f64 = 2.0;
+/// Less is an error of rounding.
+const NOTHING: f64 = 1e-6;
 
 /// One gateway's. Work is counted in the seconds that it takes the reference on an idle core.
 pub(super) struct Pace {
     share: f64,
     threads: f64,
+    /// What one user's displaced answers may ask for.
+    own_threads: f64,
     clock: Mutex<Clock>,
 }
 
+/// The common one.
 struct Clock {
     /// What it read at that instant.
     read: (f64, Instant),
     /// The answers that each thread is taken to be shared by, at least 1.
     crowd: f64,
     slack: f64,
-    /// The slack that the last window needed. If the slack fell below it, each canary would raise it again.
-    needed: f64,
-    /// When the last session came.
-    entered: Instant,
-    /// The work done since the allowance was last looked at, and the seconds that it took.
-    window: (f64, f64),
-    /// How many sessions each user has.
-    users: HashMap<u64, usize>,
-    /// The weights of all sessions, and of those that the reference is working on.
-    weights: f64,
-    displaced: f64,
+    peak_slack: f64,
+    /// How many times its best the last probe took, and one usually does.
+    probed: f64,
+    usual: f64,
+    users: HashMap<u64, OwnClock>,
+}
+
+struct OwnClock {
+    /// What it read at that reading of the common one.
+    read: (f64, f64),
+    sessions: f64,
+    /// How many times slower it is. Each of its sessions weighs as many times less.
+    crowd: f64,
 }
 
 /// One session's.
 pub(super) struct Place {
     pace: Arc<Pace>,
     pub(super) user: u64,
-    /// Its speed on the clock. A user's further sessions have less, so that they slow down few others.
-    weight: f64,
-    /// The clock's reading when it was taken.
+    /// Its clock's reading when it was taken.
     pub(super) began: f64,
+}
+
+/// How long after its request a session may leave, if its prompt is so much `work`.
+pub(super) fn wait_max(work: f64) -> Duration {
+    WAIT_MAX.max(Duration::from_secs_f64(WAIT_MAX_IN_LONE_WAITS * SLACK * work))
 }
 
 impl Pace {
     /// For a reference with so many `threads`, and a coin that picks this `share`.
     pub(super) fn new(share: f64, threads: usize) -> Arc<Self> {
-        let (entered, (window, users, weights, displaced)) = (Instant::now(), Default::default());
-        let (read, crowd, slack, needed) = ((0.0, entered), 1.0, SLACK, SLACK);
+        let (read, users) = ((0.0, Instant::now()), HashMap::new());
+        let (slack, peak_slack) = (SLACK, SLACK);
         let clock =
-            Clock { read, crowd, slack, needed, entered, window, users, weights, displaced };
-        Arc::new(Self { share, threads: threads as f64, clock: clock.into() })
+            Clock { read, crowd: 1.0, slack, peak_slack, probed: 1.0, usual: 1.0, users }.into();
+        Arc::new(Self { share, threads: threads as f64, own_threads: (threads / 2) as f64, clock })
     }
 
     /// Call it before the coin is tossed.
     pub(super) fn enter(self: &Arc<Self>, user: u64) -> Arc<Place> {
-        self.change(|clock| {
-            let own = clock.users.entry(user).or_default();
-            *own += 1;
-            let weight = (self.threads / self.most_displaced(*own as f64)).min(1.0);
-            clock.weights += weight;
-            clock.entered = clock.read.1;
-            Arc::new(Place { pace: self.clone(), user, weight, began: clock.read.0 })
-        })
+        let began = self.count(&mut self.clock.lock(), user, 1.0);
+        Arc::new(Place { pace: self.clone(), user, began })
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Clock) -> T) -> T {
-        let mut clock = self.clock.lock();
+    /// Whether a new session of `user`, whose prompt is so much `work`, is likely to leave `within` that time.
+    pub(super) fn has_room(&self, user: u64, work: f64, within: Duration) -> bool {
+        let clock = &mut *self.clock.lock();
+        self.count(clock, user, 1.0);
+        let crowding = clock.crowd * clock.users[&user].crowd;
+        self.count(clock, user, -1.0);
+        let share = WAIT_SHARES[usize::from(crowding > CROWDED)];
+        work * clock.slack * crowding <= share * within.as_secs_f64()
+    }
+
+    /// A probe took so many `times` its best. One alone says little: the whole process may have paused.
+    pub(super) fn note_probe(&self, times: f64) {
+        let clock = &mut *self.clock.lock();
         clock.advance();
-        let result = change(&mut clock);
-        // Users who hang up until their answers are displaced make more of them than chance would.
-        let displaced = self.most_displaced(clock.weights).max(clock.displaced);
-        clock.crowd = (displaced / self.threads).max(1.0);
-        result
+        let times = times.clamp(1.0, SLACK_MAX / SLACK);
+        clock.usual += (times - clock.usual) / USUAL_PROBES;
+        let lately = times.min(std::mem::replace(&mut clock.probed, times));
+        clock.slack = SLACK * lately.max(clock.usual);
+        clock.peak_slack = clock.slack.max(PEAK_KEPT * clock.peak_slack);
+    }
+
+    /// How many times its work is to be counted for the displaced answer `at` that place among all, whose
+    /// `users` are given, newest first. Users who hang up until their answers are displaced make more of
+    /// them than chance would. Each user's newest come first, and the rest share half of the slack.
+    pub(super) fn stretch(&self, users: impl Iterator<Item = u64>, at: usize) -> f64 {
+        let (clock, mut counts) = (self.clock.lock(), HashMap::<u64, f64>::new());
+        let mut answers = Vec::from_iter(users.enumerate().map(|(place, user)| {
+            let (weight, count) =
+                (clock.users[&user].crowd.recip(), counts.entry(user).or_default());
+            *count += 1.0;
+            ((*count - 1.0) * weight, weight, place)
+        }));
+        answers.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (allowed, mut taken, mut excess, mut is_excess) =
+            (clock.crowd * self.threads, 0.0, 0.0, false);
+        for (own, weight, place) in answers {
+            if own + weight < self.own_threads + NOTHING && taken + weight < allowed + NOTHING {
+                taken += weight;
+            } else {
+                (excess, is_excess) = (excess + weight, is_excess || place == at);
+            }
+        }
+        if is_excess { f64::max(2.0 * excess / allowed, 1.0) } else { 1.0 }
+    }
+
+    /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
+    fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
+        let now = clock.advance();
+        let new = OwnClock { read: (now, now), sessions: 0.0, crowd: 1.0 };
+        let own = clock.users.entry(user).or_insert(new);
+        let (reading, sessions) = (own.at(now), own.sessions + more);
+        let crowd = (self.most_displaced(sessions) / self.own_threads).max(1.0);
+        *own = OwnClock { read: (reading, now), sessions, crowd };
+        if sessions == 0.0 {
+            clock.users.remove(&user);
+        }
+        // Any number of the heaviest users may be taken to ask for all that they can.
+        let mut weights = Vec::from_iter(clock.users.values().map(|it| it.sessions / it.crowd));
+        weights.sort_unstable_by(|a, b| b.total_cmp(a));
+        let (mut heaviest, mut rest, mut most) = (0.0, weights.iter().sum::<f64>(), f64::MAX);
+        for weight in weights {
+            if heaviest >= most {
+                break;
+            }
+            most = most.min(heaviest + self.most_displaced(rest));
+            (heaviest, rest) = (heaviest + weight.min(self.own_threads), rest - weight);
+        }
+        clock.crowd = (most.min(heaviest) / self.threads).max(1.0);
+        reading
     }
 
     /// If one of so many `sessions` is displaced: how many of them are at most, but for the [`RISK`].
@@ -118,12 +191,7 @@ impl Pace {
 impl Clock {
     fn advance(&mut self) -> f64 {
         let now = Instant::now();
-        let passed_s = (now - self.read.1).as_secs_f64();
-        self.read = (self.read.0 + passed_s / self.slowness(), now);
-        if (now - self.entered).as_secs_f64() > HALF_LIFE_S {
-            self.needed = SLACK;
-        }
-        self.slack = (self.slack * (-passed_s / HALF_LIFE_S).exp2()).max(self.needed);
+        self.read = (self.read.0 + (now - self.read.1).as_secs_f64() / self.slowness(), now);
         self.read.0
     }
 
@@ -132,32 +200,50 @@ impl Clock {
     }
 }
 
+impl OwnClock {
+    /// Its reading, at this one of the `common` clock.
+    fn at(&self, common: f64) -> f64 {
+        self.read.0 + (common - self.read.1) / self.crowd
+    }
+
+    /// The reverse.
+    fn common(&self, reading: f64) -> f64 {
+        self.read.1 + (reading - self.read.0) * self.crowd
+    }
+}
+
 impl Place {
-    /// The clock's reading.
+    /// Its clock's reading.
     pub(super) fn now(&self) -> f64 {
-        self.pace.clock.lock().advance()
+        let clock = &mut *self.pace.clock.lock();
+        let now = clock.advance();
+        clock.users[&self.user].at(now)
     }
 
-    /// The reading at which so much `work` is due, if it begins `from` that one.
-    pub(super) fn due(&self, from: f64, work: f64) -> f64 {
-        from + work / self.weight
+    /// That `reading` of its clock, as one that can be compared with other users'.
+    pub(super) fn common(&self, reading: f64) -> f64 {
+        self.pace.clock.lock().users[&self.user].common(reading)
     }
 
-    /// Waits until the clock reads so much.
+    /// Waits until its clock reads so much.
     pub(super) async fn wait_until(&self, reading: f64) {
-        let left_s = |clock: &mut Clock| (reading - clock.advance()) * clock.slowness();
+        let left_s =
+            |it: &mut Clock| (it.users[&self.user].common(reading) - it.advance()) * it.slowness();
         while let left_s = { left_s(&mut self.pace.clock.lock()) }
             && left_s > 0.0
         {
-            sleep(Duration::from_secs_f64(left_s.clamp(1e-6, LOOK_EVERY_S))).await;
+            sleep(Duration::from_secs_f64(left_s.max(1e-6)).min(LOOK_EVERY)).await;
         }
     }
 
-    /// Waits until its first `work` is due, and for a margin. In a crowd, that work may have found every
-    /// thread at another's `step`.
-    pub(super) async fn wait_to_leave(&self, work: f64, step: f64) {
-        self.wait_until(self.due(self.began, work)).await;
-        let margin_s = |it: &Clock| it.slack * (MARGIN_S + if it.crowd > 1.0 { step } else { 0.0 });
+    /// Waits until its first `work` is due, and for a margin. That work may have had to wait for a `probe`,
+    /// and for the `step` of any other session.
+    pub(super) async fn wait_to_leave(&self, work: f64, probe: f64, step: f64) {
+        self.wait_until(self.began + work).await;
+        let margin_s = |it: &Clock| {
+            let is_alone = it.users.len() == 1 && it.users[&self.user].sessions == 1.0;
+            it.peak_slack * MARGIN_S + it.slack * (probe + if is_alone { 0.0 } else { step })
+        };
         let mut waited_s = 0.0;
         while let margin_s = { margin_s(&self.pace.clock.lock()) }
             && margin_s > waited_s
@@ -166,40 +252,11 @@ impl Place {
             waited_s = margin_s;
         }
     }
-
-    /// The reference has begun to work on its answer, or has stopped.
-    pub(super) fn note_displaced(&self, is_displaced: bool) {
-        self.pace
-            .change(|it| it.displaced += if is_displaced { self.weight } else { -self.weight });
-    }
-
-    /// So much `work` of the reference, which was `due` at that reading, `took` this long.
-    pub(super) fn note_work(&self, work: f64, due: f64, took: Duration) {
-        let (clock, took_s) = (&mut *self.pace.clock.lock(), took.as_secs_f64());
-        clock.window = (clock.window.0 + work, clock.window.1 + took_s);
-        // Before it has used up the margin, and is late.
-        let is_behind = (clock.advance() - due) * clock.crowd > MARGIN_S / 2.0;
-        let window = (clock.window.0 >= WINDOW_S).then(|| std::mem::take(&mut clock.window));
-        for (work, took_s) in window.into_iter().chain(is_behind.then_some((work, took_s))) {
-            if SLACK_MIN * took_s > clock.slack * work {
-                // One pause of the whole process says little.
-                clock.slack = (SLACK * took_s / work).min(2.0 * clock.slack).min(SLACK_MAX);
-            }
-        }
-        if let Some((work, took_s)) = window {
-            clock.needed = (SLACK * took_s / work).min(clock.slack).max(SLACK);
-        }
-    }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.pace.change(|clock| {
-            clock.weights -= self.weight;
-            if *clock.users.entry(self.user).and_modify(|it| *it -= 1).or_default() == 0 {
-                clock.users.remove(&self.user);
-            }
-        });
+        self.pace.count(&mut self.pace.clock.lock(), self.user, -1.0);
     }
 }
 
@@ -213,6 +270,10 @@ mod tests {
         pace.clock.lock().slowness()
     }
 
+    fn weight(place: &Place) -> f64 {
+        place.pace.clock.lock().users[&place.user].crowd.recip()
+    }
+
     #[tokio::test(start_paused = true)]
     async fn the_coins_seldom_displace_more_than_the_number_of_sessions_allows_for() {
         let mut rng = StdRng::seed_from_u64(1);
@@ -224,7 +285,7 @@ mod tests {
             let before = slowness(&pace);
             let tosses = (0..5_000).filter(|_| {
                 let chosen = places[1..].iter().filter(|_| rng.random_bool(share));
-                let weights = places[0].weight + chosen.map(|it| it.weight).sum::<f64>();
+                let weights = weight(&places[0]) + chosen.map(|it| weight(it)).sum::<f64>();
                 SLACK * weights / before > 2.0 + 1e-9
             });
             assert!(tosses.count() <= 12, "{sessions} sessions at {share}");
@@ -233,54 +294,58 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_users_sessions_slow_down_others_little_and_only_while_they_last() {
-        let pace = Pace::new(0.02, 2);
-        let flood = Vec::from_iter((0..2_048).map(|_| pace.enter(1)));
-        assert!(pace.enter(2).weight == 1.0 && slowness(&pace) <= 6.0 * SLACK);
-        drop(flood);
-        assert!(slowness(&pace) == SLACK && pace.clock.lock().users.is_empty());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn it_slows_down_for_users_who_keep_only_displaced_answers_and_for_nothing_less() {
-        let pace = Pace::new(0.02, 2);
-        let places = Vec::from_iter((0..40).map(|user| pace.enter(user)));
-        let before = slowness(&pace);
-        places[..4].iter().for_each(|it| it.note_displaced(true));
-        assert_eq!(slowness(&pace), before);
-        places[4..].iter().for_each(|it| it.note_displaced(true));
-        assert_eq!(slowness(&pace), SLACK * 20.0);
-    }
-
-    /// A step in the pace marks the session that caused it.
-    #[tokio::test(start_paused = true)]
-    async fn on_a_machine_that_stays_busy_only_the_first_of_rare_canaries_changes_it() {
-        let (pace, mut marked) = (Pace::new(0.02, 2), Vec::new());
-        let mut serve = async |session, took_s: f64| {
-            let (place, before) = (pace.enter(1), slowness(&pace));
-            if session % 50 == 0 {
-                place.note_work(1.0, place.due(place.began, 1.0), Duration::from_secs_f64(took_s));
+        for (share, threads) in [(0.02, 2), (0.02, 3), (0.02, 4), (0.3, 2), (1.0, 2)] {
+            for (sessions, users) in [(1, 1), (3, 3), (9, 9), (300, 2), (300, 300)] {
+                let pace = Pace::new(share, threads);
+                let others = Vec::from_iter((0..sessions).map(|it| pace.enter(1 + it % users)));
+                let before = slowness(&pace);
+                let flood = Vec::from_iter((0..2_048).map(|_| pace.enter(0)));
+                assert!(slowness(&pace) <= before + SLACK / 2.0 + NOTHING, "{sessions} of {users}");
+                // A prompt of any length is let in beside it.
+                assert!(sessions > 1 || pace.has_room(7, 100.0, wait_max(100.0)));
+                drop((flood, others));
+                assert!(slowness(&pace) == SLACK && pace.clock.lock().users.is_empty());
             }
-            marked.extend((slowness(&pace) != before).then_some(session));
-            sleep(Duration::from_secs(10)).await;
-        };
-        for session in 0..1_000 {
-            serve(session, if session < 800 { 2.0 } else { 1.0 }).await;
         }
-        assert_eq!((marked, slowness(&pace)), (vec![0], SLACK));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn users_who_keep_only_displaced_answers_make_their_own_late_and_no_newcomers() {
+        for (sessions, users) in [(64, 1), (40, 40), (200, 10)] {
+            let pace = Pace::new(0.02, 2);
+            let mut places = Vec::from_iter((0..sessions).map(|it| pace.enter(1 + it % users)));
+            places.insert(0, pace.enter(0));
+            let stretch = |at| pace.stretch(places.iter().map(|it| it.user), at);
+            let asked: f64 =
+                places.iter().enumerate().map(|(at, it)| weight(it) / stretch(at)).sum();
+            assert_eq!(stretch(0), 1.0);
+            assert!(asked / slowness(&pace) <= 1.5 + NOTHING, "{asked} for {users} users");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time() {
+        for (share, users, work) in [(1.0, 1_000, 1.0), (0.02, 1_000, 3.0), (0.02, 1, 6.0)] {
+            let (pace, began) = (Pace::new(share, 2), Instant::now());
+            let users = (0..1_000).map(|it| it % users);
+            let users = users.filter(|user| pace.has_room(*user, work, wait_max(work)));
+            let places = Vec::from_iter(users.map(|user| pace.enter(user)));
+            assert!((2..100).contains(&places.len()), "{}", places.len());
+            places.last().unwrap().wait_to_leave(work, 0.0, 0.0).await;
+            assert!(began.elapsed() < wait_max(work));
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn it_follows_a_machine_that_becomes_slower_and_then_faster() {
         let pace = Pace::new(0.02, 2);
-        let place = pace.enter(1);
-        for (took_ms, wanted) in [(1_200, SLACK), (3_000, 4.0), (3_000, 6.0), (3_500, 6.0)] {
-            place.note_work(1.0, 1.0, Duration::from_millis(took_ms));
-            assert_eq!(slowness(&pace), wanted);
+        for (times, wanted) in
+            [(50.0, 2), (1.0, 2), (3.0, 2), (3.5, 6), (3.5, 7), (50.0, 7), (9.0, 16)]
+        {
+            pace.note_probe(times);
+            assert_eq!(slowness(&pace) as u32, wanted);
         }
-        sleep(Duration::from_secs(3_600)).await;
-        place.note_work(0.001, place.now(), Duration::from_millis(20));
-        assert_eq!(slowness(&pace), SLACK);
-        place.note_work(0.001, place.now() - MARGIN_S, Duration::from_millis(20));
-        assert_eq!(slowness(&pace), 2.0 * SLACK, "one step is enough, if it is behind");
+        (0..500).for_each(|_| pace.note_probe(1.0));
+        assert!(pace.clock.lock().peak_slack < SLACK + NOTHING);
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Invariants:
 //! - It takes a few threads, a chunk of rows at a time, first for the answer that the [`Pace`] wants soonest.
+//!   No one user has all of them.
+//! - The pace hears of the machine's load only from probes. Those are due at fixed times, and no displaced
+//!   answer is worked on beside one.
 //! - No one user books much over half of its room for KV caches, and one who has little never waits to book.
 //! - It takes any number of answers, so no coin is ever ignored. Their caches stay within twice that
 //!   room, and one for each thread: the longest give way, and are computed again later.
@@ -17,6 +20,7 @@ use std::{
 };
 
 use anyhow::Result;
+use futures::future::join_all;
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
     Element, Matrix, Model, Tensor,
@@ -25,9 +29,9 @@ use hearthmesh_model::{
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::{Notify, RwLock, oneshot},
     task::spawn_blocking,
-    time::{Instant, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::pace::{Pace, Place};
@@ -54,6 +58,13 @@ const WAKING_S: f64 = 1e-4;
 const ATTENTION_COSTS: [f64; 2] = [1.5, 4.0];
 /// The chunk that may hold up another answer is taken to be this far into its prompt.
 const USUAL_ROWS: usize = 1_024;
+/// A probe is a step of a prompt and then steps of one row. Each part is about this much work, but
+/// has at least, and at most, so many rows.
+const PROBE_PART_S: f64 = 0.008;
+const PROBE_ROWS: usize = 8;
+/// Probes come so often, or after so many times what one takes with the chunk that it may wait for.
+const PROBE_EVERY_S: f64 = 0.5;
+const PROBE_EVERY_TIMES: f64 = 8.0;
 
 pub(super) struct Reference {
     stages: Vec<Arc<Layers>>,
@@ -64,6 +75,10 @@ pub(super) struct Reference {
     seats: Mutex<Seats>,
     next_seat: AtomicU64,
     freed: Notify,
+    /// Each step has a share of it, and a probe all of it.
+    machine: Arc<RwLock<()>>,
+    /// The input of each of a probe's steps.
+    probe: Vec<Matrix>,
 }
 
 /// The seconds that its work takes on an idle core.
@@ -75,6 +90,7 @@ pub(super) struct Costs {
     /// What a row's attention to each earlier one would take, at the speed of products with weights.
     attention: f64,
     head: f64,
+    pub(super) probe: f64,
 }
 
 /// Who has the threads and the caches.
@@ -85,16 +101,15 @@ struct Seats {
     rows_max: usize,
 }
 
-#[derive(Default)]
 struct Taken {
-    user: u64,
+    place: Arc<Place>,
     /// The rows that it may come to have, that it has been given, and that its caches are counted for.
     booked: usize,
     given: usize,
     held: usize,
     /// With the rows in them. None while they are in use, and once they have given way.
     caches: Option<(Vec<Cache>, usize)>,
-    /// On the pace's clock.
+    /// On its user's clock.
     due: f64,
     /// It keeps its thread between two steps, or the more urgent would have only every other turn.
     has_thread: bool,
@@ -112,7 +127,6 @@ pub(super) struct Seat {
 struct Claim {
     reference: Arc<Reference>,
     number: u64,
-    place: Arc<Place>,
 }
 
 impl Reference {
@@ -127,8 +141,11 @@ impl Reference {
         let row_bytes = size_of::<f32>() * stages.iter().map(kept).sum::<usize>();
         let threads = (available_parallelism()?.get() / 2).clamp(THREADS.0, THREADS.1);
         let room = (ROOM_BYTES / row_bytes.max(1)).max(CONTEXTS_MIN * context);
+        let (costs, probe) = Costs::measure(&stages, model);
         Ok(Arc::new(Self {
-            costs: Costs::measure(&stages, model),
+            costs,
+            probe,
+            machine: Arc::default(),
             stages,
             pace: Pace::new(share, threads),
             room,
@@ -144,7 +161,7 @@ impl Reference {
         let has_room = || {
             let seats = self.seats.lock();
             let own: usize =
-                seats.all.values().filter(|it| it.user == user).map(|it| it.booked).sum();
+                seats.all.values().filter(|it| it.place.user == user).map(|it| it.booked).sum();
             own < self.room / SURE_PART
                 || own + seats.all.values().map(|it| it.booked).sum::<usize>() < self.room
         };
@@ -164,10 +181,36 @@ impl Reference {
     pub(super) fn seat(self: &Arc<Self>, place: Arc<Place>, rows: usize) -> Seat {
         let (number, booked) =
             (self.next_seat.fetch_add(1, Relaxed), rows.max(self.room / ANSWERS_MAX));
-        let taken = Taken { user: place.user, booked, due: place.began, ..Taken::default() };
+        let (due, (given, held, caches, has_thread, waiter)) = (place.began, Default::default());
+        let taken = Taken { place, booked, given, held, caches, due, has_thread, waiter };
         self.seats.lock().all.insert(number, taken);
-        place.note_displaced(true);
-        Seat { claim: Claim { reference: self.clone(), number, place }.into(), input: Vec::new() }
+        Seat { claim: Claim { reference: self.clone(), number }.into(), input: Vec::new() }
+    }
+
+    /// Tells the pace how busy the machine is, for ever. A probe may have had to wait for a displaced
+    /// answer's step, so what it found is told only when the next is due.
+    pub(super) async fn keep_probing(self: &Arc<Self>) {
+        let every_s =
+            PROBE_EVERY_S.max(PROBE_EVERY_TIMES * (self.costs.probe + self.costs.chunk()));
+        let (began, threads) = (Instant::now(), self.seats.lock().threads);
+        loop {
+            let alone = self.machine.write().await;
+            let took_s: f64 = join_all((0..threads).map(|_| self.probe())).await.iter().sum();
+            drop(alone);
+            let next = (began.elapsed().as_secs_f64() / every_s).floor() + 1.0;
+            sleep_until(began + Duration::from_secs_f64(next * every_s)).await;
+            self.pace.note_probe(took_s / threads as f64 / self.costs.probe);
+        }
+    }
+
+    /// The seconds that one thread takes for it.
+    async fn probe(self: &Arc<Self>) -> f64 {
+        let began = Instant::now();
+        for step in 0..self.probe.len() {
+            let this = self.clone();
+            _ = spawn_blocking(move || forward_alone(&this.stages, &this.probe[step])).await;
+        }
+        began.elapsed().as_secs_f64()
     }
 }
 
@@ -176,15 +219,20 @@ fn forward(stages: &[Arc<Layers>], x: Matrix, caches: &mut [Cache]) -> Matrix {
     stages.iter().zip(caches).fold(x, |x, (layers, cache)| layers.forward(&x, cache, &mut Exact))
 }
 
+/// Only takes the time that the rows `x` do, after no others.
+fn forward_alone(stages: &[Arc<Layers>], x: &Matrix) {
+    forward(stages, x.clone(), &mut vec![Cache::default(); stages.len()]);
+}
+
 impl Costs {
-    fn measure(stages: &[Arc<Layers>], model: &Model) -> Self {
+    /// Also gives the steps of a probe.
+    fn measure(stages: &[Arc<Layers>], model: &Model) -> (Self, Vec<Matrix>) {
         let x = |rows| {
             let mut x = Matrix::zeros(rows, model.width());
             x.values_mut().iter_mut().zip(0..).for_each(|(it, at)| *it = (at % 7 - 3) as f32);
             x
         };
-        let of =
-            |rows| time(|| _ = forward(stages, x(rows), &mut vec![Cache::default(); stages.len()]));
+        let of = |rows| time(|| forward_alone(stages, &x(rows)));
         let (lone_row, row) = (of(1), of(CHUNK_ROWS) / CHUNK_ROWS as f64);
         let (mut weights, mut products) = (0, 0);
         for stage in stages {
@@ -193,7 +241,12 @@ impl Costs {
             products += 2 * stage.layers.len() * shape.heads * shape.head_size;
         }
         let head = model.language().map_or(0.0, |it| time(|| _ = it.logits(&x(1))));
-        Self { row, lone_row, attention: row * products as f64 / weights as f64, head }
+        let mut steps = vec![x(1); ((PROBE_PART_S / lone_row) as usize).clamp(1, PROBE_ROWS)];
+        steps.push(x(((PROBE_PART_S / row) as usize).clamp(PROBE_ROWS, CHUNK_ROWS)));
+        let probe = time(|| steps.iter().for_each(|x| forward_alone(stages, x)))
+            + WAKING_S * steps.len() as f64;
+        let attention = row * products as f64 / weights as f64;
+        (Self { row, lone_row, attention, head, probe }, steps)
     }
 
     /// Of so many `rows` in one step, after so many `earlier` ones.
@@ -243,17 +296,24 @@ impl Seats {
         // By doublings, so that two answers do not take turns at computing each other's caches again.
         let rank = |(number, it): (&u64, &Taken)| (it.given.max(1).ilog2(), *number);
         let held = |all: &BTreeMap<u64, Taken>| all.values().map(|it| it.held).sum::<usize>();
-        while self.all.values().filter(|it| it.has_thread).count() < self.threads {
+        while let busy = self.all.values().filter(|it| it.has_thread)
+            && let busy = Vec::from_iter(busy.map(|it| it.place.user))
+            && busy.len() < self.threads
+        {
+            let leaves_a_thread = |seat: &Taken| {
+                busy.iter().filter(|user| **user == seat.place.user).count() + 1 < self.threads
+            };
             let in_all = held(&self.all);
             let has_room = |seat: &(&u64, &Taken)| {
                 let before = self.all.iter().filter(|it| rank(*it) < rank(*seat));
                 in_all + seat.1.given - seat.1.held <= self.rows_max
                     || before.map(|it| it.1.held).sum::<usize>() + seat.1.given <= self.rows_max
             };
-            let waiting = self.all.iter().filter(|it| it.1.waiter.is_some()).filter(has_room);
-            let Some((&next, _)) = waiting.min_by(|a, b| a.1.due.total_cmp(&b.1.due)) else {
-                break;
-            };
+            let waiting =
+                self.all.iter().filter(|it| it.1.waiter.is_some() && leaves_a_thread(it.1));
+            let dues =
+                waiting.filter(has_room).map(|(number, it)| (*number, it.place.common(it.due)));
+            let Some((next, _)) = dues.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
             let seat = self.seat(next);
             (seat.has_thread, seat.held) = (true, seat.given);
             _ = seat.waiter.take().map(|it| it.send(()));
@@ -283,8 +343,7 @@ impl Seat {
             it.given - count
         });
         for x in &self.input[first..] {
-            let work = reference.costs.step(earlier, x.rows());
-            self.claim.change(|it| it.due = self.claim.place.due(it.due, work));
+            self.claim.charge(reference.costs.step(earlier, x.rows()));
             outputs.push(loop {
                 if let Some(output) = self.step(earlier, x).await {
                     break output;
@@ -310,12 +369,12 @@ impl Seat {
         let step = move || {
             (Tensor::round(&forward(&stages, x.unpack(), &mut caches), Element::F32), caches)
         };
-        let (output, caches) = claim.run(work, step).await;
-        claim.change(|it| {
-            it.caches = (it.held > 0).then_some((caches, rows));
+        let (output, caches) = claim.run(step).await;
+        claim.change(|it| it.caches = (it.held > 0).then_some((caches, rows)));
+        if cached < earlier {
             // The pace allows for no row twice, so this waits behind the answers that are on time.
-            it.due = claim.place.due(it.due, if cached < earlier { work } else { 0.0 });
-        });
+            claim.charge(work);
+        }
         (cached == earlier).then_some(output)
     }
 
@@ -324,10 +383,9 @@ impl Seat {
         &self,
         pick: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let work = self.claim.reference.costs.pick();
-        self.claim.change(|it| it.due = self.claim.place.due(it.due, work));
+        self.claim.charge(self.claim.reference.costs.pick());
         self.claim.wait_for_thread().await;
-        self.claim.run(work, pick).await
+        self.claim.run(pick).await
     }
 
     /// Leaves its thread to others, while it waits for something else.
@@ -339,6 +397,14 @@ impl Seat {
 impl Claim {
     fn change<T>(&self, change: impl FnOnce(&mut Taken) -> T) -> T {
         change(self.reference.seats.lock().seat(self.number))
+    }
+
+    /// Its next step is due so much `work` after its last.
+    fn charge(&self, work: f64) {
+        let mut seats = self.reference.seats.lock();
+        let (users, newer) = (seats.all.values().rev(), seats.all.range(self.number + 1..).count());
+        let stretch = self.reference.pace.stretch(users.map(|it| it.place.user), newer);
+        seats.seat(self.number).due += work * stretch;
     }
 
     fn leave_thread(&self, waiter: Option<oneshot::Sender<()>>) {
@@ -356,19 +422,15 @@ impl Claim {
 
     async fn run<T: Send + 'static>(
         self: &Arc<Self>,
-        work: f64,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let (began, claim) = (Instant::now(), self.clone());
-        let done = spawn_blocking(move || (step(), drop(claim)).0).await;
-        self.place.note_work(work, self.change(|it| it.due), began.elapsed());
-        done.expect("a panic ends the process")
+        let held = (self.clone(), self.reference.machine.clone().read_owned().await);
+        spawn_blocking(move || (step(), drop(held)).0).await.expect("a panic ends the process")
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.place.note_displaced(false);
         let mut seats = self.reference.seats.lock();
         seats.all.remove(&self.number);
         seats.hand_out();
@@ -378,7 +440,7 @@ impl Drop for Claim {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, future::join_all};
+    use futures::FutureExt;
     use hearthmesh_audit::Calibrated;
 
     use super::*;
@@ -446,6 +508,47 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn one_users_stuck_steps_leave_a_thread_for_another() {
+        let reference = Reference::open(&Model::tiny(2), 64, 1.0).unwrap();
+        let own = Vec::from_iter((0..2 * THREADS.1).map(|_| seat(&reference, 1, 1)));
+        let (other, gate) = (seat(&reference, 2, 1), Arc::new(tokio::sync::Semaphore::new(0)));
+        let stuck = own.into_iter().map(async |seat| {
+            let gate = gate.clone();
+            seat.pick(move || drop(futures::executor::block_on(gate.acquire()))).await;
+        });
+        let other = async {
+            let picked = timeout(Duration::from_secs(60), other.pick(|| ())).await;
+            gate.close();
+            picked.expect("it had no thread");
+        };
+        tokio::join!(biased; join_all(stuck), other);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_the_number_of_displaced_answers_nor_their_time_moves_the_pace() {
+        let (model, mut readings) = (Model::tiny(2), Vec::new());
+        for displaced in [0, 1, 40] {
+            let reference = Reference::open(&model, 64, 0.02).unwrap();
+            let places = Vec::from_iter((0..40).map(|user| reference.pace.enter(user)));
+            let seats = places[..displaced].iter().map(|it| reference.seat(it.clone(), 1));
+            let seats = Vec::from_iter(seats);
+            let (opener, gate) = oneshot::channel::<()>();
+            let slow = async {
+                let Some(seat) = seats.first() else { return };
+                _ = seat.pick(|| gate.blocking_recv()).await;
+            };
+            let passing = async {
+                tokio::time::advance(Duration::from_secs(1)).await;
+                drop(opener);
+            };
+            tokio::join!(biased; slow, passing);
+            tokio::time::advance(Duration::from_secs(1)).await;
+            readings.push((1e6 * (places[0].now() - places[0].began)).round());
+        }
+        assert_eq!(readings, [readings[0]; 3]);
+    }
+
+    #[tokio::test]
     async fn one_users_work_does_not_hold_up_anothers() {
         let reference = Reference::open(&Model::tiny(2), 64, 1.0).unwrap();
         let steps = Mutex::new(0);
@@ -459,7 +562,7 @@ mod tests {
         let own = Vec::from_iter((0..16).map(|_| seat(&reference, 1, 1)));
         let other = seat(&reference, 2, 1);
         // As if they had come at one moment.
-        reference.seats.lock().all.values_mut().for_each(|it| it.due = 0.0);
+        reference.seats.lock().all.values_mut().for_each(|it| it.due = it.place.began);
         let own = join_all(own.into_iter().map(|it| work(it, 100)));
         let (_, by_then) = tokio::join!(own, async { work(other, 1).await });
         assert!(by_then < 400, "{by_then}");

@@ -2,9 +2,11 @@
 //!
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
+//! - A request none of whose sessions has left in [its time](pace::wait_max) is refused.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
 
 use std::{
+    future::pending,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -20,7 +22,7 @@ use hearthmesh_dispatch::{
 };
 use hearthmesh_model::Tensor;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     driver::{Output, Request, carry},
@@ -30,11 +32,12 @@ use crate::gateway::{
     answers::Entry,
     generator::Generator,
     language::{Completion, Completions, Paced, ShortPrompts},
+    pace,
     reference::Reference,
 };
 
 /// The stand-in's answer is held back for so many times what the reference needs for it, and so much more.
-const HELD_FOR: (f64, f64) = (2.0, 0.001);
+const HELD_FOR: (f64, f64) = (3.0, 0.001);
 
 pub(super) struct Canaries {
     core: Arc<Core>,
@@ -100,6 +103,13 @@ impl Canaries {
         Ok(Self { core, coin, reference, language, short_prompts })
     }
 
+    /// Never returns, in a pool that has a pace.
+    pub(super) async fn keep_probing(&self) {
+        if let Some(reference) = self.reference.as_ref().filter(|_| self.language.is_some()) {
+            reference.keep_probing().await;
+        }
+    }
+
     /// The stand-in's answer to `request`.
     pub(super) async fn infer(
         &self,
@@ -133,32 +143,59 @@ impl Canaries {
             request.earlier = self.core.turns.lock().take(owner, tokens);
             return carry(&self.core, request, answer).await;
         };
-        let waited = request.draft.waited().unwrap_or_default();
+        let (draft, work) = (request.draft, reference.costs.prompt(tokens.len()));
+        let (wait_max, waited) = (pace::wait_max(work), draft.waited());
+        let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
+        // Once one choice has left, the others take their time.
+        let refused = async || {
+            sleep_until(deadline).await;
+            if waited.is_none() || draft.has_left.load(Relaxed) {
+                pending::<()>().await;
+            }
+            Err(SessionError::Overloaded)
+        };
+        let has_room = async {
+            admit(reference, (user, waited.unwrap_or_default()), &draft.is_admitted).await?;
+            while let left = deadline - Instant::now()
+                && !left.is_zero()
+                && !reference.pace.has_room(user, work, left)
+            {
+                sleep(pace::LOOK_EVERY).await;
+                admit(reference, (user, Duration::ZERO), &draft.is_admitted).await?;
+            }
+            Ok(())
+        };
         tokio::select! {
             biased;
             () = answer.cancelled() => return Err(SessionError::Cancelled),
-            admitted = admit(reference, (user, waited), &request.draft.is_admitted) => admitted?,
+            refused = refused() => return refused,
+            has_room = has_room => has_room?,
         }
+        request.is_hurried = wait_max == pace::WAIT_MAX;
         request.earlier = self.core.turns.lock().take(owner, tokens);
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
         let place = reference.pace.enter(user);
         let mut paced = Paced::new(answer, (place.clone(), reference.costs), tokens.len());
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
-        let kept = earlier.and_then(|(it, rows)| it.made_up.as_ref()?.get(..*rows as usize));
-        let chosen =
-            is_chosen.then(|| (kept.unwrap_or_default().into(), reference.seat(place, most)));
+        let kept = earlier.and_then(|(it, rows)| {
+            let (tokens, first) = it.made_up.as_ref()?;
+            Some((tokens.get(..*rows as usize)?.into(), first.clone()))
+        });
+        let chosen = is_chosen.then(|| (kept, reference.seat(place, most)));
         let displaced = async {
             let (kept, seat) = chosen?;
             let made_up = language.make_up((kept, tokens.len()), self.short_prompts.clone()).await;
-            // A canary's rows are not this prompt's.
-            request.earlier.take_if(|_| made_up.is_none());
-            let prompt = self.displace(&mut request, made_up.as_ref()?.rows.clone());
-            Some((prompt, made_up?, seat))
+            Some((self.displace(&mut request, made_up.rows.clone()), made_up, seat))
         };
-        let ended = match paced.wait_to_leave(displaced).await {
-            Ok(()) => carry(&self.core, request, &mut paced).await,
-            hung_up => hung_up,
+        let mut ended = tokio::select! {
+            biased;
+            refused = refused() => refused,
+            left = paced.wait_to_leave(displaced) => left,
         };
+        if ended.is_ok() {
+            draft.has_left.store(true, Relaxed);
+            ended = carry(&self.core, request, &mut paced).await;
+        }
         if paced.end().await {
             self.core.lock().counters.late_canaries += 1;
         }

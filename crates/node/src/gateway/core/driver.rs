@@ -38,6 +38,8 @@ pub(super) struct Request<'a> {
     /// The attempt that it follows, and the rows that they have in common.
     pub(super) earlier: Option<(Parked, u32)>,
     pub(super) draft: &'a Draft<'a>,
+    /// Whether its user can have a first step within 30 s, so that what it has waited counts.
+    pub(super) is_hurried: bool,
 }
 
 /// The stand-in's generator: its one output is its answer.
@@ -63,7 +65,7 @@ impl Generator for Output {
 /// Runs a session to its end.
 pub(super) async fn carry(
     core: &Arc<Core>,
-    Request { payload, prompt, turn: (user, tokens), mut earlier, draft }: Request<'_>,
+    Request { payload, prompt, turn: (user, tokens), mut earlier, draft, is_hurried }: Request<'_>,
     generator: &mut dyn Generator,
 ) -> Result<(), SessionError> {
     let (listener, mut news) = mpsc::unbounded_channel();
@@ -72,7 +74,11 @@ pub(super) async fn carry(
     let turns = earlier.as_ref().map_or(0, |(it, _)| it.turns + 1);
     let payload = Payload { rows: prompt.rows() as u32, follows, ..payload };
     let mut session = Session::new(core.now_ms(), &core.lock().dispatcher, payload, steps);
-    draft.waited().into_iter().for_each(|waited| session.handle_wait(waited));
+    draft
+        .waited()
+        .into_iter()
+        .filter(|_| is_hurried)
+        .for_each(|waited| session.handle_wait(waited));
     let mut driver = Driver {
         core,
         session,
@@ -117,6 +123,8 @@ pub(super) async fn carry(
                     {
                         let (prompt, exchange) = (tokens.len(), last.into());
                         let made_up = generator.made_up().map(Vec::from);
+                        let made_up =
+                            made_up.and_then(|it| Some((it, Tensor::join(&driver.input, 0..1)?)));
                         let tokens =
                             tokens.iter().chain(generator.tokens()).copied().take(rows).collect();
                         let parked = Parked { user, tokens, made_up, prompt, turns, exchange };

@@ -115,6 +115,7 @@ impl Gateway {
             tokio::join!(
                 ledger.keep(),
                 copying,
+                this.canaries.keep_probing(),
                 core.watch_auditors(),
                 core.node.keyring.keep_telling(|| core.lock().presences.links()),
                 liveness::report_absences(&core)
@@ -132,8 +133,14 @@ impl Gateway {
         let repeat = digest.is_some_and(|digest| self.recent.lock().note(&digest.hash));
         let (draft, mut output) = (Draft::new(caller.user, &self.core.book), Output::default());
         let payload = Payload { repeat, ..caller.into() };
-        let request =
-            Request { payload, prompt, turn: ((0, 0), &[]), earlier: None, draft: &draft };
+        let request = Request {
+            payload,
+            prompt,
+            turn: ((0, 0), &[]),
+            earlier: None,
+            draft: &draft,
+            is_hurried: true,
+        };
         let ended = self.canaries.infer(request, &mut output).await;
         let served = self.close(&draft, [ended])?;
         Ok((output.0.ok_or(SessionError::Failed)?, served))
@@ -178,8 +185,10 @@ impl Gateway {
         let user = (caller.user.0, caller.cache_key);
         let sessions = generators.iter_mut().map(|generator| {
             let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, *tokens));
-            self.canaries
-                .generate(Request { payload, prompt, turn, earlier: None, draft }, generator)
+            self.canaries.generate(
+                Request { payload, prompt, turn, earlier: None, draft, is_hurried: true },
+                generator,
+            )
         });
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
     }

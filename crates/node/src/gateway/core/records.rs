@@ -208,6 +208,8 @@ pub(super) struct Draft<'a> {
     pub(super) asked: Option<Instant>,
     /// The reference has let one of its sessions in.
     pub(super) is_admitted: AtomicBool,
+    /// The pace has let one of them leave.
+    pub(super) has_left: AtomicBool,
     /// None before its first token.
     pub(super) parts: Mutex<Option<Parts>>,
 }
@@ -225,7 +227,14 @@ pub(super) struct Parts {
 
 impl<'a> Draft<'a> {
     pub(super) fn new(user: UserId, book: &'a AnswerBook) -> Self {
-        Self { user, book, asked: None, is_admitted: false.into(), parts: None.into() }
+        Self {
+            user,
+            book,
+            asked: None,
+            is_admitted: false.into(),
+            has_left: false.into(),
+            parts: None.into(),
+        }
     }
 
     /// How long its user has waited, if that counts and there is no token yet.

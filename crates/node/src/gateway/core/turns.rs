@@ -9,6 +9,7 @@
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 use hearthmesh_dispatch::canary::TURNS_MAX;
+use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
 use super::exchange::{Exchange, REUSED_ROWS_MIN};
@@ -26,8 +27,9 @@ pub(super) struct Parked {
     /// The token of each row, and how many of those were its prompt's.
     pub(super) tokens: Vec<u32>,
     pub(super) prompt: usize,
-    /// If it was a canary: the tokens that were sent in place of those.
-    pub(super) made_up: Option<Vec<u32>>,
+    /// If it was a canary: the tokens that were sent in place of those, and its first row, which may be
+    /// no token's.
+    pub(super) made_up: Option<(Vec<u32>, Tensor)>,
     /// The turns of its conversation that came before it.
     pub(super) turns: u32,
     pub(super) exchange: Box<Exchange>,

@@ -14,10 +14,11 @@ use async_trait::async_trait;
 use futures::future::maybe_done;
 use hearthmesh_dispatch::SessionError;
 use hearthmesh_model::{
-    Tensor,
+    Element, Tensor,
     text::{Sampling, Steering},
 };
 use parking_lot::Mutex;
+use rand::Rng;
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     task::{JoinHandle, spawn_blocking},
@@ -36,6 +37,8 @@ use crate::gateway::{
 const DECISIVE: f32 = 1e4;
 /// Timers tick so often.
 const TICK: Duration = Duration::from_millis(1);
+/// A row that is no token's has each of its values from one of so many.
+const MIXED_TOKENS: usize = 16;
 
 /// A made-up prompt.
 pub struct MadeUp {
@@ -51,7 +54,7 @@ pub struct Paced<'a> {
     costs: Costs,
     /// The rows of its prompt.
     rows: usize,
-    /// When it left, on the pace's clock.
+    /// When it left, on its user's clock.
     left: f64,
     canary: Option<Canary>,
 }
@@ -73,20 +76,40 @@ struct Canary {
 }
 
 impl Completions {
-    /// A new prompt of so many `tokens`, which begins with those `kept` from an earlier turn. None if
-    /// none of that length is left.
+    /// A new prompt of so many `tokens`, which begins with those `kept` from an earlier turn, and with
+    /// that one's first row. If none of that length is left, its first row is no token's, and so is new.
     pub async fn make_up(
         &self,
-        (kept, tokens): (Vec<u32>, usize),
+        (kept, tokens): (Option<(Vec<u32>, Tensor)>, usize),
         short: Arc<Mutex<ShortPrompts>>,
-    ) -> Option<MadeUp> {
+    ) -> MadeUp {
         let (model, prompts) = (self.model.clone(), self.prompts.clone());
         let made = spawn_blocking(move || {
-            let claim = |it: &[u32]| !kept.is_empty() || short.lock().claim(it);
-            let added = prompts.compose(&model.text, tokens - kept.len(), claim, &mut rand::rng());
-            let added = added.ok().filter(|it| !kept.is_empty() || it.len() == tokens)?;
-            let tokens: Vec<_> = kept.into_iter().chain(added).take(tokens).collect();
-            Some(MadeUp { rows: model.embed(&tokens), tokens })
+            let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
+            let kept = kept.unwrap_or_default();
+            let claim =
+                |it: &[u32]| !kept.is_empty() || it.len() == tokens && short.lock().claim(it);
+            let added = prompts.compose(&model.text, tokens - kept.len(), claim, rng);
+            let added = added.unwrap_or_default();
+            let is_new = added.len() == tokens;
+            let mut any = |count| {
+                Vec::from_iter(
+                    (0..count).map(|_| rng.random_range(0..model.text.vocabulary()) as u32),
+                )
+            };
+            let mut made_up = [kept, added].concat();
+            made_up.extend(any(tokens.saturating_sub(made_up.len())));
+            made_up.truncate(tokens);
+            let mut rows = model.language().embed(&made_up);
+            if let Some(first) = first {
+                rows.row_mut(0).copy_from_slice(first.unpack().row(0));
+            } else if !is_new {
+                let mixed = model.language().embed(&any(MIXED_TOKENS));
+                for (at, value) in rows.row_mut(0).iter_mut().enumerate() {
+                    *value = mixed.row(rng.random_range(0..MIXED_TOKENS))[at];
+                }
+            }
+            MadeUp { rows: Tensor::round(&rows, Element::F32), tokens: made_up }
         });
         made.await.expect("a panic ends the process")
     }
@@ -110,7 +133,7 @@ impl<'a> Paced<'a> {
     ) -> Result<(), SessionError> {
         let Self { answer, place, costs, rows, canary, .. } = self;
         let mut due = pin!(maybe_done(async {
-            place.wait_to_leave(costs.prompt(*rows), costs.chunk()).await;
+            place.wait_to_leave(costs.prompt(*rows), costs.probe, costs.chunk()).await;
             Instant::now()
         }));
         let mut displaced = pin!(displaced);
@@ -129,6 +152,8 @@ impl<'a> Paced<'a> {
         let ready = async {
             (&mut due).await;
             if let Some((canary, due)) = canary.as_mut().zip(due.take_output()) {
+                // It counts as late if its user is refused meanwhile.
+                canary.is_late = true;
                 canary.is_late = canary.written(0).await.2 > due;
                 if canary.is_late {
                     // Every other session leaves at a tick.
@@ -171,7 +196,7 @@ impl Canary {
 impl Generator for Paced<'_> {
     async fn pick(&mut self, output: Tensor) -> Option<Tensor> {
         let (place, answer) = (self.answer.picked(), &mut *self.answer);
-        let due = self.place.due(self.left, self.costs.tokens(self.rows, place));
+        let due = self.left + self.costs.tokens(self.rows, place);
         self.place.wait_until(due).await;
         let Some(canary) = &mut self.canary else { return answer.pick(output).await };
         let wanted = Instant::now();
@@ -307,11 +332,7 @@ mod tests {
             let mut paced = Paced::new(&mut answer, (place.clone(), costs), 200);
             let displaced = async {
                 let seat = is_canary.then(|| reference.seat(place, 230))?;
-                Some((
-                    prompt.clone(),
-                    shared.make_up((Vec::new(), 200), short.clone()).await?,
-                    seat,
-                ))
+                Some((prompt.clone(), shared.make_up((None, 200), short.clone()).await, seat))
             };
             paced.wait_to_leave(displaced).await.unwrap();
             let (mut times, mut next) = (vec![began.elapsed()], Some(prompt.clone()));
@@ -328,13 +349,16 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "none is left")]
-    async fn known_issue_340_prompts_of_one_token_run_out() {
+    async fn prompts_of_one_token_neither_run_out_nor_come_twice() {
         let dir = tempfile::tempdir().unwrap();
         let shared = Completions::open(&Model::tiny(2), 4096, "Hello").unwrap().unwrap();
         let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
-        for _ in 0..=shared.model.text.vocabulary() {
-            shared.make_up((Vec::new(), 1), short.clone()).await.expect("none is left");
+        let mut sent = std::collections::HashSet::new();
+        for _ in 0..2 * shared.model.text.vocabulary() {
+            let MadeUp { rows, tokens } = shared.make_up((None, 1), short.clone()).await;
+            assert!(rows.rows() == 1 && sent.insert(rows.bytes().to_vec()));
+            let later = shared.make_up((Some((tokens, rows.clone())), 9), short.clone()).await.rows;
+            assert!(later.rows() == 9 && later.bytes().starts_with(rows.bytes()));
         }
     }
 }

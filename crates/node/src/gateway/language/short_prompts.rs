@@ -15,7 +15,7 @@ use std::{
 
 use hearthmesh_protocol::digest_of;
 
-/// After so many, no canary takes the place of a prompt that short.
+/// After so many, none is granted.
 const SENT_MAX: usize = 1 << 20;
 /// A user waits for its canary's prompt, so a disk that takes longer is done without.
 const WRITE_WAIT: Duration = Duration::from_millis(250);

@@ -1,0 +1,9 @@
+# Bug 531: on busy cores, the stand-in's displaced answers came later than real ones
+
+**How it showed.** Beside a build on the same four cores, `test_the_stand_ins_user_waits_as_long_…` in `tests/test_canaries.py` failed: the fastest displaced answers of 256 rows took 38 ms, and real ones 30 ms. A user who waits for each answer then asks again later after a canary.
+
+**Cause.** Every answer was held back for twice the reference's time on an idle core, and it took about three times that.
+
+**Fix.** Three times. The hold does not follow the load as the pace does, because an attempt stays open meanwhile, and a long hold could cost it its audit. On a still busier gateway the difference comes back.
+
+**Cost.** About 6 ms more for 256 rows.
