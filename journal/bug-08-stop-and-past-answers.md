@@ -20,6 +20,9 @@ Waiting for the recheck keeps a restart or a short pause of two neighbours from 
 ## Still open
 
 A wrong answer whose tensors are gone is only `unverified`. Nothing is left to tell it from a right one, and tainting them all would let two dead disks taint a volunteer's whole history.
+No fix is possible. Take two runs that differ only in whether one hop was wrong. It was not drawn, and both holders of its tensors have dropped them, as honest ones may by then, or withhold them.
+The gateway has only hashes, and of a coarse hop it cannot work out the honest bits, so both runs look the same to every trusted node, and one label has to be true of both. Only `unverified` is.
+Holding tensors for longer moves the limit, and the pair can withhold those too. Keeping every prompt and answer for the window, to recompute them, would put users' words on the gateway's disk, and still could not tell a swayed choice from noise.
 `known_issue_a_wrong_answer_whose_hop_is_no_longer_held_is_only_unverified` shows it.
 
 **Checked independently.** A restart could undo it ([bug 212](bug-212-restart-forgot-a-stop.md)).

@@ -20,5 +20,9 @@ Ids are reused after a restore. By reading, nobody can inherit a hit by that, si
 Matching by the invitation's serial was read, and nothing was found.
 The former known-issue test asked that names stay. Its successor asks only that identities do, so it is weaker: two such names can still swap.
 
-**Still open.** So it is a known issue again: a volunteer is to keep its name, and whoever reads `/v1/verdicts` beside an old route takes the honest one for the cheater.
-`test_a_restore_gives_nobody_the_name_of_another` in `tests/test_saved.py` shows it. Names from serials alone would mend it, and were not tried.
+**Copies of the folder.** Whoever read `/v1/verdicts` beside an old route could still take the honest one for the cheater. So the count now holds only beside the very file of the key that it was last written with, by its inode and time of change, which every invitation moves on.
+A copy, a backup and an old `names.json` all fail that, and draw each name at random from 2^29. So does every invitation after the pool's first hour, which covers images of a disk.
+`test_a_restore_gives_nobody_the_name_of_another` in `tests/test_saved.py` tries each. The cost is that only founders have short names.
+
+**Still open.** A snapshot that is taken in the first hour, and invites within it, cannot be told from the original: the last case of that test. Two equal machines differ only in what they draw at random, so only random names from the first invitation on would close it.
+Founders are to be `s1-0` and so on, and sit by those names, so that was not done.

@@ -13,3 +13,5 @@
 **Cost.** An answer that the gateway computed only in part no longer says so after a lost disk, unless it is `checked`, nor at another gateway while its own is away.
 
 **What a thief can still do,** by reading. It can taint an answer, or add to its route. It can also send a false route or passed check, so that a true `checked` reads `unverified` after a lost disk. None of those makes an answer look better.
+
+**Checked independently.** By reading each field of a copy. The three ways above are closed, but made-up rows could still push a real one out of a list: [bug 501](bug-501-made-up-taints-hid-real-ones.md).

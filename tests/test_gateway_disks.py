@@ -20,7 +20,13 @@ OWNER, PEER, MAJORITY = "gateway:0", "gateway:1", ("verifier:0", "verifier:1")
 POOL = "[pool]\nspares = 0\ngateways = 2\nauditors = 1\nverifiers = 3\nclasses = { fp32 = 1 }\n"
 
 
+def pin_of(pool):
+    return pool.files / "keys/gateway-0.pin"
+
+
 def copy_disk(pool):
+    # The pin first, so that the two look sound together.
+    shutil.copy(pin_of(pool), f"{pin_of(pool)}.old")
     Faults(pool, [], 0).copy_disk(OWNER)
 
 
@@ -94,6 +100,20 @@ def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
         pool.restart(*MAJORITY)
         come_back(pool, "empty", PEER)
         assert first_word(pool.gateways[1], spoilt)["status"] == "tainted"
+
+
+def test_a_machine_that_goes_back_whole_does_not_vouch_while_those_who_took_a_taint_are_away(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        spoilt, _ = taint_in_an_outage(pool, PEER)
+        pool.kill(OWNER, "auditor:0", "verifier:2")
+        shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
+        for name in *MAJORITY, PEER:
+            pool.start(name)
+            eventually(lambda: fetch(pool.nodes[name]["url"] + "/healthz"), f"{name} listens")
+        come_back(pool, "old")
+        assert first_word(pool.gateways[0], spoilt)["status"] == "unverified"
+        pool.start("auditor:0")
+        eventually(lambda: first_word(pool.gateways[0], spoilt)["status"] == "tainted", "one that took it is back")
 
 
 @pytest.fixture(scope="module")

@@ -1,6 +1,7 @@
 """What was saved or confirmed stays so, through the runbook's restore, crashes and full disks; and no command waits for ever."""
 
 import contextlib
+import json
 import os
 import re
 import resource
@@ -146,11 +147,29 @@ def test_a_copy_of_the_issuers_key_gives_out_none_of_the_same_names(tmp_path):
         assert join("second", second) != "s1-0" == join("first", first)
 
 
-def two_invitations_for_one_name(pool, copy):
-    copy.mkdir()
-    for file in ("pool.toml", "issuer.key", "names.json"):
-        shutil.copy(pool.files / file, copy)
+def two_invitations_for_one_name(pool):
+    """As if the operator's file system had gone back to a snapshot in between, which the count cannot see."""
+    file = pool.files / "names.json"
+    before, honest = json.loads(file.read_text()), pool.invite(2)
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"next": before["next"]}))
+    return dict(honest=honest, cheater=pool.invite(2))
+
+
+def from_two_folders(pool):
+    copy = shutil.copytree(pool.files, pool.folder / "copy")
     return dict(honest=pool.invite(2), cheater=hearthmesh("invite", "--stage", 2, cwd=copy).stdout.strip())
+
+
+def with_the_count_put_back(pool):
+    before, honest = (pool.files / "names.json").read_bytes(), pool.invite(2)
+    (pool.files / "names.json").write_bytes(before)
+    return dict(honest=honest, cheater=pool.invite(2))
+
+
+def from_a_snapshot_of_a_pool_that_is_no_longer_new(pool):
+    file = pool.files / "names.json"
+    file.write_text(json.dumps((it := json.loads(file.read_text())) | {"began_ms": it["began_ms"] - 3_600_000}))
+    return two_invitations_for_one_name(pool)
 
 
 def restore(pool, backup):
@@ -163,7 +182,7 @@ def restore(pool, backup):
 
 def test_a_volunteers_past_follows_it_when_a_restore_gives_its_name_to_another(tmp_path):
     with Pool.up(tmp_path, small(1)) as pool:
-        gateway, invitations = pool.gateways[0], two_invitations_for_one_name(pool, tmp_path / "copy")
+        gateway, invitations = pool.gateways[0], two_invitations_for_one_name(pool)
         pool.command("backup", tmp_path / "backup")
         names, answers = {}, {}
         for who, invitation in invitations.items():
@@ -181,10 +200,13 @@ def test_a_volunteers_past_follows_it_when_a_restore_gives_its_name_to_another(t
         assert said["honest"]["status"] != "tainted" and said["honest"]["flagged"] == []
 
 
-@pytest.mark.xfail(reason="bug 9: two invitations for one name", strict=False)
-def test_a_restore_gives_nobody_the_name_of_another(tmp_path):
+@pytest.mark.parametrize("invite_two", [
+    from_two_folders, with_the_count_put_back, from_a_snapshot_of_a_pool_that_is_no_longer_new,
+    pytest.param(two_invitations_for_one_name, marks=pytest.mark.xfail(reason="bug 9: a snapshot in a pool's first hour", strict=False)),
+])
+def test_a_restore_gives_nobody_the_name_of_another(tmp_path, invite_two):
     with Pool.up(tmp_path, small(1)) as pool:
-        invitations = two_invitations_for_one_name(pool, tmp_path / "copy")
+        invitations = invite_two(pool)
         pool.command("backup", tmp_path / "backup")
         join = lambda who: pool.volunteer(who, invitations[who], "--class", "exact")
         first = join("honest")

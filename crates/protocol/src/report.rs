@@ -96,6 +96,8 @@ pub struct AnswerUpdate {
     pub joined: Vec<Holder>,
     /// Whether an audit found against it.
     pub is_tainted: bool,
+    /// Whether its `audited` has been taken back.
+    pub is_doubted: bool,
     /// If it was shown as `checked`.
     pub passed: Option<Box<PassedCheck>>,
     /// At an auditor or a lone verifier the gateway's start is here, and a MAC has its place in `answer`.
@@ -107,6 +109,7 @@ impl AnswerUpdate {
         let new: Vec<_> = other.joined.iter().filter(|name| !self.joined.contains(name)).collect();
         self.joined.extend(new);
         self.is_tainted |= other.is_tainted;
+        self.is_doubted |= other.is_doubted;
         self.passed = self.passed.take().or_else(|| other.passed.clone());
     }
 }

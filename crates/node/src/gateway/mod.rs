@@ -51,7 +51,7 @@ pub async fn run(
         (&node.data_dir.join("answers"), Pin::open(node.key_file.with_extension("pin"))),
         (&node.secret, &node.identity),
         (index, incarnation),
-        (pool.gateways.len() as u16, (pool.auditors.len() + pool.verifiers.len()) as u16),
+        (pool.gateways.len() as u16, pool.auditors.len() as u16, pool.verifiers.len() as u16),
         retention,
     );
     book.await_disk().await;

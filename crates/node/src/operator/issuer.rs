@@ -6,8 +6,9 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     ops::Range,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,24 @@ const COMMAND_LASTS_S: u64 = 600;
 const COUNT_FILE: &str = "names.json";
 /// Far above any index that is counted from 0.
 const UNCOUNTED: Range<u32> = 1 << 20..1 << 29;
+/// A pool's founders are counted from 0. No later image of the disk has a count to go on with.
+const COUNT_LASTS_MS: u64 = 3_600_000;
+
+/// The indices for a new pool's names. Two copies of it would give one name to two volunteers, so it holds
+/// only beside the very file of the key that it was last written with.
+#[derive(Serialize, Deserialize)]
+struct Count {
+    next: [u32; STAGES_MAX],
+    began_ms: u64,
+    key_stamp: Stamp,
+}
+
+/// A file's inode, and when that last changed. No copy or backup keeps those.
+type Stamp = (u64, i64, i64);
+
+fn stamp(file: &File) -> io::Result<Stamp> {
+    file.metadata().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
 
 /// The holder of a pool's issuer key.
 #[derive(Clone)]
@@ -58,30 +77,32 @@ impl Issuer {
 
     /// Has a new pool's names counted from 0.
     pub(super) fn begin_count(key_file: &Path) -> io::Result<()> {
-        let path = key_file.with_file_name(COUNT_FILE);
-        match path.exists() {
-            true => Ok(()),
-            false => disk::replace(&path, &[&serde_json::to_vec(&[0; STAGES_MAX])?]),
-        }
+        let key_stamp = stamp(&File::open(key_file)?)?;
+        let count = Count { next: [0; STAGES_MAX], began_ms: date_ms(), key_stamp };
+        disk::replace(&key_file.with_file_name(COUNT_FILE), &[&serde_json::to_vec(&count)?])
     }
 
-    /// Gives out the next `count` indices for names at `stage`, and returns the first. An invitation
+    /// Gives out the next `wanted` indices for names at `stage`, and returns the first. An invitation
     /// carries its index, so that a ledger which has gone back cannot give the name to another.
-    pub fn take_indices(&self, stage: Stage, count: u32) -> Result<u32> {
-        let (path, turn) = (self.list.with_file_name(COUNT_FILE), File::open(&self.key_file)?);
+    /// Without a [`Count`] that holds, they are drawn at random.
+    pub fn take_indices(&self, stage: Stage, wanted: u32) -> Result<u32> {
+        let (path, key) = (self.list.with_file_name(COUNT_FILE), File::open(&self.key_file)?);
         // Some file systems have no locks.
-        _ = turn.lock();
-        let mut next: [u32; STAGES_MAX] = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                // The count is lost, or goes on beside another copy of the key.
-                [rand::random_range(UNCOUNTED); STAGES_MAX]
-            }
-            bytes => serde_json::from_slice(&bytes?)
-                .with_context(|| format!("{} is damaged; delete it", path.display()))?,
+        _ = key.lock();
+        let key_stamp = stamp(&key)?;
+        let holds = |it: &Count| {
+            it.key_stamp == key_stamp && date_ms().abs_diff(it.began_ms) < COUNT_LASTS_MS
         };
-        let first = next[stage.position()];
-        next[stage.position()] = first.saturating_add(count);
-        disk::replace(&path, &[&serde_json::to_vec(&next)?])
+        let count = fs::read(&path).ok().and_then(|it| serde_json::from_slice(&it).ok());
+        // This changes the stamp, so that the count does not hold if it is put back.
+        let touch = |_: &Count| key.set_modified(SystemTime::now()).is_ok();
+        let Some(mut count) = count.filter(holds).filter(touch) else {
+            return Ok(rand::random_range(UNCOUNTED));
+        };
+        let first = count.next[stage.position()];
+        count.next[stage.position()] = first.saturating_add(wanted);
+        count.key_stamp = stamp(&key)?;
+        disk::replace(&path, &[&serde_json::to_vec(&count)?])
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(first)
     }

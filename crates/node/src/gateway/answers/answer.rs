@@ -66,6 +66,12 @@ pub struct Answer {
     pub ended_ms: Option<u64>,
     /// What audits say of it.
     pub trust: Trust,
+    /// Whether it has been good enough for a copy of the disk to vouch for it.
+    pub was_vouched_for: bool,
+    /// It has turned `unverified` since, and that is news.
+    pub is_doubted: bool,
+    /// The worst of it that a quorum of keepers is known to have.
+    pub witnessed: Trust,
     /// Whether every hop of it was in `exact`.
     pub is_exact: bool,
     /// Whether the gateway computed some or all of it.
@@ -83,6 +89,9 @@ impl Answer {
         self.ended_ms = self.ended_ms.or(other.ended_ms);
         self.trust = self.trust.max(other.trust);
         self.passed = self.passed.take().or_else(|| other.passed.clone());
+        self.was_vouched_for |= other.was_vouched_for;
+        self.is_doubted |= other.is_doubted;
+        self.witnessed = self.witnessed.max(other.witnessed);
         self.is_exact |= other.is_exact;
         self.by_gateway |= other.by_gateway;
         self.check = other.check.or(self.check);
@@ -91,8 +100,8 @@ impl Answer {
         unite(&mut self.after_stops, &other.after_stops);
     }
 
-    /// Whether it has what no receipt id holds, and nobody could work out again: a taint, a later route or a
-    /// passed check.
+    /// Whether it has what no receipt id holds, and nobody could work out again: a taint, a doubt, a later
+    /// route or a passed check.
     pub fn has_news(&self) -> bool {
         !Self::default().has_news_of(self)
     }
@@ -100,15 +109,31 @@ impl Answer {
     /// Whether it has all such news that `other` has.
     pub fn has_news_of(&self, other: &Self) -> bool {
         (self.trust == Trust::Tainted || other.trust != Trust::Tainted)
+            && (self.is_doubted || !other.is_doubted)
             && (self.passed.is_some() || other.passed.is_none())
             && other.later.iter().all(|name| self.later.contains(name))
     }
 
     /// What another node keeps of it. That vouches for nothing.
     pub fn to_copy(&self) -> Self {
-        let trust = if self.trust == Trust::Tainted { Trust::Tainted } else { Trust::Unsettled };
-        let Self { stub, later, passed, ended_ms, .. } = self.clone();
-        Self { stub, later, passed, ended_ms, trust, ..Self::default() }
+        let Self { stub, later, passed, ended_ms, is_doubted, trust, .. } = self.clone();
+        Self {
+            stub,
+            later,
+            passed,
+            ended_ms,
+            ..Self::bad_news(trust == Trust::Tainted, is_doubted)
+        }
+    }
+
+    /// With no more than that.
+    pub fn bad_news(is_tainted: bool, is_doubted: bool) -> Self {
+        let trust = match (is_tainted, is_doubted) {
+            (true, _) => Trust::Tainted,
+            (false, true) => Trust::Unverified,
+            (false, false) => Trust::Unsettled,
+        };
+        Self { trust, is_doubted, ..Self::default() }
     }
 
     /// Whether it was still being given when this was known.

@@ -1,5 +1,5 @@
-//! The copies that other nodes keep of a book's *news*: the taints, the later routes and the passed
-//! checks, which no receipt id holds and nobody can work out again. The *keepers* are the other
+//! The copies that other nodes keep of a book's *news*: the taints, the doubts, the later routes and the
+//! passed checks, which no receipt id holds and nobody can work out again. The *keepers* are the other
 //! gateways, by their indices; the ledger, which has this gateway's own; and after those the *lone*
 //! ones: each auditor and each verifier by itself.
 //!
@@ -7,13 +7,15 @@
 //! - News goes to every keeper, again and again until it is taken. The pin holds what the ledger lacks.
 //! - After a start or a loss, the book and each keeper give each other what they lack.
 //! - Until enough of them have, of an earlier answer nothing is said but a taint.
+//! - A [quorum](Copies::is_quorum) has what takes an `audited` back before that is shown, and a start says
+//!   `audited` only if those whom it has not heard are no quorum. So it need not trust disk or pin for that.
 //! - No keeper's word makes an answer better, and none is waited for while another has to wait.
 
 use std::{
     collections::BTreeMap,
     ops::{Bound, RangeBounds},
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -35,6 +37,8 @@ const PAGE_ROWS: usize = 1_024;
 pub const UNTOLD_MAX: usize = 1_024;
 const COPY_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// For so long after a start, keepers that are silent may be starting too.
+const START_WAIT: Duration = Duration::from_secs(3);
 
 /// Rows, or the parts of them that are news.
 pub type News = Vec<(Key, Answer)>;
@@ -45,6 +49,7 @@ pub fn as_updates<'a>(news: impl IntoIterator<Item = &'a (Key, Answer)>) -> Vec<
         answer: *key,
         joined: it.later.clone(),
         is_tainted: it.trust == Trust::Tainted,
+        is_doubted: it.is_doubted,
         passed: it.passed.clone(),
         incarnation: None,
     };
@@ -66,9 +71,11 @@ impl From<Vec<AnswerUpdate>> for NewsPage {
     fn from(updates: Vec<AnswerUpdate>) -> Self {
         let next = next_after(&updates);
         let news = updates.into_iter().map(
-            |AnswerUpdate { answer, joined, is_tainted, passed, .. }| {
-                let trust = if is_tainted { Trust::Tainted } else { Trust::Unsettled };
-                (answer, Answer { later: joined, trust, passed, ..Answer::default() })
+            |AnswerUpdate { answer, joined, is_tainted, is_doubted, passed, .. }| {
+                (
+                    answer,
+                    Answer { later: joined, passed, ..Answer::bad_news(is_tainted, is_doubted) },
+                )
             },
         );
         Self { news: news.collect(), next, is_informed: true }
@@ -105,6 +112,12 @@ struct Keeper {
     heard: Heard,
 }
 
+impl Keeper {
+    fn has(&self, count: u64) -> bool {
+        self.skipped < count && count <= self.taken
+    }
+}
+
 struct State {
     keepers: Vec<Keeper>,
     /// Those of the disk that `heard` takes into account.
@@ -116,12 +129,16 @@ pub struct Copies {
     ledger: usize,
     /// Where the lone keepers begin.
     lone: usize,
+    /// Where the verifiers begin, among those.
+    verifiers: usize,
     /// Whether the ledger and the pin had all of earlier incarnations' news between them.
     was_told: bool,
     /// The same, of each other gateway.
     were_peers_told: bool,
     /// When it started, and how long the answers from before then last.
     earlier: (Instant, Duration),
+    /// From when on it does without those that it has not heard.
+    give_up_at: OnceLock<Instant>,
     /// Held by the one exchange that has this book's news in memory, and never while a keeper is awaited.
     exchange: Mutex<()>,
 }
@@ -129,20 +146,22 @@ pub struct Copies {
 impl Copies {
     pub fn new(
         gateway: u16,
-        (gateways, lone): (u16, u16),
+        (gateways, auditors, verifiers): (u16, u16, u16),
         pinned: &Pinned,
         retention: Duration,
     ) -> Self {
         let (was_told, were_peers_told) = (pinned.untold.is_some(), pinned.covers_peers);
-        let keepers = vec![Keeper::default(); (gateways + lone).into()];
+        let keepers = vec![Keeper::default(); (gateways + auditors + verifiers).into()];
         let (state, exchange) = (watch::Sender::new(State { keepers, losses: 0 }), Mutex::new(()));
         Self {
             state,
             ledger: gateway.into(),
             lone: gateways.into(),
+            verifiers: (gateways + auditors).into(),
             was_told,
             were_peers_told,
             earlier: (Instant::now(), retention),
+            give_up_at: OnceLock::new(),
             exchange,
         }
     }
@@ -175,8 +194,58 @@ impl Copies {
 
     /// Returns once every keeper has saved the news with this `count`.
     pub async fn all_have(&self, count: u64) {
-        let has = |it: &Keeper| it.skipped < count && count <= it.taken;
-        _ = self.state.subscribe().wait_for(|it| it.keepers.iter().all(has)).await;
+        _ = self.state.subscribe().wait_for(|it| it.keepers.iter().all(|it| it.has(count))).await;
+    }
+
+    /// Whether `those` are a quorum of the keepers of the gateway `owner`: the ledger, or any two that are
+    /// not both lone verifiers. Where the verifiers have only one other beside them, that one will do.
+    /// So a gateway needs no ledger for it, and a start can do without any one node, or a minority of verifiers.
+    fn is_quorum(&self, owner: usize, keepers: usize, those: impl Fn(usize) -> bool) -> bool {
+        let others = (0..self.verifiers).filter(|it| *it != owner && those(*it)).count();
+        let has_verifier = (self.verifiers..keepers).any(&those);
+        those(owner) || others >= 2 || others == 1 && (has_verifier || self.verifiers == 2)
+    }
+
+    /// Returns once a quorum of the keepers of the gateway `owner` has saved the news with this `count`.
+    /// If that is another gateway, this one is among them.
+    pub async fn quorum_has(&self, owner: u16, count: u64) {
+        let owner = usize::from(owner);
+        let is_quorum = |State { keepers, .. }: &State| {
+            self.is_quorum(owner, keepers.len(), |at| match at == owner {
+                true => keepers[self.ledger].has(count),
+                false => at == self.ledger || keepers[at].has(count),
+            })
+        };
+        _ = self.state.subscribe().wait_for(is_quorum).await;
+    }
+
+    /// Whether it has heard somebody of every quorum, and so has all that [any had](Self::quorum_has).
+    pub fn have_met_every_quorum(&self) -> bool {
+        self.has_met_every_quorum(&self.state.borrow())
+    }
+
+    fn has_met_every_quorum(&self, State { keepers, .. }: &State) -> bool {
+        !self.is_quorum(self.ledger, keepers.len(), |at| keepers[at].heard <= Heard::Silent)
+    }
+
+    /// Whether those that it has not heard have had their time. That runs from the first call.
+    pub fn gives_up(&self) -> bool {
+        let at = || (Instant::now() + WAIT_MAX).max(self.earlier.0 + START_WAIT);
+        *self.give_up_at.get_or_init(at) <= Instant::now()
+    }
+
+    /// Waits for them, and says so, if their time was still running `since` then.
+    pub async fn await_the_rest(&self, since: Instant) -> bool {
+        let Some(at) = self.give_up_at.get().filter(|at| **at > since) else { return false };
+        let (left, mut state) =
+            (at.saturating_duration_since(Instant::now()), self.state.subscribe());
+        _ = timeout(left, state.wait_for(|it| self.has_met_every_quorum(it))).await;
+        true
+    }
+
+    #[cfg(test)]
+    pub fn give_up_now(&self) {
+        self.give_up_at.get_or_init(Instant::now);
     }
 
     /// Whether what [all had](Self::all_have) before the start is back, even if one has lost its disk.
@@ -420,13 +489,15 @@ impl AnswerBook {
     }
 
     /// As much of another node's `news` as is taken on its word. Only this incarnation begins and ends
-    /// its own answers, and none ends before it began.
+    /// its own answers, none ends before it began, and each is in the row that its stub names.
     fn as_copies(&self, news: News) -> News {
         let last_serial = self.memory.lock().last_serial;
         let copy = |(key, it): (Key, Answer)| {
             let is_own = key.1 == self.incarnation;
             let ended_ms = it.ended_ms.filter(|it| !is_own && *it >= key.0 / SERIALS_PER_MS);
-            (!is_own || key.0 <= last_serial).then(|| (key, Answer { ended_ms, ..it.to_copy() }))
+            let stub = it.stub.filter(|it| it.key() == key);
+            (!is_own || key.0 <= last_serial)
+                .then(|| (key, Answer { stub, ended_ms, ..it.to_copy() }))
         };
         news.into_iter().filter_map(copy).collect()
     }

@@ -49,6 +49,8 @@ pub struct Row {
     pub news_count: u64,
     /// The same, as of its taint, if this incarnation has spread that.
     pub taint_count: Option<u64>,
+    /// The same, as of its doubt.
+    pub doubt_count: Option<u64>,
     /// The count of all retractions, as of its own latest.
     pub retracted_at: u64,
 }
@@ -66,6 +68,11 @@ impl Row {
     /// Whether it has anything that is to be saved before it is shown.
     pub fn awaits_disk(&self) -> bool {
         self.is_urgent || self.has_passed && self.answer.trust < Trust::Checked
+    }
+
+    /// The count of all news, as of its taint, or else of its doubt.
+    pub fn count_of(&self, is_tainted: bool) -> Option<u64> {
+        if is_tainted { self.taint_count } else { self.doubt_count }
     }
 
     pub fn to_save(&self) -> Answer {
@@ -98,6 +105,7 @@ impl Memory {
         let (count, row) = (self.news_count, self.apply(key, news));
         row.news_count = count;
         row.taint_count = row.taint_count.or((row.answer.trust == Trust::Tainted).then_some(count));
+        row.doubt_count = row.doubt_count.or(row.answer.is_doubted.then_some(count));
         let copy = row.answer.to_copy();
         // A node that is so far behind asks for all of it when it starts.
         self.news.drain(..self.news.len().saturating_sub(4 * ANSWERS_IN_MEMORY));

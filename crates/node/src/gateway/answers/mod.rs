@@ -11,6 +11,9 @@
 //! - A label is taken back only once the next start is bound to know: the disk has that, or the pin is
 //!   ahead of the disk, or every keeper has it. Until then nothing is said. A start, for its part, says
 //!   nothing from its disk before it has heard some keepers.
+//! - Disk and pin may go back together. So what any copy of them could vouch for is taken back only once a
+//!   quorum of keepers has that, or the ledger has a verdict behind it. A start that has not heard enough
+//!   of them to be sure gives up the `audited` of each earlier answer that it is asked about.
 //! - A disk that may have lost such news vouches for no answer by sampling.
 //! - Only what this incarnation has seen saved is known to be on disk, and a list says since when.
 //! - Of an answer that is only on a disk which cannot be read, nothing is said.
@@ -122,14 +125,14 @@ pub struct AnswerBook {
 
 // What happens to answers.
 impl AnswerBook {
-    /// The book in `dir`, with so many gateways and lone `keepers`. `incarnation` must be new. Run
+    /// The book in `dir`, among so many gateways, auditors and verifiers. `incarnation` must be new. Run
     /// [`keep`](Self::keep) with it, and for each keeper [`copy_to`](Self::copy_to) and
     /// [`recover_from`](Self::recover_from).
     pub fn new(
         (dir, pin): (&Path, Arc<Pin>),
         (secret, identity): (&RoleSecret, &Identity),
         (gateway, incarnation): (u16, u64),
-        keepers: (u16, u16),
+        keepers: (u16, u16, u16),
         retention: Duration,
     ) -> Arc<Self> {
         let database = Database::new(dir, pin.clone(), incarnation);
@@ -217,6 +220,8 @@ impl AnswerBook {
         let may_be_vouched_for =
             row.answer.trust < Trust::Unverified && !(row.is_whole && row.answer.is_open());
         row.is_urgent |= trust == Trust::Unverified && may_be_vouched_for;
+        row.answer.was_vouched_for |=
+            may_be_vouched_for && trust == Trust::Settled || trust == Trust::Checked;
         match trust {
             Trust::Unverified if !row.is_whole || row.answer.trust == Trust::Settled => {
                 memory.apply(key, &Answer { trust, ..Answer::default() });
@@ -309,9 +314,18 @@ impl AnswerBook {
     /// What this gateway knows of any gateway's answer, fit to be shown. None for one of its own of
     /// which its disk or another node may know better, and for what a kill could take back.
     pub async fn look_up(self: &Arc<Self>, stub: &Stub) -> Option<Known> {
+        let began = Instant::now();
+        match self.look_up_once(stub).await {
+            None if self.copies.await_the_rest(began).await => self.look_up_once(stub).await,
+            known => known,
+        }
+    }
+
+    async fn look_up_once(self: &Arc<Self>, stub: &Stub) -> Option<Known> {
         let (key, is_own) = (stub.key(), stub.gateway == self.gateway);
         let has_asked = !is_own || self.gave(stub) || self.copies.have_been_asked().await;
         let secured = self.secure(key).await;
+        let can_vouch = self.gave(stub) || self.copies.have_met_every_quorum();
         let (answer, is_whole) = self.memory.lock().recall(key);
         let saved = match is_whole || !is_own && self.disk_failing() {
             true => Some(Vec::new()),
@@ -329,23 +343,29 @@ impl AnswerBook {
             self.check_key.news_of(stub, &all).inspect(|news| self.tell(key, news));
         }
         let (was_told, own_status) = (all.trust == Trust::Tainted, all.status(self.gave(stub)));
-        let known = self.describe(stub, (all, is_whole));
+        let mut known = self.describe(stub, (all.clone(), is_whole));
         if known.status == Status::Tainted && !was_told {
             self.tell_taint(stub, &known);
         }
-        // A stop's doubt goes into the row too, since the next start's roster may lack that stop.
+        if known.status == Status::Audited && !can_vouch {
+            (is_sure && self.copies.gives_up()).then_some(())?;
+            known.status = Status::Unverified;
+        }
+        // That doubt goes into the row, and a stop's too, since the next start may see no cause for either.
         let is_doubted = known.route_complete
             && (own_status, known.status) == (Status::Audited, Status::Unverified);
         if is_doubted {
+            all.trust = Trust::Unverified;
             self.memory
                 .lock()
                 .apply(key, &Answer { trust: Trust::Unverified, ..Answer::default() });
         }
+        let unwitnessed = self.call_witnesses(stub, &all, &known);
         if is_doubted || self.awaits(key) > secured {
             self.secure(key).await;
         }
         let is_known = is_sure || !is_own || known.status >= Status::Expired;
-        (is_known && self.will_last(stub).await).then_some(known)
+        (is_known && self.will_last(stub, unwitnessed).await).then_some(known)
     }
 
     /// What is to be shown of an answer, given what is `known` elsewhere and the verdicts that are known here.
@@ -354,7 +374,7 @@ impl AnswerBook {
             known.status = Status::Tainted;
             self.tell_taint(stub, &known);
             self.secure(stub.key()).await;
-            self.will_last(stub).await.then_some(())?;
+            self.will_last(stub, None).await.then_some(())?;
         }
         Some(known)
     }
@@ -365,6 +385,29 @@ impl AnswerBook {
         if stub.time_ms().max(known.until_ms) >= self.window_start_ms() {
             self.tell(stub.key(), &Answer { stub: Some(*stub), later, trust, ..Answer::default() });
         }
+    }
+
+    /// Sees that the keepers are offered what takes back the `audited` or `checked` of an `answer`, and gives
+    /// that if a quorum has yet to be seen to have it. A verdict needs none, since the ledger has it.
+    fn call_witnesses(&self, stub: &Stub, answer: &Answer, known: &Known) -> Option<Trust> {
+        let is_tainted = known.status == Status::Tainted;
+        let is_due = match (known.status, answer.trust) {
+            (Status::Unverified, Trust::Unverified) => answer.was_vouched_for,
+            // Another gateway's disk, or one that has lost its past, cannot tell what it was.
+            (Status::Tainted, Trust::Tainted) => {
+                let is_known = self.gave(stub) || self.database.is_whole_for(stub.incarnation);
+                (answer.was_vouched_for || !is_known) && !self.is_tainted_by_verdict(stub, known)
+            }
+            _ => false,
+        };
+        (is_due && answer.witnessed < answer.trust).then_some(())?;
+        let mut memory = self.memory.lock();
+        if memory.rows.get(&stub.key()).and_then(|it| it.count_of(is_tainted)).is_none() {
+            memory.spread(stub.key(), &Answer::bad_news(is_tainted, !is_tainted));
+            drop(memory);
+            self.wake_for_news();
+        }
+        Some(answer.trust)
     }
 
     /// How much news must have been copied before a row is shown, and whether it must be saved first.
@@ -384,13 +427,15 @@ impl AnswerBook {
     }
 
     /// Whether the next start is bound to know all that has been taken back of an answer, or is within a moment.
-    async fn will_last(&self, stub: &Stub) -> bool {
+    /// That takes a quorum for what is `unwitnessed`.
+    async fn will_last(&self, stub: &Stub, unwitnessed: Option<Trust>) -> bool {
         let is_flagged = !self.flags_of(&Vec::from_iter(stub.route())).is_empty();
-        let (due, taint_count) = {
+        let (due, taint_count, count) = {
             let memory = self.memory.lock();
-            let Some(row) = memory.rows.get(&stub.key()) else { return true };
+            let Some(row) = memory.rows.get(&stub.key()) else { return unwitnessed.is_none() };
             let flagged_at = if is_flagged { memory.flagged_at } else { u64::MAX };
-            (row.retracted_at.min(flagged_at), row.taint_count)
+            let count = row.count_of(unwitnessed == Some(Trust::Tainted));
+            (row.retracted_at.min(flagged_at), row.taint_count, count)
         };
         let lasts = async {
             tokio::select! {
@@ -398,12 +443,18 @@ impl AnswerBook {
                 () = self.saving.covers(due) => {}
                 () = self.copies.all_have(taint_count.unwrap_or(u64::MAX)) => {}
             }
+            if let Some(trust) = unwitnessed {
+                self.copies.quorum_has(stub.gateway, count.unwrap_or(u64::MAX)).await;
+                let mut memory = self.memory.lock();
+                let witnessed = &mut memory.change(stub.key()).answer.witnessed;
+                *witnessed = trust.max(*witnessed);
+            }
         };
         timeout(WAIT_MAX, lasts).await.is_ok()
     }
 
     /// The earliest `limit` of the tainted answers that `user` began to get here from `from_ms` on, if
-    /// the disk works.
+    /// the disk works, and they do not end in that very millisecond: the next page would skip the rest of it.
     pub async fn tainted(
         self: &Arc<Self>,
         user: UserId,
@@ -417,24 +468,24 @@ impl AnswerBook {
             let listed = |answer: Answer| {
                 let stub =
                     answer.stub.filter(|it| (it.user, it.gateway) == (user, book.gateway))?;
-                let (is_listed, was_told) = (
-                    !answer.is_withdrawn && book.is_in_window(&answer, start_ms),
-                    answer.trust == Trust::Tainted,
-                );
-                let known = is_listed.then(|| book.describe(&stub, (answer, false)))?;
-                (known.status == Status::Tainted).then_some((stub, known, was_told))
+                let is_listed = !answer.is_withdrawn && book.is_in_window(&answer, start_ms);
+                let known = is_listed.then(|| book.describe(&stub, (answer.clone(), false)))?;
+                (known.status == Status::Tainted).then_some((stub, known, answer))
             };
             let keys = (from_ms.saturating_mul(SERIALS_PER_MS), 0)..=(u64::MAX, u64::MAX);
             book.database.read(keys, listed, limit)
         };
         let listed = self.read_disk(SCAN_WAIT_MAX, scan).await?;
-        let untold = listed.iter().filter(|(.., was_told)| !was_told);
+        listed.get(limit - 1).is_none_or(|(stub, ..)| stub.time_ms() > from_ms).then_some(())?;
+        let untold = listed.iter().filter(|(.., answer)| answer.trust != Trust::Tainted);
         untold.for_each(|(stub, known, _)| self.tell_taint(stub, known));
+        let calls = listed.iter().map(|(stub, known, it)| self.call_witnesses(stub, it, known));
+        let unwitnessed = Vec::from_iter(calls);
         if let Some(latest) = listed.iter().map(|it| it.0.key()).max_by_key(|it| self.awaits(*it)) {
             self.secure(latest).await;
         }
-        for (stub, ..) in &listed {
-            self.will_last(stub).await.then_some(())?;
+        for ((stub, ..), unwitnessed) in listed.iter().zip(unwitnessed) {
+            self.will_last(stub, unwitnessed).await.then_some(())?;
         }
         Some(listed.into_iter().map(|(stub, known, _)| (stub, known)).collect())
     }

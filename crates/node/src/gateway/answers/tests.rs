@@ -41,7 +41,13 @@ fn start_with(seats: (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerB
 fn unopened((gateway, lone): (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
     let disk = (dir, Pin::open(dir.join(PIN)));
     let keys = (&RoleSecret([7; 32]), &Identity::from_seed([gateway as u8; 32]));
-    AnswerBook::new(disk, keys, (gateway, rand::random()), (2, lone), retention)
+    AnswerBook::new(
+        disk,
+        keys,
+        (gateway, rand::random()),
+        (2, lone / 2, lone - lone / 2),
+        retention,
+    )
 }
 
 fn start_among_all(dir: &Path) -> Arc<AnswerBook> {
@@ -502,7 +508,11 @@ fn what_was_shown_outlives_disk_and_pin_at_any_one_keeper_and_nothing_less_is_sa
         let (book, stub, keepers) = settled_among_all(&dir);
         let (old, keepers) = (copy(&dir, &[FILE]), keepers.only(keeper));
         book.mark(stub.serial, trust);
-        let shown = keepers.run(&book, book.look_up(&stub)).unwrap();
+        let said = keepers.run(&book, book.look_up(&stub));
+        let row = book.memory.lock().recall(stub.key());
+        let shown = book.describe(&stub, row);
+        // One keeper is no quorum for a taint, and keeps it all the same.
+        assert_eq!(said.as_ref(), (keeper == LEDGER || trust == Trust::Checked).then_some(&shown));
         assert!(shown.status >= Status::Checked);
         for disk in [old, copy(&dir, &[])] {
             // Whoever reaches the ledger reaches a verifier.
@@ -612,6 +622,27 @@ fn a_stolen_gateway_hides_no_answer_by_ending_it_before_it_began() {
     assert!(Keepers::up(&[LEDGER, PEER]).run(&book, book.keep_copies(lie)));
     book.flag(pipeline(0)[0]);
     assert_eq!(book.listed(ADA).len(), 1);
+}
+
+#[test]
+fn a_stolen_gateway_pushes_no_answer_out_of_a_list_that_is_complete() {
+    for later_ms in [0, 60_000] {
+        let dir = tempdir().unwrap();
+        let book = start(dir.path(), HOUR);
+        let real = answer(&book, 0);
+        book.mark(real.serial, Trust::Tainted);
+        let lie = |incarnation| {
+            let mut stub = real;
+            stub.incarnation = incarnation;
+            stub.serial += later_ms * SERIALS_PER_MS;
+            let taint = Answer::bad_news(true, false);
+            ((real.serial, incarnation), Answer { stub: Some(stub), ..taint })
+        };
+        let keepers = Keepers::up(&[LEDGER, PEER]);
+        assert!(keepers.run(&book, book.keep_copies((0..9).map(lie).collect())));
+        let page = keepers.run(&book, book.tainted(ADA, real.time_ms(), 9));
+        assert_eq!(page.map(|it| it[0].0), (later_ms > 0).then_some(real));
+    }
 }
 
 #[test]
@@ -735,21 +766,126 @@ fn a_keeper_that_never_comes_is_waited_for_only_as_long_as_earlier_answers_last(
     assert_eq!(keepers.status(&book, &stub), Some(Status::Unverified));
 }
 
+/// Of those in [`ALL`] that have a bit in `set`.
+fn is_quorum(set: u16) -> bool {
+    set & 1 << LEDGER != 0 || set.count_ones() >= 2
+}
+
+impl Keepers {
+    /// Those with a bit in `set`.
+    fn among(&self, set: u16) -> Self {
+        self.those(|it| set >> it & 1 == 1)
+    }
+
+    /// As [`status`](Self::status), but a refusal takes no time.
+    fn status_at_once(&self, book: &Arc<AnswerBook>, stub: &Stub) -> Option<Status> {
+        self.run_with(false, book, book.look_up(stub));
+        book.save();
+        self.run_with(false, book, book.look_up(stub)).map(|it| it.status)
+    }
+}
+
+/// A while after a start on a copy of that `machine`.
+fn go_back_whole(machine: &Path) -> (Arc<AnswerBook>, TempDir) {
+    let dir = tempdir().unwrap();
+    [FILE, PIN].iter().for_each(|it| _ = fs::copy(machine.join(it), dir.path().join(it)).unwrap());
+    let book = start_among_all(dir.path());
+    book.copies.give_up_now();
+    (book, dir)
+}
+
 #[test]
-#[should_panic(expected = "it is vouched for again")]
-fn known_issue_386_a_machine_that_goes_back_whole_needs_a_keeper_that_took_its_taint() {
+fn a_machine_that_goes_back_whole_never_vouches_again_whoever_was_reached_before_and_after() {
+    for (trust, status) in
+        [(Trust::Tainted, Status::Tainted), (Trust::Unverified, Status::Unverified)]
+    {
+        for (before, restarts) in (0..16).flat_map(|it| [(it, false), (it, true)]) {
+            let dir = tempdir().unwrap();
+            let (mut book, stub, keepers) = settled_among_all(&dir);
+            let (machine, reached) = (copy(&dir, &[FILE, PIN]), keepers.among(before));
+            book.mark(stub.serial, trust);
+            if restarts {
+                book.save();
+                book = start_among_all(&copy(&dir, &[FILE, PIN]));
+            }
+            let shown = reached.status_at_once(&book, &stub);
+            assert_eq!(shown, is_quorum(before).then_some(status), "{before:04b}");
+            for after in (0..16).filter(|_| shown.is_some() && !restarts) {
+                let (book, _dir) = go_back_whole(&machine);
+                let said = reached.with_the_rest().among(after).status_at_once(&book, &stub);
+                let expected = if before & after != 0 { status } else { Status::Unverified };
+                assert_eq!(said, is_quorum(after).then_some(expected), "{before:04b} {after:04b}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_start_vouches_without_any_one_node_and_what_it_gives_up_without_more_stays_so() {
+    let dir = tempdir().unwrap();
+    let (_, stub, keepers) = settled_among_all(&dir);
+    let machine = copy(&dir, &[FILE, PIN]);
+    for after in (0..16).filter(|it| is_quorum(*it)) {
+        let (reached, is_sure) = (keepers.among(after), !is_quorum(!after & 15));
+        let expected = Some(if is_sure { Status::Audited } else { Status::Unverified });
+        assert_eq!(reached.status_at_once(&go_back_whole(&machine).0, &stub), expected);
+        let all = reached.with_the_rest();
+        assert_eq!(all.status_at_once(&go_back_whole(&machine).0, &stub), expected, "{after:04b}");
+    }
+}
+
+#[test]
+fn a_look_up_just_after_a_start_waits_for_a_ledger_that_missed_the_first_call() {
+    let dir = tempdir().unwrap();
+    let (_, stub, keepers) = settled_among_all(&dir);
+    let (book, is_late) = (start_among_all(&copy(&dir, &[FILE, PIN])), RefCell::new(true));
+    let fetch = async |keeper, _| {
+        let news = keepers.0[usize::from(keeper)].as_ref()?.borrow().clone();
+        (keeper != LEDGER || !is_late.take()).then_some(NewsPage {
+            news,
+            next: None,
+            is_informed: true,
+        })
+    };
+    let said = while_hearing(&book, fetch, book.look_up(&stub));
+    assert_eq!(said.map(|it| it.status), Some(Status::Audited));
+}
+
+#[test]
+fn only_a_quorum_lets_a_list_or_another_gateway_show_the_taint_of_a_settled_answer() {
     let dir = tempdir().unwrap();
     let (book, stub, keepers) = settled_among_all(&dir);
-    let (machines, holder) = ([(); 2].map(|()| copy(&dir, &[FILE, PIN])), keepers.only(2));
     book.mark(stub.serial, Trust::Tainted);
-    assert_eq!(holder.status(&book, &stub), Some(Status::Tainted));
-    let said = |keepers: Keepers, at: usize| keepers.status(&start_among_all(&machines[at]), &stub);
-    assert_eq!(said(holder.with_the_rest(), 0), Some(Status::Tainted));
-    assert_ne!(
-        said(keepers.those(|it| it != 2), 1),
-        Some(Status::Audited),
-        "it is vouched for again"
-    );
+    let listed = |set| keepers.among(set).run(&book, book.tainted(ADA, 0, 9)).map(|it| it.len());
+    assert_eq!([0b0010, 0b0110, 0].map(listed), [None, Some(1), Some(1)]);
+    let nobody = Keepers::up(&[]);
+    book.save();
+    let restarted = start_among_all(&copy(&dir, &[FILE, PIN]));
+    assert_eq!(nobody.status_at_once(&restarted, &stub), Some(Status::Tainted));
+
+    // The first of its keepers is the answer's own gateway, which does not count.
+    for set in 0..16 {
+        let peer = start_with((PEER, 2), &copy(&dir, &[]), HOUR);
+        let news = vec![(stub.key(), Answer::bad_news(true, false))];
+        assert!(nobody.run(&peer, peer.keep_copies(news)));
+        let said = Keepers::up(&ALL).among(set).status_at_once(&peer, &stub);
+        assert_eq!(said, (set > 1).then_some(Status::Tainted), "{set:04b}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is checked again")]
+fn known_issue_500_a_machine_that_goes_back_whole_in_an_outage_forgets_a_verdict_on_a_checked_answer()
+ {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    book.mark(stub.serial, Trust::Checked);
+    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
+    let machine = copy(&dir, &[FILE, PIN]);
+    book.flag(pipeline(0)[0]);
+    assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
+    let said = keepers.those(|it| it != LEDGER).status(&go_back_whole(&machine).0, &stub);
+    assert_ne!(said, Some(Status::Checked), "it is checked again");
 }
 
 #[test]
@@ -771,7 +907,7 @@ fn the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do() {
         let (book, stub, keepers) = settled_among_all(&dir);
         let other = answer(&book, 0);
         book.mark(stub.serial, Trust::Tainted);
-        assert_eq!(Keepers::up(reached).status(&book, &stub), Some(Status::Tainted));
+        assert_eq!(Keepers::up(reached).status(&book, &stub), None, "they are no quorum");
         let (book, ledger) = (start_among_all(&copy(&dir, &[PIN])), keepers.only(LEDGER));
         let said = [stub, other].map(|it| ledger.status(&book, &it));
         assert_eq!(said, [Some(Status::Tainted), Some(Status::Unverified)]);
@@ -787,10 +923,8 @@ fn a_peer_that_missed_a_taint_does_not_stand_in_for_the_ledger() {
         (0..more).for_each(|_| _ = moved(&book, &[1]));
         assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
         book.save();
-        assert_eq!(
-            keepers.only(PEER).status(&start_among_all(&copy(&dir, &[PIN])), &stub),
-            expected
-        );
+        let reached = keepers.those(|it| it == PEER || it == 2);
+        assert_eq!(reached.status(&start_among_all(&copy(&dir, &[PIN])), &stub), expected);
     }
 }
 
@@ -800,7 +934,7 @@ fn a_pin_that_cannot_hold_all_that_the_ledger_lacks_sends_a_start_to_every_keepe
     let (book, stub, keepers) = settled_among_all(&dir);
     book.mark(stub.serial, Trust::Tainted);
     (0..copies::UNTOLD_MAX).for_each(|_| _ = moved(&book, &[1]));
-    assert_eq!(keepers.only(3).status(&book, &stub), Some(Status::Tainted));
+    assert_eq!(keepers.only(3).status(&book, &stub), None, "it is no quorum");
     let book = start_among_all(&copy(&dir, &[PIN]));
     assert_eq!(keepers.those(|it| it != 3).status(&book, &stub), None);
 }
@@ -967,7 +1101,7 @@ fn while_disk_and_pin_hang_a_label_is_taken_back_only_if_no_start_can_miss_that(
         let reached =
             keepers.those(|it| it != emptied).with_the_rest().those(|it| up >> it & 1 == 1);
         let said = reached.status(&start_among_all(&copy(&dir, &[FILE, PIN])), &stub);
-        assert_eq!(said, (up & !(1 << emptied) != 0).then_some(Status::Tainted), "{up:04b}");
+        assert_eq!(said, is_quorum(up).then_some(Status::Tainted), "{up:04b}");
     }
 }
 

@@ -360,7 +360,7 @@ mod tests {
             disk,
             (&RoleSecret([7; 32]), &Identity::generate()),
             (0, 1),
-            (1, 0),
+            (1, 0, 0),
             Duration::MAX,
         );
         let (mut records, listener) =

@@ -1,0 +1,9 @@
+# Bug 500: after a machine goes back whole, an answer that a verdict tainted can read `checked` again (open)
+
+**How it showed.** While [bug 386](bug-386-a-machine-that-goes-back-whole.md) was being fixed. An answer passes a full check, and a volunteer on its route is flagged later, so it reads `tainted`.
+The gateway's machine goes back to between the two, and starts while the ledger, and everybody who knows of the taint, is away. The receipt says `checked`, with `"current": false`, until one of them is back.
+
+**Why it is open.** The answer was recomputed and is right, so the label goes back but does not lie. Such a start sees just what a sound one sees, so the rule for `audited` would have to hold at every restart in an outage.
+It could turn `checked` into `unverified`, which is [bug 13](bug-13-checked-was-lost-in-a-kill.md) again, or refuse for as long as the outage lasts, which breaks promise R11. Both would be common, and this takes three faults at once.
+
+**Test.** `known_issue_500_…` in `crates/node/src/gateway/answers/tests.rs`.
