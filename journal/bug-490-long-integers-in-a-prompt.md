@@ -1,11 +1,19 @@
-# Bug 490: a long integer is rounded in the prompt (open)
+# Bug 490: a long integer was rounded in the prompt
 
-**How it shows.** A chat holds an earlier call with the `arguments` `{"amount": 1000000000000000000000001}`. The model is shown `1e+24`, and the request gets a 200. So the answer is to
-another conversation, and the reference agrees with it. It is so with the templates of Qwen 2.5 and 3, Llama 3.1 to 3.3 and Mistral Nemo, and with the plain format for calls. 32fa79f does the same.
-Integers from -2^63 to 2^64 - 1 are kept, and so is any number in a string or in a message's `content`.
+**How it showed.** A chat held an earlier call with the `arguments` `{"amount": 1000000000000000000000001}`. The model was shown `1e+24`, and the request got a 200.
+So the answer was to another conversation, and the reference agreed with it.
 
-**Cause.** `message` in `crates/node/src/gateway/api/openai/chat.rs` parses the `arguments` for the template, and `serde_json` makes a float of such an integer. By reading, the same holds for `chat_template_kwargs`.
+**Cause.** `serde_json` makes a float of an integer beyond 64 bits. The same held for `tools` and `chat_template_kwargs`. Following each path from the body to the prompt found more:
 
-**No fix has been tried.** It was found after the last change to the programs. The smallest would be a 400 for such a number, as a schema's `const` gets.
+- `-0` became `-0.0`.
+- An object with the key `$serde_json::private::RawValue` was replaced by the JSON in its string, which also passed the limits on a body's nesting.
+- `reasoning_content` was dropped from a message. So was `name`, if the template knew no tools.
+- `chat_template_kwargs` could replace the `messages`.
 
-**Test.** `test_the_model_is_shown_every_digit_of_an_earlier_call` in `tests/test_right_answers.py`, expected to fail.
+**Fix.** `openai/literals.rs` reads the literals as they were written. Such an integer and that key get a 400, and `-0` is 0. The two fields reach the template, and replacing `messages` or `tools` gets a 400.
+Floats, the order of keys and repeated keys were already read as Python reads them. A `response_format` is not shown to the model, and [bug 40](bug-40-broken-schemas.md) covers its numbers.
+
+**Tests.** `test_the_model_is_shown_the_json_that_was_sent_or_the_request_is_refused` and `test_no_part_of_a_conversation_is_dropped_or_replaced` in `tests/test_right_answers.py`.
+
+**Cost.** If the model itself wrote such an integer in a call, the client has to quote it before it sends the call back. A chat's body is read twice.
+`arguments` that are no JSON, or hold a number beyond a float, are still shown as the text that they are.

@@ -1,10 +1,17 @@
-# Bug 491: two filters of a template are not quite Python's (open)
+# Bug 491: templates spelt values otherwise than Python
 
-**How it shows.** `tojson` writes `1e-7` where Python writes `1e-07`. `trim` keeps U+001C to U+001F, which Python strips. The prompt means the same, but has other tokens than in `transformers`,
-so the answer may differ. Llama 3's templates show both. 32fa79f does the same.
+**How it showed.** `tojson` wrote `1e-7` where Python writes `1e-07`. `trim` kept U+001C to U+001F, which Python strips. The prompt had other tokens than in `transformers`, so the answer could differ.
 
-**Cause.** These are MiniJinja's filters, with Rust's floats and Unicode's whitespace.
+**Cause.** MiniJinja has Rust's floats and Unicode's whitespace, and departs from Jinja2 in other small ways: strings inside a printed list, the options of `tojson`, sorting beyond ASCII,
+`is sequence` for a string or a dict, and a dict's methods, which Jinja finds under `spec.items` and `spec['items']`.
 
-**No fix has been tried.** It was found after the last change to the programs. Both filters could be replaced in `crates/model/src/text/template.rs`, and the `strip` methods with them.
+**Fix.** `crates/model/src/text/python.rs` has one writer for Python's `str`, `repr` and `json.dumps`. Printing, `~` and the filters that make text all use it. The rest is replaced there too.
+A few methods for which Rust has other classes of characters, such as `isdigit`, refuse text that is not ASCII.
 
-**Test.** `test_a_prompt_is_spelt_as_python_would_spell_it` in `tests/test_right_answers.py`, expected to fail.
+**Tests.** `test_a_prompt_is_spelt_as_python_would_spell_it` in `tests/test_right_answers.py` holds 27 ways of writing 25 values against Python.
+`tests/manual/template_fuzz.py` renders random chats here and in `transformers` 5.27. @FUZZ@
+
+**Not covered.** Where Jinja fails, as on `tojson` of something undefined, we may still give a prompt. A template that prints a generator, or tests whether one is true, sees a list.
+Which characters are printable in a list follows Unicode 16, as in Python 3.14. The templates in llama.cpp's source were not run again.
+
+**Cost.** None that was measured.

@@ -25,7 +25,7 @@ Templates, start and end tokens and model files' keys were attacked only by read
 
 ## Again, at 1baed25
 
-By another checker, who wrote none of the code. It found bugs [490](bug-490-long-integers-in-a-prompt.md) and [491](bug-491-spelling-of-a-prompt.md), which are open.
+By another checker, who wrote none of the code. It found bugs [490](bug-490-long-integers-in-a-prompt.md) and [491](bug-491-spelling-of-a-prompt.md), which have since been fixed.
 
 | what | how | result |
 | --- | --- | --- |

@@ -73,28 +73,60 @@ def test_a_prompt_with_the_date_is_compared_as_of_its_own_time_or_not_at_all(gat
     assert [compare(created=got["created"] - it).json()["status"] for it in (0, 86_400)] == ["matches", "differs"]
 
 
+# Each way for a template to make text of `it`, with what Jinja does under `transformers`.
+dumps = lambda it, **how: json.dumps(it, **{"ensure_ascii": False} | how)
+SPELLINGS = {
+    "it": str, "it | string": str, "it | safe": str, "'' ~ it": str, "[it, (it,)]": lambda it: [it, (it,)], "[it, 1] | join('-')": lambda it: f"{it}-1",
+    "it | trim": lambda it: str(it).strip(), "it | upper": lambda it: str(it).upper(), "it | replace('e', 'x', 1)": lambda it: str(it).replace("e", "x", 1),
+    "'%s' | format(it)": str, "'{}'.format(it)": str, "it is sequence": lambda it: isinstance(it, (str, list, dict)),
+    "it | tojson": dumps, "it | tojson(indent=2)": lambda it: dumps(it, indent=2), "it | tojson(ensure_ascii=true)": json.dumps,
+    "it | tojson(sort_keys=true, separators=(',', ':'))": lambda it: dumps(it, sort_keys=True, separators=(",", ":")),
+    "it | dictsort if it is mapping": lambda it: sorted(it.items(), key=lambda pair: pair[0].lower()) if isinstance(it, dict) else "",
+    "it | sort(reverse=true) if it is mapping": lambda it: sorted(it, key=str.lower, reverse=True) if isinstance(it, dict) else "",
+    "[it.items is mapping, it['keys'] is defined] if it is mapping": lambda it: [False, True] if isinstance(it, dict) else "",
+} | {f"(it | string).{call}": eval(f"lambda it: str(it).{call}") for call in ["strip()", "lstrip()", "rstrip()", "split()", "split(None, 1)", "splitlines()", "splitlines(True)", "isspace()"]}
+VALUES = [
+    "", "\x1f", "\x1ca\x1d b\r\nc\rd\x0b\x1f", "\x85\xa0a\u2028é\u200b\u3000", "\x00\x7f\xad\ue000\U000e0001🦙", "<&'>\\u003c", "'\"",
+    None, True, 2**64 - 1, -(2**63), -0.0, 1.0, 1e-4, 1e-5, 1e-7, 1e15, 1e16, 1e300, 5e-324, 2**-25, [], {}, [1e-7, None, [{}]], {"é": 1, "b": 2, "É": 3, "à": 4, "B": 5, "items": {}},
+]
+
+
 @pytest.fixture(scope="module")
 def shown(tmp_path_factory):
-    """The text that the model is given for a chat, or None if that is refused."""
+    """The text that the model is given for a chat, or None if that is refused. "RAW" stands for the JSON `raw`."""
     folder = tmp_path_factory.mktemp("shown")
-    template = "{% for it in messages %}{{ it.content | trim }}{% endfor %}{{ more | default('') | tojson }}"
-    with Pool.up(folder, small.scenario(small.write(folder / "model.gguf", template=template))) as pool:
+    said = "{% for it in messages %}{{ it.reasoning_content }}{{ it.content }}{% endfor %}"
+    template = said + "{% if spelling is defined %}" + "".join(f"{{% if spelling == {at} %}}{{% for it in all %}}{{{{ {it} }}}}|{{% endfor %}}{{% endif %}}" for at, it in enumerate(SPELLINGS)) + "{% endif %}"
+    with Pool.up(folder, small.scenario(small.write(folder / "model.gguf", template=template, context=4096))) as pool:
 
-        def text(**asked):
-            reply = ask(pool.gateways[0], "Hi", max_tokens=1, return_token_ids=True, **asked)
+        def text(raw="", **asked):
+            body = json.dumps({"messages": [{"role": "user", "content": ""}], "max_tokens": 1, "return_token_ids": True} | asked)
+            reply = pool.gateways[0].call("POST", "/v1/chat/completions", data=body.replace('"RAW"', raw))
             return None if reply.status_code == 400 else b"".join(b"he" if it == 256 else bytes([it]) for it in reply.json()["prompt_token_ids"]).decode()
 
         yield text
 
 
-@pytest.mark.parametrize("number", [2**64 - 1, pytest.param(10**24 + 1, marks=pytest.mark.xfail(reason="bug 490: an integer beyond 64 bits is read as a float"))])
-def test_the_model_is_shown_every_digit_of_an_earlier_call(shown, number):
-    call = {"id": "a", "type": "function", "function": {"name": "now", "arguments": json.dumps({"amount": number})}}
-    text = shown(messages=[{"role": "user", "content": "Hi"}, {"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "Done"}], tools=TOOLS)
-    assert text is None or str(number) in text
+def test_a_prompt_is_spelt_as_python_would_spell_it(shown):
+    ours = {it: shown(chat_template_kwargs={"spelling": at, "all": VALUES}) for at, it in enumerate(SPELLINGS)}
+    assert ours == {it: "".join(f"{spell(value)}|" for value in VALUES) for it, spell in SPELLINGS.items()}
 
 
-@pytest.mark.xfail(reason="bug 491: `trim` and `tojson` are not quite Python's")
-@pytest.mark.parametrize(("said", "more"), [("\x1ca\x1f", 1), ("a", 1e-7)])
-def test_a_prompt_is_spelt_as_python_would_spell_it(shown, said, more):
-    assert shown(messages=[{"role": "user", "content": said}], chat_template_kwargs={"more": more}) == said.strip() + json.dumps(more)
+@pytest.mark.parametrize(("raw", "due"), [
+    (str(2**64 - 1), str(2**64 - 1)), (str(-(2**63)), str(-(2**63))), ("[-0,-0.0]", "[0,-0.0]"), ('{"b":1,"a":2,"b":3}', '{"b":3,"a":2}'), (f'"\\"{10**24}"', f'"\\"{10**24}"'),
+    (str(2**64), None), (str(-(2**63) - 1), None), (f'["\\\\",{10**24 + 1}]', None),
+    ('{"$serde_json::private::RawValue":"7"}', None), ('{"\\u0024serde_json::private::RawValue" : "7"}', None),
+])
+def test_the_model_is_shown_the_json_that_was_sent_or_the_request_is_refused(shown, raw, due):
+    call = {"id": "a", "type": "function", "function": {"name": "now", "arguments": f'{{"amount": {raw}}}'}}
+    texts = [
+        shown(messages=[{"role": "user", "content": "Hi"}, {"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "Done"}], tools=TOOLS),
+        shown(raw, tools=[{"type": "function", "function": {"name": "now", "parameters": {"default": "RAW"}}}]),
+        shown(raw, chat_template_kwargs={"spelling": list(SPELLINGS).index("it | tojson"), "all": ["RAW"]}),
+    ]
+    assert texts == [None] * 3 if due is None else all(due in text.replace(" ", "") for text in texts), texts
+
+
+def test_no_part_of_a_conversation_is_dropped_or_replaced(shown):
+    assert shown(messages=[{"role": "assistant", "reasoning_content": "Hm.", "content": "Yes"}]) == "Hm.Yes"
+    assert shown(chat_template_kwargs={"messages": [{"content": "Another"}]}) is None

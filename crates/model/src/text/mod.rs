@@ -1,6 +1,7 @@
 //! A language model's text: its tokenizer, its chat template, and how its tokens are picked.
 
 mod decoder;
+mod python;
 mod sampler;
 mod template;
 mod tokenizer;
@@ -127,7 +128,9 @@ impl Text {
         time_s: i64,
     ) -> Result<String, TextError> {
         let (mut template, mut all) = (&self.template, Map::new());
-        let messages = if !self.calls.is_native {
+        let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
+        let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
+        let messages = if has_tools && !self.calls.is_native {
             self.calls.spell_out(&messages, &tools)
         } else if tools.is_empty() {
             messages

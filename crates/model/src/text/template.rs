@@ -4,23 +4,22 @@
 //! budget. Some operations are charged only once they are done, so a server also has them
 //! [run elsewhere](Template::run_all_with).
 
-use std::{sync::OnceLock, thread};
+use std::{collections::BTreeMap, sync::OnceLock, thread};
 
 use minijinja::{
-    Environment, Error, ErrorKind, State, Value, context, filters,
-    machinery::{Token, tokenize},
+    AutoEscape, Environment, Error, ErrorKind, State, Value, context,
+    machinery::{CodeGenerator, Instructions, Token, eval, make_string_output, parse, tokenize},
     syntax::SyntaxConfig,
-    value::{Kwargs, Serde, merge_maps},
+    value::{Serde, merge_maps},
 };
 use serde_json::{Map, json};
 
-use super::TextError;
+use super::{TextError, python};
 
 /// About 64 bytes or one instruction each.
 const FUEL: u64 = 1_000_000;
 /// Each unit of fuel can nest a list once more, and printing that recurses. Only what is used is taken.
 const STACK_BYTES: usize = 1 << 29;
-const INDENT_MAX: usize = 16;
 const NAME: &str = "chat";
 /// The variable that holds a run's time. No template can spell it.
 const NOW: &str = "the time";
@@ -50,7 +49,11 @@ pub struct Template {
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct TemplateJob(Template, Option<(Map<String, serde_json::Value>, i64)>);
 
-struct Compiled(Environment<'static>);
+struct Compiled<'a> {
+    jinja: Environment<'a>,
+    instructions: Instructions<'a>,
+    blocks: BTreeMap<&'a str, Instructions<'a>>,
+}
 
 impl Template {
     /// Checks `source`, for a model whose first and last tokens are spelt so.
@@ -93,7 +96,14 @@ impl TemplateJob {
     /// Does it in this process.
     pub fn run(&self) -> Result<String, TextError> {
         let Self(Template { source, bos_token, eos_token }, input) = self;
-        let compiled = Compiled::new(source, bos_token, eos_token)?;
+        // Jinja reads every end of a line so.
+        let mut source = source.replace("\r\n", "\n").replace('\r', "\n");
+        // This block only marks, for training, what the assistant said.
+        for open in ["{% ", "{%- "] {
+            source = source.replace(&format!("{open}generation "), &format!("{open}if true "));
+            source = source.replace(&format!("{open}endgeneration "), &format!("{open}endif "));
+        }
+        let compiled = Compiled::new(&source, bos_token, eos_token)?;
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
     }
 
@@ -102,18 +112,17 @@ impl TemplateJob {
     }
 }
 
-impl Compiled {
-    fn new(source: &str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
+impl<'a> Compiled<'a> {
+    fn new(source: &'a str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
         let mut jinja = Environment::new();
-        let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build();
-        jinja.set_syntax(syntax?);
+        let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
         if source.contains("namespace(") {
             refuse_cycles(source)?;
         } else {
             jinja.remove_global("namespace");
         }
         jinja.set_fuel(Some(FUEL));
-        jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+        python::imitate(&mut jinja);
         jinja.add_function("raise_exception", |message: String| -> Result<Value, Error> {
             Err(Error::new(ErrorKind::InvalidOperation, message))
         });
@@ -121,19 +130,13 @@ impl Compiled {
             let now = timestamp(state.lookup(NOW).and_then(|it| it.as_i64()).unwrap_or_default());
             jiff::fmt::strtime::format(format, now).unwrap_or_default()
         });
-        // In Python, `none` is not.
-        jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
-        jinja.add_filter("tojson", plain_json);
         jinja.add_global("bos_token", bos_token);
         jinja.add_global("eos_token", eos_token);
-        // This block only marks, for training, what the assistant said.
-        let mut source = source.to_owned();
-        for open in ["{% ", "{%- "] {
-            source = source.replace(&format!("{open}generation "), &format!("{open}if true "));
-            source = source.replace(&format!("{open}endgeneration "), &format!("{open}endif "));
-        }
-        jinja.add_template_owned(NAME, source)?;
-        Ok(Self(jinja))
+        let mut code = CodeGenerator::new(NAME, source);
+        code.compile_stmt(&parse(source, NAME, syntax)?);
+        let (mut instructions, mut blocks) = code.finish();
+        blocks.values_mut().chain([&mut instructions]).for_each(python::mend);
+        Ok(Self { jinja, instructions, blocks })
     }
 
     fn render(
@@ -143,12 +146,16 @@ impl Compiled {
     ) -> Result<String, TextError> {
         let render = |defaults: Value| {
             let usual = context!(add_generation_prompt => true, tools => (), documents => ());
-            self.0.get_template(NAME)?.render(merge_maps([
+            let all = merge_maps([
                 usual,
                 defaults,
                 Serde(variables).into(),
                 Serde(json!({ NOW: time_s })).into(),
-            ]))
+            ]);
+            let (Self { jinja, instructions, blocks }, mut text) = (self, String::new());
+            let out = &mut make_string_output(&mut text);
+            eval(jinja, instructions, all, blocks, out, AutoEscape::None)?;
+            Ok::<_, Error>(text)
         };
         // Most templates take no tools to be `none`, but one that is made for tools needs these.
         let for_tools = || {
@@ -193,27 +200,6 @@ fn refuse_cycles(source: &str) -> Result<(), TextError> {
         }
     }
     Ok(())
-}
-
-/// Jinja's own filter escapes what is special in HTML, and the one that models were trained with does not.
-fn plain_json(
-    state: &State,
-    value: &Value,
-    indent: Option<Value>,
-    options: Kwargs,
-) -> Result<String, Error> {
-    options.get::<Option<Value>>("ensure_ascii")?;
-    // The text is paid for only once it is made.
-    let indent = indent.or(options.get("indent")?);
-    if indent.as_ref().and_then(Value::as_usize).is_some_and(|it| it > INDENT_MAX) {
-        return Err(Error::new(ErrorKind::InvalidOperation, "its JSON is indented too far"));
-    }
-    let json = filters::tojson(value, indent, options)?.to_string();
-    state.consume_fuel(json.len() as u64 / 64)?;
-    let escapes = [("\\u003c", "<"), ("\\u003e", ">"), ("\\u0026", "&"), ("\\u0027", "'")];
-    let plain =
-        |part: &str| escapes.iter().fold(part.to_owned(), |it, (from, to)| it.replace(from, to));
-    Ok(json.split(r"\\").map(plain).collect::<Vec<_>>().join(r"\\"))
 }
 
 impl From<Error> for TextError {

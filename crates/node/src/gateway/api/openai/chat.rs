@@ -3,7 +3,7 @@
 use hearthmesh_model::text::{Allowed, Text, TextError};
 use serde_json::{Map, Value, json};
 
-use super::{extent::Extent, fields::Fields};
+use super::{extent::Extent, fields::Fields, literals};
 use crate::http::Problem;
 
 const TOOLS_MAX: usize = 128;
@@ -55,7 +55,12 @@ impl Chat {
             let why = "it must be `auto`, `none`, `required` with some `tools`, or one of those";
             return Err(Problem::invalid("tool_choice", why));
         }
-        let variables = fields.take("chat_template_kwargs")?.unwrap_or_default();
+        let variables: Map<_, _> = fields.take("chat_template_kwargs")?.unwrap_or_default();
+        let replaces_tools = variables.contains_key("tools") && !tools.is_empty();
+        if variables.contains_key("messages") || replaces_tools {
+            let why = "it cannot replace the request's `messages` or `tools`";
+            return Err(Problem::invalid("chat_template_kwargs", why));
+        }
         Ok((Self { messages, tools, variables }, allowed))
     }
 
@@ -103,22 +108,33 @@ fn message(given: &Value) -> Result<Value, &'static str> {
         _ => return Err("its `content` must be text, or a list of parts"),
     };
     let mut message = json!({ "role": role, "content": content });
-    for key in ["name", "tool_call_id"].into_iter().filter(|key| given[key].is_string()) {
+    for key in ["name", "tool_call_id", "reasoning_content"]
+        .into_iter()
+        .filter(|key| given[key].is_string())
+    {
         message[key] = given[key].clone();
     }
     if let Some(calls) = given["tool_calls"].as_array().filter(|calls| !calls.is_empty()) {
-        let calls = calls.iter().map(|call| {
-            let (name, text) = (&call["function"]["name"], call["function"]["arguments"].as_str()?);
-            // Those of an answer that was cut short are no JSON.
-            let arguments = serde_json::from_str(text).unwrap_or(json!(text));
-            let function = json!({ "name": name.as_str()?, "arguments": arguments });
-            Some(json!({ "id": call["id"], "type": "function", "function": function }))
-        });
-        let why =
-            "each of its `tool_calls` needs a `function`, with `name` and `arguments` as text";
-        message["tool_calls"] = calls.collect::<Option<_>>().ok_or(why)?;
+        message["tool_calls"] = calls.iter().map(call).collect::<Result<_, _>>()?;
     }
     Ok(message)
+}
+
+fn call(call: &Value) -> Result<Value, &'static str> {
+    let (id, function) = (&call["id"], &call["function"]);
+    let why = "each of its `tool_calls` needs a `function`, with `name` and `arguments` as text";
+    let (name, text) = function["name"].as_str().zip(function["arguments"].as_str()).ok_or(why)?;
+    if !id.is_string() && !id.is_null() {
+        return Err("the `id` of a call must be text");
+    }
+    literals::check_keys(text.as_bytes())?;
+    // Those of an answer that was cut short are no JSON.
+    let arguments = match serde_json::from_str::<Value>(text) {
+        Ok(_) => serde_json::from_str(&literals::keep_integers(text)?).or(Err(why))?,
+        Err(_) => json!(text),
+    };
+    let function = json!({ "name": name, "arguments": arguments });
+    Ok(json!({ "id": id, "type": "function", "function": function }))
 }
 
 /// Its name, and the schema of its arguments.

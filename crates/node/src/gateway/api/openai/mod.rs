@@ -9,6 +9,7 @@
 mod chat;
 mod extent;
 mod fields;
+mod literals;
 // Public only for the fuzzer.
 #[doc(hidden)]
 pub mod request;

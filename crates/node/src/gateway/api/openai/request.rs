@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, hash::BuildHasher, time::UNIX_EPOCH};
 use hearthmesh_model::text::{Allowed, Sampling, Text};
 use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 
-use super::{chat::Chat, fields::Fields};
+use super::{chat::Chat, fields::Fields, literals};
 use crate::{
     gateway::language::{Given, Settings},
     http::Problem,
@@ -102,9 +102,21 @@ impl Request {
         let malformed = |why: serde_json::Error| {
             Problem::bad_request(format!("the body is not a JSON object: {:.200}", why.to_string()))
         };
+        literals::check_keys(body).map_err(Problem::bad_request)?;
         let mut fields = Fields(serde_json::from_slice(body).map_err(malformed)?);
         let ((prompt, allowed), logprobs) = match endpoint {
             Endpoint::Chat => {
+                let written: BTreeMap<String, &RawValue> =
+                    serde_json::from_slice(body).map_err(malformed)?;
+                // The model is shown these.
+                for (name, code) in
+                    [("tools", "invalid_schema"), ("chat_template_kwargs", "invalid_value")]
+                {
+                    let Some(json) = written.get(name) else { continue };
+                    let json = literals::keep_integers(json.get());
+                    let json = json.map_err(|why| Problem::invalid(name, why).of(name, code))?;
+                    fields.0[name] = serde_json::from_str(&json).map_err(malformed)?;
+                }
                 let (chat, allowed) = Chat::read(&mut fields)?;
                 ((Prompt::Chat(chat), allowed), fields.chat_logprobs()?)
             }

@@ -1,0 +1,424 @@
+//! What MiniJinja does otherwise than Jinja2 under `transformers`, done as there.
+//!
+//! Invariant: every value that becomes text does so through [`text`] or [`to_json`], so that a
+//! prompt has the tokens that its model was trained on.
+
+use minijinja::{
+    Environment, Error, ErrorKind, State, Value, filters,
+    machinery::{Instruction, Instructions},
+    value::{Kwargs, Object, ObjectRepr, Rest, ValueKind, ValueOrKwargs, from_args},
+};
+use minijinja_contrib::pycompat;
+use unicode_general_category::{GeneralCategory, get_general_category};
+
+const INDENT_MAX: usize = 16;
+const DEPTH_MAX: usize = 500;
+/// A `dict`'s methods, which Jinja finds as well as its keys, each with the filter that looks it up.
+const METHODS: [(&str, &str); 5] = [
+    ("items", ".items"),
+    ("keys", ".keys"),
+    ("values", ".values"),
+    ("get", ".get"),
+    ("copy", ".copy"),
+];
+
+/// One of those, not called.
+#[derive(Debug)]
+struct Method;
+
+impl Object for Method {
+    fn repr(self: &std::sync::Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Plain
+    }
+}
+
+/// Sets up `jinja` for instructions that have been [mended](mend).
+pub(super) fn imitate(jinja: &mut Environment) {
+    jinja.set_formatter(|out, _, value| Ok(out.write_str(&text(value)?)?));
+    jinja.set_unknown_method_callback(call_method);
+    jinja.add_function("~", |left: &Value, right: &Value| Ok(text(left)? + &text(right)?));
+    jinja.add_filter("string", text);
+    jinja.add_filter("tojson", to_json);
+    jinja.add_filter("join", join);
+    jinja.add_filter("sort", sort);
+    jinja.add_filter("dictsort", |state: &State, value: &Value, options: Kwargs| {
+        let by_value = options.get::<Option<&str>>("by")? == Some("value");
+        sort_by(state, &filters::items(value)?, Some(if by_value { "1" } else { "0" }), &options)
+    });
+    jinja.add_filter("trim", |value: &Value, letters: Option<&str>| {
+        Ok(strip(&text(value)?, "strip", letters))
+    });
+    let of_texts = [
+        ("safe", Value::from_function(filters::safe)),
+        ("upper", Value::from_function(filters::upper)),
+        ("lower", Value::from_function(filters::lower)),
+        ("capitalize", Value::from_function(filters::capitalize)),
+        ("title", Value::from_function(filters::title)),
+        ("indent", Value::from_function(filters::indent)),
+        ("format", Value::from_function(filters::format)),
+    ];
+    for (name, usual) in of_texts {
+        jinja.add_filter(
+            name,
+            move |state: &mut State, value: &Value, args: Rest<ValueOrKwargs>| {
+                let args = [vec![text(value)?.into()], spell_ahead(&args.into_values())?].concat();
+                usual.call(state, &args)
+            },
+        );
+    }
+    jinja.add_filter("replace", replace);
+    for (name, filter) in METHODS {
+        jinja.add_filter(filter, move |value: &Value| {
+            if is_dict(value) { Ok(Value::from_object(Method)) } else { value.get_attr(name) }
+        });
+    }
+    jinja.add_filter("[]", |value: &Value, key: &Value| {
+        let found = value.get_item(key)?;
+        Ok(if found.is_undefined() && is_dict(value) { Value::from_object(Method) } else { found })
+    });
+    jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
+    jinja.add_test("sequence", |value: &Value| value.is_undefined() || value.len().is_some());
+}
+
+/// Sends the operators that cannot be replaced otherwise to what [`imitate`] has set up.
+pub(super) fn mend(instructions: &mut Instructions) {
+    const NOT_CACHED: u8 = !0;
+    let filter = |name: &str| METHODS.iter().find(|it| it.0 == name).map(|it| it.1);
+    let (mut at, mut follows_method) = (0, false);
+    while let Some(instruction) = instructions.get_mut(at) {
+        match instruction {
+            Instruction::StringConcat => *instruction = Instruction::CallFunction("~", Some(2)),
+            Instruction::GetItem if follows_method => {
+                *instruction = Instruction::ApplyFilter("[]", Some(2), NOT_CACHED);
+            }
+            Instruction::GetAttr(name) => {
+                if let Some(filter) = filter(name) {
+                    *instruction = Instruction::ApplyFilter(filter, Some(1), NOT_CACHED);
+                }
+            }
+            _ => {}
+        }
+        follows_method = matches!(instruction, Instruction::LoadConst(key) if key.as_str().and_then(filter).is_some());
+        at += 1;
+    }
+}
+
+fn refusal(why: impl Into<String>) -> Error {
+    Error::new(ErrorKind::InvalidOperation, why.into())
+}
+
+fn is_dict(value: &Value) -> bool {
+    let is_namespace = value.as_object().is_some_and(|it| it.type_name().ends_with("Namespace"));
+    value.kind() == ValueKind::Map && !is_namespace
+}
+
+fn as_float(value: &Value) -> Option<f64> {
+    (value.is_number() && !value.is_integer()).then(|| value.clone().try_into().ok())?
+}
+
+/// Python's `str`.
+fn text(value: &Value) -> Result<String, Error> {
+    if value.is_undefined() || value.kind() == ValueKind::String {
+        return Ok(value.to_string());
+    }
+    Style { separators: [", ", ": "].map(String::from), ..Style::default() }.spell(value)
+}
+
+/// The filter of `transformers`, which is `json.dumps`.
+fn to_json(
+    state: &State,
+    value: &Value,
+    is_ascii: Option<bool>,
+    options: Kwargs,
+) -> Result<String, Error> {
+    let is_set =
+        |name| options.get::<Option<Value>>(name).map(|it| it.is_some_and(|it| it.is_true()));
+    let indent: Option<usize> = options.get("indent")?;
+    if indent.is_some_and(|it| it > INDENT_MAX) {
+        return Err(refusal("its JSON is indented too far"));
+    }
+    let usual = [if indent.is_some() { "," } else { ", " }, ": "].map(String::from);
+    let separators = options.get::<Option<Vec<String>>>("separators")?;
+    let separators = separators.map_or(Ok(usual), TryInto::try_into);
+    let style = Style {
+        is_json: true,
+        is_ascii: is_set("ensure_ascii")? || is_ascii == Some(true),
+        sorts_keys: is_set("sort_keys")?,
+        separators: separators.map_err(|_| refusal("JSON has two separators"))?,
+        indent,
+    };
+    options.assert_all_used()?;
+    // The text is paid for only once it is made.
+    let json = style.spell(value)?;
+    state.consume_fuel(json.len() as u64 / 64)?;
+    Ok(json)
+}
+
+/// How a value is written: by `json.dumps`, or else by `repr`.
+#[derive(Default)]
+struct Style {
+    is_json: bool,
+    is_ascii: bool,
+    sorts_keys: bool,
+    /// Between items, and after a key.
+    separators: [String; 2],
+    indent: Option<usize>,
+}
+
+impl Style {
+    fn spell(&self, value: &Value) -> Result<String, Error> {
+        let mut out = String::new();
+        self.write(value, 0, &mut out).map(|()| out)
+    }
+
+    fn write(&self, value: &Value, depth: usize, out: &mut String) -> Result<(), Error> {
+        match (value.kind(), value.as_str(), as_float(value)) {
+            (_, Some(string), _) if self.is_json => self.write_json_string(string, out),
+            (_, Some(string), _) => write_string(string, out),
+            (_, _, Some(float)) if float.is_finite() => *out += &spell_float(float),
+            (ValueKind::None | ValueKind::Undefined, ..) if self.is_json => *out += "null",
+            (ValueKind::Bool, ..) if self.is_json => *out += &value.is_true().to_string(),
+            (ValueKind::Undefined, ..) => *out += "Undefined",
+            (ValueKind::None | ValueKind::Bool | ValueKind::Number, _, None) => {
+                *out += &value.to_string();
+            }
+            (ValueKind::Map | ValueKind::Seq | ValueKind::Iterable, ..) if depth < DEPTH_MAX => {
+                self.write_items(value, depth, out)?;
+            }
+            _ => return Err(refusal("it writes something that cannot be written")),
+        }
+        Ok(())
+    }
+
+    fn write_items(&self, value: &Value, depth: usize, out: &mut String) -> Result<(), Error> {
+        let (is_map, is_tuple) =
+            (value.kind() == ValueKind::Map, value.is_tuple() && !self.is_json);
+        let mut items: Vec<_> = value.try_iter()?.collect();
+        if is_map && self.sorts_keys {
+            items.sort_by_cached_key(|key| (i128::try_from(key.clone()).ok(), key.to_string()));
+        }
+        let [open, close] = match items.len() {
+            _ if is_map => ["{", "}"],
+            1 if is_tuple => ["(", ",)"],
+            _ if is_tuple => ["(", ")"],
+            _ => ["[", "]"],
+        };
+        let line =
+            |depth| self.indent.map_or(String::new(), |it| format!("\n{:1$}", "", it * depth));
+        *out += open;
+        for (at, item) in items.iter().enumerate() {
+            *out += if at > 0 { &self.separators[0] } else { "" };
+            *out += &line(depth + 1);
+            if is_map && self.is_json && item.as_str().is_none() {
+                if item.as_object().is_some() {
+                    return Err(refusal("a key of its JSON is no text"));
+                }
+                self.write_json_string(&self.spell(item)?, out);
+            } else {
+                self.write(item, depth + 1, out)?;
+            }
+            if is_map {
+                *out += &self.separators[1];
+                self.write(&value.get_item(item)?, depth + 1, out)?;
+            }
+        }
+        if !items.is_empty() {
+            *out += &line(depth);
+        }
+        *out += close;
+        Ok(())
+    }
+
+    fn write_json_string(&self, string: &str, out: &mut String) {
+        let json = serde_json::to_string(string).expect("it is text");
+        if !self.is_ascii {
+            return *out += &json;
+        }
+        for unit in json.encode_utf16() {
+            match unit {
+                ..0x7f => out.push(char::from(unit as u8)),
+                _ => *out += &format!("\\u{unit:04x}"),
+            }
+        }
+    }
+}
+
+/// Python's `repr`.
+fn write_string(string: &str, out: &mut String) {
+    use GeneralCategory as Kind;
+    let quote = if string.contains('\'') && !string.contains('"') { '"' } else { '\'' };
+    out.push(quote);
+    for letter in string.chars() {
+        let is_unprintable = matches!(
+            get_general_category(letter),
+            Kind::Control
+                | Kind::Format
+                | Kind::PrivateUse
+                | Kind::Unassigned
+                | Kind::LineSeparator
+                | Kind::ParagraphSeparator
+                | Kind::SpaceSeparator
+        );
+        match (letter, u32::from(letter)) {
+            _ if letter == quote || "\\\n\r\t".contains(letter) => {
+                out.extend(letter.escape_default())
+            }
+            _ if letter == ' ' || !is_unprintable => out.push(letter),
+            (_, code @ ..0x100) => *out += &format!("\\x{code:02x}"),
+            (_, code @ ..0x1_0000) => *out += &format!("\\u{code:04x}"),
+            (_, code) => *out += &format!("\\U{code:08x}"),
+        }
+    }
+    out.push(quote);
+}
+
+/// Rust takes to an exponent where Python does, but spells it otherwise, and rounds a tie upward.
+fn spell_float(float: f64) -> String {
+    let shortest = format!("{float:?}");
+    let decimals = shortest.split(['.', 'e']).nth(1).filter(|_| shortest.contains('.'));
+    let decimals = decimals.map_or(0, str::len);
+    let even = match shortest.contains('e') {
+        true => format!("{float:.decimals$e}"),
+        false => format!("{float:.decimals$}"),
+    };
+    let spelt = if even.parse() == Ok(float) { even } else { shortest };
+    let parts =
+        spelt.split_once('e').and_then(|(digits, it)| Some((digits, it.parse::<i32>().ok()?)));
+    parts.map_or(spelt.clone(), |(digits, exponent)| format!("{digits}e{exponent:+03}"))
+}
+
+/// Makes text of those that a function of MiniJinja's would misspell.
+fn spell_ahead(args: &[Value]) -> Result<Vec<Value>, Error> {
+    let is_tie = |it: f64| spell_float(it).split('e').next() != format!("{it:?}").split('e').next();
+    let spell = |it: &Value| {
+        let is_container = it.as_object().is_some() && !it.is_kwargs();
+        if is_container || as_float(it).is_some_and(is_tie) {
+            Ok(text(it)?.into())
+        } else {
+            Ok(it.clone())
+        }
+    };
+    args.iter().map(spell).collect()
+}
+
+/// What a filter's `attribute` names in `item`.
+fn follow(item: &Value, attribute: Option<&str>) -> Result<Value, Error> {
+    let key = |part: &str| part.parse::<usize>().map_or(Value::from(part), Value::from);
+    let mut parts = attribute.into_iter().flat_map(|it| it.split('.'));
+    parts.try_fold(item.clone(), |it, part| it.get_item(&key(part)))
+}
+
+fn join(state: &State, value: &Value, gap: Option<&str>, options: Kwargs) -> Result<String, Error> {
+    let (gap, attribute) =
+        (gap.or(options.get("d")?).unwrap_or_default(), options.get("attribute")?);
+    options.assert_all_used()?;
+    let items = value.try_iter()?.map(|item| {
+        state.consume_fuel(1 + gap.len() as u64 / 64)?;
+        text(&follow(&item, attribute)?)
+    });
+    Ok(items.collect::<Result<Vec<_>, _>>()?.join(gap))
+}
+
+fn replace(state: &mut State, value: &Value, args: Rest<ValueOrKwargs>) -> Result<Value, Error> {
+    let args = args.into_values();
+    let (old, new, count, options): (&Value, &Value, Option<i32>, Kwargs) = from_args(&args)?;
+    let count = count.or(options.get("count")?).unwrap_or(-1);
+    let args = [text(old)?.into(), text(new)?.into(), count.into()];
+    call_method(state, &text(value)?.into(), "replace", &args)
+}
+
+fn sort(state: &State, value: &Value, options: Kwargs) -> Result<Value, Error> {
+    sort_by(state, value, options.get("attribute")?, &options)
+}
+
+/// MiniJinja's ignores the case of ASCII alone.
+fn sort_by(state: &State, all: &Value, by: Option<&str>, options: &Kwargs) -> Result<Value, Error> {
+    let keeps_case = options.get::<Option<bool>>("case_sensitive")? == Some(true);
+    let is_reversed = options.get::<Option<bool>>("reverse")? == Some(true);
+    options.assert_all_used()?;
+    let parts: Vec<_> = by.map_or(vec![None], |it| it.split(',').map(Some).collect());
+    let keyed = all.try_iter()?.enumerate().map(|(at, item)| {
+        state.consume_fuel(1)?;
+        let keys = parts.iter().map(|part| {
+            let key = follow(&item, *part)?;
+            Ok(key
+                .as_str()
+                .filter(|_| !keeps_case)
+                .map_or(key.clone(), |it| it.to_lowercase().into()))
+        });
+        let keys = keys.collect::<Result<Vec<_>, Error>>()?;
+        // Equal items keep their order.
+        let place = if is_reversed { usize::MAX - at } else { at };
+        Ok(Value::from(vec![keys.into(), place.into(), item]))
+    });
+    let keyed = Value::from(keyed.collect::<Result<Vec<_>, Error>>()?);
+    let order = Kwargs::from_iter([("reverse", Value::from(is_reversed))]);
+    filters::sort(state, keyed, order)?.try_iter()?.map(|it| it.get_item_by_index(2)).collect()
+}
+
+fn is_space(letter: char) -> bool {
+    letter.is_whitespace() || ('\x1c'..='\x1f').contains(&letter)
+}
+
+fn strip(string: &str, method: &str, letters: Option<&str>) -> String {
+    let goes = |letter| letters.map_or(is_space(letter), |all| all.contains(letter));
+    let string = if method == "rstrip" { string } else { string.trim_start_matches(goes) };
+    if method == "lstrip" { string } else { string.trim_end_matches(goes) }.into()
+}
+
+fn call_method(
+    state: &mut State,
+    value: &Value,
+    name: &str,
+    args: &[Value],
+) -> Result<Value, Error> {
+    let Some(string) = value.as_str() else {
+        return pycompat::unknown_method_callback(state, value, name, args);
+    };
+    Ok(match name {
+        "strip" | "lstrip" | "rstrip" => strip(string, name, from_args::<(_,)>(args)?.0).into(),
+        "isspace" => (!string.is_empty() && string.chars().all(is_space)).into(),
+        "join" => {
+            let none = Kwargs::from_iter(None::<(&str, Value)>);
+            join(state, from_args::<(&Value,)>(args)?.0, Some(string), none)?.into()
+        }
+        "split" if args.first().is_none_or(Value::is_none) => {
+            let (_, cuts): (Option<&str>, Option<i64>) = from_args(args)?;
+            let (mut words, mut rest) = (Vec::new(), string.trim_start_matches(is_space));
+            while !rest.is_empty() {
+                let cut = rest.split_once(is_space).filter(|_| cuts != Some(words.len() as i64));
+                let (word, after) = cut.unwrap_or((rest, ""));
+                words.push(word);
+                rest = after.trim_start_matches(is_space);
+            }
+            words.into_iter().collect()
+        }
+        "splitlines" => {
+            let (keeps_ends,): (Option<bool>,) = from_args(args)?;
+            let ends = |letter| "\n\r\x0b\x0c\x1c\x1d\x1e\u{85}\u{2028}\u{2029}".contains(letter);
+            let (mut lines, mut rest) = (Vec::new(), string);
+            while !rest.is_empty() {
+                let (line, after) = rest.split_once(ends).unwrap_or((rest, ""));
+                let after = rest[line.len()..].strip_prefix("\r\n").unwrap_or(after);
+                lines.push(if keeps_ends == Some(true) {
+                    &rest[..rest.len() - after.len()]
+                } else {
+                    line
+                });
+                rest = after;
+            }
+            lines.into_iter().collect()
+        }
+        // Rust has other classes of characters.
+        "title" | "isdigit" | "isnumeric" | "isalpha" | "isalnum" if !string.is_ascii() => {
+            return Err(refusal(format!("`{name}` is supported for ASCII only")));
+        }
+        "title" => {
+            let words = string.split_inclusive(|it: char| !it.is_ascii_alphabetic());
+            let words = words.map(|it| it[..1].to_uppercase() + &it[1..].to_lowercase());
+            words.collect::<String>().into()
+        }
+        "format" => pycompat::unknown_method_callback(state, value, name, &spell_ahead(args)?)?,
+        _ => pycompat::unknown_method_callback(state, value, name, args)?,
+    })
+}

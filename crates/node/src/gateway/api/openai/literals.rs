@@ -1,0 +1,51 @@
+//! What `serde_json` would read otherwise than it is written. No I/O.
+
+use std::ops::Range;
+
+/// An object with this key is replaced by whatever JSON its value, a string, holds.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
+/// Where the strings and numbers of `json` are.
+fn literals(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        let rest = json.get(at..)?;
+        let start = at + rest.iter().position(|it| matches!(it, b'"' | b'-' | b'0'..=b'9'))?;
+        at = start + 1;
+        if json[start] == b'"' {
+            while *json.get(at)? != b'"' {
+                at += 1 + usize::from(json[at] == b'\\');
+            }
+            at += 1;
+        } else {
+            at += json[at..].iter().take_while(|it| b"0123456789.eE+-".contains(it)).count();
+        }
+        Some(start..at)
+    })
+}
+
+/// Refuses that key, however it is spelt.
+pub(super) fn check_keys(json: &[u8]) -> Result<(), &'static str> {
+    let keys = literals(json).filter(|it| json[it.end..].trim_ascii_start().starts_with(b":"));
+    let mut keys = keys.filter(|it| it.len() > RESERVED_KEY.len());
+    let is_reserved = |key| serde_json::from_slice(key).is_ok_and(|it: String| it == RESERVED_KEY);
+    match keys.any(|it| is_reserved(&json[it])) {
+        true => Err("the key `$serde_json::private::RawValue` is reserved"),
+        false => Ok(()),
+    }
+}
+
+/// `json`, written so that none of its integers is read as a float.
+pub(super) fn keep_integers(json: &str) -> Result<String, &'static str> {
+    let mut kept = json.to_owned();
+    for place in literals(json.as_bytes()) {
+        let literal = &json[place.clone()];
+        let is_integer = literal.bytes().all(|it| it == b'-' || it.is_ascii_digit());
+        if literal == "-0" {
+            kept.replace_range(place, " 0");
+        } else if is_integer && literal.parse::<i64>().is_err() && literal.parse::<u64>().is_err() {
+            return Err("it has an integer of more than 64 bits; use a string");
+        }
+    }
+    Ok(kept)
+}
