@@ -3,9 +3,12 @@
 **How it showed.** In the record of seed 513 at 1baed25, a gateway's key was replaced 2 s after a volunteer's Ctrl-C. The volunteer ended 2 s later with code 0, and said that its work was unfinished.
 That breaks H7 by the letter. No request failed for it, and nobody was blamed.
 
-**Cause.** The volunteer rightly hangs up on that key, and `Membership::leave` takes the broken call for a gateway that still has work. It still waits for the other gateways.
-A gateway that dies meanwhile has the same effect, which the recorder allows. One whose link had closed before the Ctrl-C is not asked at all.
+**Cause.** The volunteer rightly hangs up on that key, and `Membership::leave` took the broken call for a gateway that still had work.
 
-**Open.** It was found after the last fixes, and no fix was tried. Such a gateway can confirm nothing, so all that could change is what the volunteer says.
+**Fix.** If a link ends while it leaves, the volunteer logs that and dials again, with no hello. A gateway that is up has it wait until its hops are audited.
+One that is down, or whose key is withdrawn, is not waited for, just as if it had been so before the Ctrl-C. "With work unfinished" is left for a second Ctrl-C, and for a gateway that still needs the volunteer, which the log names.
 
-**Test.** `test_a_leaver_is_done_though_the_key_of_a_gateway_is_withdrawn_meanwhile` in `tests/test_volunteer.py` is expected to fail.
+**Tests.** `test_a_leaver_is_done_though_the_key_of_a_gateway_is_withdrawn_meanwhile` and `test_a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so` in `tests/test_volunteer.py`, and `a_leaver_whose_link_breaks_asks_again` in the node.
+The gateway's wait on the new link has no test of its own.
+
+**Cost.** After a broken link a leaver waits 0.8 s, and for one dial. It takes a gateway that it cannot dial for one that is down.

@@ -9,6 +9,8 @@ come back, so the request ended in a 503, and the finished choices were thrown a
 session, and so its deadline, begins when a sibling has ended.
 
 **The test** is `tests/test_cache_room.py`: on 6 caches, 16 choices never hold more than 4, and all are answered.
+A second test has the case's model, its 4 caches, its 16 choices and as much delay for each choice, so the last ones wait as long. It has 30 tokens over links five times as slow where the case has 150, and it does not accept a 400.
+The case itself ends with "proved nothing", since its client gives up after 170 s and eight turns take longer.
 
 **The cost.** A user gets at most four fifths of the caches, so on such a pool the choices run two at a time, and the answer takes eight times as long as one: 269 s for 150 tokens each, over slow links on a busy machine.
 

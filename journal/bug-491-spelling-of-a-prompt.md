@@ -9,9 +9,10 @@
 A few methods for which Rust has other classes of characters, such as `isdigit`, refuse text that is not ASCII.
 
 **Tests.** `test_a_prompt_is_spelt_as_python_would_spell_it` in `tests/test_right_answers.py` holds 27 ways of writing 25 values against Python.
-`tests/manual/template_fuzz.py` renders random chats here and in `transformers` 5.27. @FUZZ@
+`tests/manual/template_fuzz.py` renders random chats here and in `transformers` 5.27. With `SEED=1`, 200 chats for each of the 118 templates that `trl` ships for inference gave 4,679 different prompts before, and none after.
+Of the 23,600, we alone refuse 8 and `transformers` alone 71.
 
 **Not covered.** Where Jinja fails, as on `tojson` of something undefined, we may still give a prompt. A template that prints a generator, or tests whether one is true, sees a list.
-Which characters are printable in a list follows Unicode 16, as in Python 3.14. The templates in llama.cpp's source were not run again.
+Which characters are printable in a list follows our version of Unicode, which need not be Python's. The templates in llama.cpp's source were not run again.
 
 **Cost.** None that was measured.

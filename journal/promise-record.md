@@ -106,5 +106,5 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 
 | what broke | seed | cause |
 | --- | --- | --- |
-| A volunteer stopped with work unfinished, as a gateway's key was withdrawn while it left. | 513 | [430](bug-430-a-leaver-and-a-withdrawn-key.md), open |
-| Another did so with no gateway down. | 513 | [431](bug-431-a-leaver-stopped-early.md), open and unexplained |
+| A volunteer stopped with work unfinished, as a gateway's key was withdrawn while it left. | 513 | [430](bug-430-a-leaver-and-a-withdrawn-key.md), fixed since |
+| Another did so with no gateway down. | 513 | [431](bug-431-a-leaver-stopped-early.md), fixed since |

@@ -2,13 +2,14 @@
 
 import contextlib
 import shutil
+import signal
 import struct
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
-from common import ROOT, eventually
+from common import ROOT, eventually, hearthmesh
 from pool import Pool
 from pool.gateway import from_volunteers
 
@@ -113,3 +114,22 @@ def test_a_start_with_a_date_that_is_behind_calls_no_list_complete_that_lacks_an
             assert not gateway.get(f"/v1/tainted?from_ms={began_ms}")["complete"], off_s
             # A user may ask for one list a second.
             time.sleep(1)
+
+
+def test_a_date_that_leaps_two_days_does_not_cut_off_a_leaver(tmp_path):
+    with pool_with_a_date(tmp_path, POOL) as (pool, step):
+        volunteer = pool.volunteer("leaver", pool.invite(1))
+        name = volunteer.says(r"Joined as ([\w-]+)")
+        [gateway] = pool.gateways
+        is_away = lambda: "away" in hearthmesh("standing", cwd=volunteer.folder).stdout
+        # Its last hop cannot be settled at once.
+        eventually(lambda: name in gateway.answer()["route"], "it serves")
+        pool.signal("auditor:0", signal.SIGSTOP)
+        volunteer.child.send_signal(signal.SIGINT)
+        eventually(is_away, "the ledger knows that it leaves")
+        step(2 * 86_400)
+        # Any batch carries the date to the ledger.
+        pool.volunteer("newcomer", pool.invite(2)).says("Joined")
+        pool.signal("auditor:0", signal.SIGCONT)
+        assert volunteer.says(r"(Left|Stopped) .*hops") == "Left"
+        assert is_away(), "the pool has not forgotten it"

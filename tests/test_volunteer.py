@@ -1,5 +1,6 @@
 """A volunteer's life, from the command line: join, crash, leave, come back, be turned away."""
 
+import contextlib
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -125,15 +126,27 @@ def test_a_backend_that_is_not_there_is_found_before_joining(pool):
     assert volunteer.child.wait(timeout=30) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 430: a gateway whose key is withdrawn counts as one that still has work")
-def test_a_leaver_is_done_though_the_key_of_a_gateway_is_withdrawn_meanwhile(tmp_path):
-    with Pool.up(tmp_path, "pool = { stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }") as pool:
+@contextlib.contextmanager
+def leaving_a_paused_gateway(folder):
+    with Pool.up(folder, "pool = { stages = 2, pipelines = 1, spares = 0, gateways = 2, verifiers = 1, auditors = 1 }") as pool:
         volunteer = pool.volunteer("leaver", pool.invite(1))
         eventually(lambda: all(it.get("/v1/status")["reachable"] == [2, 1] for it in pool.gateways), "both gateways reach it")
         pool.signal("gateway:1", signal.SIGSTOP)
         volunteer.child.send_signal(signal.SIGINT)
         volunteer.says("Leaving")
+        yield pool, volunteer
+
+
+def test_a_leaver_is_done_though_the_key_of_a_gateway_is_withdrawn_meanwhile(tmp_path):
+    with leaving_a_paused_gateway(tmp_path) as (pool, volunteer):
         pool.command("rotate", "gateway-1")
         how = volunteer.says(r"(Left|Stopped) .*hops")
         pool.kill("gateway:1")
         assert how == "Left"
+
+
+def test_a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so(tmp_path):
+    with leaving_a_paused_gateway(tmp_path) as (pool, volunteer):
+        pool.kill("gateway:1")
+        volunteer.says("gateway 1 is gone")
+        volunteer.says("Left after")

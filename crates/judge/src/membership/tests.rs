@@ -50,6 +50,22 @@ fn a_new_pool_sits_as_it_is_named_and_a_newcomer_takes_a_leavers_seat() {
     assert_eq!(pool.enrol(&application(2, 6)), Enrolled::Newcomer(at(&pool, 2, 1)));
 }
 
+/// Gives those that are forgotten meanwhile.
+fn pass_hours(pool: &mut Membership, hours: u64) -> Vec<VolunteerId> {
+    (0..hours).flat_map(|_| pool.advance(pool.now_ms + 3_600_000, &[0; 32])).collect()
+}
+
+#[test]
+fn a_date_that_leaps_does_not_make_the_pool_forget_a_leaver() {
+    let mut pool = pool(2);
+    let id = at(&pool, 0, 0);
+    pool.leave(id);
+    for days in [1, 2, 400] {
+        assert_eq!(pool.advance(pool.now_ms + days * FORGET_AFTER_MS, &[0; 32]), []);
+    }
+    assert_eq!([pass_hours(&mut pool, 20), pass_hours(&mut pool, 1)], [vec![], vec![id]]);
+}
+
 #[test]
 fn an_invitation_and_its_key_are_bound_even_once_their_member_is_forgotten() {
     let mut pool = pool(2);
@@ -62,7 +78,7 @@ fn an_invitation_and_its_key_are_bound_even_once_their_member_is_forgotten() {
         Enrolled::Reclassed(id)
     );
     pool.leave(id);
-    assert_eq!(pool.advance(FORGET_AFTER_MS, &[0; 32]), [id]);
+    assert_eq!(pass_hours(&mut pool, 24), [id]);
     assert_eq!(
         pool.enrol(&Enrolment { key: PublicKey([7; 32]), ..own.clone() }),
         Enrolled::Refused
@@ -123,8 +139,8 @@ fn the_flagged_and_the_revoked_never_come_back() {
         Serial::Invitation(application(1, 5).invitation.terms.serial),
         Signature::default(),
     );
-    for now_ms in [0, 2 * FORGET_AFTER_MS] {
-        pool.advance(now_ms, &[0; 32]);
+    for hours in [0, 48] {
+        pass_hours(&mut pool, hours);
         for (stage, index) in [(0, 0), (1, 0), (1, 5)] {
             assert_eq!(pool.enrol(&application(stage, index)), Enrolled::Refused);
         }

@@ -107,6 +107,14 @@ impl Bench {
         self.verdicts.extend(self.judge.apply(&self.batch));
     }
 
+    /// With a batch in each.
+    pub fn pass_hours(&mut self, hours: u64) {
+        for _ in 0..hours {
+            self.batch.time_ms += 3_600_000;
+            self.submit(Vec::new());
+        }
+    }
+
     /// An audit of the pipeline that `volunteer` was founded in, from its stage on.
     pub fn audit(&mut self, volunteer: VolunteerId, cause: Cause, outcomes: Vec<Outcome>) -> Audit {
         let first = volunteer.0 - volunteer.0 % STAGES_DEFAULT as u32;

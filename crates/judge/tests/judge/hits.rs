@@ -208,7 +208,7 @@ fn staying_away_until_forgotten_wipes_no_slate() {
         bench.report(THIRD, Cause::Drawn, hit);
     }
     bench.submit(vec![Report::Leave(THIRD)]);
-    bench.batch.time_ms += 2 * 24 * 3_600_000;
+    bench.pass_hours(48);
     bench.submit(vec![bench.enrolment(THIRD)]);
     let newcomer = VolunteerId(3 * STAGES_DEFAULT as u32);
     assert!(bench.orders(newcomer).quarantined);
@@ -266,10 +266,7 @@ fn a_hit_is_forgotten_once_it_is_both_a_month_and_many_requests_old() {
         bench.report(THIRD, Cause::Drawn, hit);
         bench.submit(vec![Report::Begun([(THIRD, crate::bench::requests(requests_since))].into())]);
         bench.submit(vec![Report::Leave(THIRD)]);
-        for _ in 0..days {
-            bench.batch.time_ms += 24 * 3_600_000;
-            bench.submit(Vec::new());
-        }
+        bench.pass_hours(24 * days);
         bench.judge.attachments().count() == 1
     };
     assert_eq!([is_kept(29, 10_000), is_kept(31, 2000), is_kept(31, 10_000)], [true, true, false]);

@@ -83,7 +83,7 @@ fn staying_away_until_forgotten_does_not_end_quarantine() {
     let mut bench = Bench::new(Class::Bf16);
     fail_to_open(&mut bench);
     bench.submit(vec![Report::Leave(THIRD)]);
-    bench.batch.time_ms += 2 * 24 * 3_600_000;
+    bench.pass_hours(48);
     bench.submit(vec![bench.enrolment(THIRD)]);
     assert!(bench.orders(VolunteerId(24)).quarantined);
 }

@@ -15,10 +15,10 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    MacKey, Pool, RequestId, SignedHop, Stage, Ticket, decode, encode,
+    MacKey, Peer, Pool, RequestId, SignedHop, Stage, Ticket, decode, encode,
     message::{Failure, Hello, Refusal, Return, ToAuditor, ToGateway, Welcome},
 };
-use hearthmesh_transport::{DialError, Link};
+use hearthmesh_transport::{DialError, Link, LinkError};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -166,25 +166,59 @@ impl Membership {
             let _ = link.send(encode(message));
         }
     }
+}
 
-    /// Whether every gateway that it has a link to confirmed that no work or audit is left.
-    pub async fn leave(&self) -> bool {
-        self.leaving.store(true, Relaxed);
-        let links = self.gateways.iter().filter_map(|gateway| gateway.lock().link.clone());
-        let links: Vec<_> = links.filter(|link| !link.is_closed()).collect();
-        let farewells = links.iter().map(|link| timeout(LEAVE_TIMEOUT, take_leave(link)));
-        join_all(farewells).await.iter().all(|let_go| *let_go == Ok(true))
+/// Whether every gateway that it has a link to confirmed that no work or audit is left, or is gone.
+/// Logs why any other did not.
+pub async fn leave(node: &Node) -> bool {
+    node.membership.leaving.store(true, Relaxed);
+    let is_done_with = async |(seat, gateway): (usize, &Mutex<Gateway>)| {
+        let link = gateway.lock().link.clone().filter(|link| !link.is_closed());
+        let Some(link) = link else { return true };
+        let why = match timeout(LEAVE_TIMEOUT, part_from(node, seat, link)).await {
+            Ok(Ok(())) => return true,
+            Ok(Err(LinkError::Declined)) => "it cannot reach the verifiers".into(),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it took too long".into(),
+        };
+        tracing::warn!("gateway {seat} has not confirmed that the work is done: {why}");
+        false
+    };
+    let gateways = node.membership.gateways.iter().enumerate();
+    join_all(gateways.map(is_done_with)).await.into_iter().all(|it| it)
+}
+
+/// Takes leave, on a new link if one ends. A gateway that is down, or whose key is withdrawn, has no
+/// work left to give, like one that was so before.
+async fn part_from(node: &Node, seat: usize, mut link: Link) -> Result<(), LinkError> {
+    loop {
+        match take_leave(&link).await {
+            Err(LinkError::Closed) => sleep(LONGEST_RETRY).await,
+            answer => return answer,
+        }
+        let peer = node.keyring.peer(Role::Gateway, seat).filter(|it| it.key == link.peer());
+        let Some(peer) = peer else { return Ok(()) };
+        let how = link.closed().await;
+        tracing::warn!("the link to gateway {seat} has ended ({how:?}); asking it again");
+        link = match dial_once(node, (Role::Gateway, seat), peer).await {
+            Ok(link) => link,
+            Err(error) => {
+                tracing::warn!("gateway {seat} is gone, and is not waited for: {error}");
+                return Ok(());
+            }
+        };
     }
 }
 
-/// Asks to leave until the gateway can do without it. False if the gateway confirms nothing.
-async fn take_leave(link: &Link) -> bool {
+/// Asks to leave until the gateway can do without it.
+async fn take_leave(link: &Link) -> Result<(), LinkError> {
     let mut retry = Retry::new();
     loop {
-        match link.call(encode(&ToGateway::Leave), LEAVE_TIMEOUT).await {
-            Ok(reply) if matches!(decode(&reply), Ok(Refusal::NotYet)) => retry.pause().await,
-            reply => return reply.is_ok(),
+        let reply = link.call(encode(&ToGateway::Leave), LEAVE_TIMEOUT).await?;
+        if !matches!(decode(&reply), Ok(Refusal::NotYet)) {
+            return Ok(());
         }
+        retry.pause().await;
     }
 }
 
@@ -257,17 +291,8 @@ async fn dial(node: &Node, (role, seat): (Role, usize), retry: &mut Retry) -> Li
     let mut warned = false;
     loop {
         let Some(peer) = node.keyring.peer(role, seat) else { return pending().await };
-        match node.endpoint.dial(peer.key, &peer.link_address()).await {
-            Ok(link) => {
-                let (keyring, kept) = (node.keyring.clone(), link.clone());
-                tokio::spawn(async move {
-                    tokio::select! {
-                        () = keyring.unseated(role, seat, &peer) => kept.close(),
-                        _ = kept.closed() => {}
-                    }
-                });
-                return link;
-            }
+        match dial_once(node, (role, seat), peer.clone()).await {
+            Ok(link) => return link,
             Err(DialError::Outdated) if role == Role::Gateway => {
                 node.membership.heed(Refusal::Outdated).await;
             }
@@ -279,6 +304,22 @@ async fn dial(node: &Node, (role, seat): (Role, usize), retry: &mut Retry) -> Li
         }
         retry.pause().await;
     }
+}
+
+async fn dial_once(
+    node: &Node,
+    (role, seat): (Role, usize),
+    peer: Peer,
+) -> Result<Link, DialError> {
+    let link = node.endpoint.dial(peer.key, &peer.link_address()).await?;
+    let (keyring, kept) = (node.keyring.clone(), link.clone());
+    tokio::spawn(async move {
+        tokio::select! {
+            () = keyring.unseated(role, seat, &peer) => kept.close(),
+            _ = kept.closed() => {}
+        }
+    });
+    Ok(link)
 }
 
 /// Says hello until the answer is final. None if the link fails first.

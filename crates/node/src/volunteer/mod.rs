@@ -277,7 +277,7 @@ impl Volunteer {
     /// Asks for no more work, and serves until its last hop is audited. False if some gateway did
     /// not confirm that in time.
     pub async fn leave(&self) -> bool {
-        let drained = self.node.membership.leave().await;
+        let drained = membership::leave(&self.node).await;
         self.node.store.flush().await;
         drained
     }

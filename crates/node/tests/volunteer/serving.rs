@@ -188,6 +188,20 @@ async fn leaving_serves_on_until_the_gateway_lets_it_go() {
 }
 
 #[tokio::test]
+async fn a_leaver_whose_link_breaks_asks_again() {
+    let mut rig = Rig::new(true).await;
+    let member = rig.join(rig.config(stage(1))).await;
+    let gateway = async {
+        let (link, _, _unanswered) = rig.gateway.hear().await;
+        link.close();
+        let (_, body, reply) = rig.gateway.hear().await;
+        assert!(matches!(decode(&body), Ok(ToGateway::Leave)));
+        reply.unwrap().send(Bytes::new());
+    };
+    assert!(tokio::join!(member.volunteer.leave(), gateway).0);
+}
+
+#[tokio::test]
 async fn a_volunteer_that_falls_behind_says_what_an_attempt_costs_it() {
     const STEP: Duration = Duration::from_millis(100);
     let slow = |input: &Tensor| {

@@ -192,6 +192,18 @@ impl GatewayHandler {
 
     fn see_off(&self, link: &Link, reply: Reply) {
         let (core, link, asked) = (self.core.clone(), link.clone(), Instant::now());
+        // One whose link broke while it was leaving asks again, with no hello.
+        let can_drain = {
+            let State { dispatcher, presences, .. } = &*core.lock();
+            let id =
+                presences.id_of(&link.peer()).filter(|_| presences.uptime(&link.peer()).is_none());
+            id.filter(|id| dispatcher.is_needed(*id)).map(|_| dispatcher.has_lease(core.now_ms()))
+        };
+        match can_drain {
+            Some(true) => return reply.send(encode(&Refusal::NotYet)),
+            Some(false) => return drop(reply),
+            None => {}
+        }
         match core.decide(|it, now_ms| it.presences.leave(&mut it.dispatcher, &link, now_ms)) {
             Err(refusal) => reply.send(encode(&refusal)),
             Ok(None) => reply.send(Bytes::new()),
