@@ -1,11 +1,18 @@
-# Bug 374: whoever dials over QUIC can aim probes at a private address (open)
+# Bug 374: whoever dialled over QUIC could aim probes at a private address
 
-**How it showed.** A key with no invitation, which the node would refuse, named a loopback address as its own, and the node sent a UDP probe there. [limits.md](../docs/limits.md) had admitted that of neighbours only.
-It also said "a few", and that the bytes are not chosen. But each new connection brings more, and in QUIC the receiver chooses a packet's connection id, of up to 20 bytes.
+**How it showed.** A key with no invitation, which the node would refuse, named a loopback address as its own, and the node sent a UDP probe there. The receiver chooses up to 20 of a probe's bytes.
+iroh also never frees a small entry for each key that it has met.
 
-By reading, iroh also never frees a small entry for each key that it has met. [Bug 373](bug-373-quic-handshakes-at-a-volunteer.md) limits how fast one address can add those.
+**Cause.** To punch a hole, each side probes the addresses that the other names. iroh 1.4 has no filter for them, ignores a limit below eight, and runs its hook afterwards. By its source, 1.7 is the same.
 
-**The attempt.** We looked for a place to refuse either in iroh 1.4. Its hook runs after the connection is registered, its address filter is for what a node publishes, and its UDP socket is its own.
-A fix needs a change to iroh, and none was tried. A stranger has to reach the volunteer's UDP port, which most NATs prevent.
+**Fix.**
 
-**Test.** `known_issue_whoever_dials_over_quic_…` in `crates/transport/tests/links/relay.rs`.
+- iroh takes its ciphers from us, so `crates/transport/src/screen.rs` sees each packet as it is decrypted. A frame that names an address outside the volunteer's scope becomes a ping. A packet with an unknown frame is dropped.
+- A connection that does not come through the relay is not registered with iroh, unless iroh knows its key already. So a stranger leaves no entry.
+
+**Tests.** Two in `quic.rs` and one in `screen.rs`, and `a_stranger_cannot_have_probes_sent_to_a_private_address`, which was expected to fail. `tests/test_nat.py` shows that holes are still punched.
+
+**Cost.** Two volunteers in one home no longer find each other's private addresses, unless they are given `--private-network`. The screen has to follow `noq-proto`'s list of frames when that is upgraded.
+
+**What it does not cover.** An unused invitation still brings one new key a second through the relay ([bug 441](bug-441-fresh-keys-at-the-relay.md)), until it expires or is revoked.
+And like any UDP service, a volunteer answers to a forged sender's address.

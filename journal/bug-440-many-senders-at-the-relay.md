@@ -10,3 +10,5 @@ A fast receiver mostly still had a megabyte within a second or two. One that was
 **Test.** `many_senders_together_…` in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** An honest sender has only its share, even where the receiver could have read more. The megabyte took 0.08 to 0.15 s beside one flooder, where it had taken 0.03 s, and 1.5 to 4.6 s beside 32.
+
+**Checked independently.** A real endpoint was flooded through the relay with seven kinds of packet. That found bugs [571](bug-571-answers-used-up-a-volunteers-rate.md) and [572](bug-572-giant-packets-at-the-relay.md).

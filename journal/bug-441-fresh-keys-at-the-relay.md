@@ -10,3 +10,5 @@ its own 32 handshakes a second there ([bug 373](bug-373-quic-handshakes-at-a-vol
 **Test.** `an_unused_invitation_takes_a_new_key_…` in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** The relay keeps a key and a time for each invitation that it has admitted.
+
+**Checked independently,** by reading only: coming back with the same key, and moving a key between invitations, gain no share and put nobody out.

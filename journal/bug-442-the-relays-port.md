@@ -9,3 +9,5 @@
 **Test.** `a_relay_on_any_port_…` in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** None.
+
+**Checked independently,** by reading only. No fault was found.

@@ -84,9 +84,9 @@ impl Endpoint {
             Listen::Quic(local) => {
                 let socket = quic.insert(quic::Socket::bind(&config, local).await?);
                 let (direct, start) = (socket.direct_addresses(), rand::random());
-                let arrivals = socket
-                    .incoming()
-                    .map(|(from, incoming)| Ok((from, quic::answer(incoming).boxed())));
+                let (arrivals, socket) = (socket.incoming(), socket.clone());
+                let arrivals =
+                    arrivals.map(move |(from, it)| Ok((from, socket.clone().answer(it).boxed())));
                 (Some(Address::Quic { direct, start }), Some(arrivals.boxed()))
             }
         };

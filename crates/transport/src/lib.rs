@@ -20,6 +20,7 @@ mod queue;
 mod quic;
 mod relay;
 mod scope;
+mod screen;
 mod tcp;
 mod versions;
 mod wire;

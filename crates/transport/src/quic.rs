@@ -1,8 +1,10 @@
 //! The carrier for volunteers behind a NAT: one QUIC stream for each link, through iroh, which
 //! punches holes and falls back on the pool's relay.
 //!
-//! Invariant: packets go only to peers and to the pool's own relay, from one local address. There
-//! is no port mapping, no public relay, no DNS and no candidate from any other interface.
+//! Invariants:
+//! - Packets go only to peers and to the pool's own relay, from one local address. There is no port
+//!   mapping, no public relay, no DNS and no candidate from any other interface.
+//! - iroh never forgets a key, so it is told only of those that the relay has let in, or that we dial.
 
 use std::{
     collections::HashMap,
@@ -29,18 +31,18 @@ use iroh_relay::{RelayConfig, RelayQuicConfig, tls::CaTlsConfig};
 use tokio::net::{UdpSocket, lookup_host};
 
 use crate::{
-    Config, Party,
+    Config, DialError, Party,
     carrier::{Carrier, Sink},
     frame::Frame,
     keys,
     queue::{party_at, party_of},
-    versions,
+    screen, versions,
 };
 
 /// QUIC has no reset from a dead process's kernel, so only silence tells that a peer is gone.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
 const SILENCE_MS: u32 = 10_000;
-/// From one party. iroh holds some 16 KB for a minute for each new key, before we can refuse it.
+/// From one party. For each new key that it is told of, iroh holds some 16 KB for a minute.
 const HANDSHAKES_PER_S: usize = 32;
 
 /// A UDP socket, and the way to the relay.
@@ -84,6 +86,7 @@ impl Socket {
         let mut probes = NetReportConfig::minimal();
         probes.https_probes = true;
         let mut builder = iroh::Endpoint::builder(presets::Minimal)
+            .crypto_provider(screen::provider(config.scope).into())
             .secret_key(SecretKey::from_bytes(&identity.seed()))
             .alpns(names.clone())
             .transport_config(one_stream.build())
@@ -126,7 +129,28 @@ impl Socket {
         let older = ConnectOptions::new().with_additional_alpns(self.names[1..].to_vec());
         let dial = self.endpoint.connect_with_opts(address, &self.names[0], older).await;
         let connection = dial.map_err(io::Error::other)?.await.map_err(io::Error::other)?;
-        Ok(carrier(connection.open_bi().await?, connection))
+        Ok(punching(connection.open_bi().await?, connection))
+    }
+
+    /// Completes a handshake. The stream shows itself with the dialler's first frame.
+    pub async fn answer(self, incoming: Incoming) -> io::Result<Carrier> {
+        if let IncomingAddr::Relay { .. } = incoming.remote_addr() {
+            let connection = incoming.await.map_err(io::Error::other)?;
+            return Ok(punching(connection.accept_bi().await?, connection));
+        }
+        // In this form iroh has not been told of it. It needs no hole punched.
+        let connection = incoming.accept()?.into_0rtt();
+        let streams = connection.accept_bi().await?;
+        if streams.1.is_0rtt() {
+            return Err(io::Error::other("data came before the dialler had proved its key"));
+        }
+        let id = connection.remote_id().map_err(io::Error::other)?;
+        if self.endpoint.remote_info(id).await.is_some() {
+            let known = connection.handshake_completed().await.map_err(io::Error::other)?;
+            return Ok(punching(streams, known));
+        }
+        let version = versions::agreed(&connection.alpn().unwrap_or_default());
+        Ok(carrier((id, version), streams, connection))
     }
 
     /// The connections that others make, each with the address that it claims, or the key that the relay saw.
@@ -167,24 +191,26 @@ impl Socket {
     }
 }
 
-/// Completes a handshake. The stream shows itself with the dialler's first frame.
-pub(crate) async fn answer(incoming: Incoming) -> io::Result<Carrier> {
-    let connection = incoming.await.map_err(io::Error::other)?;
-    Ok(carrier(connection.accept_bi().await?, connection))
+/// A carrier whose paths iroh looks after.
+fn punching(streams: (SendStream, RecvStream), connection: Connection) -> Carrier {
+    carrier((connection.remote_id(), versions::agreed(connection.alpn())), streams, connection)
 }
 
-fn carrier((send, receive): (SendStream, RecvStream), connection: Connection) -> Carrier {
-    let peer = PublicKey(*connection.remote_id().as_bytes());
+fn carrier(
+    (id, version): (iroh::PublicKey, Result<u32, DialError>),
+    (send, receive): (SendStream, RecvStream),
+    connection: impl Send + 'static,
+) -> Carrier {
+    let peer = PublicKey(*id.as_bytes());
     let source = stream::unfold(receive, async |mut receive| {
         Some((Ok(receive.read_chunk(usize::MAX).await.ok()??), receive))
     });
-    let version = versions::agreed(connection.alpn());
     let sink = Box::new((send, connection));
     Carrier { peer, version, source: source.boxed(), sink, shortcut: None }
 }
 
 #[async_trait]
-impl Sink for (SendStream, Connection) {
+impl<C: Send> Sink for (SendStream, C) {
     async fn write(&mut self, frames: &[Frame]) -> io::Result<()> {
         let pieces = frames.iter().map(|it| [Bytes::copy_from_slice(&it.head()), it.body.clone()]);
         Ok(self.0.write_all_chunks(&mut Vec::from_iter(pieces.flatten())).await?)
@@ -194,5 +220,71 @@ impl Sink for (SendStream, Connection) {
         if self.0.finish().is_ok() {
             let _ = self.0.stopped().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearthmesh_protocol::{Identity, Invitation, Relay, Stage, Terms};
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::{Listen, RelayPass, RelayServer, Scope};
+
+    const LOCAL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+    /// Two meet through a relay, and one names a printer's address as its own.
+    async fn printer_is_probed(scope: Scope, victim_dials: bool, within: Duration) -> bool {
+        let key = Identity::generate();
+        let server = RelayServer::start(&key, LOCAL, Box::new(|_, _| Ok(()))).await.unwrap();
+        let relay = Relay { key: key.public_key(), address: server.address().to_string() };
+        let bind = async |serial, scope| {
+            let terms = Terms { serial, stage: Stage::FIRST, index: None, formerly: None };
+            let invitation = Invitation::issue(&key, Default::default(), terms, u64::MAX);
+            let relay = Some(RelayPass { relay: relay.clone(), invitation });
+            let usual = Config::new(Identity::generate(), Listen::Quic(LOCAL));
+            let socket = Socket::bind(&Config { scope, relay, ..usual }, LOCAL).await.unwrap();
+            socket.reachable().await;
+            socket
+        };
+        let (victim, hostile) = tokio::join!(bind(1, scope), bind(2, Scope::Machine));
+        let printer = UdpSocket::bind("127.0.0.9:0").await.unwrap();
+        hostile.endpoint.add_external_addr(printer.local_addr().unwrap()).await;
+        let (from, to) = if victim_dials { (&victim, &hostile) } else { (&hostile, &victim) };
+        let answer = async { to.endpoint.accept().await.unwrap().await.unwrap() };
+        let (_dialled, _answered) =
+            tokio::join!(from.dial(PublicKey(*to.endpoint.id().as_bytes()), &[]), answer);
+        let victim_at = victim.endpoint.bound_sockets()[0];
+        let probe =
+            async { while printer.recv_from(&mut [0; 2_000]).await.unwrap().1 != victim_at {} };
+        timeout(within, probe).await.is_ok()
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_neighbour_can_aim_probes_only_within_the_scope_whichever_of_the_two_dials() {
+        for victim_dials in [false, true] {
+            assert!(printer_is_probed(Scope::Machine, victim_dials, Duration::from_secs(60)).await);
+            assert!(!printer_is_probed(Scope::Private, victim_dials, Duration::from_secs(2)).await);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_key_that_dials_directly_is_proved_and_leaves_no_entry() {
+        let configs = [(); 2].map(|()| Config::new(Identity::generate(), Listen::Quic(LOCAL)));
+        let bound = futures::future::try_join_all(configs.iter().map(|it| Socket::bind(it, LOCAL)));
+        let sockets = bound.await.unwrap();
+        let (victim, stranger) = (&sockets[0], &sockets[1]);
+        let mut arrivals = victim.incoming().boxed();
+        let answer = async { victim.clone().answer(arrivals.next().await.unwrap().1).await };
+        let at = EndpointAddr::new(victim.endpoint.id()).with_ip_addr(victim.direct_addresses()[0]);
+        let dial = async {
+            let connection = stranger.endpoint.connect(at, &stranger.names[0]).await.unwrap();
+            let mut streams = connection.open_bi().await.unwrap();
+            streams.0.write_all(b"hello").await.unwrap();
+            (streams, connection)
+        };
+        let (_held, answered) = tokio::join!(dial, answer);
+        assert_eq!(answered.as_ref().unwrap().peer, configs[1].identity.public_key());
+        assert!(victim.endpoint.remote_info(stranger.endpoint.id()).await.is_none());
     }
 }

@@ -31,7 +31,7 @@ use iroh_relay::{
     MAX_PACKET_SIZE, protos::common::FrameType, quic::ALPN_QUIC_ADDR_DISC, server::Access,
 };
 use noq::crypto::rustls::QuicServerConfig;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
 use tokio::{
     sync::Notify,
@@ -53,6 +53,10 @@ const PACKETS_PER_FRAME_MAX: usize = 16;
 /// Each member may send so often, and is sent no more: 20,000 packets a second, or some 200 Mbit/s. A
 /// receiver that gets more than it can read drops everybody's alike.
 const PACKET_EVERY: Duration = Duration::from_micros(50);
+/// A larger packet counts as several. QUIC sends none.
+const PACKET_BYTES_MAX: usize = 1_500;
+/// Of the packets that a member was sent, it may still answer so many beyond its rate.
+const ANSWERS_MAX: usize = 4_096;
 const BURST: Duration = Duration::from_millis(10);
 /// An invitation that is not bound yet fits any key, and each new one costs the volunteers that it dials.
 const NEW_KEY_EVERY: Duration = Duration::from_secs(1);
@@ -239,12 +243,13 @@ impl Members {
     /// TCP's own tests find a connection that is dead, so a member may be as slow as it likes.
     async fn serve(&self, member: &Member, socket: Socket) {
         let (mut sink, mut source) = socket.split();
+        let answers = Answers::default();
         let read = async {
             let mut paid_until = Instant::now();
             while let Some(Ok(frame)) = source.next().await
                 && let Some(packets) = self.take(member, &frame)
             {
-                pay_for(packets, &mut paid_until).await;
+                pay_for(answers.beyond(packets), &mut paid_until).await;
             }
         };
         let write = async {
@@ -252,6 +257,7 @@ impl Members {
             while let (frame, packets) = member.inbox.next().await
                 && sink.send(frame).await.is_ok()
             {
+                answers.allow(packets);
                 pay_for(packets, &mut paid_until).await;
             }
         };
@@ -283,6 +289,7 @@ impl Members {
             }
             _ => return None,
         };
+        let packets = packets.max(rest.len().div_ceil(PACKET_BYTES_MAX));
         let receiver = self.present.read().by_key.get(&PublicKey(*receiver)).cloned();
         if let Some(receiver) = receiver {
             self.carried_bytes.fetch_add(rest.len() as u64, Relaxed);
@@ -290,6 +297,27 @@ impl Members {
             receiver.inbox.push(sender.serial(), (frame.into(), packets));
         }
         Some(packets)
+    }
+}
+
+/// The packets that a member may send for nothing. QUIC answers some kinds of junk packet for packet, so
+/// whoever floods a member would otherwise use up its rate.
+#[derive(Default)]
+struct Answers(Mutex<usize>);
+
+impl Answers {
+    /// It has been sent so many `packets`.
+    fn allow(&self, packets: usize) {
+        let mut free = self.0.lock();
+        *free = ANSWERS_MAX.min(*free + packets);
+    }
+
+    /// It sends so many `packets`. Gives those that count.
+    fn beyond(&self, packets: usize) -> usize {
+        let mut free = self.0.lock();
+        let answers = packets.min(*free);
+        *free -= answers;
+        packets - answers
     }
 }
 

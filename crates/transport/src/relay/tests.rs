@@ -163,6 +163,42 @@ async fn small_packets_are_passed_on_no_faster_than_a_volunteer_can_read_them() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_giant_packet_counts_as_all_that_would_fit_in_it() {
+    let (_server, relay, _) = start().await;
+    let (mut hostile, began) = (enter(&relay, 3).await, Instant::now());
+    let mut flood = stream::repeat(packet(1, &[0; 60_000])).take(1_000).map(Ok);
+    hostile.send_all(&mut flood).await.unwrap();
+    ping(&mut hostile).await;
+    assert!(began.elapsed() > Duration::from_millis(1_900), "{:?}", began.elapsed());
+}
+
+/// In virtual time, so that only the relay's own waits count. No timer is set but those.
+#[tokio::test]
+async fn answers_to_a_flood_cost_a_volunteer_nothing_of_its_rate() {
+    const FRAMES: usize = 250;
+    let (_server, relay, _) = start().await;
+    let (mut victim, mut hostile) = (enter(&relay, 1).await, enter(&relay, 3).await);
+    let sixteen = |to| {
+        let frame = [&[5][..], key_of(to).public().as_bytes(), &[0, 0, 1], &[0; 16]].concat();
+        stream::repeat(Message::binary(frame)).take(FRAMES).map(Ok)
+    };
+    hostile.send_all(&mut sixteen(1)).await.unwrap();
+    for _ in 0..FRAMES {
+        next(&mut victim).await.unwrap();
+    }
+    tokio::time::pause();
+    let mut took = Vec::new();
+    for _ in 0..2 {
+        let began = tokio::time::Instant::now();
+        victim.send_all(&mut sixteen(4)).await.unwrap();
+        victim.send(packet(3, b"done")).await.unwrap();
+        hostile.next().await.unwrap().unwrap();
+        took.push(began.elapsed().as_millis());
+    }
+    assert!(took[0] < 50 && took[1] > 150, "only as many are free as it was sent: {took:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_second_connection_does_not_hide_the_first_from_a_revocation() {
     let (server, relay, revoked) = start().await;
     let first = enter(&relay, 1).await;

@@ -91,8 +91,7 @@ async fn one_volunteers_handshakes_through_the_relay_displace_no_others() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a probe came")]
-async fn known_issue_whoever_dials_over_quic_can_have_probes_sent_to_a_private_address() {
+async fn a_stranger_cannot_have_probes_sent_to_a_private_address() {
     let victim = Node::start(Config { scope: Scope::Public, ..quic() }, Admission::Refuse).await;
     let Address::Quic { direct, .. } = victim.address() else { unreachable!() };
     let printer = tokio::net::UdpSocket::bind("127.0.0.9:0").await.unwrap();
