@@ -1,4 +1,4 @@
-# Bug 376: audits under way were limited by number and not by memory (partly fixed)
+# Bug 376: audits under way were limited by number and not by memory
 
 **How it showed.** [real-sizes.md](real-sizes.md) noted it. An auditor fetched the tensors of every job at once, and ran up to eight audits for each core, whatever their size.
 
@@ -9,8 +9,20 @@ control group, had spare at the start. Due audits wait only for due ones, short 
 
 **Cost.** None until memory is short. Then long audits take turns. One that waits long may find its hops gone, or make a gateway take the auditor for hung.
 
-**Still open.** A job that waits holds its session's input and output, at the auditor and at the gateway. To refuse it would excuse a drawn audit, so they would have to go to disk, and that was not tried.
-Second opinions book nothing, and an audit that is larger than its room still runs. The test is `known_issue_jobs_that_wait_for_memory_…`.
-
 **Checked independently.** By reading only. Bookings are taken in one order, so none deadlocks. The cost above is real where memory is short: a gateway counts only replies to itself, so a wait behind another gateway's audits looks like a hang.
 And a recheck waits in the look-backs' share, so honest volunteers may have dropped its hops by then.
+
+## Jobs that waited
+
+A job that waited for memory held its session's input and output, at the auditor and at the gateway, and so did every unsettled attempt behind it. Only their number was limited.
+
+**Fix.** To refuse a job would excuse a drawn audit, so the limit comes before the draw (`crates/dispatch/src/holdings.rs`). A gateway keeps such tensors in an eighth of its spare memory, and one session more for each user.
+An attempt that does not fit is treated as one that finds the quota of unsettled ones full: it waits, and if nothing settles it is `unverified`. One through a quarantined volunteer is audited all the same.
+Second opinions now book their arithmetic.
+
+**Tests.** `what_is_kept_for_audits_fits_in_memory_…` and the next in `crates/dispatch/tests/gateway/long_audits.rs`. They replace the test that was expected to fail, which wanted an auditor to refuse jobs.
+The second opinions' booking has no test of its own.
+
+**Cost.** None until a gateway's memory is short. Then a user's long requests wait for its earlier ones.
+
+**What it does not cover.** The limit goes by the gateway's memory, and not by the auditor's. Full checks and look-backs stay limited by number, to 40 at a time. An audit that is larger than its room still runs.

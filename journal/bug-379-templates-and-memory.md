@@ -14,3 +14,4 @@ that holds one long text 100,000 times. It takes a model's file that was made fo
 
 **Checked independently,** by reading only: the two tests that now skip the new child process are as strict. On real processes, prompts are as before, and with real templates one user's costly chats held up another's by under a second ([right-answers](right-answers.md)).
 A second reading agrees on those two tests: each still demands exactly one other child, and passes over only those that run templates.
+A third check, on real processes, had one user send 16 chats at a time, with tools nested as deeply and widely as is allowed for `tojson(indent=4)`, or with 20,000 messages. Another user lost none, and waited 0.2 s at most.

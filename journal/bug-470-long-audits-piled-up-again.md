@@ -9,3 +9,5 @@
 **Test.** `a_user_that_goes_on_beside_its_stalled_audits_…` in `crates/dispatch/tests/gateway/long_audits.rs`.
 
 **Cost.** None beyond that of bug 410.
+
+**Checked independently,** by reading. No other way to pile audits up was found, but the wait held up other users: [bug 570](bug-570-one-users-wait-held-up-all.md).

@@ -5,6 +5,7 @@
 //! - Through each volunteer, at most this gateway's share of [`UNSETTLED_MAX`] audited attempts are
 //!   unsettled. An attempt that would be one more waits to end, or if settlement is stuck behind one
 //!   long audit, ends unverified.
+//! - The same holds for one whose user has no room for its tensors among those that are kept for audits.
 //! - A session whose audit may take that long is always drawn, and gives way to those that lack room: it
 //!   becomes unverified itself. With no draw to lose, that lets no undrawn answer of a cheater stand.
 //!   A length that most other users' sessions have is exempt, but no user can make its own length that.
@@ -25,7 +26,7 @@ use hearthmesh_protocol::{
     message::Scope,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     attempts::{Audits, CheckError, Departure, Ended, Ending, FullCheck, Payload, Retention, Sent},
@@ -34,6 +35,7 @@ use crate::{
         draw::{self, Draw},
         unseen,
     },
+    holdings::Holdings,
     log::Log,
     outbox::Outbox,
     probes::Probes,
@@ -123,6 +125,9 @@ pub struct Dispatcher {
     draw: Draw,
     queue: Queue,
     durations: Durations,
+    holdings: Holdings,
+    /// When a request last found no room among those.
+    lacked_memory_ms: Option<u64>,
     /// The attempts that are long only beside other users', and whose due audits have yet to end.
     long_for_others: Vec<u64>,
     /// Of each attempt that is out, when its last step was sent that has come back.
@@ -154,6 +159,8 @@ impl Dispatcher {
             draw: Draw::new(config.budget),
             queue: Queue::default(),
             durations: Durations::default(),
+            holdings: Holdings::default(),
+            lacked_memory_ms: None,
             long_for_others: Vec::new(),
             stepped_ms: FxHashMap::default(),
             settlement: Settlement::default(),
@@ -164,6 +171,11 @@ impl Dispatcher {
             doubted: BTreeMap::new(),
             postponed: BTreeMap::new(),
         }
+    }
+
+    /// There is memory to keep the input and output of so many `rows` for audits.
+    pub fn handle_memory(&mut self, rows: u64) {
+        self.holdings.rows_max = Some(rows);
     }
 
     /// Starts an attempt for a request that these routes, end to end, have `failed`. Each has to come
@@ -189,8 +201,9 @@ impl Dispatcher {
         let quota = self.is_auditing(now_ms).then(|| self.quota());
         let user = payload.user;
         let is_ahead = quota.is_some() && self.is_ahead(user);
+        let lacks_memory = quota.is_some() && self.lacks_memory(now_ms, user, payload.rows);
         if quota.is_some() && self.queue.is_full(Kind::Due)
-            || is_ahead && !self.settlement.handle_lack(now_ms, user)
+            || (is_ahead || lacks_memory) && !self.settlement.handle_lack(now_ms, user)
         {
             return Err(NoRoute::Congested);
         }
@@ -250,6 +263,11 @@ impl Dispatcher {
         self.stepped_ms.insert(request, now_ms);
         payload.repeat = true;
         Ok(departure)
+    }
+
+    /// Whether it is its own user's earlier requests that keep `payload` from starting.
+    pub(crate) fn is_over_share(&self, Payload { user, rows, .. }: &Payload) -> bool {
+        self.is_ahead(*user) || !self.holdings.has_room(*user, *rows)
     }
 
     /// The attempt that `payload` follows, unless it is tainted, taken or too old.
@@ -357,7 +375,7 @@ impl Dispatcher {
         };
         let is_auditable = self.is_auditing(now_ms) && departure.is_held(&self.volunteers);
         let audited = match is_auditable && !is_too_long {
-            true if !self.is_at_quota(&route) => true,
+            true if !self.lacks_room(now_ms, departure) => true,
             true if !self.settlement.handle_lack(now_ms, user) => return None,
             _ => false,
         };
@@ -384,6 +402,9 @@ impl Dispatcher {
         }
         let order = self.draw(serial, &attempt, is_too_long);
         self.attempts.push(attempt);
+        if audited || order.is_some() {
+            self.holdings.add(serial, user, rows);
+        }
         self.long_for_others.extend(order.filter(|_| is_long && is_usual_here).map(|_| serial));
         match order {
             Some(order) => _ = self.queue.push(order, &mut self.attempts),
@@ -400,22 +421,34 @@ impl Dispatcher {
         Some((serial, release))
     }
 
-    /// Whether an attempt could be audited, if only its volunteers had room for one more unsettled.
+    /// Whether an attempt could be audited, if only there were room for one more unsettled.
     pub(crate) fn lacks_room(&mut self, now_ms: u64, departure: &Departure) -> bool {
         self.is_auditing(now_ms)
             && departure.is_held(&self.volunteers)
-            && self.is_at_quota(&departure.route)
+            && (self.is_at_quota(&departure.route)
+                || self.lacks_memory(now_ms, departure.payload.user, departure.rows))
+    }
+
+    /// Whether so many more `rows` of `user` cannot be kept. Then reports to the leader are sped up.
+    fn lacks_memory(&mut self, now_ms: u64, user: Option<u64>, rows: u32) -> bool {
+        let lacks = !self.holdings.has_room(user, rows);
+        if lacks {
+            self.settlement.press(Pressure::Busy);
+            self.lacked_memory_ms = Some(now_ms);
+        }
+        lacks
     }
 
     /// An unverified attempt is drawn too, if there is room for its audit.
     fn draw(&mut self, serial: u64, attempt: &Ended, is_too_long: bool) -> Option<AuditOrder> {
+        let Departure { route, has_released, payload, rows, .. } = attempt.departure;
+        let quarantined = self.quarantined(&route);
         let has_no_room = self.queue.is_full(Kind::Due)
+            || quarantined.is_empty() && !self.holdings.has_room(payload.user, rows)
             || is_too_long && self.long_audits().count() >= TOO_LONG_UNDER_WAY_MAX;
         if !self.config.verification || !self.has_auditor || !attempt.audited && has_no_room {
             return None;
         }
-        let Departure { route, has_released, .. } = attempt.departure;
-        let quarantined = self.quarantined(&route);
         let (scope, cause) =
             self.draw.draw(attempt, quarantined, &self.volunteers, &mut self.rng)?;
         let can_wait = !has_released && self.is_usable(&route, attempt.ending);
@@ -956,8 +989,9 @@ impl Dispatcher {
                 .get(*id)
                 .is_some_and(|it| it.has_unsettled(half, || settlement.below(*id)))
         };
-        settlement.lacks_room_since(now_ms).is_some()
-            && self.roster().members.keys().any(is_crowded)
+        settlement.lacks_room_since(now_ms).is_some_and(|since_ms| {
+            self.lacked_memory_ms >= Some(since_ms) || self.roster().members.keys().any(is_crowded)
+        })
     }
 
     /// Whether answers go out unverified since nothing settles, though there is a lease and an auditor.
@@ -997,6 +1031,10 @@ impl Dispatcher {
         let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
         let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
         self.recheck_the_returned(now_ms);
+        let (mut holdings, rechecks) = (std::mem::take(&mut self.holdings), self.rechecks());
+        let rechecks = FxHashSet::from_iter(rechecks);
+        holdings.retain(|serial| self.needs_tensors(serial) || rechecks.contains(&serial));
+        self.holdings = holdings;
         let postponed = self.postponed.keys().copied();
         let needed = self.queue.serials(Kind::FullCheck).chain(self.rechecks()).chain(postponed);
         drop(self.attempts.forget_below(

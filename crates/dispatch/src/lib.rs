@@ -7,6 +7,7 @@ mod audits;
 mod backlog;
 mod clock;
 mod dispatcher;
+mod holdings;
 mod log;
 mod outbox;
 mod pace;

@@ -236,6 +236,11 @@ impl Session {
         self.refused_ms = Some(self.now_ms + allowed_ms);
     }
 
+    /// Whether it waits for its own user's earlier requests. Then nobody else need wait behind it.
+    pub fn is_over_share(&self, dispatcher: &Dispatcher) -> bool {
+        dispatcher.is_over_share(&self.payload)
+    }
+
     /// Takes an event. What follows from it comes from [`poll`](Self::poll).
     pub fn handle(&mut self, now_ms: u64, dispatcher: &mut Dispatcher, event: Event) {
         self.now_ms = now_ms;

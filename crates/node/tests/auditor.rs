@@ -505,20 +505,6 @@ async fn audits_that_do_not_fit_in_memory_together_take_turns() {
     assert!(began.elapsed() >= AUDITS * rig.delay, "their tensors were fetched together");
 }
 
-#[tokio::test]
-#[should_panic(expected = "it held them all")]
-async fn known_issue_jobs_that_wait_for_memory_are_limited_only_by_number() {
-    let mut rig = Rig::with_memory(Model::generate(1, WIDTH), 0);
-    (rig.patient, rig.delay) = (true, Duration::from_millis(10));
-    let tensors = rig.tensors(1.0, |_, y| y);
-    rig.join_route(&tensors).await;
-    let link = rig.dial(rig.gateway.clone(), Opening::default()).await;
-    let job = encode(&ToAuditor::Audit(rig.job(&tensors).into()));
-    let replies = futures::future::join_all((0..100).map(|_| link.call(job.clone(), LONG))).await;
-    let is_done = |reply: &Bytes| decode::<AuditReply>(reply).is_ok_and(|it| it.is_some());
-    assert!(replies.iter().flatten().filter(|it| is_done(it)).count() < 100, "it held them all");
-}
-
 /// That finding may be a decoy: a clean hop that is withheld, and shown a little later.
 #[tokio::test]
 async fn a_new_finding_for_a_gateway_that_is_back_hides_none_that_it_lost() {

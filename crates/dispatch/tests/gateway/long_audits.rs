@@ -205,6 +205,59 @@ fn a_user_that_goes_on_beside_its_stalled_audits_adds_none_however_long_its_sess
     assert!(ended > 160 + 800, "{ended}");
 }
 
+/// Three users send bursts of a length that is usual, and no audit of theirs ever ends.
+#[test]
+fn what_is_kept_for_audits_fits_in_memory_and_no_audited_answer_escapes_its_draw() {
+    const SESSIONS: usize = 12;
+    let (mut pool, mut stalled, mut ended) = (used_to_long_sessions(3), Vec::new(), Vec::new());
+    pool.gateways[0].handle_memory(SESSIONS as u64 * u64::from(LONG.rows));
+    let mut out = Vec::new();
+    for turn in 0..1_200 {
+        pool.now_ms += 50;
+        pool.sync_all();
+        let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
+        out.extend(gateway.start(now_ms, &mut Payload { user: Some(5 + turn % 3), ..LONG }, &[]));
+        if turn % 30 == 0 {
+            let mut end =
+                |it: &_| gateway.end(now_ms, it, Ending::Complete).map(|it| ended.push(it.0));
+            out.retain(|it| end(it).is_none());
+        }
+        stalled.extend(std::iter::from_fn(|| gateway.poll_audit()));
+        let kept = ended.iter().filter(|it| gateway.needs_tensors(**it)).count();
+        assert!(kept.max(stalled.len()) <= SESSIONS + 3, "{kept} sessions are kept");
+    }
+    assert!(ended.len() > 500, "they go on, unverified");
+    for serial in ended.into_iter().filter(|it| pool.gateways[0].is_audited(pool.now_ms, *it)) {
+        assert!(stalled.iter().any(|it| it.serial == serial), "a canary is always drawn");
+    }
+
+    for order in stalled {
+        pool.gateways[0].handle_findings(pool.now_ms, &order, Some(clean(&order)));
+    }
+    serve(&mut pool, 1, REAL);
+    let serial = pool.attempt(0, HOG).unwrap().serial;
+    assert!(pool.gateways[0].is_audited(pool.now_ms, serial), "the room is free again");
+}
+
+#[test]
+fn a_user_that_has_its_share_of_memory_waits_and_costs_another_nothing() {
+    let mut pool = used_to_long_sessions(1);
+    pool.gateways[0].handle_memory(8 * u64::from(LONG.rows));
+    let sent = std::iter::from_fn(|| pool.attempt(0, HOG).ok()).count();
+    assert_eq!((sent, std::iter::from_fn(|| pool.gateways[0].poll_audit()).count()), (4, 4));
+    let mut served = 0;
+    for _ in 0..100 {
+        pool.now_ms += 250;
+        pool.sync_all();
+        if let Ok(it) = pool.attempt(0, Payload { user: OTHER.user, rows: 3_000, ..HOG }) {
+            assert!(pool.gateways[0].is_audited(pool.now_ms, it.serial));
+            served += 1;
+        }
+        pool.clear_audits(0);
+    }
+    assert!(served > 80, "{served}");
+}
+
 #[test]
 fn a_long_session_of_a_usual_length_does_not_give_way_to_its_own_user() {
     let mut pool = used_to_long_sessions(1);

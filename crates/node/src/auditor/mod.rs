@@ -28,7 +28,7 @@ use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Reader};
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
-    PublicKey, Stage, StageSet, Trail, decode, encode,
+    Attestation, Finding, Outcome, PublicKey, Stage, StageSet, Trail, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
@@ -157,6 +157,20 @@ impl Auditor {
         self.cores.run(work, lane, examine).await?
     }
 
+    /// What is no `hit` books nothing: that is how a gateway probes the threads.
+    async fn second_opinion(self: Arc<Self>, hit: Finding) -> Option<Option<Attestation>> {
+        let mut _room = None;
+        if let Outcome::Beyond { row_proof, .. } = &hit.outcome
+            && self.stages.contains(row_proof.hop.stage)
+        {
+            let (first, rows) = (row_proof.hop.stage.position(), row_proof.hop.rows as usize);
+            let bytes = arithmetic_bytes(&self.node.model, (first, 1), rows);
+            _room = self.memory.arithmetic.book(Lane::Due, bytes).await;
+        }
+        let this = self.clone();
+        self.cores.run(u64::MAX, Lane::Due, move || this.confirm(&hit)).await
+    }
+
     /// The output of some `stages` for a session, by the reference alone.
     async fn reference(
         self: Arc<Self>,
@@ -255,9 +269,7 @@ impl Handler for LinkHandler {
             (ToAuditor::Confirm(hit), true) => {
                 let auditor = auditor.clone();
                 tokio::spawn(async move {
-                    let this = auditor.clone();
-                    let signed = auditor.cores.run(u64::MAX, Lane::Due, move || this.confirm(&hit));
-                    reply.send_or_close(encode(&signed.await));
+                    reply.send_or_close(encode(&auditor.second_opinion(hit).await));
                 });
             }
             (ToAuditor::Keeper(call), true) => {

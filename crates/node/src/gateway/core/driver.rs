@@ -135,7 +135,9 @@ pub(super) async fn carry(
                 action => driver.act(action),
             }
         }
-        turn.take_if(|_| !driver.exchanges.is_empty());
+        turn.take_if(|_| {
+            !driver.exchanges.is_empty() || driver.session.is_over_share(&core.lock().dispatcher)
+        });
         if let Some(output) = output {
             let row = generator.pick(output).await;
             event = Some(Event::Picked { is_last: row.is_none() });

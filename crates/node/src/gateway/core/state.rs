@@ -27,6 +27,9 @@ use crate::{
     },
 };
 
+/// Of the memory that is spare at the start, for the tensors that audits need. A job copies its own twice.
+const AUDITS_MEMORY_PART: usize = 8;
+
 pub(super) struct Core {
     pub(super) node: Trusted,
     pub(super) index: u16,
@@ -81,7 +84,11 @@ impl Core {
         let (turn, room, vacancy, batch_due, write_due, flights, counters) = Default::default();
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
-        let dispatcher = Dispatcher::new(config, roster);
+        let mut dispatcher = Dispatcher::new(config, roster);
+        if let Some(spare_bytes) = hearthmesh_system::spare_memory_bytes() {
+            let row_bytes = 2 * node.pool.width * size_of::<f32>();
+            dispatcher.handle_memory((spare_bytes / AUDITS_MEMORY_PART / row_bytes) as u64);
+        }
         let state = Mutex::new(State {
             dispatcher,
             presences,

@@ -1,0 +1,47 @@
+"""A gateway keeps no more for audits than its memory allows, and only the user that has its share waits."""
+
+import statistics
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from common import eventually, normal
+from pool import Pool
+from pool.gateway import INFER, Gateway, request_for
+
+SCENARIO = "[pool]\nstages = 2\npipelines = 1\nspares = 0\nverifiers = 1\ngateways = 1\nauditors = 1\nclasses = { exact = 1 }\n"
+HOG_THREADS, SAMPLES = 48, 30
+
+
+def test_a_user_that_waits_for_its_own_audits_keeps_nobody_behind_it(tmp_path):
+    """With no memory to spare, each user has one answer at a time unsettled."""
+    with Pool.up(tmp_path, SCENARIO) as pool:
+        (meminfo := tmp_path / "meminfo").write_text("MemAvailable: 1 kB\n")
+        pool.kill("gateway:0")
+        pool.nodes["gateway:0"]["command"][:0] = ["unshare", "--mount", "sh", "-c", f'mount --bind {meminfo} /proc/meminfo && exec "$@"', "sh"]
+        pool.restart("gateway:0")
+        eventually(lambda: pool.get("/v1/status")["auditing"], "it is back")
+        hog, others = pool.new_token("hog"), [pool.new_token(f"user-{at}") for at in range(SAMPLES)]
+        served, done = [], threading.Event()
+
+        def ask(token):
+            with Gateway(None, None).session as http:
+                return http.post(pool.url + INFER, json=request_for(normal(1)), headers={"Authorization": f"Bearer {token}"}, timeout=60).ok
+
+        def flood():
+            while not done.is_set():
+                served.append(ask(hog))
+
+        def overtakers(token):
+            before = len(served)
+            assert ask(token)
+            return len(served) - before
+
+        with ThreadPoolExecutor(HOG_THREADS) as threads:
+            floods = [threads.submit(flood) for _ in range(HOG_THREADS)]
+            try:
+                eventually(lambda: len(served) > 2 * HOG_THREADS, "the hog is served", 120)
+                counts = list(map(overtakers, others))
+            finally:
+                done.set()
+        [it.result() for it in floods]
+        assert statistics.median(counts) < HOG_THREADS / 8, counts
