@@ -27,3 +27,5 @@ A length that most users send is still only sampled, and does not give way. That
 
 **Checked independently.** By reading only; no break was found. The former known-issue test now has users, and earlier audits of 2 s where they took no time.
 That is narrower: a usual length whose audits have always been quick is only sampled, and does not give way if one then stalls.
+
+The original case gives up after two minutes, and four busy cores answer only six of its eight long prompts in that time. `tests/manual/long_prompts.py` is the same, and goes on until eight are answered.

@@ -21,3 +21,4 @@ Asking for a second hello costs the flooder one read, and no arithmetic. Serving
 The token comes only after the signature, so whatever the gateway does, it does to both. The first is a case in `tests/test_tls_flood.py` that is expected to fail.
 
 **Checked independently.** 12,000 addresses each left a hello of 64 kB unfinished at the port of the links. The gateway grew by 270 MB, and no answer was slower. The test has a dearer key than the original, and allows no loss either. It has since been made to flood for as long.
+The original case no longer starts its gateway, since it edits the pool file after that was signed.

@@ -18,3 +18,4 @@ and `a_frame_may_be_no_larger_than_a_language_model_s_step` in `crates/node/test
 
 **Checked independently.** The test of lists fails without their limit. The other lists that a volunteer sends were read, and none was found that is dear to decode. The test of frames holds the cause, by the auditor's memory, and does not look at answers' labels.
 `test_large_frames_at_the_auditors_leave_every_answer_audited` was added for that, with frames of 167 MB, on a revoked invitation and on a good one.
+The original case no longer gets as far as its attack, since it revokes through a route that is gone.
