@@ -23,7 +23,7 @@ A verdict that was earned in an outage went with them.
 **Tests.** In `tests/test_outage.py`: `…_outlive_the_disk_of_their_gateway`, `…_if_one_other_disk_is_left`, `test_each_hit_counts_once_…`, `…_after_later_ones_are_saved`, `…_and_the_key_of_their_gateway` and `…_that_it_cannot_read`.
 Also `crates/judge/tests/judge/replicas.rs`, and those in `spool.rs` and `spool_copies.rs`.
 The campaign's planted fault `spool` now takes the copies away too, and the test of lost hits in `tests/test_shelter.py` makes them useless to its gateway.
-With copies, the same 1,050 faults [lost none](fault-campaign.md#counting-hits) of 82 hits.
+With copies, the same 1,050 faults [lost none](fault-campaign.md#counting-hits) of 82 hits. After the three later fixes, `tests/promises/campaign.py --seeds 3 4` lost none in 420 faults, and `--plant spool` still shows.
 
 **Cost.** Each hit is sent to every keeper. A keeper holds up to 64 MiB for each gateway, in memory and on disk, and the gateway as much again in memory. An idle keeper is called every 2 s.
 Key files have a third line. Hops that an overtaking hit brought along count twice if their own batch comes after all.
