@@ -8,7 +8,7 @@ A withholding pair or a pusher inside the bound was stopped, and `/v1/verdicts` 
 **Fix.** A stop is published once an auditor has signed for it, on a hop that the volunteer signed (`crates/judge/src/stops.rs`):
 
 - a withholder's, once in each term, when a tensor has stayed away for good. The auditor signs that it asked, and was shown nothing;
-- a pusher's, in each term in `exact` that follows another. The auditor signs that it served in `exact`. A first term is not published, since honest volunteers serve one now and then.
+- a pusher's, once in each term in `exact`. The auditor signs that it served in `exact`.
 
 **Test.** `a_withholders_stop_…` and `a_pushers_stop_…` in `crates/judge/tests/judge/vetting.rs`, `what_bears_on_a_stop_…` in `crates/node/tests/auditor.rs`, and `tests/test_stops.py`, for both kinds.
 The test that failed before now also sends `Withheld` reports and forged signatures.
@@ -21,6 +21,5 @@ So it can have a stop published, which is no blame and taints nothing. Each volu
 **Checked independently.** By reading, receipts, the dashboard, the commands, the scorers and the outside checks all take only `flagged` for blame. One stop went unpublished: [bug 392](bug-392-silence-of-a-replaced-auditor.md).
 The earlier term may be one for silence, so an honest volunteer that has lately lost its disk can be published in its first term in `exact`. So can one whose neighbour twice takes it along (bug 36).
 
-**Still open.** A pusher in its first term is stopped, as the promises use that word, and the ledger does not say so. If it never pushes again, it never will.
-The judge cannot tell that term from an honest volunteer's, so publishing it would list honest volunteers as `stopped` in calm pools. That was not tried.
-`known_issue_a_pushers_first_term_…` in `crates/judge/tests/judge/vetting.rs` shows it.
+**The first term** was left out at first, since honest volunteers serve one now and then. But a pusher that never pushed again was then stopped, as the promises use that word, and the ledger never said so.
+The judge cannot tell the two apart, so it publishes both: an honest volunteer that serves a term, by chance or by a user's or neighbour's doing, is listed as `stopped`. That is true, and no blame.

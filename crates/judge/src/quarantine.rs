@@ -134,7 +134,7 @@ impl Quarantine {
         term.claim.is_widely_seen |= claim.is_widely_seen;
         self.look_backs += u32::from(is_new);
         if is_new {
-            self.stops.exact = Stop { is_due: requests_left > TERM_REQUESTS, is_witnessed: false };
+            self.stops.exact = Stop { is_due: true, is_witnessed: false };
         }
         is_new
     }

@@ -1,8 +1,8 @@
 //! When a volunteer's stop becomes a verdict, which blames nobody.
 //!
 //! Invariants:
-//! - Only what may be lasting is published: a tensor that stays away for good, or a term in `exact`
-//!   that follows another. An honest volunteer now and then serves one for an outage or by chance.
+//! - Each term is published once: for a tensor that stays away for good, or in `exact`. An honest
+//!   volunteer now and then serves one too, for a dead disk or by chance.
 //! - A gateway's word is enough for a quarantine, and not for this. An auditor must have signed that
 //!   the volunteer kept silent, or that it served in `exact`.
 

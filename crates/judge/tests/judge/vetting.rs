@@ -228,11 +228,11 @@ fn one_signature_on_silence_cannot_fill_the_ledger() {
 }
 
 #[test]
-fn a_pushers_stop_is_published_in_its_second_term_and_only_on_an_auditors_word() {
+fn a_pushers_stop_is_published_once_in_each_term_and_only_on_an_auditors_word() {
     let mut bench = founded(|_| {});
-    for stops in [0, 1] {
+    for stops in [1, 2] {
         raise_sign(&mut bench, THIRD);
-        for (signer, stops) in [(GATEWAY, 0), (AUDITORS[0], stops), (AUDITORS[1], stops)] {
+        for (signer, stops) in [(GATEWAY, stops - 1), (AUDITORS[0], stops), (AUDITORS[1], stops)] {
             let clean = vec![bench.clean()];
             let audit = bench.audit(THIRD, Cause::Quarantine, clean);
             let audit = Audit { exact: StageSet::only(stage_of(THIRD)), ..audit };
@@ -242,18 +242,6 @@ fn a_pushers_stop_is_published_in_its_second_term_and_only_on_an_auditors_word()
             bench.report_clean(THIRD, Cause::Quarantine, 100);
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "its stop is not published")]
-fn known_issue_a_pushers_first_term_in_exact_is_not_published() {
-    let mut bench = founded(|_| {});
-    raise_sign(&mut bench, THIRD);
-    assert!(bench.orders(THIRD).quarantined);
-    let clean = vec![bench.clean()];
-    let audit = bench.audit(THIRD, Cause::Quarantine, clean);
-    let audit = Audit { exact: StageSet::only(stage_of(THIRD)), ..audit };
-    assert_eq!(witness(&mut bench, audit, AUDITORS[0], &[]), 1, "its stop is not published");
 }
 
 #[test]
