@@ -14,6 +14,10 @@
 - **Accomplices could fill the places in `exact`.** Places limit quarantine, but `exact` alone costs a volunteer that checks its hops nothing. So a term that several users' requests led to now waits in `exact`,
   where a push is a hit (`a_pusher_is_held_in_exact_though_accomplices_seek_every_place`).
 
+- **A gateway and its auditor knocked out together, a gateway between two parts of an audit, and bad hops hurried through another gateway** were one fault: a draw that a volunteer had learnt of could vanish, or stop holding settlement.
+  So could the draw of a gateway that was cut off from the ledger alone, whose hit stayed in its spool. Now the leader hears of a draw before any volunteer, and it [stays open](../docs/statistics.md#knocking-out-a-gateway) until it is decided.
+  Auditors vouch for the hops that passed, so the loss of a gateway alone seldom costs anybody a try. Tests: `crates/dispatch/tests/gateway/open_draws.rs`, and `test_a_draw_outlives_its_gateway_and_its_auditor_…` in `tests/test_shelter.py`.
+
 **Cost.** `tests/scenarios/streams.toml` overloads four cores of a busy machine. There 1,190 of 5,804 requests failed before these fixes and that of bug 221, and 2,143 of 5,681 after, in one run each with other fixes between.
 Both runs broke the same three checks of availability, and no other.
 
@@ -28,10 +32,9 @@ Each has a test whose name begins `known_issue_37`.
 - **The bound is over 8 times the median error on some rows.** Taking out the shadows' widening was tried, and does not mend it: the test's first row is still 23 times loose, since it errs far less than is usual.
   And 9 of the 12 tests of kernels' own outputs in `crates/engine/tests/language/bound.rs` then fail, with drifts of up to 975, where promise 2 asks for the bound to be tested on those.
   Without only the extra factor for sensitive rows, that row is as loose, and `fp16` is framed again. A bound that shadows could also narrow would have the self-check run them at every step.
-- **A gateway and its auditor that are knocked out together** still erase a draw, and so does a gateway between two parts of an audit. Each such blow makes a miss about 20 times likelier.
-  To draw every hop of the pool after any outage would mend it, but asks five times the work of the auditors just then. To save each draw with a majority first puts a write of the ledger before every audit. Neither was built.
-- **Settlement does not wait for the audit of a gateway that has gone.** Bad hops that a cheater hurries through another gateway until the auditor's word is saved have only the usual draw, and then a look-back.
-  To wait would stop all audited answers for some seconds whenever a gateway falls. That was not built.
+- **A gateway and the ledger's leader that are knocked out together** leave only the auditor to tell, and settlement does not wait for it. If that goes too, or the audit is between two parts, or the gateway is only cut off with the leader and still calls the auditor, nobody tells. Each such blow makes a miss about 20 times likelier.
+  Nor does settlement wait for a gateway that has no auditor, or it would stop those that have one; that has no test of its own as a known issue.
+  To save each draw with a majority would mend the first, at the cost of a synced write before every audit. That was not built.
 - **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.
 
 ## Checked independently

@@ -8,7 +8,8 @@ The judge draws all of them for 2,150 requests, which blames nobody.
 
 **Tests.** In `crates/dispatch/tests/gateway/withholding.rs`: `a_pair_whose_silence_is_excused_only_after_it_was_asked_loses_its_try`, `so_does_one_that_knocks_out_the_auditors_…` and `silence_on_an_attempt_that_was_unverified_…`.
 
-**Still open.** Any cheater erases a draw if it keeps all auditors away while the gateway begins some 500 attempts with it, or has the second audit fail too (`known_issue_400_…`, in the same file).
-To report those as well is one condition less. But then an honest pool would have every hop drawn after each long outage of its auditors, which is five times their work just when they have the most to do. That was not tried.
+**The remainder.** Any cheater still erased a draw if it kept all auditors away while the gateway began some 500 attempts with it, or had the second audit fail too.
+Now a draw [stays open](../docs/statistics.md#knocking-out-a-gateway) until each hop has passed or is reported, with no excuse. Honest pools do not pay for a long outage, since volunteers are [asked to keep](bug-331-overtaken-step.md) those few hops.
+An audit that fails three times is reported for all of its hops. Tests: `so_does_one_that_keeps_the_auditors_away_…` in the same file, and `however_long_and_often_the_auditors_are_away_…` in `open_draws.rs` beside it.
 
 **Checked independently.** Reading and tests of the dispatcher found two faults in this fix: a pair could outlast the second audit ([480](bug-480-a-pair-outlasted-the-second-audit.md)), and one user could cost honest volunteers a try ([481](bug-481-a-long-session-cost-honest-tries.md)).

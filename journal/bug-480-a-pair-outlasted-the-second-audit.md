@@ -8,3 +8,5 @@ Its own silence keeps that audit waiting. So in a busy pool, or with a user's he
 **Cost.** An honest volunteer that drops the hop between the two moments has every hop drawn for a while.
 
 **Test.** `a_pair_cannot_outlast_the_audit_that_is_made_again` in `crates/dispatch/tests/gateway/withholding.rs`.
+
+**Checked independently.** By reading it held. It has since been replaced: no hop of an open draw is excused by its age ([400](bug-400-an-outage-excused-a-pair.md)).

@@ -6,3 +6,5 @@ With no outage at all, the whole route was reported as erased: in quarantine unt
 **Fix.** A long session is never reported as erased. It is always drawn, so losing it lets no undrawn answer stand.
 
 **Test.** `a_long_audit_that_gave_way_and_finds_nothing_left_costs_nobody_a_try` in `crates/dispatch/tests/gateway/long_audits.rs`.
+
+**Checked independently.** By reading it holds: a long session that counts is drawn whatever the coin says, so its loss tells a cheater nothing and spares no other hop.

@@ -6,3 +6,5 @@ It still served a whole term in quarantine if the same recheck found a hit, or a
 **Fix.** Each volunteer whose own hop has passed is cleared. A tensor that stays hidden leaves the hops of both its holders unseen, so neither of those is.
 
 **Test.** `a_late_volunteer_whose_hop_passes_is_cleared_whatever_else_its_recheck_finds` in `crates/dispatch/tests/gateway/withholding.rs`.
+
+**Checked independently.** Reading found that those who were cleared could be stopped later ([550](bug-550-a-repeated-recheck-asked-the-cleared.md)).

@@ -1,6 +1,6 @@
 //! An attempt as the dispatcher knows it: a [`Departure`] while it is out, and then an [`Ended`].
 
-use hearthmesh_protocol::{PerStage, RequestId, Route, StageSet, Stamp};
+use hearthmesh_protocol::{PerStage, RequestId, Route, StageSet, Stamp, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::volunteers::Volunteers;
@@ -100,8 +100,15 @@ impl Departure {
 
     /// Whether all its volunteers must still hold it.
     pub(crate) fn is_held(&self, volunteers: &Volunteers) -> bool {
-        matches!(&self.retention, Retention::Since(begun) if volunteers.hold(&self.route, begun))
+        matches!(&self.retention, Retention::Since(begun) if volunteers.hold(self.request, &self.route, begun))
             && self.stepped_ms >= volunteers.needed_ms
+    }
+
+    /// The count of the volunteer with this `id` from which its hop ages, if it has one that has not lapsed.
+    pub(crate) fn kept_since(&self, volunteers: &Volunteers, id: VolunteerId) -> Option<u64> {
+        let at = self.route.iter().position(|it| *it == id)?;
+        let Retention::Since(begun) = self.retention else { return None };
+        Some(volunteers.get(id)?.kept_since(self.request, begun[at]))
     }
 
     /// Whether it has to make way for another: somebody on its route is no longer serving, or has

@@ -4,10 +4,11 @@
 //! Invariants:
 //! - A mark that is given out is no later than the mark of any gateway that may hold a lease.
 //! - A gateway that asks for no lease holds nobody up.
+//! - The open draws of a gateway that falls silent or starts again hold the marks, until another has them.
 //! - Nothing here is logged. A new leader knows nothing, so it gives out no mark until every
 //!   gateway has reported or has been silent for long enough to have lost its lease.
 
-use hearthmesh_protocol::{Marks, Progress, RosterUpdate, Settled, Stamp, Waiting};
+use hearthmesh_protocol::{Marks, OpenDraw, Progress, RosterUpdate, Settled, Stamp, Waiting};
 
 use crate::settlement::LEASE_MS;
 
@@ -19,11 +20,15 @@ pub const MAJORITY_LEASE_MS: u64 = 700;
 /// reported its unsettled answers as unverified. The rest is slack for clocks that run unevenly.
 const GIVE_UP_MS: u64 = MAJORITY_LEASE_MS + LEASE_MS + 100;
 
+/// More than a gateway has open, unless its key is stolen.
+const ORPHANS_PER_GATEWAY_MAX: usize = 2_048;
+
 /// The settlement clock of one term of one leader.
 #[derive(Debug)]
 pub struct Clock {
     now: Stamp,
     gateways: Vec<Heard>,
+    orphans: Vec<OpenDraw>,
 }
 
 #[derive(Clone, Debug)]
@@ -37,7 +42,7 @@ impl Clock {
     pub fn new(term: u64, gateways: usize, now_ms: u64) -> Self {
         let unknown = Progress { pace_ms: u32::MAX, ..Progress::default() };
         let gateways = vec![Heard { at_ms: now_ms, progress: unknown }; gateways];
-        Self { now: Stamp { term, tick: 0 }, gateways }
+        Self { now: Stamp { term, tick: 0 }, gateways, orphans: Vec::new() }
     }
 
     /// The term that it was made for.
@@ -53,8 +58,17 @@ impl Clock {
         progress: Progress,
         (judge_ms, roster): (u64, RosterUpdate),
     ) -> Option<Settled> {
+        for (index, heard) in self.gateways.iter_mut().enumerate() {
+            let is_replaced = index == usize::from(progress.gateway)
+                && heard.progress.incarnation != progress.incarnation;
+            if is_replaced || now_ms >= heard.at_ms + GIVE_UP_MS {
+                self.orphans.append(&mut heard.progress.draws);
+            }
+        }
+        self.orphans.truncate(self.gateways.len() * ORPHANS_PER_GATEWAY_MAX);
         let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
         if progress.wants_lease {
+            self.orphans.retain(|it| progress.draws.iter().all(|own| own.request != it.request));
             *heard = Heard { at_ms: now_ms, progress: progress.clone() };
         }
         self.now.tick += 1;
@@ -64,10 +78,11 @@ impl Clock {
             live.map(|heard| &heard.progress).chain((!progress.wants_lease).then_some(&progress));
         Some(Settled {
             stamp: self.now,
-            marks: earliest(live.clone().map(|progress| &progress.marks))?,
+            marks: earliest(live.clone().map(|progress| &progress.marks), &self.orphans)?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             waiting: live.clone().map(|it| it.waiting).fold(Waiting::Nobody, Waiting::and),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
+            orphans: self.orphans.clone(),
             judge_ms,
             roster,
             signature: None,
@@ -75,11 +90,15 @@ impl Clock {
     }
 }
 
-/// For each volunteer, the earliest of all gateways' marks.
-fn earliest<'a>(all: impl Iterator<Item = &'a Marks> + Clone) -> Option<Marks> {
+/// For each volunteer, the earliest of all gateways' marks and its `orphans`.
+fn earliest<'a>(
+    all: impl Iterator<Item = &'a Marks> + Clone,
+    orphans: &[OpenDraw],
+) -> Option<Marks> {
     let rest = all.clone().map(|marks| marks.rest).min()?;
-    let laggards = all.flat_map(|marks| &marks.laggards);
-    let mut laggards: Vec<_> = laggards.copied().filter(|(_, mark)| *mark < rest).collect();
+    let held = orphans.iter().flat_map(|it| it.route.iter().map(|id| (*id, it.ended_after)));
+    let laggards = all.flat_map(|marks| &marks.laggards).copied().chain(held);
+    let mut laggards: Vec<_> = laggards.filter(|(_, mark)| *mark < rest).collect();
     laggards.sort_unstable();
     laggards.dedup_by_key(|(volunteer, _)| *volunteer);
     Some(Marks { rest, laggards })

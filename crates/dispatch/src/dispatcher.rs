@@ -14,15 +14,20 @@
 //!   ended, or until it is settled.
 //! - An audit that promise 2 relies on is never dropped without writing off all unsettled attempts.
 //!   It is then made when an auditor is back, from whatever the volunteers still hold.
+//! - Volunteers are asked to keep the hops of each attempt that is out, or whose audit is to be answered.
 //! - Once a volunteer is stopped, each remembered hop of its past passes an audit, taints its attempt or
 //!   has it written off.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use hearthmesh_judge::{Budget, ECHOES_MAX, UNSETTLED_MAX};
 use hearthmesh_protocol::{
-    Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, Outcome, Progress, PublicKey, Report,
-    RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, Waiting,
+    Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, OpenDraw, Outcome, Progress, PublicKey,
+    Report, RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, Waiting,
     message::Scope,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -31,7 +36,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     attempts::{Audits, CheckError, Departure, Ended, Ending, FullCheck, Payload, Retention, Sent},
     audits::{
-        AuditOrder, Conclusion, Durations, Kind, Queue,
+        AuditOrder, Conclusion, Durations, Kind, OpenDraws, Queue,
         draw::{self, Draw},
         unseen,
     },
@@ -42,16 +47,16 @@ use crate::{
     routing::{NoRoute, Router, Wish},
     settlement::{Asked, Pressure, STUCK_AFTER_MS, Settlement},
     timeouts::TimeoutEstimator,
-    volunteers::{Volunteer, Volunteers},
+    volunteers::{HOPS_COUNTED_ON, KEEP_EVERY, Keep, Volunteer, Volunteers},
 };
 
 /// Attempts are remembered for look-back: this many for each pipeline, over all gateways.
 const ATTEMPTS_KEPT_PER_PIPELINE: usize = 256;
 /// A smaller pool remembers as many attempts as one with this many pipelines.
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
-/// A pair that was down when it was asked for a tensor is asked again when it is back, unless so many
-/// attempts have ended since. All of those are remembered meanwhile.
-const ATTEMPTS_KEPT_FOR_THE_ABSENT: u64 = 1 << 15;
+/// A pair that was down when it was asked for a tensor is asked again when it is back, however long that
+/// takes. So many such questions may wait.
+const POSTPONED_MAX: usize = 1 << 15;
 /// Sessions that are too long to be audited in time are still drawn, but only so many at once.
 const TOO_LONG_UNDER_WAY_MAX: usize = 2;
 /// A user's next request waits while so many of its long sessions are being audited, so that those never
@@ -130,8 +135,11 @@ pub struct Dispatcher {
     lacked_memory_ms: Option<u64>,
     /// The attempts that are long only beside other users', and whose due audits have yet to end.
     long_for_others: Vec<u64>,
-    /// Of each attempt that is out, when its last step was sent that has come back.
-    stepped_ms: FxHashMap<RequestId, u64>,
+    /// Each attempt that is out, as of its last step that has come back.
+    out: FxHashMap<RequestId, Departure>,
+    /// The volunteers that may be due a [`Keep`].
+    keeps_due: BTreeSet<VolunteerId>,
+    draws: OpenDraws,
     settlement: Settlement,
     outbox: Outbox,
     has_auditor: bool,
@@ -162,7 +170,9 @@ impl Dispatcher {
             holdings: Holdings::default(),
             lacked_memory_ms: None,
             long_for_others: Vec::new(),
-            stepped_ms: FxHashMap::default(),
+            out: FxHashMap::default(),
+            keeps_due: BTreeSet::new(),
+            draws: OpenDraws::default(),
             settlement: Settlement::default(),
             outbox: Outbox::new(config.gateway, config.incarnation),
             has_auditor: false,
@@ -226,9 +236,10 @@ impl Dispatcher {
 
         self.volunteers.attempts += 1;
         let number = self.volunteers.attempts;
-        self.volunteers.update(&route, |_, it| {
+        self.volunteers.update(&route, |id, it| {
             (it.begun, it.in_flight, it.last_attempt) = (it.begun + 1, it.in_flight + 1, number);
             it.pace.handle_attempt(now_ms);
+            self.keeps_due.extend(it.begun.is_multiple_of(KEEP_EVERY).then_some(id));
         });
         let asked = StageSet::first(if payload.exact { route.len() } else { 0 });
         let (request, exact) =
@@ -260,7 +271,7 @@ impl Dispatcher {
         if self.config.verification {
             self.outbox.count_begun(now_ms, &route);
         }
-        self.stepped_ms.insert(request, now_ms);
+        self.out.insert(request, departure);
         payload.repeat = true;
         Ok(departure)
     }
@@ -338,7 +349,7 @@ impl Dispatcher {
     /// A step of an attempt has come back.
     pub(crate) fn handle_step(&mut self, departure: &mut Departure, sent: Sent) {
         departure.handle_return(&self.volunteers, sent);
-        self.stepped_ms.insert(departure.request, departure.stepped_ms);
+        self.out.insert(departure.request, *departure);
     }
 
     /// An attempt of many steps has given its first token.
@@ -350,7 +361,7 @@ impl Dispatcher {
 
     /// Gives up an attempt. Nothing that comes of it may reach a user.
     pub fn abandon(&mut self, Departure { request, route, .. }: &Departure) {
-        self.stepped_ms.remove(request);
+        self.out.remove(request);
         self.router.penalties.handle_end(route);
         self.volunteers.update(route, |_, it| it.in_flight = it.in_flight.saturating_sub(1));
     }
@@ -565,6 +576,31 @@ impl Dispatcher {
         });
     }
 
+    /// The next volunteer to ask to keep hops that others are about to push off its disk. It is told of
+    /// no draw whose audit has not begun.
+    pub fn poll_keep(&mut self) -> Option<Keep> {
+        while let Some(volunteer) = self.keeps_due.pop_first() {
+            let begun = self.volunteers.get(volunteer).map_or(0, |it| it.begun);
+            let is_audited = |it: &u64| self.attempts.get(*it).is_some_and(|it| it.audited);
+            let asked = self.queue.under_way(Kind::Due).filter(is_audited).chain(self.awaited());
+            let asked = asked.filter_map(|serial| Some(&self.attempts.get(serial)?.departure));
+            let old = self.out.values().chain(asked).filter_map(|it| {
+                let since = it.kept_since(&self.volunteers, volunteer)?;
+                (since + KEEP_EVERY <= begun).then_some((it.request, since))
+            });
+            let hops = Vec::from_iter(BTreeMap::from_iter(old));
+            if !hops.is_empty() {
+                return Some(Keep { volunteer, begun, hops });
+            }
+        }
+        None
+    }
+
+    /// Its volunteer has answered.
+    pub fn handle_kept(&mut self, keep: &Keep) {
+        self.volunteers.update(&[keep.volunteer], |_, it| it.handle_kept(keep));
+    }
+
     /// The ledger has shown a verdict that blames `volunteer`. The majority may go before any roster does.
     pub fn handle_flag(&mut self, volunteer: PublicKey) {
         self.volunteers.bar(volunteer);
@@ -650,14 +686,50 @@ impl Dispatcher {
     /// The next audit to start.
     pub fn poll_audit(&mut self) -> Option<AuditOrder> {
         let mut order = self.queue.start(&mut self.attempts, &self.volunteers, self.has_auditor)?;
-        // Its volunteers are excused, so the undrawn attempts around it cannot be vouched for either.
-        let attempt = self.attempts.get(order.serial)?;
-        match (order.scope.due && attempt.audited, attempt.departure.is_held(&self.volunteers)) {
-            (true, true) => order.was_counted = true,
-            (true, false) => self.write_off(),
-            (false, is_held) => order.was_counted &= is_held,
+        let &Ended { ref departure, ended_after, audited, is_long, .. } =
+            self.attempts.get(order.serial)?;
+        let Departure { request, route, .. } = *departure;
+        if order.kind() != Kind::Due || !audited {
+            return Some(order);
+        }
+        if !departure.is_held(&self.volunteers) {
+            // Its volunteers are excused, so the undrawn attempts around it cannot be vouched for either.
+            self.write_off();
+            return Some(order);
+        }
+        let cannot_wait = self.volunteers.on(&route, |id, it| {
+            let since = departure.kept_since(&self.volunteers, id);
+            since.is_some_and(|since| it.begun + KEEP_EVERY > since + HOPS_COUNTED_ON)
+        });
+        self.keeps_due.extend(cannot_wait.iter().map(|stage| route[stage.position()]));
+        // A long session is always drawn, so it has no draw to lose; and its user can make it give way.
+        if !is_long && order.cause != Cause::LookBack {
+            let draw = OpenDraw { request, ended_after, route, hops: order.scope.hops };
+            order.draw = Some(self.draws.open(order.serial, draw));
         }
         Some(order)
+    }
+
+    /// Whether an audit that was started may go to an auditor. No volunteer must learn of a draw that
+    /// counts before the leader has, in a [`progress`](Self::progress) report.
+    pub fn may_ask(&mut self, now_ms: u64, order: &AuditOrder) -> bool {
+        order.draw.is_none_or(|number| number <= self.draws.listed)
+            || !self.is_audited(now_ms, order.serial)
+    }
+
+    /// The draws of gateways that have gone, about which the auditors are to be asked.
+    pub fn unvouched(&self) -> Vec<RequestId> {
+        self.draws.unvouched().collect()
+    }
+
+    /// An auditor says that these hops of those have passed.
+    pub fn handle_passed(&mut self, passed: &[(RequestId, StageSet)]) {
+        passed.iter().for_each(|(request, hops)| self.draws.handle_passed(*request, *hops));
+    }
+
+    /// The attempts that an audit may yet ask for, however old they are.
+    fn awaited(&self) -> impl Iterator<Item = u64> {
+        self.rechecks().chain(self.postponed.keys().copied()).chain(self.draws.serials())
     }
 
     /// Audits that wait or are under way.
@@ -720,7 +792,14 @@ impl Dispatcher {
         let Ended { departure: Departure { route, rows, .. }, ending, ended_ms, audited, .. } =
             *attempt;
         findings.iter_mut().for_each(|findings| order.excuse(attempt, findings));
-        for stage in findings.iter().flat_map(|it| order.erased(attempt, it).iter()) {
+        let erased = order.erased(attempt, findings.as_ref());
+        if order.draw.is_some() && (findings.is_some() || !erased.is_empty()) {
+            let doubted =
+                findings.iter().fold(erased, |all, it| all.union(it.hits()).union(it.unopened));
+            let batch = if doubted.is_empty() { 0 } else { self.outbox.next_sequence() };
+            self.draws.close(order.serial, batch);
+        }
+        for stage in erased.iter() {
             let id = route[stage.position()];
             let batch = self.outbox.push(now_ms, Report::Erased(id));
             self.volunteers.update(&[id], |_, it| it.reported_in = batch);
@@ -762,10 +841,7 @@ impl Dispatcher {
                 if audited {
                     self.write_off();
                 }
-                let scope = Scope { due: false, answer: false, ..order.scope };
-                let again = AuditOrder::new(order.serial, scope, Cause::LookBack);
-                let again = AuditOrder { was_counted: order.was_counted, ..again };
-                self.queue.push(again, &mut self.attempts);
+                self.queue.push(order.again(), &mut self.attempts);
             }
             None => {
                 self.written_off.extend((order.kind() == Kind::Recheck).then_some(order.serial))
@@ -785,18 +861,23 @@ impl Dispatcher {
         let down = self.volunteers.on(&route, |_, it| !it.reachable || it.changed_ms > since_ms);
         if !down.intersection(order.reported).is_empty() {
             self.postponed.insert(order.serial, *order);
+            (self.postponed.len() > POSTPONED_MAX).then(|| self.postponed.pop_first());
         }
     }
 
     /// Repeats the postponed rechecks whose volunteers are all back. Those can have that done again and
     /// again, so half of the room is kept for first ones.
     fn recheck_the_returned(&mut self, now_ms: u64) {
-        let oldest = self.attempts.serials().end.saturating_sub(ATTEMPTS_KEPT_FOR_THE_ABSENT);
         self.postponed.retain(|serial, order| {
-            let attempt = self.attempts.get(*serial).filter(|_| *serial >= oldest);
-            let Some(route) = attempt.map(|it| it.departure.route) else { return false };
+            let attempt =
+                self.attempts.get(*serial).map(|it| (it.departure.route, it.audits.cleared));
+            let are_members = |(route, _): &(Route, _)| {
+                order.reported.without(self.volunteers.on(route, |_, _| true)).is_empty()
+            };
+            let Some((route, cleared)) = attempt.filter(are_members) else { return false };
             let back = self.volunteers.on(&route, |_, it| it.reachable && self.has_auditor);
-            let scope = Scope { answer: false, ..order.scope };
+            let hops = order.scope.hops.without(cleared);
+            let scope = Scope { hops, openers: hops, answer: false, ..order.scope };
             let again = AuditOrder { scope, repeated_ms: Some(now_ms), ..*order };
             !(order.reported.without(back).is_empty()
                 && !self.queue.is_half_full(Kind::Recheck)
@@ -1027,7 +1108,12 @@ impl Dispatcher {
         if self.settlement.pool_waiting != Waiting::Nobody {
             self.give_way(now_ms);
         }
-        let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on());
+        let is_anyone_waiting = self.settlement.pool_waiting != Waiting::Nobody;
+        self.draws.review(now_ms, is_anyone_waiting, &mut self.outbox);
+        let draws = Vec::from_iter(self.draws.all().copied());
+        // With no auditor it cannot decide them, and must not stop a gateway that has one.
+        let holding = if self.has_auditor { &draws[..] } else { &[] };
+        let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on(), holding);
         let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
         let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
         self.recheck_the_returned(now_ms);
@@ -1035,18 +1121,19 @@ impl Dispatcher {
         let rechecks = FxHashSet::from_iter(rechecks);
         holdings.retain(|serial| self.needs_tensors(serial) || rechecks.contains(&serial));
         self.holdings = holdings;
-        let postponed = self.postponed.keys().copied();
-        let needed = self.queue.serials(Kind::FullCheck).chain(self.rechecks()).chain(postponed);
-        drop(self.attempts.forget_below(
+        let awaited = BTreeSet::from_iter(self.awaited());
+        let needed = self.queue.serials(Kind::FullCheck).chain(self.rechecks());
+        self.attempts.forget_below(
             needed.fold(self.settlement.finished_below.min(end.saturating_sub(kept)), u64::min),
-        ));
+            |serial| awaited.contains(&serial),
+        );
         let remembered = self.doubted.split_off(&self.forgotten_below());
         self.written_off.extend(std::mem::replace(&mut self.doubted, remembered).into_keys());
         // Until some are forgotten there is little to drop, and a large model's step can take minutes.
         let is_due = now_ms / NEEDED_EVERY_MS > self.settlement.asked_at_ms() / NEEDED_EVERY_MS;
         if is_due && self.forgotten_below() > 0 {
             let steps = self.attempts.since(0).map(|(_, it)| it.departure.stepped_ms);
-            let steps = steps.chain(self.stepped_ms.values().copied());
+            let steps = steps.chain(self.out.values().map(|it| it.stepped_ms));
             let oldest_ms = steps.fold(now_ms.saturating_sub(NEEDED_FOR_MS), u64::min);
             self.volunteers.needed_ms = self.volunteers.needed_ms.max(oldest_ms);
         }
@@ -1056,11 +1143,24 @@ impl Dispatcher {
         if self.settlement.pressure == Pressure::Congested {
             self.volunteers.all_mut().for_each(|it| it.pace.pause_if_slow_to_open(now_ms));
         }
-        let (asked, pace_ms) = self.settlement.ask(now_ms, end);
-        let (gateway, roster_version) = (self.config.gateway, self.roster().version);
+        let (asked, pace_ms) = self.settlement.ask(now_ms, end, self.draws.count);
+        let (Config { gateway, incarnation, .. }, roster_version) =
+            (self.config, self.roster().version);
         let waiting = Some(self.settlement.waiting).filter(|_| self.is_short_of_room(now_ms));
         let (wants_lease, waiting) = (asked.wants_lease, waiting.unwrap_or_default());
-        (asked, Progress { gateway, roster_version, marks, pace_ms, wants_lease, waiting })
+        (
+            asked,
+            Progress {
+                gateway,
+                incarnation,
+                draws,
+                roster_version,
+                marks,
+                pace_ms,
+                wants_lease,
+                waiting,
+            },
+        )
     }
 
     /// Takes the leader's answer: the lease, the marks and the roster's changes.
@@ -1069,6 +1169,12 @@ impl Dispatcher {
         if self.settlement.handle(asked, &settled) {
             self.handle_roster(settled.roster);
             self.outbox.handle_everyone_has(settled.everyone_has);
+            if asked.wants_lease {
+                self.draws.listed = self.draws.listed.max(asked.draws);
+            }
+            if asked.wants_lease && self.has_auditor {
+                self.draws.adopt(now_ms, &settled.orphans);
+            }
         }
     }
 
@@ -1083,7 +1189,12 @@ impl Dispatcher {
         self.settlement.finished_below
     }
 
-    /// The attempts below this are forgotten.
+    /// Whether this attempt is remembered.
+    pub fn remembers(&self, serial: u64) -> bool {
+        self.attempts.get(serial).is_some()
+    }
+
+    /// The attempts below this are forgotten, but for those that an audit may yet ask for.
     pub fn forgotten_below(&self) -> u64 {
         self.attempts.serials().start
     }

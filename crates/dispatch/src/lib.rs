@@ -20,7 +20,7 @@ mod timeouts;
 mod volunteers;
 
 pub use attempts::{CheckError, Departure, Ending, Payload};
-pub use audits::{Ask, AuditOrder, Conclusion, Gathering};
+pub use audits::{Ask, AuditOrder, Conclusion, Gathering, Passes};
 pub use backlog::Backlog;
 pub use clock::{Clock, MAJORITY_LEASE_MS};
 pub use dispatcher::{Config, Dispatcher, Release};
@@ -28,6 +28,6 @@ pub use log::Log;
 pub use recent::RecentInputs;
 pub use routing::NoRoute;
 pub use session::{Action, Event, Session, SessionError};
-pub use settlement::{Asked, LEASE_MS};
+pub use settlement::{Asked, LEASE_MS, QUICKEST_PACE_MS};
 pub use timeouts::Steps;
-pub use volunteers::Volunteers;
+pub use volunteers::{Keep, Volunteers};

@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hearthmesh_protocol::{Marks, Settled, Stamp, VolunteerId, Waiting};
+use hearthmesh_protocol::{Marks, OpenDraw, Settled, Stamp, VolunteerId, Waiting};
 use rustc_hash::FxHashMap;
 
 use crate::{attempts::Ended, log::Log};
@@ -28,7 +28,8 @@ const GIVE_WAY_WITHIN_MS: u64 = 2_000;
 const LACK_ENDS_MS: u64 = 1_000;
 /// Several reports fit in a lease, so one slow answer does not end it.
 const SLOWEST_PACE_MS: u32 = 250;
-const QUICKEST_PACE_MS: u32 = 15;
+/// No gateway reports more often.
+pub const QUICKEST_PACE_MS: u32 = 15;
 /// A minute of cuts at the quickest pace. Dropping an old cut only delays settlement.
 const CUTS_MAX: usize = 4_096;
 /// Marks name at most this many volunteers. A pool that has more behind is large, so that each of
@@ -41,6 +42,8 @@ pub struct Asked {
     at_ms: u64,
     cut: u64,
     pub(crate) wants_lease: bool,
+    /// How many draws the gateway had opened.
+    pub(crate) draws: u64,
 }
 
 /// How short of room for unsettled attempts any volunteer has been since the last report.
@@ -132,14 +135,21 @@ impl Settlement {
     }
 
     /// Finds how far `attempts` are finished, now that every gateway has acted on the batches up to
-    /// `acted_on`. Gives, for each volunteer, the stamp of its first audited one that is not.
-    pub(crate) fn marks(&mut self, attempts: &Log<Ended>, acted_on: u64) -> Marks {
+    /// `acted_on`. Gives, for each volunteer, the stamp of its first audited one that is not, or of
+    /// the first of these open `draws`.
+    pub(crate) fn marks(
+        &mut self,
+        attempts: &Log<Ended>,
+        acted_on: u64,
+        draws: &[OpenDraw],
+    ) -> Marks {
         let unfinished =
             || attempts.since(self.finished_below).filter(|(_, it)| !it.is_finished(acted_on));
         let first = unfinished().next().map_or(u64::MAX, |(serial, _)| serial);
-        let holding_up = unfinished().filter(|(_, it)| it.audited && it.ended_after < self.latest);
-        let mut holding_up: Vec<_> =
-            holding_up.map(|(_, it)| (it.ended_after, &it.departure.route)).collect();
+        let audited = unfinished().filter(|(_, it)| it.audited);
+        let holding_up = (audited.map(|(_, it)| (it.ended_after, &it.departure.route)))
+            .chain(draws.iter().map(|it| (it.ended_after, &it.route)));
+        let mut holding_up: Vec<_> = holding_up.filter(|(stamp, _)| *stamp < self.latest).collect();
         holding_up.sort_by_key(|(stamp, _)| *stamp);
         let (mut laggards, mut rest) = (BTreeMap::new(), self.latest);
         for (stamp, route) in holding_up {
@@ -154,14 +164,15 @@ impl Settlement {
     }
 
     /// Starts a report, and gives the pace to ask for: quicker under pressure, and easing off otherwise.
-    pub(crate) fn ask(&mut self, now_ms: u64, cut: u64) -> (Asked, u32) {
+    pub(crate) fn ask(&mut self, now_ms: u64, cut: u64, draws: u64) -> (Asked, u32) {
         let last_ms = self.asked.map_or(SLOWEST_PACE_MS, |(_, pace_ms)| pace_ms);
         let is_calm = std::mem::take(&mut self.pressure) == Pressure::Calm;
         let pace_ms = if is_calm { last_ms * 9 / 8 } else { last_ms / 2 };
         let pace_ms = pace_ms.clamp(QUICKEST_PACE_MS, SLOWEST_PACE_MS);
         self.asked = Some((now_ms, pace_ms));
         let was_answered = !std::mem::replace(&mut self.is_unanswered, true);
-        (Asked { at_ms: now_ms, cut, wants_lease: was_answered || self.has_lease(now_ms) }, pace_ms)
+        let wants_lease = was_answered || self.has_lease(now_ms);
+        (Asked { at_ms: now_ms, cut, wants_lease, draws }, pace_ms)
     }
 
     /// Takes the leader's answer. False if it is older than one taken before.

@@ -2,22 +2,45 @@
 //!
 //! Invariant: a volunteer keeps a hop until the same gateway has begun [`HOPS_KEPT`] more with it since
 //! that hop's last step, whatever became of those. Tickets carry this gateway's count, so it never
-//! holds a volunteer to a hop that a flood of cancelled requests has pushed off its disk.
+//! holds a volunteer to a hop that a flood of cancelled requests has pushed off its disk. A [`Keep`] that the
+//! volunteer has answered counts as a step.
 
 use std::{collections::VecDeque, ops::Index, sync::Arc};
 
 use hearthmesh_judge::Budget;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, Roster, RosterUpdate, Route, Stage,
-    StageSet, Standing, VolunteerId,
+    HOPS_KEPT, Member, Name, Orders, PerStage, PublicKey, RequestId, Roster, RosterUpdate, Route,
+    Stage, StageSet, Standing, VolunteerId,
 };
 use rustc_hash::FxHashMap;
 
 use crate::pace::Pace;
 
 /// The rest of what is kept is slack, for attempts that are on their way while an auditor asks.
-const HOPS_COUNTED_ON: u64 = HOPS_KEPT as u64 * 4 / 5;
+pub(crate) const HOPS_COUNTED_ON: u64 = HOPS_KEPT as u64 * 4 / 5;
+/// With every so many attempts a volunteer is asked to keep the hops of that age that are still needed.
+/// So each has three chances.
+pub(crate) const KEEP_EVERY: u64 = 100;
+
+/// A call to a volunteer, to keep some hops as if they had just taken a step. Its answer goes to
+/// [`handle_kept`](crate::Dispatcher::handle_kept).
+#[derive(Clone, Debug)]
+pub struct Keep {
+    /// Whom to call.
+    pub volunteer: VolunteerId,
+    /// The attempts that the gateway has begun with it.
+    pub begun: u64,
+    /// Each with the count from which it has aged so far.
+    pub(crate) hops: Vec<(RequestId, u64)>,
+}
+
+impl Keep {
+    /// The attempts of those hops.
+    pub fn requests(&self) -> Vec<RequestId> {
+        self.hops.iter().map(|(request, _)| *request).collect()
+    }
+}
 
 /// One of them.
 #[derive(Debug, Default)]
@@ -41,6 +64,8 @@ pub struct Volunteer {
     /// The attempts that were begun with it, and those of them that have not ended.
     pub(crate) begun: u64,
     pub(crate) in_flight: u32,
+    /// The hops that it has agreed to keep, each with the first of those counts then.
+    kept: FxHashMap<RequestId, u64>,
     /// How many attempts the gateway had begun at its latest.
     pub(crate) last_attempt: u64,
     /// Its successes in a row or, below zero, the failures that it has been party to.
@@ -72,6 +97,21 @@ impl Volunteer {
     pub(crate) fn is_too_slow_to_stream(&self, attempts: u64, pipelines: usize) -> bool {
         self.orders.exact
             && ((attempts - self.last_attempt) as f32) < pipelines as f32 * self.exact_lag
+    }
+
+    /// The count from which a hop ages whose latest step was sent when it had `begun` so many.
+    pub(crate) fn kept_since(&self, request: RequestId, begun: u64) -> u64 {
+        self.kept.get(&request).map_or(begun, |kept| begun.max(*kept))
+    }
+
+    /// It has answered. That saves no hop which it may have dropped by then.
+    pub(crate) fn handle_kept(&mut self, keep: &Keep) {
+        let is_held = |since: u64| self.begun <= since + HOPS_COUNTED_ON;
+        self.kept.retain(|_, since| is_held(*since));
+        for (request, _) in keep.hops.iter().filter(|(_, since)| is_held(*since)) {
+            let since = self.kept.entry(*request).or_default();
+            *since = keep.begun.max(*since);
+        }
     }
 
     /// The attempt with this `serial` has ended.
@@ -244,9 +284,11 @@ impl Volunteers {
         route.iter().map(|id| self.get(*id).map_or(0, |it| it.begun)).collect()
     }
 
-    /// Whether all of `route` must still hold a step that was sent when they had `begun` so many.
-    pub(crate) fn hold(&self, route: &Route, begun: &PerStage<u64>) -> bool {
-        self.begun(route).iter().zip(begun).all(|(now, then)| *now <= then + HOPS_COUNTED_ON)
+    /// Whether all of `route` must still hold a step of `request` that was sent when they had `begun` so many.
+    pub(crate) fn hold(&self, request: RequestId, route: &Route, begun: &PerStage<u64>) -> bool {
+        let holds =
+            |it: &Volunteer, then| it.begun <= it.kept_since(request, then) + HOPS_COUNTED_ON;
+        route.iter().zip(begun).all(|(id, then)| self.get(*id).is_none_or(|it| holds(it, *then)))
     }
 
     pub(crate) fn can_work(&self, id: VolunteerId) -> bool {

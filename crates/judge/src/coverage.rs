@@ -109,7 +109,7 @@ mod tests {
         }
     }
 
-    /// It is asked to open a hop, and knocks out both the gateway and the auditor.
+    /// It is asked to open a hop, and knocks out the gateway, its auditor and the ledger's leader.
     #[test]
     #[should_panic(expected = "missed")]
     fn known_issue_37_a_cheater_that_can_erase_a_drawn_hop_without_a_trace_is_missed_more_often() {

@@ -488,6 +488,24 @@ async fn what_was_found_for_a_gateway_that_is_gone_goes_to_the_others_until_one_
 }
 
 #[tokio::test]
+async fn an_auditor_vouches_for_the_hops_that_have_passed_and_for_no_other() {
+    let mut rig = Rig::new();
+    let tensors = rig.tensors(1.0, |at, y| scaled(y, if at == 2 { 2.0 } else { 1.0 }));
+    rig.join_route(&tensors).await;
+    let (job, heir) = (rig.job(&tensors), rig.dial(rig.gateway.clone(), Opening::default()).await);
+    let request = job.trail.ticket.request;
+    let passed = async || -> Vec<(RequestId, StageSet)> {
+        decode(&heir.call(encode(&ToAuditor::Passed(vec![request])), LONG).await.unwrap()).unwrap()
+    };
+    assert_eq!(passed().await, []);
+    heir.call(encode(&ToAuditor::Audit(job.into())), LONG).await.unwrap();
+    assert_eq!(
+        passed().await,
+        [(request, StageSet::first(STAGES_DEFAULT).without(StageSet::at(2..3)))]
+    );
+}
+
+#[tokio::test]
 async fn audits_that_do_not_fit_in_memory_together_take_turns() {
     const AUDITS: u32 = 8;
     let mut rig = Rig::with_memory(Model::generate(1, WIDTH), 0);

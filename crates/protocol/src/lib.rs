@@ -35,7 +35,7 @@ pub use report::{
 };
 pub use roster::{Change, Member, Orders, Roster, RosterUpdate, Standing};
 pub use row_proof::{Attachment, BadRowProof, RowProof};
-pub use settlement::{Marks, Progress, Settled, SignedUpdate, Stamp, Waiting};
+pub use settlement::{Marks, OpenDraw, Progress, Settled, SignedUpdate, Stamp, Waiting};
 pub use signed_hop::{
     CheckedHop, Digest, GUESSES_MAX, HOPS_KEPT, Hop, MacKey, MacTicket, REWINDS_MAX, RunningDigest,
     STEP_ROWS_MAX, SignedHop, Ticket, Trail, Waypoint,

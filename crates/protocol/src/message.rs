@@ -34,6 +34,9 @@ pub enum ToVolunteer {
     Park(RequestId),
     /// A call from a gateway, ahead of an attempt's first step; the reply, if any, is empty.
     Resume(Resume),
+    /// A call from a gateway that has begun so many attempts with it: these hops are to be kept as if
+    /// they had just taken a step. The reply, if they will be, is empty.
+    Keep(u64, Vec<RequestId>),
 }
 
 /// Opens an attempt with the first rows of a parked one, just as if it had computed them itself. Its
@@ -213,6 +216,9 @@ pub enum ToAuditor {
     /// A gateway's regular call, with those of the last reply that it has saved. The reply is a
     /// `Vec<PublicKey>`: volunteers against whom something was found for a gateway that has since gone.
     Orphans(Vec<PublicKey>),
+    /// A gateway's call about the draws of one that has gone. The reply is a `Vec<(RequestId, StageSet)>`:
+    /// the hops of these attempts that have passed here.
+    Passed(Vec<RequestId>),
     /// A gateway's call.
     Keeper(ToKeeper),
     /// A gateway's call, as [`ToGateway::Copies`].

@@ -70,8 +70,7 @@ pub enum Report {
     AnswerUpdates(Vec<AnswerUpdate>, u64),
     /// This edition of the pool file lists all who signed the hits and silences of the batch. It is added at each sending.
     Edition(u64),
-    /// An outage may have erased a hit: the gateway went before it was saved, or the hop was not shown
-    /// and its attempt had become unverified meanwhile.
+    /// An outage may have erased a hit: a hop was drawn, and no audit can now tell whether it was bad.
     Erased(VolunteerId),
     /// When the batch was made, those up to this number still waited, so they count even if they come later.
     /// They tell of so many hops begun by each volunteer that has a hit in it.

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Identity, PublicKey, Roster, RosterUpdate, Signature, VolunteerId, digest_of};
+use crate::{
+    Identity, PublicKey, RequestId, Roster, RosterUpdate, Route, Signature, StageSet, VolunteerId,
+    digest_of,
+};
 
 /// A moment on the leader's logical clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +23,19 @@ pub struct Marks {
     pub rest: Stamp,
     /// Those that are further behind.
     pub laggards: Vec<(VolunteerId, Stamp)>,
+}
+
+/// A draw that a volunteer may have learnt of, and whose outcome not every gateway has acted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenDraw {
+    /// The attempt.
+    pub request: RequestId,
+    /// A moment from before it ended.
+    pub ended_after: Stamp,
+    /// Who served it.
+    pub route: Route,
+    /// The hops that were drawn, and are not known to have passed.
+    pub hops: StageSet,
 }
 
 /// Whose requests wait for settlement.
@@ -50,6 +66,10 @@ impl Waiting {
 pub struct Progress {
     /// The gateway's index in the pool file.
     pub gateway: u16,
+    /// Random for each of its starts.
+    pub incarnation: u64,
+    /// All that it answers for.
+    pub draws: Vec<OpenDraw>,
     /// The roster that it has acted on.
     pub roster_version: u64,
     /// How far its own work is finished.
@@ -75,6 +95,8 @@ pub struct Settled {
     pub pace_ms: u32,
     /// Whose requests wait for settlement at any of them.
     pub waiting: Waiting,
+    /// The open draws of gateways that have gone, until another lists them as its own.
+    pub orphans: Vec<OpenDraw>,
     /// The judge's time.
     pub judge_ms: u64,
     /// What the gateway's roster lacks.

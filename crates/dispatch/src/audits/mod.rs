@@ -3,11 +3,14 @@
 pub(crate) mod draw;
 mod durations;
 mod gathering;
+mod open_draws;
 mod order;
 mod queue;
 
 pub(crate) use durations::Durations;
 pub use gathering::{Ask, Gathering};
+pub(crate) use open_draws::OpenDraws;
+pub use open_draws::Passes;
 pub use order::{AuditOrder, Conclusion};
 pub(crate) use order::{Kind, unseen};
 pub(crate) use queue::Queue;

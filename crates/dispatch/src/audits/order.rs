@@ -11,6 +11,9 @@ use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet, message::Scope};
 
 use crate::attempts::{CheckError, Ended, FullCheck};
 
+/// The audit of an open draw is made again so often. The job itself may be what auditors fail on.
+const FAILURES_MAX: u8 = 2;
+
 /// Work for an auditor. Each has to end in [`handle_findings`](crate::Dispatcher::handle_findings).
 #[derive(Clone, Copy, Debug)]
 pub struct AuditOrder {
@@ -26,15 +29,17 @@ pub struct AuditOrder {
     pub(crate) reported: StageSet,
     /// When that was last repeated, since they had been down.
     pub(crate) repeated_ms: Option<u64>,
-    /// It, or the one that it makes up for, began while its attempt counted for promise 2. So a
-    /// cheater may have learned of the draw, and then have brought an outage about. Its volunteers
-    /// still had to hold the attempt when it began.
-    pub(crate) was_counted: bool,
+    /// The number of the open draw that it is to decide, if it is.
+    pub(crate) draw: Option<u64>,
+    /// How often no auditor could end it.
+    pub(crate) failures: u8,
 }
 
 /// The kinds of audit, in the order in which they are started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
+    /// That of an open draw, which an outage broke off. Its attempt is unverified.
+    Again,
     /// A second, patient request for tensors that were withheld.
     Recheck,
     /// A user's wish to have every hop recomputed, and the effect on the answer tested.
@@ -63,7 +68,8 @@ impl AuditOrder {
             gate: StageSet::NONE,
             reported: StageSet::NONE,
             repeated_ms: None,
-            was_counted: false,
+            draw: None,
+            failures: 0,
         }
     }
 
@@ -75,6 +81,7 @@ impl AuditOrder {
     pub(crate) fn kind(&self) -> Kind {
         match self.scope {
             _ if self.cause == Cause::Asked => Kind::FullCheck,
+            _ if self.failures > 0 => Kind::Again,
             Scope { due: true, .. } => Kind::Due,
             Scope { patient: true, .. } => Kind::Recheck,
             _ => Kind::Older,
@@ -130,7 +137,7 @@ impl AuditOrder {
             Kind::FullCheck => {
                 was_held && !checked && !(self.scope.hops == ran && cleared.is_empty())
             }
-            Kind::Due | Kind::Older => !self.gate.without(cleared).is_empty(),
+            Kind::Again | Kind::Due | Kind::Older => !self.gate.without(cleared).is_empty(),
         };
         // An answer that is still held can be dropped, and need not wait.
         let pending = has_recheck && self.gate.is_empty() && findings.hits().is_empty();
@@ -139,17 +146,31 @@ impl AuditOrder {
         Conclusion { tainted, checked }
     }
 
-    /// The hops that its `findings` lack, if only an outage since the draw excuses that. A long session
-    /// has no draw to lose, and its user can make it give way.
-    pub(crate) fn erased(&self, attempt: &Ended, findings: &Findings) -> StageSet {
-        let is_erased = self.was_counted && !attempt.audited && !attempt.is_long;
-        if is_erased { unseen(findings) } else { StageSet::NONE }
+    /// What makes up for it, if no auditor could end it.
+    pub(crate) fn again(&self) -> Self {
+        let due = self.draw.is_some() && self.failures < FAILURES_MAX;
+        let again =
+            Self::new(self.serial, Scope { due, answer: false, ..self.scope }, Cause::LookBack);
+        if due { Self { draw: self.draw, failures: self.failures + 1, ..again } } else { again }
+    }
+
+    /// The hops of its open draw that it leaves undecided for good, with nothing else to show for that.
+    pub(crate) fn erased(&self, attempt: &Ended, findings: Option<&Findings>) -> StageSet {
+        match self.draw.map(|_| findings) {
+            Some(Some(findings)) if self.is_excused(attempt) => unseen(findings),
+            Some(None) if self.again().draw.is_none() => self.scope.hops,
+            _ => StageSet::NONE,
+        }
+    }
+
+    /// No quota keeps later hops from pushing an unverified attempt off the disk.
+    fn is_excused(&self, attempt: &Ended) -> bool {
+        self.scope.due && !attempt.audited || self.failures > 0
     }
 
     /// Takes out of its `findings` the silence that is no fault.
     pub(crate) fn excuse(&self, attempt: &Ended, findings: &mut Findings) {
-        // No quota keeps later hops from pushing an unverified attempt off the disk.
-        if self.scope.due && !attempt.audited {
+        if self.is_excused(attempt) {
             (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
         }
         // One that is down, or has lost its disk, hides nothing while its neighbours show its tensors.

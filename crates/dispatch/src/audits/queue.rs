@@ -10,13 +10,15 @@ use crate::{
     volunteers::Volunteers,
 };
 
-const KINDS: [Kind; 4] = [Kind::Recheck, Kind::FullCheck, Kind::Due, Kind::Older];
+const KINDS: [Kind; 5] = [Kind::Again, Kind::Recheck, Kind::FullCheck, Kind::Due, Kind::Older];
 /// One user's full checks leave room for the others'.
 const FULL_CHECKS_FOR_ONE_USER_MAX: usize = 8;
 
 /// How many there may be in all, and how many under way: each of those holds tensors at an auditor.
 fn limits(kind: Kind) -> (usize, usize) {
     match kind {
+        // Each was under way, and they go first.
+        Kind::Again => (usize::MAX, 512),
         // With no room for its recheck, a withheld tensor taints at once.
         Kind::Recheck => (512, 512),
         // Far more than users' quotas let them ask for.
@@ -55,7 +57,11 @@ impl Queue {
     /// The attempts of those of this `kind`.
     pub(crate) fn serials(&self, kind: Kind) -> impl Iterator<Item = u64> {
         let waiting = self.waiting[kind as usize].iter().map(|order| order.serial);
-        waiting.chain(self.under_way[kind as usize].iter().copied())
+        waiting.chain(self.under_way(kind))
+    }
+
+    pub(crate) fn under_way(&self, kind: Kind) -> impl Iterator<Item = u64> {
+        self.under_way[kind as usize].iter().copied()
     }
 
     /// Whether any audit of this attempt has yet to end.
@@ -72,7 +78,9 @@ impl Queue {
         };
         let audits = &mut attempt.audits;
         match kind {
-            Kind::Due | Kind::Older => audits.claimed = audits.claimed.union(order.scope.hops),
+            Kind::Again | Kind::Due | Kind::Older => {
+                audits.claimed = audits.claimed.union(order.scope.hops)
+            }
             Kind::FullCheck => audits.full_check = FullCheck::Waiting,
             Kind::Recheck => {}
         }
@@ -85,14 +93,15 @@ impl Queue {
         true
     }
 
-    /// The next to start. Without an auditor, older ones wait for it to be back.
+    /// The next to start. Without an auditor, those that hold no attempt open wait for it to be back.
     pub(crate) fn start(
         &mut self,
         attempts: &mut Log<Ended>,
         volunteers: &Volunteers,
         has_auditor: bool,
     ) -> Option<AuditOrder> {
-        for kind in KINDS.into_iter().filter(|kind| has_auditor || *kind != Kind::Older) {
+        let may_start = |kind: &Kind| has_auditor || !matches!(kind, Kind::Again | Kind::Older);
+        for kind in KINDS.into_iter().filter(may_start) {
             while let Some(mut order) = self.take_next(kind, attempts) {
                 let Some(attempt) = attempts.get_mut(order.serial) else { continue };
                 let flagged = || volunteers.flagged(&attempt.departure.route);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::{Ending, Gathering, Release};
 use hearthmesh_judge::{Budget, coverage};
-use hearthmesh_protocol::{Cause, Findings, Report, StageSet};
+use hearthmesh_protocol::{Cause, Findings, Outcome, Report, StageSet};
 
 use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, hit, seat, stage};
 
@@ -112,9 +112,22 @@ fn an_audit_that_nobody_could_make_is_made_once_an_auditor_is_back_and_blames_no
     gateway.handle_auditors(0, true);
     let again = gateway.poll_audit().unwrap();
     assert_eq!((again.serial, again.scope.hops), (attempt.serial, StageSet::first(8)));
-    assert!(!again.scope.due, "its volunteers may have dropped the tensors since");
-    gateway.handle_findings(0, &again, None);
+    let mut findings = clean(&again);
+    findings.hops[2..4].iter_mut().for_each(|hop| hop.outcome = Outcome::Unseen);
+    findings.doubt_pair(stage(3), 8);
+    assert!(!gateway.handle_findings(0, &again, Some(findings)).tainted);
+    let blames = |report: &Report| match report {
+        Report::Audit(it) => !it.findings.unopened.union(it.findings.withheld).is_empty(),
+        it => matches!(it, Report::Withheld(_)),
+    };
+    let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+    assert!(!reports.iter().any(blames), "its volunteers may have dropped the tensors since");
     assert_eq!(gateway.audit_backlog(), 0);
+
+    let attempt = gateway.start(0, &mut { CANARY }, &[]).unwrap();
+    gateway.end(0, &attempt, Ending::Complete).unwrap();
+    let fail = || gateway.poll_audit().map(|order| gateway.handle_findings(0, &order, None));
+    assert_eq!(std::iter::from_fn(fail).take(10).count(), 4, "it is not tried for ever");
 }
 
 #[test]

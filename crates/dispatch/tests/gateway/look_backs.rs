@@ -99,12 +99,6 @@ fn nobody_is_told_to_drop_the_hops_of_an_attempt_that_is_still_out() {
     assert!(is_audited_after(8, 1_000));
 }
 
-#[test]
-#[should_panic(expected = "it is unverified")]
-fn known_issue_a_step_that_hundreds_of_attempts_overtake_outlives_its_session_s_hops() {
-    assert!(is_audited_after(1, 450), "it is unverified");
-}
-
 /// One chunk can take a large model minutes.
 #[test]
 fn a_slow_step_is_audited_though_no_attempt_has_ended_before_it() {

@@ -160,8 +160,7 @@ fn a_pair_that_was_down_throughout_its_recheck_is_asked_once_more_when_both_are_
 }
 
 #[test]
-#[should_panic(expected = "it is not asked again")]
-fn known_issue_36_a_pair_that_is_down_for_too_many_attempts_serves_its_term() {
+fn a_pair_is_asked_again_however_many_attempts_it_was_down_for() {
     let (mut pool, order) = drawn();
     pool.gateways[0].handle_findings(0, &order, Some(withheld(&order)));
     let (recheck, batch) = (pool.gateways[0].poll_audit(), pool.gateways[0].poll_batch(0, 0));
@@ -169,9 +168,14 @@ fn known_issue_36_a_pair_that_is_down_for_too_many_attempts_serves_its_term() {
     (0..33_000).for_each(|_| drop(pool.smooth_attempt(REAL)));
     pool.gateways[0].handle_reachable(seat(3, 0), false);
     recheck.inspect(|it| _ = pool.gateways[0].handle_findings(0, it, Some(withheld(it))));
+    (0..2).for_each(|_| pool.sync_all());
+    assert!(pool.gateways[0].forgotten_below() > 30_000, "it keeps no other in memory");
     pool.gateways[0].handle_reachable(seat(3, 0), true);
-    pool.sync_all();
-    assert!(pool.gateways[0].poll_audit().is_some(), "it is not asked again");
+    (0..2).for_each(|_| pool.sync_all());
+    let again = pool.gateways[0].poll_audit().expect("it is not asked again");
+    pool.gateways[0].handle_findings(0, &again, Some(clean(&again)));
+    let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports;
+    assert_eq!(reports.iter().filter(|it| matches!(it, Report::Shown(..))).count(), 2);
 }
 
 #[test]
@@ -289,8 +293,7 @@ fn so_does_one_that_knocks_out_the_auditors_and_hides_from_the_audit_that_is_mad
 }
 
 #[test]
-#[should_panic(expected = "without a trace")]
-fn known_issue_400_a_cheater_that_keeps_the_auditors_away_until_its_hop_is_gone_erases_a_draw() {
+fn so_does_one_that_keeps_the_auditors_away_until_its_hop_is_gone() {
     let (mut pool, again) = tried_again(600);
     pool.gateways[0].handle_findings(0, &again, Some(withheld(&again)));
     assert!(!erased(&mut pool).is_empty(), "it is erased without a trace");
@@ -335,10 +338,9 @@ fn repeated_rechecks_leave_room_for_a_pair_that_is_only_late() {
     assert!(withhold(&mut pool).is_some(), "it gets no recheck");
 }
 
-/// Its auditor has yet to say what it found, and meanwhile the cheater has only the usual draw.
+/// Its auditor has yet to say what it found, and meanwhile the cheater would have only the usual draw.
 #[test]
-#[should_panic(expected = "have settled")]
-fn known_issue_37_hops_settle_while_the_audit_of_a_gateway_that_has_gone_is_still_under_way() {
+fn no_hops_settle_while_the_audit_of_a_gateway_that_has_gone_is_still_under_way() {
     let mut pool = Pool::new(1, 2, 1);
     pool.attempt(0, CANARY).unwrap();
     pool.gateways[0].poll_audit().unwrap();
@@ -371,7 +373,10 @@ fn a_hit_elsewhere_on_its_route_taints_at_once_and_costs_a_late_pair_no_recheck(
 #[test]
 fn a_pair_cannot_outlast_the_audit_that_is_made_again() {
     let (mut pool, again) = tried_again(100);
-    (0..600).for_each(|_| drop(pool.smooth_attempt(REAL)));
+    for _ in 0..600 {
+        let cancelled = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+        pool.gateways[0].abandon(&cancelled);
+    }
     pool.gateways[0].handle_findings(0, &again, Some(withheld(&again)));
     assert_eq!(erased(&mut pool), [seat(3, 0), seat(4, 0)]);
 }
@@ -394,4 +399,20 @@ fn a_late_volunteer_whose_hop_passes_is_cleared_whatever_else_its_recheck_finds(
         let cleared = Vec::from_iter(cleared.iter().map(|number| seat(*number, 0)));
         assert_eq!(Vec::from_iter(reports.filter_map(shown)), cleared);
     }
+}
+
+/// Stages 6 and 7 were only late, and may have lost that hop by the time that the other pair is back.
+#[test]
+fn a_repeated_recheck_asks_nobody_whose_hop_has_passed() {
+    let (mut pool, order) = drawn();
+    let (gateway, mut findings) = (&mut pool.gateways[0], withheld(&order));
+    findings.hops[5..7].iter_mut().for_each(|hop| hop.outcome = Outcome::Unseen);
+    findings.doubt_pair(stage(6), 8);
+    gateway.handle_reachable(seat(3, 0), false);
+    gateway.handle_findings(0, &order, Some(findings));
+    let recheck = gateway.poll_audit().unwrap();
+    gateway.handle_findings(0, &recheck, Some(withheld(&recheck)));
+    gateway.handle_reachable(seat(3, 0), true);
+    pool.sync_all();
+    assert_eq!(pool.gateways[0].poll_audit().unwrap().scope.hops, pair());
 }

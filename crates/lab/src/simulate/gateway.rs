@@ -120,6 +120,13 @@ impl Gateway {
         while let Some(order) = self.sessions.dispatcher.poll_audit() {
             self.start_audit(pool, order, now_us + RECHECK_WAIT_US);
         }
+        while let Some(keep) = self.sessions.dispatcher.poll_keep() {
+            let volunteer = &mut pool.volunteers[keep.volunteer];
+            if volunteer.answers() {
+                volunteer.keep(self.sessions.id.index.into(), keep.requests());
+                self.sessions.dispatcher.handle_kept(&keep);
+            }
+        }
         self.plan_batch(pool);
     }
 
@@ -180,6 +187,9 @@ impl Gateway {
         let audited =
             attempt.filter(|_| pool.has_auditor()).map(|it| audit(pool, it, scope, gateway));
         let (takes_us, findings) = audited.unzip();
+        if let Some((attempt, findings)) = attempt.zip(findings.as_ref()).filter(|_| scope.due) {
+            pool.passes.note(attempt.request, findings.cleared());
+        }
         let ends_us = now_us + takes_us.unwrap_or(OPENING_DEADLINE_US);
         pool.events.plan(*id, ends_us, Task::Findings(Box::new((order, findings))));
     }
@@ -253,7 +263,11 @@ impl Gateway {
                 pool.scorecard.calm_unverified.some += 1;
             }
         }
-        drop(ended.forget_below(dispatcher.forgotten_below()));
+        ended.forget_below(dispatcher.forgotten_below(), |serial| dispatcher.remembers(serial));
+        let unvouched = dispatcher.unvouched();
+        if !unvouched.is_empty() && pool.has_auditor() {
+            dispatcher.handle_passed(&pool.passes.of(&unvouched));
+        }
         self.meet_volunteers(pool);
         self.sessions.offer_room(pool);
     }

@@ -1,6 +1,6 @@
 //! All that a gateway deals with, and what follows from a batch that the ledger saves.
 
-use hearthmesh_dispatch::Steps;
+use hearthmesh_dispatch::{Passes, Steps};
 use hearthmesh_judge::{Verdict, VerdictKind};
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
@@ -37,6 +37,8 @@ pub struct Pool<'a> {
     pub verifiers: Verifiers<'a>,
     /// How many faults are in force on each.
     pub auditors: Vec<u32>,
+    /// Of all of them together. No fault erases these.
+    pub passes: Passes,
     pub meter: Meter<'a>,
     pub scorecard: Scorecard,
     /// If a fault may hit a volunteer, every hop is an event; otherwise only a cheater's are.
@@ -56,6 +58,7 @@ impl<'a> Pool<'a> {
             cheaters: Cheaters::new(scenario, stock.model()),
             verifiers: Verifiers::new(&scenario.pool, settings),
             auditors: vec![0; scenario.pool.auditors],
+            passes: Passes::default(),
             meter: Meter::new(stock, &secret, settings),
             scorecard: Scorecard::new(&scenario.pool),
             hop_by_hop: false,

@@ -8,7 +8,8 @@ use std::{
 
 use hearthmesh_dispatch::{Backlog, Steps};
 use hearthmesh_emulator::Arithmetic;
-use hearthmesh_protocol::{HOPS_KEPT, Name, Orders, VolunteerId};
+use hearthmesh_protocol::{HOPS_KEPT, Name, Orders, RequestId, VolunteerId};
+use rustc_hash::FxHashMap;
 
 use super::{attempt::Attempt, events::MS, scores::ordinary};
 use crate::scenario::{Harm, Quirk, QuirkChange};
@@ -42,6 +43,8 @@ pub struct Work {
     pub hops: u32,
     pub quarantined: u32,
     for_gateway: Vec<u32>,
+    /// The hops that it was asked to keep, each with its gateway and the count for that then.
+    kept: FxHashMap<RequestId, (usize, u32)>,
     /// Its latest stretch of work.
     busy_us: (u64, u64),
     backlog: Backlog,
@@ -128,13 +131,23 @@ impl Volunteer {
         (busy_us.1, word)
     }
 
+    /// A `gateway` asks it to keep these hops, as if they had just taken a step.
+    pub fn keep(&mut self, gateway: usize, requests: Vec<RequestId>) {
+        let Work { for_gateway, kept, .. } = &mut self.work;
+        let Some(&now) = for_gateway.get(gateway) else { return };
+        kept.retain(|_, (gateway, then)| (for_gateway[*gateway] - *then) as usize <= HOPS_KEPT);
+        kept.extend(requests.into_iter().map(|request| (request, (gateway, now))));
+    }
+
     /// Whether it can still open its hop of `attempt`, which is from `gateway`.
     pub fn holds(&self, attempt: &Attempt, gateway: usize) -> bool {
         let (at, Self { work, health, .. }) = (self.name.stage.position(), self);
         let number = attempt.hop_numbers[at];
+        let since =
+            work.kept.get(&attempt.request).map_or(0, |it| it.1).max(attempt.stepped_at[at]);
         number > health.lost_hops
             && (work.hops - number < HOPS_IN_MEMORY || !health.harms.contains(&Harm::FullDisk))
-            && (work.for_gateway[gateway] - attempt.stepped_at[at]) as usize <= HOPS_KEPT
+            && (work.for_gateway[gateway] - since) as usize <= HOPS_KEPT
     }
 
     pub fn heal(&mut self, harm: Harm) {

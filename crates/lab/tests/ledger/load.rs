@@ -166,6 +166,8 @@ async fn report_progress(
         let marks = Marks { rest: latest, laggards: (0..LAGGARDS).map(laggard).collect() };
         let (roster_version, began) = (roster.version, Instant::now());
         let progress = Progress {
+            incarnation: 0,
+            draws: Vec::new(),
             gateway,
             roster_version,
             marks,

@@ -71,6 +71,8 @@ impl Ledger {
 fn a_gateway_that_reaches_only_a_follower_gets_its_lease_and_saves_verdicts() {
     let mut ledger = Ledger::start(3);
     let progress = Progress {
+        incarnation: 0,
+        draws: Vec::new(),
         gateway: 0,
         roster_version: 0,
         marks: Marks::default(),

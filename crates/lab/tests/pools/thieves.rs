@@ -176,6 +176,8 @@ impl Thief {
 
     fn roster(&self) -> Roster {
         let ask = Progress {
+            incarnation: 0,
+            draws: Vec::new(),
             gateway: 1,
             roster_version: 0,
             marks: Marks::default(),

@@ -26,12 +26,14 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hearthmesh_audit::{Calibrated, Reader};
+use hearthmesh_dispatch::Passes;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     Attestation, Finding, Outcome, PublicKey, Stage, StageSet, Trail, decode, encode,
     message::{AuditJob, AuditReply, Refusal, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
+use parking_lot::Mutex;
 
 use self::{
     cores::{Cores, Lane},
@@ -81,6 +83,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         keeper: Keeper::start(&node.data_dir)?,
         spool_copies: SpoolCopies::start(&node.data_dir, node.pool.gateways.len())?,
         orphans: Orphans::default(),
+        passes: Default::default(),
         started: Instant::now(),
         is_cut_off: AtomicBool::new(false),
         hops_recomputed: AtomicU64::new(0),
@@ -118,6 +121,7 @@ struct Auditor {
     keeper: Keeper,
     spool_copies: SpoolCopies,
     orphans: Orphans,
+    passes: Mutex<Passes>,
     started: Instant,
     /// An audit has failed since no volunteer could be reached, and none has answered since.
     is_cut_off: AtomicBool,
@@ -253,8 +257,14 @@ impl Handler for LinkHandler {
                 tokio::spawn(async move {
                     let audited = auditor.clone().audit(Arc::clone(&job)).await;
                     audited.iter().for_each(|(found, _)| auditor.orphans.note(&link, &job, found));
+                    if let Some((found, _)) = audited.as_ref().filter(|_| job.scope.due) {
+                        auditor.passes.lock().note(job.trail.ticket.request, found.cleared());
+                    }
                     reply.send_or_close(encode(&audited));
                 });
+            }
+            (ToAuditor::Passed(requests), true) => {
+                reply.send(encode(&auditor.passes.lock().of(&requests)));
             }
             (ToAuditor::Orphans(saved), true) => {
                 reply.send(encode(&auditor.orphans.hand_over(link, &saved)));

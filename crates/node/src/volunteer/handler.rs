@@ -74,6 +74,15 @@ impl Handler for LinkHandler {
             (Ok(ToVolunteer::Resume(resume)), Some(reply)) if let Some(gateway) = gateway() => {
                 self.resume(gateway as u16, resume, reply);
             }
+            (Ok(ToVolunteer::Keep(begun, requests)), Some(reply))
+                if let Some(gateway) = gateway() =>
+            {
+                let (Node { membership, store, .. }, gateway) = (&*self.node, gateway as u16);
+                membership.note_begun(gateway, begun);
+                if store.renew((gateway, membership.begun(gateway)), requests).is_some() {
+                    reply.send(Bytes::new());
+                }
+            }
             (Ok(ToVolunteer::Open(open)), Some(reply)) if self.is_auditor(peer) => {
                 self.open(open, reply);
             }

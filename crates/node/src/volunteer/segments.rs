@@ -5,7 +5,7 @@
 //!
 //! Invariants:
 //! - A file stays until the gateway has begun [`HOPS_KEPT`] attempts since any session in it last took a
-//!   step, as far as the byte limit allows, or until the gateway needs none of its hops.
+//!   step or was renewed, as far as the byte limit allows, or until the gateway needs none of its hops.
 //! - A new file goes into the [`RamFolder`](super::RamFolder) while that has room, and else to disk.
 //! - Nothing is synced, so any file may be torn or gone. A hop is given out only if it matches its
 //!   digests, and a file that was found at start is never appended to.
@@ -33,6 +33,8 @@ const SEGMENT_HOPS: usize = 32;
 /// One file's more, since a file is deleted whole. And as many again that a neighbour has held back.
 pub const HOPS_MAX: usize = 2 * (HOPS_KEPT + SEGMENT_HOPS);
 const HEAD_BYTES: usize = 28;
+/// The position of a record that has no step, so that a renewal outlasts a restart.
+const RENEWAL: u32 = u32::MAX;
 
 /// When a step is kept, by its gateway's word.
 #[derive(Clone, Copy, Default)]
@@ -60,6 +62,9 @@ pub struct KeptStep {
     pub input: Tensor,
     pub output: Tensor,
 }
+
+/// A record's request and position.
+type Place = (RequestId, u32);
 
 /// A hop's input and output.
 pub type Tensors = [Tensor; 2];
@@ -142,21 +147,34 @@ impl Segments {
     }
 
     pub fn append(&mut self, step: &KeptStep, times: Times) -> io::Result<()> {
-        let (Times { begun, issued_ms, needed_ms }, body) = (times, encode(step));
+        self.write((step.request, step.position), &encode(step), times)
+    }
+
+    /// Has a hop age from now on, if any of it is here.
+    pub fn renew(&mut self, request: RequestId, begun: u64) -> io::Result<()> {
+        let Some(&issued_ms) = self.segments.iter().find_map(|it| it.issued_ms.get(&request))
+        else {
+            return Ok(());
+        };
+        self.write((request, RENEWAL), &[0], Times { begun, issued_ms, needed_ms: 0 })
+    }
+
+    fn write(&mut self, place: Place, body: &[u8], times: Times) -> io::Result<()> {
+        let (Times { begun, issued_ms, needed_ms }, (request, _)) = (times, place);
         let aged = begun.saturating_sub(self.begun).min(HOPS_MAX as u64) as u32;
         (self.clock, self.begun) = (self.clock + u64::from(aged), self.begun.max(begun));
-        self.note_use(step.request, issued_ms);
+        self.note_use(request, issued_ms);
         let is_needless = |it: &mut Segment| it.issued_ms.values().all(|ms| *ms < needed_ms);
         self.segments.extract_if(.., is_needless).for_each(|it| _ = fs::remove_file(it.path));
         self.make_room((HEAD_BYTES + body.len()) as u64);
         // A second try, in a new file, outlives the loss of the folder.
-        let written = self.append_to_last(step, aged, &body).or_else(|error| {
+        let written = self.append_to_last(place, aged, body).or_else(|error| {
             if error.kind() == io::ErrorKind::StorageFull && !self.is_in_ram() {
                 self.delete_stalest();
             }
-            self.append_to_last(step, aged, &body)
+            self.append_to_last(place, aged, body)
         });
-        self.note_use(step.request, issued_ms);
+        self.note_use(request, issued_ms);
         written
     }
 
@@ -204,12 +222,12 @@ impl Segments {
         }
     }
 
-    fn append_to_last(&mut self, step: &KeptStep, aged: u32, body: &[u8]) -> io::Result<()> {
+    fn append_to_last(&mut self, place: Place, aged: u32, body: &[u8]) -> io::Result<()> {
         let mut segment = match self.segments.pop_if(|last| !last.closed) {
             Some(last) => last,
             None => self.create()?,
         };
-        let written = segment.append(step, aged, body);
+        let written = segment.append(place, aged, body);
         // Small files, so that making room never costs more than a sliver of the record.
         let most_bytes =
             SEGMENT_BYTES.min(self.limit_bytes / (1 + HOPS_KEPT / SEGMENT_HOPS) as u64);
@@ -258,19 +276,22 @@ impl Segment {
     }
 
     /// Opens the file anew each time: a handle would go on writing to one that was deleted.
-    fn append(&mut self, step: &KeptStep, aged: u32, body: &[u8]) -> io::Result<()> {
+    fn append(&mut self, (request, position): Place, aged: u32, body: &[u8]) -> io::Result<()> {
         let length = u32::try_from(body.len()).map_err(io::Error::other)?;
-        let numbers = [step.position, length, aged].map(u32::to_le_bytes);
+        let numbers = [position, length, aged].map(u32::to_le_bytes);
         let mut file = File::options().append(true).open(&self.path)?;
-        file.write_all(&[&step.request.0[..], numbers.as_flattened(), body].concat())?;
-        self.index(step.request, step.position, length);
+        file.write_all(&[&request.0[..], numbers.as_flattened(), body].concat())?;
+        self.index(request, position, length);
         Ok(())
     }
 
     /// Takes note of the record that follows all those noted.
     fn index(&mut self, request: RequestId, position: u32, length: u32) {
         let offset = self.bytes + HEAD_BYTES as u64;
-        self.steps.entry(request).or_default().push((offset, length));
+        self.steps
+            .entry(request)
+            .or_default()
+            .extend((position != RENEWAL).then_some((offset, length)));
         self.hops_begun += usize::from(position == 0);
         self.bytes = offset + u64::from(length);
     }

@@ -48,6 +48,7 @@ enum DiskWork {
     Write(u16, Times, Arc<KeptStep>),
     Find(RequestId, u32, Box<dyn FnOnce(Option<Tensors>) + Send>),
     Copy((u16, u64), RequestId, u32, Box<dyn FnOnce(Tensors) -> Option<KeptStep> + Send>),
+    Renew((u16, u64), Vec<RequestId>),
     Flush(oneshot::Sender<()>),
 }
 
@@ -114,6 +115,12 @@ impl Store {
         self.disk.as_ref()?.send((work, Some(room))).ok()
     }
 
+    /// Has these hops age from now on. With the `gateway` comes its [`Times::begun`]. None if they will not.
+    pub fn renew(&self, gateway: (u16, u64), requests: Vec<RequestId>) -> Option<()> {
+        let room = self.room(size_of_val(&requests[..]) as u64)?;
+        self.disk.as_ref()?.send((DiskWork::Renew(gateway, requests), Some(room))).ok()
+    }
+
     /// Waits until all earlier writes have reached the operating system, unless the disk hangs.
     pub async fn flush(&self) {
         let (done, flushed) = oneshot::channel();
@@ -159,6 +166,10 @@ fn spawn_disk<Room: Send + 'static>(
                         .find(request, rows)
                         .and_then(copy)
                         .map(|step| own.append(&step, Times::without_ticket(begun)));
+                }
+                DiskWork::Renew((gateway, begun), requests) => {
+                    let own = &mut all[usize::from(gateway) % gateways];
+                    requests.into_iter().for_each(|request| _ = own.renew(request, begun));
                 }
                 DiskWork::Flush(done) => drop(done.send(())),
             }

@@ -172,6 +172,25 @@ async fn tickets_that_were_held_back_push_no_later_hop_off_the_disk() {
     assert!(scene.shows(&altered).await);
 }
 
+#[tokio::test]
+async fn a_hop_that_its_gateway_asks_to_be_kept_outlasts_any_number_of_later_ones_and_a_restart() {
+    let mut scene = Scene::new().await;
+    let (link, kept) = (scene.link().await, scene.job(scene.ticket()));
+    scene.serve(&link, &kept).await;
+    let mut later = Vec::new();
+    for count in 1..=2 * HOPS_KEPT {
+        later.push(scene.job(scene.ticket()));
+        scene.serve(&link, &later[count - 1]).await;
+        if count % 300 == 0 {
+            let keep = ToVolunteer::Keep(scene.rig.begun.get(), vec![kept.ticket.ticket.request]);
+            scene.victim.gateway.call(encode(&keep), LONG).await.unwrap();
+        }
+    }
+    scene.restart().await;
+    scene.serve(&scene.link().await, &scene.job(scene.ticket())).await;
+    assert!(scene.shows(&kept).await && !scene.shows(&later[100]).await);
+}
+
 /// So there is a limit to the room that held-back tickets take.
 #[tokio::test]
 async fn an_attempt_that_need_no_longer_be_kept_is_not_begun() {

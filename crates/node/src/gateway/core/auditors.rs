@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    Finding, Findings, Outcome, PublicKey, STEP_ROWS_MAX, Stage, StageSet, decode, encode,
+    Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
+    encode,
     message::{AuditJob, Part, Scope, ToAuditor},
 };
 use hearthmesh_transport::Endpoint;
@@ -157,6 +158,20 @@ impl Auditors {
             }
         };
         join_all((0..self.all.len()).map(adopt_from)).await;
+    }
+
+    /// Asks every ready auditor which hops of these attempts have passed there.
+    pub(super) async fn ask_what_passed(
+        &self,
+        requests: Vec<RequestId>,
+        take: impl Fn(&[(RequestId, StageSet)]),
+    ) {
+        let call = encode(&ToAuditor::Passed(requests));
+        let ask = async |(client, _): &(Client, _)| {
+            let reply = client.call(call.clone(), PING_TIMEOUT).await;
+            take(&reply.and_then(|it| decode::<Vec<_>>(&it).ok()).unwrap_or_default());
+        };
+        join_all(self.all.iter().filter(|it| !it.1.borrow().is_empty()).map(ask)).await;
     }
 
     /// Has `job` done, in as many parts as that takes, and says by whom. None if some stage has no auditor.

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use hearthmesh_dispatch::QUICKEST_PACE_MS;
 use hearthmesh_protocol::{
     PublicKey, Report, Roster, encode,
     message::{Page, ToVerifier, Unavailable},
@@ -19,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
     task::spawn_blocking,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use super::{
@@ -35,6 +36,7 @@ use crate::{date_ms, operator::Role};
 /// Two tries fit in a lease.
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const VOUCH_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
@@ -100,6 +102,7 @@ impl Ledger {
             self.leader.keep(),
             self.report_revocations(),
             self.core.auditors.adopt_orphans(|key| self.report_erased(key)),
+            self.ask_for_vouchers(),
             self.save_batches(),
             self.spool_findings(),
             self.save_rosters()
@@ -176,6 +179,18 @@ impl Ledger {
         }
     }
 
+    /// Asks the auditors what came of the draws of gateways that have gone.
+    async fn ask_for_vouchers(&self) {
+        loop {
+            sleep(VOUCH_EVERY).await;
+            let requests = self.core.lock().dispatcher.unvouched();
+            if !requests.is_empty() {
+                let take = |passed: &[_]| self.core.lock().dispatcher.handle_passed(passed);
+                self.core.auditors.ask_what_passed(requests, take).await;
+            }
+        }
+    }
+
     /// Keeps the lease, the marks and the roster fresh.
     async fn report_progress(&self) {
         let (core, mut failures, mut had_lease) = (&self.core, 0, false);
@@ -227,6 +242,7 @@ impl Ledger {
                     (dispatcher.next_progress_ms(), dispatcher.has_lease(now_ms))
                 });
             core.room.notify_waiters();
+            core.reported.notify_waiters();
             match (std::mem::replace(&mut had_lease, has_lease), has_lease) {
                 (false, true) => {
                     self.was_heard.send_replace(true);
@@ -235,8 +251,15 @@ impl Ledger {
                 (true, false) => tracing::warn!("no majority of verifiers; results are unverified"),
                 _ => {}
             }
+            let due = async {
+                let for_a_draw = async {
+                    sleep_until(began + Duration::from_millis(QUICKEST_PACE_MS.into())).await;
+                    core.progress_due.notified().await;
+                };
+                tokio::select! { () = self.roster_due.notified() => {}, () = for_a_draw => {} }
+            };
             match failures {
-                0 => _ = timeout_at(core.instant(next_ms), self.roster_due.notified()).await,
+                0 => _ = timeout_at(core.instant(next_ms), due).await,
                 _ => sleep(RETRY_AFTER).await,
             }
         }

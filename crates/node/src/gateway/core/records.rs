@@ -183,10 +183,12 @@ impl Records {
             self.log.get_mut(serial).into_iter().for_each(|it| it.transcript.drop_tensors());
         }
         drop(needless);
-        for answer in self.log.forget_below(forgotten_below).filter_map(|record| record.answer) {
+        let forgotten = self.log.serials().start..forgotten_below;
+        for answer in forgotten.filter_map(|serial| self.log.get(serial)?.answer) {
             self.attempts.remove(&answer);
             self.remembered_from = self.remembered_from.max(answer + 1);
         }
+        self.log.forget_below(forgotten_below, |serial| dispatcher.remembers(serial));
         for (_, answer) in self.displaced.extract_if(..forgotten_below, |_, _| true) {
             self.attempts.remove(&answer);
         }

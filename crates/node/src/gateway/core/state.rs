@@ -7,10 +7,13 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use hearthmesh_dispatch::{AuditOrder, Config, Dispatcher};
+use hearthmesh_dispatch::{AuditOrder, Config, Dispatcher, Keep};
 use hearthmesh_judge::Budget;
-use hearthmesh_protocol::{Finding, Outcome, Roster, message::AuditJob};
-use hearthmesh_transport::Endpoint;
+use hearthmesh_protocol::{
+    Finding, Outcome, Roster, encode,
+    message::{AuditJob, ToVolunteer},
+};
+use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
@@ -29,6 +32,8 @@ use crate::{
 
 /// Of the memory that is spare at the start, for the tensors that audits need. A job copies its own twice.
 const AUDITS_MEMORY_PART: usize = 8;
+/// A later answer would be of no use in a busy pool, and a quiet one asks again in time.
+const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Core {
     pub(super) node: Trusted,
@@ -43,6 +48,10 @@ pub(super) struct Core {
     /// An attempt has freed its KV caches. One that lacks a route is woken: thousands may be waiting.
     pub(super) vacancy: Notify,
     pub(super) batch_due: Notify,
+    /// An audit waits for the leader to hear of its draw.
+    pub(super) progress_due: Notify,
+    /// A progress report has been answered, or has failed.
+    pub(super) reported: Notify,
     /// The spool's disk has work to do.
     pub(super) write_due: Notify,
     pub(super) started: Instant,
@@ -109,6 +118,8 @@ impl Core {
             room,
             vacancy,
             batch_due,
+            progress_due: Notify::new(),
+            reported: Notify::new(),
             write_due,
             started,
             started_ms,
@@ -137,9 +148,13 @@ impl Core {
         let batch_was_due = state.dispatcher.next_batch_ms();
         state.dispatcher.handle_auditors(now_ms, self.auditors.suffice());
         let result = change(&mut state, now_ms);
-        let State { dispatcher, records, .. } = &mut *state;
+        let State { dispatcher, records, presences, .. } = &mut *state;
         while let Some(order) = dispatcher.poll_audit() {
             audits.push(self.clone().audit(order, records.job(&order)));
+        }
+        while let Some(keep) = dispatcher.poll_keep() {
+            let presence = presences.of(dispatcher.roster(), keep.volunteer);
+            audits.extend(presence.map(|it| self.clone().keep(keep, it.contact.link.clone())));
         }
         records.follow_stops(dispatcher.roster());
         for serial in dispatcher.poll_written_off() {
@@ -154,8 +169,25 @@ impl Core {
         (result, audits)
     }
 
+    fn keep(self: Arc<Self>, keep: Keep, link: Link) -> Work {
+        Box::pin(async move {
+            let call = encode(&ToVolunteer::Keep(keep.begun, keep.requests()));
+            if link.call(call, KEEP_TIMEOUT).await.is_ok() {
+                self.lock().dispatcher.handle_kept(&keep);
+            }
+        })
+    }
+
     fn audit(self: Arc<Self>, order: AuditOrder, job: Option<AuditJob>) -> Work {
         Box::pin(async move {
+            loop {
+                let reported = self.reported.notified();
+                if self.lock().dispatcher.may_ask(self.now_ms(), &order) {
+                    break;
+                }
+                self.progress_due.notify_one();
+                reported.await;
+            }
             let findings = match job {
                 Some(job) => confirm::audit(&self.node, &self.auditors, order.serial, job).await,
                 None => None,

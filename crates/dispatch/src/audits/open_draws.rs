@@ -1,0 +1,119 @@
+//! The draws that a volunteer may have learnt of. A cheater that could make one vanish would have another try.
+//!
+//! Invariant: such a draw stays open until each of its hops has passed, or every gateway has acted on a
+//! report against that volunteer. Meanwhile nothing that ended after it settles for anybody on its route,
+//! and the leader knows of it, to hand it to another gateway if this one goes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use hearthmesh_protocol::{OpenDraw, Report, RequestId, StageSet};
+
+use crate::outbox::Outbox;
+
+/// How long the auditors have to vouch for the draw of a gateway that has gone: if requests wait, and if none does.
+const VOUCH_WITHIN_MS: [u64; 2] = [1_000, 10_000];
+/// Some seconds of a large pool's audits.
+const PASSES_KEPT: usize = 1 << 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct OpenDraws {
+    /// By the serials of their attempts.
+    own: BTreeMap<u64, Entry>,
+    adopted: Vec<Entry>,
+    /// How many of its own there have been, and how many of those the leader has heard of.
+    pub(crate) count: u64,
+    pub(crate) listed: u64,
+}
+
+#[derive(Debug)]
+struct Entry {
+    draw: OpenDraw,
+    since_ms: u64,
+    /// The leader still offers it, and will until it has been listed.
+    is_offered: bool,
+    /// Once its outcome is known, the batch that tells of it; 0 if none need.
+    closed_by: Option<u64>,
+}
+
+impl OpenDraws {
+    /// Gives its number, from 1.
+    pub(crate) fn open(&mut self, serial: u64, draw: OpenDraw) -> u64 {
+        self.own.insert(serial, Entry { draw, since_ms: 0, is_offered: false, closed_by: None });
+        self.count += 1;
+        self.count
+    }
+
+    pub(crate) fn close(&mut self, serial: u64, batch: u64) {
+        self.own.entry(serial).and_modify(|it| it.closed_by = Some(batch));
+    }
+
+    /// The attempts whose audits have yet to end.
+    pub(crate) fn serials(&self) -> impl Iterator<Item = u64> {
+        self.own.iter().filter(|(_, it)| it.closed_by.is_none()).map(|(serial, _)| *serial)
+    }
+
+    /// Takes over those of a gateway that has gone.
+    pub(crate) fn adopt(&mut self, now_ms: u64, orphans: &[OpenDraw]) {
+        for it in &mut self.adopted {
+            it.is_offered = orphans.iter().any(|draw| draw.request == it.draw.request);
+        }
+        for &draw in orphans {
+            if self.all().all(|it| it.request != draw.request) {
+                self.adopted.push(Entry {
+                    draw,
+                    since_ms: now_ms,
+                    is_offered: true,
+                    closed_by: None,
+                });
+            }
+        }
+    }
+
+    pub(crate) fn unvouched(&self) -> impl Iterator<Item = RequestId> {
+        self.adopted.iter().filter(|it| it.closed_by.is_none()).map(|it| it.draw.request)
+    }
+
+    pub(crate) fn handle_passed(&mut self, request: RequestId, passed: StageSet) {
+        for it in self.adopted.iter_mut().filter(|it| it.draw.request == request) {
+            it.draw.hops = it.draw.hops.without(passed);
+        }
+    }
+
+    /// Reports the adopted hops that nobody has vouched for in time, and drops all that is closed.
+    pub(crate) fn review(&mut self, now_ms: u64, is_anyone_waiting: bool, outbox: &mut Outbox) {
+        let limit_ms = VOUCH_WITHIN_MS[usize::from(!is_anyone_waiting)];
+        for it in self.adopted.iter_mut().filter(|it| it.closed_by.is_none()) {
+            let OpenDraw { route, hops, .. } = it.draw;
+            if hops.is_empty() || now_ms >= it.since_ms + limit_ms {
+                let erased = hops.iter().filter_map(|stage| route.get(stage.position()));
+                let erased = erased.copied().map(Report::Erased);
+                it.closed_by = Some(erased.fold(0, |_, report| outbox.push(now_ms, report)));
+            }
+        }
+        let is_open = |it: &Entry| it.closed_by.is_none_or(|batch| batch > outbox.acted_on());
+        self.own.retain(|_, it| is_open(it));
+        self.adopted.retain(|it| is_open(it) || it.is_offered);
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = &OpenDraw> {
+        self.own.values().chain(&self.adopted).map(|it| &it.draw)
+    }
+}
+
+/// The hops that have lately passed a due audit at one auditor, by which it vouches for open draws.
+#[derive(Debug, Default)]
+pub struct Passes(VecDeque<(RequestId, StageSet)>);
+
+impl Passes {
+    /// These `hops` of an attempt have passed.
+    pub fn note(&mut self, request: RequestId, hops: StageSet) {
+        self.0.drain(..self.0.len().saturating_sub(PASSES_KEPT - 1));
+        self.0.push_back((request, hops));
+    }
+
+    /// Those that are about one of `requests`.
+    pub fn of(&self, requests: &[RequestId]) -> Vec<(RequestId, StageSet)> {
+        let requests = rustc_hash::FxHashSet::from_iter(requests);
+        self.0.iter().filter(|(request, _)| requests.contains(request)).copied().collect()
+    }
+}

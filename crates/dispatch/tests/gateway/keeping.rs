@@ -1,0 +1,65 @@
+//! Volunteers are asked to keep the hops that are still needed, however many attempts overtake them.
+
+use hearthmesh_dispatch::{Ending, Keep};
+use hearthmesh_protocol::RequestId;
+
+use crate::pool::{CANARY, Pool, REAL, clean, seat};
+
+/// Begins so many attempts and cancels each. Gives the calls that were made, of which some are `answered`.
+fn flood(pool: &mut Pool, count: usize, is_answered: impl Fn(&Keep) -> bool) -> Vec<Keep> {
+    let (gateway, mut calls) = (&mut pool.gateways[0], Vec::new());
+    for _ in 0..count {
+        let attempt = gateway.start(0, &mut { REAL }, &[]).unwrap();
+        gateway.abandon(&attempt);
+        while let Some(keep) = gateway.poll_keep() {
+            is_answered(&keep).then(|| gateway.handle_kept(&keep));
+            calls.push(keep);
+        }
+    }
+    calls
+}
+
+fn is_audited_after(overtake: impl FnOnce(&mut Pool)) -> bool {
+    let mut pool = Pool::new(1, 1, 1);
+    let slow = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+    overtake(&mut pool);
+    let (serial, _) = pool.gateways[0].end(0, &slow, Ending::Complete).unwrap();
+    pool.gateways[0].is_audited(0, serial)
+}
+
+#[test]
+fn a_step_that_thousands_of_attempts_overtake_is_audited_though_most_calls_are_lost() {
+    assert!(is_audited_after(|pool| drop(flood(pool, 5_000, |_| true))));
+    assert!(is_audited_after(|pool| drop(flood(pool, 5_000, |it| it.begun % 300 == 0))));
+}
+
+#[test]
+fn nobody_is_held_to_a_hop_that_it_has_not_agreed_in_time_to_keep() {
+    assert!(!is_audited_after(|pool| drop(flood(pool, 450, |it| it.volunteer != seat(5, 0)))));
+    assert!(!is_audited_after(|pool| {
+        let late = flood(pool, 450, |_| false);
+        late.iter().for_each(|keep| pool.gateways[0].handle_kept(keep));
+    }));
+}
+
+/// Else one user's flood has honest volunteers drop what they are about to be asked for.
+#[test]
+fn a_hop_is_kept_from_the_start_of_its_audit_to_its_end_and_through_an_outage_of_the_auditors() {
+    let mut pool = Pool::new(1, 1, 1);
+    let attempt = pool.gateways[0].start(0, &mut { CANARY }, &[]).unwrap();
+    pool.gateways[0].end(0, &attempt, Ending::Complete).unwrap();
+    let kept = |pool: &mut Pool, count| -> Vec<Vec<RequestId>> {
+        flood(pool, count, |_| true).iter().map(Keep::requests).collect()
+    };
+    assert!(kept(&mut pool, 400).is_empty(), "that would tell of a draw that is not open yet");
+    let order = pool.gateways[0].poll_audit().unwrap();
+    assert_eq!(kept(&mut pool, 1), vec![[attempt.request]; 8]);
+    assert_eq!(kept(&mut pool, 1_000), vec![[attempt.request]; 8 * 9]);
+    pool.gateways[0].handle_auditors(0, false);
+    pool.gateways[0].handle_findings(0, &order, None);
+    assert_eq!(kept(&mut pool, 1_000), vec![[attempt.request]; 8 * 10]);
+    pool.gateways[0].handle_auditors(0, true);
+    let again = pool.gateways[0].poll_audit().unwrap();
+    pool.gateways[0].handle_findings(0, &again, Some(clean(&again)));
+    assert!(kept(&mut pool, 1_000).is_empty());
+}
