@@ -6,6 +6,6 @@
 
 **Fix.** Both go through `volunteer/download.rs`, and a gateway serves the stand-in's file from any byte on. That file now gets its name only once it has the pool's hash.
 
-**Test.** `test_the_stand_ins_weights_come_over_such_a_link_too` in `tests/test_stage.py`.
+**Test.** `test_the_stand_ins_weights_come_over_such_a_link_too` in `tests/test_stage.py`. With the fix, the recorder's check of S5 holds in a short run of that seed.
 
 **Cost.** None.

@@ -5,6 +5,6 @@
 
 **Cause.** Not known. That verifier runs on with its old key until the new one is saved, and verifiers that restart meanwhile read the new pool file and shut it out. So one more that cannot rejoin would stop the ledger, as documented. Whether one could not is not known.
 
-**What was tried.** None of these showed it again: the same seed for 140 s at a lower rate; the verifiers' faults of those 40 s, 33 times at varied speeds; and 655 damaged verifiers' disks in a row, under load.
+**What was tried.** None of these showed it again: the same command; that seed for 140 s at a lower rate; the verifiers' faults of those 40 s, 33 times at varied speeds; and 655 damaged verifiers' disks in a row, under load.
 
 **Test.** None in CI. The recorder now goes on, keeps its logs, and counts this as a break: `the_ledger_is_never_stuck_for_minutes`.

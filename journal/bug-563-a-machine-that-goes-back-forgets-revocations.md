@@ -1,7 +1,7 @@
 # Bug 563: a gateway's machine that goes back whole, in an outage, takes revoked tokens (open)
 
 **How it showed.** In `record.py --seed 605 --duration 200 --rate 5 --rarer 20 --pace 2 --faults machines,nodes,disks --more errands,guesses`, at 9d2a8b1. A gateway's disk and pin went back together while it reached neither a majority nor its peer.
-It took a token whose revocation it had confirmed 6 s before, until it reached one of them. Its roster is as old, so it would also give work to a volunteer that was flagged since. Such answers are `unverified`, and turn `tainted`.
+It took a token whose revocation it had confirmed 6 s before, until it reached one of them. Its roster is as old, so in seed 606 it also gave work to a volunteer that was flagged since. Such answers are `unverified`, and turn `tainted`.
 
 **Cause.** Only the pin shows that a disk has gone back ([bug 6](bug-06-serving-on-an-old-roster.md)).
 

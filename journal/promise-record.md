@@ -108,3 +108,35 @@ None showed a wrong answer from an honest route, a lost verdict or revocation, a
 | --- | --- | --- |
 | A volunteer stopped with work unfinished, as a gateway's key was withdrawn while it left. | 513 | [430](bug-430-a-leaver-and-a-withdrawn-key.md), fixed since |
 | Another did so with no gateway down. | 513 | [431](bug-431-a-leaver-stopped-early.md), fixed since |
+
+## At 9d2a8b1, with narrower excuses and whole machines
+
+Nine runs, made independently on four cores that other work shared, saw 40,644 requests and 895 faults. None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, or a flag on anybody honest.
+
+| `python tests/promises/record.py` | what broke |
+| --- | --- |
+| `--seed 600 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | [562](bug-562-the-ledger-was-stuck-once.md) in a first run, which is not counted; 430 and 560 in the second |
+| `--seed 601 --duration 240 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | [430](bug-430-a-leaver-and-a-withdrawn-key.md), [560](bug-560-checked-is-lost-with-key-and-disk.md) |
+| `--seed 602 --duration 200 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 560 |
+| `--seed 603 --duration 200 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities` | 560, [561](bug-561-the-stand-ins-download-did-not-resume.md) |
+| `--seed 604 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,canaries` | 560 |
+| `--seed 605 --duration 200 --rate 5 --rarer 20 --pace 2 --faults machines,nodes,disks --more errands,guesses` | 560, [563](bug-563-a-machine-that-goes-back-forgets-revocations.md): a revoked token |
+| `--seed 606 --duration 0 --model stand-in --rate 30 --rarer 5 --faults machines --more errands,oddities` | 560, 561, 563: work for a flagged volunteer |
+| `--seed 607 --duration 200 --rate 5 --pace 2 --cheaters none --more errands,guests,guesses,canaries,oddities` | 430; and 461, it seems: prompts of 2,737 and 3,501 tokens had no reply for 63 and 54 s |
+| `--seed 608 --duration 180 --model stand-in --rate 40 --rarer 20 --pace 4 --faults nodes,disks,keys,machines` | 560 |
+
+The deck `machines` gained one episode after seed 605, so seeds 603 and 605 now draw other faults. Each new check found the error that `--plant` put into the record of seed 601.
+
+**The excuses were reviewed,** the last three changes among them. That of H3 was stricter than before, and so was the end of the allowance for rewinds. These were too wide, and are narrowed:
+
+| excuse | now | what it had hidden |
+| --- | --- | --- |
+| A stall of the clients excused the pool, and the meter that looks all the time excused twice as much. | Only a stall of the whole machine does, as seen by a process that only sleeps. | Nothing here, nor in seed 410. Seeds 511 to 517 were not judged again. |
+| A leaver might stop with work unfinished if a gateway died. | It may not. | 430 |
+| `checked` might be lost with its gateway's disk. | It may not. | 560 |
+| A ledger that was stuck for two minutes "proved nothing", and the logs were deleted. | It is a break. | 562 |
+| Any pause of two neighbours excused a taint, and a flag on a guest that only stalls was not looked for. | Only pauses of 15 s do, and it is. | Nothing |
+| The campaign excused a lost hit that an auditor should have kept. | It does not. | Nothing, in 120 faults with 10 hits to count |
+
+**Changed after a first failure,** both in new checks. That of `--upload-kbit` took an average over 30 s, which one long prompt broke, as the documented bursts may; it now looks for sessions that a volunteer takes while it is ahead of its cap.
+That of `checked` was split in two, so that bug 560 hides no other loss. The older plant for H3 was missed in seed 601, where it starved a stage that was too quiet to judge; it now picks the busiest, and was found in seed 604.
