@@ -13,7 +13,7 @@ Volunteers see the pace in the gaps between tokens, so the session during which 
 
 **Cost.** See [fixes.md](../docs/fixes.md). A sudden load is noticed after two or three probes, and a canary can be late meanwhile.
 
-**What is left.** Several users who keep displaced answers open, and keep opening new ones, can make another's long canary late. Auditors on the gateway's own machine are a load like any other, and canaries are always audited.
+**What is left.** [Bug 532](bug-532-users-who-keep-displaced-answers.md). Auditors on the gateway's own machine are a load like any other, and canaries are always audited.
 
 **Tests.** `neither_the_number_of_displaced_answers_nor_their_time_moves_the_pace` and `one_users_stuck_steps_leave_a_thread_for_another` in `gateway/reference.rs`, and the tests of `gateway/pace.rs`.
 `test_the_pace_is_the_same_before_and_after_a_canary_…` in `tests/test_canaries.py` now gives the probes 5 s. It has twenty busy processes, so that the pace is at its slowest and the probes' noise does not count.

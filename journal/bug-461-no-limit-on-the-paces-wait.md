@@ -7,8 +7,8 @@
 **Fix.** Before its coin, a session waits while the pace would take too much of its time. A request none of whose sessions has left after 25 s is refused, whichever way its coins fell.
 One user makes others at most 1.5 times slower ([bug 460](bug-460-the-pace-tells-the-coin.md)), so alone it has nobody refused.
 
-A prompt that waits over 10 s on an idle gateway has 2.5 times that wait. On SmolLM2 that is one of over about 1,500 tokens. No limit of 30 s can hold for every such prompt, unless a large model refuses them all.
+**What is left.** A prompt that waits over 10 s on an idle gateway has 2.5 times that wait. On SmolLM2 that is one of over about 1,500 tokens. No limit of 30 s can hold for every such prompt, unless a large model refuses them all.
 
 **Cost.** In a crowd, or on a very busy gateway, a long prompt is refused where it was only slow.
 
-**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace.rs`.
+**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace.rs`. `known_issue_461_…` there shows what is left.

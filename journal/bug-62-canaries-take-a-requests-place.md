@@ -41,8 +41,18 @@ test suites, and each stage had one volunteer. The logs were not kept, so the ca
 `short.toml` became stricter: twice the rate, at the real share. `short-language.toml` became lighter: half the rate, and a third of the canaries a second.
 Its earlier form was run again, once, on a busy machine, and the first stage scored 0.499 (0.489 to 0.508) with 3,994 canaries, none late. About 13,000 of its 45,187 requests failed, for a cause that was not looked into.
 
+## Those two results again
+
+The failed request is most likely [bug 530](bug-530-a-long-wait-leaves-no-time.md).
+
+`short-language.toml` has its earlier rate and share again. Its failures are an overload. With no canaries, its 300 requests a second took 92% of four cores: none failed, but the first token's p99 was 8.6 s.
+With 15% of canaries a request takes 14 ms of processor time, and four cores have 13. Then 17% failed. The pace is slower on a full machine too, and its part in that was not measured.
+
+On those cores, 50 s of it had 406 late canaries among 2,230 at 9d2a8b1, and the first stage scored 0.559. With the probes of [bug 460](bug-460-the-pace-tells-the-coin.md), none of 6,730 was late in the whole run, and it scored 0.504.
+
+No user has all of the reference's threads again, and `one_users_stuck_steps_leave_a_thread_for_another` holds that. A probe still waits for a step that is under way, and others wait for the probe.
+
 ## What is left
 
-- The pace learns that the machine has slowed down only from a displaced answer, so a sudden change can make that one late. The stand-in's wait does not follow the load.
-- No drill had guesses, none of a language model ran at 2%, and SmolLM2 has had only 157 canaries.
-- Prompts of one or two tokens [run out](bug-340-the-shortest-prompts-run-out.md).
+- The pace learns that the machine has slowed down only after two probes, so a sudden change can make a canary late. The stand-in's wait does not follow the load.
+- No drill had guesses, and none of a language model ran at 2%.

@@ -337,6 +337,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it had no reply")]
+    async fn known_issue_461_a_prompt_that_is_slow_even_alone_waits_over_30_s() {
+        let (pace, began, work) = (Pace::new(0.02, 2), Instant::now(), 16.0);
+        if pace.has_room(1, work, wait_max(work)) {
+            pace.enter(1).wait_to_leave(work, 0.0, 0.0).await;
+        }
+        assert!(began.elapsed().as_secs() < 30, "it had no reply");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it is late")]
+    async fn known_issue_532_many_users_newer_displaced_answers_make_an_older_one_late() {
+        let pace = Pace::new(0.02, 2);
+        let places = Vec::from_iter((0..40).map(|user| pace.enter(user)));
+        assert!(pace.stretch(places.iter().map(|it| it.user), 39) < SLACK, "it is late");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn it_follows_a_machine_that_becomes_slower_and_then_faster() {
         let pace = Pace::new(0.02, 2);
         for (times, wanted) in
