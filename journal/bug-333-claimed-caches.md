@@ -13,15 +13,28 @@ Now a volunteer adds one free place at most until a token has come through it, a
 So a false claim to little shrinks nobody else's either.
 
 **Greedy users left a share of one.** Each takes four fifths of what is left, so three leave next to nothing. Then each step that a volunteer sat on held up all of the other user's requests.
-Now eight requests of up to 256 rows book no caches. Together they have the rows of the one session that every user may have anyway.
+So eight requests of up to 256 rows came to book no caches; see below for more.
 
 **Tests.** `one_volunteer_at_each_stage_cannot_inflate…` in `crates/dispatch/tests/gateway/routing.rs`; `caches_that_are_only_claimed…` and `large_caches_count_once…` in `sessions.rs` there;
 `users_who_hold_all_the_caches…` in `admission.rs`. Four tests of shares in that file now use 300 rows for 100, so that their sessions still book caches.
 
-**Still open.** Those runs were before a small change to the first fix. After it, with 429s and timeouts, 42 and 18 of 600 were lost in two runs beside a compiler or other tests, and 0 of 450 in one without.
-The median request took 21, 21 and 7.5 s. So there is little slack: nine requests at once are too few where processors are short. Only `manual.all_attacks` shows that.
+## Too little slack
+
+**How it showed.** On busy cores, later runs lost 42 and 18 of 600, and 115 of 6,000, with 429s and timeouts. The median request took 4 to 21 s.
+
+**Cause.** Nine requests at once are too few: at the canaries' pace each took 0.65 s, and 3.6 s if a volunteer sat on it. And one that found the eight places taken waited for the ninth alone,
+even after those were free, with all of its user's others behind it. Besides, the eight came on top of a user's share, so one user could take every session of a small pool.
+
+**Fix.** A user may have 64 short sessions. One that waits takes whichever room is free first. Short or not, one user has at most four fifths of the pool's sessions.
+[The same run](all-attacks-together.md), beside a compiler, then lost none of 6,000, and its median took 0.9 s.
+
+**Tests,** in `admission.rs`: `beside_them_it_loses_no_request…` and the three after it. The last two show what one user gets of an empty pool with short requests, and that many short choices book caches.
+Each was seen to fail with its rule taken out. So were `users_who_hold_all_the_caches…`, `one_volunteer_at_each_stage…` and `caches_that_are_only_claimed…`.
+`large_caches_count_once…` passes if claims are simply believed: it guards against believing too little.
+
+**Cost.** All users' short sessions are together no more than the pool has sessions. So a few users who flood it with short requests leave another fewer of those than before. That pool has no room.
 
 **What it does not do.** No stream is ended to make room. So a volunteer that serves for a while and then stops takes away room that was shared out, as a crash does. And beside several greedy users,
 longer requests than these still go one at a time: that pool has no room.
 
-**Checked independently.** By reading only: 300 rows book what 100 did and no assertion changed, so those tests are as strict for sessions that book caches, but no test in `admission.rs` now shows that a short request with many choices books them, or what one user gets of an empty pool with short requests.
+**Checked independently,** before that last fix. By reading only: 300 rows book what 100 did and no assertion changed, so those tests are as strict for sessions that book caches, but no test in `admission.rs` showed that a short request with many choices books them, or what one user gets of an empty pool with short requests.

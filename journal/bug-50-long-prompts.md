@@ -29,3 +29,8 @@ A length that most users send is still only sampled, and does not give way. That
 That is narrower: a usual length whose audits have always been quick is only sampled, and does not give way if one then stalls.
 
 The original case gives up after two minutes, and four busy cores answer only six of its eight long prompts in that time. `tests/manual/long_prompts.py` is the same, and goes on until eight are answered.
+
+## When earlier audits had been quick
+
+That gap is closed: no forecast spares a session that is long only beside other users'. `so_it_does_if_every_audit_of_that_length_has_taken_no_time` is the former test with its users named, on 20 seeds.
+It costs five times the audits of such sessions on small models too, where those take under a second.

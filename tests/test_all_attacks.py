@@ -3,7 +3,7 @@
 import pytest
 
 
-@pytest.mark.xfail(run=False, reason="bugs 333 and 421: on busy cores another user loses requests, and memory has not levelled off")
+@pytest.mark.xfail(run=False, reason="bug 421: some volunteer's caches may fill only in the last third")
 def test_all_attacks_together_cost_another_user_nothing_and_memory_levels_off(tmp_path):
     from manual.all_attacks import CACHE_MIB, main
 

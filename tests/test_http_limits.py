@@ -1,5 +1,6 @@
 """What one user or stranger can make a gateway do or hold, with little effort of their own."""
 
+import concurrent.futures
 import contextlib
 import gzip
 import json
@@ -64,6 +65,24 @@ def test_strangers_who_send_much_and_read_nothing_hold_little(pool):
     with growing_by_less_than(pool, 1_000 * (110 << 10)), strangers(pool, 1_000, long_head * 12 + stream + long_head * 5) as crowd:
         for connection in crowd:
             assert any(b"text/event-stream" in line for line in connection.makefile("rb"))
+
+
+def test_a_gateway_gives_back_the_memory_of_conversations_that_are_too_old_to_go_on(tmp_path):
+    with Pool.up(tmp_path, TINY) as pool, concurrent.futures.ThreadPoolExecutor(4) as threads:
+        users, pid = [pool.new_token(f"user-{at}") for at in range(8)], pool.nodes["gateway:0"]["pid"]
+
+        def each_asks(count, rows):
+            asked = lambda: {"prompt": random.choices(range(3, 300), k=rows), "max_tokens": 1}
+            ask = lambda user: pool.gateways[0].call("POST", "/v1/completions", user, json=asked()).status_code
+            assert set(threads.map(ask, users * count)) == {200}
+
+        # The gateway remembers 2,048 attempts, and their records are no part of this.
+        each_asks(260, 1)
+        before = memory(pid, "RssAnon")
+        each_asks(32, 400)
+        assert memory(pid, "RssAnon") > before + 40 * MIB
+        each_asks(260, 1)
+        eventually(lambda: memory(pid, "RssAnon") < before + 20 * MIB, "it is back where it was", 30)
 
 
 @pytest.mark.parametrize("node, path", [("verifier:0", "/v1/pool.toml"), ("verifier:0", "/v1/register"), ("gateway:0", "/v1/register")])

@@ -283,13 +283,18 @@ impl Dispatcher {
 
     /// The attempt that `payload` follows, unless it is tainted, taken or too old.
     fn earlier_turn(&self, payload: &Payload) -> Option<Departure> {
-        let Ended { departure, audits, .. } = self.attempts.get(payload.follows?.0)?;
-        let is_young = departure.age_now(&self.volunteers) < self.cache_age_max();
-        (is_young
-            && departure.is_held(&self.volunteers)
-            && !audits.is_tainted
-            && !audits.is_handed_on)
+        let (serial, _) = payload.follows?;
+        let Ended { departure, audits, .. } = self.attempts.get(serial)?;
+        (!self.is_too_old_to_follow(serial) && !audits.is_tainted && !audits.is_handed_on)
             .then_some(*departure)
+    }
+
+    /// Whether no later turn may take over an attempt's caches, whatever its audits have found.
+    pub fn is_too_old_to_follow(&self, serial: u64) -> bool {
+        self.attempts.get(serial).is_none_or(|Ended { departure, .. }| {
+            departure.age_now(&self.volunteers) >= self.cache_age_max()
+                || !departure.is_held(&self.volunteers)
+        })
     }
 
     /// The stages at which the turn with this `serial` counts for promise 2, and may yet be a hit.
@@ -396,8 +401,9 @@ impl Dispatcher {
             it.handle_end(serial, audited, self.settlement.below(id));
         });
         let (ended_ms, ended_after, audits) = (now_ms, self.settlement.latest, Audits::default());
-        let (departure, is_long) =
-            (*departure, is_too_long || is_unusual && self.is_long(now_ms, rows));
+        // A user that has made its length usual here has had its pick of forecasts, too.
+        let is_long = is_too_long || is_unusual && (is_usual_here || self.is_long(now_ms, rows));
+        let departure = *departure;
         let attempt = Ended {
             departure,
             ending,
@@ -660,9 +666,11 @@ impl Dispatcher {
     }
 
     /// A step has taken far longer than the pool has been seen to need, though it is not late. Gives
-    /// whether to trace it, and to try another route.
-    pub(crate) fn may_probe(&mut self, now_ms: u64, route: &Route) -> bool {
-        let is_explained = !self.volunteers.on(route, |_, it| it.pace.holds(now_ms)).is_empty();
+    /// whether to trace it, and to try another route. It costs nothing to own to being a little behind,
+    /// so that is no excuse once another attempt has been quick since this step was sent.
+    pub(crate) fn may_probe(&mut self, now_ms: u64, route: &Route, sent_ms: u64) -> bool {
+        let is_explained = self.probes.quick_ms <= sent_ms
+            && !self.volunteers.on(route, |_, it| it.pace.holds(now_ms)).is_empty();
         !is_explained && self.volunteers.have_choice() && self.probes.take()
     }
 

@@ -481,7 +481,7 @@ impl Session {
             || dispatcher.probes.quick_ms > attempt.since_ms;
         let is_probed = is_suspicious
             && has_room
-            && dispatcher.may_probe(self.now_ms, &attempt.departure.route);
+            && dispatcher.may_probe(self.now_ms, &attempt.departure.route, attempt.since_ms);
         if is_suspicious && !is_probed {
             return self.worry(dispatcher, at);
         }

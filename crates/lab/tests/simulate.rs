@@ -375,8 +375,7 @@ fn a_third_of_each_stage_that_is_slow_and_quiet_about_it_costs_no_request() {
 }
 
 #[test]
-#[should_panic(expected = "requests fail")]
-fn known_issue_a_slow_third_that_understates_how_far_it_is_behind_fails_requests() {
+fn nor_does_one_that_understates_how_far_it_is_behind() {
     for cost_told_max_us in [0, 500, 2_000, 5_000, 10_000, 30_000].map(Some) {
         let settings = Settings { cost_told_max_us, ..Settings::new(1, Scores::Pooled) };
         slow_with(settings, &[]);

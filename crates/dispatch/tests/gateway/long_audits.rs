@@ -146,6 +146,19 @@ fn a_long_audit_gives_way_to_another_user_though_long_sessions_are_all_the_traff
 }
 
 #[test]
+fn so_it_does_if_every_audit_of_that_length_has_taken_no_time() {
+    for seed in 0..20 {
+        let mut pool = Pool::new(1, 2, seed);
+        (0..400).for_each(|_| drop(pool.smooth_attempt(HOG)));
+        pool.attempt(0, HOG).unwrap();
+        while pool.gateways[0].poll_audit().is_some() {}
+        let served = serve(&mut pool, 8, OTHER);
+        assert!(!served.contains(&Ok(false)), "another user's answer is unverified");
+        assert!(served.iter().flatten().count() > 600);
+    }
+}
+
+#[test]
 fn one_user_s_long_audits_do_not_pile_up_whether_or_not_others_wait() {
     for (others, most) in [(0, 64), (20, 4)] {
         let (mut pool, mut stalled) = (used_to_long_sessions(1), 0);

@@ -146,7 +146,7 @@ pub async fn stop_signal() -> Result<()> {
 
 /// Runs a node on `threads` threads until it fails, or until SIGINT or SIGTERM.
 fn run_node(threads: usize, node: impl Future<Output = Result<()>>) -> Result<Outcome> {
-    crate::heap::use_huge_pages();
+    crate::heap::give_back_free_pages();
     let runtime = match threads {
         0 | 1 => Builder::new_current_thread().enable_all().build()?,
         _ => Builder::new_multi_thread().worker_threads(threads).enable_all().build()?,

@@ -9,7 +9,8 @@
 //!   room for a user who has none.
 //! - What a request takes is known, tested as a whole, and booked, before it starts.
 //! - Memory is never overbooked, and the largest request fits beside all that any one user holds.
-//!   For anything else, a user's first request never waits. Nor do a few short ones wait for caches.
+//!   For anything else, a user's first request never waits. Nor do short ones wait for others' caches.
+//! - No user has over four fifths of the pool's sessions, however short they are.
 //! - A user who owes nothing and has no open request takes no memory for long.
 
 use std::{sync::Arc, time::Duration};
@@ -32,9 +33,11 @@ use crate::{
 
 /// A user may hold so much of a resource for each unit that stays free: four fifths, if alone.
 const HELD_FOR_EACH_FREE: usize = 4;
-/// So many short sessions together have the rows of the one that every user may have. Where others hold
-/// all the caches, one step that a volunteer sits on would otherwise hold up all of a user's requests.
-const SHORT_SESSIONS: usize = 8;
+/// A user may have so many sessions of up to so many rows that book no caches. Where others hold all of
+/// those, the seconds that a volunteer can sit on a step would otherwise hold up all of a user's requests.
+const SHORT_SESSIONS: usize = 64;
+/// All users' together fit in the quarter of the caches that is kept for retries.
+const SHORT_ROWS: usize = PLANNED_ROWS / 8;
 /// The stand-in's largest request is so much [`Resource::Work`], and its smallest is 1.
 pub const LARGEST_WORK: usize = 16;
 /// Of each kind of memory, a request may have a third and a user a half.
@@ -63,7 +66,9 @@ pub enum Resource {
     GrammarBytes,
     /// What volunteers have been given and have yet to answer: for a language model, rows of prompts.
     Work,
-    /// Sessions that soon end, and book no rows.
+    /// Sessions that have KV caches. Volunteers count a short one like any other.
+    Caches,
+    /// Those of them that soon end, and book no rows.
     ShortSessions,
     /// Rows of the volunteers' KV caches.
     CacheRows,
@@ -71,11 +76,12 @@ pub enum Resource {
 
 impl Resource {
     /// What is free again once a request's sessions have ended.
-    pub const OF_SESSIONS: [Self; 6] = [
+    pub const OF_SESSIONS: [Self; 7] = [
         Self::Sessions,
         Self::InputBytes,
         Self::GrammarBytes,
         Self::Work,
+        Self::Caches,
         Self::ShortSessions,
         Self::CacheRows,
     ];
@@ -131,13 +137,18 @@ impl Room {
             // Few grammars come near their limits.
             Resource::GrammarBytes => memory((self.machine_bytes / 2).max(4 << 30)),
             // With nobody to reach the pool is down, and the session will say so.
-            Resource::Work | Resource::CacheRows if has_sessions && self.volunteers == 0 => {
+            Resource::Work | Resource::Caches | Resource::CacheRows
+                if has_sessions && self.volunteers == 0 =>
+            {
                 (ANY, ANY)
             }
             // One step of a prompt keeps a volunteer busy, and a second is ready for it.
             Resource::Work if has_sessions => (2 * self.volunteers * STEP_ROWS_MAX as usize, ANY),
             // Enough for one user to keep each pipeline busy over long links.
             Resource::Work => ((64 * self.pipelines).clamp(128, 1_024), ANY),
+            Resource::Caches => {
+                (self.sessions - self.sessions.div_ceil(HELD_FOR_EACH_FREE + 1), ANY)
+            }
             Resource::ShortSessions => (SHORT_SESSIONS, self.sessions),
             Resource::CacheRows => (ANY, self.sessions.saturating_mul(PLANNED_ROWS)),
         }
@@ -368,7 +379,15 @@ impl Slot {
 
     /// Waits until it can take all that is `wanted`.
     pub async fn wait_for(&self, turn: &Turn, wanted: &[(Resource, usize)]) -> Result<(), Problem> {
-        while let Err(refusal) = self.take(wanted) {
+        self.wait_until(turn, || self.take(wanted)).await
+    }
+
+    async fn wait_until(
+        &self,
+        turn: &Turn,
+        take: impl Fn() -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
+        while let Err(refusal) = take() {
             if refusal.status == StatusCode::BAD_REQUEST || Instant::now() >= turn.deadline {
                 return Err(refusal);
             }
@@ -385,16 +404,22 @@ impl Slot {
         whole: &[(Resource, usize)],
         (sessions, needs): (usize, Needs),
     ) -> Result<usize, Problem> {
-        let is_short = sessions == 1
-            && needs.rows.is_some_and(|rows| rows <= PLANNED_ROWS / SHORT_SESSIONS)
-            && self.take(&[(Resource::ShortSessions, 1)]).is_ok();
+        let is_short = sessions == 1 && needs.rows.is_some_and(|rows| rows <= SHORT_ROWS);
         let session = [
             (Resource::Sessions, 1),
             (Resource::InputBytes, needs.input_bytes),
             (Resource::Work, needs.work),
-            (Resource::CacheRows, needs.rows.filter(|_| !is_short).map_or(0, cache_rows)),
+            (Resource::Caches, usize::from(needs.rows.is_some())),
+            (Resource::CacheRows, needs.rows.map_or(0, cache_rows)),
         ];
-        self.wait_for(turn, &[whole, &session[1..]].concat()).await?;
+        let with_rows = [whole, &session[1..]].concat();
+        let without = [whole, &session[1..4], &[(Resource::ShortSessions, 1)]].concat();
+        // A short one takes whichever kind of room is free first, since its user's others wait behind it.
+        let take = || match is_short && self.take(&without).is_ok() {
+            true => Ok(()),
+            false => self.take(&with_rows),
+        };
+        self.wait_until(turn, take).await?;
         self.take(&session[..1])?;
         self.release(&[Resource::BodyBytes]);
         Ok(1 + (1..sessions).take_while(|_| self.take(&session).is_ok()).count())
@@ -434,7 +459,7 @@ mod tests {
     use std::iter::from_fn;
 
     use futures::FutureExt;
-    use tokio::time::advance;
+    use tokio::time::{advance, sleep};
 
     use super::*;
 
@@ -552,6 +577,55 @@ mod tests {
         assert!(used(&admission, Resource::ShortSessions) <= ROOM.sessions);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn beside_them_it_loses_no_request_though_volunteers_sit_on_one_in_four() {
+        for (sessions, usual_ms) in [(24, 700), (48, 2_000)] {
+            let admission = Admission::new(true, move || Room { sessions, ..ROOM });
+            let _long = Vec::from_iter((1..9).map(|user| grab(&admission, user, (1, 1, 3_000))));
+            let request = async |number: u64| {
+                sleep(Duration::from_millis(100 * number)).await;
+                let _slot = ask(&admission, 9, (1, 1, 12)).await.ok()?;
+                let sat_ms = if number.is_multiple_of(4) { 3_000 } else { 0 };
+                sleep(Duration::from_millis(usual_ms + sat_ms)).await;
+                Some(())
+            };
+            let served = futures::future::join_all((0..3_000).map(request)).await;
+            assert_eq!(served.into_iter().flatten().count(), 3_000);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_request_that_waits_takes_the_room_of_whichever_ends_first() {
+        for ends_first in [0, SHORT_SESSIONS] {
+            let admission = admission();
+            let _long = Vec::from_iter((1..9).map(|user| grab(&admission, user, (1, 1, 3_000))));
+            let mut running = grab(&admission, 9, (1, 1, 12));
+            let mut waiting = Box::pin(ask(&admission, 9, (1, 1, 12)));
+            assert!((&mut waiting).now_or_never().is_none());
+            running.remove(ends_first);
+            assert!(waiting.now_or_never().is_some_and(|it| it.is_ok()));
+        }
+    }
+
+    #[tokio::test]
+    async fn short_requests_get_one_user_no_more_of_an_empty_pool_than_longer_ones() {
+        for sessions in [1, 2, 5, 24, 100, 1_000] {
+            for rows in [[12, 12], [12, 300], [300, 12], [300, 300]] {
+                let admission = Admission::new(true, move || Room { sessions, ..ROOM });
+                let running = rows.map(|rows| grab(&admission, 1, (1, 1, rows)));
+                assert_eq!(running.iter().flatten().count(), (sessions * 4 / 5).max(1), "{rows:?}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_short_request_with_many_choices_books_caches_for_each() {
+        let admission = admission();
+        let (_slot, at_once) = ask(&admission, 1, (1, 16, 12)).await.unwrap();
+        assert_eq!((at_once, used(&admission, Resource::CacheRows)), (16, 16 * PLANNED_ROWS));
+        assert_eq!(used(&admission, Resource::ShortSessions), 0);
+    }
+
     #[tokio::test]
     async fn long_sessions_count_for_all_their_rows_and_leave_some_for_others() {
         for rows in [3_073 + 1_000, 100 + 30_000] {
@@ -567,7 +641,7 @@ mod tests {
 
     #[tokio::test]
     async fn many_choices_get_no_more_of_the_caches_than_as_many_requests_would() {
-        for rows in [300, 8_300, 30_000] {
+        for rows in [100, 300, 8_300, 30_000] {
             let admission = admission();
             let singly = grab(&admission, 1, (1, 1, rows)).len();
             let together = grab(&admission, 1, (16, 16, rows));

@@ -206,6 +206,7 @@ impl Ledger {
             core.decide(|State { dispatcher, records, flights, .. }, now_ms| {
                 records.tidy(dispatcher);
                 flights.tidy(now_ms);
+                core.turns.lock().tidy(dispatcher);
             });
             let (had_version, began) = (progress.roster_version, Instant::now());
             if !is_ledgers {

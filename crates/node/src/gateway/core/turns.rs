@@ -5,10 +5,12 @@
 //! - A prompt is compared only with its own user's earlier ones, so neither an answer nor its timing
 //!   tells what another has sent.
 //! - A cache goes to one later turn. One that is given up here is closed at its volunteers.
+//! - No tensors and no caches are kept for an attempt that is too old for a later turn. A tainted one's are
+//!   kept as long, or a cheater would learn of its hit.
 
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
-use hearthmesh_dispatch::canary::TURNS_MAX;
+use hearthmesh_dispatch::{Dispatcher, canary::TURNS_MAX};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::message::ToVolunteer;
 
@@ -68,6 +70,16 @@ impl Turns {
         let user = self.0.push_back_mut(parked).user.0;
         self.keep_newest(OWN_MAX, |it| it.user.0 == user);
         self.keep_newest(ALL_MAX, |_| true);
+    }
+
+    /// Their tokens stay, so that a canary's conversation still goes on as one.
+    pub(super) fn tidy(&mut self, dispatcher: &Dispatcher) {
+        for Parked { exchange, .. } in &mut self.0 {
+            if exchange.serial.take_if(|it| dispatcher.is_too_old_to_follow(*it)).is_some() {
+                exchange.transcript.drop_tensors();
+                exchange.tell(ToVolunteer::Close);
+            }
+        }
     }
 
     fn keep_newest(&mut self, most: (usize, usize), counts: impl Fn(&Parked) -> bool) {
