@@ -12,3 +12,5 @@ One that is down, or whose key is withdrawn, is not waited for, just as if it ha
 The gateway's wait on the new link has no test of its own.
 
 **Cost.** After a broken link a leaver waits 0.8 s, and for one dial. It takes a gateway that it cannot dial for one that is down.
+
+**Checked independently.** A leaver with hops yet to be audited was kept from dialling a live gateway. It logged that the gateway was gone, and said "Left" a second later. In two runs it was not put in quarantine, before or after it came back: its neighbour holds its tensors too. By reading, two neighbours that leave so together are in quarantine until they come back and show them, as after a crash.

@@ -13,3 +13,5 @@ The record's logs do not name the cause, but the test below gives the same sympt
 Five of the judge's tests let days pass in one batch. They now let the same time pass hour by hour.
 
 **Cost.** A pool with less than one batch an hour keeps its absent members longer. Their number is still limited, so a leaver is also forgotten early if over 1,024 others leave before its last audit.
+
+**Checked independently.** The changed tests pass as much time and demand the same. Separations still leapt with the date: [bug 593](bug-593-a-leap-ended-separations.md).

@@ -10,10 +10,12 @@ So the answer was to another conversation, and the reference agreed with it.
 - `reasoning_content` was dropped from a message. So was `name`, if the template knew no tools.
 - `chat_template_kwargs` could replace the `messages`.
 
-**Fix.** `openai/literals.rs` reads the literals as they were written. Such an integer and that key get a 400, and `-0` is 0. The two fields reach the template, and replacing `messages` or `tools` gets a 400.
+**Fix.** `gateway/literals.rs` reads the literals as they were written. Such an integer and that key get a 400, and `-0` is 0. The two fields reach the template, and replacing `messages` or `tools` gets a 400.
 Floats, the order of keys and repeated keys were already read as Python reads them. A `response_format` is not shown to the model, and [bug 40](bug-40-broken-schemas.md) covers its numbers.
 
 **Tests.** `test_the_model_is_shown_the_json_that_was_sent_or_the_request_is_refused` and `test_no_part_of_a_conversation_is_dropped_or_replaced` in `tests/test_right_answers.py`.
 
 **Cost.** If the model itself wrote such an integer in a call, the client has to quote it before it sends the call back. A chat's body is read twice.
 `arguments` that are no JSON, or hold a number beyond a float, are still shown as the text that they are.
+
+**Checked independently.** By reading each field of a request, and on real processes. Other fields were still dropped ([590](bug-590-fields-that-were-passed-over.md)), and the key still worked in an answer ([591](bug-591-a-key-that-fooled-the-validator.md)). The new tests are stricter than the one that was expected to fail.

@@ -12,7 +12,9 @@ A few methods for which Rust has other classes of characters, such as `isdigit`,
 `tests/manual/template_fuzz.py` renders random chats here and in `transformers` 5.27. With `SEED=1`, 200 chats for each of the 118 templates that `trl` ships for inference gave 4,679 different prompts before, and none after.
 Of the 23,600, we alone refuse 8 and `transformers` alone 71.
 
-**Not covered.** Where Jinja fails, as on `tojson` of something undefined, we may still give a prompt. A template that prints a generator, or tests whether one is true, sees a list.
+**Not covered.** Where Jinja fails, as on `tojson` of something undefined, we may still give a prompt.
 Which characters are printable in a list follows our version of Unicode, which need not be Python's. The templates in llama.cpp's source were not run again.
 
 **Cost.** None that was measured.
+
+**Checked independently.** Some 130 expressions, through a real pool and through Jinja, found bugs [592](bug-592-generators-and-filters.md) and [594](bug-594-pythons-types-in-a-template.md). No undefined value gave another prompt where Jinja gives one.

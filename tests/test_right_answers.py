@@ -1,5 +1,6 @@
 """What an honest pool makes of a model's start and end tokens, of stop strings, and of a template that writes the date."""
 
+import html
 import json
 import time
 
@@ -83,12 +84,25 @@ SPELLINGS = {
     "it | tojson(sort_keys=true, separators=(',', ':'))": lambda it: dumps(it, sort_keys=True, separators=(",", ":")),
     "it | dictsort if it is mapping": lambda it: sorted(it.items(), key=lambda pair: pair[0].lower()) if isinstance(it, dict) else "",
     "it | sort(reverse=true) if it is mapping": lambda it: sorted(it, key=str.lower, reverse=True) if isinstance(it, dict) else "",
+    "it | string | indent(2)": lambda it: "\n".join(("  " if at and line else "") + line for at, line in enumerate(f"{it}\n".splitlines())),
+    "it | string | indent(1, true, blank=true)": lambda it: " " + "\n ".join(f"{it}\n".splitlines()),
+    "it | e | e": lambda it: html.escape(str(it), quote=False).replace('"', "&#34;").replace("'", "&#39;"),
+    "[it | max, it | min] if it is mapping and it": lambda it: [max(it, key=str.lower), min(it, key=str.lower)] if isinstance(it, dict) and it else "",
+    "[not [it] | select, [it] | map('string') is sequence]": lambda it: [False, False],
     "[it.items is mapping, it['keys'] is defined] if it is mapping": lambda it: [False, True] if isinstance(it, dict) else "",
 } | {f"(it | string).{call}": eval(f"lambda it: str(it).{call}") for call in ["strip()", "lstrip()", "rstrip()", "split()", "split(None, 1)", "splitlines()", "splitlines(True)", "isspace()"]}
 VALUES = [
     "", "\x1f", "\x1ca\x1d b\r\nc\rd\x0b\x1f", "\x85\xa0a\u2028é\u200b\u3000", "\x00\x7f\xad\ue000\U000e0001🦙", "<&'>\\u003c", "'\"",
     None, True, 2**64 - 1, -(2**63), -0.0, 1.0, 1e-4, 1e-5, 1e-7, 1e15, 1e16, 1e300, 5e-324, 2**-25, [], {}, [1e-7, None, [{}]], {"é": 1, "b": 2, "É": 3, "à": 4, "B": 5, "items": {}},
 ]
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 594: some of Python's types are taken for lists or plain text")
+# What Jinja makes of each. None if that has an address in it.
+ODDITIES = {
+    "{% set all = [1, 2] | select %}{% for _ in 'ab' %}{% for it in all %}{{ it }}{{ loop.last }}{% endfor %}{% endfor %}": "1False2True",
+    "{{ [1] | select }}": None,
+    "{{ '<' | safe + '>' }}": "<&gt;",
+    "{{ {'a': 1}.keys() }}": "dict_keys(['a'])",
+}
 
 
 @pytest.fixture(scope="module")
@@ -97,6 +111,7 @@ def shown(tmp_path_factory):
     folder = tmp_path_factory.mktemp("shown")
     said = "{% for it in messages %}{{ it.reasoning_content }}{{ it.content }}{% endfor %}"
     template = said + "{% if spelling is defined %}" + "".join(f"{{% if spelling == {at} %}}{{% for it in all %}}{{{{ {it} }}}}|{{% endfor %}}{{% endif %}}" for at, it in enumerate(SPELLINGS)) + "{% endif %}"
+    template += "".join(f"{{% if oddity == {at} %}}{it}{{% endif %}}" for at, it in enumerate(ODDITIES))
     with Pool.up(folder, small.scenario(small.write(folder / "model.gguf", template=template, context=4096))) as pool:
 
         def text(raw="", **asked):
@@ -110,6 +125,11 @@ def shown(tmp_path_factory):
 def test_a_prompt_is_spelt_as_python_would_spell_it(shown):
     ours = {it: shown(chat_template_kwargs={"spelling": at, "all": VALUES}) for at, it in enumerate(SPELLINGS)}
     assert ours == {it: "".join(f"{spell(value)}|" for value in VALUES) for it, spell in SPELLINGS.items()}
+
+
+@pytest.mark.parametrize("at", [0, 1, pytest.param(2, marks=OPEN), pytest.param(3, marks=OPEN)])
+def test_a_template_has_pythons_types(shown, at):
+    assert shown(chat_template_kwargs={"oddity": at}) == list(ODDITIES.values())[at]
 
 
 @pytest.mark.parametrize(("raw", "due"), [
@@ -130,3 +150,14 @@ def test_the_model_is_shown_the_json_that_was_sent_or_the_request_is_refused(sho
 def test_no_part_of_a_conversation_is_dropped_or_replaced(shown):
     assert shown(messages=[{"role": "assistant", "reasoning_content": "Hm.", "content": "Yes"}]) == "Hm.Yes"
     assert shown(chat_template_kwargs={"messages": [{"content": "Another"}]}) is None
+
+
+def test_no_field_of_a_message_or_of_a_format_is_passed_over(shown):
+    said, call = {"role": "assistant", "content": "Yes"}, {"name": "now", "arguments": "{}"}
+    for more in {"function_call": call}, {"tool_calls": {"function": call}}, {"refusal": "No"}, {"reasoning": "Hm."}, {"images": ["AA=="]}, {"prefix": True}, {"name": 7}:
+        assert shown(messages=[said | more]) is None, more
+    assert shown(messages=[said | {"function_call": None, "refusal": None, "audio": None, "annotations": [], "tool_calls": None, "parsed": {"a": 1}}]) == "Yes"
+    assert shown(messages=[said | {"reasoning_content": "Hm."}], tools=TOOLS).startswith("Hm.")
+    schema = {"schema": {"required": ["a"]}}
+    for asked in {"type": "json_object"} | schema, {"type": "json_object", "json_schema": schema}, {"type": "text", "json_schema": schema}:
+        assert shown(response_format=asked) is None, asked

@@ -174,6 +174,15 @@ def test_so_does_a_property_that_only_python_takes_a_pattern_to_name(pool, patte
     assert finished(pool, schema, favour("}"), seed=1)[0] == due
 
 
+@pytest.mark.parametrize("as_call", [False, True])
+def test_an_answer_is_validated_as_it_is_written_whatever_its_keys(pool, as_call):
+    # `serde_json` takes an object with this key for the JSON in its string, which here would fit.
+    names = "^([$]serde_json::private::RawValue|é)$"
+    values = {"enum": ['{"é":"-"}', "-"], "pattern": r"^(-|[^-]+\W\W:.*)$"}
+    schema = {"type": "object", "patternProperties": {names: values}, "additionalProperties": False, "minProperties": 1}
+    assert finished(pool, wrap(schema), favour("${}"), as_call, seed=1)[0] == 400
+
+
 def test_a_stream_that_broke_its_schema_ends_with_an_error(pool):
     assert finished(pool, wrap(KNOWN[-1][0]), favour("9"), stream=True)[0] == 400
 

@@ -30,9 +30,9 @@ use crate::Grounds;
 const CHANGES_KEPT: usize = 8192;
 /// Long enough for a machine that is switched off overnight to keep its name.
 const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
-/// The most of that which passes with one batch. Or a date that leaps would make it forget a leaver
-/// whose last hops are still being audited.
-const ABSENCE_STEP_MS_MAX: u64 = 3_600_000;
+/// The most of an absence or a separation that passes with one batch. Or a date that leaps would end
+/// all separations, and make it forget a leaver whose last hops are still being audited.
+const STEP_MS_MAX: u64 = 3_600_000;
 /// Under heavy churn the roster keeps no more of the gone than this, or than there are seated.
 const GONE_KEPT: usize = 1024;
 
@@ -98,9 +98,10 @@ impl Membership {
     /// Lets time pass: call it with each batch, before its reports. Deals the seats that are due,
     /// and returns the members that it forgot, whose ids will never be seen serving again.
     pub fn advance(&mut self, time_ms: u64, entropy: &[u8; 32]) -> Vec<VolunteerId> {
-        let leap_ms = time_ms.saturating_sub(self.now_ms + ABSENCE_STEP_MS_MAX);
+        let leap_ms = time_ms.saturating_sub(self.now_ms + STEP_MS_MAX);
         if leap_ms > 0 {
             self.gone.iter_mut().for_each(|(at_ms, _)| *at_ms += leap_ms);
+            self.seating.separations.iter_mut().for_each(|(at_ms, _)| *at_ms += leap_ms);
         }
         self.now_ms = self.now_ms.max(time_ms);
         self.tend_seats(entropy);

@@ -36,7 +36,7 @@ pub(super) struct Seating {
     /// The pipelines of this round that are yet to be dealt.
     undealt: Vec<u32>,
     /// With the time of each, oldest first.
-    separations: VecDeque<(u64, Pair)>,
+    pub(super) separations: VecDeque<(u64, Pair)>,
 }
 
 impl Membership {

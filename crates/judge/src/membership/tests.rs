@@ -165,8 +165,22 @@ fn dealing_is_gradual_and_mixes_the_pool_and_separations_expire() {
     });
     assert!(met.len() > 20, "met only {} of 41", met.len());
     assert_eq!(pool.roster.separated.len(), pairs.len());
-    pool.advance(SEPARATION_MS, &[0; 32]);
+    let hours_left = (SEPARATION_MS - pool.now_ms).div_ceil(3_600_000);
+    pass_hours(&mut pool, hours_left);
     assert!(pool.roster.separated.is_empty());
+}
+
+#[test]
+fn a_date_that_leaps_ends_no_separation() {
+    let mut pool = pool(3);
+    pool.separate(at(&pool, 0, 0), at(&pool, 1, 0));
+    pool.advance(pool.now_ms + 2 * SEPARATION_MS, &[0; 32]);
+    let hours = [SEPARATION_MS / 3_600_000 - 2, 1];
+    let left = hours.map(|hours| {
+        pass_hours(&mut pool, hours);
+        pool.roster.separated.len()
+    });
+    assert_eq!(left, [1, 0]);
 }
 
 /// Users and neighbours can bring separations about, and one with no neighbour left gets no work.

@@ -3,10 +3,15 @@
 //! Invariant: every value that becomes text does so through [`text`] or [`to_json`], so that a
 //! prompt has the tokens that its model was trained on.
 
+use std::{
+    sync::{Arc, Mutex},
+    vec,
+};
+
 use minijinja::{
     Environment, Error, ErrorKind, State, Value, filters,
     machinery::{Instruction, Instructions},
-    value::{Kwargs, Object, ObjectRepr, Rest, ValueKind, ValueOrKwargs, from_args},
+    value::{Enumerator, Kwargs, Object, ObjectRepr, Rest, ValueKind, ValueOrKwargs, from_args},
 };
 use minijinja_contrib::pycompat;
 use unicode_general_category::{GeneralCategory, get_general_category};
@@ -21,14 +26,58 @@ const METHODS: [(&str, &str); 5] = [
     ("get", ".get"),
     ("copy", ".copy"),
 ];
+/// The filters that give a generator, each with the one that is called in its place.
+const GENERATORS: [(&str, &str); 10] = [
+    ("select", "*select"),
+    ("reject", "*reject"),
+    ("selectattr", "*selectattr"),
+    ("rejectattr", "*rejectattr"),
+    ("map", "*map"),
+    ("unique", "*unique"),
+    ("items", "*items"),
+    ("reverse", "*reverse"),
+    ("batch", "*batch"),
+    ("slice", "*slice"),
+];
 
-/// One of those, not called.
+/// One of a `dict`'s methods, not called.
 #[derive(Debug)]
 struct Method;
 
 impl Object for Method {
-    fn repr(self: &std::sync::Arc<Self>) -> ObjectRepr {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
         ObjectRepr::Plain
+    }
+}
+
+/// It is true even if empty, and gives each item once.
+#[derive(Clone, Debug)]
+struct Generator(Arc<Mutex<vec::IntoIter<Value>>>);
+
+impl Iterator for Generator {
+    type Item = Value;
+
+    fn next(&mut self) -> Option<Value> {
+        self.0.lock().ok()?.next()
+    }
+
+    /// `loop.last` needs it.
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.0.lock().map_or((0, None), |it| it.size_hint())
+    }
+}
+
+impl Object for Generator {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Iterable
+    }
+
+    fn enumerate(self: &Arc<Self>) -> Enumerator {
+        Enumerator::Iter(Box::new(Self::clone(self)))
+    }
+
+    fn is_true(self: &Arc<Self>) -> bool {
+        true
     }
 }
 
@@ -54,7 +103,7 @@ pub(super) fn imitate(jinja: &mut Environment) {
         ("lower", Value::from_function(filters::lower)),
         ("capitalize", Value::from_function(filters::capitalize)),
         ("title", Value::from_function(filters::title)),
-        ("indent", Value::from_function(filters::indent)),
+        ("indent", Value::from_function(indent)),
         ("format", Value::from_function(filters::format)),
     ];
     for (name, usual) in of_texts {
@@ -67,6 +116,30 @@ pub(super) fn imitate(jinja: &mut Environment) {
         );
     }
     jinja.add_filter("replace", replace);
+    for name in ["e", "escape"] {
+        jinja.add_filter(name, escape);
+    }
+    for (name, is_reversed) in [("min", false), ("max", true)] {
+        jinja.add_filter(name, move |state: &State, value: &Value, options: Kwargs| {
+            let keeps_case = options.get::<Option<bool>>("case_sensitive")? == Some(true);
+            let order = [("reverse", is_reversed.into()), ("case_sensitive", keeps_case.into())];
+            let (by, order) =
+                (options.get("attribute")?, Kwargs::from_iter::<[(_, Value); 2]>(order));
+            options.assert_all_used()?;
+            sort_by(state, value, by, &order)?.get_item_by_index(0)
+        });
+    }
+    for (name, filter) in GENERATORS {
+        jinja.add_filter(filter, move |state: &mut State, args: Rest<ValueOrKwargs>| {
+            let all = state.apply_filter(name, &args.into_values())?;
+            // A text is reversed at once.
+            if all.as_str().is_some() {
+                return Ok(all);
+            }
+            let items = Vec::from_iter(all.try_iter()?).into_iter();
+            Ok(Value::from_object(Generator(Arc::new(items.into()))))
+        });
+    }
     for (name, filter) in METHODS {
         jinja.add_filter(filter, move |value: &Value| {
             if is_dict(value) { Ok(Value::from_object(Method)) } else { value.get_attr(name) }
@@ -77,7 +150,9 @@ pub(super) fn imitate(jinja: &mut Environment) {
         Ok(if found.is_undefined() && is_dict(value) { Value::from_object(Method) } else { found })
     });
     jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
-    jinja.add_test("sequence", |value: &Value| value.is_undefined() || value.len().is_some());
+    jinja.add_test("sequence", |value: &Value| {
+        value.is_undefined() || (value.len().is_some() && !is_generator(value))
+    });
 }
 
 /// Sends the operators that cannot be replaced otherwise to what [`imitate`] has set up.
@@ -90,6 +165,9 @@ pub(super) fn mend(instructions: &mut Instructions) {
             Instruction::StringConcat => *instruction = Instruction::CallFunction("~", Some(2)),
             Instruction::GetItem if follows_method => {
                 *instruction = Instruction::ApplyFilter("[]", Some(2), NOT_CACHED);
+            }
+            Instruction::ApplyFilter(name, ..) => {
+                *name = GENERATORS.iter().find(|it| it.0 == *name).map_or(*name, |it| it.1);
             }
             Instruction::GetAttr(name) => {
                 if let Some(filter) = filter(name) {
@@ -110,6 +188,10 @@ fn refusal(why: impl Into<String>) -> Error {
 fn is_dict(value: &Value) -> bool {
     let is_namespace = value.as_object().is_some_and(|it| it.type_name().ends_with("Namespace"));
     value.kind() == ValueKind::Map && !is_namespace
+}
+
+fn is_generator(value: &Value) -> bool {
+    value.downcast_object_ref::<Generator>().is_some()
 }
 
 fn as_float(value: &Value) -> Option<f64> {
@@ -182,7 +264,9 @@ impl Style {
             (ValueKind::None | ValueKind::Bool | ValueKind::Number, _, None) => {
                 *out += &value.to_string();
             }
-            (ValueKind::Map | ValueKind::Seq | ValueKind::Iterable, ..) if depth < DEPTH_MAX => {
+            (ValueKind::Map | ValueKind::Seq | ValueKind::Iterable, ..)
+                if depth < DEPTH_MAX && !is_generator(value) =>
+            {
                 self.write_items(value, depth, out)?;
             }
             _ => return Err(refusal("it writes something that cannot be written")),
@@ -325,6 +409,33 @@ fn replace(state: &mut State, value: &Value, args: Rest<ValueOrKwargs>) -> Resul
     let count = count.or(options.get("count")?).unwrap_or(-1);
     let args = [text(old)?.into(), text(new)?.into(), count.into()];
     call_method(state, &text(value)?.into(), "replace", &args)
+}
+
+fn indent(state: &mut State, value: &Value, args: Rest<ValueOrKwargs>) -> Result<String, Error> {
+    let args = args.into_values();
+    let (width, first, blank, options): (Option<u16>, Option<bool>, Option<bool>, Kwargs) =
+        from_args(&args)?;
+    let gap = " ".repeat(width.or(options.get("width")?).unwrap_or(4).into());
+    let first = first.or(options.get("first")?).unwrap_or(false);
+    let blank = blank.or(options.get("blank")?).unwrap_or(false);
+    options.assert_all_used()?;
+    let lines = call_method(state, &(text(value)? + "\n").into(), "splitlines", &[])?;
+    let lines = lines.try_iter()?.enumerate().map(|(at, line)| {
+        state.consume_fuel(1 + gap.len() as u64 / 64)?;
+        let is_indented = if at == 0 { first } else { blank || line.is_true() };
+        Ok(format!("{}{line}", if is_indented { &gap } else { "" }))
+    });
+    Ok(lines.collect::<Result<Vec<_>, Error>>()?.join("\n"))
+}
+
+fn escape(state: &State, value: &Value) -> Result<Value, Error> {
+    if value.is_safe() {
+        return Ok(value.clone());
+    }
+    let entities = [('&', "&amp;"), ('<', "&lt;"), ('>', "&gt;"), ('"', "&#34;"), ('\'', "&#39;")];
+    let escaped = entities.iter().fold(text(value)?, |all, it| all.replace(it.0, it.1));
+    state.consume_fuel(escaped.len() as u64 / 64)?;
+    Ok(Value::from_safe_string(escaped))
 }
 
 fn sort(state: &State, value: &Value, options: Kwargs) -> Result<Value, Error> {

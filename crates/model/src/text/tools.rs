@@ -145,7 +145,7 @@ impl CallFormat {
     /// assistant's words, and results in the user's.
     pub(super) fn spell_out(&self, messages: &[Value], tools: &[Value]) -> Vec<Value> {
         let Self { open, middle, close, .. } = self;
-        let mut turns: Vec<(&str, String)> = Vec::new();
+        let mut turns: Vec<(&Value, String)> = Vec::new();
         let mut follows_result = false;
         for message in messages {
             let role = message["role"].as_str().unwrap_or_default();
@@ -163,7 +163,7 @@ impl CallFormat {
             // Some templates insist that the two sides take turns.
             match turns.last_mut().filter(|_| follows_result && role != "assistant") {
                 Some((_, last)) => *last += &format!("\n{said}"),
-                None => turns.push((if is_result { "user" } else { role }, said)),
+                None => turns.push((message, said)),
             }
             follows_result = is_result;
         }
@@ -174,10 +174,16 @@ impl CallFormat {
                  {open}its name{middle}its arguments as a JSON object{close}\n\n{first}"
             );
         }
-        turns
-            .into_iter()
-            .map(|(role, content)| json!({ "role": role, "content": content }))
-            .collect()
+        let turns = turns.into_iter().map(|(message, content)| {
+            let mut turn = message.as_object().cloned().unwrap_or_default();
+            if message["role"] == "tool" {
+                return json!({ "role": "user", "content": content });
+            }
+            turn.retain(|key, _| key != "tool_calls");
+            turn.insert("content".into(), content.into());
+            turn.into()
+        });
+        turns.collect()
     }
 }
 

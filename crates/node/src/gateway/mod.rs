@@ -5,6 +5,7 @@ pub mod api;
 mod core;
 pub mod generator;
 pub mod language;
+mod literals;
 mod pace;
 pub mod pin;
 mod reference;

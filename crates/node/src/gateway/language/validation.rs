@@ -9,6 +9,7 @@ use jsonschema::{ValidationOptions, Validator};
 use serde_json::{Map, Value, json};
 
 use super::patterns::{as_python_reads, has_names};
+use crate::gateway::literals;
 
 /// Both libraries may round a number that is as large.
 const ROUNDED_FROM: f64 = (1_u64 << 53) as f64;
@@ -61,6 +62,7 @@ impl Validation {
 
 /// The `validator` is that of `schema`.
 fn fits(validator: &Validator, schema: &Value, text: &str) -> Result<()> {
+    literals::check_keys(text.as_bytes()).map_err(|why| anyhow!("in the answer, {why}"))?;
     let value =
         serde_json::from_str(text).map_err(|why| anyhow!("the answer is no JSON: {why}"))?;
     let broken = |why: jsonschema::ValidationError| {

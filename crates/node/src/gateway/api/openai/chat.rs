@@ -3,13 +3,18 @@
 use hearthmesh_model::text::{Allowed, Text, TextError};
 use serde_json::{Map, Value, json};
 
-use super::{extent::Extent, fields::Fields, literals};
-use crate::http::Problem;
+use super::{extent::Extent, fields::Fields};
+use crate::{gateway::literals, http::Problem};
 
 const TOOLS_MAX: usize = 128;
 const NAME_BYTES_MAX: usize = 64;
 /// Two times that differ in every part, from the century to the second, and in the day of the week.
 const UNLIKE_TIMES_S: [u64; 2] = [0, 1_000_043_201];
+/// The fields of a message that a template gets as they are.
+const TEXTS: [&str; 3] = ["name", "tool_call_id", "reasoning_content"];
+/// Clients leave these on a message, and they are no part of what was said.
+const REMARKS: [&str; 6] =
+    ["id", "annotations", "parsed", "metadata", "cache_control", "provider_specific_fields"];
 
 /// A conversation, in the form that templates take.
 #[derive(Clone, Debug)]
@@ -27,6 +32,13 @@ impl Chat {
         let arguments = calls.filter_map(|call| call["function"]["arguments"].as_str());
         let extent = arguments.map(str::as_bytes).fold(Extent::default(), Extent::and);
         extent.check("the `arguments` of all `tool_calls`", 0)?;
+        for (at, message) in messages.iter().enumerate() {
+            refuse_unread(&format!("messages[{at}]"), message, |key, value| match key {
+                "role" | "content" => true,
+                "tool_calls" => value.is_array(),
+                _ => REMARKS.contains(&key) || (TEXTS.contains(&key) && value.is_string()),
+            })?;
+        }
         let messages = each("messages", &messages, message)?;
         if messages.is_empty() {
             return Err(Problem::invalid("messages", "it must have at least one message"));
@@ -35,7 +47,12 @@ impl Chat {
         if tools.len() > TOOLS_MAX {
             return Err(Problem::invalid("tools", format_args!("give at most {TOOLS_MAX}")));
         }
-        let format = fields.take("response_format")?;
+        let format: Option<Value> = fields.take("response_format")?;
+        if let Some(format) = &format {
+            refuse_unread("response_format", format, |key, _| {
+                key == "type" || (key == "json_schema" && format["type"] == key)
+            })?;
+        }
         let mut allowed = Allowed {
             tools: each("tools", &tools, tool)?,
             must_call: false,
@@ -89,6 +106,20 @@ fn each<T>(
     values.iter().enumerate().map(|(at, it)| read(it).map_err(|why| refuse(at, why))).collect()
 }
 
+/// Refuses a field of `object` that says something, and would be passed over.
+fn refuse_unread(
+    param: &str,
+    object: &Value,
+    is_read: impl Fn(&str, &Value) -> bool,
+) -> Result<(), Problem> {
+    let nothings = [json!(null), json!(false), json!(""), json!([]), json!({})];
+    let mut fields = object.as_object().into_iter().flatten();
+    let unread = fields.find(|(key, value)| !is_read(key, value) && !nothings.contains(value));
+    unread.map_or(Ok(()), |(key, _)| {
+        Err(Problem::invalid(param, format_args!("its `{key:.64}` is not supported as given")))
+    })
+}
+
 fn message(given: &Value) -> Result<Value, &'static str> {
     let role = match given["role"].as_str() {
         Some("developer") => "system",
@@ -108,10 +139,7 @@ fn message(given: &Value) -> Result<Value, &'static str> {
         _ => return Err("its `content` must be text, or a list of parts"),
     };
     let mut message = json!({ "role": role, "content": content });
-    for key in ["name", "tool_call_id", "reasoning_content"]
-        .into_iter()
-        .filter(|key| given[key].is_string())
-    {
+    for key in TEXTS.into_iter().filter(|key| given[key].is_string()) {
         message[key] = given[key].clone();
     }
     if let Some(calls) = given["tool_calls"].as_array().filter(|calls| !calls.is_empty()) {

@@ -9,7 +9,6 @@
 mod chat;
 mod extent;
 mod fields;
-mod literals;
 // Public only for the fuzzer.
 #[doc(hidden)]
 pub mod request;

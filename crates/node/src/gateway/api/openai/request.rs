@@ -7,9 +7,12 @@ use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 
-use super::{chat::Chat, fields::Fields, literals};
+use super::{chat::Chat, fields::Fields};
 use crate::{
-    gateway::language::{Given, Settings},
+    gateway::{
+        language::{Given, Settings},
+        literals,
+    },
     http::Problem,
 };
 
