@@ -17,7 +17,7 @@ A verdict that was earned in an outage went with them.
 
 - *The ledger ignored a batch after a later one,* so a keeper that was away for some seconds, or gave back only the later batches, lost the earlier ones. Now a batch names the last before it that must not be lost,
   and the judge remembers the gaps (`crates/judge/src/applied.rs`). No gateway waits for a keeper any more. A hit that overtakes other batches [brings their count of hops along](../docs/statistics.md#2-promise-1).
-- *Only the gateway's own key opened its copies.* Now a secret of its seat does, which follows from the root key and so outlasts `rotate`. The thief of the old key may have left copies, so one that could never be saved is left out.
+- *Only the gateway's own key opened its copies.* Now a secret does that follows from the root key, and [outlasts `rotate` by a week](bug-582-a-replaced-key-spoke-through-a-keeper.md). The thief of the old key may have left copies, so one that could never be saved is left out.
 - *A keeper with a file that it could not read kept nothing.* Now each piece stands alone. Such a file is left there and tried again, and once it is read, its owner is made to ask for it.
 
 **Tests.** In `tests/test_outage.py`: `…_outlive_the_disk_of_their_gateway`, `…_if_one_other_disk_is_left`, `test_each_hit_counts_once_…`, `…_after_later_ones_are_saved`, `…_and_the_key_of_their_gateway` and `…_that_it_cannot_read`.
@@ -33,3 +33,6 @@ Key files have a third line. Hops that an overtaking hit brought along count twi
 **Checked independently,** before those three fixes. On real processes, a keeper gave each copy 300 times, gave one gateway's copies to the other, could not read its disk, or went back to copies that were already saved, while the gateway lost its disk four times.
 Where the count could be read it was exact, and otherwise the cheater was flagged. Missing files did lose hits: [bug 471](bug-471-a-missing-batch-was-overtaken.md).
 Two tests had become weaker, and are as strict as before again: `is down` has 0 s before the kill and 3 s for the verdict, and `test_each_hit_counts_once_…` takes no verdict for a count.
+
+**Checked independently** after them, by reading and in the judge. That found bugs [580](bug-580-overtaking-hits-were-diluted.md), [581](bug-581-a-sequel-overtook-its-silence.md), [582](bug-582-a-replaced-key-spoke-through-a-keeper.md)
+and [583](bug-583-an-earlier-commits-folder.md), but no way to count a hit twice or among too few hops. The changed tests are as strict, and the new Rust tests fail with their rules taken out.

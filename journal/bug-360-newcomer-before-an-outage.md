@@ -12,3 +12,6 @@ A gateway answers only once it has lost the ledger too. Otherwise its news would
 **Test.** `test_a_volunteer_that_joined_just_before_an_outage_gets_work_from_every_gateway` in `tests/test_outage.py`, and `a_roster_takes_only_signed_…` in `crates/protocol/src/settlement.rs`.
 
 **Cost.** A signature for each answer with news, and 1 MiB of memory. A gateway that took any fetches the whole roster after the outage. The news is kept in memory, so it is not passed on if all that heard it restart first.
+
+**Checked independently,** by reading. No update takes back a flag or a revocation, and the unit test fails without the check of the signature or of the time.
+A thief that had pushed the judge's time ahead before a restore could still replay that ledger's roster in an outage, until the ledger is back. That was not played.

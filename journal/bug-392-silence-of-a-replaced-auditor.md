@@ -14,3 +14,5 @@ To have a present auditor ask again would prove no more, since by then nobody ne
 **Test.** `a_silence_whose_auditor_was_replaced_…` and the next in `crates/judge/tests/judge/vetting.rs`, and `a_silence_waits_…` in `spool.rs`.
 
 **Cost.** A stolen auditor's false silence that waits at a gateway is published even after its key is replaced, as it would have been without the outage. A stop is no blame.
+
+**Checked independently,** by reading. A former auditor's key gains nothing without a listed gateway's, and each test fails with its rule taken out. A stop could still be lost to [bug 581](bug-581-a-sequel-overtook-its-silence.md).

@@ -290,6 +290,41 @@ def test_hits_outlive_the_disk_and_the_key_of_their_gateway(tmp_path):
         eventually(lambda: pool.blamed() == {CHEATER}, "the cheater is flagged", 15)
 
 
+@pytest.mark.parametrize("days_later", [6, 8])
+def test_the_secret_of_a_replaced_key_opens_copies_for_a_week(tmp_path, days_later):
+    """Its thief can seal anything, and hand that over through any keeper that it steals later. The key is replaced twice."""
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        earn_a_verdict_without_a_majority(pool)
+        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
+        pool.kill(CHEATER, "gateway:0")
+        shutil.rmtree(pool.nodes["gateway:0"]["data_dir"])
+        [pool.command("rotate", "gateway-0", "--offline") for _ in range(2)]
+        lines = (key := pool.files / "keys/gateway-0.key").read_text().split()
+        lines[4::2] = [f"{int(end_ms, 16) - days_later * 86_400_000:064x}" for end_ms in lines[4::2]]
+        key.write_text("\n".join(lines))
+        pool.restart(*pool.named("verifier"), "gateway:0")
+        is_refused = lambda: "a copy of the spool is forged" in pool.log("gateway:0").read_text()
+        eventually(lambda: is_refused() or pool.blamed(), "the copies come back")
+        assert (is_refused(), pool.blamed()) == ((False, {CHEATER}) if days_later < 7 else (True, set()))
+
+
+def test_a_key_file_of_two_lines_will_do_but_a_folder_from_before_the_first_release_is_left_alone(tmp_path):
+    with Pool.up(tmp_path, HONEST) as pool:
+        for name in "verifier:0", "gateway:0":
+            pool.kill(name)
+            key, folder = pool.files / f"keys/{name.replace(':', '-')}.key", Path(pool.nodes[name]["data_dir"])
+            key.write_text("\n".join(key.read_text().split()[:2]))
+            [mark] = folder.glob("*-1")
+            old = mark.rename(folder / "version-1")
+            before = (contents := lambda: {it: it.is_file() and it.read_bytes() for it in folder.rglob("*")})()
+            pool.start(name)
+            assert pool.has_ended(name, within_s=60) and "cannot be upgraded" in pool.log(name).read_text()
+            assert contents() == before
+            old.rename(mark)
+            pool.restart(name)
+        pool.await_audits()
+
+
 def test_a_gateway_whose_spool_hangs_says_so_and_goes_on_reporting(tmp_path):
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         switch = ailments.restart_with(pool, "gateway:0", ailments.HUNG_SPOOL)

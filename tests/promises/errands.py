@@ -133,9 +133,9 @@ class Errands:
         """Starts a node on its folder, marked as a later version would leave it."""
         def files(): return {str(it): it.read_bytes() for it in disk.rglob("*") if it.is_file()}
         self.rig.kill(name)
-        mark = next((disk := Path(self.rig.nodes[name]["data_dir"])).glob("version-*"), None)
+        mark = next((disk := Path(self.rig.nodes[name]["data_dir"])).glob("format-*"), None)
         if mark:
-            mark.rename(disk / f"version-{int(mark.name[8:]) + 1}")
+            mark.rename(disk / f"format-{int(mark.name[7:]) + 1}")
             before = files()
             code = subprocess.run(["timeout", "20", *self.rig.nodes[name]["command"]], capture_output=True).returncode
             self.record["downgrades"].append(dict(node=name, code=code, is_untouched=files() == before))

@@ -13,7 +13,7 @@ use hearthmesh_model::Model;
 use hearthmesh_node::{
     Keyring, Revocations, Trusted, disk,
     http::Certificate,
-    operator::{Issuer, PoolDir, Role, read_secrets},
+    operator::{CopySecrets, Issuer, PoolDir, Role, read_secrets},
     volunteer::Home,
 };
 use hearthmesh_protocol::{Identity, Peer, Pool, RoleSecret, SignedPool};
@@ -137,8 +137,7 @@ impl TrustedArgs {
         first: impl FnOnce(SocketAddr) -> Result<T>,
     ) -> Result<(Trusted, T)> {
         let pool = self.public.load()?;
-        let [seed, secret, seat_secret] =
-            read_secrets(&self.key).context("give --key this node's key file")?;
+        let [seed, secret] = read_secrets(&self.key).context("give --key this node's key file")?;
         let identity = Identity::from_seed(seed);
         let peer = self.entry_of(&pool, role, &identity)?;
         let listen = self.listen.or_else(|| socket_for(&peer.address)).with_context(|| {
@@ -170,7 +169,7 @@ impl TrustedArgs {
             ),
             pool,
             secret: RoleSecret(secret),
-            seat_secret,
+            copy_secrets: CopySecrets::read(&self.key)?,
             identity,
             key_file: self.key.clone(),
             model,

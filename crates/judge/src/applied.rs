@@ -7,13 +7,15 @@ use std::{
     ops::Range,
 };
 
-use hearthmesh_protocol::BatchId;
+use hearthmesh_protocol::{Batch, BatchId, Report};
 use serde::{Deserialize, Serialize};
 
 /// Starts of each gateway that are remembered.
 const INCARNATIONS_KEPT: usize = 256;
 /// Of each gateway. The batches that another node keeps for it can leave half as many.
 const GAPS_KEPT: usize = 4_096;
+/// Of each gateway too.
+const SEQUELS_KEPT: usize = 1_024;
 
 /// For each gateway, the most recently heard first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,18 @@ struct Incarnation {
     last: u64,
     /// The lower ones that may yet come.
     gaps: Vec<Range<u64>>,
+    /// What came of silences whose audits may be in those, each with the number of its batch.
+    sequels: Vec<(u64, Report)>,
+}
+
+/// How a batch stands among the others of its incarnation.
+pub(crate) struct Arrival {
+    /// The judge's time at the first of them.
+    pub heard_ms: u64,
+    /// An earlier one is still to come.
+    pub is_early: bool,
+    /// What later ones that came first have said of silences.
+    pub sequels: Vec<Report>,
 }
 
 impl Applied {
@@ -39,9 +53,9 @@ impl Applied {
         })
     }
 
-    /// Takes a batch, which stands for all numbers since the one that it `follows`. Gives the time at which
-    /// its incarnation was first heard, and whether an earlier batch is still to come.
-    pub fn add(&mut self, id: BatchId, follows: u64, now_ms: u64) -> (u64, bool) {
+    /// Takes a batch, which stands for all numbers since the one that it `follows`.
+    pub fn add(&mut self, batch: &Batch, follows: u64, now_ms: u64) -> Arrival {
+        let id = batch.id;
         let all = self.0.entry(id.gateway).or_default();
         let known = all.iter().position(|it| it.id == id.incarnation).and_then(|at| all.remove(at));
         let new = Incarnation { id: id.incarnation, heard_ms: now_ms, ..Incarnation::default() };
@@ -52,14 +66,22 @@ impl Applied {
             (follows.saturating_add(1).min(id.sequence), id.sequence.saturating_add(1));
         let rest = |gap: Range<u64>| [gap.start..gap.end.min(from), gap.start.max(to)..gap.end];
         own.gaps = own.gaps.into_iter().flat_map(rest).filter(|it| !it.is_empty()).collect();
-        let outcome = (own.heard_ms, own.gaps.iter().any(|gap| gap.start < id.sequence));
+        let is_early = |sequence| own.gaps.iter().any(|gap| gap.start < sequence);
+        let later = own.sequels.iter().filter(|it| it.0 > id.sequence);
+        let sequels = later.map(|it| it.1.clone()).collect();
+        let arrival = Arrival { heard_ms: own.heard_ms, is_early: is_early(id.sequence), sequels };
+        let told =
+            batch.reports.iter().filter(|it| matches!(it, Report::Shown(..) | Report::Withheld(_)));
+        own.sequels.extend(told.take(SEQUELS_KEPT).map(|it| (id.sequence, it.clone())));
+        own.sequels.retain(|it| is_early(it.0));
         all.push_front(own);
         all.truncate(INCARNATIONS_KEPT);
-        let mut room = GAPS_KEPT;
-        for Incarnation { gaps, .. } in all {
-            gaps.truncate(room);
-            room -= gaps.len();
+        let mut room = (GAPS_KEPT, SEQUELS_KEPT);
+        for Incarnation { gaps, sequels, .. } in all {
+            gaps.truncate(room.0);
+            sequels.truncate(room.1);
+            room = (room.0 - gaps.len(), room.1 - sequels.len());
         }
-        outcome
+        arrival
     }
 }

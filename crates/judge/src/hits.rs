@@ -7,8 +7,10 @@
 //! - A hit counts once however often it is reported. So do all hits on one KV cache: one
 //!   flipped bit there would spoil every later turn of its conversation.
 
+use std::ops::Range;
+
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Audit, Cause, Hops, Name, RequestId, Roster, RowProof};
+use hearthmesh_protocol::{Audit, BatchId, Cause, Hops, Name, RequestId, Roster, RowProof};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -69,6 +71,16 @@ pub(crate) struct Hits {
     /// every hop drawn.
     erased: u32,
     drawn_until: u64,
+    brought: Brought,
+}
+
+/// Hops that were counted ahead of their batches, because hits had overtaken those.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Brought {
+    /// The gateway and its incarnation.
+    by: (u16, u64),
+    since_ms: u64,
+    hops: u64,
 }
 
 impl Hit {
@@ -119,6 +131,18 @@ impl Hits {
         while let Some(at) = self.marks.windows(3).position(is_needless) {
             self.marks.remove(at + 1);
         }
+    }
+
+    /// A hit in batch `id` comes with the `hops` of all that it may have overtaken. Gives how many of those its run
+    /// still lacks, which is to span these times. Every such hit tells of the same batches, so the most will do.
+    pub fn bring_along(&mut self, id: BatchId, hops: u64, run_ms: Range<u64>) -> u64 {
+        let (brought, by) = (&mut self.brought, (id.gateway, id.incarnation));
+        if brought.by != by || brought.since_ms < run_ms.start {
+            *brought = Brought { by, since_ms: run_ms.end, hops: 0 };
+        }
+        let more = hops.saturating_sub(brought.hops);
+        brought.hops += more;
+        more
     }
 
     /// A hit may have been lost. Every hop is drawn for as long as its case would have lasted. Returns

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - The state is a function of the batches applied, bit for bit, on any processor.
 //! - A batch counts once, whenever it comes, and so does a hit, whatever batch brings it.
-//! - A hit that overtakes an earlier batch is still counted among that batch's hops.
+//! - A hit that overtakes an earlier batch is still counted among that batch's hops, and what came of a
+//!   silence counts even if it overtakes that.
 //! - Only a hop's own hit is evidence against its volunteer. All else ends in quarantine at most.
 //! - Orders follow from a volunteer's record, and are given when a batch ends.
 //! - A volunteer has a record from its enrolment until it is flagged or forgotten.
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Budget, Enrolled, Evidence, Membership, Sign, VerdictKind,
-    applied::Applied,
+    applied::{Applied, Arrival},
     clock::Clock,
     hits::{Hit, Run},
     places::{self, TURN_HOPS},
@@ -89,7 +90,7 @@ impl Judge {
         }
         let day = self.clock.now_ms / DAY_MS;
         self.clock.advance(batch);
-        let heard_ms = self.note_applied(batch);
+        let Arrival { heard_ms, mut sequels, .. } = self.note_applied(batch);
         if self.clock.now_ms / DAY_MS > day {
             self.records.forget_hits_before(self.clock.date_ms.saturating_sub(HITS_KEPT_MS));
         }
@@ -118,8 +119,9 @@ impl Judge {
             }
         }
         of_users.into_iter().for_each(|audit| self.weigh(audit, heard_ms, &mut verdicts));
+        sequels.retain(|it| is_sequel(it, batch));
         // After the audits, since one of those may be what it makes up for.
-        for report in &batch.reports {
+        for report in batch.reports.iter().chain(&sequels) {
             if let Report::Shown(volunteer, request) = *report
                 && let Some(record) = self.records.get_mut(volunteer)
             {
@@ -175,19 +177,21 @@ impl Judge {
         self.applied.has(id)
     }
 
-    /// Gives the time of its incarnation's first batch.
-    fn note_applied(&mut self, batch: &Batch) -> u64 {
+    fn note_applied(&mut self, batch: &Batch) -> Arrival {
         let follows = batch.reports.iter().find_map(|report| match report {
             Report::Follows(sequence, begun) => Some((*sequence, begun)),
             _ => None,
         });
-        let (heard_ms, is_early) =
-            self.applied.add(batch.id, follows.map_or(0, |it| it.0), self.clock.now_ms);
+        let now_ms = self.clock.now_ms;
+        let arrival = self.applied.add(batch, follows.map_or(0, |it| it.0), now_ms);
+        let placed_ms = audits(batch).map(|it| it.begun_after_ms).fold(arrival.heard_ms, u64::max);
         // They count again if those batches come, which only makes a run longer.
-        for (id, begun) in follows.filter(|_| is_early).into_iter().flat_map(|it| it.1) {
-            self.count(*id, Hops { begun: *begun, ended: 0 });
+        for (id, begun) in follows.filter(|_| arrival.is_early).into_iter().flat_map(|it| it.1) {
+            let Some(record) = self.records.get_mut(*id) else { continue };
+            let begun = record.hits.bring_along(batch.id, *begun, placed_ms..now_ms);
+            self.count(*id, Hops { begun, ended: 0 });
         }
-        heard_ms
+        arrival
     }
 
     fn enrol(&mut self, enrolment: &Enrolment) -> Option<Verdict> {
@@ -360,4 +364,19 @@ impl Judge {
             self.tally.separations += 1;
         }
     }
+}
+
+fn audits(batch: &Batch) -> impl Iterator<Item = &Audit> {
+    batch.reports.iter().filter_map(|report| match report {
+        Report::Audit(audit) => Some(audit),
+        _ => None,
+    })
+}
+
+/// Whether `report` may tell what came of a silence in `batch`.
+fn is_sequel(report: &Report, batch: &Batch) -> bool {
+    let (Report::Shown(volunteer, _) | Report::Withheld(volunteer)) = report else { return false };
+    audits(batch).any(|Audit { route, findings, .. }| {
+        route.contains(volunteer) && !findings.unopened.union(findings.withheld).is_empty()
+    })
 }

@@ -11,7 +11,9 @@ use anyhow::{Context, Result, ensure};
 use hearthmesh_protocol::{VERSION, check_version};
 
 /// An empty file's name, which no damage to contents can change.
-const MARK: &str = "version-";
+const MARK: &str = "format-";
+/// Commits before the first release left this, beside files that would now be taken for damaged.
+const UNRELEASED_MARK: &str = "version-1";
 
 /// Makes `dir` this process's own until it ends, and marks it as of this program's version. Refuses
 /// it, untouched, if another process has it or if its version is unknown here.
@@ -26,6 +28,11 @@ pub fn claim(dir: &Path) -> Result<()> {
         |file: fs::DirEntry| file.file_name().to_str()?.strip_prefix(MARK)?.parse().ok();
     let found = fs::read_dir(dir)?.flatten().filter_map(version_of).max();
     found.map(check_version).transpose().with_context(|| format!("cannot use {shown}"))?;
+    ensure!(
+        !dir.join(UNRELEASED_MARK).exists(),
+        "{shown} is from a commit before the first release, and cannot be upgraded; nothing in it \
+         was changed, so go back to that program, or keep it and make a new pool"
+    );
     // Its verdicts were judged by other rules, and opening it would write to it.
     let is_older = found.is_none() && dir.join("ledger.redb").exists();
     ensure!(
@@ -81,10 +88,10 @@ mod tests {
     fn a_folder_is_refused_untouched_if_it_is_in_use_or_of_an_unknown_version() {
         let (used, newer) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         claim(used.path()).unwrap();
-        assert!(used.path().join(format!("version-{VERSION}")).exists());
+        assert!(used.path().join(format!("format-{VERSION}")).exists());
         assert!(claim(used.path()).unwrap_err().to_string().contains("another node is using"));
 
-        File::create(newer.path().join(format!("version-{}", VERSION + 1))).unwrap();
+        File::create(newer.path().join(format!("format-{}", VERSION + 1))).unwrap();
         assert!(format!("{:#}", claim(newer.path()).unwrap_err()).contains("update the program"));
         assert_eq!(fs::read_dir(newer.path()).unwrap().count(), 1);
     }

@@ -17,8 +17,8 @@ pub struct Trusted {
     pub keyring: Arc<Keyring>,
     /// The secret that the nodes of its role share.
     pub secret: RoleSecret,
-    /// Known to no other node, and still the same once its key has been replaced.
-    pub seat_secret: [u8; 32],
+    /// Known to no other node.
+    pub copy_secrets: crate::operator::CopySecrets,
     /// Its node key, which the pool file lists.
     pub identity: Identity,
     /// Where that key is kept, outside `data_dir`. A verifier or a gateway keeps its pin beside it.

@@ -80,7 +80,7 @@ impl Rig {
             keyring: hearthmesh_node::Keyring::new(pool.clone(), None),
             pool,
             secret,
-            seat_secret: [0; 32],
+            copy_secrets: Default::default(),
             identity,
             key_file,
             model,

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use hearthmesh_node::{
     disk::{replace, sync_name},
-    operator::{Role, read_secret, write_secret},
+    operator::{CopySecrets, Role, read_secret, write_secret},
 };
 use hearthmesh_protocol::{Identity, Notice, Pool, SignedPool};
 
@@ -42,13 +42,16 @@ pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
         ("issuer", _) => (Some(pool.issuer), dir.issuer_file()),
         ("relay", _) => (pool.relay.as_ref().map(|it| it.key), dir.relay_key_file()),
         (_, Some((role, seat))) => {
-            secrets.extend(role.secrets(&root, seat));
+            secrets.push(role.secret(&root).0);
             (role.peers(&pool).get(seat).map(|it| it.key), dir.key_file(role, seat))
         }
         _ => (None, PathBuf::new()),
     };
     let old =
         old.context("name `issuer`, `relay`, or one of the pool's nodes, such as gateway-0")?;
+    if node.is_some() {
+        secrets.extend(CopySecrets::after(&root, (old, new.public_key()), &path).lines());
+    }
     let edited = pool.text.replace(&old.to_string(), &new.public_key().to_string());
     let mut edited = Pool::from_toml(&edited)?;
     edited.former_auditors.extend(matches!(node, Some((Role::Auditor, _))).then_some(old));

@@ -73,6 +73,43 @@ fn hits_that_overtake_other_batches_are_counted_among_those_batches_hops() {
     assert!(is_flagged(&batches[1..]), "without those hops they would convict");
 }
 
+/// Bug 580.
+#[test]
+fn hits_that_overtake_the_same_hops_are_diluted_at_most_twofold() {
+    let mut bench = Bench::new(Class::Bf16);
+    let sequences = Vec::from_iter(1..=30);
+    let mut hits_to_convict = |hops: u64, first: usize| {
+        // The volunteer was honest for the first `hops`, and all after them are hits.
+        let mut batches = waiting(&mut bench, &sequences, 1);
+        batches[0].reports = vec![Report::Begun([(THIRD, Hops { begun: hops, ended: 0 })].into())];
+        for (more, batch) in (0..).zip(&mut batches[1..]) {
+            batch.reports[2] = Report::Follows(more + 1, [(THIRD, hops + more)].into());
+        }
+        let mut judge = bench.judge.clone();
+        batches[first..].iter().any(|it| !judge.apply(it).is_empty()).then(|| judge.tally().hits)
+    };
+    let mut convictions = 0;
+    for hops in (8..44).map(|it| 1 << it) {
+        let [in_order, overtaking, of_twice] = [(hops, 0), (hops, 1), (2 * hops, 0)]
+            .map(|(hops, first)| hits_to_convict(hops, first).unwrap_or(u64::MAX));
+        assert!((in_order..=of_twice).contains(&overtaking), "{overtaking} hits among {hops}");
+        convictions += u32::from(of_twice < u64::MAX);
+    }
+    assert!(convictions > 3);
+}
+
+#[test]
+fn hops_that_were_brought_along_before_a_hit_began_are_brought_again() {
+    let mut bench = Bench::new(Class::Bf16);
+    let first = waiting(&mut bench, &[1, 2], 1 << 48).remove(1);
+    bench.judge.apply(&first);
+    bench.pass_hours(1);
+    for mut batch in waiting(&mut bench, &[3, 4, 5, 6, 7, 8, 9], 1).split_off(1) {
+        batch.reports[2] = Report::Follows(batch.id.sequence - 1, [(THIRD, 1 << 48)].into());
+        assert_eq!(bench.judge.apply(&batch), []);
+    }
+}
+
 #[test]
 fn a_hit_counts_once_whatever_batch_brings_it() {
     let mut bench = Bench::new(Class::Bf16);

@@ -218,6 +218,22 @@ fn so_does_one_whose_auditor_came_and_went_in_an_edition_that_the_ledger_never_h
     assert_eq!(witness(&mut bench, audit, 20, &withheld), 1);
 }
 
+/// Bug 581.
+#[test]
+fn what_came_of_a_silence_counts_though_it_overtakes_its_audit() {
+    for is_shown in [false, true] {
+        let mut bench = founded(|_| {});
+        let (audit, last) = (silence(&mut bench, THIRD), bench.batch.id.sequence);
+        let sequel =
+            if is_shown { Report::Shown(THIRD, audit.request) } else { Report::Withheld(THIRD) };
+        bench.batch.id.sequence = last + 1;
+        bench.submit(vec![sequel, Report::Follows(last + 1, Default::default())]);
+        bench.batch.id.sequence = last;
+        assert_eq!(witness(&mut bench, audit, AUDITORS[0], &[]), usize::from(!is_shown));
+        assert_eq!(bench.orders(THIRD).quarantined, !is_shown);
+    }
+}
+
 #[test]
 fn one_signature_on_silence_cannot_fill_the_ledger() {
     let mut bench = founded(|_| {});

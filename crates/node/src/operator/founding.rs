@@ -45,12 +45,6 @@ impl Role {
     pub fn secret(self, root: &Identity) -> RoleSecret {
         RoleSecret(blake3::derive_key(&format!("hearthmesh {self}s"), &root.seed()))
     }
-
-    /// What follows a node's own key in its key file: its role's secret, and that of its `seat`.
-    pub fn secrets(self, root: &Identity, seat: usize) -> [[u8; 32]; 2] {
-        let own = blake3::derive_key(&format!("hearthmesh {self} {seat}"), &root.seed());
-        [self.secret(root).0, own]
-    }
 }
 
 impl fmt::Display for Role {
@@ -116,8 +110,9 @@ impl PoolDir {
         let mut enlist = |role: Role, nodes: &[Addresses]| -> Vec<Peer> {
             let peers = nodes.iter().cloned().enumerate().map(|(index, node)| {
                 let identity = Identity::generate();
-                let [of_role, of_seat] = role.secrets(&root, index);
-                keys.push((self.key_file(role, index), vec![identity.seed(), of_role, of_seat]));
+                let of_copies = super::CopySecrets::new(&root, identity.public_key()).own;
+                let secrets = vec![identity.seed(), role.secret(&root).0, of_copies];
+                keys.push((self.key_file(role, index), secrets));
                 Peer { key: identity.public_key(), address: node.address, url: node.url }
             });
             peers.collect()

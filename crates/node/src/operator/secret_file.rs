@@ -16,13 +16,16 @@ pub fn read_secret(path: &Path) -> Result<[u8; 32]> {
     read_secrets(path).map(|[first]| first)
 }
 
-/// The first so many. A trusted node's file has its own key, its role's secret and its seat's.
+/// The first so many. A trusted node's file has its own key, and then its role's secret.
 pub fn read_secrets<const N: usize>(path: &Path) -> Result<[[u8; 32]; N]> {
-    let shown = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {shown}"))?;
-    let words = text.split_whitespace().map_while(|word| hex::FromHex::from_hex(word).ok());
-    let secrets = words.take(N).collect::<Vec<_>>().try_into().ok();
+    let (shown, secrets) = (path.display(), read_all_secrets(path)?.first_chunk().copied());
     secrets.with_context(|| format!("{shown} lacks a line of 64 hexadecimal digits; copy it again"))
+}
+
+pub(super) fn read_all_secrets(path: &Path) -> Result<Vec<[u8; 32]>> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.split_whitespace().map_while(|word| hex::FromHex::from_hex(word).ok()).collect())
 }
 
 /// Writes and syncs a new file, whole or not at all. Never replaces one, since a lost key cannot be

@@ -4,7 +4,7 @@
 //! - Each batch comes back by itself, from whichever keeper has it, at whatever time.
 //! - An owner changes nothing at a keeper before it has taken back what its earlier starts left there.
 //! - A copy is encrypted and bears its owner's MAC, so no keeper can read it or put words in its mouth.
-//!   The keys for that belong to the owner's seat, and so outlast its node key.
+//!   Those of a replaced node key still open for some days.
 //! - Copies go in small calls, one at a time, since they share a link with audits and pings.
 
 use std::{
@@ -45,15 +45,17 @@ pub(super) struct Copies {
     spool: Arc<Spool>,
     /// Each batch is sealed once for all keepers.
     sealed: Mutex<BTreeMap<BatchId, Pieces>>,
+}
+
+/// The keys that follow from one secret.
+struct Seal {
     mac_key: [u8; 32],
     cipher_key: [u8; 32],
 }
 
 impl Copies {
     pub(super) fn new(core: Arc<Core>, spool: Arc<Spool>) -> Self {
-        let [mac_key, cipher_key] = ["hearthmesh spool copies", "hearthmesh spool cipher"]
-            .map(|purpose| blake3::derive_key(purpose, &core.node.seat_secret));
-        Self { core, spool, sealed: Mutex::default(), mac_key, cipher_key }
+        Self { core, spool, sealed: Mutex::default() }
     }
 
     /// Keeps the copies for ever.
@@ -119,11 +121,11 @@ impl Copies {
         let (mut bytes, mut count) = (0, 0);
         let mut before = std::mem::take(sealed);
         for (id, size) in self.spool.urgent() {
-            let seal = || (bytes + size <= BYTES_MAX).then(|| self.spool.copy(id))?;
-            let Some(pieces) = before.remove(&id).or_else(|| Some(self.seal(seal()?.into())))
-            else {
-                break;
+            let seal = || {
+                let copy = (bytes + size <= BYTES_MAX).then(|| self.spool.copy(id))??;
+                Some(Seal::new(self.core.node.copy_secrets.own).seal(copy.into()))
             };
+            let Some(pieces) = before.remove(&id).or_else(seal) else { break };
             bytes += pieces.iter().map(|it| it.1.len()).sum::<usize>();
             count += pieces.len();
             let pieces = sealed.entry(id).or_insert(pieces);
@@ -167,13 +169,23 @@ impl Copies {
 
     /// Puts a copy in the spool, unless it is forged.
     fn open(&self, sealed: Vec<u8>) {
-        let (core, copy) = (&self.core, self.unseal(sealed));
+        let core = &self.core;
+        let copy =
+            core.node.copy_secrets.that_open().find_map(|it| Seal::new(it).unseal(sealed.clone()));
         if copy.and_then(|it| self.spool.take_back(&it, core.index, &core.node.pool)).is_some() {
             core.write_due.notify_one();
             core.batch_due.notify_one();
         } else {
             tracing::warn!("a copy of the spool is forged, and is left out");
         }
+    }
+}
+
+impl Seal {
+    fn new(secret: [u8; 32]) -> Self {
+        let [mac_key, cipher_key] = ["hearthmesh spool copies", "hearthmesh spool cipher"]
+            .map(|purpose| blake3::derive_key(purpose, &secret));
+        Self { mac_key, cipher_key }
     }
 
     /// Each piece begins with a name for its batch, its place in that, and how many there are.

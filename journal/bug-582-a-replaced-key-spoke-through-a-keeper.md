@@ -1,0 +1,14 @@
+# Bug 582: the thief of a replaced gateway key could speak through a keeper for ever
+
+**How it showed.** By reading. The [secret of a gateway's seat](bug-304-hits-lived-on-one-disk.md) was never replaced, and a gateway reports as its own whatever copy bears that seal.
+So whoever had once had its key file needed only an auditor's key, years later, to flag anybody. It could also read the new key's copies, learn the incarnation from them, and have the ledger take all its batches for repeats.
+Before that fix, `rotate` had ended all this. The forgery itself was not played.
+
+**Fix.** Each node key has its own secret, which follows from the root and the public key. `rotate` adds the old one to the new key file, with a date a week ahead. It seals nothing, and opens copies until then.
+Those that the file already had are carried over, so replacing a key twice loses nothing.
+
+**Test.** `test_the_secret_of_a_replaced_key_opens_copies_for_a_week` in `tests/test_outage.py`.
+
+**Cost.** A key file has two more lines after `rotate`. Hits are lost if their gateway loses both key and disk, and hears no keeper for a week.
+
+**What is left.** For that week the old key still counts as stolen, to a thief who also has a keeper's. A gateway cannot tell such copies from those that it has to save.
