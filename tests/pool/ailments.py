@@ -69,6 +69,14 @@ extern "C" int connect(int socket, const sockaddr *address, socklen_t size) {
     return syscall(SYS_connect, socket, address, size);
 }
 """
+# The connections that it accepts hold some 64 KiB on their way out, where the kernel would allow megabytes.
+SMALL_BUFFERS = """
+extern "C" int listen(int socket, int backlog) noexcept {
+    int bytes = 32 << 10;
+    setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &bytes, sizeof bytes);
+    return syscall(SYS_listen, socket, backlog);
+}
+"""
 
 
 def restart_with(pool, name, source, awaits=True):
