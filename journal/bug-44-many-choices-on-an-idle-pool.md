@@ -16,3 +16,6 @@ The case itself ends with "proved nothing", since its client gives up after 170 
 
 **Checked independently.** The case gives up after 170 s. A copy that waits longer got all 2,400 tokens with a 200, after 240 s. One choice alone took 21 s, of which 14 are the links' delay, and two took 24 s.
 So the time is that of eight turns, and no choice stalls: of four caches one is kept for retries, and one for other users. Siblings could still fail a choice at the reference: [bug 322](bug-322-displaced-siblings.md).
+
+**Checked again,** at 0f334f4 on overloaded cores. One choice took 22 s, two 28 s and three 58 s, and the copy that waits longer held after 313 s. The links alone take 108 s of eight turns.
+To fit in 170 s a user would have to hold all three caches that are not kept for retries, which is bug 49. So the case's limit no longer fits. The second test was compared with the case line by line, and is as strict.

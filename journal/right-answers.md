@@ -44,4 +44,23 @@ By another checker, who wrote none of the code. It found bugs [490](bug-490-long
 Those 46 chats have tools, keys out of order, large numbers, odd Unicode and control tokens in a user's text. SmolLM3, Qwen3-Coder and DeepSeek R1 get the plain format for calls, so their chats with tools
 cannot be compared with Jinja. The script's Jinja could not run the templates of Hermes 3 and Gemma 2. `the_real_models_match_transformers` and `scripts/compare-text` were not run again.
 
-`tests/test_cache_room.py` passes, but is less strict than the case of 44: its 16 choices take seconds, so none waits for its turn longer than a step's 24 s.
+`tests/test_cache_room.py` passed, but was then less strict than the case of 44: its 16 choices took seconds, so none waited for its turn longer than a step's 24 s.
+
+## A third time, at 0f334f4
+
+By a third checker. This attempt too got wrong answers from an honest pool: bugs [590](bug-590-fields-that-were-passed-over.md), [591](bug-591-a-key-that-fooled-the-validator.md) and [592](bug-592-generators-and-filters.md),
+whose fixes are the checker's own and have not been attacked, and [594](bug-594-pythons-types-in-a-template.md), which is open. The machine was overloaded. Rows marked * are from 1dc3cf6 with those fixes.
+
+| what | how | result |
+| --- | --- | --- |
+| The cases of 38 to 43, and 45 | as they are | held |
+| The case of 44 | as it is | **proved nothing**: its client gave up after 170 s |
+| | a copy that waits 600 s, and is otherwise the same | held, after 313 s |
+| Random schemas | `SCHEMAS=3000 pytest test_schemas.py`, with seeds from 590,000 | 631 refused; 4,247 answers and calls, none rejected |
+| Odder ones * | `python -m manual.odd_schemas 1500 595000` | 737 refused; 1,401 answers and calls, none rejected |
+| Real models, through a pool | `python -m manual.real_chats smol`, and `gemma` | the same tokens and text as `transformers` 5.27, within 2e-5 and 7e-5 nats |
+| Real templates * | `SEED=590 manual/template_fuzz.py`, 50 chats for each of `trl`'s 118 | no prompt differed; we alone refused 1, and `transformers` alone 19 |
+| Canaries, stop strings, split characters, `n`, seeds, streams and kills | `python -m manual.same_answers 240 591` | 240 requests, each answered or refused as by a plain pool; the gateway computed some of 86, and there were 102 replays |
+
+That script at first called one text wrong, which ended in the bytes `ED BD`. No character begins so, and the pool wrote two U+FFFD, as Python's `bytes.decode` does. Python's incremental decoder, which the script uses, holds them back.
+The script now allows for that, and the same requests were asked again.

@@ -77,6 +77,8 @@ def expected(asked, tokens):
     decoder, text = codecs.getincrementaldecoder("utf-8")("replace"), ""
     for count, token in enumerate(tokens, 1):
         text += decoder.decode(BYTES[token])
+        # Python waits for the end of a surrogate, though that is no character.
+        text += decoder.decode(b"", b"\xed\xa0" <= decoder.getstate()[0] <= b"\xed\xbf")
         if found := [(text.index(it) + len(it), text.index(it)) for it in asked.get("stop", []) if it in text]:
             return text[: min(found)[1]], "stop", count
         if token == END and not asked.get("ignore_eos"):
