@@ -26,3 +26,5 @@ A copy, a backup and an old `names.json` all fail that, and draw each name at ra
 
 **Still open.** A snapshot that is taken in the first hour, and invites within it, cannot be told from the original: the last case of that test. Two equal machines differ only in what they draw at random, so only random names from the first invitation on would close it.
 Founders are to be `s1-0` and so on, and sit by those names, so that was not done.
+
+**Checked independently, again.** The changed helper in `tests/test_saved.py` still gives two invitations one name. Long names were read against seating, receipts, the API's patterns and the documents, and tried on the dashboard: [bug 602](bug-602-long-names-ran-together.md).

@@ -24,3 +24,6 @@ One that restarts in an outage, or with two keepers away, gives up the `audited`
 **What it does not cover.** A quorum of two outlasts no second loss: if one of them has lost its disk as well, and the other is away, the start is misled.
 An answer that was `unverified` only because a disk had been lost is `audited` again if the whole machine is then put back. Nothing had been found against it.
 And see [bug 500](bug-500-checked-again-after-a-verdict.md).
+
+**Checked independently.** Read against receipts, lists, responses and other gateways. That found [bug 601](bug-601-one-waiting-taint-emptied-a-list.md), and the second loss above is now [bug 600](bug-600-a-keeper-that-lost-its-disk-too.md), with a test.
+The five changed tests still ask for exact results, and differ only by the new refusals. A response whose settled answer has a taint with no quorum says `unverified`, while its receipt gets 503.

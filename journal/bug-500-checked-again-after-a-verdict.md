@@ -6,4 +6,8 @@ The gateway's machine goes back to between the two, and starts while the ledger,
 **Why it is open.** The answer was recomputed and is right, so the label goes back but does not lie. Such a start sees just what a sound one sees, so the rule for `audited` would have to hold at every restart in an outage.
 It could turn `checked` into `unverified`, which is [bug 13](bug-13-checked-was-lost-in-a-kill.md) again, or refuse for as long as the outage lasts, which breaks promise R11. Both would be common, and this takes three faults at once.
 
+**No rule keeps every promise.** Let the taint be shown while some keepers are away, and let the next start hear only those. After a sound restart with no verdict it hears the same, and has the same bits.
+In one case only `checked` does not go back, and in the other only `tainted`. So either that start refuses, or the taint was not shown. Both are a 503 from a gateway that is up, for as long as other nodes are down, against R11; the second also withholds a verdict that anybody can read.
+Since [bug 563](bug-563-a-machine-that-goes-back-forgets-revocations.md), any keeper that any gateway has told of the flag ends it, which is a little narrower.
+
 **Test.** `known_issue_500_…` in `crates/node/src/gateway/answers/tests.rs`.

@@ -10,3 +10,5 @@
 **Test.** `a_stolen_gateway_pushes_no_answer_out_of_a_list_that_is_complete` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** None without a thief. With one, a user's list can be incomplete until those rows expire.
+
+**Checked independently.** With the receipt kept whatever row it names, the test fails: a made-up answer comes first.

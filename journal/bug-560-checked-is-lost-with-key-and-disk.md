@@ -1,7 +1,7 @@
-# Bug 560: `checked` is lost if a gateway's key and disk are both replaced (open)
+# Bug 560: `checked` is lost if a gateway's key and disk are both replaced (partly fixed)
 
 **How it showed.** In `record.py --seed 603 --duration 200 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities`, at 9d2a8b1. After `rotate`, the runbook starts a gateway on a clean machine.
-Its earlier `checked` answers then read `unverified`. No taint was lost, and no label rose. Seed 601 showed the same where the disk was lost first, and the key replaced later: a copy is checked again at each look.
+Its earlier `checked` answers then read `unverified`. No taint was lost, and no label rose. Seed 601 showed the same where the disk was lost first, and the key replaced later: a copy was checked again at each look.
 
 **Cause.** Other nodes' copies of a passed check bear a MAC from the gateway's own key ([bug 214](bug-214-checked-is-lost-with-the-disk.md)), and the new key cannot check that.
 
@@ -9,4 +9,10 @@ Its earlier `checked` answers then read `unverified`. No taint was lost, and no 
 An auditor's signature would not help: it says that some hops passed, and only the gateway knows which answer those made, and that they were all of it. So whatever believes the true copies believes the thief's, and the clean gateway would call a wrong answer `checked`.
 That is worse than `unverified`. A user can still have such an answer [compared](../docs/using.md#compare-an-old-answer), and a gateway that keeps its disk keeps its checks.
 
-**Test.** `test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway` in `tests/test_gateway_disks.py` is expected to fail.
+**A second attempt.** Each start could draw a key that never reaches a disk, be named by its hash, and sign its checks with it. A receipt names its start, so a new node key could check those, and a thief could vouch for no real answer.
+But a thief can start a gateway too, hand out wrong answers, and sign for them. That leaves at every other node just what an honest start leaves, since none of them sees what a user got. So it was not built: no rule can tell the two apart.
+
+**What is fixed.** Seed 601's order. A check that comes back from a copy, under the key that made it, now goes onto the disk before it is shown. A later key then needs no copy.
+`a_new_key_keeps_a_check_that_was_shown_from_a_copy_…` in `crates/node/src/gateway/answers/tests.rs` shows that. It costs one sync at the first look-up.
+
+**Test of the rest.** `test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway` in `tests/test_gateway_disks.py` is expected to fail.

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from browsing import browser, look, page  # noqa: F401
+from browsing import SIZES, browser, look, page  # noqa: F401
 from common import lab
 from playwright.sync_api import expect
 from pool import CHEATER, WITH_CHEATER, Pool
@@ -108,10 +108,10 @@ def test_a_verdict_without_blame_is_not_shown_as_blame(pool, page):
     look(page, "stopped")
 
 
-def pretend(page, pool, each_stage):
+def pretend(page, pool, each_stage, first=0):
     """Replaces the list of volunteers; all else still comes from the real gateway."""
     standing = lambda n: "flagged" if n % 97 == 3 else "away" if n % 23 == 5 else "serving"
-    names = [f"s{stage}-{index}" for stage in range(1, 9) for index in range(each_stage)]
+    names = [f"s{stage}-{index}" for stage in range(1, 9) for index in range(first, first + each_stage)]
     volunteers = [{"name": name, "class": "bf16", "standing": standing(n)} for n, name in enumerate(names)]
     status = pool.gateways[0].get("/v1/status") | {"reachable": [each_stage] * 8}
     page.route("**/v1/volunteers", lambda route: route.fulfill(json={"volunteers": volunteers}))
@@ -124,6 +124,15 @@ def test_an_empty_pool_says_what_to_do(pool, page):
     expect(page.locator("h1")).to_have_text("The pool cannot answer requests")
     expect(page.get_by_text("Nobody has joined yet")).to_be_visible()
     look(page, "empty")
+
+
+def test_the_longest_names_fit_their_cells(pool, page):
+    pretend(page, pool, 4, first=1_000_000_000)
+    expect(page.locator(".named .cells a")).to_have_count(32)
+    look(page, "long-names")
+    for size in SIZES.values():
+        page.set_viewport_size(size)
+        assert page.locator(".cells a").evaluate_all("cells => cells.every((it) => it.scrollWidth <= it.clientWidth)")
 
 
 def test_four_thousand_volunteers_fit_on_a_screen_and_are_drawn_quickly(pool, page):

@@ -46,6 +46,16 @@ def come_back(pool, how, name=OWNER):
     eventually(lambda: fetch(pool.nodes[name]["url"] + "/healthz"), f"{name} listens")
 
 
+def go_back_whole(pool, witness):
+    """Puts the owner's disk and pin back. Of the other trusted nodes only the `witness` is up, and it has restarted too."""
+    pool.kill(OWNER, PEER, "auditor:0", *pool.named("verifier"))
+    if witness:
+        pool.start(witness)
+        eventually(lambda: fetch(pool.nodes[witness]["url"] + "/healthz"), f"{witness} listens")
+    shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
+    come_back(pool, "old")
+
+
 def preload(pool, source, **variables):
     """Starts the owner again, with some of libc's calls taken from that file."""
     library = pool.folder / "preloaded.so"
@@ -261,18 +271,32 @@ def test_what_a_check_found_outlives_a_kill_at_that_moment_and_any_disk(tmp_path
             assert (said["status"], said.get("exact")) == ("checked", True), how
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="bug 563: a disk and a pin that go back together look like a restart")
-def test_a_machine_that_goes_back_in_an_outage_takes_no_revoked_token(tmp_path):
+NOBODY = pytest.param(None, marks=pytest.mark.xfail(raises=AssertionError, reason="bug 563: with nobody to ask, a machine that went back looks like a restart"))
+
+
+@pytest.mark.parametrize("witness", ["auditor:0", "verifier:2", NOBODY])
+def test_a_machine_that_goes_back_in_an_outage_takes_no_revoked_token(tmp_path, witness):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
-        leaver, pin = pool.new_token("leaver"), next(tmp_path.rglob("gateway-0.pin"))
+        leaver = pool.new_token("leaver")
         eventually(Path(pool.nodes[OWNER]["data_dir"], "roster").exists, "its roster is saved")
-        old_pin = pin.read_bytes()
         copy_disk(pool)
         pool.command("revoke", "token", leaver)
-        pool.kill(OWNER, PEER, *pool.named("verifier"))
-        pin.write_bytes(old_pin)
-        come_back(pool, "old")
+        go_back_whole(pool, witness)
         assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
+
+
+def test_a_machine_that_goes_back_in_an_outage_gives_no_work_to_one_flagged_since(tmp_path):
+    with Pool.up(tmp_path, POOL + f'pipelines = 2\n[[cheater]]\nvolunteer = "{CHEATER}"\nshare = 0.2\n') as pool:
+        owner, roster = pool.gateways[0], Path(pool.nodes[OWNER]["data_dir"], "roster")
+        keys = [bytes.fromhex(owner.get(f"/v1/volunteers/{name}")["key"]) for name in pool.named("volunteer")]
+        eventually(lambda: roster.exists() and all(key in roster.read_bytes() for key in keys), "its disk has everybody")
+        copy_disk(pool)
+        pool.catch_cheater()
+        eventually(Path(pool.nodes["auditor:0"]["data_dir"], "bars").exists, "the auditor is told")
+        go_back_whole(pool, "auditor:0")
+        assert eventually(lambda: owner.call("GET", f"/v1/volunteers/{CHEATER}") or None, "it has caught up").json()["standing"] == "flagged"
+        eventually(lambda: owner.call("POST", INFER, json=request_for(normal(1))), "it serves")
+        assert not any(CHEATER in owner.answer()["route"] for _ in range(20))
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")

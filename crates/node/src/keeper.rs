@@ -6,18 +6,21 @@
 //! - A disk that hangs holds one thread, and no caller for longer than [`WAIT_MAX`].
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::{Arc, mpsc},
     time::Duration,
 };
 
 use bytes::Bytes;
-use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, encode, message::ToKeeper};
+use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, Bar, Pool, encode, message::ToKeeper};
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
+    Keyring,
     checksum::{pack, unpack},
     disk,
 };
@@ -28,22 +31,27 @@ const CALLS_WAITING_MAX: usize = 64;
 /// Above any page of updates.
 pub const CALL_BYTES_MAX: usize = 4 << 20;
 
-type Call = (ToKeeper, oneshot::Sender<Vec<AnswerUpdate>>);
+type Call = (ToKeeper, oneshot::Sender<Bytes>);
 
 pub struct Keeper(mpsc::SyncSender<Call>);
 
 impl Keeper {
-    /// Its file in `dir` is first read when a call comes.
-    pub fn start(dir: &Path) -> io::Result<Self> {
+    /// Its files in `dir` are first read when a call comes.
+    pub fn start(dir: &Path, keyring: Arc<Keyring>) -> io::Result<Self> {
         let (calls, called) = mpsc::sync_channel::<Call>(CALLS_WAITING_MAX);
-        let (path, mut open) = (dir.join("answer-updates"), None);
+        let (path, bars, mut open) = (dir.join("answer-updates"), dir.join("bars"), None);
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
             // Those who have stopped waiting call again.
             for (call, reply) in called.iter().filter(|(_, reply)| !reply.is_closed()) {
                 open = open.take().or_else(|| Copies::read(path.clone()).ok());
-                if let Some(Ok(page)) = open.as_mut().map(|it| it.handle(call)) {
-                    _ = reply.send(page);
-                }
+                _ = reply.send(match call {
+                    ToKeeper::Keep(updates, recent_from) => {
+                        encode(&open.as_mut().and_then(|it| it.keep(&updates, recent_from).ok()))
+                    }
+                    ToKeeper::Page(after) => encode(&open.as_ref().map(|it| it.kept.page(after))),
+                    ToKeeper::KeepBars(new) => encode(&keep_bars(&bars, new, &keyring.pool()).ok()),
+                    ToKeeper::Bars => encode(&known_bars(&bars, &keyring).ok()),
+                });
             }
         })?;
         Ok(Self(calls))
@@ -52,8 +60,28 @@ impl Keeper {
     pub fn answer(&self, call: ToKeeper) -> impl Future<Output = Bytes> + use<> {
         let (reply, replied) = oneshot::channel();
         _ = self.0.try_send((call, reply));
-        async { encode(&timeout(WAIT_MAX, replied).await.ok().and_then(Result::ok)) }
+        async {
+            let reply = timeout(WAIT_MAX, replied).await.ok().and_then(Result::ok);
+            reply.unwrap_or_else(|| encode(&None::<()>))
+        }
     }
+}
+
+fn keep_bars(path: &Path, new: Vec<Bar>, pool: &Pool) -> io::Result<()> {
+    let mut kept = HashSet::<Bar>::from_iter(lines_of(path)?.into_iter().flatten());
+    for bar in new {
+        if !kept.contains(&bar) && bar.is_from(pool) {
+            kept.insert(bar);
+        }
+    }
+    disk::replace(path, &[text_of(kept.iter()).as_bytes()])
+}
+
+/// With the revocations that it has from the ledger.
+fn known_bars(path: &Path, keyring: &Keyring) -> io::Result<HashSet<Bar>> {
+    let revoked = keyring.revocations.all().into_iter();
+    let revoked = revoked.map(|(serial, signature)| Bar::Revocation(serial, signature));
+    Ok(lines_of(path)?.into_iter().flatten().chain(revoked).collect())
 }
 
 struct Copies {
@@ -65,21 +93,13 @@ struct Copies {
 
 impl Copies {
     fn read(path: PathBuf) -> io::Result<Self> {
-        let text = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            text => text?,
-        };
-        let (mut kept, lines) = (AnswerUpdates::default(), text.split(|byte| *byte == b'\n'));
-        let updates = lines.clone().filter_map(|line| unpack(&hex::decode(line).ok()?));
-        updates.for_each(|update| kept.add(&[update], 0));
-        Ok(Self { path, kept, lines: lines.count() })
+        let (mut kept, updates) = (AnswerUpdates::default(), lines_of::<AnswerUpdate>(&path)?);
+        let lines = updates.len();
+        updates.into_iter().flatten().for_each(|update| kept.add(&[update], 0));
+        Ok(Self { path, kept, lines })
     }
 
-    fn handle(&mut self, call: ToKeeper) -> io::Result<Vec<AnswerUpdate>> {
-        let (updates, recent_from) = match call {
-            ToKeeper::Page(after) => return Ok(self.kept.page(after)),
-            ToKeeper::Keep(updates, recent_from) => (updates, recent_from),
-        };
+    fn keep(&mut self, updates: &[AnswerUpdate], recent_from: u64) -> io::Result<()> {
         let count = self.kept.iter().len();
         if !self.path.exists() || self.lines > 2 * count + AnswerUpdates::PAGE {
             // With no room for a second file it adds to the first, and tries again as much later.
@@ -91,19 +111,46 @@ impl Copies {
         self.lines += updates.len();
         file.write_all(text_of(updates.iter()).as_bytes())?;
         file.sync_data()?;
-        self.kept.add(&updates, recent_from);
-        Ok(Vec::new())
+        self.kept.add(updates, recent_from);
+        Ok(())
     }
 }
 
+/// None for each that is torn or damaged.
+fn lines_of<T: DeserializeOwned>(path: &Path) -> io::Result<Vec<Option<T>>> {
+    let text = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        text => text?,
+    };
+    Ok(text.split(|byte| *byte == b'\n').map(|line| unpack(&hex::decode(line).ok()?)).collect())
+}
+
 /// Each begins its own line, whatever came before.
-fn text_of<'a>(updates: impl Iterator<Item = &'a AnswerUpdate>) -> String {
-    updates.map(|it| "\n".to_owned() + &hex::encode(pack(it))).collect()
+fn text_of<'a, T: Serialize + 'a>(items: impl Iterator<Item = &'a T>) -> String {
+    items.map(|it| "\n".to_owned() + &hex::encode(pack(it))).collect()
 }
 
 #[cfg(test)]
 mod tests {
+    use hearthmesh_protocol::{Flag, Holder, Identity, Serial};
+
     use super::*;
+
+    #[test]
+    fn it_keeps_every_bar_that_is_rightly_signed_and_no_other() {
+        let (dir, evidence) = (tempfile::tempdir().unwrap(), Identity::generate());
+        let (evidence_key, issuer) = (evidence.public_key(), Identity::generate().public_key());
+        let pool = Arc::new(Pool { evidence: evidence_key, issuer, ..Pool::default() });
+        let flag = |signer: &Identity, invitation| {
+            let holder = Holder { name: "s2-0".parse().unwrap(), invitation };
+            Bar::Flag(Flag::new(signer, holder, Default::default()))
+        };
+        let (path, real) = (dir.path().join("bars"), [1, 2].map(|it| flag(&evidence, it)));
+        let made_up = Bar::Revocation(Serial::Token(7), Default::default());
+        keep_bars(&path, vec![real[0], flag(&Identity::generate(), 3)], &pool).unwrap();
+        keep_bars(&path, vec![made_up, real[1]], &pool).unwrap();
+        assert_eq!(known_bars(&path, &Keyring::new(pool, None)).unwrap(), real.into());
+    }
 
     #[test]
     fn what_it_confirmed_outlives_a_crash_a_torn_write_and_the_files_compaction() {
@@ -115,12 +162,12 @@ mod tests {
             is_tainted: true,
             ..Default::default()
         });
-        let keep = |at: usize, times| ToKeeper::Keep(vec![taints[at].clone(); times], 0);
-        start().handle(keep(0, 1)).unwrap();
+        let keep = |at: usize, times| start().keep(&vec![taints[at].clone(); times], 0).unwrap();
+        keep(0, 1);
         File::options().append(true).open(&path).unwrap().write_all(b"\n0a1").unwrap();
-        start().handle(keep(1, 2 * AnswerUpdates::PAGE)).unwrap();
-        start().handle(keep(2, 1)).unwrap();
-        assert_eq!(start().handle(ToKeeper::Page((0, 0))).unwrap(), taints);
+        keep(1, 2 * AnswerUpdates::PAGE);
+        keep(2, 1);
+        assert_eq!(start().kept.page((0, 0)), taints);
         assert!(fs::metadata(&path).unwrap().len() < 1_000);
     }
 
@@ -129,13 +176,13 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (path, partial) = (dir.path().join("copies"), dir.path().join("copies.partial"));
         let mut copies = Copies::read(path.clone()).unwrap();
-        let keep = |serial, times| {
+        let mut keep = |serial, times| {
             let update = AnswerUpdate { answer: (serial, 7), ..Default::default() };
-            ToKeeper::Keep(vec![update; times], 0)
+            copies.keep(&vec![update; times], 0).unwrap();
         };
-        copies.handle(keep(1, 2 * AnswerUpdates::PAGE)).unwrap();
+        keep(1, 2 * AnswerUpdates::PAGE);
         std::os::unix::fs::symlink("/dev/full", &partial).unwrap();
-        copies.handle(keep(2, 1)).unwrap();
+        keep(2, 1);
         assert!(!partial.is_symlink());
         assert_eq!(Copies::read(path).unwrap().kept.iter().len(), 2);
     }

@@ -7,6 +7,7 @@
 
 mod admission;
 mod audit;
+mod bar;
 mod flag;
 mod identity;
 mod invitation;
@@ -24,6 +25,7 @@ mod version;
 pub use audit::{
     Attestation, Audit, Cause, DIVERGENCE_MAX, Finding, Findings, Outcome, Reading, SKETCH_LEN,
 };
+pub use bar::Bar;
 pub use flag::Flag;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};

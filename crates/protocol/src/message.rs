@@ -8,8 +8,8 @@ use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, AnswerUpdate, Batch, BatchId, Finding, Findings, Invitation, MacKey, MacTicket, Name,
-    Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, Trail, at_most,
+    Address, AnswerUpdate, Bar, Batch, BatchId, Finding, Findings, Invitation, MacKey, MacTicket,
+    Name, Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, Trail, at_most,
 };
 
 /// To a volunteer.
@@ -226,13 +226,17 @@ pub enum ToAuditor {
 }
 
 /// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The
-/// reply is an `Option<Vec<AnswerUpdate>>`: none if its disk fails.
+/// reply is an `Option`: none if its disk fails.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToKeeper {
-    /// As [`Report::AnswerUpdates`](crate::Report::AnswerUpdates). Gives none of them, once they are synced.
+    /// As [`Report::AnswerUpdates`](crate::Report::AnswerUpdates). Gives `()` once they are synced.
     Keep(Vec<AnswerUpdate>, u64),
-    /// Gives the page after this answer.
+    /// Gives the page after this answer, a `Vec<AnswerUpdate>`.
     Page((u64, u64)),
+    /// Gives `()` once those that are rightly signed are synced.
+    KeepBars(Vec<Bar>),
+    /// Gives all that it knows of, a `HashSet<Bar>`.
+    Bars,
 }
 
 /// With the next part's [`Part::baton`]. None if the auditor could not reach any volunteer, which says

@@ -80,7 +80,7 @@ pub async fn run_in(node: Trusted, stages: StageSet, spare_bytes: usize) -> Resu
         volunteers: Volunteers::default(),
         cores: Cores::new(),
         memory: Memory::new(spare_bytes),
-        keeper: Keeper::start(&node.data_dir)?,
+        keeper: Keeper::start(&node.data_dir, node.keyring.clone())?,
         spool_copies: SpoolCopies::start(&node.data_dir, node.pool.gateways.len())?,
         orphans: Orphans::default(),
         passes: Default::default(),

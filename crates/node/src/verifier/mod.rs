@@ -59,7 +59,7 @@ pub async fn run(node: Trusted) -> Result<()> {
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
-    let keeper = Keeper::start(&node.data_dir)?;
+    let keeper = Keeper::start(&node.data_dir, node.keyring.clone())?;
     endpoint.serve(Arc::new(LinkHandler::new(&node, proposer.clone(), for_gateways, keeper)));
     tokio::select! {
         never = replica => match never {},

@@ -27,7 +27,9 @@ impl CheckKey {
     }
 
     /// Makes `answer` `checked` again, if it has such news from this gateway, and the route that was checked.
-    pub fn restore(&self, stub: &Stub, answer: &mut Answer) {
+    /// Says whether that raised it.
+    pub fn restore(&self, stub: &Stub, answer: &mut Answer) -> bool {
+        let before = answer.trust;
         let is_own = |it: &&PassedCheck| self.mac(stub, answer, it) == it.mac;
         if let Some(&PassedCheck { ended_ms, is_exact, by_gateway, .. }) =
             answer.passed.as_deref().filter(is_own)
@@ -42,6 +44,7 @@ impl CheckKey {
                 ..Answer::default()
             });
         }
+        answer.trust > before
     }
 
     fn mac(&self, stub: &Stub, answer: &Answer, passed: &PassedCheck) -> blake3::Hash {

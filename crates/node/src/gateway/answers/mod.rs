@@ -39,6 +39,7 @@ use std::{
 pub use answer::{Answer, Check, Status, Trust};
 pub use copies::{News, NewsPage, as_updates};
 pub use database::Key;
+use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_protocol::{Flag, Holder, Identity, RoleSecret};
 use parking_lot::Mutex;
@@ -339,7 +340,9 @@ impl AnswerBook {
         let mut all = saved.into_iter().flatten().next().unwrap_or_default();
         [answer, self.memory.lock().recall(key).0].iter().for_each(|it| all.merge(it));
         if is_own {
-            self.check_key.restore(stub, &mut all);
+            if self.check_key.restore(stub, &mut all) && !is_whole {
+                self.save_restored(key, &all);
+            }
             self.check_key.news_of(stub, &all).inspect(|news| self.tell(key, news));
         }
         let (was_told, own_status) = (all.trust == Trust::Tainted, all.status(self.gave(stub)));
@@ -377,6 +380,14 @@ impl AnswerBook {
             self.will_last(stub, None).await.then_some(())?;
         }
         Some(known)
+    }
+
+    /// A check that came back from a copy goes onto the disk before it is shown, since a new key believes no copy.
+    fn save_restored(&self, key: Key, answer: &Answer) {
+        let mut memory = self.memory.lock();
+        let row = memory.change(key);
+        row.answer.merge(&Answer { trust: Trust::Unsettled, ..answer.clone() });
+        (row.has_passed, row.is_urgent, row.answer.was_vouched_for) = (true, true, true);
     }
 
     /// A verdict's taint goes into the answer's own row as it is first shown, and so stands by itself.
@@ -455,12 +466,13 @@ impl AnswerBook {
 
     /// The earliest `limit` of the tainted answers that `user` began to get here from `from_ms` on, if
     /// the disk works, and they do not end in that very millisecond: the next page would skip the rest of it.
+    /// Those that cannot be shown yet are left out. With the rest comes whether there were none such.
     pub async fn tainted(
         self: &Arc<Self>,
         user: UserId,
         from_ms: u64,
         limit: usize,
-    ) -> Option<Vec<(Stub, Known)>> {
+    ) -> Option<(Vec<(Stub, Known)>, bool)> {
         let (is_saved, _) = tokio::join!(self.flush(SCAN_WAIT_MAX), self.copies.have_been_asked());
         is_saved.then_some(())?;
         let scan = move |book: &Self| {
@@ -484,10 +496,12 @@ impl AnswerBook {
         if let Some(latest) = listed.iter().map(|it| it.0.key()).max_by_key(|it| self.awaits(*it)) {
             self.secure(latest).await;
         }
-        for ((stub, ..), unwitnessed) in listed.iter().zip(unwitnessed) {
-            self.will_last(stub, unwitnessed).await.then_some(())?;
-        }
-        Some(listed.into_iter().map(|(stub, known, _)| (stub, known)).collect())
+        let lasting = listed.into_iter().zip(unwitnessed).map(async |((stub, known, _), it)| {
+            self.will_last(&stub, it).await.then_some((stub, known))
+        });
+        let lasting = join_all(lasting).await;
+        let is_whole = lasting.iter().all(Option::is_some);
+        Some((lasting.into_iter().flatten().collect(), is_whole))
     }
 
     /// Lists that were made until now lack no answer that began at this time or later. 0 if they lack

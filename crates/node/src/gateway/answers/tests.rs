@@ -2,8 +2,6 @@
 
 use std::{cell::RefCell, fs, thread::sleep, time::Instant};
 
-use futures::future::join_all;
-
 use hearthmesh_protocol::{AnswerUpdate, Identity, Name, Stage};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
@@ -171,8 +169,18 @@ impl AnswerBook {
         self.known(stub).unwrap().status
     }
 
+    async fn whole_list(
+        self: &Arc<Self>,
+        user: UserId,
+        from_ms: u64,
+        limit: usize,
+    ) -> Option<Vec<(Stub, Known)>> {
+        let (list, is_whole) = self.tainted(user, from_ms, limit).await?;
+        is_whole.then_some(list)
+    }
+
     fn list(self: &Arc<Self>, user: UserId) -> Option<Vec<(Stub, Known)>> {
-        Keepers::up(&[LEDGER, PEER]).run(self, self.tainted(user, 0, 9))
+        Keepers::up(&[LEDGER, PEER]).run(self, self.whole_list(user, 0, 9))
     }
 
     fn listed(self: &Arc<Self>, user: UserId) -> Vec<Stub> {
@@ -430,7 +438,7 @@ fn the_ledger_alone_will_do_if_the_pin_says_that_it_was_told_everything() {
     let book = start(dir.path(), HOUR);
     let stubs = [answer(&book, 0), answer(&book, 0)];
     book.mark(stubs[0].serial, Trust::Tainted);
-    keepers.run(&book, book.tainted(ADA, 0, 9));
+    keepers.run(&book, book.whole_list(ADA, 0, 9));
     book.save();
     let (book, ledger) = (go_back(&dir, &copy(&dir, &[])), keepers.only(LEDGER));
     let said = stubs.map(|it| ledger.status(&book, &it));
@@ -494,7 +502,7 @@ fn settled_among_all(dir: &TempDir) -> (Arc<AnswerBook>, Stub, Keepers) {
     book.note_exact(stub.serial);
     book.close(stub.serial, true);
     book.mark(stub.serial, Trust::Settled);
-    keepers.run(&book, async { tokio::join!(book.copies.all_have(2), book.tainted(ADA, 0, 9)) });
+    keepers.run(&book, async { tokio::join!(book.copies.all_have(2), book.whole_list(ADA, 0, 9)) });
     book.save();
     (book, stub, keepers)
 }
@@ -640,7 +648,7 @@ fn a_stolen_gateway_pushes_no_answer_out_of_a_list_that_is_complete() {
         };
         let keepers = Keepers::up(&[LEDGER, PEER]);
         assert!(keepers.run(&book, book.keep_copies((0..9).map(lie).collect())));
-        let page = keepers.run(&book, book.tainted(ADA, real.time_ms(), 9));
+        let page = keepers.run(&book, book.whole_list(ADA, real.time_ms(), 9));
         assert_eq!(page.map(|it| it[0].0), (later_ms > 0).then_some(real));
     }
 }
@@ -856,7 +864,7 @@ fn only_a_quorum_lets_a_list_or_another_gateway_show_the_taint_of_a_settled_answ
     let dir = tempdir().unwrap();
     let (book, stub, keepers) = settled_among_all(&dir);
     book.mark(stub.serial, Trust::Tainted);
-    let listed = |set| keepers.among(set).run(&book, book.tainted(ADA, 0, 9)).map(|it| it.len());
+    let listed = |set| keepers.among(set).run(&book, book.whole_list(ADA, 0, 9)).map(|it| it.len());
     assert_eq!([0b0010, 0b0110, 0].map(listed), [None, Some(1), Some(1)]);
     let nobody = Keepers::up(&[]);
     book.save();
@@ -871,6 +879,59 @@ fn only_a_quorum_lets_a_list_or_another_gateway_show_the_taint_of_a_settled_answ
         let said = Keepers::up(&ALL).among(set).status_at_once(&peer, &stub);
         assert_eq!(said, (set > 1).then_some(Status::Tainted), "{set:04b}");
     }
+}
+
+#[test]
+fn a_taint_that_waits_for_a_quorum_takes_no_other_out_of_the_list() {
+    let dir = tempdir().unwrap();
+    let (book, waiting, keepers) = settled_among_all(&dir);
+    let [shown, flagged] = [3, 4].map(|it| answer(&book, it));
+    book.mark_all(&[shown, flagged], Trust::Settled);
+    book.mark(shown.serial, Trust::Tainted);
+    book.flag(pipeline(4)[0]);
+    assert_eq!(keepers.status(&book, &shown), Some(Status::Tainted));
+    book.mark(waiting.serial, Trust::Tainted);
+    let said = keepers.only(2).run(&book, book.tainted(ADA, 0, 9));
+    let said = said.map(|(list, is_whole)| (Vec::from_iter(list.iter().map(|it| it.0)), is_whole));
+    assert_eq!(said, Some((vec![shown, flagged], false)));
+}
+
+#[test]
+fn a_new_key_keeps_a_check_that_was_shown_from_a_copy_and_believes_no_other_copy() {
+    for is_shown in [true, false] {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        book.mark(stub.serial, Trust::Checked);
+        let checked = keepers.run(&book, book.look_up(&stub)).unwrap();
+        assert_eq!(checked.status, Status::Checked);
+        let emptied = tempdir().unwrap();
+        let book = start_among_all(emptied.path());
+        if is_shown {
+            assert_eq!(keepers.run(&book, book.look_up(&stub)).as_ref(), Some(&checked));
+        } else {
+            book.save();
+        }
+        let mut rotated = unopened((0, 2), &copy(&emptied, &[FILE]), HOUR);
+        Arc::get_mut(&mut rotated).unwrap().check_key = CheckKey::new(&Identity::generate());
+        let said = keepers.run(&rotated, rotated.look_up(&stub)).unwrap();
+        assert!(
+            if is_shown { said == checked } else { said.status == Status::Unverified },
+            "{said:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is vouched for again")]
+fn known_issue_600_a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_its_taint() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    let machine = copy(&dir, &[FILE, PIN]);
+    book.mark(stub.serial, Trust::Tainted);
+    assert_eq!(keepers.among(0b1100).status(&book, &stub), Some(Status::Tainted));
+    let one_emptied_one_away = keepers.among(0b0011).with_the_rest().among(0b0111);
+    let said = one_emptied_one_away.status_at_once(&go_back_whole(&machine).0, &stub);
+    assert_ne!(said, Some(Status::Audited), "it is vouched for again");
 }
 
 #[test]

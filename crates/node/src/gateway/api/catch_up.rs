@@ -2,7 +2,8 @@
 //!
 //! Invariant: it takes no token, and so gives no work, until its roster is the ledger's, or a peer's
 //! that lacks no flag or revocation that its pin knows of, or its own from a disk that has not gone
-//! back. In that last case it has still asked its peers first. A peer's word is taken for no flag and no
+//! back. In that last case it has still asked its peers first, and the auditors and verifiers for their flags and
+//! revocations. A peer's word is taken for no flag and no
 //! revocation, and for the rest of its roster only until the ledger is heard. From then on it takes from peers
 //! only what the verifiers have signed.
 
@@ -14,7 +15,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use hearthmesh_protocol::{
     AnswerUpdate, Notice, Report, Roster, Serial, Signature, SignedUpdate, Standing, decode,
     encode, message::ToKeeper,
@@ -83,7 +84,7 @@ impl Peers {
                 Some(at) => {
                     let call =
                         ToKeeper::Keep(this.book.for_lone_keeper(&news), this.book.recent_from());
-                    this.core.ask_keeper(at, call, KEEPER_WAIT).await.is_some()
+                    this.core.ask_keeper::<()>(at, call, KEEPER_WAIT).await.is_some()
                 }
                 None if is_ledger => this.tell_ledger(news).await,
                 None => this.ask(keeper, Question::Keep(news)).await == Some(true),
@@ -107,12 +108,7 @@ impl Peers {
             let peers = (0..self.gateways).filter(|it| *it != self.book.gateway);
             join_all(peers.map(|peer| self.follow_updates(peer))).await;
         };
-        tokio::join!(catch_up, join_all(keepers), self.pin_bars());
-    }
-
-    /// How many flags and revocations it knows of.
-    fn bars(&self) -> (usize, usize) {
-        (self.book.flags().len(), self.keyring.revocations.count())
+        tokio::join!(catch_up, join_all(keepers), self.pin_bars(), self.share_bars());
     }
 
     /// Sooner than the roster is saved. If they cannot be, it is right that the disk should be behind.
@@ -141,14 +137,15 @@ impl Peers {
     async fn follow_peers(&self) {
         let Pinned { roster: pinned, flags, revocations, .. } = self.book.pin.at_start;
         let is_whole = pinned.is_some_and(|version| self.core.roster().version >= version);
-        let mut limit = FIRST_ASK_WAIT;
+        let (mut limit, mut gathering) = (FIRST_ASK_WAIT, Some(self.gather_bars()));
         sleep(LEDGER_FIRST).await;
         loop {
             let question = encode(&Question::Roster(self.core.roster().version));
             let peers = (0..self.gateways).filter(|it| *it != self.book.gateway);
             let replies = peers.map(|peer| self.core.ask_gateway(peer, question.clone(), limit));
             let mut best = Footing::Behind;
-            let replies = join_all(replies).await.into_iter().flatten();
+            let gathered = OptionFuture::from(gathering.take());
+            let replies = tokio::join!(join_all(replies), gathered).0.into_iter().flatten();
             for Briefing { footing, mut roster, flags, mut revoked } in
                 replies.flat_map(|it| decode(&it))
             {

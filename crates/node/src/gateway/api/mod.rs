@@ -4,6 +4,7 @@
 //! or seats.
 
 mod admission;
+mod bars;
 mod body;
 mod catch_up;
 mod dashboard;

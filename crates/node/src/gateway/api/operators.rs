@@ -10,7 +10,7 @@ use axum::{
     routing::{get, put},
 };
 use bytes::Bytes;
-use hearthmesh_protocol::Name;
+use hearthmesh_protocol::{Bar, Name};
 
 use super::{
     state::{Api, Shared},
@@ -31,7 +31,8 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn revoke(api: Shared, body: Bytes) -> Result<(), Problem> {
     let signed = api.node.keyring.check_revocation(&body).map_err(Problem::bad_request)?;
     api.node.keyring.revocations.extend(&[signed].into());
-    let is_saved = api.node.keyring.revocations.are_saved().await;
+    let copied = api.peers.offer_bar(Bar::Revocation(signed.0, signed.1));
+    let (is_saved, ()) = tokio::join!(api.node.keyring.revocations.are_saved(), copied);
     is_saved.then_some(()).ok_or_else(|| Problem::unavailable("its disk has not taken it"))
 }
 

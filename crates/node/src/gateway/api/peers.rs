@@ -143,8 +143,11 @@ impl Peers {
                 Question::Tainted(user, from_ms) => {
                     let current = self.feed.catch_up(asked).await;
                     let _turn = timeout(SCAN_TURN_WAIT, self.scan.lock()).await.ok()?;
-                    let value = book.tainted(user, from_ms, ANSWERS_PER_LIST + 1).await?;
-                    encode(&View { value: (value, book.complete_from_ms()), current })
+                    let (value, is_whole) =
+                        book.tainted(user, from_ms, ANSWERS_PER_LIST + 1).await?;
+                    let complete_from_ms =
+                        if is_whole { book.complete_from_ms() } else { u64::MAX };
+                    encode(&View { value: (value, complete_from_ms), current })
                 }
                 Question::Check(stub) => encode(&self.check_own(stub).await),
                 Question::Flags(names) => {

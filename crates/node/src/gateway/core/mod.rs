@@ -30,11 +30,12 @@ use futures::{StreamExt, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    AnswerUpdate, Digest, Member, PublicKey, Roster, RosterUpdate, Standing, decode, encode,
+    Digest, Member, PublicKey, Roster, RosterUpdate, Standing, decode, encode,
     message::{ToAuditor, ToGateway, ToKeeper, ToVerifier},
 };
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 
 use self::{
     canaries::Canaries,
@@ -282,12 +283,12 @@ impl Gateway {
     }
 
     /// Calls an auditor or a verifier, counted in that order, about the copies that it keeps.
-    pub(super) async fn ask_keeper(
+    pub(super) async fn ask_keeper<T: DeserializeOwned>(
         &self,
         at: usize,
         call: ToKeeper,
         limit: Duration,
-    ) -> Option<Vec<AnswerUpdate>> {
+    ) -> Option<T> {
         let message = match at < self.core.node.pool.auditors.len() {
             true => encode(&ToAuditor::Keeper(call)),
             false => encode(&ToVerifier::Keeper(call)),

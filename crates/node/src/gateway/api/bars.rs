@@ -1,0 +1,93 @@
+//! A gateway's flags and revocations, as each auditor and each verifier keeps them by itself. They are
+//! all that tells a machine which has gone back whole, in an outage, whom it has shut out since.
+//!
+//! Invariant: no keeper's word is taken for one.
+
+use std::{collections::HashSet, time::Duration};
+
+use futures::future::join_all;
+use hearthmesh_protocol::{Bar, message::ToKeeper};
+use tokio::time::sleep;
+
+use super::peers::Peers;
+
+/// A start, or the operator, may be waiting.
+const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
+const SLOW_LINK_WAIT: Duration = Duration::from_secs(8);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+const BARS_PER_CALL: usize = 1_024;
+
+impl Peers {
+    /// How many flags and revocations it knows of.
+    pub(super) fn bars(&self) -> (usize, usize) {
+        (self.book.flags().len(), self.keyring.revocations.count())
+    }
+
+    fn all_bars(&self) -> HashSet<Bar> {
+        let revoked = self.keyring.revocations.all().into_iter();
+        let revoked = revoked.map(|(serial, signature)| Bar::Revocation(serial, signature));
+        self.book.flags().into_iter().map(Bar::Flag).chain(revoked).collect()
+    }
+
+    fn lone_keepers(&self) -> impl Iterator<Item = usize> {
+        0..usize::from(self.book.keepers() - self.gateways)
+    }
+
+    /// Takes what those have that answer at once.
+    pub(super) async fn gather_bars(&self) {
+        join_all(self.lone_keepers().map(|at| self.take_bars(at, KEEPER_WAIT))).await;
+    }
+
+    /// Returns once those that answer at once have synced it.
+    pub(super) async fn offer_bar(&self, bar: Bar) {
+        join_all(self.lone_keepers().map(|at| self.give_bars(at, vec![bar], KEEPER_WAIT))).await;
+    }
+
+    /// Takes what each has, and from then on gives it what it lacks. For ever.
+    pub(super) async fn share_bars(&self) {
+        join_all(self.lone_keepers().map(|at| self.share_bars_with(at))).await;
+    }
+
+    async fn share_bars_with(&self, at: usize) {
+        let mut theirs = loop {
+            match self.take_bars(at, SLOW_LINK_WAIT).await {
+                Some(theirs) => break theirs,
+                None => sleep(ASK_AGAIN_AFTER).await,
+            }
+        };
+        loop {
+            let count = self.bars();
+            let lacking = Vec::from_iter(self.all_bars().difference(&theirs).copied());
+            for some in lacking.chunks(BARS_PER_CALL) {
+                while self.give_bars(at, some.into(), SLOW_LINK_WAIT).await.is_none() {
+                    sleep(ASK_AGAIN_AFTER).await;
+                }
+            }
+            theirs.extend(lacking);
+            while self.bars() == count {
+                sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
+    async fn give_bars(&self, at: usize, bars: Vec<Bar>, limit: Duration) -> Option<()> {
+        self.core.ask_keeper(at, ToKeeper::KeepBars(bars), limit).await
+    }
+
+    /// Gives all that the keeper says it has.
+    async fn take_bars(&self, at: usize, limit: Duration) -> Option<HashSet<Bar>> {
+        let theirs: HashSet<Bar> = self.core.ask_keeper(at, ToKeeper::Bars, limit).await?;
+        let pool = self.keyring.pool();
+        for bar in theirs.difference(&self.all_bars()).filter(|it| it.is_from(&pool)) {
+            match *bar {
+                Bar::Flag(flag) => self.book.add_flags(&[flag]),
+                Bar::Revocation(serial, signature) => {
+                    self.keyring.revocations.extend(&[(serial, signature)].into())
+                }
+            }
+        }
+        self.core.adopt(None);
+        Some(theirs)
+    }
+}
