@@ -12,8 +12,16 @@
 
 A restored replica also waits while even one pin names a verdict that nobody has. It hears every seat anyway, and the operator is there to delete that pin. `one_pin_alone_stops_a_restore_…` was a known issue until then.
 
-**What is left.** With no restore, one pin does not stop four verifiers that look sound. That takes a verdict whose other two holders went back with their pins. While the third is down, the four see just what four sound ones see,
-and promise 3 has those serve; so no rule can close that. `known_issue_two_machines_that_went_back_whole_…` shows it. Once the third is up they could see its pin, but to stop then would let one file stop the pool ([bug 22](bug-22-leader-that-cannot-serve.md)).
+**One whole verifier now stops the other four.** If a verdict's other two holders went back with their pins, the four went on even once the third was up, though the loss could then be seen.
+Now a leader that is refused for a pin asks whether that peer's database holds it too. If so, and a majority then confirms the leader, and its log lacks the pinned entry, it stops until it is restarted. So does the next, which leaves no majority.
+Within promise 3 that cannot happen. `the_four_stop_once_the_third_holder_is_back_…` shows it, and `a_machine_that_is_known_to_be_old_…` the limit.
+It costs this: after verdicts were given up, a whole machine from before stops the pool again, unless its peers have seen two later starts of it.
+
+**What is left.**
+
+- While the third holder is down, the four see just what four sound ones see, and promise 3 has those serve; so no rule can close that. `known_issue_two_machines_that_went_back_whole_…` shows it. Each leader also serves for the round trips that it takes to ask.
+- A pin without its database stops only its own verifier. A signature would not help: the checksum already rules out damage, and a pin from before a restore was signed too ([bug 22](bug-22-leader-that-cannot-serve.md)).
+- Once the four have compacted their logs past the pinned entry, they cannot tell a loss from one verifier that computed a wrong verdict, and that must not stop the pool. Snapshots would have to list every past leader's first entry. That was not tried.
 
 **Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. A second check found that a restore could do better, as above.
 The model check pins at the moment of a commit, but a replica pins just after it applies, so disks that are all lost in between leave no sign.

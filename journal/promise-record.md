@@ -115,7 +115,7 @@ Nine runs, made independently on four cores that other work shared, saw 40,644 r
 
 | `python tests/promises/record.py` | what broke |
 | --- | --- |
-| `--seed 600 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | [562](bug-562-the-ledger-was-stuck-once.md) in a first run, which is not counted; 430 and 560 in the second |
+| `--seed 600 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | [562](bug-562-no-leader-on-slow-disks.md) in a first run, which is not counted; 430 and 560 in the second |
 | `--seed 601 --duration 240 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | [430](bug-430-a-leaver-and-a-withdrawn-key.md), [560](bug-560-checked-is-lost-with-key-and-disk.md) |
 | `--seed 602 --duration 200 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 560 |
 | `--seed 603 --duration 200 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities` | 560, [561](bug-561-the-stand-ins-download-did-not-resume.md) |

@@ -1,6 +1,11 @@
 //! The ledger as its host sees it: one handle that outlives the replica's faults and restarts.
 
-use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::{pending, ready},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
@@ -228,6 +233,7 @@ impl<M: Machine> Ledger<M> {
             }
             match fault {
                 Fault::Outlived(later) => outlived = later,
+                Fault::Lost(..) => return pending().await,
                 _ => sleep(FAULT_RETRY).await,
             }
         }
@@ -237,7 +243,10 @@ impl<M: Machine> Ledger<M> {
         let refusal = Refusal::from(fault.clone());
         let before = std::mem::replace(&mut *self.0.lock(), Err(refusal.clone()));
         if before.as_ref().err() != Some(&refusal) {
-            tracing::error!(%fault, "the replica stopped, and will start again");
+            match fault {
+                Fault::Lost(..) => tracing::error!(%fault, "the replica stopped"),
+                _ => tracing::error!(%fault, "the replica stopped, and will start again"),
+            }
         }
         if let Some(raft) = before.as_ref().ok().and_then(|replica| replica.raft.get()) {
             raft.shutdown().await.ok();

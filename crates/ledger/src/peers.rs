@@ -6,9 +6,10 @@
 //! - Raft sees a vote or an acknowledgement only if the [`Tally`] allows it.
 //! - No vote is asked for or given on behalf of a log below the floor.
 //! - A replica that is short of its pin, or whose disk hangs, sends nothing as a candidate or a leader.
+//! - One that has just voted starts no other election, however slow its disk is.
 //! - Raft is never told of a later vote for this very seat.
 
-use std::{future::Future, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::Future, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, select};
@@ -25,11 +26,11 @@ use openraft::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use crate::{
-    Fault, Hash, Head, Seat,
+    Fault, Hash, Head, Pin, Seat,
     pacing::RoundTrips,
     raft::{LeaderId, LogId, QUIET, SnapshotMeta, Types, Vote},
     rejoin::{Incarnation, Incarnations, Promise, Ruling, Tally},
@@ -40,6 +41,9 @@ use crate::{
 /// How long a small call may take. A peer whose disk is slower than this still gets on: it finishes
 /// what it was asked, and answers the repeated call at once.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How often a candidate asks a silent peer, whose vote may wait for two slow writes.
+const CALLS_FOR_A_VOTE: usize = 6;
 
 /// A call that starts this soon after another has ended was waiting for it.
 const AT_ONCE: Duration = Duration::from_millis(20);
@@ -67,6 +71,8 @@ pub struct Peers {
     pub floor: Mutex<Option<LogId>>,
     /// Told when the tally makes this replica give up its leadership.
     pub resigned: Notify,
+    /// The pins for which peers have refused it as a leader, and which it has yet to look into.
+    pub refused_for: watch::Sender<BTreeMap<Seat, Pin>>,
     network: Arc<dyn Network>,
     tally: Mutex<Tally<Vote>>,
     round_trips: watch::Sender<RoundTrips>,
@@ -79,6 +85,7 @@ impl Peers {
             store,
             floor: Mutex::new(None),
             resigned: Notify::new(),
+            refused_for: watch::Sender::default(),
             network,
             tally: Mutex::new(Tally::new(seats)),
             round_trips: watch::Sender::new(RoundTrips::new(seats)),
@@ -97,7 +104,12 @@ impl Peers {
             (Reply::Pinned(pin), _) if self.store.contents().holds(pin) => {
                 self.exchange(seat, pin.head, request).await
             }
-            reply => Some(reply),
+            reply => {
+                if let (Reply::Pinned(pin), Request::Append(_)) = (&reply.0, request) {
+                    self.refused_for.send_modify(|pins| _ = pins.insert(seat, *pin));
+                }
+                Some(reply)
+            }
         }
     }
 
@@ -182,6 +194,18 @@ impl Link {
             self.peers.round_trips.send_modify(|it| it.note(self.seat, took));
         }
         reply
+    }
+
+    async fn ask_for_vote(&self, request: VoteRequest<Types>) -> Option<(Reply, Incarnation)> {
+        for _ in 0..CALLS_FOR_A_VOTE {
+            let next = Instant::now() + CALL_TIMEOUT;
+            if let Some(reply) = self.peers.call(self.seat, Request::Vote(request.clone())).await {
+                return Some(reply);
+            }
+            sleep_until(next).await;
+            self.peers.store.contents().vote.filter(|own| *own == request.vote)?;
+        }
+        None
     }
 
     /// `None` if the reply may be counted; otherwise a vote that makes Raft give up `ballot`.
@@ -319,6 +343,7 @@ impl RaftNetworkV2<Types> for Link {
         // It asks about the term after its own.
         let term = request.vote.leader_id.term - 1;
         if self.peers.may_elect(&request)
+            && !self.peers.store.has_just_voted()
             && let (Reply::Vote(mut response), _) = self.call(Request::PreVote(request)).await?
         {
             response.vote = self.disown(term, response.vote);
@@ -336,7 +361,7 @@ impl RaftNetworkV2<Types> for Link {
         self.peers.tally.lock().ask(ballot, 0);
         // A campaign that must be given up just hears no more votes, and times out.
         if self.peers.may_elect(&request)
-            && let (Reply::Vote(mut response), life) = self.call(Request::Vote(request)).await?
+            && let Some((Reply::Vote(mut response), life)) = self.ask_for_vote(request).await
             && (!response.vote_granted || self.admit(ballot, life, Promise::Vote)?.is_none())
         {
             response.vote = self.disown(ballot.leader_id.term, response.vote);

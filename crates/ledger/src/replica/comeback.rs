@@ -43,7 +43,10 @@ impl<M: Machine> Replica<M> {
             let ballot = elected.vote.leader_id;
             loop {
                 sleep(LOOK_EVERY).await;
-                let is_due = || has_lapsed(raft) && self.peers.is_fit_to_lead();
+                // On a slow disk the lease lapses at every write, and a campaign takes longer than waiting.
+                let is_quick = || self.peers.store.write_time() < SLOWEST_ROUND_TRIP;
+                let is_due =
+                    || has_lapsed(raft, ballot) && self.peers.is_fit_to_lead() && is_quick();
                 if is_due() && self.is_followed(ballot).await && is_due() {
                     self.step_down(raft).await;
                     raft.trigger().elect(false).await.ok();
@@ -80,11 +83,13 @@ impl<M: Machine> Replica<M> {
     }
 }
 
-/// Whether it has led for a lease without a majority's answer, or now follows nobody.
-fn has_lapsed<M: Machine>(raft: &Raft<Types, Applier<M>>) -> bool {
+/// Whether it has led for a lease without a majority's answer, or now follows nobody. Until something
+/// is committed under `ballot`, its followers' disks may just be slow, and would be so again.
+fn has_lapsed<M: Machine>(raft: &Raft<Types, Applier<M>>, ballot: LeaderId) -> bool {
     let metrics = raft.metrics();
     let now = metrics.borrow_watched();
     match now.state.is_leader() {
+        _ if now.last_applied.is_none_or(|it| it.leader_id != ballot) => false,
         true => now.last_quorum_acked.is_some_and(|at| at.elapsed() > LEASE),
         false => now.state.is_follower() && now.current_leader.is_none(),
     }

@@ -8,6 +8,7 @@
 //! - No read is served until the log has reached the floor, and the chain its pin.
 
 mod comeback;
+mod loss;
 mod read;
 mod serve;
 
@@ -128,6 +129,7 @@ impl<M: Machine> Replica<M> {
         tokio::select! {
             biased;
             fault = watch_role(raft) => Err(fault),
+            fault = self.find_loss() => Err(fault),
             ended = serve => ended,
             never = self.stand_again(raft) => match never {},
             never = self.reclaim(raft) => match never {},

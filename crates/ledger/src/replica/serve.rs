@@ -68,7 +68,11 @@ impl<M: Machine> Replica<M> {
             Request::PreVote(ask) | Request::Vote(ask) if !self.peers.may_elect(&ask) => {
                 Reply::Refused
             }
-            Request::PreVote(ask) => Reply::Vote(raft?.pre_vote(ask).await.ok()?),
+            Request::PreVote(ask) => {
+                let response = raft?.pre_vote(ask).await.ok()?;
+                // Only now, since Raft answers after the vote that it may have been saving.
+                (!self.peers.store.has_just_voted()).then_some(Reply::Vote(response))?
+            }
             Request::Vote(ask) => Reply::Vote(raft?.vote(ask).await.ok()?),
             Request::Append(entries) => {
                 let named = entries.entries.iter().flat_map(crate::raft::attachments_of);

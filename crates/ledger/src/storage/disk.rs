@@ -10,7 +10,7 @@ use std::{
 use redb::{Builder, Database};
 use tokio::sync::oneshot;
 
-use crate::{Pin, rejoin::Incarnation};
+use crate::{Pin, Seat, rejoin::Incarnation};
 
 /// A place for one redb database.
 pub trait Disk: Send + Sync + 'static {
@@ -58,6 +58,9 @@ pub enum Fault {
     /// Two replicas, or two runs of one, made different verdicts from the same log.
     #[error("the chain differs at verdict {0}: do all verifiers run the same version?")]
     Forked(u64),
+    /// The peer at this seat has a saved verdict that the majority has lost. The replica stays stopped.
+    #[error("verifier {0} holds a verdict {1} that the others have lost: see the runbook")]
+    Lost(Seat, u64),
     /// Raft gave up.
     #[error("Raft stopped: {0}")]
     Raft(String),

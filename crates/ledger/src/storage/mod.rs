@@ -51,6 +51,18 @@ const WAITING_CHANGES: usize = 64;
 /// A write that has taken this long may never end. That is no fault, or a slow disk would never get on.
 const HANGS_AFTER: Duration = Duration::from_secs(3);
 
+/// How many writes an election may still need once a vote is saved, with some slack.
+const WRITES_AFTER_A_VOTE: u32 = 3;
+
+/// How quick the disk is.
+#[derive(Default)]
+struct Writing {
+    since: Option<Instant>,
+    /// How long the last two writes took. One alone may have hung.
+    took: [Duration; 2],
+    voted_at: Option<Instant>,
+}
+
 /// Everything on a replica's disk but the evidence and its attachments.
 #[derive(Default)]
 pub struct Contents {
@@ -147,7 +159,7 @@ pub struct Store {
     contents: Mutex<Contents>,
     changes: mpsc::Sender<(Option<Change>, Synced)>,
     fault: watch::Sender<Option<Fault>>,
-    writing_since: Arc<Mutex<Option<Instant>>>,
+    writing: Arc<Mutex<Writing>>,
 }
 
 impl Store {
@@ -159,15 +171,26 @@ impl Store {
         let database = Arc::new(RwLock::new(Some(database)));
         let (changes, queue) = mpsc::channel(WAITING_CHANGES);
         let fault = watch::Sender::new(None);
-        let (contents, writing_since) = (Mutex::new(Contents { pin, ..contents }), Arc::default());
-        let since = Arc::clone(&writing_since);
-        tokio::spawn(write_behind(disk.clone(), database.clone(), queue, fault.clone(), since));
-        Ok(Arc::new(Self { disk, database, contents, changes, fault, writing_since }))
+        let (contents, writing) = (Mutex::new(Contents { pin, ..contents }), Arc::default());
+        let timed = Arc::clone(&writing);
+        tokio::spawn(write_behind(disk.clone(), database.clone(), queue, fault.clone(), timed));
+        Ok(Arc::new(Self { disk, database, contents, changes, fault, writing }))
     }
 
     /// Whether the disk has been at one write for too long.
     pub fn hangs(&self) -> bool {
-        self.writing_since.lock().is_some_and(|since| since.elapsed() > HANGS_AFTER)
+        self.writing.lock().since.is_some_and(|since| since.elapsed() > HANGS_AFTER)
+    }
+
+    /// How long a write takes at present.
+    pub fn write_time(&self) -> Duration {
+        self.writing.lock().took.into_iter().fold(HANGS_AFTER, Duration::min)
+    }
+
+    /// Whether the election in which it last voted may be going on still, on disks as slow as this.
+    pub fn has_just_voted(&self) -> bool {
+        let voted_at = self.writing.lock().voted_at;
+        voted_at.is_some_and(|at| at.elapsed() < self.write_time() * WRITES_AFTER_A_VOTE)
     }
 
     /// Releases the disk for the next life, whoever still holds this store.
@@ -219,7 +242,9 @@ impl Store {
 
     /// Replaces the vote, and waits until it is on disk.
     pub async fn save_vote(&self, vote: Vote) -> Result<(), Fault> {
-        self.write(|contents| Ok(Some(Change::Vote(*contents.vote.insert(vote))))).await
+        self.write(|contents| Ok(Some(Change::Vote(*contents.vote.insert(vote))))).await?;
+        self.writing.lock().voted_at = Some(Instant::now());
+        Ok(())
     }
 
     /// Adds verdicts, and waits until they are on disk. Those that are here already must match.
@@ -301,7 +326,7 @@ async fn write_behind(
     database: Arc<RwLock<Option<Database>>>,
     mut queue: mpsc::Receiver<(Option<Change>, Synced)>,
     faults: watch::Sender<Option<Fault>>,
-    writing_since: Arc<Mutex<Option<Instant>>>,
+    writing: Arc<Mutex<Writing>>,
 ) {
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, WAITING_CHANGES).await > 0 {
@@ -310,9 +335,10 @@ async fn write_behind(
             let database = database.clone();
             let commit =
                 move || tables::commit(database.read().as_ref().ok_or(Fault::Closed)?, &changes);
-            *writing_since.lock() = Some(Instant::now());
+            let began = *writing.lock().since.insert(Instant::now());
             let written = disk::run(&*disk, commit).await;
-            *writing_since.lock() = None;
+            let mut writing = writing.lock();
+            (writing.since, writing.took) = (None, [writing.took[1], began.elapsed()]);
             if let Err(fault) = written {
                 return report(&faults, &fault);
             }

@@ -29,6 +29,16 @@ impl Contents {
         self.reaches(pin) || is_before_own && self.reaches(self.pin)
     }
 
+    /// Whether this replica lacks the pin, and its log shows that it lacks the pinned entry too. With that
+    /// entry, or with a snapshot in its place, the other's machine may just have gone wrong.
+    pub fn belies(&self, pin: Pin) -> bool {
+        let is_missing = |entry: LogId| {
+            self.entries.front().is_some_and(|first| first.log_id.index <= entry.index)
+                && self.entries.iter().all(|it| it.log_id != entry)
+        };
+        !self.holds(pin) && pin.entry.is_some_and(is_missing)
+    }
+
     /// Its own pin, if it does not hold that.
     pub fn short_of(&self) -> Option<Pin> {
         Some(self.pin).filter(|pin| !self.reaches(*pin))

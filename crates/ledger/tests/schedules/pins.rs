@@ -49,6 +49,21 @@ impl Pool {
         self.cut_off(&[]);
     }
 
+    /// Two of verdict 2's three holders go back with their pins, and the two that lack it join them.
+    /// Gives the third holder, which is down, and then the rest.
+    async fn lose_unseen(self: &Arc<Self>) -> [Seat; 5] {
+        let seats @ [holder, a, b, c, d] = self.settle::<5>().await;
+        sleep(Duration::from_millis(100)).await;
+        let old = [a, b].map(|seat| (seat, self.copy_disk(seat), self.drives[seat].lock().pin));
+        self.save_and_stop(&[holder, a, b], 2).await;
+        for (seat, disk, pin) in old {
+            self.drives[seat].lock().pin = pin;
+            self.restart_on(seat, disk);
+        }
+        [c, d].into_iter().for_each(|seat| self.start(seat));
+        seats
+    }
+
     fn start_all(self: &Arc<Self>) {
         ALL.into_iter().for_each(|seat| self.start(seat));
     }
@@ -214,15 +229,61 @@ fn one_pin_alone_stops_a_restore_that_has_lost_a_verdict_until_it_is_deleted() {
 #[should_panic(expected = "Lost")]
 fn known_issue_two_machines_that_went_back_whole_lose_a_verdict_while_its_third_holder_is_down() {
     for_each(0..1, async |pool| {
-        let [holder, a, b, c, d] = pool.settle::<5>().await;
-        let old = [a, b].map(|seat| (seat, pool.copy_disk(seat), pool.drives[seat].lock().pin));
-        pool.save_and_stop(&[holder, a, b], 2).await;
-        for (seat, disk, pin) in old {
-            pool.drives[seat].lock().pin = pin;
-            pool.restart_on(seat, disk);
+        let [_, others @ ..] = pool.lose_unseen().await;
+        pool.any_answers(&others).await;
+    });
+}
+
+#[test]
+fn the_four_stop_once_the_third_holder_is_back_until_the_operator_has_chosen_a_chain() {
+    for (has_forked, keeps) in [(false, false), (true, false), (false, true), (true, true)] {
+        for_each(SEEDS, async |pool| {
+            let [first, ..] = pool.settle::<5>().await;
+            let backup = pool.backup(first).await;
+            let [holder, others @ ..] = pool.lose_unseen().await;
+            assert!(pool.any_answers(&others).await);
+            if has_forked {
+                pool.save(3).await;
+            }
+            pool.history.lock().clear();
+            pool.start(holder);
+            assert!(!pool.any_answers(&ALL).await);
+            assert!(!pool.write_anywhere(command(4)).await);
+            let says_why = |seat| {
+                let phase = pool.running(seat).unwrap().0.status().phase;
+                matches!(phase, Phase::Failed(why) if why.contains("verdict 2"))
+            };
+            assert!(others.into_iter().any(says_why));
+
+            ALL.into_iter().for_each(|seat| pool.kill(seat));
+            for seat in ALL.into_iter().filter(|seat| keeps != (*seat == holder)) {
+                pool.swap_disk(seat, if keeps { backup.clone() } else { File::default() });
+                pool.drives[seat].lock().pin = None;
+            }
+            pool.start_all();
+            assert!(pool.any_answers(&ALL).await);
+            assert_eq!(pool.read(holder).await, Some(1 + usize::from(keeps || has_forked)));
+            pool.history.lock().clear();
+        });
+    }
+}
+
+#[test]
+fn a_machine_that_is_known_to_be_old_stops_only_itself() {
+    for_each(SEEDS, async |pool| {
+        let [holder, others @ ..] = pool.lose_unseen().await;
+        let (disk, pin) = (pool.copy_disk(holder), pool.drives[holder].lock().pin.take());
+        pool.history.lock().clear();
+        pool.restart_on(holder, File::default());
+        for _ in 0..3 {
+            assert!(pool.any_answers(&[holder]).await);
+            pool.restart_on(holder, pool.copy_disk(holder));
         }
-        [c, d].into_iter().for_each(|seat| pool.start(seat));
-        pool.any_answers(&[a, b, c, d]).await;
+        pool.kill(holder);
+        pool.drives[holder].lock().pin = pin;
+        pool.restart_on(holder, disk);
+        assert!(!pool.any_answers(&[holder]).await);
+        pool.expect_everywhere(others, 1).await;
     });
 }
 
@@ -272,4 +333,26 @@ fn disks_that_all_stall_together_cost_only_time() {
             pool.expect_everywhere(ALL, number as usize).await;
         }
     });
+}
+
+/// Bug 562. A vote takes longer to save than a candidate, or a voter, used to wait.
+#[test]
+fn disks_that_are_all_slow_still_elect_a_leader() {
+    for lag_ms in [400, 700, 900, 1000, 1200, 2000, 2500] {
+        for restarts in [false, true] {
+            for_each(0..5, async |pool| {
+                let [leader, others @ ..] = pool.settle::<5>().await;
+                pool.drives.iter().for_each(|it| it.lock().lag = Duration::from_millis(lag_ms));
+                pool.kill(leader);
+                for seat in others.into_iter().filter(|_| restarts) {
+                    pool.restart_on(seat, pool.copy_disk(seat));
+                }
+                for number in 2..5 {
+                    let is_saved = async || pool.write_anywhere(command(number)).await;
+                    let limit = Duration::from_millis(50 * lag_ms);
+                    assert!(within(limit, is_saved).await.is_some(), "{lag_ms} ms");
+                }
+            });
+        }
+    }
 }
