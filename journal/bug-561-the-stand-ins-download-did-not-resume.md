@@ -9,3 +9,6 @@
 **Test.** `test_the_stand_ins_weights_come_over_such_a_link_too` in `tests/test_stage.py`. With the fix, the recorder's check of S5 holds in a short run of that seed.
 
 **Cost.** None.
+
+**Checked independently.** Real volunteers joined with the right file from ten kinds of leftover (whole, too long, junk, flipped bits), and after cuts inside the file's header.
+By reading: behind a proxy that ignores `Range`, a cut download now stays stuck until its `.partial` file is deleted, as a language model's does.

@@ -5,6 +5,7 @@ The recorder kept no logs. In just those two minutes, other work copied many gig
 
 **Cause.** An election takes several synced writes in a row, and its timers made no allowance for them. A vote that took 1 s to save came too late for its call, and before then its candidate or its voter had begun the next election.
 A leader that did win took its slow answers for a lost lease, and stood again. In simulation, with one verifier away, an election took half a minute at 0.5 s for each write, and never ended at 1 s.
+On real processes at 9d2a8b1, with every sync delayed by 1 or 1.5 s, kills and `rotate verifier-1` showed just this: no `publish` for 120 s. With the fix it took 22 and 36 s.
 With the logs gone it cannot be proved that this is what that run met. The rotation matters only in that it shuts one verifier out.
 
 **Fix.** A replica that has just voted neither starts nor backs another election for the time of three of its own writes. A candidate asks a silent voter again.

@@ -140,3 +140,5 @@ The deck `machines` gained one episode after seed 605, so seeds 603 and 605 now 
 
 **Changed after a first failure,** both in new checks. That of `--upload-kbit` took an average over 30 s, which one long prompt broke, as the documented bursts may; it now looks for sessions that a volunteer takes while it is ahead of its cap.
 That of `checked` was split in two, so that bug 560 hides no other loss. The older plant for H3 was missed in seed 601, where it starved a stage that was too quiet to judge; it now picks the busiest, and was found in seed 604.
+These three were checked independently, and hide no break. Judged again, seeds 601 to 603 lose `checked` only where key and disk were both lost, and that is still reported as broken. H3's check itself is unchanged.
+The new check of the cap is the weaker one: in seed 607, volunteers sent up to 1.6 times their cap over 30 s, and were up to 35 s ahead. They took no session meanwhile, and `tests/test_volunteer_limits.py` holds the average.
