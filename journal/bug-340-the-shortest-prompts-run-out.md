@@ -11,3 +11,5 @@ A later turn keeps that row, since its volunteers have it in their caches and it
 **Cost.** The first stage can see from its content that such a row is no token's. Content is not promised.
 
 **Tests.** `prompts_of_one_token_neither_run_out_nor_come_twice` in `gateway/language/canary.rs`, and `test_prompts_of_one_token_are_displaced_however_many_come_…` in `tests/test_canaries.py`.
+
+**Checked independently.** By reading, and by taking the mix out under its test. Audits and evidence take the rows that were sent and never a token, and a later turn keeps the same row. Nothing was found.

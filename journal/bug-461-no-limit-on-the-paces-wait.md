@@ -4,11 +4,16 @@
 
 **Cause.** The fix of bug 62. A session waits for its whole prompt at the pace, which slows down with the number of sessions. The limits on waiting for room and for a route, from bug 61, did not cover that wait.
 
-**Fix.** Before its coin, a session waits while the pace would take too much of its time. A request none of whose sessions has left after 25 s is refused, whichever way its coins fell.
+**Fix.** In an overload, and before its coin, a session waits while the pace would take too much of its time. A request none of whose sessions has left after 25 s is refused, whichever way its coins fell.
 One user makes others at most 1.5 times slower ([bug 460](bug-460-the-pace-tells-the-coin.md)), so alone it has nobody refused.
 
-**What is left.** A prompt that waits over 10 s on an idle gateway has 2.5 times that wait. On SmolLM2 that is one of over about 1,500 tokens. No limit of 30 s can hold for every such prompt, unless a large model refuses them all.
+**What is left.** A prompt that waits over 10 s on an idle gateway has 2.5 times that wait. On SmolLM2 that is one of over about 1,500 tokens. Outside an overload any prompt may wait ([bug 620](bug-620-refused-with-room.md)).
 
-**Cost.** In a crowd, or on a very busy gateway, a long prompt is refused where it was only slow.
+No fix is possible for a prompt that takes the reference over 30 s. If it is displaced, its first token cannot come sooner. If it never is, volunteers know by its size that it is real.
+If it is refused, a pool with room fails it every time. Between 12 and 30 s of work the wait could be cut, but only by the slack that keeps canaries from being late.
 
-**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace.rs`. `known_issue_461_…` there shows what is left.
+**Cost.** In an overload, a long prompt is refused where it was only slow.
+
+**Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `in_an_overload_a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace.rs`. `known_issue_461_…` there shows what is left.
+
+**Checked independently.** On real processes, the limit refused requests in a pool that had room ([bug 620](bug-620-refused-with-room.md)).

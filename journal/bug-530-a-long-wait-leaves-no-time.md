@@ -7,3 +7,5 @@
 **Fix.** A prompt that the pace may keep for over 25 s ([bug 461](bug-461-no-limit-on-the-paces-wait.md)) has all of the usual time for its first step. Any other request whose time was cut short is told that the pool is overloaded.
 
 **Test.** `a_request_that_gets_no_step_back_is_refused_within_30_s_however_long_it_waited_to_begin` in `crates/dispatch/tests/gateway/sessions.rs` holds the error. The longer time has no test.
+
+**Checked independently.** By reading. A busy gateway's wait still left the first step 4 s, which [bug 620](bug-620-refused-with-room.md) mends outside an overload.

@@ -7,3 +7,6 @@
 **Fix.** Three times. The hold does not follow the load as the pace does, because an attempt stays open meanwhile, and a long hold could cost it its audit. On a still busier gateway the difference comes back.
 
 **Cost.** About 6 ms more for 256 rows.
+
+**Checked independently.** The test's measure was taken eleven times, with up to ten busy processes and a build on the same cores. Displaced answers took 0.93 to 1.06 times as long as real ones, where 1.2 is allowed.
+A load on the gateway alone was not tried.

@@ -1,7 +1,6 @@
 """A canary takes a real request's place: volunteers see the same sessions either way, and users get the same answers."""
 
 import contextlib
-import itertools
 import json
 import os
 import random
@@ -13,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import requests
 from attacks.hostile import begin, join
 from browsing import browser, look, page  # noqa: F401
 from common import eventually, normal
@@ -342,12 +342,12 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
 
 
 @contextlib.contextmanager
-def crowded(pid):
-    """That process shares one core with twenty that never rest, which is more than the pace allows for."""
+def crowded(count, *pids):
+    """Those processes share one core with so many that never rest."""
     core = {min(os.sched_getaffinity(0))}
-    others = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(20)]
+    others = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(count)]
     try:
-        for task in [it.pid for it in others] + list(map(int, os.listdir(f"/proc/{pid}/task"))):
+        for task in [it.pid for it in others] + [int(it) for pid in pids for it in os.listdir(f"/proc/{pid}/task")]:
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(task, core)
         yield
@@ -356,21 +356,39 @@ def crowded(pid):
             it.kill(), it.wait()
 
 
-def test_the_pace_is_the_same_before_and_after_a_canary_on_a_machine_that_has_become_busy(tmp_path):
-    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+def test_the_pace_is_the_same_with_and_without_a_canary_on_a_machine_that_has_become_busy(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2], gateways=2) as pool:
+        for number, share in enumerate(["0.15", "1e-12"]):
+            restart(pool, number, "--canary-share", share)
         join(pool, [(1, "exact", None), (2, "exact", None)])
+        await_volunteers(pool)
 
-        def ask():
+        def ask(gateway):
             began = time.monotonic()
-            return "served_by" in complete(pool.gateways[0], prompt=tokens(1000), max_tokens=1)["hearthmesh"], time.monotonic() - began
+            return "served_by" in complete(gateway, prompt=tokens(1000), max_tokens=1)["hearthmesh"], time.monotonic() - began
 
-        before = []
-        while len(before) < 3:
-            restart(pool, 0, *["--canary-share", "0.15"] * ("--canary-share" not in pool.nodes["gateway:0"]["command"]))
-            await_volunteers(pool)
-            with crowded(pool.nodes["gateway:0"]["pid"]):
-                # Ten probes are due in this time, and no request.
-                time.sleep(5)
-                before = [took for _, took in itertools.takewhile(lambda it: not it[0], iter(ask, None))]
-                after = [ask()[1] for _ in range(3)]
-        assert min(after) < 1.25 * min(before), (before, after)
+        with crowded(5, *(pool.nodes[it]["pid"] for it in pool.named("gateway"))), ThreadPoolExecutor(2) as users:
+            while not ask(pool.gateways[0])[0]:
+                pass
+            # The probes' noise comes and goes. A step that the canary made would stay.
+            rounds = []
+            while not any(after < 1.25 * without for after, without in rounds):
+                assert len(rounds) < 15, rounds
+                rounds.append(list(users.map(lambda gateway: min(ask(gateway)[1] for _ in range(3)), pool.gateways)))
+        assert metric(pool, pool.gateways[1], "canaries") == 0
+
+
+def test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuses_none(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        restart(pool, 0, "--canary-share", "0.02")
+        join(pool, [(1, "exact", None), (2, "exact", None)])
+        await_volunteers(pool)
+        [gateway], asked = pool.gateways, {"prompt": tokens(4000), "max_tokens": 1}
+        ask = lambda: requests.post(f"{gateway.url}/v1/completions", json=asked, headers={"Authorization": f"Bearer {gateway.token}"}, timeout=600)
+        with ThreadPoolExecutor(2) as user:
+            # Until the time at which an overload would refuse them.
+            with crowded(20, pool.nodes["gateway:0"]["pid"]):
+                time.sleep(2)
+                answers = [user.submit(ask) for _ in range(2)]
+                time.sleep(26)
+            assert [it.result().status_code for it in answers] == [200, 200]

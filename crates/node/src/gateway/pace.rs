@@ -11,6 +11,7 @@
 //! - The displaced answers never ask for more than the reference's threads can do, but for a chance of
 //!   [`RISK`] at any moment. Those beyond that are [stretched](Pace::stretch), and are late.
 //! - No one user makes the others' clocks more than half as slow again.
+//! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -30,14 +31,20 @@ const MARGIN_S: f64 = 0.02;
 const PEAK_KEPT: f64 = 0.995;
 /// How soon a session that waits notices that the clock has become faster.
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// A session leaves within this time of its request, or is refused: many clients give up after 30 s.
+/// Sessions that make a clock over so many times as slow are an overload.
+const OVERLOADED: f64 = 4.0;
+/// In one, a session leaves within this time of its request, or is refused: many clients give up after 30 s.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(25);
 /// A prompt that would come near that all alone has so many times its wait, or it could never be served.
 const WAIT_MAX_IN_LONE_WAITS: f64 = 2.5;
+/// Outside an overload, a session that has waited this long has all the usual time for its first step.
+pub(super) const LONG_WAIT: Duration = Duration::from_secs(10);
 /// A new session's wait may take this share of its time, or the second if a crowd makes it over so many
 /// times as long. The rest is for the sessions that come after it, and for its volunteers.
 const WAIT_SHARES: [f64; 2] = [0.8, 0.5];
 const CROWDED: f64 = 2.0;
+/// A user who hangs up is remembered this long, and for as long as it then has sessions.
+const HANG_UP_KEPT: Duration = Duration::from_secs(600);
 /// Less is an error of rounding.
 const NOTHING: f64 = 1e-6;
 
@@ -56,12 +63,16 @@ struct Clock {
     read: (f64, Instant),
     /// The answers that each thread is taken to be shared by, at least 1.
     crowd: f64,
+    /// When it was last overloaded, or would have been with a session that asked for room.
+    overloaded: Option<Instant>,
     slack: f64,
     peak_slack: f64,
     /// How many times its best the last probe took, and one usually does.
     probed: f64,
     usual: f64,
     users: HashMap<u64, OwnClock>,
+    /// When each user last hung up.
+    hang_ups: HashMap<u64, Instant>,
 }
 
 struct OwnClock {
@@ -70,6 +81,8 @@ struct OwnClock {
     sessions: f64,
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
+    overloaded: Option<Instant>,
+    has_hung_up: bool,
 }
 
 /// One session's.
@@ -80,7 +93,7 @@ pub(super) struct Place {
     pub(super) began: f64,
 }
 
-/// How long after its request a session may leave, if its prompt is so much `work`.
+/// How long after its request a session may leave in an overload, if its prompt is so much `work`.
 pub(super) fn wait_max(work: f64) -> Duration {
     WAIT_MAX.max(Duration::from_secs_f64(WAIT_MAX_IN_LONE_WAITS * SLACK * work))
 }
@@ -88,10 +101,11 @@ pub(super) fn wait_max(work: f64) -> Duration {
 impl Pace {
     /// For a reference with so many `threads`, and a coin that picks this `share`.
     pub(super) fn new(share: f64, threads: usize) -> Arc<Self> {
-        let (read, users) = ((0.0, Instant::now()), HashMap::new());
-        let (slack, peak_slack) = (SLACK, SLACK);
+        let (read, (overloaded, users, hang_ups)) = ((0.0, Instant::now()), Default::default());
+        let (slack, peak_slack, [crowd, probed, usual]) = (SLACK, SLACK, [1.0; 3]);
         let clock =
-            Clock { read, crowd: 1.0, slack, peak_slack, probed: 1.0, usual: 1.0, users }.into();
+            Clock { read, crowd, overloaded, slack, peak_slack, probed, usual, users, hang_ups }
+                .into();
         Arc::new(Self { share, threads: threads as f64, own_threads: (threads / 2) as f64, clock })
     }
 
@@ -101,14 +115,21 @@ impl Pace {
         Arc::new(Place { pace: self.clone(), user, began })
     }
 
-    /// Whether a new session of `user`, whose prompt is so much `work`, is likely to leave `within` that time.
+    /// Whether a new session of `user`, whose prompt is so much `work`, may begin. In an overload, it has to be
+    /// likely to leave `within` that time.
     pub(super) fn has_room(&self, user: u64, work: f64, within: Duration) -> bool {
         let clock = &mut *self.clock.lock();
         self.count(clock, user, 1.0);
         let crowding = clock.crowd * clock.users[&user].crowd;
         self.count(clock, user, -1.0);
         let share = WAIT_SHARES[usize::from(crowding > CROWDED)];
-        work * clock.slack * crowding <= share * within.as_secs_f64()
+        !clock.is_overloaded(user) || work * clock.slack * crowding <= share * within.as_secs_f64()
+    }
+
+    /// Whether there have lately been too many sessions: of many users together, or of this `user`.
+    /// The machine's load has no part in it, since any one user can add to that.
+    pub(super) fn is_overloaded(&self, user: u64) -> bool {
+        self.clock.lock().is_overloaded(user)
     }
 
     /// A probe took so many `times` its best. One alone says little: the whole process may have paused.
@@ -124,19 +145,19 @@ impl Pace {
 
     /// How many times its work is to be counted for the displaced answer `at` that place among all, whose
     /// `users` are given, newest first. Users who hang up until their answers are displaced make more of
-    /// them than chance would. Each user's newest come first, and the rest share half of the slack.
+    /// them than chance would. Each user's newest come first, and among those the ones whose users have not
+    /// hung up. The rest share half of the slack.
     pub(super) fn stretch(&self, users: impl Iterator<Item = u64>, at: usize) -> f64 {
         let (clock, mut counts) = (self.clock.lock(), HashMap::<u64, f64>::new());
         let mut answers = Vec::from_iter(users.enumerate().map(|(place, user)| {
-            let (weight, count) =
-                (clock.users[&user].crowd.recip(), counts.entry(user).or_default());
+            let (own, count) = (&clock.users[&user], counts.entry(user).or_default());
             *count += 1.0;
-            ((*count - 1.0) * weight, weight, place)
+            ((*count - 1.0) / own.crowd, own.has_hung_up, own.crowd.recip(), place)
         }));
-        answers.sort_by(|a, b| a.0.total_cmp(&b.0));
+        answers.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let (allowed, mut taken, mut excess, mut is_excess) =
             (clock.crowd * self.threads, 0.0, 0.0, false);
-        for (own, weight, place) in answers {
+        for (own, _, weight, place) in answers {
             if own + weight < self.own_threads + NOTHING && taken + weight < allowed + NOTHING {
                 taken += weight;
             } else {
@@ -148,12 +169,16 @@ impl Pace {
 
     /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
-        let now = clock.advance();
-        let new = OwnClock { read: (now, now), sessions: 0.0, crowd: 1.0 };
+        let (now, instant) = (clock.advance(), clock.read.1);
+        let has_hung_up = clock.hang_ups.get(&user).is_some_and(|it| it.elapsed() < HANG_UP_KEPT);
+        let new =
+            OwnClock { read: (now, now), sessions: 0.0, crowd: 1.0, overloaded: None, has_hung_up };
         let own = clock.users.entry(user).or_insert(new);
         let (reading, sessions) = (own.at(now), own.sessions + more);
         let crowd = (self.most_displaced(sessions) / self.own_threads).max(1.0);
-        *own = OwnClock { read: (reading, now), sessions, crowd };
+        let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
+        let has_hung_up = has_hung_up || own.has_hung_up;
+        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, has_hung_up };
         if sessions == 0.0 {
             clock.users.remove(&user);
         }
@@ -169,6 +194,7 @@ impl Pace {
             (heaviest, rest) = (heaviest + weight.min(self.own_threads), rest - weight);
         }
         clock.crowd = (most.min(heaviest) / self.threads).max(1.0);
+        clock.overloaded = (clock.crowd > OVERLOADED).then_some(instant).or(clock.overloaded);
         reading
     }
 
@@ -198,6 +224,13 @@ impl Clock {
     fn slowness(&self) -> f64 {
         self.slack * self.crowd
     }
+
+    fn is_overloaded(&self, user: u64) -> bool {
+        let own = self.users.get(&user).map(|it| (it.crowd, it.overloaded));
+        own.into_iter().chain([(self.crowd, self.overloaded)]).any(|(crowd, overloaded)| {
+            crowd > OVERLOADED || overloaded.is_some_and(|it| it.elapsed() < WAIT_MAX)
+        })
+    }
 }
 
 impl OwnClock {
@@ -223,6 +256,13 @@ impl Place {
     /// That `reading` of its clock, as one that can be compared with other users'.
     pub(super) fn common(&self, reading: f64) -> f64 {
         self.pace.clock.lock().users[&self.user].common(reading)
+    }
+
+    /// Its user has hung up, and so may be choosing which of its answers to keep.
+    pub(super) fn note_hang_up(&self) {
+        let hang_ups = &mut self.pace.clock.lock().hang_ups;
+        hang_ups.retain(|_, it| it.elapsed() < HANG_UP_KEPT);
+        hang_ups.insert(self.user, Instant::now());
     }
 
     /// Waits until its clock reads so much.
@@ -324,15 +364,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time() {
+    async fn in_an_overload_a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time() {
         for (share, users, work) in [(1.0, 1_000, 1.0), (0.02, 1_000, 3.0), (0.02, 1, 6.0)] {
             let (pace, began) = (Pace::new(share, 2), Instant::now());
             let users = (0..1_000).map(|it| it % users);
+            let mut places = Vec::from_iter(users.clone().map(|user| pace.enter(user)));
+            places.truncate(1);
             let users = users.filter(|user| pace.has_room(*user, work, wait_max(work)));
-            let places = Vec::from_iter(users.map(|user| pace.enter(user)));
+            places.extend(users.map(|user| pace.enter(user)));
             assert!((2..100).contains(&places.len()), "{}", places.len());
             places.last().unwrap().wait_to_leave(work, 0.0, 0.0).await;
             assert!(began.elapsed() < wait_max(work));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn neither_a_busy_machine_nor_one_users_flood_has_anothers_long_prompt_refused() {
+        for (times, others, own) in [(1.0, 0, 8), (1.0, 50, 1), (2.5, 0, 1), (8.0, 50, 8)] {
+            let pace = Pace::new(0.02, 2);
+            // An overload that is over.
+            drop(Vec::from_iter((0..500).map(|user| pace.enter(user))));
+            sleep(WAIT_MAX).await;
+            (0..2).for_each(|_| pace.note_probe(times));
+            let users = (0..2_048).map(|_| 0).chain(2..2 + others);
+            let mut places = Vec::from_iter(users.map(|user| pace.enter(user)));
+            for _ in 0..own {
+                assert!(pace.has_room(1, 5.0, wait_max(5.0)), "{times} times, {others} others");
+                places.push(pace.enter(1));
+            }
+            assert!(pace.is_overloaded(0) && !pace.is_overloaded(1));
         }
     }
 
@@ -346,12 +406,23 @@ mod tests {
         assert!(began.elapsed().as_secs() < 30, "it had no reply");
     }
 
+    /// Of the oldest of forty users' displaced answers, if so many of them hung up before, its own user last.
+    fn stretch_of_the_oldest(hung_up: u64) -> f64 {
+        let pace = Pace::new(0.02, 2);
+        (0..hung_up).for_each(|user| pace.enter(user).note_hang_up());
+        let places = Vec::from_iter((0..40).map(|user| pace.enter(user)));
+        pace.stretch(places.iter().map(|it| it.user), 39)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn users_who_hang_up_until_they_are_displaced_make_no_canary_of_one_who_does_not_late() {
+        assert_eq!(stretch_of_the_oldest(39), 1.0);
+    }
+
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "it is late")]
-    async fn known_issue_532_many_users_newer_displaced_answers_make_an_older_one_late() {
-        let pace = Pace::new(0.02, 2);
-        let places = Vec::from_iter((0..40).map(|user| pace.enter(user)));
-        assert!(pace.stretch(places.iter().map(|it| it.user), 39) < SLACK, "it is late");
+    async fn known_issue_532_they_make_an_older_canary_late_if_its_user_has_hung_up_too() {
+        assert!(stretch_of_the_oldest(40) < SLACK, "it is late");
     }
 
     #[tokio::test(start_paused = true)]

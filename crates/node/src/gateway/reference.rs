@@ -11,6 +11,8 @@
 
 use std::{
     collections::BTreeMap,
+    iter::successors,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -58,6 +60,8 @@ const WAKING_S: f64 = 1e-4;
 const ATTENTION_COSTS: [f64; 2] = [1.5, 4.0];
 /// The chunk that may hold up another answer is taken to be this far into its prompt.
 const USUAL_ROWS: usize = 1_024;
+/// Chunks that are further in than this are smaller, so that none takes over twice as long as that one.
+const FAR_ROWS: usize = 2 * USUAL_ROWS;
 /// A probe is a step of a prompt and then steps of one row. Each part is about this much work, but
 /// has at least, and at most, so many rows.
 const PROBE_PART_S: f64 = 0.008;
@@ -219,6 +223,15 @@ fn forward(stages: &[Arc<Layers>], x: Matrix, caches: &mut [Cache]) -> Matrix {
     stages.iter().zip(caches).fold(x, |x, (layers, cache)| layers.forward(&x, cache, &mut Exact))
 }
 
+/// These `rows` of an answer, a step's at a time.
+fn chunks(rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let from = move |first: usize| {
+        let count = (CHUNK_ROWS / (1 + first / FAR_ROWS)).max(1);
+        (first < rows.end).then(|| first..rows.end.min(first + count))
+    };
+    successors(from(rows.start), move |last| from(last.end))
+}
+
 /// Only takes the time that the rows `x` do, after no others.
 fn forward_alone(stages: &[Arc<Layers>], x: &Matrix) {
     forward(stages, x.clone(), &mut vec![Cache::default(); stages.len()]);
@@ -262,8 +275,7 @@ impl Costs {
 
     /// Of a prompt of so many `rows`, with its first token.
     pub(super) fn prompt(self, rows: usize) -> f64 {
-        let chunk = |first| self.step(first, CHUNK_ROWS.min(rows - first));
-        (0..rows).step_by(CHUNK_ROWS).map(chunk).sum::<f64>() + self.pick()
+        chunks(0..rows).map(|it| self.step(it.start, it.len())).sum::<f64>() + self.pick()
     }
 
     /// Of so many `tokens` more.
@@ -335,13 +347,13 @@ impl Seat {
     /// The last stage's output for the answer's next `rows`, in chunks.
     pub(super) async fn forward(&mut self, rows: Tensor) -> Vec<Tensor> {
         let (first, count, rows) = (self.input.len(), rows.rows(), [rows]);
-        let chunk = |at| Tensor::join(&rows, at..count.min(at + CHUNK_ROWS));
-        self.input.extend((0..count).step_by(CHUNK_ROWS).filter_map(chunk));
         let (reference, mut outputs) = (&self.claim.reference, Vec::new());
         let mut earlier = self.claim.change(|it| {
             it.given += count;
             it.given - count
         });
+        let chunk = |it: Range<usize>| Tensor::join(&rows, it.start - earlier..it.end - earlier);
+        self.input.extend(chunks(earlier..earlier + count).filter_map(chunk));
         for x in &self.input[first..] {
             self.claim.charge(reference.costs.step(earlier, x.rows()));
             outputs.push(loop {
@@ -362,7 +374,7 @@ impl Seat {
         let kept = claim.change(|it| it.caches.take());
         let (mut caches, cached) =
             kept.unwrap_or_else(|| (vec![Cache::default(); stages.len()], 0));
-        let lacking = (cached < earlier).then_some(cached..earlier.min(cached + CHUNK_ROWS));
+        let lacking = chunks(cached..earlier).next();
         let x =
             lacking.and_then(|rows| Tensor::join(&self.input, rows)).unwrap_or_else(|| x.clone());
         let (rows, work) = (cached + x.rows(), claim.reference.costs.step(cached, x.rows()));
@@ -505,6 +517,19 @@ mod tests {
         let with_room = join_all((0..12).map(&answer)).await;
         reference.seats.lock().rows_max = rows_max;
         assert!(join_all((0..12).map(&answer)).await == with_room);
+    }
+
+    #[tokio::test]
+    async fn no_step_of_a_long_prompt_holds_up_a_probe_for_longer_than_others_allow_for() {
+        let (model, rows) = (Model::tiny(2), 4_000);
+        let reference = Reference::open(&model, rows, 1.0).unwrap();
+        let prompt = Tensor::round(&model.language().unwrap().embed(&vec![5; rows]), Element::F32);
+        let (costs, mut earlier) = (reference.costs, 0);
+        for output in seat(&reference, 1, rows).forward(prompt).await {
+            assert!(costs.step(earlier, output.rows()) <= 2.0 * costs.chunk(), "row {earlier}");
+            earlier += output.rows();
+        }
+        assert_eq!(earlier, rows);
     }
 
     #[tokio::test]

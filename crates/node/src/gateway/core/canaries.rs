@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
-//! - A request none of whose sessions has left in [its time](pace::wait_max) is refused.
+//! - In an overload, a request none of whose sessions has left in [its time](pace::wait_max) is refused.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
 
 use std::{
@@ -146,10 +146,11 @@ impl Canaries {
         let (draft, work) = (request.draft, reference.costs.prompt(tokens.len()));
         let (wait_max, waited) = (pace::wait_max(work), draft.waited());
         let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
+        let is_overloaded = || reference.pace.is_overloaded(user);
         // Once one choice has left, the others take their time.
         let refused = async || {
             sleep_until(deadline).await;
-            if waited.is_none() || draft.has_left.load(Relaxed) {
+            if waited.is_none() || draft.has_left.load(Relaxed) || !is_overloaded() {
                 pending::<()>().await;
             }
             Err(SessionError::Overloaded)
@@ -171,17 +172,16 @@ impl Canaries {
             refused = refused() => return refused,
             has_room = has_room => has_room?,
         }
-        request.is_hurried = wait_max == pace::WAIT_MAX;
         request.earlier = self.core.turns.lock().take(owner, tokens);
         let (earlier, most) = (request.earlier.as_ref(), tokens.len() + answer.max_tokens());
-        let place = reference.pace.enter(user);
+        let (place, entered) = (reference.pace.enter(user), Instant::now());
         let mut paced = Paced::new(answer, (place.clone(), reference.costs), tokens.len());
         let is_chosen = self.coin.lock().toss(earlier.map(|(it, _)| it.made_up.is_some()));
         let kept = earlier.and_then(|(it, rows)| {
             let (tokens, first) = it.made_up.as_ref()?;
             Some((tokens.get(..*rows as usize)?.into(), first.clone()))
         });
-        let chosen = is_chosen.then(|| (kept, reference.seat(place, most)));
+        let chosen = is_chosen.then(|| (kept, reference.seat(place.clone(), most)));
         let displaced = async {
             let (kept, seat) = chosen?;
             let made_up = language.make_up((kept, tokens.len()), self.short_prompts.clone()).await;
@@ -194,7 +194,12 @@ impl Canaries {
         };
         if ended.is_ok() {
             draft.has_left.store(true, Relaxed);
+            request.is_hurried = entered.elapsed() < pace::LONG_WAIT
+                || wait_max == pace::WAIT_MAX && is_overloaded();
             ended = carry(&self.core, request, &mut paced).await;
+        }
+        if ended == Err(SessionError::Cancelled) {
+            place.note_hang_up();
         }
         if paced.end().await {
             self.core.lock().counters.late_canaries += 1;
