@@ -14,5 +14,7 @@ iroh also never frees a small entry for each key that it has met.
 
 **Cost.** Two volunteers in one home no longer find each other's private addresses, unless they are given `--private-network`. The screen has to follow `noq-proto`'s list of frames when that is upgraded.
 
-**What it does not cover.** An unused invitation still brings one new key a second through the relay ([bug 441](bug-441-fresh-keys-at-the-relay.md)), until it expires or is revoked.
-And like any UDP service, a volunteer answers to a forged sender's address.
+**What it does not cover.** Like any UDP service, a volunteer answers to a forged sender's address.
+
+**Checked independently.** The screen was read against `noq-proto` 1.6, frame by frame. They differ only on datagrams, which are switched off, and the screen drops those. No way to pass for another key was found in the early answer, by reading.
+The test that was expected to fail has the same body as before. `tests/test_nat.py` now has two neighbours in one home too. New keys through the relay became [bug 632](bug-632-one-invitation-many-entries.md).

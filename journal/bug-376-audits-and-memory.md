@@ -21,8 +21,11 @@ An attempt that does not fit is treated as one that finds the quota of unsettled
 Second opinions now book their arithmetic.
 
 **Tests.** `what_is_kept_for_audits_fits_in_memory_…` and the next in `crates/dispatch/tests/gateway/long_audits.rs`. They replace the test that was expected to fail, which wanted an auditor to refuse jobs.
-The second opinions' booking has no test of its own.
+For second opinions, `a_second_opinion_waits_for_memory_…` in `crates/node/tests/auditor.rs`.
 
 **Cost.** None until a gateway's memory is short. Then a user's long requests wait for its earlier ones.
 
-**What it does not cover.** The limit goes by the gateway's memory, and not by the auditor's. Full checks and look-backs stay limited by number, to 40 at a time. An audit that is larger than its room still runs.
+**What it does not cover.** An audit that is larger than its room still runs.
+
+**Checked independently.** By reading, no `audited` answer escapes its draw. Quarantine got round the limit ([bug 630](bug-630-quarantine-got-round-the-memory-limit.md)).
+The two new tests were less strict than the one that they replaced, which had a small auditor and patient jobs. Those now have a fix and tests ([bug 631](bug-631-the-rest-of-the-audits-memory.md)).

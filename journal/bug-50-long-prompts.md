@@ -29,6 +29,7 @@ A length that most users send is still only sampled, and does not give way. That
 That is narrower: a usual length whose audits have always been quick is only sampled, and does not give way if one then stalls.
 
 The original case gives up after two minutes, and four busy cores answer only six of its eight long prompts in that time. `tests/manual/long_prompts.py` is the same, and goes on until eight are answered.
+That was checked independently, line by line: it has the same pool, prompts, rate and patience, and allows no other label either.
 
 ## When earlier audits had been quick
 

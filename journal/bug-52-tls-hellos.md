@@ -22,3 +22,4 @@ The token comes only after the signature, so whatever the gateway does, it does 
 
 **Checked independently.** 12,000 addresses each left a hello of 64 kB unfinished at the port of the links. The gateway grew by 270 MB, and no answer was slower. The test has a dearer key than the original, and allows no loss either. It has since been made to flood for as long.
 The original case no longer starts its gateway, since it edits the pool file after that was signed.
+The two were compared again, independently: the test has the same rate, length, sockets and patience, so it is as strict.

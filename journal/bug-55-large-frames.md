@@ -19,3 +19,5 @@ and `a_frame_may_be_no_larger_than_a_language_model_s_step` in `crates/node/test
 **Checked independently.** The test of lists fails without their limit. The other lists that a volunteer sends were read, and none was found that is dear to decode. The test of frames holds the cause, by the auditor's memory, and does not look at answers' labels.
 `test_large_frames_at_the_auditors_leave_every_answer_audited` was added for that, with frames of 167 MB, on a revoked invitation and on a good one.
 The original case no longer gets as far as its attack, since it revokes through a route that is gone.
+Compared with it, independently, that test could end on a revoked invitation before the first volley. It now waits for three.
+It is as strict on labels and frames, but shorter than the original's 40 s, and has one auditor and the stand-in.

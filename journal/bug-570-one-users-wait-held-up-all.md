@@ -10,3 +10,5 @@ Each request of another user stood behind all of that user's.
 **Test.** `tests/test_audit_memory.py`.
 
 **Cost.** The requests of a user that is over its share start in no particular order.
+
+**Checked independently,** by reading and by running its test: no break was found.

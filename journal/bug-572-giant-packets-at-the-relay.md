@@ -9,3 +9,5 @@
 **Test.** `a_giant_packet_counts_…` in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** None. QUIC sends no packet that large.
+
+**Checked independently,** by reading only: a batch of giant packets counts by its bytes too.

@@ -1,9 +1,10 @@
-"""A gateway keeps no more for audits than its memory allows, and only the user that has its share waits."""
+"""A gateway keeps no more for audits than its memory and the auditors' allow, and only the user that has its share waits."""
 
 import statistics
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from common import eventually, normal
 from pool import Pool
 from pool.gateway import INFER, Gateway, request_for
@@ -12,13 +13,14 @@ SCENARIO = "[pool]\nstages = 2\npipelines = 1\nspares = 0\nverifiers = 1\ngatewa
 HOG_THREADS, SAMPLES = 48, 30
 
 
-def test_a_user_that_waits_for_its_own_audits_keeps_nobody_behind_it(tmp_path):
+@pytest.mark.parametrize("short", ["gateway:0", "auditor:0"])
+def test_a_user_that_waits_for_its_own_audits_keeps_nobody_behind_it(tmp_path, short):
     """With no memory to spare, each user has one answer at a time unsettled."""
     with Pool.up(tmp_path, SCENARIO) as pool:
         (meminfo := tmp_path / "meminfo").write_text("MemAvailable: 1 kB\n")
-        pool.kill("gateway:0")
-        pool.nodes["gateway:0"]["command"][:0] = ["unshare", "--mount", "sh", "-c", f'mount --bind {meminfo} /proc/meminfo && exec "$@"', "sh"]
-        pool.restart("gateway:0")
+        pool.kill(short)
+        pool.nodes[short]["command"][:0] = ["unshare", "--mount", "sh", "-c", f'mount --bind {meminfo} /proc/meminfo && exec "$@"', "sh"]
+        pool.restart(short)
         eventually(lambda: pool.get("/v1/status")["auditing"], "it is back")
         hog, others = pool.new_token("hog"), [pool.new_token(f"user-{at}") for at in range(SAMPLES)]
         served, done = [], threading.Event()

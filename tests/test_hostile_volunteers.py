@@ -168,7 +168,7 @@ def test_large_frames_at_the_auditors_leave_every_answer_audited(is_revoked, tmp
 
         def ask():
             labels[pool.infer(normal(1))[1]["integrity"]] += 1
-            return labels.total() >= 50 and (is_revoked or hostile.log.read_text().count("Knocked") >= 3)
+            return labels.total() >= 50 and hostile.log.read_text().count("Knocked") >= 3
 
         eventually(ask, "it has knocked thrice", 120)
         assert set(labels) == {"audited"}

@@ -142,6 +142,29 @@ def test_volunteers_behind_nats_serve_audited_answers(kind, new_namespace, tmp_p
     assert sum(counts.values()) < tensor_bytes / 20
 
 
+@pytest.mark.parametrize("options", [[], ["--private-network"]])
+def test_neighbours_in_one_home_meet_through_the_relay_unless_they_may_use_its_network(options, new_namespace, tmp_path):
+    with inside(new_namespace()):
+        sh(f"""ip link add internet type bridge
+               ip addr add {PUBLIC}/24 dev internet; ip link set internet up""")
+        router, machine = build_home(1, new_namespace, *KINDS["keeps-ports"][:2])
+        with Pool.by_hand(tmp_path, PUBLIC, relay=True, options=["--stages", 2]) as pool:
+            for stage in (1, 2):
+                with inside(machine):
+                    volunteer = pool.volunteer(f"stage-{stage}", pool.invite(stage), *options)
+                volunteer.says("Joined")
+            pool.await_audits()
+
+            def is_relayed():
+                take_counts([router])
+                x = normal(ROWS)
+                assert pool.infer(x)[1]["integrity"] == "audited"
+                return take_counts([router])["relayed"] > x.nbytes
+
+            eventually(lambda: not options or not is_relayed(), "they have met at home")
+            assert sum(is_relayed() == bool(options) for _ in range(REQUESTS)) <= REQUESTS / 20
+
+
 @pytest.mark.parametrize(
     ("host", "bait", "is_dialled"),
     [(PUBLIC, "192.168.7.9", False), (PUBLIC, "localhost", False), ("192.168.7.1", "localhost", False), ("192.168.7.1", "192.168.7.9", True)],

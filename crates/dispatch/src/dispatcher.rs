@@ -343,8 +343,12 @@ impl Dispatcher {
             it.pace.is_early(now_ms)
                 || is_coarse_stream && it.is_too_slow_to_stream(attempts, pipelines)
         };
+        // A quarantined volunteer's hop is audited even then, so its tensors have to be kept.
+        let is_audit_too_many =
+            self.has_auditor && !self.holdings.has_room(payload.user, payload.rows);
         let has_room = &|id, it: &Volunteer| {
             it.has_room(quota, || self.settlement.below(id), !failed.is_empty())
+                && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
         let is_urgent = waited_ms >= URGENT_MS;
         let wish = Wish { now_ms, failed, earlier, is_urgent, is_paced, has_room };
@@ -548,10 +552,8 @@ impl Dispatcher {
     /// The hops of `route` that have to be recomputed before what comes of them is released. None
     /// without an auditor: inference goes on.
     pub(crate) fn quarantined(&self, route: &Route) -> StageSet {
-        self.volunteers.on(route, |_, it| {
-            let is_reported = it.reported_in > self.outbox.acted_on();
-            self.has_auditor && (it.orders.quarantined || is_reported)
-        })
+        self.volunteers
+            .on(route, |_, it| self.has_auditor && it.is_quarantined(self.outbox.acted_on()))
     }
 }
 
@@ -693,7 +695,11 @@ impl Dispatcher {
 
     /// The next audit to start.
     pub fn poll_audit(&mut self) -> Option<AuditOrder> {
-        let mut order = self.queue.start(&mut self.attempts, &self.volunteers, self.has_auditor)?;
+        let mut order = self.queue.start(
+            &mut self.attempts,
+            &self.volunteers,
+            (self.has_auditor, &self.holdings),
+        )?;
         let &Ended { ref departure, ended_after, audited, is_long, .. } =
             self.attempts.get(order.serial)?;
         let Departure { request, route, .. } = *departure;

@@ -18,10 +18,14 @@ pub(crate) struct Holdings {
 }
 
 impl Holdings {
-    /// A user may hold as much as is left free, so one alone gets half.
     pub(crate) fn has_room(&self, user: User, rows: u32) -> bool {
-        let own = self.by_user.get(&user).zip(self.rows_max);
-        own.is_none_or(|(own, max)| own + self.rows + 2 * u64::from(rows) <= max)
+        let own = self.by_user.get(&user).copied().unwrap_or(0);
+        self.rows_max.is_none_or(|max| fits(own, self.rows, rows.into(), max))
+    }
+
+    /// The same for full checks that are under way, and for look-backs. Each have half as much, apart.
+    pub(crate) fn has_room_beside(&self, own: u64, all: u64, rows: u64) -> bool {
+        self.rows_max.is_none_or(|max| fits(own, all, rows, max / 2))
     }
 
     pub(crate) fn add(&mut self, serial: u64, user: User, rows: u32) {
@@ -37,4 +41,9 @@ impl Holdings {
         }
         self.by_user.retain(|_, own| *own > 0);
     }
+}
+
+/// A user may hold as much as is left free, so one alone gets half.
+fn fits(own: u64, all: u64, more: u64, max: u64) -> bool {
+    own == 0 || own + all + 2 * more <= max
 }

@@ -142,6 +142,11 @@ impl Volunteer {
             && quota.is_none_or(|it| !self.has_unsettled(it - in_flight.min(it / 2), settled_below))
     }
 
+    /// By the ledger's order, or by a report in a batch after the last that was `acted_on`.
+    pub(crate) fn is_quarantined(&self, acted_on: u64) -> bool {
+        self.orders.quarantined || self.reported_in > acted_on
+    }
+
     /// How many of the turns that were handed on early are still unsettled.
     pub(crate) fn early_turns(&self, settled_below: u64) -> usize {
         self.handed_on_early.iter().filter(|serial| **serial >= settled_below).count()

@@ -523,6 +523,32 @@ async fn audits_that_do_not_fit_in_memory_together_take_turns() {
     assert!(began.elapsed() >= AUDITS * rig.delay, "their tensors were fetched together");
 }
 
+/// An exact route's audit books its arithmetic as it arrives, and bookings are served in order.
+#[tokio::test]
+async fn a_second_opinion_waits_for_memory_and_a_probe_does_not() {
+    const AUDITS: usize = 200;
+    let mut rig = Rig::with_memory(Model::tiny(STAGES_DEFAULT), 0);
+    let input = rig.node.model.language().unwrap().embed(&[5, 9, 2, 7]);
+    let tensors =
+        rig.tensors_from(input.clone(), |at, y| if at == 4 { scaled(y, 1.05) } else { y });
+    rig.join_route(&tensors).await;
+    let mut found = rig.audit(&tensors).await.unwrap().hops.into_iter();
+    let hit = found.find(|it| matches!(it.outcome, Outcome::Beyond { .. })).unwrap();
+    let probe = Finding { stage: Stage::FIRST, outcome: Outcome::Unseen };
+
+    rig.class = Class::Exact;
+    let job = encode(&ToAuditor::Audit(rig.job(&rig.tensors_from(input, |_, y| y)).into()));
+    let link = rig.dial(rig.gateway.clone(), Opening::default()).await;
+    let opinions = [hit, probe].map(|it| encode(&ToAuditor::Confirm(it)));
+    let (link, ended) = (&link, &std::cell::Cell::new(0));
+    let calls = std::iter::repeat_n(job, AUDITS).chain(opinions).map(|call| async move {
+        link.call(call, LONG).await.unwrap();
+        ended.replace(ended.get() + 1)
+    });
+    let places = futures::future::join_all(calls).await;
+    assert!(places[AUDITS + 1] < places[AUDITS] && places[AUDITS] > AUDITS, "{places:?}");
+}
+
 /// That finding may be a decoy: a clean hop that is withheld, and shown a little later.
 #[tokio::test]
 async fn a_new_finding_for_a_gateway_that_is_back_hides_none_that_it_lost() {

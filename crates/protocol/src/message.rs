@@ -203,7 +203,8 @@ pub enum Failure {
 pub enum ToAuditor {
     /// A volunteer's first call on a link; the reply is a `Result<(), Refusal>`.
     Hello(Invitation),
-    /// A gateway's regular call; the reply is a [`StageSet`]: the stages that it is ready to audit.
+    /// A gateway's regular call; the reply is a [`StageSet`], of the stages that it is ready to audit, and a
+    /// `u64`, of the bytes that it had to spare at its start.
     Ping,
     /// A gateway's call; the reply is an [`AuditReply`].
     Audit(Box<AuditJob>),

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use super::order::{AuditOrder, Kind};
 use crate::{
     attempts::{Ended, FullCheck},
+    holdings::Holdings,
     log::Log,
     volunteers::Volunteers,
 };
@@ -98,11 +99,11 @@ impl Queue {
         &mut self,
         attempts: &mut Log<Ended>,
         volunteers: &Volunteers,
-        has_auditor: bool,
+        (has_auditor, holdings): (bool, &Holdings),
     ) -> Option<AuditOrder> {
         let may_start = |kind: &Kind| has_auditor || !matches!(kind, Kind::Again | Kind::Older);
         for kind in KINDS.into_iter().filter(may_start) {
-            while let Some(mut order) = self.take_next(kind, attempts) {
+            while let Some(mut order) = self.take_next(kind, attempts, holdings) {
                 let Some(attempt) = attempts.get_mut(order.serial) else { continue };
                 let flagged = || volunteers.flagged(&attempt.departure.route);
                 match kind {
@@ -126,20 +127,38 @@ impl Queue {
         None
     }
 
-    /// A full check waits until its attempt has no other audit open, and its user has room.
-    fn take_next(&mut self, kind: Kind, attempts: &Log<Ended>) -> Option<AuditOrder> {
+    /// A full check waits until its attempt has no other audit open, and its user has room. Look-backs
+    /// wait for memory as if they were one user's.
+    fn take_next(
+        &mut self,
+        kind: Kind,
+        attempts: &Log<Ended>,
+        holdings: &Holdings,
+    ) -> Option<AuditOrder> {
         let (waiting, under_way) =
             (&mut self.waiting[kind as usize], &self.under_way[kind as usize]);
         if under_way.len() >= limits(kind).1 {
             return None;
         }
         let user = |serial: u64| attempts.get(serial).map(|it| it.departure.payload.user);
+        let rows =
+            |serial: &u64| attempts.get(*serial).map_or(0, |it| u64::from(it.departure.rows));
+        let all_rows = || under_way.iter().map(rows).sum();
         let has_turn = |order: &AuditOrder| {
             let own = under_way.iter().filter(|other| user(**other) == user(order.serial));
             attempts.get(order.serial).is_none_or(|attempt| attempt.audits.open == 0)
-                && own.count() < FULL_CHECKS_FOR_ONE_USER_MAX
+                && own.clone().count() < FULL_CHECKS_FOR_ONE_USER_MAX
+                && holdings.has_room_beside(own.map(rows).sum(), all_rows(), rows(&order.serial))
         };
-        waiting.remove(waiting.iter().position(|order| kind != Kind::FullCheck || has_turn(order))?)
+        let place = match kind {
+            Kind::FullCheck => waiting.iter().position(has_turn)?,
+            Kind::Older => {
+                let next = rows(&waiting.front()?.serial);
+                holdings.has_room_beside(all_rows(), all_rows(), next).then_some(0)?
+            }
+            _ => 0,
+        };
+        waiting.remove(place)
     }
 
     pub(crate) fn end(&mut self, order: &AuditOrder) {

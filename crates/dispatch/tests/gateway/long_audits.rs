@@ -3,7 +3,7 @@
 use hearthmesh_dispatch::{AuditOrder, Ending, NoRoute, Payload};
 use hearthmesh_protocol::{Findings, HOPS_KEPT, Outcome, Report, Stage, StageSet};
 
-use crate::pool::{CANARY, ComeBack, Pool, REAL, clean};
+use crate::pool::{CANARY, ComeBack, Pool, REAL, clean, seat};
 
 const LONG: Payload = Payload { rows: 7_900, ..CANARY };
 
@@ -250,6 +250,58 @@ fn what_is_kept_for_audits_fits_in_memory_and_no_audited_answer_escapes_its_draw
     serve(&mut pool, 1, REAL);
     let serial = pool.attempt(0, HOG).unwrap().serial;
     assert!(pool.gateways[0].is_audited(pool.now_ms, serial), "the room is free again");
+}
+
+#[test]
+fn full_checks_and_look_backs_under_way_fit_in_memory_and_all_get_their_turn() {
+    for is_look_back in [false, true] {
+        let mut pool = Pool::new(1, 1, 7);
+        let of = |turn: u64| Payload { user: Some(turn % 2), rows: 100, ..REAL };
+        let serials = Vec::from_iter((0..40).map(|turn| pool.smooth_attempt(of(turn)).0.serial));
+        (0..2).for_each(|_| pool.sync_all());
+        pool.gateways[0].handle_memory(800);
+        if is_look_back {
+            pool.amend(seat(1, 0), |member| member.orders.look_backs = 1);
+            pool.sync_all();
+        } else {
+            serials.into_iter().for_each(|it| pool.gateways[0].check_in_full(it).unwrap());
+        }
+        let (gateway, mut ended) = (&mut pool.gateways[0], 0);
+        while let orders = Vec::from_iter(std::iter::from_fn(|| gateway.poll_audit()))
+            && !orders.is_empty()
+        {
+            assert!(orders.len() <= 4, "{} are under way", orders.len());
+            ended += orders.len();
+            orders
+                .iter()
+                .for_each(|it| _ = gateway.handle_findings(pool.now_ms, it, Some(clean(it))));
+        }
+        assert!(ended > 20, "{ended}");
+    }
+}
+
+/// Each attempt through a quarantined volunteer is audited, even if it is unverified.
+#[test]
+fn stalled_audits_of_a_quarantined_volunteer_fit_in_memory_too() {
+    for has_leader in [true, false] {
+        let mut pool = Pool::new(1, 1, 7);
+        pool.gateways[0].handle_memory(800);
+        pool.amend(seat(1, 0), |member| member.orders.quarantined = true);
+        pool.sync_all();
+        let mut stalled = 0;
+        for _ in 0..600 {
+            pool.now_ms += 100;
+            if has_leader {
+                pool.sync_all();
+            } else {
+                _ = pool.gateways[0].progress(pool.now_ms);
+            }
+            _ = pool.attempt(0, Payload { user: Some(5), rows: 100, ..REAL });
+            stalled += std::iter::from_fn(|| pool.gateways[0].poll_audit()).count();
+        }
+        assert_eq!(stalled, 4);
+        pool.attempt(0, Payload { user: Some(6), rows: 100, ..REAL }).expect("another has room");
+    }
 }
 
 #[test]

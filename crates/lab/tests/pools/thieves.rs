@@ -73,7 +73,7 @@ impl Handler for Impostor {
                 loot.replies.lock().get(&question[0]).cloned().unwrap_or_default()
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
-            (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&StageSet::first(2)),
+            (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&(StageSet::first(2), u64::MAX)),
             (Role::Auditor, _, Ok(ToAuditor::Confirm(hit))) => {
                 let worthless = Attestation::new(key, &hit, RequestId(rand::random()), link.peer());
                 encode(&Some(loot.pretends.load(Relaxed).then_some(worthless)))
@@ -392,8 +392,9 @@ fn a_stolen_gateway_key_flags_nobody_mints_nothing_and_can_be_revoked() {
 
     thief.rotate("gateway-1");
     assert!(!thief.submit(Vec::new()));
-    let auditors_hang_up =
-        || pool.auditors.iter().all(|it| thief.call::<StageSet>(it, &ToAuditor::Ping).is_none());
+    let auditors_hang_up = || {
+        pool.auditors.iter().all(|it| thief.call::<(StageSet, u64)>(it, &ToAuditor::Ping).is_none())
+    };
     eventually("auditors hang up", auditors_hang_up);
     let hellos = thief.loot.hellos.lock().clone();
     eventually("volunteers hang up", || hellos.values().all(|(link, _)| link.is_closed()));

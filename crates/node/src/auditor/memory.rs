@@ -18,8 +18,9 @@ const SHORT_PART: usize = 8;
 /// Tensors of a session's size that the arithmetic of one hop holds, besides a layer's own.
 const WORKING_TENSORS: usize = 12;
 
-/// Half of what is spare goes to tensors, a quarter to arithmetic, and the rest is slack.
+/// Half of what is spare goes to tensors, a quarter to arithmetic, and the rest to the jobs that wait.
 pub(super) struct Memory {
+    pub spare_bytes: usize,
     pub tensors: Rooms,
     pub arithmetic: Rooms,
 }
@@ -35,7 +36,11 @@ pub(super) struct Rooms {
 
 impl Memory {
     pub(super) fn new(spare_bytes: usize) -> Self {
-        Self { tensors: Rooms::new(spare_bytes / 2), arithmetic: Rooms::new(spare_bytes / 4) }
+        Self {
+            spare_bytes,
+            tensors: Rooms::new(spare_bytes / 2),
+            arithmetic: Rooms::new(spare_bytes / 4),
+        }
     }
 }
 

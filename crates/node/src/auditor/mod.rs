@@ -292,7 +292,8 @@ impl Handler for LinkHandler {
                 reply.send(answer.unwrap_or_default());
             }
             (ToAuditor::Ping, true) => {
-                reply.send(encode(&auditor.trouble().map_or(auditor.stages, |_| StageSet::NONE)));
+                let ready = auditor.trouble().map_or(auditor.stages, |_| StageSet::NONE);
+                reply.send(encode(&(ready, auditor.memory.spare_bytes as u64)));
             }
             (ToAuditor::Hello(invitation), false) if link.is_stranger() => {
                 if let Err(refusal) = auditor.node.keyring.admit(&invitation, Some(link.peer())) {

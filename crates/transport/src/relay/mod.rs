@@ -60,6 +60,8 @@ const ANSWERS_MAX: usize = 4_096;
 const BURST: Duration = Duration::from_millis(10);
 /// An invitation that is not bound yet fits any key, and each new one costs the volunteers that it dials.
 const NEW_KEY_EVERY: Duration = Duration::from_secs(1);
+/// They never forget a key, so that wait doubles after each so many: under a hundred keys in a year.
+const KEYS_PER_DOUBLING: u32 = 4;
 /// For a port that the system picks, which it does for TCP alone.
 const PORT_TRIES: usize = 16;
 
@@ -95,8 +97,8 @@ struct Members {
 #[derive(Default)]
 struct Present {
     by_key: HashMap<PublicKey, Arc<Member>>,
-    /// Each invitation's latest key, which may have left, and when that first entered.
-    by_serial: HashMap<u64, (PublicKey, Instant)>,
+    /// Each invitation's latest key, which may have left, when that first entered, and how many came before.
+    by_serial: HashMap<u64, (PublicKey, Instant, u32)>,
 }
 
 /// One connection that was admitted.
@@ -221,15 +223,19 @@ impl Members {
         let invitation = invitation.ok_or("this relay is for one pool's volunteers")?;
         (self.door)(&invitation, key).map_err(|refusal| refusal.to_string())?;
         let (mut present, serial) = (self.present.write(), invitation.terms.serial);
-        match present.by_serial.get(&serial) {
-            Some((latest, _)) if *latest == key => {}
-            Some((other, since))
-                if since.elapsed() < NEW_KEY_EVERY
-                    || present.by_key.get(other).is_some_and(|it| it.serial() == serial) =>
+        match present.by_serial.get(&serial).copied() {
+            Some((latest, ..)) if latest == key => {}
+            Some((other, since, earlier))
+                if since.elapsed()
+                    < NEW_KEY_EVERY * 2u32.saturating_pow(earlier / KEYS_PER_DOUBLING)
+                    || present.by_key.get(&other).is_some_and(|it| it.serial() == serial) =>
             {
                 return Err("another key is using this invitation".into());
             }
-            _ => _ = present.by_serial.insert(serial, (key, Instant::now())),
+            latest => {
+                let earlier = latest.map_or(0, |it| it.2 + 1);
+                present.by_serial.insert(serial, (key, Instant::now(), earlier));
+            }
         }
         if let Some(earlier) = present.by_key.get(&key).cloned() {
             present.remove(&earlier);

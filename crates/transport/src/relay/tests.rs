@@ -285,6 +285,22 @@ async fn an_unused_invitation_takes_a_new_key_only_now_and_then() {
     assert!(began.elapsed() >= Duration::from_secs(2), "{:?}", began.elapsed());
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_unused_invitation_brings_few_keys_however_long_it_lasts() {
+    let (server, ..) = start().await;
+    let (members, invitation) = (&server.members, invitation(1).parse::<Invitation>().unwrap());
+    let mut keys = 0;
+    for pause_s in [[1; 1_000], [9 * 3_600; 1_000]].concat() {
+        tokio::time::advance(Duration::from_secs(pause_s)).await;
+        let key = hearthmesh_protocol::PublicKey(rand::random());
+        if let Ok(member) = members.enter(Some(invitation), key) {
+            members.present.write().remove(&member);
+            keys += 1;
+        }
+    }
+    assert!((32..100).contains(&keys), "{keys} in a year");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_that_is_only_claimed_puts_nobody_out() {
     let (_server, relay, _) = start().await;

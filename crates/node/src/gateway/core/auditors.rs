@@ -54,6 +54,8 @@ pub(super) struct Auditors {
     all: Vec<(Client, watch::Sender<StageSet>)>,
     /// Until when each auditor's last answer to a ping counts.
     leases: Mutex<Vec<Instant>>,
+    /// What each has said that it has to spare.
+    spare_bytes: Mutex<Vec<u64>>,
     latest: Mutex<Vec<Latest>>,
     /// When each auditor's calls that are under way were made.
     open: Mutex<Vec<BTreeSet<Instant>>>,
@@ -74,6 +76,7 @@ impl Auditors {
             + SHOWING_A_VALUE * node.pool.width as u32;
         Self {
             leases: vec![Instant::now(); all.len()].into(),
+            spare_bytes: vec![u64::MAX; all.len()].into(),
             open: vec![BTreeSet::new(); all.len()].into(),
             all: all.map(|it| (it, Default::default())).collect(),
             latest,
@@ -98,6 +101,11 @@ impl Auditors {
         Stage::all(self.stages).map(holders).min().unwrap_or(0)
     }
 
+    /// The least memory that any has to spare. One that is away counts, so that it finds room when it is back.
+    pub(super) fn spare_bytes(&self) -> u64 {
+        self.spare_bytes.lock().iter().copied().fold(u64::MAX, u64::min)
+    }
+
     /// Whether the one at `seat` is ready for `stage`, or else away.
     pub(super) fn may_hold(&self, seat: usize, stage: Stage) -> bool {
         let held = self.all.get(seat).map(|it| *it.1.borrow());
@@ -120,7 +128,11 @@ impl Auditors {
                 }
                 let sent = Instant::now();
                 let pong = client.call(encode(&ToAuditor::Ping), PING_TIMEOUT).await;
-                let held = pong.and_then(|pong| decode(&pong).ok()).unwrap_or(StageSet::NONE);
+                let pong = pong.and_then(|pong| decode::<(StageSet, u64)>(&pong).ok());
+                let held = pong.map_or(StageSet::NONE, |it| it.0);
+                let is_resized = pong.is_some_and(|(_, bytes)| {
+                    std::mem::replace(&mut self.spare_bytes.lock()[index], bytes) != bytes
+                });
                 let had_lapsed = !held.is_empty()
                     && std::mem::replace(&mut self.leases.lock()[index], sent + PING_LEASE)
                         <= Instant::now();
@@ -129,6 +141,8 @@ impl Auditors {
                     ready.send_replace(if has_failed { StageSet::NONE } else { held });
                     let stages = failed.borrow_and_update().iter().count();
                     tracing::info!(auditor = index, stages, "an auditor's state changed");
+                    on_change();
+                } else if is_resized {
                     on_change();
                 }
                 sleep_until(if has_failed { Instant::now() + REST } else { sent + PING_EVERY })

@@ -31,7 +31,8 @@ use crate::{
 };
 
 /// Of the memory that is spare at the start, for the tensors that audits need. A job copies its own twice.
-const AUDITS_MEMORY_PART: usize = 8;
+/// All gateways together take that part of an auditor's.
+const AUDITS_MEMORY_PART: u64 = 8;
 /// A later answer would be of no use in a busy pool, and a quiet one asks again in time.
 const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -93,11 +94,7 @@ impl Core {
         let (turn, room, vacancy, batch_due, write_due, flights, counters) = Default::default();
         let (presences, mut records) = (Presences::new(&roster), Records::new(book.clone()));
         records.follow_stops(&roster);
-        let mut dispatcher = Dispatcher::new(config, roster);
-        if let Some(spare_bytes) = hearthmesh_system::spare_memory_bytes() {
-            let row_bytes = 2 * node.pool.width * size_of::<f32>();
-            dispatcher.handle_memory((spare_bytes / AUDITS_MEMORY_PART / row_bytes) as u64);
-        }
+        let dispatcher = Dispatcher::new(config, roster);
         let state = Mutex::new(State {
             dispatcher,
             presences,
@@ -208,7 +205,12 @@ impl Core {
 
     /// Starts what waits for an auditor whenever one is ready, for ever.
     pub(super) async fn watch_auditors(self: &Arc<Self>) {
+        let own_bytes = hearthmesh_system::spare_memory_bytes().map_or(u64::MAX, |it| it as u64);
+        let row_bytes = (2 * self.node.pool.width * size_of::<f32>()) as u64;
         let on_change = || {
+            let theirs = self.auditors.spare_bytes() / self.node.pool.gateways.len() as u64;
+            let rows = own_bytes.min(theirs) / AUDITS_MEMORY_PART / row_bytes;
+            self.lock().dispatcher.handle_memory(rows);
             self.decide(|_, _| {});
             self.room.notify_waiters();
         };
