@@ -21,7 +21,7 @@ It costs this: after verdicts were given up, a whole machine from before stops t
 
 - While the third holder is down, the four see just what four sound ones see, and promise 3 has those serve; so no rule can close that. `known_issue_two_machines_that_went_back_whole_…` shows it. Each leader also serves for the round trips that it takes to ask.
 - A pin without its database stops only its own verifier. A signature would not help: the checksum already rules out damage, and a pin from before a restore was signed too ([bug 22](bug-22-leader-that-cannot-serve.md)).
-- Once the four have compacted their logs past the pinned entry, they cannot tell a loss from one verifier that computed a wrong verdict, and that must not stop the pool. Snapshots would have to list every past leader's first entry. That was not tried.
+- Once the four have compacted their logs past the pinned entry, they cannot tell a loss from one verifier that computed a wrong verdict, and that must not stop the pool. Snapshots would have to list every past leader's first entry. That was not tried; `known_issue_four_that_have_compacted_…` shows it.
 
 **Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. A second check found that a restore could do better, as above.
 The model check pins at the moment of a commit, but a replica pins just after it applies, so disks that are all lost in between leave no sign.

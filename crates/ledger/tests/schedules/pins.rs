@@ -268,6 +268,20 @@ fn the_four_stop_once_the_third_holder_is_back_until_the_operator_has_chosen_a_c
     }
 }
 
+/// Bug 16.
+#[test]
+#[should_panic(expected = "they go on")]
+fn known_issue_four_that_have_compacted_their_logs_go_on_though_the_third_holder_is_back() {
+    for_each(0..1, async |pool| {
+        let [holder, others @ ..] = pool.lose_unseen().await;
+        for number in 3..100 {
+            pool.save(number).await;
+        }
+        pool.start(holder);
+        assert!(!pool.any_answers(&others).await, "they go on");
+    });
+}
+
 #[test]
 fn a_machine_that_is_known_to_be_old_stops_only_itself() {
     for_each(SEEDS, async |pool| {
