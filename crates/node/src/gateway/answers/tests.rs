@@ -935,6 +935,18 @@ fn known_issue_600_a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_
 }
 
 #[test]
+#[should_panic(expected = "its taint is forgotten")]
+fn known_issue_603_a_machine_that_goes_back_whole_forgets_a_taint_while_its_keepers_are_away() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    let machine = copy(&dir, &[FILE, PIN]);
+    book.mark(stub.serial, Trust::Tainted);
+    assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
+    let said = keepers.those(|it| it != LEDGER).status_at_once(&go_back_whole(&machine).0, &stub);
+    assert_ne!(said, Some(Status::Unverified), "its taint is forgotten");
+}
+
+#[test]
 #[should_panic(expected = "it is checked again")]
 fn known_issue_500_a_machine_that_goes_back_whole_in_an_outage_forgets_a_verdict_on_a_checked_answer()
  {

@@ -1,0 +1,9 @@
+# Bug 603: after a machine goes back whole, a taint reads `unverified` while its keepers are away (open)
+
+**How it showed.** In a copy of `tests/promises/labels.py` that puts disk and pin back together in every round. One auditor alone took a taint, and was away at the next start, which heard the other gateway and a verifier.
+The receipt went from `tainted` to `unverified`. The fix of [bug 386](bug-386-a-machine-that-goes-back-whole.md) only keeps it from being `audited`, and its own test expects this, after a quorum too.
+
+**Why it is open.** As [bug 500](bug-500-checked-again-after-a-verdict.md). That start has the same bits, and hears the same, as a sound one whose answer was never tainted. So both refuse, or neither does.
+Every earlier receipt would get 503 after any restart, for as long as a keeper is down, against promise R11. Nothing is vouched for meanwhile, and the taint comes back with any keeper that has it.
+
+**Test.** `known_issue_603_…` in `crates/node/src/gateway/answers/tests.rs`.
