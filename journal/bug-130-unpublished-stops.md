@@ -23,3 +23,6 @@ The earlier term may be one for silence, so an honest volunteer that has lately 
 
 **The first term** was left out at first, since honest volunteers serve one now and then. But a pusher that never pushed again was then stopped, as the promises use that word, and the ledger never said so.
 The judge cannot tell the two apart, so it publishes both: an honest volunteer that serves a term, by chance or by a user's or neighbour's doing, is listed as `stopped`. That is true, and no blame.
+
+**Checked independently,** for first terms. By reading, no label follows from such a stop, and the scorers and the recorder take only `flagged` for blame. In 1,000 simulated calm pools of 6 volunteers and 1,966 requests nobody served a term.
+`honest-days --pools 2 --days 0.01` has 73, but also 84 framers. The test of pushers in `tests/test_stops.py` had come to end before they went on, and now waits for a second stop.

@@ -14,3 +14,6 @@ The gateway counts on it only once the volunteer has answered, and only if the h
 **Cost.** At most one call for every 100 attempts, and none while no hop is that old. A file of up to 32 hops stays for each that is kept.
 
 **Tests.** `crates/dispatch/tests/gateway/keeping.rs`, and `a_hop_that_its_gateway_asks_to_be_kept_…` in `crates/node/tests/volunteer/hostile.rs`.
+
+**Checked independently.** On real processes, nine hops whose audits an outage broke off were all shown and passed after 1,500 later attempts. By reading, a volunteer that answers no call leaves only attempts through itself unverified, drawn or not.
+The call told of a draw too early ([640](bug-640-a-call-to-keep-told-of-a-draw.md)).

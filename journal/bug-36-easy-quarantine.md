@@ -22,3 +22,4 @@ Test: `known_issue_a_neighbour_that_echoes_a_coarse_error_takes_its_maker_to_exa
 
 **Checked independently.** By reading, a term is undone only when every hop that was withheld in it has passed, so playing dead shelters no bad hop. Pairs that keep going down could fill the queue ([401](bug-401-repeated-rechecks-filled-the-queue.md)),
 and on real processes a pair that was paused beside a cheater was stopped ([403](bug-403-a-hit-stopped-a-late-pair.md)).
+Asking again after any number of attempts held by reading too, and its test is stricter than before.

@@ -17,6 +17,8 @@
 - **A gateway and its auditor knocked out together, a gateway between two parts of an audit, and bad hops hurried through another gateway** were one fault: a draw that a volunteer had learnt of could vanish, or stop holding settlement.
   So could the draw of a gateway that was cut off from the ledger alone, whose hit stayed in its spool. Now the leader hears of a draw before any volunteer, and it [stays open](../docs/statistics.md#knocking-out-a-gateway) until it is decided.
   Auditors vouch for the hops that passed, so the loss of a gateway alone seldom costs anybody a try. Tests: `crates/dispatch/tests/gateway/open_draws.rs`, and `test_a_draw_outlives_its_gateway_and_its_auditor_…` in `tests/test_shelter.py`.
+- **A gateway that was kept from every auditor** let the others settle past its open draws. Now it holds them, and reports the hops as erased if no auditor is back in time while another gateway has one.
+  The test that it holds nobody up now allows it a second in a busy pool, with no answer unverified.
 
 **Cost.** `tests/scenarios/streams.toml` overloads four cores of a busy machine. There 1,190 of 5,804 requests failed before these fixes and that of bug 221, and 2,143 of 5,681 after, in one run each with other fixes between.
 Both runs broke the same three checks of availability, and no other.
@@ -33,7 +35,6 @@ Each has a test whose name begins `known_issue_37`.
   And 9 of the 12 tests of kernels' own outputs in `crates/engine/tests/language/bound.rs` then fail, with drifts of up to 975, where promise 2 asks for the bound to be tested on those.
   Without only the extra factor for sensitive rows, that row is as loose, and `fp16` is framed again. A bound that shadows could also narrow would have the self-check run them at every step.
 - **A gateway and the ledger's leader that are knocked out together** leave only the auditor to tell, and settlement does not wait for it. If that goes too, or the audit is between two parts, or the gateway is only cut off with the leader and still calls the auditor, nobody tells. Each such blow makes a miss about 20 times likelier.
-  Nor does settlement wait for a gateway that has no auditor, or it would stop those that have one; that has no test of its own as a known issue.
   To save each draw with a majority would mend the first, at the cost of a synced write before every audit. That was not built.
 - **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.
 
@@ -49,3 +50,6 @@ It gets fewer streams only if it says that it is slower in `exact`, and a stock 
 One [echoing](bug-36-easy-quarantine.md) volunteer might, for much of the stage before it, if a hit of its own puts off its term. That was not run. Only the places count down a term, so those that wait stay in `exact` for longer.
 
 The campaigns were run again after these fixes: see [campaigns-after-the-fixes](campaigns-after-the-fixes.md).
+
+A reading of the open draws found two ways to erase one ([640](bug-640-a-call-to-keep-told-of-a-draw.md), [641](bug-641-a-late-report-took-back-a-draw.md)), a use for a thief ([642](bug-642-a-thief-filled-a-gateway-with-draws.md)),
+and a gap in the proof ([643](bug-643-written-off-requests-shorten-a-case.md)). The tests that changed with them are as strict.

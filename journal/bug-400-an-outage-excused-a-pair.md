@@ -13,3 +13,5 @@ Now a draw [stays open](../docs/statistics.md#knocking-out-a-gateway) until each
 An audit that fails three times is reported for all of its hops. Tests: `so_does_one_that_keeps_the_auditors_away_…` in the same file, and `however_long_and_often_the_auditors_are_away_…` in `open_draws.rs` beside it.
 
 **Checked independently.** Reading and tests of the dispatcher found two faults in this fix: a pair could outlast the second audit ([480](bug-480-a-pair-outlasted-the-second-audit.md)), and one user could cost honest volunteers a try ([481](bug-481-a-long-session-cost-honest-tries.md)).
+
+**Checked independently,** for the remainder. By reading it holds, and the changed tests are as strict. What was found beside it is under [bug 37](bug-37-smaller-promises.md#checked-independently).

@@ -6,3 +6,5 @@ When that one was back, the whole recheck was repeated. If the first pair had dr
 **Fix.** A repeated recheck leaves out the hops that have passed. It costs nothing.
 
 **Test.** `a_repeated_recheck_asks_nobody_whose_hop_has_passed` in `crates/dispatch/tests/gateway/withholding.rs`.
+
+**Checked independently.** By reading; no break was found.

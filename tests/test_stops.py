@@ -58,9 +58,12 @@ def test_pushers_that_behave_in_exact_and_then_go_on_are_published_as_stopped(tm
     pushers = PAIR.replace('"skip", share = 0.02', '"steer", share = 1, strength = 0.5, class = "bf16"').replace("withhold", "behave-when-exact")
     with Pool.up(tmp_path, "pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }" + pushers) as pool:
         for _ in range(200):
-            if verdicts := [pool.infer(normal(1)) for _ in range(100)] and pool.verdicts():
+            [pool.infer(normal(1)) for _ in range(100)]
+            names = [it["volunteer"] for it in pool.ledger()]
+            if stopped_twice := {it for it in names if names.count(it) > 1}:
                 break
-        assert verdicts and verdicts.items() <= {"s1-0": "stopped", "s2-0": "stopped"}.items()
+        # An honest volunteer may serve one term by chance.
+        assert stopped_twice and stopped_twice <= {"s1-0", "s2-0"} and not pool.blamed()
         evidence = tmp_path / "evidence"
         evidence.write_bytes(pool.gateways[0].call("GET", "/v1/verdicts/1/evidence").content)
         assert "blames nobody" in pool.command("evidence", "check", evidence, "--model", pool.model)

@@ -21,7 +21,7 @@ pub const MAJORITY_LEASE_MS: u64 = 700;
 const GIVE_UP_MS: u64 = MAJORITY_LEASE_MS + LEASE_MS + 100;
 
 /// More than a gateway has open, unless its key is stolen.
-const ORPHANS_PER_GATEWAY_MAX: usize = 2_048;
+pub(crate) const ORPHANS_PER_GATEWAY_MAX: usize = 2_048;
 
 /// The settlement clock of one term of one leader.
 #[derive(Debug)]
@@ -67,7 +67,9 @@ impl Clock {
         }
         self.orphans.truncate(self.gateways.len() * ORPHANS_PER_GATEWAY_MAX);
         let heard = self.gateways.get_mut(usize::from(progress.gateway))?;
-        if progress.wants_lease {
+        let is_late = heard.progress.incarnation == progress.incarnation
+            && heard.progress.number > progress.number;
+        if progress.wants_lease && !is_late {
             self.orphans.retain(|it| progress.draws.iter().all(|own| own.request != it.request));
             *heard = Heard { at_ms: now_ms, progress: progress.clone() };
         }
@@ -81,6 +83,7 @@ impl Clock {
             marks: earliest(live.clone().map(|progress| &progress.marks), &self.orphans)?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             waiting: live.clone().map(|it| it.waiting).fold(Waiting::Nobody, Waiting::and),
+            has_auditor: live.clone().any(|it| it.has_auditor),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             orphans: self.orphans.clone(),
             judge_ms,

@@ -585,12 +585,15 @@ impl Dispatcher {
     }
 
     /// The next volunteer to ask to keep hops that others are about to push off its disk. It is told of
-    /// no draw whose audit has not begun.
+    /// no draw before the leader is: until then all attempts are named alike.
     pub fn poll_keep(&mut self) -> Option<Keep> {
         while let Some(volunteer) = self.keeps_due.pop_first() {
             let begun = self.volunteers.get(volunteer).map_or(0, |it| it.begun);
             let is_audited = |it: &u64| self.attempts.get(*it).is_some_and(|it| it.audited);
             let asked = self.queue.under_way(Kind::Due).filter(is_audited).chain(self.awaited());
+            let asked = asked.filter(|it| !self.draws.is_unlisted(*it) || !is_audited(it));
+            let unlisted = self.draws.listed_below.max(self.finished_below());
+            let asked = asked.chain((unlisted..self.attempts.serials().end).filter(is_audited));
             let asked = asked.filter_map(|serial| Some(&self.attempts.get(serial)?.departure));
             let old = self.out.values().chain(asked).filter_map(|it| {
                 let since = it.kept_since(&self.volunteers, volunteer)?;
@@ -711,17 +714,24 @@ impl Dispatcher {
             self.write_off();
             return Some(order);
         }
-        let cannot_wait = self.volunteers.on(&route, |id, it| {
-            let since = departure.kept_since(&self.volunteers, id);
-            since.is_some_and(|since| it.begun + KEEP_EVERY > since + HOPS_COUNTED_ON)
-        });
-        self.keeps_due.extend(cannot_wait.iter().map(|stage| route[stage.position()]));
         // A long session is always drawn, so it has no draw to lose; and its user can make it give way.
         if !is_long && order.cause != Cause::LookBack {
             let draw = OpenDraw { request, ended_after, route, hops: order.scope.hops };
             order.draw = Some(self.draws.open(order.serial, draw));
+        } else {
+            self.keep_if_old(order.serial);
         }
         Some(order)
+    }
+
+    /// Those of its hops that cannot wait for the next regular [`Keep`] get one at once.
+    fn keep_if_old(&mut self, serial: u64) {
+        let Some(Ended { departure, .. }) = self.attempts.get(serial) else { return };
+        let cannot_wait = self.volunteers.on(&departure.route, |id, it| {
+            let since = departure.kept_since(&self.volunteers, id);
+            since.is_some_and(|since| it.begun + KEEP_EVERY > since + HOPS_COUNTED_ON)
+        });
+        self.keeps_due.extend(cannot_wait.iter().map(|stage| departure.route[stage.position()]));
     }
 
     /// Whether an audit that was started may go to an auditor. No volunteer must learn of a draw that
@@ -1123,11 +1133,11 @@ impl Dispatcher {
             self.give_way(now_ms);
         }
         let is_anyone_waiting = self.settlement.pool_waiting != Waiting::Nobody;
+        let is_cut_off = !self.has_auditor && self.settlement.pool_has_auditor;
+        self.draws.handle_cut_off(now_ms, is_cut_off && self.has_lease(now_ms));
         self.draws.review(now_ms, is_anyone_waiting, &mut self.outbox);
         let draws = Vec::from_iter(self.draws.all().copied());
-        // With no auditor it cannot decide them, and must not stop a gateway that has one.
-        let holding = if self.has_auditor { &draws[..] } else { &[] };
-        let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on(), holding);
+        let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on(), &draws);
         let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
         let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
         self.recheck_the_returned(now_ms);
@@ -1167,6 +1177,8 @@ impl Dispatcher {
             Progress {
                 gateway,
                 incarnation,
+                number: self.settlement.reports,
+                has_auditor: self.has_auditor,
                 draws,
                 roster_version,
                 marks,
@@ -1184,7 +1196,7 @@ impl Dispatcher {
             self.handle_roster(settled.roster);
             self.outbox.handle_everyone_has(settled.everyone_has);
             if asked.wants_lease {
-                self.draws.listed = self.draws.listed.max(asked.draws);
+                self.draws.handle_listed(&asked).into_iter().for_each(|it| self.keep_if_old(it));
             }
             if asked.wants_lease && self.has_auditor {
                 self.draws.adopt(now_ms, &settled.orphans);

@@ -40,7 +40,7 @@ const LAGGARDS_MAX: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub struct Asked {
     at_ms: u64,
-    cut: u64,
+    pub(crate) cut: u64,
     pub(crate) wants_lease: bool,
     /// How many draws the gateway had opened.
     pub(crate) draws: u64,
@@ -79,6 +79,10 @@ pub(crate) struct Settlement {
     pub(crate) waiting: Waiting,
     /// Whose requests wait for room at any gateway.
     pub(crate) pool_waiting: Waiting,
+    /// Whether any gateway has an auditor.
+    pub(crate) pool_has_auditor: bool,
+    /// How many reports have been made.
+    pub(crate) reports: u64,
     /// The last report has had no answer.
     is_unanswered: bool,
 
@@ -170,6 +174,7 @@ impl Settlement {
         let pace_ms = if is_calm { last_ms * 9 / 8 } else { last_ms / 2 };
         let pace_ms = pace_ms.clamp(QUICKEST_PACE_MS, SLOWEST_PACE_MS);
         self.asked = Some((now_ms, pace_ms));
+        self.reports += 1;
         let was_answered = !std::mem::replace(&mut self.is_unanswered, true);
         let wants_lease = was_answered || self.has_lease(now_ms);
         (Asked { at_ms: now_ms, cut, wants_lease, draws }, pace_ms)
@@ -189,6 +194,7 @@ impl Settlement {
         }
         (self.latest, self.judge_ms) = (settled.stamp, settled.judge_ms);
         (self.is_unanswered, self.pool_waiting) = (false, settled.waiting);
+        self.pool_has_auditor = settled.has_auditor;
         if !asked.wants_lease {
             self.pool_pace_ms = Some(QUICKEST_PACE_MS);
             return true;

@@ -68,6 +68,10 @@ pub struct Progress {
     pub gateway: u16,
     /// Random for each of its starts.
     pub incarnation: u64,
+    /// Of this report in that start, since one that was given up may come after a later one.
+    pub number: u64,
+    /// Whether it can have audits made.
+    pub has_auditor: bool,
     /// All that it answers for.
     pub draws: Vec<OpenDraw>,
     /// The roster that it has acted on.
@@ -95,6 +99,8 @@ pub struct Settled {
     pub pace_ms: u32,
     /// Whose requests wait for settlement at any of them.
     pub waiting: Waiting,
+    /// Whether any of them can have audits made.
+    pub has_auditor: bool,
     /// The open draws of gateways that have gone, until another lists them as its own.
     pub orphans: Vec<OpenDraw>,
     /// The judge's time.

@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use hearthmesh_protocol::{OpenDraw, Report, RequestId, StageSet};
+use rustc_hash::FxHashSet;
 
-use crate::outbox::Outbox;
+use crate::{clock::ORPHANS_PER_GATEWAY_MAX, outbox::Outbox, settlement::Asked};
 
-/// How long the auditors have to vouch for the draw of a gateway that has gone: if requests wait, and if none does.
+/// How long the auditors have to vouch for the draw of a gateway that has gone, or to be back for one that
+/// is cut off from them: if requests wait, and if none does.
 const VOUCH_WITHIN_MS: [u64; 2] = [1_000, 10_000];
 /// Some seconds of a large pool's audits.
 const PASSES_KEPT: usize = 1 << 16;
@@ -23,11 +25,17 @@ pub(crate) struct OpenDraws {
     /// How many of its own there have been, and how many of those the leader has heard of.
     pub(crate) count: u64,
     pub(crate) listed: u64,
+    /// The attempts that had ended by that report.
+    pub(crate) listed_below: u64,
+    /// Since when this gateway has had no auditor, while another has one.
+    cut_off_ms: Option<u64>,
 }
 
 #[derive(Debug)]
 struct Entry {
     draw: OpenDraw,
+    /// From 1, if it is the gateway's own.
+    number: u64,
     since_ms: u64,
     /// The leader still offers it, and will until it has been listed.
     is_offered: bool,
@@ -38,13 +46,30 @@ struct Entry {
 impl OpenDraws {
     /// Gives its number, from 1.
     pub(crate) fn open(&mut self, serial: u64, draw: OpenDraw) -> u64 {
-        self.own.insert(serial, Entry { draw, since_ms: 0, is_offered: false, closed_by: None });
         self.count += 1;
-        self.count
+        let number = self.count;
+        let entry = Entry { draw, number, since_ms: 0, is_offered: false, closed_by: None };
+        self.own.insert(serial, entry);
+        number
+    }
+
+    /// The leader has taken this report. Gives the attempts whose draws were news to it.
+    pub(crate) fn handle_listed(&mut self, asked: &Asked) -> Vec<u64> {
+        let news = self.listed + 1..=asked.draws;
+        (self.listed, self.listed_below) = (self.listed.max(asked.draws), asked.cut);
+        self.own.iter().filter(|(_, it)| news.contains(&it.number)).map(|(at, _)| *at).collect()
+    }
+
+    pub(crate) fn is_unlisted(&self, serial: u64) -> bool {
+        self.own.get(&serial).is_some_and(|it| it.number > self.listed)
+    }
+
+    pub(crate) fn handle_cut_off(&mut self, now_ms: u64, is_cut_off: bool) {
+        self.cut_off_ms = is_cut_off.then_some(self.cut_off_ms.unwrap_or(now_ms));
     }
 
     pub(crate) fn close(&mut self, serial: u64, batch: u64) {
-        self.own.entry(serial).and_modify(|it| it.closed_by = Some(batch));
+        self.own.entry(serial).and_modify(|it| it.closed_by = it.closed_by.max(Some(batch)));
     }
 
     /// The attempts whose audits have yet to end.
@@ -52,20 +77,18 @@ impl OpenDraws {
         self.own.iter().filter(|(_, it)| it.closed_by.is_none()).map(|(serial, _)| *serial)
     }
 
-    /// Takes over those of a gateway that has gone.
+    /// Takes over those of a gateway that has gone, as far as there is room: a thief can make up any number.
     pub(crate) fn adopt(&mut self, now_ms: u64, orphans: &[OpenDraw]) {
+        let offered = FxHashSet::from_iter(orphans.iter().map(|it| it.request));
         for it in &mut self.adopted {
-            it.is_offered = orphans.iter().any(|draw| draw.request == it.draw.request);
+            it.is_offered = offered.contains(&it.draw.request);
         }
-        for &draw in orphans {
-            if self.all().all(|it| it.request != draw.request) {
-                self.adopted.push(Entry {
-                    draw,
-                    since_ms: now_ms,
-                    is_offered: true,
-                    closed_by: None,
-                });
-            }
+        let mut known = FxHashSet::from_iter(self.all().map(|it| it.request));
+        let room = ORPHANS_PER_GATEWAY_MAX - self.adopted.len();
+        for &draw in orphans.iter().filter(|it| known.insert(it.request)).take(room) {
+            let entry =
+                Entry { draw, number: 0, since_ms: now_ms, is_offered: true, closed_by: None };
+            self.adopted.push(entry);
         }
     }
 
@@ -79,12 +102,14 @@ impl OpenDraws {
         }
     }
 
-    /// Reports the adopted hops that nobody has vouched for in time, and drops all that is closed.
+    /// Reports the hops that nobody could vouch for in time, and drops all that is closed.
     pub(crate) fn review(&mut self, now_ms: u64, is_anyone_waiting: bool, outbox: &mut Outbox) {
         let limit_ms = VOUCH_WITHIN_MS[usize::from(!is_anyone_waiting)];
-        for it in self.adopted.iter_mut().filter(|it| it.closed_by.is_none()) {
+        let own = self.own.values_mut().filter_map(|it| Some((self.cut_off_ms?, it)));
+        let adopted = self.adopted.iter_mut().map(|it| (it.since_ms, it));
+        for (since_ms, it) in own.chain(adopted).filter(|(_, it)| it.closed_by.is_none()) {
             let OpenDraw { route, hops, .. } = it.draw;
-            if hops.is_empty() || now_ms >= it.since_ms + limit_ms {
+            if hops.is_empty() || now_ms >= since_ms + limit_ms {
                 let erased = hops.iter().filter_map(|stage| route.get(stage.position()));
                 let erased = erased.copied().map(Report::Erased);
                 it.closed_by = Some(erased.fold(0, |_, report| outbox.push(now_ms, report)));
@@ -113,7 +138,7 @@ impl Passes {
 
     /// Those that are about one of `requests`.
     pub fn of(&self, requests: &[RequestId]) -> Vec<(RequestId, StageSet)> {
-        let requests = rustc_hash::FxHashSet::from_iter(requests);
+        let requests = FxHashSet::from_iter(requests);
         self.0.iter().filter(|(request, _)| requests.contains(request)).copied().collect()
     }
 }

@@ -1,5 +1,7 @@
 //! Volunteers are asked to keep the hops that are still needed, however many attempts overtake them.
 
+use std::collections::BTreeSet;
+
 use hearthmesh_dispatch::{Ending, Keep};
 use hearthmesh_protocol::RequestId;
 
@@ -51,8 +53,10 @@ fn a_hop_is_kept_from_the_start_of_its_audit_to_its_end_and_through_an_outage_of
     let kept = |pool: &mut Pool, count| -> Vec<Vec<RequestId>> {
         flood(pool, count, |_| true).iter().map(Keep::requests).collect()
     };
+    pool.sync_all();
     assert!(kept(&mut pool, 400).is_empty(), "that would tell of a draw that is not open yet");
     let order = pool.gateways[0].poll_audit().unwrap();
+    pool.sync_all();
     assert_eq!(kept(&mut pool, 1), vec![[attempt.request]; 8]);
     assert_eq!(kept(&mut pool, 1_000), vec![[attempt.request]; 8 * 9]);
     pool.gateways[0].handle_auditors(0, false);
@@ -62,4 +66,23 @@ fn a_hop_is_kept_from_the_start_of_its_audit_to_its_end_and_through_an_outage_of
     let again = pool.gateways[0].poll_audit().unwrap();
     pool.gateways[0].handle_findings(0, &again, Some(clean(&again)));
     assert!(kept(&mut pool, 1_000).is_empty());
+}
+
+/// Else it would knock the gateway out in time, and the draw would go without a trace.
+#[test]
+fn what_a_volunteer_is_asked_to_keep_tells_of_no_draw_before_the_leader_has_heard() {
+    let told = |seed, is_late: bool| {
+        let mut pool = Pool::new(1, 1, seed);
+        let slow = pool.gateways[0].start(0, &mut { REAL }, &[]).unwrap();
+        flood(&mut pool, 350, |_| false);
+        pool.gateways[0].end(0, &slow, Ending::Complete).unwrap();
+        is_late.then(|| pool.sync_all());
+        let is_drawn = pool.gateways[0].poll_audit().is_some();
+        let calls = flood(&mut pool, 55, |_| true);
+        (is_drawn, Vec::from_iter(calls.iter().map(|it| (it.begun, it.requests().len()))))
+    };
+    for (is_late, calls) in [(false, vec![(400, 1); 8]), (true, vec![])] {
+        let all = BTreeSet::from_iter((0..40).map(|seed| told(seed, is_late)));
+        assert_eq!(all, [(false, calls.clone()), (true, calls)].into());
+    }
 }

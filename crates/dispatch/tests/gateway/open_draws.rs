@@ -1,7 +1,9 @@
 //! A cheater is asked to open a bad hop, and knocks somebody out. The draw must not vanish.
 
 use hearthmesh_dispatch::{AuditOrder, Clock, Config, Dispatcher};
-use hearthmesh_protocol::{Findings, Outcome, Report, StageSet, VolunteerId};
+use hearthmesh_protocol::{
+    Findings, Outcome, Report, RequestId, RosterUpdate, StageSet, VolunteerId,
+};
 
 use crate::pool::{CANARY, Pool, REAL, clean, hit, seat, stage};
 
@@ -141,13 +143,93 @@ fn however_long_and_often_the_auditors_are_away_a_drawn_hop_passes_or_is_reporte
     assert_eq!(erased_after(3, clean), everyone());
 }
 
-#[test]
-fn a_gateway_with_no_auditor_holds_up_none_that_has_one() {
+/// The first gateway loses its auditors in mid-audit.
+fn kept_from_the_auditors() -> Pool {
     let (mut pool, order) = asked();
     pool.gateways[0].handle_auditors(0, false);
     pool.gateways[0].handle_findings(0, &order, None);
+    pool
+}
+
+#[test]
+fn nothing_settles_behind_the_draw_of_a_gateway_with_no_auditor_until_it_is_reported() {
+    let mut pool = kept_from_the_auditors();
+    go_on(&mut pool, 0, 120);
+    assert_eq!(pool.gateways[1].finished_below(), 0, "later hops have settled");
+    assert_eq!(save(&mut pool, 0), everyone());
     go_on(&mut pool, 0, 5);
     assert!(pool.gateways[1].finished_below() > 0);
+}
+
+#[test]
+fn a_gateway_with_no_auditor_holds_up_a_busy_one_for_a_second_and_leaves_no_answer_unverified() {
+    let mut pool = kept_from_the_auditors();
+    while pool.gateways[1].finished_below() == 0 {
+        go_on(&mut pool, 0, 1);
+        while let Ok(attempt) = pool.attempt(1, REAL) {
+            assert!(pool.gateways[1].is_audited(pool.now_ms, attempt.serial));
+        }
+        pool.gateways[0].has_urgent_report().then(|| save(&mut pool, 0));
+        assert!(pool.now_ms < 2_000);
+    }
+    assert!(pool.gateways[1].poll_written_off().is_empty());
+}
+
+#[test]
+fn an_outage_of_the_auditors_for_all_gateways_costs_nobody_a_try() {
+    let mut pool = kept_from_the_auditors();
+    go_on(&mut pool, 0, 5);
+    pool.gateways[1].handle_auditors(pool.now_ms, false);
+    go_on(&mut pool, 0, 300);
+    pool.gateways[1].handle_auditors(pool.now_ms, true);
+    go_on(&mut pool, 0, 5);
+    pool.gateways[0].handle_auditors(pool.now_ms, true);
+    assert_eq!(pool.clear_audits(0).len(), 1);
+    go_on(&mut pool, 0, 5);
+    assert!(pool.gateways[1].finished_below() > 0 && !pool.gateways[0].has_urgent_report());
+}
+
+/// The gateway had given it up, and a follower passes it on all the same.
+#[test]
+fn a_report_that_comes_late_takes_back_no_draw() {
+    let mut pool = Pool::new(1, 2, 1);
+    let (_, late) = pool.gateways[0].progress(0);
+    pool.attempt(0, CANARY).unwrap();
+    pool.gateways[0].poll_audit().unwrap();
+    pool.sync_all();
+    pool.clock.handle(0, late, (0, RosterUpdate::Changes(Vec::new())));
+    go_on(&mut pool, 1, 30);
+    assert_eq!(pool.gateways[1].unvouched().len(), 1, "nobody has the draw");
+}
+
+/// It starts again with each report, and acts on no roster, so that none is ever closed.
+#[test]
+fn a_stolen_gateway_cannot_fill_another_with_draws() {
+    let (mut pool, _) = asked();
+    let (_, mut made_up) = pool.gateways[0].progress(0);
+    made_up.draws = vec![made_up.draws[0]; 2_000];
+    for _ in 0..6 {
+        made_up.incarnation += 1;
+        for draw in &mut made_up.draws {
+            draw.request = RequestId(rand::random());
+        }
+        pool.clock.handle(0, made_up.clone(), (0, RosterUpdate::Changes(Vec::new())));
+        pool.sync(1);
+    }
+    assert!(pool.gateways[1].progress(0).1.draws.len() <= 2_048);
+}
+
+/// They use up the 2,150 for which a cheater has every hop drawn, though no window of promise 2 holds them.
+#[test]
+#[should_panic(expected = "they count")]
+fn known_issue_643_requests_that_an_outage_writes_off_still_count_toward_the_end_of_a_case() {
+    let mut pool = Pool::new(1, 1, 1);
+    (0..100).for_each(|_| _ = pool.attempt(0, REAL));
+    pool.gateways[0].handle_auditors(0, false);
+    assert_eq!(pool.gateways[0].poll_written_off().len(), 100);
+    let reports = pool.gateways[0].poll_batch(u64::MAX, 0).unwrap().reports;
+    let Report::Begun(counts) = &reports[0] else { panic!("the counts come first") };
+    assert_eq!(counts[&seat(1, 0)].ended, 0, "they count");
 }
 
 /// Only the auditor is left to tell, if it can end the audit.

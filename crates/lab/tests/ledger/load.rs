@@ -167,6 +167,8 @@ async fn report_progress(
         let (roster_version, began) = (roster.version, Instant::now());
         let progress = Progress {
             incarnation: 0,
+            number: 0,
+            has_auditor: true,
             draws: Vec::new(),
             gateway,
             roster_version,

@@ -177,6 +177,8 @@ impl Thief {
     fn roster(&self) -> Roster {
         let ask = Progress {
             incarnation: 0,
+            number: 0,
+            has_auditor: true,
             draws: Vec::new(),
             gateway: 1,
             roster_version: 0,

@@ -1,0 +1,8 @@
+# 642. A stolen gateway could fill another with draws
+
+**Seen** by reading, and then in a test of the dispatcher; not on real processes. A thief that claimed a new start with each report had thousands of made-up draws handed to the other gateways each time, and could keep them from ever closing.
+Those kept them all, compared each with each under their lock, and listed them in every report.
+
+**Fix.** A gateway takes over 2,048 draws at most, and looks them up in a set. The rest wait at the leader. The thief can still [stall the pool](../docs/limits.md#stolen-keys) until its key is replaced.
+
+**Test.** `a_stolen_gateway_cannot_fill_another_with_draws` in `crates/dispatch/tests/gateway/open_draws.rs`.
