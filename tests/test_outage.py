@@ -308,6 +308,27 @@ def test_the_secret_of_a_replaced_key_opens_copies_for_a_week(tmp_path, days_lat
         assert (is_refused(), pool.blamed()) == ((False, {CHEATER}) if days_later < 7 else (True, set()))
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 582: a thief's copies look like those that a keeper was away with")
+def test_nothing_that_a_replaced_key_has_sealed_is_reported_once_the_new_one_serves(tmp_path):
+    """The copies stand for a thief's, which are sealed alike."""
+    with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
+        earn_a_verdict_without_a_majority(pool)
+        eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
+        pool.kill("gateway:0", "gateway:1", "auditor:0")
+        copies = Path(pool.nodes["auditor:0"]["data_dir"], "spool-copies/0")
+        kept_back = copies.rename(tmp_path / "kept-back")
+        [shutil.rmtree(pool.nodes[name]["data_dir"]) for name in ("gateway:0", "gateway:1")]
+        pool.command("rotate", "gateway-0", "--offline")
+        pool.restart(*pool.named("verifier"), "auditor:0", "gateway:0", "gateway:1")
+        eventually(lambda: pool.get("/v1/status").get("auditing"), "the new key serves")
+        pool.kill("gateway:0", "auditor:0")
+        shutil.rmtree(copies, ignore_errors=True)
+        kept_back.rename(copies)
+        pool.restart("auditor:0", "gateway:0")
+        eventually(lambda: "a copy of the spool is forged" in pool.log("gateway:0").read_text() or pool.blamed(), "the copies come back")
+        assert not pool.blamed(), "the old key's word was taken"
+
+
 def test_a_key_file_of_two_lines_will_do_but_a_folder_from_before_the_first_release_is_left_alone(tmp_path):
     with Pool.up(tmp_path, HONEST) as pool:
         for name in "verifier:0", "gateway:0":

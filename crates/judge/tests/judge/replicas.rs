@@ -1,11 +1,12 @@
 //! What the ledger relies on: observations count once, and a snapshot changes nothing.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
-use hearthmesh_judge::Judge;
+use hearthmesh_judge::{Judge, VerdictKind};
 use hearthmesh_model::Class;
-use hearthmesh_protocol::{Batch, BatchId, Cause, Hops, Report, decode, encode};
-use rand::seq::IndexedRandom;
+use hearthmesh_protocol::{Batch, BatchId, Cause, Hops, Outcome, Report, decode, encode};
+use rand::{Rng, seq::IndexedRandom};
+use serde_json::{Value, json};
 
 use crate::bench::{Bench, SECRET, THIRD};
 
@@ -108,6 +109,93 @@ fn hops_that_were_brought_along_before_a_hit_began_are_brought_again() {
         batch.reports[2] = Report::Follows(batch.id.sequence - 1, [(THIRD, 1 << 48)].into());
         assert_eq!(bench.judge.apply(&batch), []);
     }
+}
+
+/// One start of a gateway, as far as `THIRD` goes.
+#[derive(Default)]
+struct Start {
+    judge_ms: u64,
+    /// For each batch, its hops and the judge's time as it was known when they began.
+    hops: Vec<(Range<u64>, u64)>,
+    /// The hop of each hit, by its request.
+    hits: Vec<(Value, u64)>,
+    /// The unsaved batches, each with its count of those.
+    waiting: Vec<(Batch, u64)>,
+}
+
+impl Start {
+    /// Adds a batch as the spool does. Its hit, if it has one, may be in a hop of an earlier batch.
+    fn add(&mut self, bench: &mut Bench, incarnation: u64) {
+        let begun = 1 << *[0, 7, 20, 36, 38, 40, 42].choose(&mut bench.rng).unwrap();
+        let first = self.hops.last().map_or(0, |it| it.0.end);
+        self.hops.push((first..first + begun, self.judge_ms));
+        let mut reports = vec![Report::Begun([(THIRD, Hops { begun, ended: 0 })].into())];
+        let recent = &self.hops[self.hops.len().saturating_sub(2)..];
+        let hop = recent.choose(&mut bench.rng).filter(|_| bench.rng.random_bool(0.4));
+        if let Some((hops, judge_ms)) = hop {
+            let hit = bench.hit();
+            let Outcome::Beyond { row_proof, .. } = &hit else { unreachable!() };
+            let at = if bench.rng.random() { hops.start } else { hops.end - 1 };
+            self.hits.push((json!(row_proof.hop.request), at));
+            let mut audit = bench.audit(THIRD, Cause::Drawn, vec![hit]);
+            audit.begun_after_ms = *judge_ms;
+            reports.push(Report::Audit(audit));
+        }
+        let before = hop.map(|_| (THIRD, self.waiting.iter().map(|it| it.1).sum()));
+        let follows = self.waiting.last().map(|it| it.0.id.sequence);
+        reports.extend(follows.map(|it| Report::Follows(it, before.into_iter().collect())));
+        let sequence = self.hops.len() as u64;
+        let id = BatchId { gateway: incarnation as u16 % 2, incarnation, sequence };
+        self.waiting.push((Batch { id, reports, ..bench.batch.clone() }, begun));
+    }
+}
+
+/// Bugs 304 and 580.
+#[test]
+fn a_verdicts_run_holds_all_hops_between_its_hits_whatever_batches_come_late_twice_or_never() {
+    let (mut bench, mut verdicts) = (Bench::new(Class::Bf16), 0);
+    for round in 0..10_000 {
+        let (mut judge, mut hits) = (bench.judge.clone(), BTreeSet::new());
+        let mut starts = Vec::from_iter((0..=round % 3).map(|_| Start::default()));
+        let mut copies = Vec::new();
+        let verdict = (0..300).find_map(|step| {
+            bench.batch.time_ms = step * 10 + bench.rng.random_range(0..30);
+            let at = bench.rng.random_range(0..starts.len());
+            let start = &mut starts[at];
+            let batch = match bench.rng.random_range(0..10 + round % 2 * 8) {
+                0..4 => {
+                    start.add(&mut bench, at as u64 + 2);
+                    copies.extend(start.waiting.last().map(|it| it.0.clone()));
+                    None
+                }
+                10.. if !start.waiting.is_empty() => Some(start.waiting.remove(0).0),
+                4..7 if round % 5 > 1 => {
+                    start.judge_ms = judge.now_ms();
+                    None
+                }
+                _ => copies[copies.len().saturating_sub(8)..].choose(&mut bench.rng).cloned(),
+            }?;
+            if batch.reports.iter().any(|it| matches!(it, Report::Audit(_))) {
+                hits.insert(batch.id);
+            }
+            let verdict =
+                judge.apply(&batch).into_iter().find(|it| it.kind == VerdictKind::Flagged);
+            assert_eq!(judge.tally().hits, hits.len() as u64, "round {round}");
+            verdict
+        });
+        let Some(verdict) = verdict else { continue };
+        let run = &json!(verdict.evidence)["proof"];
+        let hits = run["hits"].as_array().unwrap();
+        let first = hits.iter().filter_map(|it| it["after"]["begun"].as_u64()).min().unwrap();
+        let is_in_run = |id: &Value| hits.iter().any(|it| it["row_proof"]["hop"]["request"] == *id);
+        let between = starts.iter().filter_map(|start| {
+            let hops = start.hits.iter().filter(|it| is_in_run(&it.0)).map(|it| it.1);
+            Some(hops.clone().max()? - hops.min()? + 1)
+        });
+        assert!(run["hops"]["begun"].as_u64().unwrap() - first >= between.sum(), "round {round}");
+        verdicts += 1;
+    }
+    assert!(verdicts > 5_000, "{verdicts}");
 }
 
 #[test]
