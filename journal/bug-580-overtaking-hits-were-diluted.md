@@ -10,3 +10,6 @@ so the largest count covers it. Hops that were counted before a hit was begun ma
 **Test.** `hits_that_overtake_the_same_hops_…` and the next in `crates/judge/tests/judge/replicas.rs`.
 
 **Cost.** The judge's state has changed. A hop can still count twice, and more often if two starts' overtaking batches alternate. That only makes a run longer.
+
+**Checked independently.** `a_verdicts_run_holds_all_hops_…` plays 10,000 random histories of up to three starts, whose batches come late, twice or never. No hit was lost or counted twice, and no verdict's run lacked a hop between its hits.
+It fails if no hops are brought along, or if two starts share one count. It misses the loss of the rule on earlier hops, which has its own test.

@@ -8,3 +8,5 @@ and an honest volunteer that had shown its hop served a whole term in quarantine
 **Test.** `what_came_of_a_silence_counts_though_it_overtakes_its_audit` in `crates/judge/tests/judge/vetting.rs`.
 
 **Cost.** The judge's state has changed.
+
+**Checked independently,** by reading only. No way was found to lose what came of a silence, short of those 1,024. A `Withheld` that overtakes two silences can publish a stop for each, where in order it would publish one.

@@ -12,3 +12,8 @@ Those that the file already had are carried over, so replacing a key twice loses
 **Cost.** A key file has two more lines after `rotate`. Hits are lost if their gateway loses both key and disk, and hears no keeper for a week.
 
 **What is left.** For that week the old key still counts as stolen, to a thief who also has a keeper's. A gateway cannot tell such copies from those that it has to save.
+A keeper that was away may have the only copy of a hit, and a stolen one can say just the same. So to end the week sooner is to lose such hits. Having auditors sign them again does not help, since the thief holds an auditor's key.
+This breaks K1, and is a known issue: `test_nothing_that_a_replaced_key_has_sealed_…` is expected to fail.
+
+**Checked independently.** That test showed the remainder ten times of ten, with the old key's own copies in place of forged ones. Reading found no way past the week.
+`rotate` carries earlier secrets over only if the last key file is still in the operator's folder.

@@ -10,3 +10,5 @@ With a third line, as `rotate` would write it, they started. The gateway then ga
 **Test.** `test_a_key_file_of_two_lines_will_do_…` in `tests/test_outage.py`.
 
 **Cost.** Such a pool stays on its old program, or is made anew. So do its volunteers' folders.
+
+**Checked independently,** by reading and by running its test. Nothing was found.

@@ -6,3 +6,5 @@
 
 **Fix.** The reader takes 60 of its 4,800 chunks every 5 s, and the gateway's sockets get small buffers, so that it notices each time. The request, the waits and the assertions are the same.
 A reader that had caught up would get `audited`, and fail the test. With 45 s more before the outage it passes, and over 4,000 chunks are still unread.
+
+**Checked independently.** It is as strict. With the fix of bug 352 taken out it failed twice of twice, on `audited`, and with that fix it passes.
