@@ -30,7 +30,7 @@ even after those were free, with all of its user's others behind it. Besides, th
 
 **Tests,** in `admission.rs`: `beside_them_it_loses_no_request…` and the three after it. The last two show what one user gets of an empty pool with short requests, and that many short choices book caches.
 Each was seen to fail with its rule taken out. So were `users_who_hold_all_the_caches…`, `one_volunteer_at_each_stage…` and `caches_that_are_only_claimed…`.
-`large_caches_count_once…` passes if claims are simply believed: it guards against believing too little.
+`large_caches_count_once…` guards against believing too little, too.
 
 **Cost.** All users' short sessions are together no more than the pool has sessions. So a few users who flood it with short requests leave another fewer of those than before. That pool has no room.
 
@@ -38,3 +38,5 @@ Each was seen to fail with its rule taken out. So were `users_who_hold_all_the_c
 longer requests than these still go one at a time: that pool has no room.
 
 **Checked independently,** before that last fix. By reading only: 300 rows book what 100 did and no assertion changed, so those tests are as strict for sessions that book caches, but no test in `admission.rs` showed that a short request with many choices books them, or what one user gets of an empty pool with short requests.
+
+**Checked independently,** after it. By reading: `many_choices_get_no_more…` only gained a case. `large_caches_count_once…` now also holds a large claim to the usual one until it is borne out. No flood of short requests by several users was run.

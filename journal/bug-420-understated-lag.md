@@ -16,3 +16,5 @@
 | they tell the truth | 0, and 2.3 s | 0, and 1.0 s |
 
 **Cost.** Honest volunteers that are behind are probed too while others are quick, which brings route penalties and no blame.
+
+**Checked independently.** Its test lost only its mark as an expected failure. On a language model, other seeds of the same scenario showed [bug 650](bug-650-streams-stay-on-slow-volunteers.md).

@@ -22,3 +22,7 @@ What a volunteer has in use goes up and down between 10 and 66 MiB, as long stre
 Giving back its free pages would not help, since what is in use differs as much from third to third. Only taking all its caches' memory at the start would, which is worse for its owner.
 
 **Test.** `cd tests && python -m manual.all_attacks FOLDER`. It is too long for CI, so `tests/test_all_attacks.py` is marked as expected to fail, and runs only with `--runxfail`.
+
+**Checked independently.** In one such run, on busy cores, each of the 16 volunteers was patched to log its heap and its KV caches every 2 s. In every third, each had 3 to 4 MiB in use beside its caches, so nothing else grows.
+Its resident memory followed the most that it had had in use, and stayed under 50 MiB. Three gave their free pages back, and those still moved from third to third with their caches: one from 23 to 33 MiB. That run held, and lost none of 6,000 requests.
+Parked turns had no limit in bytes, which is [bug 651](bug-651-parked-bytes.md).

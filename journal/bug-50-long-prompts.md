@@ -35,3 +35,5 @@ That was checked independently, line by line: it has the same pool, prompts, rat
 
 That gap is closed: no forecast spares a session that is long only beside other users'. `so_it_does_if_every_audit_of_that_length_has_taken_no_time` is the former test with its users named, on 20 seeds.
 It costs five times the audits of such sessions on small models too, where those take under a second.
+
+**Checked independently.** By reading only: that last fix changed no existing test, and a lone user's further audits are held to the 64 that it may have under way. No way to overload the auditors by it was found.

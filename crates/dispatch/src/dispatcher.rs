@@ -368,6 +368,11 @@ impl Dispatcher {
             .update(route, |_, it| it.sessions_borne = it.sessions_borne.max(it.in_flight));
     }
 
+    /// It has given a later one, which `took` so long.
+    pub(crate) fn handle_token(&mut self, route: &Route, took: Duration) {
+        self.volunteers.update(route, |_, it| it.handle_token(took.as_millis() as f32));
+    }
+
     /// Gives up an attempt. Nothing that comes of it may reach a user.
     pub fn abandon(&mut self, Departure { request, route, .. }: &Departure) {
         self.out.remove(request);

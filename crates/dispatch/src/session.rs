@@ -505,13 +505,14 @@ impl Session {
     /// The oldest step of an attempt `took` so long.
     fn note_lag(&mut self, dispatcher: &Dispatcher, at: usize, took: Duration) {
         let (attempt, volunteers) = (&mut self.attempts[at], dispatcher.volunteers());
-        if self.steps == Steps::One || attempt.lag.is_zero() && took <= self.waits.slow {
+        if self.steps == Steps::One || attempt.lag.is_zero() && took <= self.waits.lagging {
             return;
         }
+        let is_lagging = attempt.has_given && volunteers.has_laggard(&attempt.departure.route);
+        let slow = if is_lagging { self.waits.lagging } else { self.waits.slow };
         let timeouts = &dispatcher.timeouts[usize::from(self.payload.exact)];
         let most = timeouts.lag_max(self.payload.rows + self.released, self.picked - self.released);
         let most = most.saturating_mul(1 << self.moves.min(16));
-        let slow = self.waits.slow;
         // In a burst, a chunk waits for whole prompts of others, on any route.
         let took = if attempt.has_given { took } else { took.min(slow + most / 4) };
         attempt.lag = (attempt.lag + took).saturating_sub(slow);
@@ -532,6 +533,9 @@ impl Session {
         if went && (attempt.back_rows == attempt.departure.reused || attempt.has_given) {
             let timeouts = &mut dispatcher.timeouts[usize::from(self.payload.exact)];
             timeouts.learn(back_rows - attempt.back_rows, self.steps, took);
+        }
+        if went && attempt.has_given {
+            dispatcher.handle_token(&attempt.departure.route, took);
         }
         (attempt.back_rows, attempt.since_ms, self.moved_ms) =
             (back_rows, self.now_ms, self.now_ms);

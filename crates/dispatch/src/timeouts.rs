@@ -35,6 +35,8 @@ const SLOWER_THAN_QUARTILE_MAX: f32 = 3.0;
 /// A session's step is slow if it takes this many times the lower quartile of its size, and is overdue
 /// in any pool. A volunteer can raise the mean by itself, but not that quartile.
 const SLOW_IN_QUARTILES: u32 = 4;
+/// Less is borne where a quicker volunteer is known. Otherwise a slow one keeps as many streams as just stay.
+const LAGGING_IN_QUARTILES: f32 = 1.5;
 /// A step is suspicious if it takes so many times the quickest of its size, which no volunteer can raise.
 const SLOW_IN_QUICKEST: u32 = 4;
 /// But not before this: the stand-in's, and a session's.
@@ -91,6 +93,8 @@ pub(crate) struct Waits {
     pub(crate) suspicious: Duration,
     /// Beyond this, a session's step adds to its attempt's lag.
     pub(crate) slow: Duration,
+    /// The same for a token, if somebody on its route is seen to be slower than another of its stage.
+    pub(crate) lagging: Duration,
     /// Then the request fails. An overload does not put this off.
     pub(crate) deadline: Duration,
 }
@@ -156,10 +160,12 @@ impl TimeoutEstimator {
             self.time_for(STEP_ROWS_MAX, longest_usual).min(self.slow_row_time * STEP_ROWS_MAX);
         let [late, lost] = CHUNKS_AHEAD.map(|chunks| chunks * chunk);
         let slow = least_overdue.max(SLOW_IN_QUARTILES * self.usual(rows)) + late;
+        let lagging = least_overdue.max(self.usual(rows).mul_f32(LAGGING_IN_QUARTILES)) + late;
         let suspicious = SLOW_IN_QUICKEST * self.time_for(rows, |it| it.quickest);
         let suspicious =
             suspicious.max(SHORTEST_FOR_PROBE[usize::from(steps == Steps::Many)]) + late;
-        Waits { overdue, ping, hedge: hedge + late, suspicious, slow, deadline: deadline + lost }
+        let (hedge, deadline) = (hedge + late, deadline + lost);
+        Waits { overdue, ping, hedge, suspicious, slow, lagging, deadline }
     }
 
     /// The lag for which a session leaves its route: a late step's time, and that of a replay of so many

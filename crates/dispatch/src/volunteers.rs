@@ -22,6 +22,10 @@ pub(crate) const HOPS_COUNTED_ON: u64 = HOPS_KEPT as u64 * 4 / 5;
 /// With every so many attempts a volunteer is asked to keep the hops of that age that are still needed.
 /// So each has three chances.
 pub(crate) const KEEP_EVERY: u64 = 100;
+/// A volunteer's mean time for a token is over about so many.
+const TOKENS_IN_MEAN: f32 = 64.0;
+/// It lags if that is so many times the least of its stage, and so many milliseconds more.
+const LAGS_BY: (f32, f32) = (1.2, 50.0);
 
 /// A call to a volunteer, to keep some hops as if they had just taken a step. Its answer goes to
 /// [`handle_kept`](crate::Dispatcher::handle_kept).
@@ -60,6 +64,8 @@ pub struct Volunteer {
     /// The most that it had when one of them gave its first token, since it last kept failing.
     pub(crate) sessions_borne: u32,
     pub(crate) pace: Pace,
+    /// The recent mean of the time that a token took on routes through it.
+    token_ms: Option<f32>,
 
     /// The attempts that were begun with it, and those of them that have not ended.
     pub(crate) begun: u64,
@@ -97,6 +103,12 @@ impl Volunteer {
     pub(crate) fn is_too_slow_to_stream(&self, attempts: u64, pipelines: usize) -> bool {
         self.orders.exact
             && ((attempts - self.last_attempt) as f32) < pipelines as f32 * self.exact_lag
+    }
+
+    /// A token has taken so long on a route through it.
+    pub(crate) fn handle_token(&mut self, took_ms: f32) {
+        let mean_ms = self.token_ms.get_or_insert(took_ms);
+        *mean_ms += (took_ms - *mean_ms) / TOKENS_IN_MEAN;
     }
 
     /// The count from which a hop ages whose latest step was sent when it had `begun` so many.
@@ -309,6 +321,22 @@ impl Volunteers {
     /// Whether any stage has more than one worker.
     pub(crate) fn have_choice(&self) -> bool {
         Stage::all(self.stages).any(|stage| self.workers(stage).nth(1).is_some())
+    }
+
+    /// Whether tokens take clearly longer through a volunteer than through another of `stage`. One route
+    /// does not show who is slow, but a sound volunteer is on quick ones too, which give most tokens.
+    pub(crate) fn laggards(&self, stage: Stage) -> impl Fn(&Volunteer) -> bool + use<> {
+        // An idle one's mean may be from before the whole pool slowed down.
+        let busy = self.workers(stage).map(|id| &self[id]).filter(|it| it.in_flight > 0);
+        let least_ms = busy.filter_map(|it| it.token_ms).reduce(f32::min);
+        let most_ms = least_ms.map(|ms| LAGS_BY.0 * ms + LAGS_BY.1);
+        move |it| it.token_ms.zip(most_ms).is_some_and(|(ms, most_ms)| ms > most_ms)
+    }
+
+    /// Whether anybody on `route` is one of those.
+    pub(crate) fn has_laggard(&self, route: &Route) -> bool {
+        let lags = |(stage, id): (_, &VolunteerId)| self.get(*id).is_some_and(self.laggards(stage));
+        Stage::all(route.len()).zip(route).any(lags)
     }
 
     /// Who has this seat, if it can be given work.

@@ -382,17 +382,27 @@ fn nor_does_one_that_understates_how_far_it_is_behind() {
     }
 }
 
+const ON_A_LANGUAGE_MODEL: [(&str, &str); 4] = [
+    ("duration_s = 40", "duration_s = 100"),
+    ("pipelines = 2", "model = 'tiny', pipelines = 2"),
+    ("rate = 250", "rate = 20"),
+    (
+        "rows = { median = 2, p99 = 8, max = 16 }",
+        "output_tokens = { median = 20, p99 = 60, max = 60 }",
+    ),
+];
+
 #[test]
 fn nor_does_it_on_a_language_model() {
-    slow_and_quiet(&[
-        ("duration_s = 40", "duration_s = 100"),
-        ("pipelines = 2", "model = 'tiny', pipelines = 2"),
-        ("rate = 250", "rate = 20"),
-        (
-            "rows = { median = 2, p99 = 8, max = 16 }",
-            "output_tokens = { median = 20, p99 = 60, max = 60 }",
-        ),
-    ]);
+    slow_and_quiet(&ON_A_LANGUAGE_MODEL);
+}
+
+#[test]
+fn nor_does_it_there_with_other_draws() {
+    for seed in 2..=6 {
+        let settings = Settings { keep_quiet: true, ..Settings::new(seed, Scores::Pooled) };
+        slow_with(settings, &ON_A_LANGUAGE_MODEL);
+    }
 }
 
 #[test]

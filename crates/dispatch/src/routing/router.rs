@@ -195,6 +195,7 @@ impl Router {
                 .workers_near(stage, pipeline)
                 .filter(|id| (wish.has_room)(*id, &volunteers[*id]) && may_serve(*id));
             let holder = volunteers.holder(stage, pipeline);
+            let laggards = (!wish.failed.is_empty()).then(|| volunteers.laggards(stage));
             for (rank, id) in candidates.take(width).enumerate() {
                 let penalty = |last| self.penalty(volunteers, wish, stage, (last, id));
                 let Some(mut path) = cheapest(&paths, penalty) else { continue };
@@ -203,9 +204,11 @@ impl Router {
                 // that fail. So a third attempt goes by their streaks, and mixes equals at random.
                 let (streak, is_third) =
                     (volunteers[id].streak, wish.failed.len() >= 2 * volunteers.stages);
+                // Between equals a retry avoids whoever lags, or it would move from one of those to the next.
+                let lags = i64::from(laggards.as_ref().is_some_and(|lags| lags(&volunteers[id])));
                 let doubt = match is_third {
-                    true => (STREAK_MAX - streak) * TRIED + rng.random_range(0..TRIED),
-                    false => i64::from(wish.failed.contains(&id)) * TRIED,
+                    true => (STREAK_MAX - streak + lags) * TRIED + rng.random_range(0..TRIED),
+                    false => i64::from(wish.failed.contains(&id)) * TRIED + lags * TRIED / 2,
                 };
                 path.has_penalty |= doubt >= TRIED;
                 path.cost += doubt + i64::from(rank >= NEARBY) * 2 * TURN;

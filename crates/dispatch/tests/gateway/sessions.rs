@@ -352,6 +352,8 @@ fn large_caches_count_once_they_are_borne_out_whatever_the_others_claim() {
     for id in 0..24 {
         pool.gateways[0].handle_sessions_max(VolunteerId(id), Some(if id < 8 { 200 } else { 2 }));
     }
+    let unseen = pool.gateways[0].volunteers().sessions_max();
+    assert!(unseen <= 3 * 2, "room for {unseen}, though the usual claim is 2");
     assert_eq!(fill_share(&mut pool, &[]).len(), (150 + 2 + 2) * 4 / 5);
 }
 

@@ -120,6 +120,12 @@ impl Exchange {
         }
     }
 
+    #[cfg(test)]
+    pub(super) fn with_output(departure: Departure, output: Tensor) -> Self {
+        let transcript = Transcript { output: vec![output], ..Transcript::default() };
+        Self { transcript, ..Self::new(departure, Vec::new()) }
+    }
+
     /// Has every stage begin with the rows that an `earlier` attempt has in common with `prompt`. One
     /// that could not fails the first step.
     pub(super) async fn resume(&mut self, earlier: &Self, prompt: Tensor) {

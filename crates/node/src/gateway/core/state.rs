@@ -106,7 +106,7 @@ impl Core {
         let (auditors, started, started_ms) =
             (Auditors::new(endpoint, &node), Instant::now(), date_ms());
         Arc::new(Self {
-            turns: Mutex::default(),
+            turns: Turns::new(hearthmesh_system::spare_memory_bytes()).into(),
             node,
             index,
             book,

@@ -1,0 +1,10 @@
+# Bug 651: parked turns were limited in rows, and not in bytes
+
+**How it showed.** By reading. A gateway kept the outputs of 131,072 rows for later turns, which is 2 GiB at a width of 4,096, whatever memory it had.
+And it counted only the rows that could be reused, though it kept the outputs of those beyond a rewind too.
+
+**Fix.** The tensors' real bytes are limited as well: to a sixteenth of the memory that is spare at the start, and for one user to a quarter of that.
+
+**Test.** `parked_tensors_are_limited_in_bytes…`, in `crates/node/src/gateway/core/turns.rs`.
+
+**Cost.** A conversation that outgrows its user's share is computed anew with each turn.
