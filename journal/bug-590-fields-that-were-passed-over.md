@@ -11,3 +11,6 @@ In a chat with tools, a template that knows none also lost each message's `name`
 **Test.** `test_no_field_of_a_message_or_of_a_format_is_passed_over` in `tests/test_right_answers.py`.
 
 **Cost.** A client that leaves other fields of its own on its messages has to take them off.
+
+**Checked independently.** The `openai` package's parsed and streamed messages, sent back as objects or dumps, give the prompt of the bare message (`test_the_messages_that_openai_makes_can_be_sent_back_as_they_are`).
+LangChain's test passes, and the chat page sends only `role` and `content`. Open WebUI was not run.

@@ -12,3 +12,5 @@ An unused invitation expires by the date on the batch that brings it.
 **Test.** `a_date_that_leaps_ends_no_separation` in the judge. The test of dealing that let a month pass in one batch now lets it pass hour by hour.
 
 **Cost.** A pool with less than one batch an hour keeps its pairs apart for longer.
+
+**Checked independently.** By reading, and `tests/test_date_steps.py` passes. The test of dealing now allows up to an hour more, but the new test holds the end to the hour, so the two are as strict.

@@ -1,12 +1,17 @@
-# Bug 594: a template takes some of Python's types for lists or plain text
+# Bug 594: a template took some of Python's types for lists or plain text
 
-**How it showed.** Beside [bug 592](bug-592-generators-and-filters.md), by expressions that were written to find it. The prompt is another than in `transformers` if a template
+**How it showed.** Beside [bug 592](bug-592-generators-and-filters.md), by expressions that were written to find it. The prompt was another than in `transformers` if a template
 
-- prints a `range`, or a dict's `keys()`, `values()` or `items()`, where Python writes `dict_keys([…])`;
-- compares a generator with a list, which in Python are never equal;
-- adds text with `+` to the result of `safe` or `escape`, where Jinja escapes that text.
+- printed a `range`, or a dict's `keys()`, `values()` or `items()`, where Python writes `dict_keys([…])`;
+- compared one of those, or a generator, with a list, which in Python are never equal;
+- added text with `+` to the result of `safe` or `escape`, where Jinja escapes that text.
 
-**Open.** The fix of 592 mended the rest of their kind. `+` and `==` are MiniJinja's own, and unlike `~` they cannot be replaced without writing them anew for every type. The printing could be refused, as a generator's is; that was not tried.
-A user cannot bring any of these about unless the model's template has them.
+**Cause.** MiniJinja has no such types, and its operators cannot be replaced.
 
-**Test.** Two cases of `test_a_template_has_pythons_types` in `tests/test_right_answers.py` are expected to fail.
+**Fix.** In `crates/model/src/text/python.rs` each operator's instruction becomes a jump to a guard, which sees the operands before MiniJinja does. `+` then escapes as Jinja does.
+These get an error that names them: printing, comparing or slicing a range, a view or a generator; a method, an index or a filter for texts on what `safe` or `escape` gave; and `autoescape`.
+
+**Test.** `test_a_template_has_pythons_types` in `tests/test_right_answers.py`.
+
+**Cost.** The guards take fuel. With the templates of Qwen 2.5 and 3, Llama 3.1 and Gemma 3, a chat may have 9,800 to 13,900 short messages, where it could have 15,100 to 27,500.
+No more chats are refused: see [the fourth check](right-answers.md#a-fourth-time).

@@ -49,7 +49,7 @@ cannot be compared with Jinja. The script's Jinja could not run the templates of
 ## A third time, at 0f334f4
 
 By a third checker. This attempt too got wrong answers from an honest pool: bugs [590](bug-590-fields-that-were-passed-over.md), [591](bug-591-a-key-that-fooled-the-validator.md) and [592](bug-592-generators-and-filters.md),
-whose fixes are the checker's own and have not been attacked, and [594](bug-594-pythons-types-in-a-template.md), which is open. The machine was overloaded. Rows marked * are from 1dc3cf6 with those fixes.
+whose fixes are the checker's own and have not been attacked, and [594](bug-594-pythons-types-in-a-template.md), which has since been fixed. The machine was overloaded. Rows marked * are from 1dc3cf6 with those fixes.
 
 | what | how | result |
 | --- | --- | --- |
@@ -64,3 +64,13 @@ whose fixes are the checker's own and have not been attacked, and [594](bug-594-
 
 That script at first called one text wrong, which ended in the bytes `ED BD`. No character begins so, and the pool wrote two U+FFFD, as Python's `bytes.decode` does. Python's incremental decoder, which the script uses, holds them back.
 The script now allows for that, and the same requests were asked again.
+
+## A fourth time
+
+By a fourth checker, who mended [594](bug-594-pythons-types-in-a-template.md). This attempt was on templates alone, and **it did not fail**: it found bugs [660](bug-660-more-of-minijinjas-ways.md), now fixed, and
+[661](bug-661-scopes-and-attributes-in-a-template.md), which is open. Both need a template written for the purpose. The fixes are the checker's own, and have not been attacked.
+
+`SEED=660 manual/template_fuzz.py` ran 50 chats for each of the 220 templates of `trl`, before and after those fixes, against Jinja set up by hand as `transformers` does it.
+Both times 9,953 prompts were the same and none differed. We alone refused 2, Jinja alone 24, and both 1,021.
+
+The change to `manual/same_answers.py` was read, and is as strict: it only brings forward two U+FFFD that no later byte could take back.

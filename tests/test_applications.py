@@ -183,6 +183,19 @@ def test_langchain_calls_tools_reads_their_results_and_gets_structures(pool):
         assert isinstance(langchain(pool).with_structured_output(Trip, method=method).invoke("Plan a trip."), Trip)
 
 
+def test_the_messages_that_openai_makes_can_be_sent_back_as_they_are(pool):
+    completions = pool.client.chat.completions
+    for more in {"response_format": Trip}, {"tools": [openai.pydantic_function_tool(Trip)], "tool_choice": "required", "parallel_tool_calls": False}:
+        asked = {"model": "tiny", "messages": HELLO, "seed": 1} | more
+        with completions.stream(**asked) as stream:
+            made = [it.choices[0].message for it in (stream.get_final_completion(), completions.parse(**asked))]
+        for said in made:
+            bare = said.model_dump(include={"role": True, "content": True, "tool_calls": {0: {"id": True, "function": {"name", "arguments"}}}})
+            forms = [bare, said, said.model_dump(), said.to_dict(), said.model_dump() | {"annotations": []}]
+            prompts = [chat(pool, messages=[*HELLO, it, *HELLO], max_tokens=1, extra_body=ENDLESS).prompt_token_ids for it in forms]
+            assert prompts == prompts[:1] * len(forms)
+
+
 def test_the_guides_examples_work_as_written(pool):
     examples = re.findall(r"```python\n(import os(?:, openai|\nfrom typing).*?)```", (ROOT / "docs" / "using.md").read_text(), re.S)
     given = {"GATEWAY": pool.gateway.url, "TOKEN": pool.gateway.token, "no_proxy": "*"}

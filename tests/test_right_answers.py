@@ -95,14 +95,28 @@ VALUES = [
     "", "\x1f", "\x1ca\x1d b\r\nc\rd\x0b\x1f", "\x85\xa0a\u2028é\u200b\u3000", "\x00\x7f\xad\ue000\U000e0001🦙", "<&'>\\u003c", "'\"",
     None, True, 2**64 - 1, -(2**63), -0.0, 1.0, 1e-4, 1e-5, 1e-7, 1e15, 1e16, 1e300, 5e-324, 2**-25, [], {}, [1e-7, None, [{}]], {"é": 1, "b": 2, "É": 3, "à": 4, "B": 5, "items": {}},
 ]
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 594: some of Python's types are taken for lists or plain text")
-# What Jinja makes of each. None if that has an address in it.
+# What Jinja makes of each. None if it must be refused, since MiniJinja would make something else of it.
 ODDITIES = {
     "{% set all = [1, 2] | select %}{% for _ in 'ab' %}{% for it in all %}{{ it }}{{ loop.last }}{% endfor %}{% endfor %}": "1False2True",
     "{{ [1] | select }}": None,
     "{{ '<' | safe + '>' }}": "<&gt;",
-    "{{ {'a': 1}.keys() }}": "dict_keys(['a'])",
-}
+    "{{ '<' + '>' | safe + '&' }}{{ '<' | e | string + '>' }}{{ '<' | safe ~ '>' + '&' }}": "&lt;>&amp;&lt;&gt;<>&",
+    "{{ {'a': 1}.keys() | list }}{{ range(3)[1] }}{{ ('a', 1) in {'a': 1}.items() }}{{ 1 in [1] | select }}": "['a']1TrueTrue",
+    "{{ {'a': 1}.keys()[0] }}{{ ([1] | select)[0] }}{{ {}.keys() is sequence }}{{ range(1) is sequence }}": "FalseTrue",
+    "{% for it in range(3) if 0 < it < 2 or it == 2 %}{{ 'abc'[it:] + 'abc'[it] }}{{ loop.last }}{% endfor %}": "bcbFalseccTrue",
+    "{{ 'a' ~ 1e-7 ~ 2 * 3 }}{{ ['\\xa0'] ~ (1 / 10**7) }}": "a1e-076['\\xa0']1e-07",
+    "{% for it in 'aé' %}{{ loop.length }}{{ loop.last }}{% endfor %}": "2False2True",
+    "{% for it in [[1], 2] recursive %}{{ loop(it) if it is iterable else it + loop.index }}{% endfor %}": "24",
+    "{{ ['a'.title is defined, 'a'['format'] is defined, [].index is defined, {}.title is defined, {'title': 1}.title] }}{{ [1, 2][1.0] }}": "[True, True, True, False, 1]",
+    "{{ '{a}{{'.format(a=['\\xa0']) }}{{ '%s%%' | format('é') }}{{ '{:>2}'.format('e') }}": "['\\xa0']{é% e",
+    "{% autoescape true %}{{ '<' }}{% endautoescape %}": None,
+} | dict.fromkeys("{{ %s }}" % it for it in [
+    "{'a': 1}.keys()", "[{'a': 1}.values()]", "'' ~ {'a': 1}.items()", "range(2)", "range(2)[1:]", "['<' | safe]",
+    "[1] | select == [1]", "[0] != range(1)", "[{'a': range(1)}] == [{'a': [0]}]", "range(1) in [[0]]", "[0] in [range(1)]", "range(1) is eq [0]", "[0] == [0] == range(1)",
+    "'a' | safe | trim + '<'", "('a' | safe)[0] + '<'", "('a' | safe)[:1] + '<'", "('a' | safe).join('<>')", "'a' | safe | first + '<'", "[[0]].count(range(1))",
+    "'{:>5}'.format('é')", "'%5s' | format('é')", "'{0[0]}'.format([1])", "{'a': 1} | attr('a')", "{'a': 1} | pprint", "[{'a': 1}] | groupby('a')",
+])
+STILL_ODD = {"{% with a = 1, b = a %}{{ b }}{% endwith %}": "", "{{ (2.5).real }}": "2.5"}
 
 
 @pytest.fixture(scope="module")
@@ -111,7 +125,7 @@ def shown(tmp_path_factory):
     folder = tmp_path_factory.mktemp("shown")
     said = "{% for it in messages %}{{ it.reasoning_content }}{{ it.content }}{% endfor %}"
     template = said + "{% if spelling is defined %}" + "".join(f"{{% if spelling == {at} %}}{{% for it in all %}}{{{{ {it} }}}}|{{% endfor %}}{{% endif %}}" for at, it in enumerate(SPELLINGS)) + "{% endif %}"
-    template += "".join(f"{{% if oddity == {at} %}}{it}{{% endif %}}" for at, it in enumerate(ODDITIES))
+    template += "".join(f"{{% if oddity == {at} %}}{it}{{% endif %}}" for at, it in enumerate(ODDITIES | STILL_ODD))
     with Pool.up(folder, small.scenario(small.write(folder / "model.gguf", template=template, context=4096))) as pool:
 
         def text(raw="", **asked):
@@ -127,9 +141,14 @@ def test_a_prompt_is_spelt_as_python_would_spell_it(shown):
     assert ours == {it: "".join(f"{spell(value)}|" for value in VALUES) for it, spell in SPELLINGS.items()}
 
 
-@pytest.mark.parametrize("at", [0, 1, pytest.param(2, marks=OPEN), pytest.param(3, marks=OPEN)])
-def test_a_template_has_pythons_types(shown, at):
-    assert shown(chat_template_kwargs={"oddity": at}) == list(ODDITIES.values())[at]
+def test_a_template_has_pythons_types(shown):
+    assert {it: shown(chat_template_kwargs={"oddity": at}) for at, it in enumerate(ODDITIES)} == ODDITIES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 661: some scopes and attributes are MiniJinja's")
+def test_a_template_has_jinjas_scopes_and_attributes(shown):
+    for at, due in enumerate(STILL_ODD.values(), len(ODDITIES)):
+        assert shown(chat_template_kwargs={"oddity": at}) in (due, None)
 
 
 @pytest.mark.parametrize(("raw", "due"), [

@@ -1,6 +1,6 @@
 //! What MiniJinja does otherwise than Jinja2 under `transformers`, done as there.
 //!
-//! Invariant: every value that becomes text does so through [`text`] or [`to_json`], so that a
+//! Invariant: every value that becomes text does so through [`printed`] or [`to_json`], so that a
 //! prompt has the tokens that its model was trained on.
 
 use std::{
@@ -9,8 +9,9 @@ use std::{
 };
 
 use minijinja::{
-    Environment, Error, ErrorKind, State, Value, filters,
+    Environment, Error, ErrorKind, State, Value, filters, functions,
     machinery::{Instruction, Instructions},
+    tests,
     value::{Enumerator, Kwargs, Object, ObjectRepr, Rest, ValueKind, ValueOrKwargs, from_args},
 };
 use minijinja_contrib::pycompat;
@@ -18,6 +19,7 @@ use unicode_general_category::{GeneralCategory, get_general_category};
 
 const INDENT_MAX: usize = 16;
 const DEPTH_MAX: usize = 500;
+const NOT_CACHED: u8 = !0;
 /// A `dict`'s methods, which Jinja finds as well as its keys, each with the filter that looks it up.
 const METHODS: [(&str, &str); 5] = [
     ("items", ".items"),
@@ -26,6 +28,12 @@ const METHODS: [(&str, &str); 5] = [
     ("get", ".get"),
     ("copy", ".copy"),
 ];
+/// The methods of a `str`, which Jinja finds too.
+const TEXT_METHODS: &str = "capitalize casefold center count encode endswith expandtabs find format \
+    format_map index isalnum isalpha isascii isdecimal isdigit isidentifier islower isnumeric \
+    isprintable isspace istitle isupper join ljust lower lstrip maketrans partition removeprefix \
+    removesuffix replace rfind rindex rjust rpartition rsplit rstrip split splitlines startswith \
+    strip swapcase title translate upper zfill";
 /// The filters that give a generator, each with the one that is called in its place.
 const GENERATORS: [(&str, &str); 10] = [
     ("select", "*select"),
@@ -40,7 +48,7 @@ const GENERATORS: [(&str, &str); 10] = [
     ("slice", "*slice"),
 ];
 
-/// One of a `dict`'s methods, not called.
+/// A method, not called.
 #[derive(Debug)]
 struct Method;
 
@@ -81,12 +89,37 @@ impl Object for Generator {
     }
 }
 
+/// A `range`, or what a `dict`'s `keys`, `values` or `items` gives. Neither is a list.
+#[derive(Debug)]
+struct View {
+    is_range: bool,
+    items: Value,
+}
+
+impl Object for View {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Iterable
+    }
+
+    fn enumerate(self: &Arc<Self>) -> Enumerator {
+        self.items.try_iter().map_or(Enumerator::Empty, |it| Enumerator::Iter(Box::new(it)))
+    }
+}
+
 /// Sets up `jinja` for instructions that have been [mended](mend).
 pub(super) fn imitate(jinja: &mut Environment) {
-    jinja.set_formatter(|out, _, value| Ok(out.write_str(&text(value)?)?));
+    jinja.set_formatter(|out, _, value| Ok(out.write_str(&printed(value)?)?));
     jinja.set_unknown_method_callback(call_method);
-    jinja.add_function("~", |left: &Value, right: &Value| Ok(text(left)? + &text(right)?));
-    jinja.add_filter("string", text);
+    jinja.add_function("~", |left: &Value, right: &Value| Ok(printed(left)? + &printed(right)?));
+    jinja.add_function("range", |lower: isize, upper: Option<isize>, step: Option<isize>| {
+        let items = functions::range(lower, upper, step)?;
+        Ok(Value::from_object(View { is_range: true, items }))
+    });
+    guard_operators(jinja);
+    jinja.add_filter("safe", |value: &Value| printed(value).map(Value::from_safe_string));
+    jinja.add_filter("string", |value: &Value| {
+        if value.is_safe() { Ok(value.clone()) } else { printed(value).map(Value::from) }
+    });
     jinja.add_filter("tojson", to_json);
     jinja.add_filter("join", join);
     jinja.add_filter("sort", sort);
@@ -98,13 +131,11 @@ pub(super) fn imitate(jinja: &mut Environment) {
         Ok(strip(&text(value)?, "strip", letters))
     });
     let of_texts = [
-        ("safe", Value::from_function(filters::safe)),
         ("upper", Value::from_function(filters::upper)),
         ("lower", Value::from_function(filters::lower)),
         ("capitalize", Value::from_function(filters::capitalize)),
         ("title", Value::from_function(filters::title)),
         ("indent", Value::from_function(indent)),
-        ("format", Value::from_function(filters::format)),
     ];
     for (name, usual) in of_texts {
         jinja.add_filter(
@@ -114,6 +145,30 @@ pub(super) fn imitate(jinja: &mut Environment) {
                 usual.call(state, &args)
             },
         );
+    }
+    jinja.add_filter("format", |state: &mut State, value: &Value, args: Rest<ValueOrKwargs>| {
+        let (pattern, args) = (text(value)?, spell_ahead(&args.into_values())?);
+        let has_width = |field: &str| {
+            let spec =
+                field.split_once(')').filter(|_| field.starts_with('(')).map_or(field, |it| it.1);
+            spec.starts_with(|it: char| !it.is_ascii_alphabetic())
+        };
+        check_widths(pattern.replace("%%", "").split('%').skip(1).any(has_width), &args)?;
+        Value::from_function(filters::format).call(state, &[vec![pattern.into()], args].concat())
+    });
+    // These are not Jinja's, but for their names.
+    for name in ["attr", "groupby", "pprint"] {
+        jinja.remove_filter(name);
+    }
+    let of_items = [
+        ("first", Value::from_function(filters::first)),
+        ("last", Value::from_function(filters::last)),
+        ("list", Value::from_function(filters::list)),
+    ];
+    for (name, usual) in of_items {
+        jinja.add_filter(name, move |state: &mut State, value: Value| {
+            refuse_markup(&value).and_then(|()| usual.call(state, &[value]))
+        });
     }
     jinja.add_filter("replace", replace);
     for name in ["e", "escape"] {
@@ -142,27 +197,113 @@ pub(super) fn imitate(jinja: &mut Environment) {
     }
     for (name, filter) in METHODS {
         jinja.add_filter(filter, move |value: &Value| {
-            if is_dict(value) { Ok(Value::from_object(Method)) } else { value.get_attr(name) }
+            if has_method(value, name) {
+                Ok(Value::from_object(Method))
+            } else {
+                value.get_attr(name)
+            }
         });
     }
     jinja.add_filter("[]", |value: &Value, key: &Value| {
         let found = value.get_item(key)?;
-        Ok(if found.is_undefined() && is_dict(value) { Value::from_object(Method) } else { found })
+        let is_method =
+            found.is_undefined() && key.as_str().is_some_and(|it| has_method(value, it));
+        Ok(if is_method { Value::from_object(Method) } else { found })
     });
     jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     jinja.add_test("sequence", |value: &Value| {
-        value.is_undefined() || (value.len().is_some() && !is_generator(value))
+        value.is_undefined() || (value.len().is_some() && has_places(value))
     });
+}
+
+/// Adds what gets an operator's operands first, and gives them back from the last to the first.
+fn guard_operators(jinja: &mut Environment) {
+    jinja.add_function("+", |state: &State, left: Value, right: Value| {
+        let escapes = left.is_safe() || right.is_safe();
+        let ready = |it: Value| match escapes && it.as_str().is_some() {
+            true => escape(state, &it),
+            false => Ok(it),
+        };
+        Ok(vec![ready(right)?, ready(left)?])
+    });
+    jinja.add_function("==", |state: &State, left: Value, right: Value| {
+        check_comparison(state, &left, &right).map(|()| vec![right, left])
+    });
+    jinja.add_function("is in", |state: &State, item: Value, all: Value| {
+        check_search(state, &item, &all).map(|()| vec![all, item])
+    });
+    jinja.add_function("[_]", |all: Value, key: Value| {
+        refuse_markup(&all)?;
+        let can_find = has_places(&all) && (is_dict(&all) || as_float(&key).is_none());
+        Ok(vec![key, if can_find { all } else { Value::from(Vec::<Value>::new()) }])
+    });
+    jinja.add_function("[:]", |all: Value, start: Value, stop: Value, step: Value| {
+        refuse_markup(&all)?;
+        refuse_unlisted("slices", &all).map(|()| vec![step, stop, start, all])
+    });
+    // Of a text's letters MiniJinja knows neither the number nor the last.
+    jinja.add_function("% for", |state: &State, all: Value| {
+        let Some(string) = all.as_str() else { return Ok(vec![all]) };
+        state.consume_fuel(string.len() as u64)?;
+        Ok::<_, Error>(vec![string.chars().collect()])
+    });
+    for name in ["eq", "equalto", "==", "ne", "!="] {
+        jinja.add_test(name, move |state: &State, left: &Value, right: &Value| {
+            check_comparison(state, left, right)?;
+            Ok((left == right) != matches!(name, "ne" | "!="))
+        });
+    }
+    jinja.add_test("in", |state: &mut State, item: Value, all: Value| {
+        check_search(state, &item, &all)?;
+        Ok(Value::from_function(tests::is_in).call(state, &[item, all])?.is_true())
+    });
+    jinja.add_function("% autoescape", |_: &Value| -> Result<Value, Error> {
+        Err(refusal("`autoescape` is not supported"))
+    });
+}
+
+/// Sends each operator by way of its [guard](guard_operators). The detours lie after the last
+/// instruction, so that no jump has to be moved.
+fn add_detours(instructions: &mut Instructions) {
+    use Instruction::*;
+    let end = instructions.add(Jump(u32::MAX));
+    let mut follows_name = false;
+    for at in 0..end {
+        let Some(instruction) = instructions.get(at).cloned() else { break };
+        let guarded = |guard, count: u16| {
+            vec![CallFunction(guard, Some(count)), UnpackList(count.into()), instruction.clone()]
+        };
+        let steps = match instruction {
+            Add => guarded("+", 2),
+            In => guarded("is in", 2),
+            Eq | Ne | Lt | Lte | Gt | Gte | CompareAndPreserve(_) => guarded("==", 2),
+            GetItem if !follows_name => guarded("[_]", 2),
+            Slice => guarded("[:]", 4),
+            PushLoop(_) => guarded("% for", 1),
+            GetAttr(name) if is_text_method(name) => {
+                vec![LoadConst(name.into()), ApplyFilter("[]", Some(2), NOT_CACHED)]
+            }
+            _ => Vec::new(),
+        };
+        follows_name = matches!(&instruction, LoadConst(key) if key.as_str().is_some());
+        let places: Vec<_> = steps.into_iter().map(|it| instructions.add(it)).collect();
+        if let Some((&detour, instruction)) = places.first().zip(instructions.get_mut(at)) {
+            *instruction = Jump(detour);
+            instructions.add(Jump(at + 1));
+        }
+    }
 }
 
 /// Sends the operators that cannot be replaced otherwise to what [`imitate`] has set up.
 pub(super) fn mend(instructions: &mut Instructions) {
-    const NOT_CACHED: u8 = !0;
     let filter = |name: &str| METHODS.iter().find(|it| it.0 == name).map(|it| it.1);
     let (mut at, mut follows_method) = (0, false);
     while let Some(instruction) = instructions.get_mut(at) {
         match instruction {
             Instruction::StringConcat => *instruction = Instruction::CallFunction("~", Some(2)),
+            Instruction::PushAutoEscape => {
+                *instruction = Instruction::CallFunction("% autoescape", Some(1));
+            }
             Instruction::GetItem if follows_method => {
                 *instruction = Instruction::ApplyFilter("[]", Some(2), NOT_CACHED);
             }
@@ -176,9 +317,10 @@ pub(super) fn mend(instructions: &mut Instructions) {
             }
             _ => {}
         }
-        follows_method = matches!(instruction, Instruction::LoadConst(key) if key.as_str().and_then(filter).is_some());
+        follows_method = matches!(instruction, Instruction::LoadConst(key) if key.as_str().is_some_and(|it| filter(it).is_some() || is_text_method(it)));
         at += 1;
     }
+    add_detours(instructions);
 }
 
 fn refusal(why: impl Into<String>) -> Error {
@@ -190,16 +332,80 @@ fn is_dict(value: &Value) -> bool {
     value.kind() == ValueKind::Map && !is_namespace
 }
 
+fn is_text_method(name: &str) -> bool {
+    TEXT_METHODS.split(' ').any(|it| it == name)
+}
+
+fn has_method(value: &Value, name: &str) -> bool {
+    match value.kind() {
+        ValueKind::String => is_text_method(name),
+        ValueKind::Seq | ValueKind::Iterable if has_places(value) => {
+            matches!(name, "count" | "index") || (name == "copy" && !value.is_tuple())
+        }
+        _ => is_dict(value) && METHODS.iter().any(|it| it.0 == name),
+    }
+}
+
 fn is_generator(value: &Value) -> bool {
     value.downcast_object_ref::<Generator>().is_some()
+}
+
+/// Whether `[0]` can find something in it.
+fn has_places(value: &Value) -> bool {
+    !is_generator(value) && value.downcast_object_ref::<View>().is_none_or(|it| it.is_range)
+}
+
+/// Refuses what MiniJinja would take for a list, though it is none.
+fn refuse_unlisted(verb: &str, value: &Value) -> Result<(), Error> {
+    let what = match value.downcast_object_ref::<View>() {
+        Some(View { is_range: true, .. }) => "a `range`",
+        Some(_) => "a dict's `keys`, `values` or `items`",
+        None if is_generator(value) => "a generator",
+        None => return Ok(()),
+    };
+    Err(refusal(format!("it {verb} {what}, which is not supported without `| list`")))
+}
+
+/// In Jinja, whatever is made of such a text goes on escaping what is added to it.
+fn refuse_markup(value: &Value) -> Result<(), Error> {
+    let why = "it works on what `safe` or `escape` gave, which can only be printed or added to";
+    if value.is_safe() { Err(refusal(why)) } else { Ok(()) }
+}
+
+fn check_comparison(state: &State, left: &Value, right: &Value) -> Result<(), Error> {
+    if left.as_object().is_none() || right.as_object().is_none() {
+        return Ok(());
+    }
+    refuse_unlisted("compares", left).and(refuse_unlisted("compares", right))?;
+    let (Ok(items), Ok(others)) = (left.try_iter(), right.try_iter()) else { return Ok(()) };
+    items.zip(others).try_for_each(|(item, other)| {
+        state.consume_fuel(1)?;
+        match is_dict(left) && is_dict(right) {
+            true => check_comparison(state, &left.get_item(&item)?, &right.get_item(&item)?),
+            false => check_comparison(state, &item, &other),
+        }
+    })
+}
+
+fn check_search(state: &State, item: &Value, all: &Value) -> Result<(), Error> {
+    refuse_unlisted("looks for", item)?;
+    if item.as_object().is_none() || is_generator(all) {
+        return Ok(());
+    }
+    all.try_iter()?.try_for_each(|it| state.consume_fuel(1).and(check_comparison(state, item, &it)))
 }
 
 fn as_float(value: &Value) -> Option<f64> {
     (value.is_number() && !value.is_integer()).then(|| value.clone().try_into().ok())?
 }
 
-/// Python's `str`.
+/// What a filter for texts works on.
 fn text(value: &Value) -> Result<String, Error> {
+    refuse_markup(value).and_then(|()| printed(value))
+}
+
+/// Python's `str`.
+fn printed(value: &Value) -> Result<String, Error> {
     if value.is_undefined() || value.kind() == ValueKind::String {
         return Ok(value.to_string());
     }
@@ -254,9 +460,10 @@ impl Style {
     }
 
     fn write(&self, value: &Value, depth: usize, out: &mut String) -> Result<(), Error> {
+        refuse_unlisted("prints", value)?;
         match (value.kind(), value.as_str(), as_float(value)) {
             (_, Some(string), _) if self.is_json => self.write_json_string(string, out),
-            (_, Some(string), _) => write_string(string, out),
+            (_, Some(string), _) => refuse_markup(value).map(|()| write_string(string, out))?,
             (_, _, Some(float)) if float.is_finite() => *out += &spell_float(float),
             (ValueKind::None | ValueKind::Undefined, ..) if self.is_json => *out += "null",
             (ValueKind::Bool, ..) if self.is_json => *out += &value.is_true().to_string(),
@@ -264,9 +471,7 @@ impl Style {
             (ValueKind::None | ValueKind::Bool | ValueKind::Number, _, None) => {
                 *out += &value.to_string();
             }
-            (ValueKind::Map | ValueKind::Seq | ValueKind::Iterable, ..)
-                if depth < DEPTH_MAX && !is_generator(value) =>
-            {
+            (ValueKind::Map | ValueKind::Seq | ValueKind::Iterable, ..) if depth < DEPTH_MAX => {
                 self.write_items(value, depth, out)?;
             }
             _ => return Err(refusal("it writes something that cannot be written")),
@@ -375,14 +580,27 @@ fn spell_float(float: f64) -> String {
 fn spell_ahead(args: &[Value]) -> Result<Vec<Value>, Error> {
     let is_tie = |it: f64| spell_float(it).split('e').next() != format!("{it:?}").split('e').next();
     let spell = |it: &Value| {
-        let is_container = it.as_object().is_some() && !it.is_kwargs();
-        if is_container || as_float(it).is_some_and(is_tie) {
+        if it.is_kwargs() {
+            let names: Vec<_> = it.try_iter()?.collect();
+            let values =
+                names.iter().map(|name| it.get_item(name)).collect::<Result<Vec<_>, _>>()?;
+            Ok(Kwargs::from_iter(names.iter().map(Value::to_string).zip(spell_ahead(&values)?))
+                .into())
+        } else if it.as_object().is_some() || as_float(it).is_some_and(is_tie) {
             Ok(text(it)?.into())
         } else {
             Ok(it.clone())
         }
     };
     args.iter().map(spell).collect()
+}
+
+/// MiniJinja measures a field in bytes.
+fn check_widths(has_width: bool, args: &[Value]) -> Result<(), Error> {
+    if has_width && args.iter().any(|it| !it.to_string().is_ascii()) {
+        return Err(refusal("a width in `format` is supported for ASCII only"));
+    }
+    Ok(())
 }
 
 /// What a filter's `attribute` names in `item`.
@@ -398,7 +616,7 @@ fn join(state: &State, value: &Value, gap: Option<&str>, options: Kwargs) -> Res
     options.assert_all_used()?;
     let items = value.try_iter()?.map(|item| {
         state.consume_fuel(1 + gap.len() as u64 / 64)?;
-        text(&follow(&item, attribute)?)
+        printed(&follow(&item, attribute)?)
     });
     Ok(items.collect::<Result<Vec<_>, _>>()?.join(gap))
 }
@@ -484,8 +702,18 @@ fn call_method(
     args: &[Value],
 ) -> Result<Value, Error> {
     let Some(string) = value.as_str() else {
-        return pycompat::unknown_method_callback(state, value, name, args);
+        if let ("count", [item]) = (name, args) {
+            check_search(state, item, value)?;
+        }
+        let items = pycompat::unknown_method_callback(state, value, name, args)?;
+        let is_view = matches!(name, "keys" | "values" | "items");
+        return Ok(if is_view {
+            Value::from_object(View { is_range: false, items })
+        } else {
+            items
+        });
     };
+    refuse_markup(value)?;
     Ok(match name {
         "strip" | "lstrip" | "rstrip" => strip(string, name, from_args::<(_,)>(args)?.0).into(),
         "isspace" => (!string.is_empty() && string.chars().all(is_space)).into(),
@@ -529,7 +757,17 @@ fn call_method(
             let words = words.map(|it| it[..1].to_uppercase() + &it[1..].to_lowercase());
             words.collect::<String>().into()
         }
-        "format" => pycompat::unknown_method_callback(state, value, name, &spell_ahead(args)?)?,
+        "format" => {
+            let (pattern, args) = (string.replace("{{", ""), spell_ahead(args)?);
+            for (field, _) in pattern.split('{').skip(1).filter_map(|it| it.split_once('}')) {
+                let (path, spec) = field.split_once(':').unwrap_or((field, ""));
+                if path.contains(['.', '[']) {
+                    return Err(refusal("`format` cannot look inside its arguments"));
+                }
+                check_widths(!spec.is_empty(), &args)?;
+            }
+            pycompat::unknown_method_callback(state, value, name, &args)?
+        }
         _ => pycompat::unknown_method_callback(state, value, name, args)?,
     })
 }

@@ -103,6 +103,7 @@ impl TemplateJob {
             source = source.replace(&format!("{open}generation "), &format!("{open}if true "));
             source = source.replace(&format!("{open}endgeneration "), &format!("{open}endif "));
         }
+        let source = mend_literals(&source)?;
         let compiled = Compiled::new(&source, bos_token, eos_token)?;
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
     }
@@ -173,6 +174,34 @@ impl<'a> Compiled<'a> {
 
 fn timestamp(time_s: i64) -> jiff::Timestamp {
     jiff::Timestamp::from_second(time_s).unwrap_or_default()
+}
+
+/// Refuses what MiniJinja reads otherwise than Jinja. And keeps it from joining constants with `~`
+/// as it compiles, since it would spell them in its own way.
+fn mend_literals(source: &str) -> Result<String, TextError> {
+    let refuse = |what| Err(TextError::Template(format!("it has {what}, which is not supported")));
+    if source.contains(|it| ('\x1c'..='\x1f').contains(&it)) {
+        return refuse("a control character that only Python takes for a space");
+    }
+    let tokens = tokenize(source, false, SyntaxConfig::default());
+    let tokens = tokens.collect::<Result<Vec<_>, Error>>()?;
+    let constants = ["none", "None", "true", "True", "false", "False"];
+    let is_name = |it: &Token| matches!(it, Token::Ident(name) if !constants.contains(name));
+    let (mut mended, mut done) = (String::new(), 0);
+    for window in tokens.windows(3) {
+        let [(before, _), (token, span), (after, _)] = window else { continue };
+        let (start, end) = (span.start_offset as usize, span.end_offset as usize);
+        if matches!(token, Token::Str(_) | Token::String(_)) {
+            let spelt = source[start..end].replace("\\\\", "");
+            if ["\\/", "\\a", "\\v", "\\N", "\\U", "\\\n"].iter().any(|it| spelt.contains(it)) {
+                return refuse("a rare escape in a string");
+            }
+        } else if matches!(token, Token::Tilde) && !is_name(before) && !is_name(after) {
+            mended = mended + &source[done..end] + "''|string~";
+            done = end;
+        }
+    }
+    Ok(mended + &source[done..])
 }
 
 /// A namespace is the only thing that a template can change, so only one that is used as a value can

@@ -183,6 +183,14 @@ fn a_template_may_mark_generations_loop_over_no_tools_and_write_plain_json() {
 }
 
 #[test]
+fn a_template_that_python_would_read_otherwise_is_refused() {
+    for source in [r"{{ '\/' }}", r"{{ '\a' }}", r"{{ '\\\v' }}", "{{ 1 -}}\x1c"] {
+        assert!(Template::new(source, "", "").is_err(), "{source}");
+    }
+    assert_eq!(Template::new(r"\a{{ '\\a' }}", "", "").unwrap().render(&[]).unwrap(), r"\a\a");
+}
+
+#[test]
 fn calls_are_written_as_the_template_does_or_else_plainly() {
     let template = |calls: &str| {
         "{{ tools | tojson }}{{ mood }}{% for m in messages %}({{ m.role }}: {{ m.content }}{% if m.tool_calls %}\
