@@ -5,6 +5,7 @@
 | What gave another prompt | Now |
 | --- | --- |
 | `loop.last` and `loop.length`, in a loop over a text | as in Jinja |
+| An undefined argument, which a macro replaced by its default, and `get` by `None` | as in Jinja |
 | A method of a text or a list that is looked up and not called, as in `it.title is defined` | as in Jinja |
 | `~` between constants, such as `'a' ~ 1e-7`; a list or a float as a named argument of `format`; `list[1.0]` | as in Jinja |
 | A width in `format` for more than ASCII, and `'{0[0]}'` | refused |

@@ -109,6 +109,7 @@ ODDITIES = {
     "{% for it in [[1], 2] recursive %}{{ loop(it) if it is iterable else it + loop.index }}{% endfor %}": "24",
     "{{ ['a'.title is defined, 'a'['format'] is defined, [].index is defined, {}.title is defined, {'title': 1}.title] }}{{ [1, 2][1.0] }}": "[True, True, True, False, 1]",
     "{{ '{a}{{'.format(a=['\\xa0']) }}{{ '%s%%' | format('é') }}{{ '{:>2}'.format('e') }}": "['\\xa0']{é% e",
+    "{% macro m(a, b=5) %}{{ a is defined }}{{ b }};{% endmacro %}{{ m(no) }}{{ m(1, no) }}{{ m(b=no, a=no) }}{{ m() }}{{ {}.get('a', no) }}": "False5;True;False;False5;",
     "{% autoescape true %}{{ '<' }}{% endautoescape %}": None,
 } | dict.fromkeys("{{ %s }}" % it for it in [
     "{'a': 1}.keys()", "[{'a': 1}.values()]", "'' ~ {'a': 1}.items()", "range(2)", "range(2)[1:]", "['<' | safe]",

@@ -4,6 +4,7 @@
 //! prompt has the tokens that its model was trained on.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex},
     vec,
 };
@@ -57,6 +58,12 @@ impl Object for Method {
         ObjectRepr::Plain
     }
 }
+
+/// An undefined argument on its way into a macro, which would otherwise take its default instead.
+#[derive(Debug)]
+struct Given;
+
+impl Object for Given {}
 
 /// It is true even if empty, and gives each item once.
 #[derive(Clone, Debug)]
@@ -247,6 +254,15 @@ fn guard_operators(jinja: &mut Environment) {
         state.consume_fuel(string.len() as u64)?;
         Ok::<_, Error>(vec![string.chars().collect()])
     });
+    jinja.add_function("% call", |args: Rest<ValueOrKwargs>| {
+        let mark =
+            |it: &Value| if it.is_undefined() { Value::from_object(Given) } else { it.clone() };
+        let marked = map_arguments(&args.into_values(), |it| Ok(mark(it)))?;
+        Ok(Vec::from_iter(marked.into_iter().rev()))
+    });
+    jinja.add_function("% parameter", |it: Value| {
+        vec![if it.downcast_object_ref::<Given>().is_some() { Value::UNDEFINED } else { it }]
+    });
     for name in ["eq", "equalto", "==", "ne", "!="] {
         jinja.add_test(name, move |state: &State, left: &Value, right: &Value| {
             check_comparison(state, left, right)?;
@@ -267,6 +283,16 @@ fn guard_operators(jinja: &mut Environment) {
 fn add_detours(instructions: &mut Instructions) {
     use Instruction::*;
     let end = instructions.add(Jump(u32::MAX));
+    let (mut macros, mut parameters) = (BTreeSet::new(), BTreeSet::new());
+    for at in 1..end {
+        let pair = (instructions.get(at - 1), instructions.get(at));
+        if let (Some(LoadConst(names)), Some(&BuildMacro(name, start, _))) = pair {
+            let stores =
+                (start..at).filter(|it| matches!(instructions.get(*it), Some(StoreLocal(_))));
+            parameters.extend(stores.take(names.len().unwrap_or(0)));
+            macros.insert(name);
+        }
+    }
     let mut follows_name = false;
     for at in 0..end {
         let Some(instruction) = instructions.get(at).cloned() else { break };
@@ -280,6 +306,8 @@ fn add_detours(instructions: &mut Instructions) {
             GetItem if !follows_name => guarded("[_]", 2),
             Slice => guarded("[:]", 4),
             PushLoop(_) => guarded("% for", 1),
+            CallFunction(name, Some(count)) if macros.contains(name) => guarded("% call", count),
+            StoreLocal(_) if parameters.contains(&at) => guarded("% parameter", 1),
             GetAttr(name) if is_text_method(name) => {
                 vec![LoadConst(name.into()), ApplyFilter("[]", Some(2), NOT_CACHED)]
             }
@@ -579,20 +607,23 @@ fn spell_float(float: f64) -> String {
 /// Makes text of those that a function of MiniJinja's would misspell.
 fn spell_ahead(args: &[Value]) -> Result<Vec<Value>, Error> {
     let is_tie = |it: f64| spell_float(it).split('e').next() != format!("{it:?}").split('e').next();
-    let spell = |it: &Value| {
-        if it.is_kwargs() {
-            let names: Vec<_> = it.try_iter()?.collect();
-            let values =
-                names.iter().map(|name| it.get_item(name)).collect::<Result<Vec<_>, _>>()?;
-            Ok(Kwargs::from_iter(names.iter().map(Value::to_string).zip(spell_ahead(&values)?))
-                .into())
-        } else if it.as_object().is_some() || as_float(it).is_some_and(is_tie) {
-            Ok(text(it)?.into())
-        } else {
-            Ok(it.clone())
-        }
+    map_arguments(args, |it| {
+        let is_misspelt = it.as_object().is_some() || as_float(it).is_some_and(is_tie);
+        Ok(if is_misspelt { text(it)?.into() } else { it.clone() })
+    })
+}
+
+/// Changes each of a call's arguments, the named ones too.
+fn map_arguments(
+    args: &[Value],
+    change: impl Fn(&Value) -> Result<Value, Error>,
+) -> Result<Vec<Value>, Error> {
+    let change_named = |all: &Value| {
+        let pairs =
+            all.try_iter()?.map(|name| Ok((name.to_string(), change(&all.get_item(&name)?)?)));
+        pairs.collect::<Result<Kwargs, Error>>().map(Value::from)
     };
-    args.iter().map(spell).collect()
+    args.iter().map(|it| if it.is_kwargs() { change_named(it) } else { change(it) }).collect()
 }
 
 /// MiniJinja measures a field in bytes.
@@ -702,8 +733,12 @@ fn call_method(
     args: &[Value],
 ) -> Result<Value, Error> {
     let Some(string) = value.as_str() else {
-        if let ("count", [item]) = (name, args) {
-            check_search(state, item, value)?;
+        match (name, args) {
+            ("count", [item]) => check_search(state, item, value)?,
+            ("get", [key, other]) if is_dict(value) && other.is_undefined() => {
+                return value.get_item(key);
+            }
+            _ => {}
         }
         let items = pycompat::unknown_method_callback(state, value, name, args)?;
         let is_view = matches!(name, "keys" | "values" | "items");
