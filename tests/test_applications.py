@@ -332,7 +332,7 @@ def test_a_schema_is_kept_through_the_loss_of_a_volunteer(pool):
 def test_a_cheater_can_break_no_schema_and_taints_every_choice_and_the_check_says_so(tmp_path):
     with Pool.up(tmp_path, TINY + '[[cheater]]\nvolunteer = "s3-0"\nshare = 1.0\nattack = "skip"\n') as pool:
         abouts = []
-        while not connect(pool).gateway.get("/v1/verdicts")["verdicts"]:
+        while not any(it["kind"] == "flagged" for it in connect(pool).gateway.get("/v1/verdicts")["verdicts"]):
             assert len(abouts) < 200, "it should long have been flagged"
             answer = chat(pool, n=8, seed=len(abouts), response_format=in_format(TRIP), extra_body={"hearthmesh": {"check": True, "exact": False}})
             for choice in answer.choices:

@@ -27,13 +27,13 @@ def test_a_cheater_at_either_end_cannot_veto_a_check_by_showing_nothing(tmp_path
     with Pool.up(tmp_path, POOL + plan) as pool:
         gateway = pool.gateways[0]
         # Now and then a draw comes first, and no wrong answer ever gets out.
-        while not gateway.get("/v1/verdicts")["verdicts"]:
+        while not any(it["kind"] == "flagged" for it in gateway.get("/v1/verdicts")["verdicts"]):
             x = normal(1)
             response = gateway.call("POST", INFER, json=request_for(x))
             if response.status_code == 503:
                 # Only if the stage's one volunteer is in quarantine by now, and about to be flagged.
                 assert any(why in response.text for why in ("no volunteer", "every route")), response.text
-                eventually(lambda: [it["volunteer"] for it in gateway.get("/v1/verdicts")["verdicts"]] == [cheater], "it is flagged", 10)
+                eventually(lambda: pool.verdicts() == {cheater: "flagged"}, "it is flagged", 10)
                 return
             answer = response.json()
             if not np.allclose(answer["outputs"][0]["data"], pool.reference(x).ravel(), atol=1e-2):

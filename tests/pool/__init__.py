@@ -233,9 +233,9 @@ class Pool(contextlib.ExitStack):
         return eventually(lambda: self.get("/v1/verdicts"), "the ledger answers")["verdicts"]
 
     def catch_cheater(self, token=...):
-        """Sends requests through every gateway until there is a verdict, and gives their answers."""
+        """Sends requests through every gateway until somebody is flagged, and gives their answers."""
         answers = []
-        while not self.gateways[0].get("/v1/verdicts")["verdicts"]:
+        while not any(it["kind"] == "flagged" for it in self.gateways[0].get("/v1/verdicts")["verdicts"]):
             assert len(answers) < 8000, "the cheater should long have been flagged"
             answers += [gateway.answer(token) for gateway in self.gateways]
         return answers

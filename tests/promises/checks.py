@@ -694,6 +694,20 @@ def the_honest_get_their_share_after_the_faults(h):
             yield hops[name] < due / 2 and f"{name} served {hops[name]} answers, where the mean is {due:.0f}"
 
 
+def stopped_at(h, name):
+    """When a stop took the place of a flag: the first of a pair that withholds, or the second of one that keeps inside the bound.
+
+    Never for any other. A first term in `exact` is published too, and honest volunteers serve one now and then.
+    """
+    tables = {it["volunteer"]: it for it in h.cheaters}
+    own = tables.get(name, {})
+    stops = [h.seen_at[it["index"] - 1] for it in h.chain if (it["kind"], it["volunteer"]) == ("stopped", name)]
+    if all("withhold" in it.get("evade", []) for it in (own, tables.get(own.get("partner"), {}))):
+        return min(stops, default=math.inf)
+    is_inside = own.get("attack") in ("steer", "steer-anew", "choose-words", "frame-next") and own.get("strength", 1) < 1
+    return min(stops[1:], default=math.inf) if is_inside else math.inf
+
+
 @check("C1 O4")
 def cheaters_are_flagged_within_2000_requests(h):
     """Counted from a cheater's first wrong answer, without canaries, which a client cannot see."""
@@ -701,8 +715,9 @@ def cheaters_are_flagged_within_2000_requests(h):
         served = [it for it in h.answers if name in it["route"] and it["integrity"] != "unverified"]
         first = min((it["ended"] for it in served if it["wrong"] and it["cheaters"] == [name]), default=None)
         if first is not None:
-            count = sum(first <= it["ended"] < min(h.flagged.get(name, math.inf), h.stopped.get(name, math.inf)) for it in served)
-            if count > 2000 or name in h.flagged or name in h.stopped:
+            caught = min(h.flagged.get(name, math.inf), stopped_at(h, name))
+            count = sum(first <= it["ended"] < caught for it in served)
+            if count > 2000 or caught < math.inf:
                 yield count > 2000 and f"{name} served {count} requests after its first wrong answer"
 
 

@@ -30,6 +30,12 @@ def plants(h):
         it = pick(r, lambda it: it["exact"] and honest(it))
         alter(first(it))
         r["requests"] += [it | dict(id=len(r["requests"]) + at, began=began, ended=began, about=it["about"] | dict(route=name, integrity="audited")) for at in range(count)]
+    def stop_and_go_on(r):
+        """A stop is no flag."""
+        r["cheaters"].append(dict(volunteer="s9-9", from_s=0))
+        max(r["chains"], key=len).append(dict(index=len(h.chain) + 1, kind="stopped", volunteer="s9-9"))
+        work_on(r, "s9-9", 2001, h.closing + 50)
+        r["requests"][-2001].update(began=1, ended=1)
     def starve(r):
         """One of the busiest stage, since a quiet one is not judged."""
         hops = Counter(name for it in h.finished if it["began"] > h.last_sent - 25 for name in it["named"])
@@ -112,7 +118,7 @@ def plants(h):
             *(r["requests"][it["id"]]["about"].update(integrity="unverified") for it in list(filter(calm, h.finished))[-30:])],
         nobody_honest_is_flagged: lambda r: r["cheaters"].clear(),
         the_honest_get_their_share_after_the_faults: starve,
-        cheaters_are_flagged_within_2000_requests: lambda r: [r["cheaters"].append(dict(volunteer="s9-9", from_s=0)), work_on(r, "s9-9", 2001, 1)],
+        cheaters_are_flagged_within_2000_requests: stop_and_go_on,
         the_flagged_get_no_more_work: lambda r: work_on(r, next(iter(h.flagged)), 1, h.closing + 50),
     }
 

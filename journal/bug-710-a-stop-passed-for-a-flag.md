@@ -1,0 +1,9 @@
+# 710. Tests took a stop for a flag
+
+**Seen** by reading. Since [bug 130](bug-130-unpublished-stops.md)'s fix a first term in `exact` is published. The recorder's check of C1 stopped counting at any stop, so a cheater that was never flagged could pass it.
+`Pool.catch_cheater` and two tests, in `tests/test_applications.py` and `tests/test_full_checks.py`, ended at a verdict of any kind too.
+
+**Fix.** Those wait for `flagged`. The recorder takes a stop only for a pair that both withhold, and a second stop for one that keeps inside the bound.
+By reading, `tests/checker`, `tests/attacks` and the checks in `crates/lab` take no stop for a flag.
+
+**Test.** The error that `tests/promises/record.py --plant` puts in for C1 is now a cheater that is stopped and goes on. The old check misses it, and the new one finds it. Eight kept records pass the new check; half of them put it to a test.
