@@ -16,3 +16,5 @@ But a thief can start a gateway too, hand out wrong answers, and sign for them. 
 `a_new_key_keeps_a_check_that_was_shown_from_a_copy_…` in `crates/node/src/gateway/answers/tests.rs` shows that. It costs one sync at the first look-up.
 
 **Test of the rest.** `test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway` in `tests/test_gateway_disks.py` is expected to fail.
+
+**Checked independently.** By reading only: nothing is saved as `checked` without this gateway's own MAC on the receipt and its routes, and a later taint still wins.

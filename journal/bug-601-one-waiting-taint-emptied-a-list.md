@@ -8,3 +8,5 @@ So answers that had been listed before, and those that a verdict taints, were go
 **Test.** `a_taint_that_waits_for_a_quorum_takes_no_other_out_of_the_list` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Cost.** None.
+
+**Checked independently.** By reading only: no break was found.

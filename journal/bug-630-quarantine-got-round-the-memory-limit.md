@@ -9,3 +9,5 @@
 **Test.** `stalled_audits_of_a_quarantined_volunteer_…` in `crates/dispatch/tests/gateway/long_audits.rs`.
 
 **Cost.** If a stage has only quarantined volunteers, a user whose share is full of stalled audits is refused until one ends.
+
+**Checked independently.** By reading only: no break was found.

@@ -8,3 +8,6 @@ Full checks start only while those under way fit in half of that limit, and so d
 **Tests.** `tests/test_audit_memory.py` with a small auditor, and `full_checks_and_look_backs_under_way_…` in `crates/dispatch/tests/gateway/long_audits.rs`.
 
 **Cost.** None until memory is short. Then one small auditor slows every gateway's long requests, and a check that waits long may find its hops gone.
+
+**Checked independently.** By reading, a check or look-back that finds its hops gone blames nobody: only a due audit reports silence, and a full check taints only if the hops had to be held at its start and at its end.
+An auditor that was away still limited users: [bug 691](bug-691-an-absent-auditor-limited-users.md).

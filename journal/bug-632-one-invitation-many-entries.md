@@ -7,3 +7,5 @@
 **Test.** `an_unused_invitation_brings_few_keys_…` in `crates/transport/src/relay/tests.rs`.
 
 **Cost.** A volunteer that loses its key twenty times before it has joined waits half a minute for the next.
+
+**Checked independently.** By reading only: no break was found.

@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -45,6 +45,8 @@ struct Loot {
     lies: AtomicUsize,
     /// What it says to another gateway, by the kind of question.
     replies: Mutex<BTreeMap<u8, Bytes>>,
+    /// What it says to a gateway that asks for flags and revocations.
+    bars: Mutex<Bytes>,
     /// Whether it pretends to confirm other auditors' hits.
     pretends: AtomicBool,
 }
@@ -74,6 +76,7 @@ impl Handler for Impostor {
             }
             (Role::Auditor, _, Ok(ToAuditor::Hello(_))) => encode(&Ok::<_, Refusal>(())),
             (Role::Auditor, _, Ok(ToAuditor::Ping)) => encode(&(StageSet::first(2), u64::MAX)),
+            (Role::Auditor, _, Ok(ToAuditor::Keeper(ToKeeper::Bars))) => loot.bars.lock().clone(),
             (Role::Auditor, _, Ok(ToAuditor::Confirm(hit))) => {
                 let worthless = Attestation::new(key, &hit, RequestId(rand::random()), link.peer());
                 encode(&Some(loot.pretends.load(Relaxed).then_some(worthless)))
@@ -494,6 +497,27 @@ fn a_stolen_auditor_key_flags_nobody_mints_nothing_and_shields_no_cheater_from_t
             serde_json::from_reader(http::get(&status, None).unwrap().as_reader()).unwrap();
         status["auditors"] == 0
     });
+}
+
+/// Checking them all takes a core half a minute, and a start asks twice.
+#[test]
+fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let thief = Thief::of(Role::Auditor, dir.path(), POOL);
+    let cluster = read_json(&thief.files.0.join("cluster.json"));
+    let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap();
+    let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
+    let forged = (0..900_000).map(|it| Bar::Revocation(Serial::Token(it), signature));
+    *thief.loot.bars.lock() = encode(&Some(Vec::from_iter(forged)));
+
+    // It has to ask the other gateway for its roster, and the auditors meanwhile.
+    for name in ["gateway:0", "verifier:0", "verifier:1", "verifier:2"] {
+        end(&thief.processes, name);
+    }
+    let (_gateway, began) = (again(process("gateway:0")), Instant::now());
+    let url = format!("{}/v1/tainted", thief.pool.gateways[0].url);
+    eventually("it takes tokens", || http::get(&url, cluster["token"].as_str()).is_ok());
+    assert!(began.elapsed() < Duration::from_secs(25), "it took {:?}", began.elapsed());
 }
 
 #[test]

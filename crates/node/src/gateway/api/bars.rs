@@ -7,12 +7,17 @@ use std::{collections::HashSet, time::Duration};
 
 use futures::future::join_all;
 use hearthmesh_protocol::{Bar, message::ToKeeper};
-use tokio::time::sleep;
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::peers::Peers;
 
 /// A start, or the operator, may be waiting.
 const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
+/// Enough for tens of thousands of signatures.
+const CHECKING_WAIT: Duration = Duration::from_secs(5);
 const SLOW_LINK_WAIT: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -34,9 +39,10 @@ impl Peers {
         0..usize::from(self.book.keepers() - self.gateways)
     }
 
-    /// Takes what those have that answer at once.
+    /// Takes what those have that answer at once. A thief's may take minutes to check.
     pub(super) async fn gather_bars(&self) {
-        join_all(self.lone_keepers().map(|at| self.take_bars(at, KEEPER_WAIT))).await;
+        let all = join_all(self.lone_keepers().map(|at| self.take_bars(at, KEEPER_WAIT)));
+        _ = timeout(KEEPER_WAIT + CHECKING_WAIT, all).await;
     }
 
     /// Returns once those that answer at once have synced it.
@@ -75,11 +81,14 @@ impl Peers {
         self.core.ask_keeper(at, ToKeeper::KeepBars(bars), limit).await
     }
 
-    /// Gives all that the keeper says it has.
+    /// Gives all that the keeper says it has, and that is rightly signed.
     async fn take_bars(&self, at: usize, limit: Duration) -> Option<HashSet<Bar>> {
-        let theirs: HashSet<Bar> = self.core.ask_keeper(at, ToKeeper::Bars, limit).await?;
-        let pool = self.keyring.pool();
-        for bar in theirs.difference(&self.all_bars()).filter(|it| it.is_from(&pool)) {
+        let said: Vec<Bar> = self.core.ask_keeper(at, ToKeeper::Bars, limit).await?;
+        let (pool, known) = (self.keyring.pool(), self.all_bars());
+        let is_signed = move |it: &Bar| known.contains(it) || it.is_from(&pool);
+        let check = || HashSet::from_iter(said.into_iter().filter(is_signed));
+        let theirs = spawn_blocking(check).await.ok()?;
+        for bar in theirs.difference(&self.all_bars()) {
             match *bar {
                 Bar::Flag(flag) => self.book.add_flags(&[flag]),
                 Bar::Revocation(serial, signature) => {

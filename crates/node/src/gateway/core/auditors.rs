@@ -101,9 +101,11 @@ impl Auditors {
         Stage::all(self.stages).map(holders).min().unwrap_or(0)
     }
 
-    /// The least memory that any has to spare. One that is away counts, so that it finds room when it is back.
+    /// The least memory that any has to spare. One that is away gets no job, and so limits nobody.
     pub(super) fn spare_bytes(&self) -> u64 {
-        self.spare_bytes.lock().iter().copied().fold(u64::MAX, u64::min)
+        let said = self.spare_bytes.lock().clone();
+        let ready = self.all.iter().zip(said).filter(|(it, _)| !it.1.borrow().is_empty());
+        ready.map(|(_, bytes)| bytes).fold(u64::MAX, u64::min)
     }
 
     /// Whether the one at `seat` is ready for `stage`, or else away.
