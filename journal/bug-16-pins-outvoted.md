@@ -15,7 +15,7 @@ A restored replica also waits while even one pin names a verdict that nobody has
 **One whole verifier now stops the other four.** If a verdict's other two holders went back with their pins, the four went on even once the third was up, though the loss could then be seen.
 Now a leader that is refused for a pin asks whether that peer's database holds it too. If so, and a majority then confirms the leader, and its log lacks the pinned entry, it stops until it is restarted. So does the next, which leaves no majority.
 Within promise 3 that cannot happen. `the_four_stop_once_the_third_holder_is_back_…` shows it, and `a_machine_that_is_known_to_be_old_…` the limit.
-It costs this: after verdicts were given up, a whole machine from before stops the pool again, unless its peers have seen two later starts of it.
+It costs this: after verdicts were given up, a disk from before can stop the pool again ([bug 682](bug-682-a-disk-from-before-a-restore.md)).
 
 **What is left.**
 
@@ -27,3 +27,5 @@ It costs this: after verdicts were given up, a whole machine from before stops t
 The model check pins at the moment of a commit, but a replica pins just after it applies, so disks that are all lost in between leave no sign.
 
 A third check read the rule for restores, and found no fault. `verifiers_that_all_go_back_together_…` now waits for each replica to say that it gives up, in place of 3 s, and looks at all three: it is as strict.
+A third check ran the stop and both of the runbook's ways out on real processes, and they worked. It found the changed `known_issue_two_machines_…` as strict as before.
+In simulation it found [680](bug-680-one-pin-stopped-the-leaders.md) and [682](bug-682-a-disk-from-before-a-restore.md).

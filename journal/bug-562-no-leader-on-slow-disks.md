@@ -17,3 +17,5 @@ A leader stands again at once only if its disk is quick, and it has committed so
 
 **Other causes that were looked for.** Random schedules with one verifier shut out for good, and flipped bits in a real database's header and pages, never left the ledger stuck.
 The recorder keeps its logs now, and counts this as a break: `the_ledger_is_never_stuck_for_minutes`.
+
+**Checked independently,** in simulation, with disks that hang once or twice, turn quick again, or stay slow. That found [681](bug-681-a-disk-was-thought-slow-for-too-long.md) and [683](bug-683-writes-of-nearly-three-seconds.md).

@@ -14,13 +14,14 @@ use tokio::time::{sleep, timeout};
 
 use super::Replica;
 use crate::{
-    Machine,
+    Fault, Machine,
     raft::{LEASE, LeaderId, SLOWEST_ROUND_TRIP, Types, Vote},
     storage::Applier,
     wire::{Reply, Request},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const RETIME_EVERY: Duration = Duration::from_secs(1);
 
 impl<M: Machine> Replica<M> {
     /// Campaigns each time that the tally has made it resign.
@@ -58,6 +59,20 @@ impl<M: Machine> Replica<M> {
             }
         }
         pending().await
+    }
+
+    /// Times an idle disk again while a vote is waited out, so that the wait ends once the disk is quick.
+    pub(super) async fn retime_disk(&self) -> Fault {
+        let store = &self.peers.store;
+        loop {
+            sleep(RETIME_EVERY).await;
+            if store.has_just_voted()
+                && store.is_idle()
+                && let Err(fault) = store.save_standing(|_| {}).await
+            {
+                return fault;
+            }
+        }
     }
 
     /// Whether a majority answers, and has voted for nobody since `ballot`. Unlike a heartbeat, the

@@ -31,9 +31,12 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    /// Whether the peer's database holds its pin, and is its latest. One from before a restore is not.
+    /// Whether the peer's database holds the pinned verdict, and is its latest, for all that it can tell.
     async fn is_borne_out(&self, seat: Seat, pin: Pin) -> bool {
         matches!(
+            self.peers.call(seat, Request::Verdicts(Vec::new())).await,
+            Some((Reply::Stored(count), _)) if count >= pin.head.count
+        ) && matches!(
             self.peers.call(seat, Request::Testify).await,
             Some((Reply::Testimony(it), _))
                 if it.condition == Condition::Whole && it.lacks.is_none() && it.pinned == pin.head.count

@@ -49,6 +49,9 @@ const SURVEY_GRACE: Duration = Duration::from_millis(300);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 const POLLS_PER_SURVEY: u32 = 25;
 
+/// A backup counts no starts. Counting on from here, a disk from before the restore is the old one.
+const STARTS_BEFORE_A_RESTORE: u32 = 1 << 20;
+
 /// A replica between one start and the fault or the stop that ends it.
 pub struct Replica<M: Machine> {
     pub peers: Arc<Peers>,
@@ -85,6 +88,9 @@ impl<M: Machine> Replica<M> {
             known.0.resize(seats, Incarnation::default());
             if outlived > known.of(seat) && *condition == Condition::Whole {
                 *condition = Condition::Damaged;
+            }
+            if *condition == Condition::Restored {
+                known.0[seat].count = known.0[seat].count.max(STARTS_BEFORE_A_RESTORE);
             }
             known.0[seat] = outlived.max(known.of(seat)).next(nonce);
         };
@@ -130,6 +136,7 @@ impl<M: Machine> Replica<M> {
             biased;
             fault = watch_role(raft) => Err(fault),
             fault = self.find_loss() => Err(fault),
+            fault = self.retime_disk() => Err(fault),
             ended = serve => ended,
             never = self.stand_again(raft) => match never {},
             never = self.reclaim(raft) => match never {},

@@ -182,6 +182,11 @@ impl Store {
         self.writing.lock().since.is_some_and(|since| since.elapsed() > HANGS_AFTER)
     }
 
+    /// Whether no write is under way.
+    pub fn is_idle(&self) -> bool {
+        self.writing.lock().since.is_none()
+    }
+
     /// How long a write takes at present.
     pub fn write_time(&self) -> Duration {
         self.writing.lock().took.into_iter().fold(HANGS_AFTER, Duration::min)

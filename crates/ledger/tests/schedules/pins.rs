@@ -370,3 +370,103 @@ fn disks_that_are_all_slow_still_elect_a_leader() {
         }
     }
 }
+
+/// Bug 683.
+#[test]
+#[should_panic(expected = "no leader")]
+fn known_issue_disks_whose_every_write_takes_nearly_three_seconds_elect_nobody() {
+    for_each(SEEDS, async |pool| {
+        let [leader, others @ ..] = pool.settle::<5>().await;
+        pool.drives.iter().for_each(|it| it.lock().lag = Duration::from_millis(2900));
+        pool.kill(leader);
+        others.into_iter().for_each(|seat| pool.restart_on(seat, pool.copy_disk(seat)));
+        let is_saved = async || pool.write_anywhere(command(2)).await;
+        assert!(within(Duration::from_millis(50 * 2900), is_saved).await.is_some(), "no leader");
+    });
+}
+
+/// Bug 681. The time of the last writes says nothing of a disk that has been idle since.
+#[test]
+fn disks_that_were_slow_or_hung_elect_a_leader_soon_after_they_are_quick_again() {
+    for lag_ms in [2500, 4000] {
+        for_each(SEEDS, async |pool| {
+            let [leader, ..] = pool.settle::<5>().await;
+            let lag = |lag| pool.drives.iter().for_each(|it| it.lock().lag = lag);
+            let slow = Duration::from_millis(lag_ms);
+            lag(slow);
+            pool.write_anywhere(command(2)).await;
+            pool.kill(leader);
+            let spell = pool.rng().random_range(Duration::ZERO..8 * slow);
+            sleep(spell).await;
+            lag(Duration::from_millis(5));
+            // A write that has begun is still slow.
+            sleep(slow).await;
+            pool.save(3).await;
+        });
+    }
+}
+
+/// Bug 680. The entry is one that only its own log has, and that was never committed.
+#[test]
+fn one_pin_whose_verdict_is_on_no_disk_stops_no_leader() {
+    for_each(SEEDS, async |pool| {
+        let [stray, others @ ..] = pool.settle::<5>().await;
+        pool.cut_off(&[stray]);
+        pool.write(stray, command(1)).await;
+        pool.kill(stray);
+        pool.cut_off(&[]);
+        if let Some(Pin { head, entry: Some(entry) }) = &mut pool.drives[stray].lock().pin {
+            *head = Head { count: 3, hash: [3; 32] };
+            entry.index += 1;
+        }
+        pool.save(2).await;
+        pool.start(stray);
+        assert!(!pool.any_answers(&[stray]).await);
+        pool.expect_everywhere(others, 2).await;
+    });
+}
+
+/// Restores all five, as often as `restores`. Then one returns with its disk from before the last time.
+async fn return_from_before_a_restore(pool: &Arc<Pool>, restores: usize) {
+    let [old, others @ ..] = pool.settle::<5>().await;
+    let (backup, mut disk) = (pool.backup(old).await, File::default());
+    for _ in 0..restores {
+        disk = pool.copy_disk(old);
+        ALL.into_iter().for_each(|seat| pool.swap_disk(seat, backup.clone()));
+        pool.start_all();
+        pool.expect_everywhere(ALL, 1).await;
+    }
+    pool.save(2).await;
+    pool.expect_everywhere(ALL, 2).await;
+    pool.restart_on(old, disk);
+    assert!(pool.any_answers(&others).await, "they have stopped");
+    pool.expect_everywhere(ALL, 2).await;
+}
+
+/// Bug 682.
+#[test]
+fn one_disk_from_before_a_restore_of_all_five_stops_nobody() {
+    for_each(SEEDS, async |pool| return_from_before_a_restore(pool, 1).await);
+}
+
+/// Bug 682.
+#[test]
+#[should_panic(expected = "they have stopped")]
+fn known_issue_one_disk_from_between_two_restores_of_all_five_stops_the_ledger() {
+    for_each(0..60, async |pool| return_from_before_a_restore(pool, 2).await);
+}
+
+#[test]
+fn a_newer_disk_that_is_found_while_a_restore_waits_still_wins() {
+    for_each(SEEDS, async |pool| {
+        let [found, ..] = pool.settle::<5>().await;
+        let backup = pool.backup(found).await;
+        pool.save_and_stop(&ALL, 2).await;
+        let disk = pool.copy_disk(found);
+        ALL.into_iter().for_each(|seat| pool.swap_disk(seat, backup.clone()));
+        pool.start_all();
+        assert!(!pool.any_answers(&ALL).await);
+        pool.restart_on(found, disk);
+        pool.expect_everywhere(ALL, 2).await;
+    });
+}
