@@ -6,3 +6,5 @@ So a user who sent many very long prompts could now and then stop the reference 
 **Fix.** From row 2,048 on chunks are smaller, so that none is over twice that work.
 
 **Test.** `no_step_of_a_long_prompt_holds_up_a_probe_…` in `gateway/reference.rs`. It counts work, and the lateness was not shown on real processes.
+
+**Checked independently.** By reading. Nothing was found.

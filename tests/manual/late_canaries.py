@@ -28,7 +28,7 @@ FRAME_TOKENS = 36
 
 
 def ask(pool, token):
-    """The prompt's tokens, the time to the first token, and the mean time between the others. None if it was refused."""
+    """The prompt's tokens, the time to the first token, and the mean time between the others."""
     words = round(40 * 50 ** random.random()) - FRAME_TOKENS
     asked = {"messages": [{"role": "user", "content": " ".join(random.choices(WORDS, k=words)) + "\nSum this up."}]}
     asked |= {"max_tokens": random.randrange(4, 40), "stream": True, "stream_options": {"include_usage": True}}
@@ -36,8 +36,6 @@ def ask(pool, token):
         asked["response_format"] = {"type": "json_schema", "json_schema": {"name": "summary", "schema": SCHEMA}}
     began, headers = time.monotonic(), {"Authorization": f"Bearer {token}"}
     response = requests.post(f"{pool.url}/v1/chat/completions", json=asked, headers=headers, stream=True, timeout=300)
-    if response.status_code == 503 and "overloaded" in response.text:
-        return None
     assert response.status_code == 200, response.text
     chunks = [(time.monotonic(), json.loads(it[5:])) for it in response.iter_lines(None) if it.startswith(b"data: {")]
     [usage] = [it["usage"] for _, it in chunks if it.get("usage")]
@@ -60,8 +58,7 @@ def main(share, users, seconds):
             list(threads.map(converse, range(int(users))))
         metrics = pool.gateways[0].call("GET", "/metrics", pool.operator).text
     canaries, late = (int(re.search(rf"^hearthmesh_{it}_total (\d+)", metrics, re.M)[1]) for it in ("canaries", "late_canaries"))
-    refused, answers = answers.count(None), list(filter(None, answers))
-    print(f"{len(answers)} answers, {refused} refused, {canaries} canaries, {late} late")
+    print(f"{len(answers)} answers, {canaries} canaries, {late} late")
     for least, most in [(0, 100), (100, 400), (400, 1000), (1000, 4000)]:
         if some := [it for it in answers if least <= it[0] < most]:
             rows, first, gap = map(statistics.median, zip(*some))

@@ -43,8 +43,8 @@ pub(super) const LONG_WAIT: Duration = Duration::from_secs(10);
 /// times as long. The rest is for the sessions that come after it, and for its volunteers.
 const WAIT_SHARES: [f64; 2] = [0.8, 0.5];
 const CROWDED: f64 = 2.0;
-/// A user who hangs up is remembered this long, and for as long as it then has sessions.
-const HANG_UP_KEPT: Duration = Duration::from_secs(600);
+/// A user who may be choosing its answers is remembered this long, and for as long as it then has sessions.
+const CHOOSER_KEPT: Duration = Duration::from_secs(600);
 /// Less is an error of rounding.
 const NOTHING: f64 = 1e-6;
 
@@ -71,8 +71,8 @@ struct Clock {
     probed: f64,
     usual: f64,
     users: HashMap<u64, OwnClock>,
-    /// When each user last hung up.
-    hang_ups: HashMap<u64, Instant>,
+    /// When each user was last [noted](Place::note_choosing).
+    choosers: HashMap<u64, Instant>,
 }
 
 struct OwnClock {
@@ -82,7 +82,7 @@ struct OwnClock {
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
     overloaded: Option<Instant>,
-    has_hung_up: bool,
+    is_choosing: bool,
 }
 
 /// One session's.
@@ -101,10 +101,10 @@ pub(super) fn wait_max(work: f64) -> Duration {
 impl Pace {
     /// For a reference with so many `threads`, and a coin that picks this `share`.
     pub(super) fn new(share: f64, threads: usize) -> Arc<Self> {
-        let (read, (overloaded, users, hang_ups)) = ((0.0, Instant::now()), Default::default());
+        let (read, (overloaded, users, choosers)) = ((0.0, Instant::now()), Default::default());
         let (slack, peak_slack, [crowd, probed, usual]) = (SLACK, SLACK, [1.0; 3]);
         let clock =
-            Clock { read, crowd, overloaded, slack, peak_slack, probed, usual, users, hang_ups }
+            Clock { read, crowd, overloaded, slack, peak_slack, probed, usual, users, choosers }
                 .into();
         Arc::new(Self { share, threads: threads as f64, own_threads: (threads / 2) as f64, clock })
     }
@@ -145,14 +145,14 @@ impl Pace {
 
     /// How many times its work is to be counted for the displaced answer `at` that place among all, whose
     /// `users` are given, newest first. Users who hang up until their answers are displaced make more of
-    /// them than chance would. Each user's newest come first, and among those the ones whose users have not
-    /// hung up. The rest share half of the slack.
+    /// them than chance would. Each user's newest come first, and among those the ones whose users are not
+    /// [choosing](Place::note_choosing). The rest share half of the slack.
     pub(super) fn stretch(&self, users: impl Iterator<Item = u64>, at: usize) -> f64 {
         let (clock, mut counts) = (self.clock.lock(), HashMap::<u64, f64>::new());
         let mut answers = Vec::from_iter(users.enumerate().map(|(place, user)| {
             let (own, count) = (&clock.users[&user], counts.entry(user).or_default());
             *count += 1.0;
-            ((*count - 1.0) / own.crowd, own.has_hung_up, own.crowd.recip(), place)
+            ((*count - 1.0) / own.crowd, own.is_choosing, own.crowd.recip(), place)
         }));
         answers.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         let (allowed, mut taken, mut excess, mut is_excess) =
@@ -170,15 +170,15 @@ impl Pace {
     /// Counts so many `more` sessions of `user`, and gives the reading of its clock.
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
         let (now, instant) = (clock.advance(), clock.read.1);
-        let has_hung_up = clock.hang_ups.get(&user).is_some_and(|it| it.elapsed() < HANG_UP_KEPT);
+        let is_choosing = clock.choosers.get(&user).is_some_and(|it| it.elapsed() < CHOOSER_KEPT);
         let new =
-            OwnClock { read: (now, now), sessions: 0.0, crowd: 1.0, overloaded: None, has_hung_up };
+            OwnClock { read: (now, now), sessions: 0.0, crowd: 1.0, overloaded: None, is_choosing };
         let own = clock.users.entry(user).or_insert(new);
         let (reading, sessions) = (own.at(now), own.sessions + more);
         let crowd = (self.most_displaced(sessions) / self.own_threads).max(1.0);
         let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
-        let has_hung_up = has_hung_up || own.has_hung_up;
-        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, has_hung_up };
+        let is_choosing = is_choosing || own.is_choosing;
+        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing };
         if sessions == 0.0 {
             clock.users.remove(&user);
         }
@@ -258,11 +258,13 @@ impl Place {
         self.pace.clock.lock().users[&self.user].common(reading)
     }
 
-    /// Its user has hung up, and so may be choosing which of its answers to keep.
-    pub(super) fn note_hang_up(&self) {
-        let hang_ups = &mut self.pace.clock.lock().hang_ups;
-        hang_ups.retain(|_, it| it.elapsed() < HANG_UP_KEPT);
-        hang_ups.insert(self.user, Instant::now());
+    /// Its user has hung up, or gone on with a displaced conversation, and so may be choosing to keep
+    /// only displaced answers.
+    pub(super) fn note_choosing(&self) {
+        let Clock { choosers, users, .. } = &mut *self.pace.clock.lock();
+        users.entry(self.user).and_modify(|it| it.is_choosing = true);
+        choosers.retain(|_, it| it.elapsed() < CHOOSER_KEPT);
+        choosers.insert(self.user, Instant::now());
     }
 
     /// Waits until its clock reads so much.
@@ -406,10 +408,35 @@ mod tests {
         assert!(began.elapsed().as_secs() < 30, "it had no reply");
     }
 
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it had no reply")]
+    async fn known_issue_461_outside_an_overload_a_prompt_on_a_busy_machine_waits_over_30_s() {
+        let (pace, began, work) = (Pace::new(0.02, 2), Instant::now(), 4.0);
+        (0..2).for_each(|_| pace.note_probe(4.0));
+        if pace.has_room(1, work, wait_max(work)) {
+            pace.enter(1).wait_to_leave(work, 0.0, 0.0).await;
+        }
+        assert!(began.elapsed().as_secs() < 30 || pace.is_overloaded(1), "it had no reply");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "too many were let in")]
+    async fn known_issue_701_a_sudden_crowd_is_let_in_further_than_it_leaves_in_time() {
+        for (share, users, work) in [(1.0, 1_000, 1.0), (0.02, 1_000, 3.0), (0.02, 1, 6.0)] {
+            let (pace, began) = (Pace::new(share, 2), Instant::now());
+            let users = (0..1_000).map(|it| it % users);
+            let users = users.filter(|user| pace.has_room(*user, work, wait_max(work)));
+            let places = Vec::from_iter(users.map(|user| pace.enter(user)));
+            places.last().unwrap().wait_to_leave(work, 0.0, 0.0).await;
+            assert!(began.elapsed() < wait_max(work), "too many were let in");
+            assert!(places.len() >= 2);
+        }
+    }
+
     /// Of the oldest of forty users' displaced answers, if so many of them hung up before, its own user last.
     fn stretch_of_the_oldest(hung_up: u64) -> f64 {
         let pace = Pace::new(0.02, 2);
-        (0..hung_up).for_each(|user| pace.enter(user).note_hang_up());
+        (0..hung_up).for_each(|user| pace.enter(user).note_choosing());
         let places = Vec::from_iter((0..40).map(|user| pace.enter(user)));
         pace.stretch(places.iter().map(|it| it.user), 39)
     }

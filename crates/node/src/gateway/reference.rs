@@ -549,6 +549,37 @@ mod tests {
         tokio::join!(biased; join_all(stuck), other);
     }
 
+    /// Here every step takes far longer than it should, by the real clock and by the paused one.
+    #[tokio::test(start_paused = true)]
+    async fn no_step_of_a_displaced_answer_on_a_busy_machine_moves_the_pace_even_for_a_moment() {
+        let (model, mut both) = (Model::tiny(2), Vec::new());
+        for is_displaced in [false, true] {
+            let mut reference = Reference::open(&model, 4096, 0.02).unwrap();
+            Arc::get_mut(&mut reference).unwrap().costs =
+                Costs { attention: 1e-12, lone_row: 1e-9, head: 1e-9, ..Costs::default() };
+            let (place, mut readings) = (reference.pace.enter(1), Vec::new());
+            let mut seat = is_displaced.then(|| reference.seat(place.clone(), 310));
+            for rows in [300, 1, 1, 1, 0, 0] {
+                seat = seat.filter(|_| rows > 0);
+                let busy = async {
+                    let _machine = reference.machine.write().await;
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                };
+                let step = async {
+                    let Some(seat) = &mut seat else { return };
+                    let x = model.language().unwrap().embed(&vec![5; rows]);
+                    seat.forward(Tensor::round(&x, Element::F32)).await;
+                    seat.pick(|| ()).await;
+                };
+                tokio::join!(biased; busy, step);
+                place.wait_to_leave(0.0, 0.0, 0.0).await;
+                readings.push(place.now());
+            }
+            both.push(readings);
+        }
+        assert!(both[0].iter().zip(&both[1]).all(|(a, b)| (a - b).abs() < 1e-6), "{both:?}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn neither_the_number_of_displaced_answers_nor_their_time_moves_the_pace() {
         let (model, mut readings) = (Model::tiny(2), Vec::new());

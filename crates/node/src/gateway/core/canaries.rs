@@ -181,7 +181,7 @@ impl Canaries {
             let (tokens, first) = it.made_up.as_ref()?;
             Some((tokens.get(..*rows as usize)?.into(), first.clone()))
         });
-        let chosen = is_chosen.then(|| (kept, reference.seat(place.clone(), most)));
+        let chosen = is_chosen.then(|| (kept, reference.seat(place, most)));
         let displaced = async {
             let (kept, seat) = chosen?;
             let made_up = language.make_up((kept, tokens.len()), self.short_prompts.clone()).await;
@@ -198,10 +198,7 @@ impl Canaries {
                 || wait_max == pace::WAIT_MAX && is_overloaded();
             ended = carry(&self.core, request, &mut paced).await;
         }
-        if ended == Err(SessionError::Cancelled) {
-            place.note_hang_up();
-        }
-        if paced.end().await {
+        if paced.end(&ended).await {
             self.core.lock().counters.late_canaries += 1;
         }
         ended

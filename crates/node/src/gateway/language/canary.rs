@@ -45,6 +45,8 @@ pub struct MadeUp {
     /// What the first stage takes.
     pub rows: Tensor,
     tokens: Vec<u32>,
+    /// Its user knew that it would be displaced, as its earlier turn was.
+    is_later_turn: bool,
 }
 
 /// The generator of one session.
@@ -86,7 +88,7 @@ impl Completions {
         let (model, prompts) = (self.model.clone(), self.prompts.clone());
         let made = spawn_blocking(move || {
             let ((kept, first), rng) = (kept.unzip(), &mut rand::rng());
-            let kept = kept.unwrap_or_default();
+            let (is_later_turn, kept) = (kept.is_some(), kept.unwrap_or_default());
             let claim =
                 |it: &[u32]| !kept.is_empty() || it.len() == tokens && short.lock().claim(it);
             let added = prompts.compose(&model.text, tokens - kept.len(), claim, rng);
@@ -109,7 +111,7 @@ impl Completions {
                     *value = mixed.row(rng.random_range(0..MIXED_TOKENS))[at];
                 }
             }
-            MadeUp { rows: Tensor::round(&rows, Element::F32), tokens: made_up }
+            MadeUp { rows: Tensor::round(&rows, Element::F32), tokens: made_up, is_later_turn }
         });
         made.await.expect("a panic ends the process")
     }
@@ -143,6 +145,9 @@ impl<'a> Paced<'a> {
             () = &mut due => displaced.await,
         };
         *canary = displaced.map(|(prompt, made_up, seat)| {
+            if made_up.is_later_turn {
+                place.note_choosing();
+            }
             let (sender, news) = unbounded_channel();
             let writer = tokio::spawn(write(answer.twin(), prompt, seat, sender));
             let (tokens, seed) = (made_up.tokens, rand::random());
@@ -170,7 +175,10 @@ impl<'a> Paced<'a> {
     }
 
     /// Stops the reference, and waits until it has. True if this was a canary that had to wait for it.
-    pub async fn end(self) -> bool {
+    pub async fn end(self, ended: &Result<(), SessionError>) -> bool {
+        if *ended == Err(SessionError::Cancelled) {
+            self.place.note_choosing();
+        }
         let Some(Canary { writer, news, is_late, .. }) = self.canary else { return false };
         drop(news);
         self.answer.grammar = writer.await.expect("a panic ends the process");
@@ -340,12 +348,50 @@ mod tests {
                 next = paced.pick(rows).await;
                 times.push(began.elapsed());
             }
-            assert!(!paced.end().await, "it was late");
+            assert!(!paced.end(&Ok(())).await, "it was late");
             assert!(times[0].as_secs_f64() >= 1.5 * costs.prompt(200));
             assert!((times[30] - times[0]).as_secs_f64() >= 1.5 * costs.tokens(200, 29));
             both.push(times);
         }
         assert_eq!(both[0], both[1]);
+    }
+
+    /// Of the oldest of forty users' displaced answers. The others are in sessions that are `later` turns
+    /// or not, and their users may have `hung_up` on one before.
+    async fn stretch_of_the_oldest(later: bool, hung_up: bool) -> f64 {
+        let (model, dir) = (Model::tiny(2), tempfile::tempdir().unwrap());
+        let shared = Completions::open(&model, 4096, "Hello").unwrap().unwrap();
+        let reference = Reference::open(&model, 4096, 0.02).unwrap();
+        let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
+        let mut places = Vec::new();
+        for user in 0..39 {
+            let (mut answer, reader) = Completion::new(shared.clone(), Settings::default());
+            let place = reference.pace.enter(user);
+            places.push(reference.pace.enter(user));
+            let mut paced = Paced::new(&mut answer, (place.clone(), reference.costs), 9);
+            let displaced = async {
+                let kept = later.then(|| (vec![5], shared.model.embed(&[5])));
+                let made_up = shared.make_up((kept, 9), short.clone()).await;
+                Some((shared.model.embed(&[5; 9]), made_up, reference.seat(place, 30)))
+            };
+            let _reader = (!hung_up).then_some(reader);
+            let ended = paced.wait_to_leave(displaced).await;
+            assert_eq!(ended.is_err(), hung_up);
+            paced.end(&ended).await;
+        }
+        places.push(reference.pace.enter(39));
+        reference.pace.stretch(places.iter().map(|it| it.user), 39)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_answers_of_users_who_hung_up_come_after_anothers() {
+        assert!(stretch_of_the_oldest(false, false).await > 1.0);
+        assert_eq!(stretch_of_the_oldest(false, true).await, 1.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_later_turns_of_displaced_conversations_come_after_anothers_answer() {
+        assert_eq!(stretch_of_the_oldest(true, false).await, 1.0);
     }
 
     #[tokio::test]
@@ -355,7 +401,7 @@ mod tests {
         let short = Arc::new(Mutex::new(ShortPrompts::open(dir.path(), 0, 1).unwrap()));
         let mut sent = std::collections::HashSet::new();
         for _ in 0..2 * shared.model.text.vocabulary() {
-            let MadeUp { rows, tokens } = shared.make_up((None, 1), short.clone()).await;
+            let MadeUp { rows, tokens, .. } = shared.make_up((None, 1), short.clone()).await;
             assert!(rows.rows() == 1 && sent.insert(rows.bytes().to_vec()));
             let later = shared.make_up((Some((tokens, rows.clone())), 9), short.clone()).await.rows;
             assert!(later.rows() == 9 && later.bytes().starts_with(rows.bytes()));
