@@ -53,3 +53,5 @@ The campaigns were run again after these fixes: see [campaigns-after-the-fixes](
 
 A reading of the open draws found two ways to erase one ([640](bug-640-a-call-to-keep-told-of-a-draw.md), [641](bug-641-a-late-report-took-back-a-draw.md)), a use for a thief ([642](bug-642-a-thief-filled-a-gateway-with-draws.md)),
 and a gap in the proof ([643](bug-643-written-off-requests-shorten-a-case.md)). The tests that changed with them are as strict.
+
+In tests of the dispatcher, the wait for a gateway with no auditor left no answer of the other unverified, whether the pool was busy or quiet at first. It never ended if that gateway's lease kept lapsing ([711](bug-711-a-lapsing-lease-prolonged-a-hold.md)).

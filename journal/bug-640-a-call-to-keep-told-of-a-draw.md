@@ -8,3 +8,5 @@ So a cheater whose hop had been overtaken learnt of its draw first, and could er
 **Cost.** A few more hops are named. An audit that begins late, behind 512 others, has its hops kept one report later.
 
 **Test.** `what_a_volunteer_is_asked_to_keep_tells_of_no_draw_…` in `crates/dispatch/tests/gateway/keeping.rs`. The test before it now has the gateway report twice; its assertions are the same.
+
+**Checked independently.** By reading, the calls tell of no draw, and the changed test is as strict. The later call could come too late ([712](bug-712-pushed-out-before-the-leader-had-heard.md)).

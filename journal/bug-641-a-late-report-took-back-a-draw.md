@@ -6,3 +6,5 @@ A gateway that fell before its next report took a draw with it, though volunteer
 **Fix.** Reports are numbered in each start, and the leader keeps the highest.
 
 **Test.** `a_report_that_comes_late_takes_back_no_draw` in `crates/dispatch/tests/gateway/open_draws.rs`.
+
+**Checked independently.** By reading, a late report of this start or of an earlier one loses no draw.

@@ -6,3 +6,5 @@ Those kept them all, compared each with each under their lock, and listed them i
 **Fix.** A gateway takes over 2,048 draws at most, and looks them up in a set. The rest wait at the leader. The thief can still [stall the pool](../docs/limits.md#stolen-keys) until its key is replaced.
 
 **Test.** `a_stolen_gateway_cannot_fill_another_with_draws` in `crates/dispatch/tests/gateway/open_draws.rs`.
+
+**Checked independently.** By reading, the limit holds. A thief can still fill the leader's own list, which then drops the draws of another gateway that goes. That was not run.

@@ -1139,7 +1139,9 @@ impl Dispatcher {
         }
         let is_anyone_waiting = self.settlement.pool_waiting != Waiting::Nobody;
         let is_cut_off = !self.has_auditor && self.settlement.pool_has_auditor;
-        self.draws.handle_cut_off(now_ms, is_cut_off && self.has_lease(now_ms));
+        let passed_ms = now_ms.saturating_sub(self.settlement.asked_at_ms());
+        let unleased_ms = if self.has_lease(now_ms) { 0 } else { passed_ms };
+        self.draws.handle_cut_off(now_ms, is_cut_off, unleased_ms);
         self.draws.review(now_ms, is_anyone_waiting, &mut self.outbox);
         let draws = Vec::from_iter(self.draws.all().copied());
         let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on(), &draws);
@@ -1201,7 +1203,15 @@ impl Dispatcher {
             self.handle_roster(settled.roster);
             self.outbox.handle_everyone_has(settled.everyone_has);
             if asked.wants_lease {
-                self.draws.handle_listed(&asked).into_iter().for_each(|it| self.keep_if_old(it));
+                for serial in self.draws.handle_listed(&asked) {
+                    // Nobody has been asked to open it yet, and it may have been pushed out meanwhile.
+                    let is_gone =
+                        |it: &Ended| it.audited && !it.departure.is_held(&self.volunteers);
+                    if self.attempts.get(serial).is_some_and(is_gone) {
+                        self.write_off();
+                    }
+                    self.keep_if_old(serial);
+                }
             }
             if asked.wants_lease && self.has_auditor {
                 self.draws.adopt(now_ms, &settled.orphans);

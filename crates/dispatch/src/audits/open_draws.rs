@@ -64,8 +64,9 @@ impl OpenDraws {
         self.own.get(&serial).is_some_and(|it| it.number > self.listed)
     }
 
-    pub(crate) fn handle_cut_off(&mut self, now_ms: u64, is_cut_off: bool) {
-        self.cut_off_ms = is_cut_off.then_some(self.cut_off_ms.unwrap_or(now_ms));
+    /// The last `unleased_ms` do not count: without a lease, what it knows of the others is stale.
+    pub(crate) fn handle_cut_off(&mut self, now_ms: u64, is_cut_off: bool, unleased_ms: u64) {
+        self.cut_off_ms = is_cut_off.then(|| self.cut_off_ms.map_or(now_ms, |it| it + unleased_ms));
     }
 
     pub(crate) fn close(&mut self, serial: u64, batch: u64) {

@@ -86,3 +86,19 @@ fn what_a_volunteer_is_asked_to_keep_tells_of_no_draw_before_the_leader_has_hear
         assert_eq!(all, [(false, calls.clone()), (true, calls)].into());
     }
 }
+
+/// Its volunteers could not be asked to keep it meanwhile, and stock ones have dropped it.
+#[test]
+fn nobody_is_held_to_a_hop_that_was_pushed_out_while_its_draw_waited_for_the_leader() {
+    for (count, is_audited) in [(5, true), (200, false)] {
+        let mut pool = Pool::new(1, 1, 1);
+        let attempt = pool.attempt(0, CANARY).unwrap();
+        pool.sync_all();
+        flood(&mut pool, 400, |_| true);
+        let order = pool.gateways[0].poll_audit().unwrap();
+        assert!(flood(&mut pool, count, |_| true).is_empty());
+        pool.sync_all();
+        assert!(pool.gateways[0].may_ask(0, &order));
+        assert_eq!(pool.gateways[0].is_audited(0, attempt.serial), is_audited);
+    }
+}

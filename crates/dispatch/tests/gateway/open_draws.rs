@@ -176,6 +176,44 @@ fn a_gateway_with_no_auditor_holds_up_a_busy_one_for_a_second_and_leaves_no_answ
 }
 
 #[test]
+fn nor_does_it_leave_one_unverified_if_the_pool_is_quiet_at_first() {
+    for quiet in [0, 30, 60, 95] {
+        let mut pool = kept_from_the_auditors();
+        for _ in 0..quiet {
+            go_on(&mut pool, 0, 1);
+            pool.gateways[0].has_urgent_report().then(|| save(&mut pool, 0));
+        }
+        let since_ms = pool.now_ms;
+        while pool.gateways[1].finished_below() == 0 {
+            go_on(&mut pool, 0, 1);
+            while let Ok(attempt) = pool.attempt(1, REAL) {
+                assert!(pool.gateways[1].is_audited(pool.now_ms, attempt.serial));
+            }
+            pool.gateways[0].has_urgent_report().then(|| save(&mut pool, 0));
+            assert!(pool.now_ms < since_ms + 2_000);
+        }
+        assert!(pool.gateways[1].poll_written_off().is_empty());
+    }
+}
+
+/// All of its reports reach the leader, but only one answer in 1.5 s comes back.
+#[test]
+fn nor_does_it_hold_up_the_other_for_good_if_its_lease_keeps_lapsing() {
+    let mut pool = kept_from_the_auditors();
+    for tenth in 0..150 {
+        go_on(&mut pool, 1, 1);
+        if tenth % 15 == 0 {
+            pool.gateways[0].has_urgent_report().then(|| save(&mut pool, 0));
+            (0..2).for_each(|_| pool.sync(0));
+        } else if tenth % 5 == 0 {
+            let (_, progress) = pool.gateways[0].progress(pool.now_ms);
+            pool.clock.handle(pool.now_ms, progress, (0, RosterUpdate::Changes(Vec::new())));
+        }
+    }
+    assert!(pool.gateways[1].finished_below() > 0, "nothing has settled");
+}
+
+#[test]
 fn an_outage_of_the_auditors_for_all_gateways_costs_nobody_a_try() {
     let mut pool = kept_from_the_auditors();
     go_on(&mut pool, 0, 5);
