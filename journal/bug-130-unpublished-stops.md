@@ -26,3 +26,5 @@ The judge cannot tell the two apart, so it publishes both: an honest volunteer t
 
 **Checked independently,** for first terms. By reading, no label follows from such a stop, and the scorers and the recorder take only `flagged` for blame. In 1,000 simulated calm pools of 6 volunteers and 1,966 requests nobody served a term.
 `honest-days --pools 2 --days 0.01` has 73, but also 84 framers. The test of pushers in `tests/test_stops.py` had come to end before they went on, and now waits for a second stop.
+
+A verdict does not say what a stop is for, so a first term in `exact` could pass for a withholder's stop. The withholders' test in `tests/test_stops.py`, and the recorder's `the_stop_of_a_withholding_pair_is_published`, now want more stops than `/v1/cases` shows terms in `exact`.

@@ -9,4 +9,6 @@
 **Cost.** About 6 ms more for 256 rows.
 
 **Checked independently.** The test's measure was taken eleven times, with up to ten busy processes and a build on the same cores. Displaced answers took 0.93 to 1.06 times as long as real ones, where 1.2 is allowed.
-A load on the gateway alone was not tried.
+
+**Still open.** With the gateway alone on a busy core, the fastest displaced answers took 59 ms, and real ones 34 ms. That is against promise C8, though no classifier was tried on it.
+`test_the_stand_ins_user_waits_as_long_for_either_…` shows it, and is expected to fail.

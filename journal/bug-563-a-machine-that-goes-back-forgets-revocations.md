@@ -17,3 +17,4 @@ No rule keeps both. The first test's last case shows it, and is expected to fail
 
 **Checked independently.** The test of the flagged volunteer fails on the programs of 9d2a8b1, where it reads `serving`. By reading, no replay after a restore bars anybody else, since serials are random, and a keeper's hung disk costs only that wait.
 A stolen auditor could hold up a start: [bug 690](bug-690-forged-bars-held-up-a-start.md). A stolen verifier signs flags, as before, and can now hand them to a gateway with no verdict in the ledger; other nodes then keep them too.
+That [breaks no promise](bug-690-forged-bars-held-up-a-start.md).

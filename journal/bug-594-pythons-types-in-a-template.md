@@ -15,3 +15,8 @@ These get an error that names them: printing, comparing or slicing a range, a vi
 
 **Cost.** The guards take fuel. With the templates of Qwen 2.5 and 3, Llama 3.1 and Gemma 3, a chat may have 9,800 to 13,900 short messages, where it could have 15,100 to 27,500.
 No more chats are refused: see [the fourth check](right-answers.md#a-fourth-time).
+
+**Checked independently,** for the test that 1b32cf2 replaced. Its 12 texts are what Jinja 3.1.6 gives. The two old cases that passed are unchanged, and the one of `safe`, which was expected to fail, now has to pass.
+No case lets a wrong prompt through. But that of `dict_keys` was not as strict: it had wanted Jinja's text, as an expected failure, and now wants a refusal.
+
+**Still open.** So Jinja runs templates that we refuse, and promise A18 wants their prompt. `test_a_template_can_print_a_dicts_keys` has the old demand again, and is expected to fail.

@@ -8,3 +8,6 @@ Those kept them all, compared each with each under their lock, and listed them i
 **Test.** `a_stolen_gateway_cannot_fill_another_with_draws` in `crates/dispatch/tests/gateway/open_draws.rs`.
 
 **Checked independently.** By reading, the limit holds. A thief can still fill the leader's own list, which then drops the draws of another gateway that goes. That was not run.
+
+**That remainder breaks no promise.** It takes a gateway that lies, and the promises assume that trusted nodes do not. Of a stolen gateway key they say only that it gets nobody flagged or stopped on invented hits (K7), and makes no token or the like (K6).
+A dropped draw blames nobody. It gives a cheater another try, and [the limits](../docs/limits.md#stolen-keys) say that such a thief can shield cheaters.

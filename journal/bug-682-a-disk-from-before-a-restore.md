@@ -15,3 +15,4 @@ After a restore that had two survivors and gave verdicts up, such a disk set off
 
 - A second restore of all five counts from 2^20 again. `known_issue_one_disk_from_between_two_restores_…` shows it. A clock would tell the two apart, but the ledger trusts none. Restore again, without that disk.
 - An old disk that has a verdict which was given up can still stop the leaders, even without its pin. It is likely that its log then ends later than theirs, so that it counts as caught up. The runbook's row for `holds a verdict` covers that.
+  `known_issue_one_disk_from_before_verdicts_were_given_up_…` shows it. It has the holders go through elections that the survivors miss.

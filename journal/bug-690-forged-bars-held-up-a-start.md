@@ -10,3 +10,7 @@ None was believed, but the gateway stood still for half a minute or more, and to
 **Test.** `a_stolen_auditors_forged_revocations_hold_up_no_start` in `crates/lab/tests/pools/thieves.rs`.
 
 **Cost.** None without a thief. One can still keep two threads busy for that long at each start.
+
+**What a stolen verifier can still do breaks no promise.** By reading, it can hand a starting gateway flags that have no verdict ([bug 563](bug-563-a-machine-that-goes-back-forgets-revocations.md)), and so many that the nodes' `bars` files grow without limit.
+Promise 3 has it that verifiers "may fail but do not lie", and F16 is about load. Of a stolen verifier key only K6 and K9 speak, and they hold: such a flag has no evidence, and is no token, invitation, revocation or pool file.
+Both are in [the limits](../docs/limits.md#stolen-keys).

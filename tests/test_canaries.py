@@ -111,6 +111,27 @@ def test_the_stand_ins_user_waits_as_long_for_a_real_answer_as_for_a_displaced_o
         assert np.quantile(waits[True], 0.05) < 1.2 * np.quantile(waits[False], 0.05)
 
 
+@pytest.mark.xfail(strict=False, reason="bug 531: the hold does not follow the gateway's load")
+def test_the_stand_ins_user_waits_as_long_for_either_if_the_gateway_alone_is_busy(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool, contextlib.ExitStack() as rivals:
+        restart(pool, 0, "--canary-share", "0.5")
+        serve_stand_in(pool)
+        core = {max(os.sched_getaffinity(0))}
+        rival = rivals.enter_context(subprocess.Popen([sys.executable, "-c", "import time\nwhile time.process_time() < 30: pass"]))
+        rivals.callback(rival.kill)
+        os.sched_setaffinity(rival.pid, core)
+        pool.pin("gateway:0", core)
+        for thread in map(int, os.listdir(f"/proc/{pool.nodes['gateway:0']['pid']}/task")):
+            with contextlib.suppress(ProcessLookupError):
+                os.setpriority(os.PRIO_PROCESS, thread, 10)
+        waits, end = {True: [], False: []}, time.monotonic() + 8
+        while time.monotonic() < end:
+            x, began = normal(256), time.monotonic()
+            about = pool.infer(x)[1]
+            waits["served_by" in about].append(time.monotonic() - began)
+        assert np.quantile(waits[True], 0.05) < 1.2 * np.quantile(waits[False], 0.05)
+
+
 def test_a_displaced_answer_is_right_and_its_receipt_true_whatever_becomes_of_the_canary(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
         restart(pool, 0, "--canary-share", "1")

@@ -146,6 +146,11 @@ def test_a_template_has_pythons_types(shown):
     assert {it: shown(chat_template_kwargs={"oddity": at}) for at, it in enumerate(ODDITIES)} == ODDITIES
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 594: it is refused")
+def test_a_template_can_print_a_dicts_keys(shown):
+    assert shown(chat_template_kwargs={"oddity": list(ODDITIES).index("{{ {'a': 1}.keys() }}")}) == "dict_keys(['a'])"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 661: some scopes and attributes are MiniJinja's")
 def test_a_template_has_jinjas_scopes_and_attributes(shown):
     for at, due in enumerate(STILL_ODD.values(), len(ODDITIES)):

@@ -1,6 +1,7 @@
 """Once a withholding pair is stopped, none of the answers that it spoilt goes on saying `audited`."""
 
 import json
+from collections import Counter
 
 import numpy as np
 from common import eventually, normal
@@ -29,6 +30,10 @@ def test_no_wrong_answer_stays_audited_and_a_restart_does_not_bring_that_back(tm
         eventually(lambda: not any(map(is_vouched_for, wrong)), "no wrong answer is vouched for")
         assert "tainted" not in map(gateway.status, right)
         eventually(lambda: pool.verdicts() == {"s1-0": "stopped", "s2-0": "stopped"}, "the ledger publishes both stops")
+        # A verdict does not say what a stop is for. But a term in `exact` outlasts this test, and accounts for only one.
+        cases = lambda: pool.gateways[0].call("GET", "/v1/cases", pool.operator).json()["cases"]
+        stops = lambda: Counter(it["volunteer"] for it in pool.ledger()) - Counter(it["volunteer"] for it in cases() if it["exact"])
+        eventually(lambda: set(stops()) == {"s1-0", "s2-0"}, "each has a stop for withholding")
         assert {name for it in wrong for name in gateway.get(f"/v1/receipts/{it['receipt']}")["flagged"]} == set()
 
         pool.kill("gateway:0")

@@ -74,14 +74,15 @@ class Errands:
         self.record["readiness"].append(dict(node=node, began=began, ended=ended, code=code))
 
     async def note_cases(self):
-        """Who is in quarantine or due there, and which of those are in it."""
+        """Who is in quarantine or due there, which of those are in it, and which in `exact`."""
         gateway = self.rng.choice(GATEWAYS)
         began, ended, code, body = await self.it.call("GET", gateway, "/v1/cases", self.it.operator)
         if code == 200:
             due = [it["volunteer"] for it in body["cases"]]
             pages = await asyncio.gather(*(self.it.call("GET", gateway, f"/v1/cases/{name}", self.it.operator) for name in due))
             held = [name for name, page in zip(due, pages) if '"quarantined": true' in json.dumps(page[3])]
-            self.record["cases"].append(dict(began=began, ended=ended, due=due, held=held))
+            exact = [it["volunteer"] for it in body["cases"] if it["exact"]]
+            self.record["cases"].append(dict(began=began, ended=ended, due=due, held=held, exact=exact))
 
     async def forge(self):
         """A node's key stands in for the issuer's."""

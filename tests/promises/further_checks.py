@@ -234,7 +234,13 @@ def withholders(h):
 
 @check("C5")
 def the_stop_of_a_withholding_pair_is_published(h):
-    return (name not in h.stopped and f"no verdict tells of {name}" for name in withholders(h))
+    """A verdict does not say what a stop is for. So at some time there must be more of them than terms in `exact`."""
+    for name in withholders(h):
+        in_exact = [(-math.inf, False), *((it["began"], name in it.get("exact", [])) for it in h.cases)]
+        terms = [at for (_, was), (at, is_now) in pairwise(in_exact) if is_now and not was]
+        stops = [h.seen_at[it["index"] - 1] for it in h.chain if (it["kind"], it["volunteer"]) == ("stopped", name)]
+        # Cases are read about once a second.
+        yield all(count <= sum(term < at + 5 for term in terms) for count, at in enumerate(stops, 1)) and f"no verdict tells that {name} withheld"
 
 
 @check("C5")

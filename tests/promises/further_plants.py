@@ -26,6 +26,11 @@ def further_plants(h, pick, honest, late, say, alter):
         slip(r)
         for it in r["requests"][-2001:]:
             it.update(exact=False, about=it["about"] | dict(exact=False), choices={"0": first(it) | dict(excess=9)})
+    def stop_in_exact(r):
+        """Its one stop is for a term in `exact`."""
+        cheat(r, partner="s9-8", evade=["withhold"])
+        r["cases"].append(dict(began=1, ended=1, due=["s9-9"], held=["s9-9"], exact=["s9-9"]))
+        max(r["chains"], key=len).append(dict(index=len(h.chain) + 1, kind="stopped", volunteer="s9-9"))
     def withhold(r):
         cheat(r, partner="s9-8", evade=["withhold"])
         hold(r, "s9-9")
@@ -85,7 +90,7 @@ def further_plants(h, pick, honest, late, say, alter):
         f.partners_who_push_inside_the_bound_are_flagged_or_stopped: lambda r: slip(r, partner="s9-8", strength=.7),
         f.one_that_moves_a_twentieth_of_its_coarse_answers_is_flagged_or_stopped: sway,
         f.one_that_hangs_up_on_what_it_altered_is_flagged: lambda r: slip(r, evade=["hang-up"]),
-        f.the_stop_of_a_withholding_pair_is_published: lambda r: [cheat(r, partner="s9-8", evade=["withhold"]), r["cases"].append(dict(began=1, ended=1, due=["s9-9"], held=["s9-9"]))],
+        f.the_stop_of_a_withholding_pair_is_published: stop_in_exact,
         f.no_wrong_answer_of_a_stopped_pair_stays_vouched_for: withhold,
         f.under_1_percent_of_hops_are_in_quarantine_where_nobody_cheats: all_honest,
         f.an_invitation_keeps_its_name_and_a_new_one_gets_a_new_one: lambda r: r["visits"].append(visit(r, "invited") | dict(name="s9-9")),

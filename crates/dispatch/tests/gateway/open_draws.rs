@@ -213,6 +213,30 @@ fn nor_does_it_hold_up_the_other_for_good_if_its_lease_keeps_lapsing() {
     assert!(pool.gateways[1].finished_below() > 0, "nothing has settled");
 }
 
+/// It loses every second answer: just those that would give it a lease. The other's links are sound.
+#[test]
+#[should_panic(expected = "the other's answer is unverified")]
+fn known_issue_711_if_it_asks_for_leases_and_gets_none_it_leaves_the_others_answers_unverified() {
+    let mut pool = kept_from_the_auditors();
+    go_on(&mut pool, 1, 12);
+    for _ in 0..100 {
+        go_on(&mut pool, 1, 1);
+        pool.gateways[0].has_urgent_report().then(|| save(&mut pool, 0));
+        let (asked, progress) = pool.gateways[0].progress(pool.now_ms);
+        let is_lost = progress.wants_lease;
+        let roster = (pool.now_ms, RosterUpdate::Changes(Vec::new()));
+        let settled = pool.clock.handle(pool.now_ms, progress, roster).unwrap();
+        if !is_lost {
+            pool.gateways[0].handle_settled(pool.now_ms, asked, settled);
+        }
+        for _ in 0..100 {
+            let Ok(attempt) = pool.attempt(1, REAL) else { break };
+            let is_audited = pool.gateways[1].is_audited(pool.now_ms, attempt.serial);
+            assert!(is_audited, "the other's answer is unverified at {} ms", pool.now_ms);
+        }
+    }
+}
+
 #[test]
 fn an_outage_of_the_auditors_for_all_gateways_costs_nobody_a_try() {
     let mut pool = kept_from_the_auditors();

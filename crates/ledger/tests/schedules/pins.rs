@@ -456,6 +456,44 @@ fn known_issue_one_disk_from_between_two_restores_of_all_five_stops_the_ledger()
     for_each(0..60, async |pool| return_from_before_a_restore(pool, 2).await);
 }
 
+/// Bug 682. The three holders have had elections that the two survivors missed.
+#[test]
+#[should_panic(expected = "that the others have lost")]
+fn known_issue_one_disk_from_before_verdicts_were_given_up_stops_the_ledger() {
+    for_each(0..200, async |pool| {
+        let [first, old, b, c, d] = pool.settle::<5>().await;
+        let (backup, holders, others) =
+            (pool.backup(first).await, [first, old, b], [first, b, c, d]);
+        sleep(A_WHILE).await;
+        [c, d].into_iter().for_each(|seat| pool.kill(seat));
+        for _ in 0..2 {
+            pool.cut_off(&[pool.leader().unwrap_or(first)]);
+            sleep(A_WHILE).await;
+            pool.cut_off(&[]);
+            sleep(A_WHILE).await;
+        }
+        pool.save(2).await;
+        pool.save(3).await;
+        pool.save_and_stop(&holders, 4).await;
+        let (disk, pin) = (pool.copy_disk(old), pool.drives[old].lock().pin);
+
+        holders.into_iter().for_each(|seat| pool.swap_disk(seat, backup.clone()));
+        ALL.into_iter().for_each(|seat| pool.drives[seat].lock().pin = None);
+        pool.history.lock().clear();
+        pool.start_all();
+        pool.expect_everywhere(ALL, 1).await;
+        pool.save(2).await;
+        pool.save(3).await;
+
+        pool.kill(old);
+        pool.drives[old].lock().pin = pin;
+        pool.restart_on(old, disk);
+        sleep(A_WHILE).await;
+        let phases = others.map(|seat| pool.running(seat).unwrap().0.status().phase);
+        assert!(pool.any_answers(&others).await, "they have stopped: {phases:?}");
+    });
+}
+
 #[test]
 fn a_newer_disk_that_is_found_while_a_restore_waits_still_wins() {
     for_each(SEEDS, async |pool| {
