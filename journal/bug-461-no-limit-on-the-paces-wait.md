@@ -12,7 +12,7 @@ One user makes others at most 1.5 times slower ([bug 460](bug-460-the-pace-tells
 No fix is possible for a prompt that takes the reference over 30 s. If it is displaced, its first token cannot come sooner. If it never is, volunteers know by its size that it is real.
 If it is refused, a pool with room fails it every time. Between 12 and 30 s of work the wait could be cut, but only by the slack that keeps canaries from being late.
 
-**Cost.** In an overload, a long prompt is refused where it was only slow.
+**Cost.** In an overload, a long prompt is refused where it was only slow. With a fifth of the answers displaced, on two threads, about nine busy users are one ([seed 620](promise-record.md#at-eaa631d-the-last-programs)).
 
 **Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `in_an_overload_a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace.rs`. The two `known_issue_461_…` there show what is left.
 

@@ -64,7 +64,7 @@ Of six more runs at 021441d, five held, and one showed [bug 270](bug-270-late-re
 ## The wider record
 
 `--more` and `--cheaters` added users' and the operator's errands, stock volunteers that come and go, hostile ones, guesses, many displaced answers, and pairs that withhold or split a push.
-The runs are those of [the list](../docs/promise-list.md#latest-results), made independently on four cores, which builds shared for some of them.
+The runs, of seeds 401 to 411, were made independently on four cores, which builds shared for some of them.
 None showed a wrong answer from an honest route, a lost verdict or revocation, a taint that was taken back, or a flag on anybody honest. Each of the new checks found the error that `--plant` put into the record of seed 407.
 
 | what broke | seed | cause |
@@ -142,3 +142,25 @@ The deck `machines` gained one episode after seed 605, so seeds 603 and 605 now 
 That of `checked` was split in two, so that bug 560 hides no other loss. The older plant for H3 was missed in seed 601, where it starved a stage that was too quiet to judge; it now picks the busiest, and was found in seed 604.
 These three were checked independently, and hide no break. Judged again, seeds 601 to 603 lose `checked` only where key and disk were both lost, and that is still reported as broken. H3's check itself is unchanged.
 The new check of the cap is the weaker one: in seed 607, volunteers sent up to 1.6 times their cap over 30 s, and were up to 35 s ahead. They took no session meanwhile, and `tests/test_volunteer_limits.py` holds the average.
+
+## At eaa631d, the last programs
+
+Eight runs, made independently, four at a time on four cores each, once each and with no check changed, saw 42,017 requests and 1,228 faults. The cores were 28 to 49% idle.
+None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, a revoked token that worked, or a flag on anybody honest. **Every one showed [560](bug-560-checked-is-lost-with-key-and-disk.md),** and none 563.
+
+| `python tests/promises/record.py --duration 300` | requests | faults | what else broke |
+| --- | --- | --- | --- |
+| `--seed 620 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities` | 2,279 | 202 | [720](bug-720-a-welcome-from-an-old-roster.md), and one refusal |
+| `--seed 621 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 324 | 114 | |
+| `--seed 622 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | 9,849 | 192 | |
+| `--seed 623 --model stand-in --rate 30 --rarer 20 --faults machines --more errands,oddities` | 9,736 | 52 | |
+| `--seed 624 --model stand-in --rate 40 --rarer 20 --pace 4 --faults nodes,disks,keys,machines` | 12,961 | 234 | A bare gateway served with no majority |
+| `--seed 625 --rate 5 --pace 2 --cheaters none --more errands,guests,guesses,canaries,oddities` | 2,325 | 137 | [461](bug-461-no-limit-on-the-paces-wait.md), it seems: a long prompt had no reply for 32 s |
+| `--seed 626 --rate 5 --rarer 20 --pace 4` | 2,242 | 203 | The same, for 34 s, with 2,999 tokens |
+| `--seed 627 --rate 5 --rarer 20 --pace 2 --faults machines,nodes,disks --more errands,guesses` | 2,301 | 94 | |
+
+- **Bug 720** led to [721](bug-721-a-revoked-volunteer-works-on-in-an-outage.md) and [722](bug-722-a-revocation-is-confirmed-before-it-is-pinned.md), which no run showed.
+- **The refusal.** A prompt of 3,685 tokens got a 503 after 25 s, at the gateway that displaces a fifth of its answers. Up to ten users had some 30 choices open there, and another flooded it for 2 s.
+  By reading, the pace took that for an overload, so this is the cost of the fix of bug 461. It alone is what F1, F5, F7 and O2 show.
+- **The bare gateway** started just after its peer was killed and the ledger lost its majority. Its log shows that it heard from the ledger 0.3 s after that loss, while the leader could still renew leases.
+  So it had caught up, and its 30 answers rested on the ledger's roster. The check allows no time for a lease. It is unchanged, and reports F2, F10 and F14 as broken.

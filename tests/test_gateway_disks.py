@@ -5,6 +5,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -297,6 +298,61 @@ def test_a_machine_that_goes_back_in_an_outage_gives_no_work_to_one_flagged_sinc
         assert eventually(lambda: owner.call("GET", f"/v1/volunteers/{CHEATER}") or None, "it has caught up").json()["standing"] == "flagged"
         eventually(lambda: owner.call("POST", INFER, json=request_for(normal(1))), "it serves")
         assert not any(CHEATER in owner.answer()["route"] for _ in range(20))
+
+
+def revoked_since_a_copy(pool):
+    """A volunteer that the copy of the owner's disk has as a member. It is stopped."""
+    volunteer = pool.volunteer("mallory", pool.command("invite", "--stage", 2, "--name", "mallory"), "--class", "exact")
+    volunteer.name = volunteer.says(r"Joined as (s2-\d+)")
+    key, roster = bytes.fromhex(pool.get(f"/v1/volunteers/{volunteer.name}")["key"]), Path(pool.nodes[OWNER]["data_dir"], "roster")
+    eventually(lambda: roster.exists() and key in roster.read_bytes(), "its disk has the volunteer")
+    copy_disk(pool)
+    volunteer.stop()
+    pool.command("revoke", "invitation", "mallory")
+    return volunteer
+
+
+def come_back_alone(pool):
+    pool.kill(OWNER, PEER, "auditor:0", *pool.named("verifier"))
+    come_back(pool, "old")
+
+
+@pytest.mark.xfail(reason="bug 720: a gateway that is behind answers a hello from its old roster")
+def test_a_gateway_that_is_behind_welcomes_no_revoked_volunteer(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        volunteer = revoked_since_a_copy(pool)
+        time.sleep(2)  # For the pin, which is bug 722.
+        come_back_alone(pool)
+        assert pool.gateways[0].call("GET", "/v1/tainted").status_code == 503
+        volunteer.start()
+        assert volunteer.says("Joined as|a gateway says") != "Joined as"
+
+
+@pytest.mark.xfail(reason="bug 721: only the roster sends a connected volunteer away")
+def test_a_revocation_that_is_heard_in_an_outage_ends_a_volunteers_work(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        owner, leaver = pool.gateways[0], pool.new_token("leaver")
+        volunteer = revoked_since_a_copy(pool)
+        pool.command("revoke", "token", leaver)
+        go_back_whole(pool, None)
+        volunteer.start()
+        volunteer.says("Joined as")
+        pool.start("auditor:0")
+        eventually(lambda: owner.call("GET", "/v1/tainted", leaver).status_code == 401, "the auditor has told it of both")
+        eventually(lambda: owner.call("POST", INFER, json=request_for(normal(1))), "it serves")
+        time.sleep(4)
+        assert not any(volunteer.name in owner.answer()["route"] for _ in range(40))
+
+
+@pytest.mark.xfail(reason="bug 722: a revocation is confirmed before the pin counts it")
+def test_an_old_disk_just_after_a_revocation_takes_no_revoked_token(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        leaver = pool.new_token("leaver")
+        eventually(Path(pool.nodes[OWNER]["data_dir"], "roster").exists, "its roster is saved")
+        copy_disk(pool)
+        pool.command("revoke", "token", leaver)
+        come_back_alone(pool)
+        assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")
