@@ -50,6 +50,8 @@ const ASK_WAIT: Duration = Duration::from_secs(8);
 const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
 const ASK_EVERY: Duration = Duration::from_millis(500);
 const PIN_EVERY: Duration = Duration::from_millis(100);
+/// The operator is waiting.
+const PIN_WAIT: Duration = Duration::from_secs(3);
 
 /// Refuses whatever depends on the roster while that cannot be believed.
 pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
@@ -124,7 +126,17 @@ impl Peers {
                     .await;
                 pinned = bars;
             }
+            if bars == pinned {
+                self.pinned_revocations.send_replace(bars.1);
+            }
         }
+    }
+
+    /// Waits until an older disk would be seen to lack the revocations so far. False if that takes too long.
+    /// One that is behind pins nothing, and has yet to believe any disk.
+    pub(super) async fn are_revocations_pinned(&self) -> bool {
+        let (count, mut pinned) = (self.bars().1, self.pinned_revocations.subscribe());
+        self.is_behind() || timeout(PIN_WAIT, pinned.wait_for(|it| *it >= count)).await.is_ok()
     }
 
     fn rest_on(&self, footing: Footing) {

@@ -31,9 +31,13 @@ pub fn routes() -> Router<Arc<Api>> {
 async fn revoke(api: Shared, body: Bytes) -> Result<(), Problem> {
     let signed = api.node.keyring.check_revocation(&body).map_err(Problem::bad_request)?;
     api.node.keyring.revocations.extend(&[signed].into());
+    api.peers.core.adopt(None);
     let copied = api.peers.offer_bar(Bar::Revocation(signed.0, signed.1));
-    let (is_saved, ()) = tokio::join!(api.node.keyring.revocations.are_saved(), copied);
-    is_saved.then_some(()).ok_or_else(|| Problem::unavailable("its disk has not taken it"))
+    let saved = api.node.keyring.revocations.are_saved();
+    let (is_saved, is_pinned, ()) = tokio::join!(saved, api.peers.are_revocations_pinned(), copied);
+    (is_saved && is_pinned)
+        .then_some(())
+        .ok_or_else(|| Problem::unavailable("its disk has not taken it"))
 }
 
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {

@@ -128,6 +128,8 @@ pub(in crate::gateway) struct Peers {
     /// One scan of the answer book at a time.
     pub scan: tokio::sync::Mutex<()>,
     pub(super) footing: watch::Sender<Footing>,
+    /// How many revocations this start has counted in the pin.
+    pub(super) pinned_revocations: watch::Sender<usize>,
 }
 
 impl Peers {

@@ -84,6 +84,7 @@ impl Api {
             admission: admission.clone(),
             scan: Default::default(),
             footing: Default::default(),
+            pinned_revocations: Default::default(),
         });
         Arc::new(Self {
             node: node.clone(),

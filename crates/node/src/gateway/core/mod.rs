@@ -297,6 +297,7 @@ impl Gateway {
     }
 
     /// While there is no lease: takes a peer's `later` roster, and the flags that only the answer book has.
+    /// With or without one, sends away the volunteers that it knows to be revoked.
     pub(super) fn adopt(&self, later: Option<Roster>) {
         let core = &self.core;
         core.decide(|State { dispatcher, presences, has_ledgers_roster, .. }, now_ms| {
@@ -316,6 +317,7 @@ impl Gateway {
                 let whole = RosterUpdate::Whole(Arc::unwrap_or_clone(roster).into());
                 presences.adopt(dispatcher, now_ms, whole);
             }
+            presences.dismiss_revoked(dispatcher, &core.node.keyring.revocations);
         });
         core.room.notify_waiters();
     }

@@ -17,6 +17,8 @@ use hearthmesh_protocol::{
 use hearthmesh_transport::Link;
 use tokio::time::{Instant, sleep};
 
+use crate::revocations::Revocations;
+
 const DISMISS_AFTER: Duration = Duration::from_secs(2);
 /// Time for a newcomer to be enrolled, or for the loss of a majority to be noticed.
 const STAY_MS: u64 = 2_000;
@@ -38,7 +40,17 @@ pub(super) struct Presence {
     hello: Hello,
     since: Instant,
     stay: Stay,
+    /// Its invitation is revoked, whatever the roster says.
+    is_revoked: bool,
     told: Option<&'static str>,
+}
+
+impl Presence {
+    /// It dials again and is told why, once the attempts that it is on have passed.
+    fn dismiss(&self) {
+        let link = self.contact.link.clone();
+        tokio::spawn(sleep(DISMISS_AFTER).map(move |()| link.close()));
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -140,8 +152,9 @@ impl Presences {
         let contact = Contact { link: link.clone(), waypoint, mac_key: hello.mac_key };
         let (ping, round_trip, since, stay) =
             (Ping::Answered, Duration::ZERO, Instant::now(), Stay::Staying);
+        let (is_revoked, told) = (false, None);
         let presence =
-            Presence { contact, ping, round_trip, enrolment, hello, since, stay, told: None };
+            Presence { contact, ping, round_trip, enrolment, hello, since, stay, is_revoked, told };
         // If the older link is another process with this key, it has to know to dial again: it
         // would otherwise wait for ever once the newer one has gone.
         let older = self.present.insert(key, presence).map(|older| older.contact.link);
@@ -203,6 +216,24 @@ impl Presences {
         self.change(dispatcher, now_ms, touched, |it| it.handle_roster(update));
     }
 
+    /// Sends away those whose invitations are among `revocations`, which the roster lacks in an outage.
+    pub(super) fn dismiss_revoked(
+        &mut self,
+        dispatcher: &mut Dispatcher,
+        revocations: &Revocations,
+    ) {
+        let mut dismissed = Vec::new();
+        for (key, presence) in self.present.iter_mut().filter(|(_, it)| !it.is_revoked) {
+            if revocations.contains(Serial::Invitation(presence.enrolment.invitation.terms.serial))
+            {
+                presence.is_revoked = true;
+                presence.dismiss();
+                dismissed.push(*key);
+            }
+        }
+        dismissed.into_iter().for_each(|key| self.review(dispatcher, key));
+    }
+
     fn change(
         &mut self,
         dispatcher: &mut Dispatcher,
@@ -232,11 +263,7 @@ impl Presences {
                 Standing::Away if presence.stay != Stay::Leaving => {
                     dispatcher.report(now_ms, Report::Enrol(presence.enrolment.clone()));
                 }
-                // It dials again and is told why, once the attempts that it is on have passed.
-                Standing::Flagged | Standing::Revoked => {
-                    let link = presence.contact.link.clone();
-                    tokio::spawn(sleep(DISMISS_AFTER).map(move |()| link.close()));
-                }
+                Standing::Flagged | Standing::Revoked => presence.dismiss(),
                 // Another gateway gave it another class. Once it has dialled again it is enrolled anew.
                 Standing::Serving if class != presence.enrolment.class => {
                     presence.contact.link.close();
@@ -258,6 +285,7 @@ impl Presences {
         let fit = self.present.get(&key).filter(|it| {
             let is_welcome = self.answer(dispatcher.roster(), &it.enrolment).is_ok();
             is_welcome
+                && !it.is_revoked
                 && matches!(it.ping, Ping::Answered | Ping::Awaited)
                 && it.stay != Stay::Leaving
         });
