@@ -17,3 +17,6 @@ If it is refused, a pool with room fails it every time. Between 12 and 30 s of w
 **Tests.** `test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds` in `tests/test_canaries.py`, and `in_an_overload_a_crowd_is_let_in_only_as_far_as_all_of_it_leaves_in_time` in `gateway/pace.rs`. The two `known_issue_461_…` there show what is left.
 
 **Checked independently.** On real processes, the limit refused requests in a pool that had room ([bug 620](bug-620-refused-with-room.md)).
+
+**The first case came back.** `test_an_overloaded_pace_…` passed in two full runs, and timed out in a third on a busy machine. So the fix is not whole, and that test, otherwise unchanged, is again marked as expected to fail.
+The cause is not confirmed. By reading, a crowd that was [let in too far](bug-701-a-sudden-crowd.md) stops being an overload once enough of it is refused, and the rest then wait without limit.

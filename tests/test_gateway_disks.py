@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from common import ROOT, eventually, fetch, normal
+from common import BINARY, ROOT, eventually, fetch, normal
 from pool import CHEATER, Pool
 from pool.faults import Faults
 from pool.gateway import INFER, Gateway, from_volunteers, request_for
@@ -321,14 +321,12 @@ def come_back_alone(pool):
 def test_a_gateway_that_is_behind_welcomes_no_revoked_volunteer(tmp_path):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         volunteer = revoked_since_a_copy(pool)
-        time.sleep(2)  # For the pin, which is bug 722.
         come_back_alone(pool)
         assert pool.gateways[0].call("GET", "/v1/tainted").status_code == 503
         volunteer.start()
         assert volunteer.says("Joined as|a gateway says") != "Joined as"
 
 
-@pytest.mark.xfail(reason="bug 721: only the roster sends a connected volunteer away")
 def test_a_revocation_that_is_heard_in_an_outage_ends_a_volunteers_work(tmp_path):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         owner, leaver = pool.gateways[0], pool.new_token("leaver")
@@ -344,7 +342,6 @@ def test_a_revocation_that_is_heard_in_an_outage_ends_a_volunteers_work(tmp_path
         assert not any(volunteer.name in owner.answer()["route"] for _ in range(40))
 
 
-@pytest.mark.xfail(reason="bug 722: a revocation is confirmed before the pin counts it")
 def test_an_old_disk_just_after_a_revocation_takes_no_revoked_token(tmp_path):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         leaver = pool.new_token("leaver")
@@ -352,6 +349,26 @@ def test_an_old_disk_just_after_a_revocation_takes_no_revoked_token(tmp_path):
         copy_disk(pool)
         pool.command("revoke", "token", leaver)
         come_back_alone(pool)
+        assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
+
+
+@pytest.mark.xfail(reason="bug 722: the pin only counts revocations, and a gateway that is behind pins none")
+@pytest.mark.parametrize("gap", ["behind", "count"])
+def test_a_pin_shows_every_revocation_that_an_old_disk_lacks(tmp_path, gap):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        leaver, other = pool.new_token("leaver"), pool.new_token("other")
+        # With no majority it ends with an error, though the gateway has confirmed.
+        revoke = lambda token: subprocess.run([BINARY, "revoke", "token", token, "--pool", pool.cluster["pool"]], capture_output=True)
+        eventually(Path(pool.nodes[OWNER]["data_dir"], "roster").exists, "its roster is saved")
+        time.sleep(2)  # Until the roster is still. Its version alone would otherwise show the disk's age.
+        copy_disk(pool)
+        pool.kill(PEER, "auditor:0", *pool.named("verifier"))
+        if gap == "behind":
+            come_back(pool, "empty")
+        revoke(leaver)
+        come_back(pool, "old")
+        if gap == "count":
+            revoke(other)
         assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
 
 
@@ -376,6 +393,7 @@ def test_a_gateway_that_is_cut_off_from_the_ledger_is_current_only_of_a_whole_ro
         (tmp_path / "cut").write_text(" ".join(it["address"] for it in tomllib.loads((pool.files / "pool.toml").read_text())["verifiers"]))
         pool.kill(*pool.named("verifier"))
         pool.restart(*pool.named("verifier"))
+        eventually(lambda: not owner.get("/v1/status")["majority"], "its lease has run out")
         eventually(lambda: [ask(peer, 1) for _ in range(20)] and peer.call("GET", "/v1/verdicts").json().get("verdicts"), "it is flagged", 90)
         assert not owner.get("/v1/status")["majority"]
         said = first_word(owner, answer)
