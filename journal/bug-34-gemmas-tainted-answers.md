@@ -16,3 +16,5 @@ and the others altered at most 3 of 2,206 hops. The machine was overloaded durin
 **Cost.** 4% of steps are replaced, and 17% at the worst stage. On SmolLM2 it is 26% and 45%.
 
 **Checked independently,** by reading alone. The rate was not measured.
+
+At 9d2a8b1, `steer` and `one-row` passed on both models, and `noise` on SmolLM2. The other cases were not run.

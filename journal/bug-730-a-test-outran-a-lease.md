@@ -5,3 +5,5 @@
 **Cause.** By the logs, the verifiers were back and had a leader in under a second, and the verdict followed at once. The test took for granted that the gateway's lease had run out by then. Promise 4 allows 2 s.
 
 **Fix.** The test waits for the lease to run out before it has the cheater flagged. Its assertions are the same.
+
+**Checked independently,** by reading: it is as strict about bug 3. It passed ten times of ten on busy cores.

@@ -15,7 +15,7 @@ import pytest
 import requests
 from attacks.hostile import begin, join
 from browsing import browser, look, page  # noqa: F401
-from common import eventually, normal
+from common import LAB, ROOT, eventually, normal
 from models import stand_in
 from models.llama import Llama
 from playwright.sync_api import expect
@@ -414,3 +414,8 @@ def test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuse
                 answers = [user.submit(ask) for _ in range(2)]
                 time.sleep(26)
             assert [it.result().status_code for it in answers] == [200, 200]
+
+
+@pytest.mark.xfail(run=False, reason="bug 731: the other gateway refuses some")
+def test_a_gateways_death_in_a_burst_costs_no_request():
+    subprocess.run([LAB, "drill", ROOT / "scenarios/canaries/short-faults.toml"], check=True)
