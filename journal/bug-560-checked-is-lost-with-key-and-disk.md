@@ -18,3 +18,5 @@ But a thief can start a gateway too, hand out wrong answers, and sign for them. 
 **Test of the rest.** `test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway` in `tests/test_gateway_disks.py` is expected to fail.
 
 **Checked independently.** By reading only: nothing is saved as `checked` without this gateway's own MAC on the receipt and its routes, and a later taint still wins.
+
+**The other order shows it too.** In the record of seed 641 at 124b343, an answer read `checked` after the new key, and `unverified` after an old disk a minute later.
