@@ -164,3 +164,14 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
   By reading, the pace took that for an overload, so this is the cost of the fix of bug 461. It alone is what F1, F5, F7 and O2 show.
 - **The bare gateway** started just after its peer was killed and the ledger lost its majority. Its log shows that it heard from the ledger 0.3 s after that loss, while the leader could still renew leases.
   So it had caught up, and its 30 answers rested on the ledger's roster. The check allows no time for a lease. It is unchanged, and reports F2, F10 and F14 as broken.
+
+## At 124b343, after the fixes of bugs 721 and 722
+
+Recorded independently, once each, with `--duration 200`. These runs are not in the tables of the list.
+
+| `python tests/promises/record.py` | requests | faults | what broke |
+| --- | --- | --- | --- |
+| `--seed 640 --model stand-in --rate 30 --rarer 20 --pace 4 --faults nodes,disks,keys,machines --more errands` | 6,745 | 154 | 560 |
+| `--seed 641 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | 6,552 | 130 | 560 |
+| `--seed 642 --rate 5 --rarer 3 --pace 3 --more errands,guests,guesses` | 1,484 | 116 | 560 |
+| `--seed 643 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 214 | 82 | nothing; 560's check was not tested |
