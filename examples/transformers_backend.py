@@ -87,6 +87,8 @@ if __name__ == "__main__":
     parser.add_argument("--dtype", choices=DTYPES, default="fp32")
     parser.add_argument("--device", default="cuda" if torch.cuda.is_available() else "cpu")
     parser.add_argument("--attention", choices=["sdpa", "eager"], default="sdpa")
+    # Gives a kernel of mixed precision to try; no gain was measured. Off, since it is coarser than fp32. Turn it on to
+    # see which class the self-test gives such a kernel. No journal entry.
     parser.add_argument("--autocast", action="store_true", help="with fp32: only the products are in fp16")
     parser.add_argument("--port", type=int, default=8000)
     args = parser.parse_args()

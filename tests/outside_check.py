@@ -74,6 +74,8 @@ def main():
     parser.add_argument("--programs", type=Path, default=PROGRAMS, help="the folder of hearthmesh and hearthmesh-lab [default: the release build's]")
     parser.add_argument("--dir", type=Path, help="where logs and records are kept [default: a new temporary folder]")
     parser.add_argument("--jobs", type=int, default=3, help="how many scenarios run at once [default: 3]")
+    # Saves running the pool; not measured. Off, since it needs earlier records. Turn it on after changing a check. See
+    # journal/independent-check.md.
     parser.add_argument("--again", action="store_true", help="run nothing, and judge the records in --dir")
     args = parser.parse_args()
     folder = (args.dir or Path(tempfile.mkdtemp(prefix="hearthmesh-checks-"))).resolve()

@@ -221,6 +221,8 @@ def main():
     parser.add_argument("--rows", type=int, default=96)
     parser.add_argument("--kinds", nargs="+", default=[*TOKEN_KINDS, *HOSTILE])
     parser.add_argument("--each", type=int, default=1, help="sessions of each kind")
+    # Adds ways that should leave the bound. Off, so that a recording is all honest. Turn it on to see that the bound is
+    # tight. No measured gain. No journal entry.
     parser.add_argument("--cheats", action="store_true")
     parser.add_argument("--ways", default="", help="a pattern for the `<class>.<way>` to record")
     parser.add_argument("--seed", type=int, default=1)

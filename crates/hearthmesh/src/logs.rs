@@ -19,6 +19,8 @@ pub struct Args {
     )]
     log: Targets,
     /// Log one JSON object a line
+    // Off, since people read text. Turn it on for a log collector. No measured gain. No journal
+    // entry.
     #[arg(long, global = true, env = "HEARTHMESH_LOG_JSON")]
     log_json: bool,
 }

@@ -8,6 +8,8 @@ use pulp::Arch;
 const LANES: usize = 32;
 
 /// The widest vectors of this processor, or narrower ones if `HEARTHMESH_SIMD` is `avx2` or `none`.
+// Narrower ones gain no speed and change no bit, so that is off. Set it to test that they don't.
+// See journal/exact-reference.md.
 pub(crate) static VECTORS: LazyLock<Arch> =
     LazyLock::new(|| match env::var("HEARTHMESH_SIMD").as_deref() {
         Ok("none") => Arch::Scalar,

@@ -31,6 +31,9 @@ pub struct Args {
     #[arg(default_value = "127.0.0.1", requires = "gateways")]
     verifiers: Vec<String>,
     /// The gateways will serve HTTPS
+    // Keeps tokens and conversations from eavesdroppers; nothing was measured. Off, since it needs
+    // a certificate. Turn it on whenever users or volunteers come over a network that you don't
+    // trust. Its one known weakness is in journal/bug-52-tls-hellos.md.
     #[arg(long)]
     https: bool,
     /// A GGUF file, `tiny` for a built-in model with random weights, or a stand-in's file
@@ -44,12 +47,22 @@ pub struct Args {
     #[arg(long)]
     max_rows: Option<usize>,
     /// Take only volunteers of the class `exact`, so that every answer is the reference's
+    // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off, since it shuts
+    // out GPUs and `--backend`, and a user can ask for `exact` anyway. Turn it on if all volunteers
+    // use processors, or no answer may be swayed. The gain for a whole pool was not measured. See
+    // journal/exact-reference.md and journal/bug-14-checked-answers-could-be-swayed.md.
     #[arg(long)]
     exact: bool,
     /// Count a hit only once two auditors have signed it. With fewer up, answers are unverified
+    // With it, a thief of a gateway's key and one auditor's can flag nobody. Off, since with one of
+    // two auditors dead, 5,251 of 6,001 answers were unverified, against none. Turn it on if there
+    // are auditors to spare. See journal/keys.md.
     #[arg(long)]
     two_auditors: bool,
     /// The pool's own relay, for volunteers that cannot reach each other
+    // Lets volunteers behind a NAT join with no open port; how many that gains was not measured.
+    // Off, since it needs a public host. Turn it on if volunteers are in their homes. See
+    // journal/links.md.
     #[arg(long, value_name = "HOST:PORT")]
     relay: Option<String>,
 }

@@ -20,6 +20,9 @@ pub struct Args {
     #[arg(long, env = "HEARTHMESH_ROOT_FILE", value_name = "FILE")]
     root: Option<PathBuf>,
     /// Only sign. A plain `hearthmesh publish` sends the file later, and needs no key for that
+    // Lets the root key stay on a machine with no network; nothing was measured. Off, since the
+    // pool learns nothing until the file is sent. Turn it on there, or before the pool's first
+    // start. See journal/keys.md.
     #[arg(long)]
     offline: bool,
 }

@@ -19,6 +19,8 @@ pub struct Args {
     #[arg(long)]
     tokens_per_min: Option<u32>,
     /// Let it see open cases, metrics, evidence and backups
+    // Off, since evidence can show users' conversations, and open cases would warn a cheater. Turn
+    // it on only for the operator's own tools. There is no gain to measure. See journal/keys.md.
     #[arg(long)]
     operator: bool,
     #[command(flatten)]

@@ -25,6 +25,10 @@ pub struct GatewayArgs {
     #[arg(long, env = "HEARTHMESH_CANARY_CORPUS", value_name = "FILE")]
     canary_corpus: Option<PathBuf>,
     /// Send guesses of the next tokens along, where a round trip takes at least this [default: never]
+    // Gains 1.1 to 1.2 tokens for each round trip on prose, and 1.6 to 2.9 on code that is being
+    // edited. Off, since audits get 14 to 22% more rows, and its effect on canaries' secrecy was
+    // not measured. Turn it on for slow links, if answers copy much of their prompts and auditors
+    // have room. See journal/guesses.md.
     #[arg(long, env = "HEARTHMESH_GUESS_ABOVE_MS", value_name = "MS")]
     guess_above_ms: Option<u64>,
     /// Threads for requests; one costs the least for each

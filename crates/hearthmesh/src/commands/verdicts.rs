@@ -27,15 +27,20 @@ const ANSWER_BYTES_MAX: u64 = 128 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// Keep reading, and print each verdict as it is saved
+    // Off, so that the command ends. Turn it on to watch a pool. No measured gain. No journal
+    // entry.
     #[arg(long, short)]
     follow: bool,
     /// Keep the last signed checkpoint in this file, and resume from it
+    // Notices a ledger that has shrunk or forked since the last run. Off, since it needs a file to
+    // keep. Turn it on if you read more than once. No measured gain. No journal entry.
     #[arg(long, value_name = "FILE")]
     pin: Option<PathBuf>,
     /// Read from this gateway or verifier [default: each in the pool file, in turn]
     #[arg(long)]
     url: Vec<String>,
     /// Print one JSON object a line
+    // Off, since people read text. Turn it on for a program. No measured gain. No journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -58,24 +58,40 @@ pub struct Args {
     #[command(flatten)]
     home: HomeArgs,
     /// Join with --class, whatever a self-test would say. With --backend, also sign its results unchecked, which can get you flagged
+    // Saves the self-test and, with `--backend`, the check of each step, which took the built-in
+    // `q8` from 1.7 to about 4.9 s of CPU; a backend's gain was not measured. Off, since an
+    // unchecked volunteer is outside promise 1, and one was framed in 13 s. Turn it on only to test
+    // a pool. See journal/bug-28-framed-volunteers.md.
     #[arg(long, requires = "class")]
     skip_self_test: bool,
     /// Take hops on this open TCP port [default: none, if the pool has a relay]
+    // Lets neighbours connect without the relay's help; the gain was not measured. Off, since most
+    // homes have no open port. Turn it on if yours has, with `--advertise` if a router forwards it.
+    // See journal/links.md.
     #[arg(long, env = "HEARTHMESH_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// How others reach that port, if a router forwards it
     #[arg(long, env = "HEARTHMESH_ADVERTISE", requires = "listen", value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Volunteers of this pool share a private network, though its gateways are public
+    // Lets neighbours in one home reach each other directly; the gain was not measured. Off, since
+    // a peer can then aim probes at private addresses. Turn it on if volunteers share a network and
+    // you trust them with it. See journal/bug-374-probes-to-any-address.md.
     #[arg(long, env = "HEARTHMESH_PRIVATE_NETWORK")]
     private_network: bool,
     /// The most memory to take. Caches get what the weights leave, so less means fewer sessions
+    // A cap of 220 kept the peak at 124 MiB, against 379. Off, since it costs sessions. Turn it on
+    // if memory is short. See journal/a-volunteer-s-say.md.
     #[arg(long, env = "HEARTHMESH_MEMORY_MIB", value_name = "MIB", conflicts_with_all = ["cache_mib", "backend"])]
     memory_mib: Option<usize>,
     /// The most kilobits a second to send, on average; less means fewer sessions
+    // A cap of 400 kept it to 378 to 443 kbit/s beside another volunteer. Off, since it costs
+    // sessions. Turn it on for a slow or metered line. See journal/a-volunteer-s-say.md.
     #[arg(long, env = "HEARTHMESH_UPLOAD_KBIT", value_name = "KBIT")]
     upload_kbit: Option<NonZero<u32>>,
     /// Serve only between these times of each day, such as 22:00-07:30
+    // Gives the machine back for the rest of the day; nothing was measured. Off, since the pool
+    // loses it meanwhile. Turn it on if its owner needs it. See journal/a-volunteer-s-say.md.
     #[arg(long, env = "HEARTHMESH_HOURS", default_value = "00:00-00:00")]
     hours: Hours,
     #[command(flatten)]

@@ -26,6 +26,8 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Compute every audited hop, and check answers against the reference; far slower
+    // Can find wrong answers: none of 194,928 so far. Off for its time, which was not recorded.
+    // Turn it on after a change to audits or to arithmetic. See journal/schedule-campaigns.md.
     #[arg(long)]
     real: bool,
 }

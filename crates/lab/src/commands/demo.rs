@@ -25,6 +25,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE.gguf")]
     model: Option<PathBuf>,
     /// Serve a block of random weights that stands in for a model, and download nothing
+    // Saves a download of 100 MB. Off, since the stand-in cannot chat. Turn it on with no network.
+    // No journal entry.
     #[arg(long, conflicts_with = "model")]
     stand_in: bool,
     /// The dashboard's port, on 127.0.0.1 [default: any that is free]

@@ -59,6 +59,8 @@ pub enum Step {
         #[arg(long, required = true, value_delimiter = ',', value_name = "IP,..")]
         hosts: Vec<IpAddr>,
         /// Put each pipeline on one host, where links between hosts are what costs most
+        // Saves the hosts' network; the gain was not measured. Off, since a real pool's hops cross
+        // one. Turn it on if that network is the limit. See journal/full-scale-llm.md.
         #[arg(long)]
         whole_pipelines: bool,
     },

@@ -16,6 +16,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
     /// Print every row's drift, as {"<class>.<way>": [...]}
+    // Off, since people read the summary. Turn it on for a program. No measured gain. No journal
+    // entry.
     #[arg(long)]
     json: bool,
 }

@@ -42,6 +42,8 @@ pub struct CheaterPlan {
     /// Cheats on the same requests, in the same direction.
     pub partner: Option<Name>,
     /// Whether it cheats only while next to its partner.
+    // Off, since a plain cheater does not care. Turn it on to drill colluders who do. It describes
+    // an attack, and has no measured gain. No journal entry.
     pub only_when_adjacent: bool,
     /// How it hides.
     pub evade: Vec<Evasion>,

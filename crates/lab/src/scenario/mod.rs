@@ -78,6 +78,8 @@ pub struct PoolPlan {
     #[default(2)]
     pub auditors: usize,
     /// Whether a hit waits for a second auditor. Only on real processes.
+    // Off, as in `hearthmesh init`, which says what it gains and why. Turn it on to drill such a
+    // pool. See journal/keys.md.
     pub two_auditors: bool,
     /// Into how many runs of stages audits are cut. The auditors take one each, in turn.
     #[default(1)]
@@ -138,6 +140,9 @@ pub struct Traffic {
     /// The share of answers that the model's end token ends, well before their `max_tokens`.
     pub ending_share: f64,
     /// Whether a request goes to the gateway with the fewest open, and not to any.
+    // Evens out gateways of unequal speed: in one run all used 0.76 to 0.88 of a core. Off, since
+    // clients with no balancer cannot do it. Turn it on to drill a pool behind one. See
+    // journal/growth.md.
     pub balanced: bool,
     /// The share of requests that ask for `exact`.
     pub exact_share: f64,

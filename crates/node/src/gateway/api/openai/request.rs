@@ -73,8 +73,14 @@ pub struct Form {
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct Assurance {
+    // Leaves no noise bound, inside which an attack swayed 10 answers of 11. Off without `check`,
+    // since it is slower on coarse volunteers and its tokens count twice. Turn it on when a close
+    // choice matters. See journal/bug-14-checked-answers-could-be-swayed.md.
     exact: Option<bool>,
     /// The end of the response waits for a full check.
+    // Has the whole answer recomputed, where audits take a sample; no figure was measured for that
+    // gain. Off, since trusted machines then do all the volunteers' work again. Turn it on for an
+    // answer that has to be right. See journal/full-checks.md.
     pub check: bool,
 }
 
