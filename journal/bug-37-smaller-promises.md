@@ -36,6 +36,8 @@ Each has a test whose name begins `known_issue_37`.
   Without only the extra factor for sensitive rows, that row is as loose, and `fp16` is framed again. A bound that shadows could also narrow would have the self-check run them at every step.
 - **A gateway and the ledger's leader that are knocked out together** leave only the auditor to tell, and settlement does not wait for it. If that goes too, or the audit is between two parts, or the gateway is only cut off with the leader and still calls the auditor, nobody tells. Each such blow makes a miss about 20 times likelier.
   To save each draw with a majority would mend the first, at the cost of a synced write before every audit. That was not built.
+  Two smaller ways were weighed, and not built either. Other gateways could keep copies of the open draws; but each audit would have to wait for the slowest gateway's next report, and a pool with one gateway gains nothing.
+  Or a new leader that never hears from a gateway could end every volunteer's try; but then each election while a gateway is down would have the whole pool audited in full, five times the usual load.
 - **A push on one user's requests alone** waits for its place in its own class. Otherwise one hostile user could send the whole pool to `exact`.
 
 ## Checked independently

@@ -10,3 +10,5 @@ Short runs of those in [figures.md](../docs/figures.md), once each, on 069e037 w
 | `honest-days --pools 2 --days 0.01` | All 2,070,420 requests were answered, and none of 8,074 volunteers was flagged. The least share of due work was 0.68, and at most 0.09% of honest hops were in quarantine. |
 
 The last is the stand-in for a quarter of an hour, too short for any verifier to be restored.
+
+All but `loose-budget` were run once more with the fixes of bugs 643 and 711. Each exited with 0: nobody honest was flagged, no cheater was missed, and the least share of due work was again 0.68.

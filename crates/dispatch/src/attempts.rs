@@ -170,8 +170,9 @@ pub(crate) struct Ended {
     pub(crate) departure: Departure,
     pub(crate) ending: Ending,
     pub(crate) ended_ms: u64,
-    /// A stamp from before it ended.
+    /// A stamp from before it ended, and the judge's time then.
     pub(crate) ended_after: Stamp,
+    pub(crate) ended_after_ms: u64,
     /// Whether it counts for promise 2. Once false, never true again.
     pub(crate) audited: bool,
     /// Its audit may hold others up. So it is drawn for sure, and gives way if it does.

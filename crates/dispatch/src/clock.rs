@@ -83,7 +83,7 @@ impl Clock {
             marks: earliest(live.clone().map(|progress| &progress.marks), &self.orphans)?,
             everyone_has: live.clone().map(|progress| progress.roster_version).min()?,
             waiting: live.clone().map(|it| it.waiting).fold(Waiting::Nobody, Waiting::and),
-            has_auditor: live.clone().any(|it| it.has_auditor),
+            has_auditor: live.clone().any(|it| it.has_auditor && it.gateway != progress.gateway),
             pace_ms: live.map(|progress| progress.pace_ms).min()?,
             orphans: self.orphans.clone(),
             judge_ms,

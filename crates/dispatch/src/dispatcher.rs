@@ -418,14 +418,12 @@ impl Dispatcher {
             ending,
             ended_ms,
             ended_after,
+            ended_after_ms: self.settlement.judge_ms,
             audited,
             is_long,
             is_usual_here,
             audits,
         };
-        if attempt.is_whole() {
-            self.outbox.count_ended(&route);
-        }
         let order = self.draw(serial, &attempt, is_too_long);
         self.attempts.push(attempt);
         if audited || order.is_some() {
@@ -698,6 +696,7 @@ impl Dispatcher {
     /// Whether any auditor is ready.
     pub fn handle_auditors(&mut self, now_ms: u64, any_ready: bool) {
         self.has_auditor = any_ready;
+        self.draws.cut_off_ms.take_if(|_| any_ready);
         self.is_auditing(now_ms);
     }
 
@@ -1138,13 +1137,13 @@ impl Dispatcher {
             self.give_way(now_ms);
         }
         let is_anyone_waiting = self.settlement.pool_waiting != Waiting::Nobody;
-        let is_cut_off = !self.has_auditor && self.settlement.pool_has_auditor;
-        let passed_ms = now_ms.saturating_sub(self.settlement.asked_at_ms());
-        let unleased_ms = if self.has_lease(now_ms) { 0 } else { passed_ms };
-        self.draws.handle_cut_off(now_ms, is_cut_off, unleased_ms);
-        self.draws.review(now_ms, is_anyone_waiting, &mut self.outbox);
+        self.draws.review(now_ms, is_anyone_waiting, self.has_lease(now_ms), &mut self.outbox);
         let draws = Vec::from_iter(self.draws.all().copied());
+        let unfinished = self.finished_below();
         let marks = self.settlement.marks(&self.attempts, self.outbox.acted_on(), &draws);
+        let finished = (unfinished..self.finished_below()).filter_map(|it| self.attempts.get(it));
+        let requests = finished.filter(|it| it.is_whole());
+        self.outbox.count_ended(now_ms, requests.map(|it| (it.ended_after_ms, it.departure.route)));
         let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
         let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
         self.recheck_the_returned(now_ms);
@@ -1174,7 +1173,7 @@ impl Dispatcher {
         if self.settlement.pressure == Pressure::Congested {
             self.volunteers.all_mut().for_each(|it| it.pace.pause_if_slow_to_open(now_ms));
         }
-        let (asked, pace_ms) = self.settlement.ask(now_ms, end, self.draws.count);
+        let (asked, pace_ms) = self.settlement.ask(now_ms, end, self.draws.count, self.has_auditor);
         let (Config { gateway, incarnation, .. }, roster_version) =
             (self.config, self.roster().version);
         let waiting = Some(self.settlement.waiting).filter(|_| self.is_short_of_room(now_ms));
@@ -1202,6 +1201,8 @@ impl Dispatcher {
         if self.settlement.handle(asked, &settled) {
             self.handle_roster(settled.roster);
             self.outbox.handle_everyone_has(settled.everyone_has);
+            let is_cut_off = !asked.has_auditor && !self.has_auditor && settled.has_auditor;
+            self.draws.cut_off_ms = is_cut_off.then(|| self.draws.cut_off_ms.unwrap_or(now_ms));
             if asked.wants_lease {
                 for serial in self.draws.handle_listed(&asked) {
                     // Nobody has been asked to open it yet, and it may have been pushed out meanwhile.

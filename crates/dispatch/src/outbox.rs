@@ -11,6 +11,8 @@ const LINGER_MS: u64 = 1_000;
 const ATTEMPTS_WAITED_MAX: u64 = 48;
 /// A batch this long goes without waiting.
 const FULL_REPORTS: usize = 1_024;
+/// A crash leaves a settled answer unverified until the gateway's disk has it, which takes far less.
+const ON_DISK_WITHIN_MS: u64 = 2_000;
 
 #[derive(Debug)]
 pub(crate) struct Outbox {
@@ -18,6 +20,10 @@ pub(crate) struct Outbox {
     reports: Vec<Report>,
     /// Attempts through each volunteer since the last batch.
     begun: FxHashMap<VolunteerId, Hops>,
+    /// Requests that have yet to be counted, each with when it settled and the judge's time from before it ended.
+    settled: VecDeque<(u64, u64, Route)>,
+    /// The earliest such time of those that `begun` counts.
+    ended_after_ms: Option<u64>,
     due_ms: Option<u64>,
     pub(crate) is_urgent: bool,
     /// Saved batches that are not yet acted on, each with the roster's version after it.
@@ -29,7 +35,8 @@ impl Outbox {
     pub(crate) fn new(gateway: u16, incarnation: u64) -> Self {
         let next = BatchId { gateway, incarnation, sequence: 1 };
         let (reports, begun, due_ms, is_urgent, saved, acted_on) = Default::default();
-        Self { next, reports, begun, due_ms, is_urgent, saved, acted_on }
+        let (settled, ended_after_ms) = Default::default();
+        Self { next, reports, begun, settled, ended_after_ms, due_ms, is_urgent, saved, acted_on }
     }
 
     /// Gives the number of the batch that will carry `report`.
@@ -53,8 +60,19 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn count_ended(&mut self, route: &Route) {
-        route.iter().for_each(|id| self.begun.entry(*id).or_default().ended += 1);
+    /// These `requests` have settled. Counts the earlier ones that no crash can take back any more.
+    pub(crate) fn count_ended(
+        &mut self,
+        now_ms: u64,
+        requests: impl Iterator<Item = (u64, Route)>,
+    ) {
+        self.settled.extend(requests.map(|(after_ms, route)| (now_ms, after_ms, route)));
+        while let Some((_, after_ms, route)) =
+            self.settled.pop_front_if(|(at_ms, ..)| now_ms >= *at_ms + ON_DISK_WITHIN_MS)
+        {
+            self.ended_after_ms = Some(self.ended_after_ms.map_or(after_ms, |it| it.min(after_ms)));
+            route.iter().for_each(|id| self.begun.entry(*id).or_default().ended += 1);
+        }
     }
 
     pub(crate) fn next_sequence(&self) -> u64 {
@@ -70,12 +88,8 @@ impl Outbox {
         self.next.sequence += 1;
         (self.due_ms, self.is_urgent) = (None, false);
         let begun = (!self.begun.is_empty()).then(|| Report::Begun(self.begun.drain().collect()));
-        Batch {
-            id,
-            time_ms,
-            entropy,
-            reports: begun.into_iter().chain(self.reports.drain(..)).collect(),
-        }
+        let counts = begun.into_iter().chain(self.ended_after_ms.take().map(Report::EndedAfter));
+        Batch { id, time_ms, entropy, reports: counts.chain(self.reports.drain(..)).collect() }
     }
 
     pub(crate) fn handle_saved(&mut self, id: BatchId, roster_version: u64) -> bool {

@@ -44,6 +44,7 @@ pub struct Asked {
     pub(crate) wants_lease: bool,
     /// How many draws the gateway had opened.
     pub(crate) draws: u64,
+    pub(crate) has_auditor: bool,
 }
 
 /// How short of room for unsettled attempts any volunteer has been since the last report.
@@ -79,8 +80,6 @@ pub(crate) struct Settlement {
     pub(crate) waiting: Waiting,
     /// Whose requests wait for room at any gateway.
     pub(crate) pool_waiting: Waiting,
-    /// Whether any gateway has an auditor.
-    pub(crate) pool_has_auditor: bool,
     /// How many reports have been made.
     pub(crate) reports: u64,
     /// The last report has had no answer.
@@ -168,7 +167,13 @@ impl Settlement {
     }
 
     /// Starts a report, and gives the pace to ask for: quicker under pressure, and easing off otherwise.
-    pub(crate) fn ask(&mut self, now_ms: u64, cut: u64, draws: u64) -> (Asked, u32) {
+    pub(crate) fn ask(
+        &mut self,
+        now_ms: u64,
+        cut: u64,
+        draws: u64,
+        has_auditor: bool,
+    ) -> (Asked, u32) {
         let last_ms = self.asked.map_or(SLOWEST_PACE_MS, |(_, pace_ms)| pace_ms);
         let is_calm = std::mem::take(&mut self.pressure) == Pressure::Calm;
         let pace_ms = if is_calm { last_ms * 9 / 8 } else { last_ms / 2 };
@@ -177,7 +182,7 @@ impl Settlement {
         self.reports += 1;
         let was_answered = !std::mem::replace(&mut self.is_unanswered, true);
         let wants_lease = was_answered || self.has_lease(now_ms);
-        (Asked { at_ms: now_ms, cut, wants_lease, draws }, pace_ms)
+        (Asked { at_ms: now_ms, cut, wants_lease, draws, has_auditor }, pace_ms)
     }
 
     /// Takes the leader's answer. False if it is older than one taken before.
@@ -194,7 +199,6 @@ impl Settlement {
         }
         (self.latest, self.judge_ms) = (settled.stamp, settled.judge_ms);
         (self.is_unanswered, self.pool_waiting) = (false, settled.waiting);
-        self.pool_has_auditor = settled.has_auditor;
         if !asked.wants_lease {
             self.pool_pace_ms = Some(QUICKEST_PACE_MS);
             return true;

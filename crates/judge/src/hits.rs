@@ -67,10 +67,12 @@ pub(crate) struct Hits {
     marks: Vec<(u64, Hops)>,
     /// Its hits ever.
     pub count: u32,
-    /// How often one was erased with its gateway, and the count of requests until which the latest has
-    /// every hop drawn.
+    /// How often one was erased with its gateway.
     erased: u32,
-    drawn_until: u64,
+    /// The judge's time at its latest hit or erased draw, and how many requests have yet to end after
+    /// that and settle. Until they have, every hop is drawn.
+    drawn_from_ms: u64,
+    drawn_left: u64,
     brought: Brought,
 }
 
@@ -147,15 +149,27 @@ impl Hits {
 
     /// A hit may have been lost. Every hop is drawn for as long as its case would have lasted. Returns
     /// whether that is news.
-    pub fn handle_erased(&mut self) -> bool {
+    pub fn handle_erased(&mut self, now_ms: u64) -> bool {
         let is_news = !self.is_drawn();
         self.erased += u32::from(is_news);
-        self.drawn_until = self.latest.hops.ended + u64::from(TERM_REQUESTS);
+        self.draw_all(now_ms);
         is_news
     }
 
+    /// Has every hop drawn until any window of promise 2 that has begun is over.
+    pub fn draw_all(&mut self, now_ms: u64) {
+        (self.drawn_from_ms, self.drawn_left) = (now_ms, TERM_REQUESTS.into());
+    }
+
+    /// So many requests have settled, which all ended once the judge's time was `after_ms`.
+    pub fn count_requests(&mut self, count: u64, after_ms: u64) {
+        if after_ms > self.drawn_from_ms {
+            self.drawn_left = self.drawn_left.saturating_sub(count);
+        }
+    }
+
     pub fn is_drawn(&self) -> bool {
-        self.latest.hops.ended < self.drawn_until
+        self.drawn_left > 0
     }
 
     /// The most tries at the draw that it has lost.

@@ -97,6 +97,10 @@ impl Judge {
         for forgotten in self.membership.advance(self.clock.now_ms, &batch.entropy) {
             self.records.forget(forgotten);
         }
+        let ended_after_ms = batch.reports.iter().fold(u64::MAX, |ms, report| match report {
+            Report::EndedAfter(told_ms) => ms.min(*told_ms),
+            _ => ms,
+        });
         // Canaries go first, so that evidence publishes their rows rather than users'.
         let (mut verdicts, mut of_users) = (Vec::new(), Vec::new());
         for report in &batch.reports {
@@ -105,13 +109,14 @@ impl Judge {
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::Notice(notice) => self.membership.take_notice(notice),
                 Report::Begun(counts) => {
-                    counts.iter().for_each(|(id, hops)| self.count(*id, *hops))
+                    counts.iter().for_each(|(id, hops)| self.count(*id, *hops, ended_after_ms))
                 }
                 Report::Erased(volunteer) => self.note_erased(*volunteer),
                 Report::Shown(..)
                 | Report::Withheld(_)
                 | Report::AnswerUpdates(..)
                 | Report::Edition(_)
+                | Report::EndedAfter(_)
                 | Report::Follows(..) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}
                 Report::Audit(audit) if audit.cause != Cause::Injected => of_users.push(audit),
@@ -189,7 +194,7 @@ impl Judge {
         for (id, begun) in follows.filter(|_| arrival.is_early).into_iter().flat_map(|it| it.1) {
             let Some(record) = self.records.get_mut(*id) else { continue };
             let begun = record.hits.bring_along(batch.id, *begun, placed_ms..now_ms);
-            self.count(*id, Hops { begun, ended: 0 });
+            self.count(*id, Hops { begun, ended: 0 }, 0);
         }
         arrival
     }
@@ -210,16 +215,17 @@ impl Judge {
         None
     }
 
-    fn count(&mut self, id: VolunteerId, hops: Hops) {
+    fn count(&mut self, id: VolunteerId, hops: Hops, ended_after_ms: u64) {
         let Some(record) = self.records.get_mut(id) else { return };
         record.hits.count_hops(self.clock.now_ms, hops);
+        record.hits.count_requests(hops.ended, ended_after_ms);
         self.hops_begun += hops.begun;
     }
 
     /// Only an auditor's word is left, so it blames nobody and holds no answer back.
     fn note_erased(&mut self, id: VolunteerId) {
         let Some(record) = self.records.get_mut(id) else { return };
-        record.quarantine.look_backs += u32::from(record.hits.handle_erased());
+        record.quarantine.look_backs += u32::from(record.hits.handle_erased(self.clock.now_ms));
     }
 
     /// A gateway that starts in an outage does not know the judge's time. But none of its hops was
@@ -248,7 +254,7 @@ impl Judge {
         if audit.findings.is_witnessed(stage) {
             record.quarantine.handle_witnessed();
         }
-        record.quarantine.serve(audit, is_exact);
+        record.quarantine.serve(audit, is_exact, record.hits.is_drawn());
         if !is_exact {
             record.signs.observe(audit, stage, reading, &self.budget);
         }
@@ -264,13 +270,13 @@ impl Judge {
         let record = self.records.get_mut(id)?;
         // An echo is no evidence, but the hops after it may be.
         if record.hits.has_echo(audit) {
-            record.quarantine.handle_hit();
+            record.handle_hit(self.clock.now_ms);
             return None;
         }
         let hits = &mut record.hits;
         hits.add(counted_ms, hit).then(|| self.tally.hits += 1)?;
         let Some(proof) = hits.proof(&self.budget, self.budget.for_hits(id)) else {
-            record.quarantine.handle_hit();
+            record.handle_hit(self.clock.now_ms);
             return None;
         };
         self.membership.flag(id, proof.grounds());

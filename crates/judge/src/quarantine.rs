@@ -178,8 +178,14 @@ impl Quarantine {
         self.case.as_ref().is_some_and(|case| case.delay_left > 0)
     }
 
-    /// Counts a hop that was checked and is clean.
-    pub fn serve(&mut self, &Audit { cause, is_whole, .. }: &Audit, is_exact: bool) {
+    /// Counts a hop that was checked and is clean. An outage may yet write its request off, so a case
+    /// also lasts while it `is_drawn` for want of settled ones.
+    pub fn serve(
+        &mut self,
+        &Audit { cause, is_whole, .. }: &Audit,
+        is_exact: bool,
+        is_drawn: bool,
+    ) {
         // A user in league can cancel any number.
         if !is_whole {
             return;
@@ -189,13 +195,13 @@ impl Quarantine {
         let served = u32::from(cause == Cause::Quarantine);
         self.unopened_left = self.unopened_left.saturating_sub(served);
         if let Some(case) = &mut self.case {
-            case.requests_left -= served;
+            case.requests_left = case.requests_left.saturating_sub(served);
             case.delay_left = case.delay_left.saturating_sub((cause != Cause::LookBack).into());
         }
         if let Some(term) = self.term.as_mut().filter(|_| is_exact) {
             term.requests_left -= served;
         }
-        self.case.take_if(|case| case.requests_left == 0);
+        self.case.take_if(|case| case.requests_left == 0 && !is_drawn);
         self.term.take_if(|term| term.requests_left == 0);
     }
 
@@ -215,7 +221,7 @@ impl Quarantine {
     }
 
     pub fn requests_left(&self) -> u32 {
-        let of_case = self.case.as_ref().map_or(0, |case| case.requests_left);
+        let of_case = self.case.as_ref().map_or(0, |case| case.requests_left.max(1));
         self.unopened_left.max(of_case).max(self.term.as_ref().map_or(0, |it| it.requests_left))
     }
 

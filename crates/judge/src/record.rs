@@ -29,6 +29,12 @@ pub(crate) struct Records {
 }
 
 impl Record {
+    /// A hit, or an echo, that does not convict.
+    pub fn handle_hit(&mut self, now_ms: u64) {
+        self.hits.draw_all(now_ms);
+        self.quarantine.handle_hit();
+    }
+
     fn orders(&self) -> Orders {
         let orders = self.quarantine.orders();
         // More checks soon settle a rising sign, unless a term is to settle it.

@@ -75,6 +75,8 @@ pub enum Report {
     /// When the batch was made, those up to this number still waited, so they count even if they come later.
     /// They tell of so many hops begun by each volunteer that has a hit in it.
     Follows(u64, BTreeMap<VolunteerId, u64>),
+    /// The requests that the batch counts as [ended](Hops::ended) all did so after the judge's time was this.
+    EndedAfter(u64),
 }
 
 /// Counts of one volunteer's hops.
@@ -82,7 +84,7 @@ pub enum Report {
 pub struct Hops {
     /// All that it may have computed, whatever became of them.
     pub begun: u64,
-    /// Those that were audited, and ended with their answer's last token.
+    /// Those that ended with their answer's last token, and have settled, so that no outage writes them off.
     pub ended: u64,
 }
 
@@ -195,7 +197,7 @@ impl Report {
             Self::Audit(Audit { findings, .. }) => {
                 findings.taints() || !findings.unopened.is_empty()
             }
-            Self::Begun(_) | Self::Follows(..) => false,
+            Self::Begun(_) | Self::Follows(..) | Self::EndedAfter(_) => false,
             _ => true,
         }
     }

@@ -99,7 +99,7 @@ pub struct Settled {
     pub pace_ms: u32,
     /// Whose requests wait for settlement at any of them.
     pub waiting: Waiting,
-    /// Whether any of them can have audits made.
+    /// Whether any other than the one that asks can have audits made.
     pub has_auditor: bool,
     /// The open draws of gateways that have gone, until another lists them as its own.
     pub orphans: Vec<OpenDraw>,

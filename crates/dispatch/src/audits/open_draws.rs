@@ -27,8 +27,8 @@ pub(crate) struct OpenDraws {
     pub(crate) listed: u64,
     /// The attempts that had ended by that report.
     pub(crate) listed_below: u64,
-    /// Since when this gateway has had no auditor, while another has one.
-    cut_off_ms: Option<u64>,
+    /// Since when this gateway has had no auditor, while by the leader's last word another has one.
+    pub(crate) cut_off_ms: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -62,11 +62,6 @@ impl OpenDraws {
 
     pub(crate) fn is_unlisted(&self, serial: u64) -> bool {
         self.own.get(&serial).is_some_and(|it| it.number > self.listed)
-    }
-
-    /// The last `unleased_ms` do not count: without a lease, what it knows of the others is stale.
-    pub(crate) fn handle_cut_off(&mut self, now_ms: u64, is_cut_off: bool, unleased_ms: u64) {
-        self.cut_off_ms = is_cut_off.then(|| self.cut_off_ms.map_or(now_ms, |it| it + unleased_ms));
     }
 
     pub(crate) fn close(&mut self, serial: u64, batch: u64) {
@@ -104,13 +99,21 @@ impl OpenDraws {
     }
 
     /// Reports the hops that nobody could vouch for in time, and drops all that is closed.
-    pub(crate) fn review(&mut self, now_ms: u64, is_anyone_waiting: bool, outbox: &mut Outbox) {
+    pub(crate) fn review(
+        &mut self,
+        now_ms: u64,
+        is_anyone_waiting: bool,
+        has_lease: bool,
+        outbox: &mut Outbox,
+    ) {
         let limit_ms = VOUCH_WITHIN_MS[usize::from(!is_anyone_waiting)];
-        let own = self.own.values_mut().filter_map(|it| Some((self.cut_off_ms?, it)));
-        let adopted = self.adopted.iter_mut().map(|it| (it.since_ms, it));
-        for (since_ms, it) in own.chain(adopted).filter(|(_, it)| it.closed_by.is_none()) {
+        // Without a lease it may not hear who waits, though its reports still hold the others.
+        let own_until_ms = self.cut_off_ms.map(|it| if has_lease { it + limit_ms } else { it });
+        let own = self.own.values_mut().filter_map(|it| Some((own_until_ms?, it)));
+        let adopted = self.adopted.iter_mut().map(|it| (it.since_ms + limit_ms, it));
+        for (until_ms, it) in own.chain(adopted).filter(|(_, it)| it.closed_by.is_none()) {
             let OpenDraw { route, hops, .. } = it.draw;
-            if hops.is_empty() || now_ms >= since_ms + limit_ms {
+            if hops.is_empty() || now_ms >= until_ms {
                 let erased = hops.iter().filter_map(|stage| route.get(stage.position()));
                 let erased = erased.copied().map(Report::Erased);
                 it.closed_by = Some(erased.fold(0, |_, report| outbox.push(now_ms, report)));

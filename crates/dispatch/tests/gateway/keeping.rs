@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hearthmesh_dispatch::{Ending, Keep};
-use hearthmesh_protocol::RequestId;
+use hearthmesh_protocol::{HOPS_KEPT, RequestId};
 
 use crate::pool::{CANARY, Pool, REAL, clean, seat};
 
@@ -100,5 +100,27 @@ fn nobody_is_held_to_a_hop_that_was_pushed_out_while_its_draw_waited_for_the_lea
         pool.sync_all();
         assert!(pool.gateways[0].may_ask(0, &order));
         assert_eq!(pool.gateways[0].is_audited(0, attempt.serial), is_audited);
+    }
+}
+
+/// A stock volunteer has a hop until so many have begun since its step, or since the last call that named it.
+#[test]
+fn whenever_its_draw_is_listed_a_hop_that_may_be_asked_for_is_still_on_a_stock_disk() {
+    let counts = [0, 1, 99, 100, 101, 299, 300, 301, 399, 400, 401, 499];
+    for (before, during) in counts.into_iter().flat_map(|it| counts.map(|other| (it, other))) {
+        let mut pool = Pool::new(1, 1, 1);
+        let attempt = pool.attempt(0, CANARY).unwrap();
+        pool.sync_all();
+        let mut calls = flood(&mut pool, before, |_| true);
+        let order = pool.gateways[0].poll_audit().unwrap();
+        calls.extend(flood(&mut pool, during, |_| true));
+        pool.sync_all();
+        assert!(pool.gateways[0].may_ask(0, &order));
+        calls.extend(flood(&mut pool, 1_000, |_| true));
+        let named = calls.iter().filter(|it| it.volunteer == seat(5, 0)).map(|it| it.begun);
+        let counts =
+            Vec::from_iter([1].into_iter().chain(named).chain([(before + during) as u64 + 1_001]));
+        let is_kept = counts.windows(2).all(|it| it[1] - it[0] < HOPS_KEPT as u64);
+        assert!(is_kept || !pool.gateways[0].is_audited(0, attempt.serial), "{before}, {during}");
     }
 }

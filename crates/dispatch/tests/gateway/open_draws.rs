@@ -215,8 +215,7 @@ fn nor_does_it_hold_up_the_other_for_good_if_its_lease_keeps_lapsing() {
 
 /// It loses every second answer: just those that would give it a lease. The other's links are sound.
 #[test]
-#[should_panic(expected = "the other's answer is unverified")]
-fn known_issue_711_if_it_asks_for_leases_and_gets_none_it_leaves_the_others_answers_unverified() {
+fn nor_does_it_leave_the_others_answers_unverified_if_it_asks_for_leases_and_gets_none() {
     let mut pool = kept_from_the_auditors();
     go_on(&mut pool, 1, 12);
     for _ in 0..100 {
@@ -235,6 +234,60 @@ fn known_issue_711_if_it_asks_for_leases_and_gets_none_it_leaves_the_others_answ
             assert!(is_audited, "the other's answer is unverified at {} ms", pool.now_ms);
         }
     }
+}
+
+/// Its lease has run out. It gets one answer in so many `tenths` of a second, never with a lease.
+/// Gives how many of the other's answers were unverified before the first settled.
+fn beside_a_gateway_that_hears_seldom(tenths: u64, phase: u64) -> usize {
+    let (mut pool, mut unverified) = (kept_from_the_auditors(), 0);
+    go_on(&mut pool, 1, 12);
+    while pool.gateways[1].finished_below() == 0 {
+        assert!(pool.now_ms < 12_000, "nothing has settled, for {tenths} and {phase}");
+        go_on(&mut pool, 1, 1);
+        for gateway in 0..2 {
+            if pool.gateways[gateway].has_urgent_report() {
+                pool.amend(seat(1, 0), |member| member.orders.hits += 1);
+                assert_eq!(save(&mut pool, gateway), everyone());
+            }
+        }
+        let (asked, progress) = pool.gateways[0].progress(pool.now_ms);
+        let is_heard = !progress.wants_lease && (pool.now_ms / 100 + phase).is_multiple_of(tenths);
+        let roster = (pool.now_ms, RosterUpdate::Whole(pool.roster.clone().into()));
+        let settled = pool.clock.handle(pool.now_ms, progress, roster).unwrap();
+        is_heard.then(|| pool.gateways[0].handle_settled(pool.now_ms, asked, settled));
+        for _ in 0..100 {
+            let Ok(attempt) = pool.attempt(1, REAL) else { break };
+            unverified += usize::from(!pool.gateways[1].is_audited(pool.now_ms, attempt.serial));
+        }
+    }
+    unverified
+}
+
+#[test]
+fn however_seldom_it_hears_the_leader_its_draw_holds_the_other_only_for_some_seconds() {
+    for (tenths, phase) in (1..=45).flat_map(|it| (0..it).map(move |at| (it, at))) {
+        let unverified = beside_a_gateway_that_hears_seldom(tenths, phase);
+        assert!(tenths > 9 || unverified == 0, "{unverified} for {tenths} and {phase}");
+    }
+}
+
+/// It takes three answers to report the draw, and to learn that every gateway has acted on that.
+#[test]
+#[should_panic(expected = "the other's answers are unverified")]
+fn known_issue_711_if_it_hears_once_in_a_second_and_a_half_the_hold_outlasts_the_others_patience() {
+    assert_eq!(beside_a_gateway_that_hears_seldom(15, 0), 0, "the other's answers are unverified");
+}
+
+#[test]
+fn an_outage_of_both_the_auditors_and_the_ledger_costs_nobody_a_try() {
+    let mut pool = kept_from_the_auditors();
+    pool.gateways[1].handle_auditors(0, false);
+    for now_ms in (0..30_000).step_by(100) {
+        pool.gateways[0].progress(now_ms);
+    }
+    (pool.now_ms, pool.clock) = (30_000, Clock::new(2, 2, 30_000));
+    go_on(&mut pool, 0, 150);
+    assert!(!pool.gateways[0].has_urgent_report());
 }
 
 #[test]
@@ -281,10 +334,9 @@ fn a_stolen_gateway_cannot_fill_another_with_draws() {
     assert!(pool.gateways[1].progress(0).1.draws.len() <= 2_048);
 }
 
-/// They use up the 2,150 for which a cheater has every hop drawn, though no window of promise 2 holds them.
+/// They would use up the 2,150 for which a cheater has every hop drawn, though no window of promise 2 holds them.
 #[test]
-#[should_panic(expected = "they count")]
-fn known_issue_643_requests_that_an_outage_writes_off_still_count_toward_the_end_of_a_case() {
+fn requests_that_an_outage_writes_off_do_not_count_toward_the_end_of_a_case() {
     let mut pool = Pool::new(1, 1, 1);
     (0..100).for_each(|_| _ = pool.attempt(0, REAL));
     pool.gateways[0].handle_auditors(0, false);

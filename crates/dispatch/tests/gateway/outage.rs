@@ -98,3 +98,80 @@ fn hits_of_a_gateway_that_ran_all_along_convict() {
 fn hits_of_a_gateway_that_started_in_the_outage_convict() {
     assert_eq!(verdicts_after_an_outage(true), [VerdictKind::Flagged]);
 }
+
+/// What the cheater does to the gateway, once in so many requests.
+#[derive(Clone, Copy, Debug)]
+enum Blow {
+    None,
+    CutsItOffFromTheAuditors(u64),
+    /// Its disk lacks what has settled in the last half second.
+    KillsIt(u64),
+}
+
+/// After a hit or an erased draw, how many requests are audited for good before the cheater has a new try.
+fn requests_between_tries(is_hit: bool, blow: Blow) -> usize {
+    let (mut judge, mut clock) = (seasoned_judge(), Clock::new(1, 1, 0));
+    let (date_ms, mut dispatcher) = (judge.now_ms(), gateway(1, judge.roster().clone()));
+    let (mut routes, mut settled_at) = (Vec::new(), Vec::new());
+    let (mut unsettled, mut is_due, mut has_begun) = (Vec::new(), true, false);
+    for step in 0..100_000 {
+        let now_ms = step * 10;
+        if step % 50 == 0 || !dispatcher.has_lease(now_ms) {
+            let (asked, progress) = dispatcher.progress(now_ms);
+            let news = (judge.now_ms(), judge.roster_since(progress.roster_version));
+            dispatcher.handle_settled(now_ms, asked, clock.handle(now_ms, progress, news).unwrap());
+        }
+        if let Ok(attempt) = dispatcher.start(now_ms, &mut { REAL }, &[]) {
+            let (serial, _) = dispatcher.end(now_ms, &attempt, Ending::Complete).unwrap();
+            unsettled.extend((has_begun && attempt.route.contains(&CHEATER)).then_some(serial));
+            routes.push(attempt.route);
+        }
+        while let Some(order) = dispatcher.poll_audit() {
+            let mut findings = clean(&order);
+            let route = routes[order.serial as usize];
+            let own = findings.hops.iter_mut().find(|it| route[it.stage.position()] == CHEATER);
+            // By then many wait to be counted that ended before.
+            match own.filter(|_| step > 1_000 && std::mem::take(&mut is_due)) {
+                Some(hop) if is_hit => hop.outcome = hit(hop.stage),
+                Some(_) => _ = dispatcher.report(now_ms, Report::Erased(CHEATER)),
+                None => {}
+            }
+            dispatcher.handle_findings(now_ms, &order, Some(findings));
+        }
+        if let Some(batch) = dispatcher.poll_batch(now_ms, date_ms + now_ms) {
+            judge.apply(&batch);
+            dispatcher.handle_saved(batch.id, judge.roster().version);
+        }
+        let finished_below = dispatcher.finished_below();
+        let finished = unsettled.extract_if(.., |serial| *serial < finished_below);
+        settled_at.extend(finished.filter(|it| dispatcher.is_audited(now_ms, *it)).map(|_| now_ms));
+
+        let orders = judge.roster().members[&CHEATER].orders;
+        if has_begun && !(orders.drawn && orders.quarantined == is_hit) {
+            return settled_at.len();
+        }
+        has_begun = orders.drawn;
+        match blow {
+            Blow::CutsItOffFromTheAuditors(every) if has_begun && step % every == 49 => {
+                [false, true].into_iter().for_each(|it| dispatcher.handle_auditors(now_ms, it));
+            }
+            Blow::KillsIt(every) if has_begun && step % every == 49 => {
+                settled_at.retain(|at_ms| at_ms + 500 < now_ms);
+                (routes, unsettled) = Default::default();
+                dispatcher = gateway(2 + step, judge.roster().clone());
+            }
+            _ => {}
+        }
+    }
+    panic!("it never has a new try");
+}
+
+#[test]
+fn however_many_outages_a_cheater_brings_about_no_window_holds_two_of_its_tries() {
+    for blow in [Blow::None, Blow::CutsItOffFromTheAuditors(200), Blow::KillsIt(600)] {
+        for is_hit in [false, true] {
+            let count = requests_between_tries(is_hit, blow);
+            assert!(count >= 2_150, "{count} for {blow:?}, {is_hit}");
+        }
+    }
+}

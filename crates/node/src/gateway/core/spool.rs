@@ -285,13 +285,17 @@ impl Queue {
     /// Takes them out of the batches that may yet be given up.
     fn move_counts_to(&mut self, batch: &mut Batch) {
         let clean = self.waiting.range_mut(self.sent..).filter(|old| !old.urgent);
-        let mut begun = BTreeMap::new();
+        let (mut begun, mut times_ms) = (BTreeMap::new(), Vec::new());
         for batch in clean.map(|old| &mut old.batch).chain([&mut *batch]) {
             for report in batch.reports.extract_if(.., |it| is_count(it)) {
+                if let Report::EndedAfter(ms) = report {
+                    times_ms.push(ms);
+                }
                 let Report::Begun(counts) = report else { continue };
                 counts.into_iter().for_each(|(id, hops)| *begun.entry(id).or_default() += hops);
             }
         }
+        batch.reports.splice(..0, times_ms.into_iter().min().map(Report::EndedAfter));
         batch.reports.splice(..0, (!begun.is_empty()).then_some(Report::Begun(begun)));
     }
 
@@ -359,7 +363,7 @@ impl Waiting {
 }
 
 fn is_count(report: &Report) -> bool {
-    matches!(report, Report::Begun(_))
+    matches!(report, Report::Begun(_) | Report::EndedAfter(_))
 }
 
 fn has_silence(report: &Report) -> bool {
@@ -402,7 +406,7 @@ fn cut(Batch { id, time_ms, reports, .. }: Batch) -> Vec<Waiting> {
             attachments.extend(row_proof.attachments.iter().map(|it| it.hash).zip(pieces));
         }
         let bytes = encode(&report).len();
-        if part.bytes > 0 && part.bytes + bytes > CALL_BYTES {
+        if part.bytes > 0 && part.bytes + bytes > CALL_BYTES && !is_count(&report) {
             parts.push(std::mem::replace(&mut part, empty()));
         }
         (part.bytes, part.urgent) = (part.bytes + bytes, part.urgent || report.is_urgent());
@@ -488,6 +492,14 @@ mod tests {
         assert!(calls.iter().flat_map(|it| &it.0).map(|batch| batch.id.sequence).eq(1..=100));
         spool.keep_on_disk().unwrap();
         assert_eq!(Spool::open(dir.path().into()).len(), 0);
+    }
+
+    #[test]
+    fn counts_that_are_merged_keep_the_earliest_of_their_times() {
+        let dir = tempfile::tempdir().unwrap();
+        let spool = Spool::open(dir.path().into());
+        (1..=3).for_each(|at| add(&spool, at, vec![begun(3), Report::EndedAfter(at)]));
+        assert_eq!(reports(&spool), [begun(9), Report::EndedAfter(1)]);
     }
 
     #[test]
