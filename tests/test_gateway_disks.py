@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import signal
 import socket
 import struct
 import subprocess
@@ -317,13 +318,46 @@ def come_back_alone(pool):
     come_back(pool, "old")
 
 
-@pytest.mark.xfail(reason="bug 720: a gateway that is behind answers a hello from its old roster")
 def test_a_gateway_that_is_behind_welcomes_no_revoked_volunteer(tmp_path):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         volunteer = revoked_since_a_copy(pool)
         come_back_alone(pool)
         assert pool.gateways[0].call("GET", "/v1/tainted").status_code == 503
         volunteer.start()
+        assert volunteer.says("Joined as|a gateway says") != "Joined as"
+
+
+def test_a_gateway_with_no_pin_answers_a_hello_only_once_it_has_caught_up(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        volunteer = revoked_since_a_copy(pool)
+        pool.kill(OWNER)
+        pin_of(pool).unlink()
+        come_back_alone(pool)
+        volunteer.start()
+        assert pool.gateways[0].call("GET", "/v1/tainted").status_code == 503
+        pool.restart(*pool.named("verifier"))
+        assert volunteer.says("Joined as|a gateway says") != "Joined as"
+        eventually(lambda: sum(pool.get("/v1/status")["reachable"]) == len(pool.named("volunteer")), "the others are back")
+
+
+def test_a_revocation_overtakes_a_hello_that_is_being_answered(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        volunteer = pool.volunteer("mallory", pool.command("invite", "--stage", 2, "--name", "mallory"), "--class", "exact")
+        volunteer.says("Joined as")
+        volunteer.stop()
+        verifiers = pool.named("verifier")
+        for name in PEER, *verifiers:
+            pool.signal(name, signal.SIGSTOP)
+        come_back(pool, "empty")
+        volunteer.start()
+        time.sleep(1)  # Its hello is then waiting, unless the machine is busy.
+        # It waits for the peer, and so tells no verifier.
+        revoke = pool.run("revoke", BINARY, "revoke", "invitation", "mallory", "--pool", pool.cluster["pool"])
+        eventually(Path(pool.nodes[OWNER]["data_dir"], "revoked").exists, "the owner has it")
+        revoke.stop()
+        pool.kill(PEER)
+        for name in verifiers:
+            pool.signal(name, signal.SIGCONT)
         assert volunteer.says("Joined as|a gateway says") != "Joined as"
 
 
@@ -352,7 +386,6 @@ def test_an_old_disk_just_after_a_revocation_takes_no_revoked_token(tmp_path):
         assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
 
 
-@pytest.mark.xfail(reason="bug 722: the pin only counts revocations, and a gateway that is behind pins none")
 @pytest.mark.parametrize("gap", ["behind", "count"])
 def test_a_pin_shows_every_revocation_that_an_old_disk_lacks(tmp_path, gap):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
@@ -370,6 +403,49 @@ def test_a_pin_shows_every_revocation_that_an_old_disk_lacks(tmp_path, gap):
         if gap == "count":
             revoke(other)
         assert pool.gateways[0].call("GET", "/v1/tainted", leaver).status_code in (401, 503)
+
+
+def revoke_at_the_owner(pool, token):
+    """Whether the owner confirms it."""
+    said = subprocess.run([BINARY, "revoke", "token", token, "--pool", pool.cluster["pool"]], capture_output=True, text=True)
+    return f"{pool.gateways[0].url}:" not in said.stderr
+
+
+def test_a_revocation_that_only_a_pin_has_left_reaches_the_ledger(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        leaver, others = pool.new_token("leaver"), (PEER, "auditor:0", *pool.named("verifier"))
+        pool.kill(*others)
+        eventually(lambda: revoke_at_the_owner(pool, leaver), "it is confirmed", 60)
+        come_back(pool, "empty")
+        pool.restart(*others)
+        ask = lambda gateway: gateway.call("GET", "/v1/tainted", leaver).status_code
+        assert eventually(lambda: {ask(pool.gateways[0])} - {503}, "it has caught up") == {401}
+        eventually(lambda: ask(pool.gateways[1]) == 401, "the ledger has told its peer")
+
+
+def test_a_revocation_is_not_confirmed_while_the_pin_can_be_neither_written_nor_removed(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        leaver = pool.new_token("leaver")
+        pool.kill(OWNER)
+        pin_of(pool).unlink(missing_ok=True)
+        pin_of(pool).mkdir()
+        come_back(pool, "same")
+        eventually(lambda: pool.gateways[0].call("GET", "/v1/models").status_code != 503, "it has caught up")
+        assert not revoke_at_the_owner(pool, leaver)
+        pin_of(pool).rmdir()
+        eventually(lambda: revoke_at_the_owner(pool, leaver), "it is confirmed")
+
+
+def test_a_flag_outlives_its_disk_in_the_pin_alone(tmp_path):
+    with Pool.up(tmp_path, POOL + f'pipelines = 2\n[[cheater]]\nvolunteer = "{CHEATER}"\nshare = 0.2\n') as pool:
+        key, bars = pool.get(f"/v1/volunteers/{CHEATER}")["key"], Path(pool.nodes["auditor:0"]["data_dir"], "bars")
+        pool.catch_cheater()
+        eventually(lambda: key in pin_of(pool).read_text(), "the pin has it")
+        pool.kill(OWNER, PEER, "auditor:0", *pool.named("verifier"))
+        bars.unlink(missing_ok=True)
+        come_back(pool, "empty")
+        pool.start("auditor:0")
+        eventually(lambda: bars.exists() and key in bars.read_text(), "it passes the flag on")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")

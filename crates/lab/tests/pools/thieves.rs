@@ -520,6 +520,58 @@ fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
     assert!(began.elapsed() < Duration::from_secs(25), "it took {:?}", began.elapsed());
 }
 
+/// Starts the first gateway again with no verifier, so that it asks the thief, who tells it of `revoked`.
+fn start_on_a_thiefs_briefing(thief: &Thief, revoked: BTreeMap<Serial, Signature>) -> Running {
+    let (heard_the_ledger, flags) = (2u8, Vec::<Flag>::new());
+    let briefing = encode(&(heard_the_ledger, None::<Roster>, flags, revoked));
+    thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
+    for name in ["gateway:0", "verifier:0", "verifier:1", "verifier:2"] {
+        end(&thief.processes, name);
+    }
+    let gateway = again(thief.processes.iter().find(|it| it["name"] == "gateway:0").unwrap());
+    eventually("it has asked", || thief.loot.lies.load(Relaxed) > 0);
+    gateway
+}
+
+/// Whether the first gateway confirms it.
+fn tell_revocation(thief: &Thief, notice: &Notice) -> bool {
+    let Notice::Revoke(serial, signature) = notice else { panic!() };
+    let url = format!("{}/v1/register", thief.pool.gateways[0].url);
+    http::put(&url, &encode(&(serial, signature))).is_ok()
+}
+
+#[test]
+fn a_stolen_gateways_forged_revocations_hold_up_no_real_one() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let thief = Thief::of(Role::Gateway, dir.path(), POOL);
+    let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
+    let forged = (0..200_000).map(|it| (Serial::Token(it), signature));
+    let _gateway = start_on_a_thiefs_briefing(&thief, forged.collect());
+    let (_, issuer) = thief.files.open().unwrap();
+    for serial in 0..3 {
+        let notice = Notice::revoke(Serial::Invitation(serial), &issuer.key);
+        assert!(tell_revocation(&thief, &notice) || tell_revocation(&thief, &notice));
+    }
+}
+
+#[test]
+fn a_stolen_gateway_spoils_no_revocations_signature() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let thief = Thief::of(Role::Gateway, dir.path(), POOL);
+    let [Notice::Revoke(serial, forged), _] = thief.forged_notices(&thief.keys[0]) else {
+        panic!()
+    };
+    let real = Notice::revoke(serial, &thief.files.open().unwrap().1.key);
+    eventually("it is confirmed", || tell_revocation(&thief, &real));
+    let _gateway = start_on_a_thiefs_briefing(&thief, [(serial, forged)].into());
+    eventually("it has been told", || thief.loot.lies.load(Relaxed) > 2);
+
+    let question = ToGateway::Question(encode(&(FOR_ROSTER, u64::MAX)));
+    let (.., revoked): (u8, Option<Roster>, Vec<Flag>, BTreeMap<Serial, Signature>) =
+        thief.call(&thief.pool.gateways[0], &question).unwrap();
+    assert_eq!(Notice::Revoke(serial, revoked[&serial]), real);
+}
+
 #[test]
 fn a_stolen_auditors_no_loses_no_hit_that_waits_for_the_other_to_be_replaced() {
     check_that_waiting_hits_outlive_a_thief(false);

@@ -2,11 +2,16 @@
 //!
 //! Invariant: the pin moves after the disk has been written, or has failed to be in time. So a crash
 //! leaves a sound disk level with it or ahead, and a disk that is behind it may lack something. With
-//! no pin, no disk is believed.
+//! no pin, no disk is believed. Its flags and revocations only grow, and each start takes them all.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs,
+    path::PathBuf,
+    sync::Arc,
+};
 
-use hearthmesh_protocol::AnswerUpdate;
+use hearthmesh_protocol::{AnswerUpdate, Flag, Serial, Signature};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -26,10 +31,10 @@ pub struct Pinned {
     pub covers_peers: bool,
     /// The version of the roster that was last saved.
     pub roster: Option<u64>,
-    /// How many volunteers it has known to be flagged.
-    pub flags: usize,
-    /// How many revocations it has known of.
-    pub revocations: usize,
+    /// All that it has known of.
+    pub flags: HashSet<Flag>,
+    /// All that it has known of, which may be more than the ledger does.
+    pub revocations: BTreeMap<Serial, Signature>,
     /// About when the book was last written, by the calendar that is slowest to believe a step.
     pub date_ms: Option<u64>,
 }

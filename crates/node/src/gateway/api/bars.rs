@@ -3,16 +3,21 @@
 //!
 //! Invariant: no keeper's word is taken for one.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::future::join_all;
-use hearthmesh_protocol::{Bar, message::ToKeeper};
+use hearthmesh_protocol::{Bar, Roster, message::ToKeeper};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 
 use super::peers::Peers;
+use crate::revocations::Signed;
 
 /// A start, or the operator, may be waiting.
 const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
@@ -75,6 +80,31 @@ impl Peers {
                 sleep(LOOK_EVERY).await;
             }
         }
+    }
+
+    /// Takes those that a peer has `said`, or has on its `roster`, and that are rightly signed. The roster is
+    /// left with none but this gateway's own. False if they are too many to check at once, as a thief's may be.
+    pub(super) async fn take_revocations(&self, said: Signed, roster: Option<&mut Roster>) -> bool {
+        let mut listed = roster.map(|it| &mut Arc::make_mut(&mut it.register).revoked);
+        let said = said.into_iter().chain(listed.as_deref().cloned().unwrap_or_default());
+        let (keyring, began) = (self.keyring.clone(), Instant::now());
+        let check = move || {
+            let (pool, known) = (keyring.pool(), &keyring.revocations);
+            said.filter(|(serial, _)| !known.contains(*serial)).all(|(serial, signature)| {
+                if Bar::Revocation(serial, signature).is_from(&pool) {
+                    known.extend(&[(serial, signature)].into());
+                }
+                began.elapsed() < CHECKING_WAIT
+            })
+        };
+        let are_checked = spawn_blocking(check).await.is_ok_and(|it| it);
+        if let Some(listed) = &mut listed {
+            let mut own = self.keyring.revocations.all();
+            own.retain(|serial, _| listed.contains_key(serial));
+            **listed = own;
+        }
+        self.core.adopt(None);
+        are_checked
     }
 
     async fn give_bars(&self, at: usize, bars: Vec<Bar>, limit: Duration) -> Option<()> {

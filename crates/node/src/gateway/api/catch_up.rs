@@ -1,9 +1,8 @@
 //! How a gateway catches up after a start, and where its answer book's news is copied.
 //!
-//! Invariant: it takes no token, and so gives no work, until its roster is the ledger's, or a peer's
-//! that lacks no flag or revocation that its pin knows of, or its own from a disk that has not gone
-//! back. In that last case it has still asked its peers first, and the auditors and verifiers for their flags and
-//! revocations. A peer's word is taken for no flag and no
+//! Invariant: it takes no token and welcomes no volunteer until its roster is the ledger's, or a peer's,
+//! or its own from a disk that has not gone back. In those last cases it has still asked its peers first,
+//! and the auditors and verifiers for their flags and revocations. A peer's word is taken for no flag and no
 //! revocation, and for the rest of its roster only until the ledger is heard. From then on it takes from peers
 //! only what the verifiers have signed.
 
@@ -17,8 +16,7 @@ use axum::{
 };
 use futures::future::{OptionFuture, join_all};
 use hearthmesh_protocol::{
-    AnswerUpdate, Notice, Report, Roster, Serial, Signature, SignedUpdate, Standing, decode,
-    encode, message::ToKeeper,
+    AnswerUpdate, Report, Roster, SignedUpdate, Standing, decode, encode, message::ToKeeper,
 };
 use tokio::{
     task::spawn_blocking,
@@ -34,7 +32,6 @@ use crate::{
     gateway::{
         answers::{Key, News, NewsPage, as_updates},
         date_ms,
-        pin::Pinned,
     },
     http::Problem,
 };
@@ -115,28 +112,34 @@ impl Peers {
 
     /// Sooner than the roster is saved. If they cannot be, it is right that the disk should be behind.
     async fn pin_bars(&self) {
-        let Pinned { flags, revocations, .. } = self.book.pin.at_start;
-        let mut pinned = (flags, revocations);
+        let mut pinned = (0, 0);
         loop {
             sleep(PIN_EVERY).await;
-            let (bars, pin) = (self.bars(), self.book.pin.clone());
-            if bars != pinned && !self.is_behind() {
-                tokio::join!(self.keyring.revocations.are_saved(), self.book.flush(ASK_WAIT));
-                _ = spawn_blocking(move || pin.update(|it| (it.flags, it.revocations) = bars))
-                    .await;
-                pinned = bars;
+            // Neither count ever falls while the gateway runs.
+            let count = self.bars();
+            if count == pinned {
+                continue;
             }
-            if bars == pinned {
-                self.pinned_revocations.send_replace(bars.1);
+            let (pin, flags) = (self.book.pin.clone(), self.book.flags());
+            let revocations = self.keyring.revocations.all();
+            tokio::join!(self.keyring.revocations.are_saved(), self.book.flush(ASK_WAIT));
+            let pinning = spawn_blocking(move || {
+                pin.update(|it| {
+                    it.flags.extend(flags);
+                    it.revocations.extend(revocations);
+                })
+            });
+            if pinning.await.is_ok_and(|is_pinned| is_pinned) {
+                pinned = count;
+                self.pinned_revocations.send_replace(count.1);
             }
         }
     }
 
-    /// Waits until an older disk would be seen to lack the revocations so far. False if that takes too long.
-    /// One that is behind pins nothing, and has yet to believe any disk.
+    /// Waits until no start can find a pin that lacks the revocations so far. False if that takes too long.
     pub(super) async fn are_revocations_pinned(&self) -> bool {
         let (count, mut pinned) = (self.bars().1, self.pinned_revocations.subscribe());
-        self.is_behind() || timeout(PIN_WAIT, pinned.wait_for(|it| *it >= count)).await.is_ok()
+        timeout(PIN_WAIT, pinned.wait_for(|it| *it >= count)).await.is_ok()
     }
 
     fn rest_on(&self, footing: Footing) {
@@ -147,8 +150,8 @@ impl Peers {
     }
 
     async fn follow_peers(&self) {
-        let Pinned { roster: pinned, flags, revocations, .. } = self.book.pin.at_start;
-        let is_whole = pinned.is_some_and(|version| self.core.roster().version >= version);
+        let has_pin = self.book.pin.at_start.roster.is_some();
+        let own = if self.core.has_whole_disk { Footing::Disk } else { Footing::Behind };
         let (mut limit, mut gathering) = (FIRST_ASK_WAIT, Some(self.gather_bars()));
         sleep(LEDGER_FIRST).await;
         loop {
@@ -158,7 +161,7 @@ impl Peers {
             let mut best = Footing::Behind;
             let gathered = OptionFuture::from(gathering.take());
             let replies = tokio::join!(join_all(replies), gathered).0.into_iter().flatten();
-            for Briefing { footing, mut roster, flags, mut revoked } in
+            for Briefing { footing, mut roster, flags, revoked } in
                 replies.flat_map(|it| decode(&it))
             {
                 if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
@@ -167,26 +170,14 @@ impl Peers {
                     );
                     continue;
                 }
-                // A revocation is for good, so no gateway's word is taken for one.
-                let is_signed = |serial: &Serial, signature: &mut Signature| {
-                    self.keyring.revocations.contains(*serial)
-                        || Notice::Revoke(*serial, *signature).is_from(&self.keyring.pool())
-                };
-                revoked.retain(is_signed);
-                roster
-                    .iter_mut()
-                    .for_each(|it| Arc::make_mut(&mut it.register).revoked.retain(is_signed));
-                self.keyring.revocations.extend(&revoked);
-                self.core.adopt(roster);
-                best = best.max(footing);
+                if self.take_revocations(revoked, roster.as_mut()).await {
+                    self.core.adopt(roster);
+                    best = best.max(footing);
+                }
             }
-            let bars = self.bars();
-            if bars.0 >= flags && bars.1 >= revocations {
-                let own = if is_whole { Footing::Disk } else { Footing::Behind };
-                // With no pin it cannot tell what a peer lacks that has only its disk to go by.
-                let lent = if pinned.is_some() || best == Footing::Ledger { best } else { own };
-                self.rest_on(own.max(lent));
-            }
+            // With no pin it cannot tell what a peer lacks that has only its disk to go by.
+            let lent = if has_pin || best == Footing::Ledger { best } else { own };
+            self.rest_on(own.max(lent));
             limit = ASK_WAIT;
             sleep(ASK_EVERY).await;
         }

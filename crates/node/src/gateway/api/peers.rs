@@ -128,7 +128,7 @@ pub(in crate::gateway) struct Peers {
     /// One scan of the answer book at a time.
     pub scan: tokio::sync::Mutex<()>,
     pub(super) footing: watch::Sender<Footing>,
-    /// How many revocations this start has counted in the pin.
+    /// How many revocations this start has found in the pin, or put there.
     pub(super) pinned_revocations: watch::Sender<usize>,
 }
 
@@ -171,9 +171,9 @@ impl Peers {
 
     /// Takes another gateway's `flags`, unless the verifiers did not sign them all.
     pub(super) fn heed(&self, flags: &[Flag]) -> bool {
-        let (known, evidence) =
+        let (mut known, evidence) =
             (HashSet::<_>::from_iter(self.book.flags()), self.keyring.pool().evidence);
-        let are_signed = flags.iter().all(|it| known.contains(it) || it.is_from(evidence));
+        let are_signed = flags.iter().all(|it| !known.insert(*it) || it.is_from(evidence));
         if are_signed {
             self.book.add_flags(flags);
         }

@@ -1,7 +1,7 @@
 //! What a gateway does with the messages of volunteers and of other gateways.
 //!
 //! Invariant: a stranger can say hello and goodbye and nothing else, and costs the ledger nothing
-//! unless it holds an invitation.
+//! unless it holds an invitation. Nobody is welcomed before the gateway has caught up.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Enrolment, PublicKey, Report, decode, encode,
+    Enrolment, PublicKey, Report, Serial, decode, encode,
     message::{Hello, Refusal, ToGateway, Welcome},
 };
 use hearthmesh_transport::{Admission, Handler, Link, Reply};
@@ -31,6 +31,8 @@ const VOLUNTEER_QUEUE_BYTES: usize = 1 << 30;
 const QUESTION_BYTES_MAX: usize = 16 << 20;
 /// Each enrolment is a write to the ledger, so an invitation gets one at most this often.
 const ENROL_EVERY: Duration = Duration::from_secs(2);
+/// So long a hello waits for a gateway that has just started. With an enrolment, less than its volunteer waits.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
 /// How long a leaver waits for its attempts and audits without a majority, when none can finish.
 const DRAIN_IN_OUTAGE: Duration = Duration::from_secs(10);
 
@@ -131,10 +133,18 @@ impl GatewayHandler {
         };
         let (core, ledger, link) = (self.core.clone(), self.ledger.clone(), link.clone());
         start_now(Box::pin(async move {
+            if !ledger.is_believed_within(CATCH_UP_WAIT).await {
+                return reply.send(encode(&Err::<Welcome, _>(Refusal::NotYet)));
+            }
+            // Catching up may have shown it to be a member.
+            let is_new = is_new && is_newcomer(&core.lock(), &enrolment);
             let is_saved = is_new && ledger.submit(Report::Enrol(enrolment.clone())).await.is_ok();
             let state = &mut *core.lock();
             let State { dispatcher, presences, .. } = state;
+            // Under the lock, so a revocation is either seen here or finds it present.
+            let serial = Serial::Invitation(enrolment.invitation.terms.serial);
             let answer = match presences.answer(dispatcher.roster(), &enrolment) {
+                Ok(_) if core.node.keyring.revocations.contains(serial) => Err(Refusal::Revoked),
                 // The ledger took the report and made no member of it.
                 Err(Refusal::NotYet) if is_saved && presences.id_of(&enrolment.key).is_none() => {
                     Err(Refusal::SpentInvitation)
@@ -179,9 +189,7 @@ impl GatewayHandler {
         }
         let enrolment =
             Enrolment { invitation, key: link.peer(), class, address: hello.address.clone() };
-        let state = self.core.lock();
-        let is_new = state.presences.answer(state.dispatcher.roster(), &enrolment).err()
-            == Some(Refusal::NotYet);
+        let is_new = is_newcomer(&self.core.lock(), &enrolment);
         if is_new {
             let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
             let next = next_enrolment.entry(terms.serial).or_insert(now);
@@ -221,4 +229,9 @@ impl GatewayHandler {
             })),
         }
     }
+}
+
+/// Whether the ledger has yet to take `enrolment`.
+fn is_newcomer(state: &State, enrolment: &Enrolment) -> bool {
+    state.presences.answer(state.dispatcher.roster(), enrolment).err() == Some(Refusal::NotYet)
 }

@@ -62,8 +62,8 @@ pub(in crate::gateway) struct Ledger {
     roster_version: watch::Sender<u64>,
     /// Whether there has been a lease since the start, and so the ledger's own roster.
     was_heard: watch::Sender<bool>,
-    /// Whether the gateway has caught up. Until then its roster must not move its pin.
-    is_believed: AtomicBool,
+    /// Whether the gateway has caught up. Until then its roster must not move its pin, or welcome anybody.
+    is_believed: watch::Sender<bool>,
     is_stuck: AtomicBool,
     pub(super) spool: Arc<Spool>,
     pub(in crate::gateway) updates: Mutex<Updates>,
@@ -87,7 +87,7 @@ impl Ledger {
             saved,
             roster_version,
             was_heard: watch::Sender::new(false),
-            is_believed: false.into(),
+            is_believed: watch::Sender::new(false),
             is_stuck,
             spool,
             updates: Mutex::default(),
@@ -128,9 +128,15 @@ impl Ledger {
 
     /// The gateway has caught up, so its roster is to be saved and pinned.
     pub(in crate::gateway) fn believe_roster(&self) {
-        if !self.is_believed.swap(true, Relaxed) {
+        if !self.is_believed.send_replace(true) {
             self.roster_version.send_modify(|_| {});
         }
+    }
+
+    /// Whether the gateway has caught up, or does within `limit`.
+    pub(super) async fn is_believed_within(&self, limit: Duration) -> bool {
+        *self.is_believed.borrow()
+            || timeout(limit, self.is_believed.subscribe().wait_for(|it| *it)).await.is_ok()
     }
 
     /// Returns once this gateway has had the ledger's roster.
@@ -420,7 +426,7 @@ impl Ledger {
         while version.changed().await.is_ok() {
             let roster = self.core.lock().dispatcher.roster().clone();
             let (pin, mark) = (self.core.book.pin.clone(), roster.version);
-            let is_believed = self.is_believed.load(Relaxed);
+            let is_believed = *self.is_believed.borrow();
             if let Err(error) =
                 spool::write_checked(self.core.node.data_dir.join(ROSTER_FILE), roster).await
             {

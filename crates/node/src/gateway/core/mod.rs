@@ -66,6 +66,8 @@ const MAKINGS_MAX: usize = 6;
 /// What the HTTP API asks of a gateway. Any of its futures but `generate` may be dropped.
 pub(super) struct Gateway {
     pub(super) ledger: Arc<Ledger>,
+    /// Whether the pin showed at the start that the roster and the revocations on disk had not gone back.
+    pub(super) has_whole_disk: bool,
     core: Arc<Core>,
     canaries: Canaries,
     recent: Mutex<RecentInputs>,
@@ -86,9 +88,17 @@ impl Gateway {
         let roster = ledger::saved_roster(&node.data_dir);
         node.keyring.follow(&roster.register);
         book.add_flags(&roster.flags);
+        let (pinned, revocations) = (&book.pin.at_start, &node.keyring.revocations);
+        let mut lost = pinned.revocations.clone();
+        lost.retain(|serial, _| !revocations.contains(*serial));
+        revocations.extend(&lost);
+        book.add_flags(&Vec::from_iter(pinned.flags.iter().copied()));
+        let has_whole_disk =
+            lost.is_empty() && pinned.roster.is_some_and(|it| roster.version >= it);
         let core = Core::new(node, (index, incarnation), roster, &endpoint, book);
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
+            has_whole_disk,
             canaries: Canaries::new(core.clone(), canary_share, completions)?,
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),
