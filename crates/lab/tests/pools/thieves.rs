@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hearthmesh_model::{Class, Matrix, Tensor};
 use hearthmesh_node::{
     date_ms, http,
-    operator::{Grant, PoolDir, Rights, Role, read_secrets},
+    operator::{CopySecrets, Grant, PoolDir, Rights, Role, read_secrets},
 };
 use hearthmesh_protocol::{message::*, *};
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Listen, Reply};
@@ -570,6 +570,56 @@ fn a_stolen_gateway_spoils_no_revocations_signature() {
     let (.., revoked): (u8, Option<Roster>, Vec<Flag>, BTreeMap<Serial, Signature>) =
         thief.call(&thief.pool.gateways[0], &question).unwrap();
     assert_eq!(Notice::Revoke(serial, revoked[&serial]), real);
+}
+
+/// The one piece that a gateway with this `secret` makes of a small batch, and its id.
+fn seal(secret: [u8; 32], batch: &Batch) -> ([u8; 8], Bytes) {
+    let [mac_key, cipher_key] = ["hearthmesh spool copies", "hearthmesh spool cipher"]
+        .map(|purpose| blake3::derive_key(purpose, &secret));
+    let copy = encode(&(batch, Vec::<()>::new()));
+    let (mac, mut sealed) = (*blake3::keyed_hash(&mac_key, &copy).as_bytes(), vec![0; copy.len()]);
+    blake3::Hasher::new_keyed(&cipher_key).update(&mac).finalize_xof().fill(&mut sealed);
+    sealed.iter_mut().zip(copy).for_each(|(mask, byte)| *mask ^= byte);
+    let piece = [&mac[..8], &[0, 0, 0, 1], &sealed, &mac].concat();
+    (*blake3::hash(&piece).as_bytes().first_chunk().unwrap(), piece.into())
+}
+
+#[test]
+fn a_replaced_gateway_key_and_an_auditors_flag_nobody_through_copies_of_the_spool() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let mut thief = Thief::of(Role::Gateway, dir.path(), POOL);
+    let roster = thief.roster();
+    eventually("all have told it their keys", || thief.loot.hellos.lock().len() == 6);
+    let first_of = |stage| roster.members.iter().find(|(_, it)| it.name.stage == stage).unwrap();
+    let (route, members): (Route, Vec<_>) =
+        Stage::all(2).map(first_of).map(|(id, it)| (*id, it)).unzip();
+    let [seed, _] = read_secrets(&thief.files.key_file(Role::Auditor, 0)).unwrap();
+    let invented = |_| {
+        let job = thief.order(&members);
+        let tensors = [job.input, job.output].map(Option::unwrap);
+        let auditor = Identity::from_seed(seed);
+        let findings = invent(thief.pool.model, &job.trail, &tensors, job.scope.hops, &auditor);
+        Report::Audit(Audit::new(job.trail.ticket.request, route, Cause::Drawn, findings))
+    };
+    let id = BatchId { gateway: 1, incarnation: rand::random(), sequence: 1 };
+    let reports = (0..TRIES).map(invented).collect();
+    let secret = CopySecrets::read(&thief.files.key_file(Role::Gateway, 1)).unwrap().own;
+    let (id, piece) = seal(secret, &Batch { id, time_ms: date_ms(), entropy: [0; 32], reports });
+    let (to_hold, keeper) = (0u8, &thief.pool.auditors[0]);
+    let errand = ToAuditor::Copies(encode(&(to_hold, vec![id], vec![piece])));
+    assert_eq!(thief.call(keeper, &errand), Some(Some(1usize)));
+    let process = |name| thief.processes.iter().find(|it| it["name"] == name).unwrap().clone();
+    let kept = Path::new(process("auditor:0")["data_dir"].as_str().unwrap()).join("spool-copies/1");
+    let is_kept = || kept.read_dir().is_ok_and(|mut it| it.next().is_some());
+    eventually("the keeper has it", is_kept);
+
+    thief.rotate("gateway-1");
+    let (gateway, address) = (process("gateway:1"), &thief.pool.gateways[1].address);
+    drop(std::mem::replace(&mut thief.runtime, Runtime::new().unwrap()));
+    eventually("its port is free", || std::net::TcpListener::bind(address).is_ok());
+    let _gateway = again(&gateway);
+    eventually("it is saved, or left out", || !is_kept());
+    assert_eq!(thief.flagged(), [""; 0]);
 }
 
 #[test]

@@ -121,7 +121,7 @@ pub(super) async fn sign_again(
 }
 
 /// What is left of a `hit` once it has been recomputed here.
-async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
+pub(super) async fn recheck(node: &Trusted, hit: Outcome) -> Option<Outcome> {
     let (model, _thread) = (node.model.clone(), THREADS.acquire().await);
     let recheck = move || {
         let Outcome::Beyond { drift, row_proof } = &hit else { return Outcome::Unseen };

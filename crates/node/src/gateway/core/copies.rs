@@ -4,7 +4,7 @@
 //! - Each batch comes back by itself, from whichever keeper has it, at whatever time.
 //! - An owner changes nothing at a keeper before it has taken back what its earlier starts left there.
 //! - A copy is encrypted and bears its owner's MAC, so no keeper can read it or put words in its mouth.
-//!   Those of a replaced node key still open for some days.
+//!   Those of a replaced node key still open for some days, if this gateway finds their hits true.
 //! - Copies go in small calls, one at a time, since they share a link with audits and pings.
 
 use std::{
@@ -17,14 +17,19 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_ledger::call_timeout;
 use hearthmesh_protocol::{
-    BatchId, decode, encode,
+    BatchId, Outcome, decode, encode,
     message::{ToAuditor, ToGateway},
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{client::Client, spool::Spool, state::Core};
+use super::{
+    client::Client,
+    confirm::recheck,
+    spool::{Spool, hits_in},
+    state::Core,
+};
 use crate::spool_copies::{BYTES_MAX, Errand, PIECES_MAX, PieceId, Pieces, ids_of, with_id};
 
 /// A hit goes at once. Any other batch that the ledger saves sooner is seldom copied.
@@ -161,23 +166,40 @@ impl Copies {
             parts.insert(at.to_vec(), fetched[id].slice_ref(part));
             if count == (parts.len() as u16).to_be_bytes() {
                 let sealed = Vec::from_iter(std::mem::take(parts).into_values()).concat();
-                self.open(sealed);
+                self.open(sealed).await;
             }
         }
         Some(listed)
     }
 
     /// Puts a copy in the spool, unless it is forged.
-    fn open(&self, sealed: Vec<u8>) {
-        let core = &self.core;
-        let copy =
-            core.node.copy_secrets.that_open().find_map(|it| Seal::new(it).unseal(sealed.clone()));
+    async fn open(&self, sealed: Vec<u8>) {
+        let (core, secrets) = (&self.core, &self.core.node.copy_secrets);
+        let unseal = |secret| Some((secret, Seal::new(secret).unseal(sealed.clone())?));
+        let opened = secrets.that_open().find_map(unseal);
+        let copy = match opened {
+            Some((secret, copy)) if secret == secrets.own || self.has_true_hits(&copy).await => {
+                Some(copy)
+            }
+            _ => None,
+        };
         if copy.and_then(|it| self.spool.take_back(&it, core.index, &core.node.pool)).is_some() {
             core.write_due.notify_one();
             core.batch_due.notify_one();
         } else {
             tracing::warn!("a copy of the spool is forged, and is left out");
         }
+    }
+
+    /// The thief of a replaced key may have an auditor's too, so no signature will do.
+    async fn has_true_hits(&self, copy: &[u8]) -> bool {
+        let Some(hits) = hits_in(copy, &self.core.node.pool) else { return false };
+        for hit in hits {
+            if !matches!(recheck(&self.core.node, hit).await, Some(Outcome::Beyond { .. })) {
+                return false;
+            }
+        }
+        true
     }
 }
 

@@ -182,16 +182,11 @@ impl Spool {
     pub(super) fn unsigned_hit(&self, pool: &Pool) -> Option<Unsigned> {
         let mut queue = self.queue.lock();
         let (findings, at, attached) = queue.unsigned(pool)?;
-        let (hit, mut whole) = (findings.hops[at].clone(), findings.hops[at].clone());
-        let signed = that_count(pool, &hit, &findings.attestations);
-        let attached: BTreeMap<_, _> = attached.iter().cloned().collect();
+        let hit = findings.hops[at].clone();
+        let (signed, attached) =
+            (that_count(pool, &hit, &findings.attestations), attached.to_vec());
         drop(queue);
-        if let Outcome::Beyond { row_proof, .. } = &mut whole.outcome {
-            let pieces =
-                row_proof.attachments.iter().filter_map(|it| attached.get(&it.hash).cloned());
-            row_proof.attach(&mut &Vec::from_iter(pieces).concat()[..]);
-        }
-        Some(Unsigned { hit, whole, signed })
+        Some(Unsigned { whole: made_whole(hit.clone(), &attached), hit, signed })
     }
 
     /// Gives that hit these good signatures instead, or gives it up if they are too few. Its file stays as it is.
@@ -360,6 +355,28 @@ impl Waiting {
     fn all_bytes(&self) -> usize {
         self.bytes + self.attachments.iter().map(|(_, piece)| piece.len()).sum::<usize>()
     }
+}
+
+/// A finding with its attachments put back.
+fn made_whole(mut finding: Finding, attached: &[Attached]) -> Finding {
+    if let Outcome::Beyond { row_proof, .. } = &mut finding.outcome {
+        let attached: BTreeMap<_, _> = attached.iter().cloned().collect();
+        let pieces = row_proof.attachments.iter().filter_map(|it| attached.get(&it.hash).cloned());
+        row_proof.attach(&mut &Vec::from_iter(pieces).concat()[..]);
+    }
+    finding
+}
+
+/// The hits of a [`copy`](Spool::copy), each whole. None if it could never be saved.
+pub(super) fn hits_in(copy: &[u8], pool: &Pool) -> Option<impl Iterator<Item = Outcome> + use<>> {
+    let (batch, attached): (Batch, Vec<_>) = decode(copy).ok()?;
+    can_be_saved(&batch, &attached, pool).then_some(())?;
+    let hops = batch.reports.into_iter().flat_map(|report| match report {
+        Report::Audit(audit) => Vec::from_iter(audit.findings.hops),
+        _ => Vec::new(),
+    });
+    let hits = hops.filter(|it| matches!(it.outcome, Outcome::Beyond { .. }));
+    Some(hits.map(move |it| made_whole(it, &attached).outcome))
 }
 
 fn is_count(report: &Report) -> bool {
