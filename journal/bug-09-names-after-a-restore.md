@@ -27,4 +27,7 @@ A copy, a backup and an old `names.json` all fail that, and draw each name at ra
 **Still open.** A snapshot that is taken in the first hour, and invites within it, cannot be told from the original: the last case of that test. Two equal machines differ only in what they draw at random, so only random names from the first invitation on would close it.
 Founders are to be `s1-0` and so on, and sit by those names, so that was not done.
 
+**No fix is left that keeps those names.** Invitations are made offline, so the original and its snapshot read the same bits. If one must say `s2-1`, so must the other.
+A shorter hour, or a count that ends at a reboot, only narrows the case: a snapshot of a running machine passes both. Nor can the ledger choose between the two, since the restore has erased that the first ever came.
+
 **Checked independently, again.** The changed helper in `tests/test_saved.py` still gives two invitations one name. Long names were read against seating, receipts, the API's patterns and the documents, and tried on the dashboard: [bug 602](bug-602-long-names-ran-together.md).

@@ -15,6 +15,14 @@ A start asks them all, as it asks its peers, before it rests on its disk. It goe
 **Still open.** Take a gateway that reaches nobody who knows. One that was only restarted has to serve, by promise 4. One whose machine went back to that same moment has the same bits and hears the same, so it does the same.
 No rule keeps both. The first test's last case shows it, and is expected to fail.
 
+**No fix is left to try.** Each of these was weighed against that argument.
+
+- *More in the pin,* as since [bug 722](bug-722-a-revocation-is-confirmed-before-it-is-pinned.md), goes back with the machine.
+- *The clock* shows only how long the gateway was away, which is the same for one that was switched off. To refuse after a long absence breaks promise 4, and a recent snapshot still passes.
+- *Volunteers as keepers* would add witnesses. But they are not trusted to speak, and those that stay silent, or were away, leave the same case.
+- *Tokens that expire soon* cannot be renewed in an outage, which again breaks promise 4.
+- *A counter in hardware* is not on every machine, and a virtual one goes back with its snapshot.
+
 **Checked independently.** The test of the flagged volunteer fails on the programs of 9d2a8b1, where it reads `serving`. By reading, no replay after a restore bars anybody else, since serials are random, and a keeper's hung disk costs only that wait.
 A stolen auditor could hold up a start: [bug 690](bug-690-forged-bars-held-up-a-start.md). A stolen verifier signs flags, as before, and can now hand them to a gateway with no verdict in the ledger; other nodes then keep them too.
 That [breaks no promise](bug-690-forged-bars-held-up-a-start.md).

@@ -1,4 +1,4 @@
-# Bug 722: a revocation is confirmed before the pin counts it (partly fixed)
+# Bug 722: a revocation is confirmed before the pin counts it
 
 **How it showed.** While the test of [bug 720](bug-720-a-welcome-from-an-old-roster.md) was being written. A gateway is killed as soon as `revoke` returns, and starts on an old disk with its own pin. If it reaches no other trusted node, it takes the revoked token.
 
@@ -11,9 +11,14 @@ By reading, any one trusted node that knows better ends it, as in [bug 563](bug-
 
 **Cost.** `revoke` takes up to 0.1 s longer. While the pin or the answer book hangs, it names that gateway as one that has not confirmed.
 
-**Checked independently, and still open.** With every other trusted node down, two ways are left. `test_a_pin_shows_every_revocation_that_an_old_disk_lacks` shows both, and is expected to fail.
+**Checked independently.** With every other trusted node down, three ways were left.
 
-- A gateway that is behind confirms without pinning. It could refuse, or raise the pin.
-- The pin only counts. Once the old disk has taken another revocation, the counts agree again. It could hold a digest of the serials.
+- A gateway that was behind confirmed without pinning.
+- The pin only counted. Once the old disk had taken another revocation, the counts agreed again.
+- A gateway confirmed though its pin could be neither written nor removed.
 
-By reading, a gateway also confirms if its pin can be neither written nor removed. None of these fixes has been tried.
+**Second fix.** The pin holds the signed flags and revocations themselves, and every start takes them all. They only grow, so a gateway that is behind can pin them too. A revocation is confirmed only if the pin has it, or is surely gone.
+
+**Test.** In the same file: `test_a_pin_shows_every_revocation_…`, `test_a_revocation_that_only_a_pin_has_left_…`, `test_a_revocation_is_not_confirmed_while_the_pin_…` and `test_a_flag_outlives_its_disk_in_the_pin_alone`.
+
+**Cost.** The pin's format has changed. It grows by some 150 bytes with each revocation, and is written whole each time.

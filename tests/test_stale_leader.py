@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from common import eventually, fetch, normal
 from pool import Pool, small
 from pool.ailments import restart_with
@@ -20,7 +19,6 @@ extern "C" int connect(int socket, const sockaddr *address, socklen_t size) {
 """
 
 
-@pytest.mark.xfail(strict=False, reason="bug 800: a leader's lease is taken for a majority")
 def test_a_bare_gateway_that_reaches_only_a_leader_without_its_majority_refuses(tmp_path):
     with Pool.up(tmp_path, small(3)) as pool:
         held = tmp_path / "held"

@@ -38,6 +38,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(550);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const VOUCH_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A leader that saves nothing for this long is as good as none: the gateway lets its lease go.
 const STUCK_AFTER: Duration = Duration::from_secs(3);
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -139,9 +140,13 @@ impl Ledger {
             || timeout(limit, self.is_believed.subscribe().wait_for(|it| *it)).await.is_ok()
     }
 
-    /// Returns once this gateway has had the ledger's roster.
+    /// Returns once this gateway has had the ledger's roster, and a majority has answered since.
     pub(in crate::gateway) async fn heard(&self) {
         _ = self.was_heard.subscribe().wait_for(|it| *it).await;
+        // A leader still gives leases for a moment after it has lost its majority, but no reads.
+        while self.read("/v1/checkpoint".into()).await.is_err() {
+            sleep(READ_AGAIN_AFTER).await;
+        }
     }
 
     /// A linearizable read of a verifier's HTTP API, given as a path and a query.
