@@ -547,6 +547,7 @@ fn a_stolen_gateways_forged_revocations_hold_up_no_real_one() {
     let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
     let forged = (0..200_000).map(|it| (Serial::Token(it), signature));
     let _gateway = start_on_a_thiefs_briefing(&thief, forged.collect());
+    eventually("it has caught up, and asks again", || thief.loot.lies.load(Relaxed) > 1);
     let (_, issuer) = thief.files.open().unwrap();
     for serial in 0..3 {
         let notice = Notice::revoke(Serial::Invitation(serial), &issuer.key);
