@@ -25,7 +25,7 @@ use tokio::runtime::Runtime;
 
 use super::{
     hearthmesh, read_json, turn,
-    up::{Running, again, eventually, runs, signal, up},
+    up::{Running, again, eventually, signal, up},
 };
 
 const WIDTH: usize = 64;
@@ -309,7 +309,10 @@ impl Thief {
 fn end(processes: &[Value], name: &str) {
     let process = processes.iter().find(|it| it["name"] == name).unwrap();
     signal(&process["pid"], libc::SIGKILL);
-    eventually("it has ended", || !runs(process));
+    // Its folder and its port are free only once the last of its threads has gone.
+    let status = || std::fs::read_to_string(format!("/proc/{}/status", process["pid"]));
+    let lingers = |it: String| !(it.contains("State:\tZ") && it.contains("Threads:\t1\n"));
+    eventually("it has ended", || !status().is_ok_and(lingers));
 }
 
 #[test]
@@ -547,12 +550,15 @@ fn a_stolen_gateways_forged_revocations_hold_up_no_real_one() {
     let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
     let forged = (0..200_000).map(|it| (Serial::Token(it), signature));
     let _gateway = start_on_a_thiefs_briefing(&thief, forged.collect());
-    eventually("it has caught up, and asks again", || thief.loot.lies.load(Relaxed) > 1);
     let (_, issuer) = thief.files.open().unwrap();
-    for serial in 0..3 {
-        let notice = Notice::revoke(Serial::Invitation(serial), &issuer.key);
-        assert!(tell_revocation(&thief, &notice) || tell_revocation(&thief, &notice));
-    }
+    eventually("one is confirmed while those are being checked", || {
+        let asked = thief.loot.lies.load(Relaxed);
+        eventually("it asks again", || thief.loot.lies.load(Relaxed) > asked);
+        std::thread::sleep(Duration::from_millis(500));
+        let notice = Notice::revoke(Serial::Invitation(rand::random()), &issuer.key);
+        let began = Instant::now();
+        tell_revocation(&thief, &notice) && began.elapsed() < Duration::from_secs(3)
+    });
 }
 
 #[test]
