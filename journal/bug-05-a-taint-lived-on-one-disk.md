@@ -13,7 +13,7 @@ An auditor's or a verifier's copies bear a MAC from the gateways' secret, so tha
 
 **Cost.** The end of an answer that had several routes, as most with `n` > 1 have, waits for a sync and a copy. So does the first look at a taint. Auditors and verifiers sync each copy. With disk and pin both lost, earlier receipts get 503 while any keeper is away.
 
-**Open.** A gateway that reaches no other trusted node, and then loses both its disk and its pin, loses the taint; so does one that loses only its disk after more news than the pin holds. The answer is then `unverified`, and lists are not `complete`.
+**Open.** A gateway that reaches no other trusted node, and then loses both its disk and its pin, loses the taint; so does one that loses only its disk after over 1,024 such taints, or after 262,144 later updates, which push it out of memory. The answer is then `unverified`, and lists are not `complete`.
 The last case of `test_a_taint_outlives_its_disk_in_any_one_other_place` shows it. Since the fix of [bug 386](bug-386-a-machine-that-goes-back-whole.md) that cannot happen to a taint that was shown of a settled answer, unless its keepers lose their disks too, as they do in that test.
 
 No fix is possible for the rest. Take two runs that differ only in whether an audit taints an answer while its gateway reaches nobody, and then destroy that gateway's disk and pin. All that is left is the same in both, so the receipt must say the same in both.
@@ -21,3 +21,8 @@ No fix is possible for the rest. Take two runs that differ only in whether an au
 
 **Checked independently.** A start with a date that was ahead threw the copies away ([bug 213](bug-213-wrong-date-at-a-start.md)).
 The keepers were attacked by reading, which found bugs [381](bug-381-one-keeper-held-up-and-filled-the-others.md) and [383](bug-383-a-keeper-took-the-last-of-a-full-disk.md), and with `python tests/promises/labels.py SEED SECONDS`, under which no label went back, but which found bug [387](bug-387-a-flipped-version-left-the-book-without-a-disk.md).
+
+**A gap in that argument, closed.** It says nothing of a gateway that keeps its pin. After 1,024 updates of any kind, such as later routes, the pin held none at all, and a lost disk then lost the taint.
+It now keeps the earliest 1,024 taints that no keeper has. `a_taint_that_no_other_node_has_outlives_its_disk_…` in `crates/node/src/gateway/answers/tests.rs` shows it.
+
+**Another, not closed.** The two runs do differ at the auditor that found a hit, just before the link went. If each audit brought the taint to keep in that case, the auditor would have it. That was not built, and would not cover a taint for withheld tensors, which the gateway decides.

@@ -19,4 +19,12 @@ But a thief can start a gateway too, hand out wrong answers, and sign for them. 
 
 **Checked independently.** By reading only: nothing is saved as `checked` without this gateway's own MAC on the receipt and its routes, and a later taint still wins.
 
-**The other order shows it too.** In the record of seed 641 at 124b343, an answer read `checked` after the new key, and `unverified` after an old disk a minute later.
+**The other order is fixed too.** In the record of seed 641 at 124b343, an answer read `checked` after the new key, and `unverified` after an old disk a minute later: its only copies were the old key's.
+An answer can now have a copy for each of four keys. A start makes new ones of the checks on its disk, as it evens out with the keepers. And one on a lost disk saves each check that its key can verify as the copy comes,
+without waiting for a look-up, if another gateway has the answer's receipt. So only the present key is ever believed, and a key and a disk can be lost in either order, with one start between them.
+`test_what_a_check_found_outlives_a_disk_that_is_lost_after_a_start_with_a_new_key` in `tests/test_gateway_disks.py` shows it, as does `a_check_outlives_a_new_key_and_a_lost_disk_in_either_order_…`.
+
+**Why both at once stays open.** The second attempt was later written, and dropped for the reason above: a thief's own start, with answers that nobody recomputed, would read `checked` at the clean gateway.
+Letting keepers vouch for the copies that they took before `rotate` is worse, since the theft came before that, and it would raise the honest gateway's answers too.
+Nor would an auditor's signature do. A receipt does not bind the answer's text, so a thief can hand out a wrong text under the receipt of a right one. Any rule that keeps the right one `checked` says so to the thief's victim too.
+That is so today if the gateway keeps its disk, and is a reason for the runbook's clean machine.

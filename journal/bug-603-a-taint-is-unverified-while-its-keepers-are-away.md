@@ -7,3 +7,6 @@ The receipt went from `tainted` to `unverified`. The fix of [bug 386](bug-386-a-
 Every earlier receipt would get 503 after any restart, for as long as a keeper is down, against promise R11. Nothing is vouched for meanwhile, and the taint comes back with any keeper that has it.
 
 **Test.** `known_issue_603_…` in `crates/node/src/gateway/answers/tests.rs`.
+
+**The argument was checked independently.** Those who took the taint and those whom the start hears have to overlap. R11 lets either be any set, even an empty one, so no choice of quorums does it.
+Saying `unverified` until every keeper has the taint would never go back, but hides a known taint while any node is down, against R4. A counter that does not go back with the machine would end it, and a gateway has none. The same holds for bug 500.

@@ -128,6 +128,26 @@ def test_a_machine_that_goes_back_whole_does_not_vouch_while_those_who_took_a_ta
         eventually(lambda: first_word(pool.gateways[0], spoilt)["status"] == "tainted", "one that took it is back")
 
 
+def test_a_machine_that_goes_back_whole_does_not_vouch_on_the_word_of_a_keeper_that_lost_its_disk(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        spoilt, _ = taint_in_an_outage(pool, PEER)
+        pool.kill(OWNER, "auditor:0", "verifier:2")
+        shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
+        shutil.rmtree(pool.nodes["auditor:0"]["data_dir"])
+        # So that the ledger has a majority, and all but that verifier are heard.
+        pool.restart("verifier:2", *MAJORITY, "auditor:0")
+        replica = lambda name: fetch(pool.nodes[name]["url"] + "/readyz")
+        eventually(lambda: all(map(replica, MAJORITY)), "the ledger is back")
+        pool.kill("verifier:2")
+        pool.start(PEER)
+        eventually(lambda: fetch(pool.nodes[PEER]["url"] + "/v1/verdicts"), "it goes on without that one")
+        eventually(lambda: fetch(pool.nodes["auditor:0"]["url"] + "/healthz"), "the auditor listens")
+        come_back(pool, "old")
+        assert first_word(pool.gateways[0], spoilt)["status"] != "audited"
+        pool.start("verifier:2")
+        eventually(lambda: first_word(pool.gateways[0], spoilt)["status"] == "tainted", "one that has it is back")
+
+
 @pytest.fixture(scope="module")
 def lone_loss(tmp_path_factory):
     """Goes back to a taint that neither a gateway nor a majority could be given. Of its other holders just one is left, and the owner's disk is lost."""
@@ -446,6 +466,17 @@ def test_a_flag_outlives_its_disk_in_the_pin_alone(tmp_path):
         come_back(pool, "empty")
         pool.start("auditor:0")
         eventually(lambda: bars.exists() and key in bars.read_text(), "it passes the flag on")
+
+
+def test_what_a_check_found_outlives_a_disk_that_is_lost_after_a_start_with_a_new_key(tmp_path):
+    with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
+        asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
+        ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
+        answer = eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
+        pool.command("rotate", "gateway-0")
+        for how in "same", "empty":
+            come_back(pool, how)
+            assert first_word(pool.gateways[0], answer)["status"] == "checked", how
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")

@@ -2,11 +2,12 @@
 //!
 //! Invariants:
 //! - It confirms only what it has synced.
+//! - Any start may be on an old disk. So it has [caught up](Runs) only once a gateway has said so since.
 //! - A torn or damaged line takes no others along.
 //! - A disk that hangs holds one thread, and no caller for longer than [`WAIT_MAX`].
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
@@ -15,7 +16,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, Bar, Pool, encode, message::ToKeeper};
+use hearthmesh_protocol::{
+    AnswerUpdate, AnswerUpdates, Bar, Pool, encode,
+    message::{KeeperRun, ToKeeper},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::oneshot, time::timeout};
 
@@ -33,6 +37,18 @@ pub const CALL_BYTES_MAX: usize = 4 << 20;
 
 type Call = (ToKeeper, oneshot::Sender<Bytes>);
 
+/// For each gateway, the run of this keeper that it has caught up. Never saved.
+#[derive(Default)]
+pub struct Runs(HashMap<u16, u64>);
+
+impl Runs {
+    /// The reply of the run with this `id` to [`ToKeeper::Run`].
+    pub fn reply(&mut self, id: u64, gateway: u16, caught_up: Option<u64>) -> KeeperRun {
+        self.0.extend(caught_up.filter(|it| *it == id).map(|it| (gateway, it)));
+        KeeperRun { id, has_caught_up: self.0.get(&gateway) == Some(&id) }
+    }
+}
+
 pub struct Keeper(mpsc::SyncSender<Call>);
 
 impl Keeper {
@@ -40,6 +56,7 @@ impl Keeper {
     pub fn start(dir: &Path, keyring: Arc<Keyring>) -> io::Result<Self> {
         let (calls, called) = mpsc::sync_channel::<Call>(CALLS_WAITING_MAX);
         let (path, bars, mut open) = (dir.join("answer-updates"), dir.join("bars"), None);
+        let (run, mut runs) = (rand::random(), Runs::default());
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
             // Those who have stopped waiting call again.
             for (call, reply) in called.iter().filter(|(_, reply)| !reply.is_closed()) {
@@ -51,6 +68,7 @@ impl Keeper {
                     ToKeeper::Page(after) => encode(&open.as_ref().map(|it| it.kept.page(after))),
                     ToKeeper::KeepBars(new) => encode(&keep_bars(&bars, new, &keyring.pool()).ok()),
                     ToKeeper::Bars => encode(&known_bars(&bars, &keyring).ok()),
+                    ToKeeper::Run(gateway, it) => encode(&Some(runs.reply(run, gateway, it))),
                 });
             }
         })?;

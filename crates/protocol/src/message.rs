@@ -238,6 +238,18 @@ pub enum ToKeeper {
     KeepBars(Vec<Bar>),
     /// Gives all that it knows of, a `HashSet<Bar>`.
     Bars,
+    /// From the gateway with this index, which has given the keeper's [run](KeeperRun::id) all that it lacked,
+    /// if it names one. Gives a [`KeeperRun`].
+    Run(u16, Option<u64>),
+}
+
+/// A keeper since its last start or lost disk, as one gateway is to see it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeeperRun {
+    /// Another for each.
+    pub id: u64,
+    /// Whether that gateway has given it all that an earlier run may have had.
+    pub has_caught_up: bool,
 }
 
 /// With the next part's [`Part::baton`]. None if the auditor could not reach any volunteer, which says

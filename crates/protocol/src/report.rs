@@ -99,8 +99,8 @@ pub struct AnswerUpdate {
     pub is_tainted: bool,
     /// Whether its `audited` has been taken back.
     pub is_doubted: bool,
-    /// If it was shown as `checked`.
-    pub passed: Option<Box<PassedCheck>>,
+    /// If it was shown as `checked`, one for each key of its gateway.
+    pub passed: Vec<PassedCheck>,
     /// At an auditor or a lone verifier the gateway's start is here, and a MAC has its place in `answer`.
     pub incarnation: Option<u64>,
 }
@@ -111,12 +111,12 @@ impl AnswerUpdate {
         self.joined.extend(new);
         self.is_tainted |= other.is_tainted;
         self.is_doubted |= other.is_doubted;
-        self.passed = self.passed.take().or_else(|| other.passed.clone());
+        PassedCheck::unite(&mut self.passed, &other.passed);
     }
 }
 
 /// A gateway's note to itself that an answer has passed a full check. Nobody else can make one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PassedCheck {
     /// When the answer ended.
     pub ended_ms: u64,
@@ -126,6 +126,23 @@ pub struct PassedCheck {
     pub by_gateway: bool,
     /// Over these, the answer's name and its whole route.
     pub mac: [u8; 32],
+}
+
+impl PassedCheck {
+    /// For one answer. Only its gateway can tell a false one, so the first are kept.
+    pub const KEPT_MAX: usize = 4;
+
+    /// Those of `more` that `kept` lacks, if it has room for another.
+    pub fn lacking<'a>(kept: &[Self], more: &'a [Self]) -> impl Iterator<Item = &'a Self> {
+        more.iter().filter(move |it| kept.len() < Self::KEPT_MAX && !kept.contains(it))
+    }
+
+    /// Adds them, as far as that room goes.
+    pub fn unite(kept: &mut Vec<Self>, more: &[Self]) {
+        while let Some(new) = { Self::lacking(kept, more).next() } {
+            kept.push(*new);
+        }
+    }
 }
 
 /// What the ledger, an auditor or a lone verifier keeps of all gateways' updates, by answer.

@@ -29,6 +29,8 @@ pub struct Pinned {
     pub untold: Option<Vec<AnswerUpdate>>,
     /// Whether that is all that the other gateways may lack, too.
     pub covers_peers: bool,
+    /// Where `untold` is None, the earliest taints that no other node has.
+    pub unshared: Vec<AnswerUpdate>,
     /// The version of the roster that was last saved.
     pub roster: Option<u64>,
     /// All that it has known of.

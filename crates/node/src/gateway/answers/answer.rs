@@ -60,8 +60,8 @@ pub struct Answer {
     pub later: Vec<Holder>,
     /// The stops that its volunteers had behind them as they joined it.
     pub after_stops: Vec<Stop>,
-    /// Once it has been shown as `checked`. By itself it vouches for nothing.
-    pub passed: Option<Box<PassedCheck>>,
+    /// Once it has been shown as `checked`, one for each key of its gateway. By themselves they vouch for nothing.
+    pub passed: Vec<PassedCheck>,
     /// Once this is known, so are all who served it.
     pub ended_ms: Option<u64>,
     /// What audits say of it.
@@ -88,7 +88,6 @@ impl Answer {
         self.stub = self.stub.or(other.stub);
         self.ended_ms = self.ended_ms.or(other.ended_ms);
         self.trust = self.trust.max(other.trust);
-        self.passed = self.passed.take().or_else(|| other.passed.clone());
         self.was_vouched_for |= other.was_vouched_for;
         self.is_doubted |= other.is_doubted;
         self.witnessed = self.witnessed.max(other.witnessed);
@@ -98,6 +97,7 @@ impl Answer {
         self.is_withdrawn |= other.is_withdrawn;
         unite(&mut self.later, &other.later);
         unite(&mut self.after_stops, &other.after_stops);
+        PassedCheck::unite(&mut self.passed, &other.passed);
     }
 
     /// Whether it has what no receipt id holds, and nobody could work out again: a taint, a doubt, a later
@@ -110,7 +110,7 @@ impl Answer {
     pub fn has_news_of(&self, other: &Self) -> bool {
         (self.trust == Trust::Tainted || other.trust != Trust::Tainted)
             && (self.is_doubted || !other.is_doubted)
-            && (self.passed.is_some() || other.passed.is_none())
+            && PassedCheck::lacking(&self.passed, &other.passed).next().is_none()
             && other.later.iter().all(|name| self.later.contains(name))
     }
 

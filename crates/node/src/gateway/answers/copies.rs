@@ -9,6 +9,8 @@
 //! - Until enough of them have, of an earlier answer nothing is said but a taint.
 //! - A [quorum](Copies::is_quorum) has what takes an `audited` back before that is shown, and a start says
 //!   `audited` only if those whom it has not heard are no quorum. So it need not trust disk or pin for that.
+//! - A keeper's own start may be on an old disk too. Unless all are heard, it counts as unheard until a start
+//!   of this gateway that had met every quorum has [caught it up](AnswerBook::keep_caught_up).
 //! - No keeper's word makes an answer better, and none is waited for while another has to wait.
 
 use std::{
@@ -19,7 +21,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, encode};
+use hearthmesh_protocol::{AnswerUpdate, AnswerUpdates, encode, message::KeeperRun};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Mutex, watch},
@@ -29,7 +31,7 @@ use tokio::{
 use super::{
     Answer, AnswerBook, Key, SCAN_WAIT_MAX, SERIALS_PER_MS, Trust, WAIT_MAX, database::Span,
 };
-use crate::gateway::pin::Pinned;
+use crate::{gateway::pin::Pinned, keeper::Runs};
 
 /// Rows in one message.
 const PAGE_ROWS: usize = 1_024;
@@ -91,7 +93,7 @@ fn span(after: Key, last: Option<Key>) -> Span {
 }
 
 /// How far a keeper's news has come back.
-#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Heard {
     #[default]
     NotAsked,
@@ -110,6 +112,8 @@ struct Keeper {
     /// It was so far behind that it may lack any of this much.
     skipped: u64,
     heard: Heard,
+    /// Whether what it has given was all that it ever took.
+    is_whole: bool,
 }
 
 impl Keeper {
@@ -141,6 +145,8 @@ pub struct Copies {
     give_up_at: OnceLock<Instant>,
     /// Held by the one exchange that has this book's news in memory, and never while a keeper is awaited.
     exchange: Mutex<()>,
+    /// As a keeper of the other gateways.
+    runs: parking_lot::Mutex<Runs>,
 }
 
 impl Copies {
@@ -163,6 +169,7 @@ impl Copies {
             earlier: (Instant::now(), retention),
             give_up_at: OnceLock::new(),
             exchange,
+            runs: Default::default(),
         }
     }
 
@@ -174,7 +181,10 @@ impl Copies {
     pub fn note_loss(&self, losses: u64) {
         self.state.send_modify(|state| {
             state.losses = losses;
-            state.keepers.iter_mut().for_each(|it| it.heard = Heard::NotAsked);
+            state
+                .keepers
+                .iter_mut()
+                .for_each(|it| (it.heard, it.is_whole) = (Heard::NotAsked, false));
         });
     }
 
@@ -186,10 +196,14 @@ impl Copies {
             false => (&keepers[self.ledger..=self.ledger], self.was_told),
         };
         let has_heard_all = keepers.iter().all(|it| it.heard > Heard::Silent);
-        let has_expired = self.earlier.0.elapsed() > self.earlier.1;
-        let is_known =
-            (were_told || has_heard_all || has_expired) && those.iter().all(|it| it.skipped == 0);
+        let is_known = (were_told || has_heard_all || self.have_expired())
+            && those.iter().all(|it| it.skipped == 0);
         those.iter().map(|it| it.taken).min().filter(|_| is_known)
+    }
+
+    /// Of the answers from before its start.
+    fn have_expired(&self) -> bool {
+        self.earlier.0.elapsed() > self.earlier.1
     }
 
     /// Returns once every keeper has saved the news with this `count`.
@@ -219,13 +233,15 @@ impl Copies {
         _ = self.state.subscribe().wait_for(is_quorum).await;
     }
 
-    /// Whether it has heard somebody of every quorum, and so has all that [any had](Self::quorum_has).
+    /// Whether it has all that [any quorum had](Self::quorum_has), unless every one of that has lost it: it has
+    /// heard all keepers, or in every quorum one that has lost nothing.
     pub fn have_met_every_quorum(&self) -> bool {
         self.has_met_every_quorum(&self.state.borrow())
     }
 
     fn has_met_every_quorum(&self, State { keepers, .. }: &State) -> bool {
-        !self.is_quorum(self.ledger, keepers.len(), |at| keepers[at].heard <= Heard::Silent)
+        keepers.iter().all(|it| it.heard > Heard::Silent)
+            || !self.is_quorum(self.ledger, keepers.len(), |at| !keepers[at].is_whole)
     }
 
     /// Whether those that it has not heard have had their time. That runs from the first call.
@@ -292,6 +308,7 @@ impl AnswerBook {
     }
 
     /// Puts into `pin` all the news that the ledger may lack, and if there is room what other gateways may.
+    /// Failing that, the taints that nobody else has.
     pub(super) fn pin_untold(&self, pin: &mut Pinned) {
         let untold = |with_peers| {
             let told = self.copies.told(&self.copies.state.borrow(), with_peers)?;
@@ -302,6 +319,16 @@ impl AnswerBook {
         };
         let widest = untold(true);
         (pin.covers_peers, pin.untold) = (widest.is_some(), widest.or_else(|| untold(false)));
+        pin.unshared = if pin.untold.is_none() { self.unshared_taints() } else { Vec::new() };
+    }
+
+    /// The earliest first: those came of audits, and later ones only of verdicts, which the ledger has.
+    fn unshared_taints(&self) -> Vec<AnswerUpdate> {
+        let taken = self.copies.state.borrow().keepers.iter().map(|it| it.taken).max();
+        let memory = self.memory.lock();
+        let count = (memory.news_count - taken.unwrap_or(0)) as usize;
+        let news = memory.news.range(memory.news.len().saturating_sub(count)..);
+        as_updates(news.filter(|(_, it)| it.trust == Trust::Tainted).take(UNTOLD_MAX))
     }
 
     /// As a lone keeper holds it: each piece under its MAC, so that it is merged with no other.
@@ -373,21 +400,32 @@ impl AnswerBook {
         memory.news.drain(..excess);
     }
 
-    /// Gets what a `keeper` has from `fetch`, page by page, after a start and after every loss. For ever.
-    pub async fn recover_from<F: Future<Output = Option<NewsPage>>>(
+    /// Gets what a `keeper` has from `fetch`, page by page, after a start and after every loss.
+    /// In between it catches up each new `run` of that keeper. For ever.
+    pub async fn recover_from<F, R>(
         self: &Arc<Self>,
         keeper: u16,
         fetch: impl Fn(Key) -> F,
-    ) {
+        run: impl Fn(Option<u64>) -> R,
+    ) where
+        F: Future<Output = Option<NewsPage>>,
+        R: Future<Output = Option<KeeperRun>>,
+    {
+        let is_ledger = keeper == self.gateway;
         let (keeper, mut state) = (usize::from(keeper), self.copies.state.subscribe());
         loop {
             let is_due = |it: &State| it.keepers[keeper].heard < Heard::Informed;
-            let losses = state.wait_for(is_due).await.map(|it| it.losses).ok();
-            let note = |heard| {
+            let losses = tokio::select! {
+                biased;
+                losses = async { state.wait_for(is_due).await.map(|it| it.losses).ok() } => losses,
+                () = self.keep_caught_up(keeper, &fetch, &run), if !is_ledger => continue,
+            };
+            let note = |heard: Heard, is_whole| {
                 self.copies.state.send_modify(|state| {
                     let it = &mut state.keepers[keeper];
-                    if Some(state.losses) == losses && heard > it.heard {
-                        it.heard = heard;
+                    if Some(state.losses) == losses {
+                        it.heard = heard.max(it.heard);
+                        it.is_whole |= is_whole;
                     }
                 });
             };
@@ -396,15 +434,55 @@ impl AnswerBook {
                 Ok(heard) => heard,
                 Err(_) => {
                     // Until it has done, it counts as away.
-                    note(Heard::Silent);
+                    note(Heard::Silent, false);
                     exchange.await
                 }
             };
-            note(heard);
+            // A run that has caught up did so before this exchange, so the pages were its own.
+            let is_whole = heard > Heard::Silent
+                && (is_ledger || run(None).await.is_some_and(|it| it.has_caught_up));
+            note(heard, is_whole);
             if heard < Heard::Informed {
                 sleep(ASK_AGAIN_AFTER).await;
             }
         }
+    }
+
+    /// Gives each new `run` of a `keeper` that has been heard what it lacks, and then tells it so. That waits
+    /// until this book itself lacks nothing. For ever.
+    async fn keep_caught_up<F, R>(
+        self: &Arc<Self>,
+        keeper: usize,
+        fetch: &impl Fn(Key) -> F,
+        run: &impl Fn(Option<u64>) -> R,
+    ) where
+        F: Future<Output = Option<NewsPage>>,
+        R: Future<Output = Option<KeeperRun>>,
+    {
+        let (copies, mut state) = (&self.copies, self.copies.state.subscribe());
+        loop {
+            let State { losses, .. } = *state.borrow();
+            let skipped = state.borrow().keepers[keeper].skipped;
+            if let Some(KeeperRun { id, has_caught_up: false }) = run(None).await
+                && (copies.have_met_every_quorum() || copies.have_expired())
+                && self.exchange_news(fetch).await > Heard::Silent
+            {
+                let count = self.memory.lock().news_count;
+                _ = state.wait_for(|it| it.keepers[keeper].taken >= count).await;
+                let is_unbroken = state.borrow().keepers[keeper].skipped == skipped
+                    && self.database.losses.load(Relaxed) == losses;
+                if is_unbroken && !self.memory.lock().has_shed {
+                    run(Some(id)).await;
+                }
+            }
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    }
+
+    /// For another gateway: its reply to [`ToKeeper::Run`](hearthmesh_protocol::message::ToKeeper::Run).
+    pub fn run_for(&self, gateway: u16, caught_up: Option<u64>) -> KeeperRun {
+        let id = self.incarnation.wrapping_add(self.database.losses.load(Relaxed));
+        self.copies.runs.lock().reply(id, gateway, caught_up)
     }
 
     async fn exchange_news<F: Future<Output = Option<NewsPage>>>(
@@ -436,7 +514,7 @@ impl AnswerBook {
         for (side, news) in [own, theirs].into_iter().enumerate() {
             news.iter().for_each(|(key, it)| both.entry(*key).or_default()[side].merge(it));
         }
-        let mut memory = self.memory.lock();
+        let (mut memory, mut regained) = (self.memory.lock(), Vec::new());
         for (key, [mut own, theirs]) in both {
             let (is_lacking, is_unshared) = (!own.has_news_of(&theirs), !theirs.has_news_of(&own));
             // Only gateways keep that, and no list can have the answer without it.
@@ -448,8 +526,16 @@ impl AnswerBook {
                 // It may only seem old, and nobody is asked twice.
                 memory.apply(key, &own);
             }
+            if (is_lacking || lacks_stub) && !own.passed.is_empty() && key.1 != self.incarnation {
+                regained.extend(own.stub.map(|stub| (stub, own)));
+            }
         }
         drop(memory);
+        for (stub, mut answer) in regained {
+            if self.check_key.restore(&stub, &mut answer) {
+                self.save_restored(stub.key(), &answer);
+            }
+        }
         self.wake_for_news();
     }
 
@@ -469,12 +555,22 @@ impl AnswerBook {
             rows.filter(|(_, it)| it.has_news()).map(|(key, it)| (key, it.to_copy())).collect()
         };
         let saved = self.read_disk(SCAN_WAIT_MAX, move |it| it.database.news(span, limit)).await?;
+        saved.iter().for_each(|(_, it)| self.renew_check(it));
         let next = saved.last().filter(|_| saved.len() == limit).map(|(key, _)| *key);
         news.retain(|(key, _)| next.is_none_or(|last| *key <= last));
         news.extend(saved.iter().map(|(key, it)| (*key, it.to_copy())));
         // This very read may have found the disk lost.
         let is_informed = is_informed && losses == self.database.losses.load(Relaxed);
         Some(NewsPage { news, next, is_informed })
+    }
+
+    /// Has a new key tell of the passed check in a `saved` row, whether or not anybody looks it up.
+    fn renew_check(&self, saved: &Answer) {
+        if let Some(stub) = saved.stub.filter(|it| self.is_recent(it.key()))
+            && let Some(news) = self.check_key.news_of(&stub, saved)
+        {
+            self.tell(stub.key(), &news);
+        }
     }
 
     /// Takes another gateway's `news`, and says whether it is saved.

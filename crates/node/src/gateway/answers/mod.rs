@@ -143,7 +143,8 @@ impl AnswerBook {
         let dropped_ms =
             pinned_ms.filter(|it| *it > started_ms).map_or(0, |it| it + PIN_DATE_EVERY_MS);
         let mut memory = Memory { dropped_ms, ..Memory::default() };
-        let untold = NewsPage::from(pin.at_start.untold.clone().unwrap_or_default());
+        let untold =
+            NewsPage::from(pin.at_start.untold.as_ref().unwrap_or(&pin.at_start.unshared).clone());
         untold.news.iter().for_each(|(key, news)| memory.spread(*key, news));
         Arc::new(Self {
             gateway,

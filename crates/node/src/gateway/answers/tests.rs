@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, fs, thread::sleep, time::Instant};
 
-use hearthmesh_protocol::{AnswerUpdate, Identity, Name, Stage};
+use hearthmesh_protocol::{AnswerUpdate, Identity, Name, Stage, message::KeeperRun};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 
@@ -70,12 +70,25 @@ fn go_back(dir: &TempDir, earlier: &Path) -> Arc<AnswerBook> {
     start(earlier, HOUR)
 }
 
+/// As if the pin had had no room for them.
+fn unpin_taints(dir: &Path) {
+    assert!(Pin::open(dir.join(PIN)).update(|it| it.unshared.clear()));
+}
+
 /// What each keeps. None for one that cannot be reached.
 struct Keepers([Option<RefCell<News>>; 4]);
 
+/// A keeper has a blank row here if it has caught up since it started.
+const CAUGHT_UP: Key = (0, 0);
+
+fn run_of(kept: &RefCell<News>, caught_up: Option<u64>) -> KeeperRun {
+    kept.borrow_mut().extend(caught_up.map(|_| (CAUGHT_UP, Answer::default())));
+    KeeperRun { id: 1, has_caught_up: kept.borrow().iter().any(|it| it.0 == CAUGHT_UP) }
+}
+
 impl Keepers {
     fn up(up: &[u16]) -> Self {
-        Self(ALL.map(|it| up.contains(&it).then(RefCell::default)))
+        Self(ALL.map(|it| up.contains(&it).then(|| vec![(CAUGHT_UP, Answer::default())].into())))
     }
 
     fn only(&self, keeper: u16) -> Self {
@@ -108,7 +121,8 @@ impl Keepers {
             let send = async |news| kept.map(|it| it.borrow_mut().extend(news)).is_some();
             let page = |news| NewsPage { news, next: None, is_informed: true };
             let fetch = async |_| kept.map(|it| page(it.borrow().clone()));
-            tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch))
+            let run = async |caught_up| kept.map(|it| run_of(it, caught_up));
+            tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
         });
         let saves = async {
             loop {
@@ -469,6 +483,7 @@ fn a_disk_that_has_gone_back_never_vouches_again_though_nobody_has_its_bad_news(
         book.mark(stub.serial, bad_news);
         assert_ne!(nobody.status(&book, &stub), Some(Status::Audited));
 
+        unpin_taints(dir.path());
         let book = go_back(&dir, &disk);
         let known = book.known(&stub).unwrap();
         assert_eq!((known.status, known.route_complete), (Status::Unverified, false));
@@ -544,7 +559,7 @@ fn no_other_node_can_make_an_answer_checked() {
     book.mark(stub.serial, Trust::Checked);
     assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
     let own = book.memory.lock().recall(stub.key()).0;
-    let unsigned = Answer { passed: None, ..own.clone() };
+    let unsigned = Answer { passed: Vec::new(), ..own.clone() };
     let peers = start_as(1, &copy(&dir, &[]), HOUR).check_key.news_of(&stub, &unsigned).unwrap();
     let shorter = Answer { later: own.later[..1].into(), ..own.clone() };
     for (stub, copied) in [(stub, unsigned), (stub, peers), (stub, shorter), (other, own)] {
@@ -670,7 +685,9 @@ fn while_hearing<T>(
     work: impl Future<Output = T>,
 ) -> T {
     let fetch = &fetch;
-    let keepers = (0..book.keepers()).map(|it| book.recover_from(it, move |key| fetch(it, key)));
+    let run = async |_| Some(KeeperRun { id: 1, has_caught_up: true });
+    let keepers =
+        (0..book.keepers()).map(|it| book.recover_from(it, move |key| fetch(it, key), run));
     Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(
         async {
             tokio::select! {
@@ -922,8 +939,76 @@ fn a_new_key_keeps_a_check_that_was_shown_from_a_copy_and_believes_no_other_copy
 }
 
 #[test]
-#[should_panic(expected = "it is vouched for again")]
-fn known_issue_600_a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_its_taint() {
+fn a_taint_that_no_other_node_has_outlives_its_disk_however_much_other_news_comes() {
+    for before in [0, copies::UNTOLD_MAX] {
+        let dir = tempdir().unwrap();
+        let (book, _, keepers) = settled_among_all(&dir);
+        let (stub, nobody) = (answer(&book, 0), Keepers::up(&[]));
+        let move_some = |count| (0..count).for_each(|_| _ = moved(&book, &[1]));
+        move_some(before);
+        book.mark(stub.serial, Trust::Tainted);
+        assert_eq!(nobody.status(&book, &stub), Some(Status::Tainted));
+        move_some(copies::UNTOLD_MAX);
+        book.save();
+        let book = start_among_all(&copy(&dir, &[PIN]));
+        assert_eq!(keepers.status(&book, &stub), Some(Status::Tainted), "{before}");
+    }
+}
+
+/// A start on that `disk`, with the key that has this `number`.
+fn start_with_key(number: u8, disk: &Path) -> Arc<AnswerBook> {
+    let mut book = unopened((0, 2), disk, HOUR);
+    Arc::get_mut(&mut book).unwrap().check_key = CheckKey::new(&Identity::from_seed([number; 32]));
+    _ = book.load();
+    book
+}
+
+impl Keepers {
+    /// Lets the `book` give them all that it has, and save what it gets, though nothing is looked up.
+    fn even_out_with(&self, book: &Arc<AnswerBook>) {
+        self.linger(book);
+        book.save();
+    }
+}
+
+#[test]
+fn a_check_outlives_a_new_key_and_a_lost_disk_in_either_order_though_nobody_looks_it_up_between() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    book.mark(stub.serial, Trust::Checked);
+    let checked = keepers.run(&book, book.look_up(&stub));
+    assert_eq!(checked.as_ref().map(|it| it.status), Some(Status::Checked));
+    for is_key_first in [true, false] {
+        let (keepers, other) = (keepers.those(|_| true), tempdir().unwrap());
+        let last_disk = if is_key_first {
+            keepers.even_out_with(&start_with_key(9, &copy(&dir, &[FILE, PIN])));
+            copy(&dir, &[])
+        } else {
+            keepers.even_out_with(&start_with_key(0, other.path()));
+            copy(&other, &[FILE, PIN])
+        };
+        let book = start_with_key(9, &last_disk);
+        assert_eq!(keepers.run(&book, book.look_up(&stub)), checked, "{is_key_first}");
+    }
+}
+
+#[test]
+fn a_new_key_makes_no_copy_of_a_check_that_only_a_thief_of_the_old_one_tells_of() {
+    let dir = tempdir().unwrap();
+    let (thief, stub, keepers) = settled_among_all(&dir);
+    let lie = Answer { trust: Trust::Checked, ..thief.memory.lock().recall(stub.key()).0 };
+    let lie = Answer { stub: Some(stub), ..thief.check_key.news_of(&stub, &lie).unwrap() };
+    keepers.0.iter().flatten().for_each(|it| it.borrow_mut().push((stub.key(), lie.clone())));
+    let disk = copy(&dir, &[FILE, PIN]);
+    for disk in [&disk, &disk, &copy(&dir, &[])] {
+        let book = start_with_key(9, disk);
+        keepers.even_out_with(&book);
+        assert!(keepers.status(&book, &stub).is_some_and(|it| it < Status::Checked));
+    }
+}
+
+#[test]
+fn a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_its_taint() {
     let dir = tempdir().unwrap();
     let (book, stub, keepers) = settled_among_all(&dir);
     let machine = copy(&dir, &[FILE, PIN]);
@@ -932,6 +1017,76 @@ fn known_issue_600_a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_
     let one_emptied_one_away = keepers.among(0b0011).with_the_rest().among(0b0111);
     let said = one_emptied_one_away.status_at_once(&go_back_whole(&machine).0, &stub);
     assert_ne!(said, Some(Status::Audited), "it is vouched for again");
+}
+
+impl Keepers {
+    /// After a start of each that has a bit in `set`, on the disk that it had `then`.
+    fn restarted(&self, set: u16, then: &Self) -> Self {
+        let mut all = self.those(|_| true);
+        for at in (0..ALL.len()).filter(|at| set >> at & 1 == 1) {
+            all.0[at] = then.0[at].clone();
+            all.0[at].iter_mut().for_each(|it| it.get_mut().retain(|it| it.0 != CAUGHT_UP));
+        }
+        all
+    }
+
+    /// Lets the `book` deal with them until it has nothing more to tell.
+    fn linger(&self, book: &Arc<AnswerBook>) {
+        self.run_with(false, book, async { tokio::time::sleep(WAIT_MAX).await });
+    }
+}
+
+#[test]
+fn no_keeper_that_goes_back_too_lets_a_machine_vouch_again_whoever_is_away() {
+    for before in [0b0110, 0b1010, 0b1100] {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        let (machine, reached) = (copy(&dir, &[FILE, PIN]), keepers.among(before));
+        book.mark(stub.serial, Trust::Tainted);
+        assert_eq!(reached.status(&book, &stub), Some(Status::Tainted));
+        let all =
+            Keepers(std::array::from_fn(|at| reached.0[at].clone().or(keepers.0[at].clone())));
+        for (lost, after) in [2, 4, 8].into_iter().flat_map(|it| (0..16).map(move |set| (it, set)))
+        {
+            let heard = all.restarted(lost, &keepers).among(after);
+            // A start that is not sure itself must not tell anybody that it has caught up.
+            heard.linger(&go_back_whole(&machine).0);
+            let said = heard.status_at_once(&go_back_whole(&machine).0, &stub);
+            assert_ne!(said, Some(Status::Audited), "{before:04b} {lost:04b} {after:04b}");
+        }
+    }
+}
+
+#[test]
+fn a_running_gateway_catches_up_a_keeper_that_has_restarted_and_that_then_counts() {
+    let dir = tempdir().unwrap();
+    let (book, spoilt, keepers) = settled_among_all(&dir);
+    let other = answer(&book, 0);
+    book.mark(other.serial, Trust::Settled);
+    book.save();
+    let (machine, reached) = (copy(&dir, &[FILE, PIN]), keepers.among(0b1100));
+    book.mark(spoilt.serial, Trust::Tainted);
+    assert_eq!(reached.status(&book, &spoilt), Some(Status::Tainted));
+    let emptied = keepers.among(0b0011).with_the_rest().only(2);
+    emptied.linger(&book);
+    let mut heard = keepers.among(0b0011);
+    heard.0[2] = emptied.0[2].clone();
+    let (book, _dir) = go_back_whole(&machine);
+    let said = [other, spoilt].map(|it| heard.status_at_once(&book, &it));
+    assert_eq!(said, [Some(Status::Audited), Some(Status::Tainted)]);
+}
+
+#[test]
+fn a_gateway_that_finds_its_disk_lost_has_not_caught_up_as_a_keeper_whatever_comes_late() {
+    let dir = tempdir().unwrap();
+    let book = start(dir.path(), HOUR);
+    book.save();
+    let KeeperRun { id, has_caught_up } = book.run_for(PEER, None);
+    assert!(!has_caught_up && book.run_for(PEER, Some(id)).has_caught_up);
+    assert!(!book.run_for(2, None).has_caught_up);
+    assert!(!restart(&dir, HOUR).run_for(PEER, Some(id)).has_caught_up);
+    book.database.losses.fetch_add(1, Relaxed);
+    assert!(!book.run_for(PEER, Some(id)).has_caught_up);
 }
 
 #[test]
@@ -1140,7 +1295,9 @@ fn bad_news_that_was_shown_while_the_disk_hung_is_not_vouched_against_after_a_ki
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         });
-        let killed = restart(&dir, HOUR);
+        let disk = copy(&dir, &[FILE, PIN]);
+        unpin_taints(&disk);
+        let killed = start(&disk, HOUR);
         drop(hang);
         assert_eq!(killed.status(&stub), Status::Unverified);
 

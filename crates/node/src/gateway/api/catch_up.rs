@@ -97,7 +97,12 @@ impl Peers {
                 None if is_ledger => this.ask_ledger(after).await,
                 None => this.ask(keeper, Question::News(after)).await,
             };
-            tokio::join!(this.book.copy_to(keeper, send), this.book.recover_from(keeper, fetch))
+            let (book, own) = (&this.book, this.book.gateway);
+            let run = async |it| match lone {
+                Some(at) => this.core.ask_keeper(at, ToKeeper::Run(own, it), KEEPER_WAIT).await,
+                None => this.ask(keeper, Question::Run(own, it)).await,
+            };
+            tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
         });
         let catch_up = async {
             tokio::select! {

@@ -49,6 +49,8 @@ pub enum Question {
     Keep(News),
     /// The reply is a page of the news that it keeps, after this key.
     News(Key),
+    /// As [`ToKeeper::Run`](hearthmesh_protocol::message::ToKeeper::Run).
+    Run(u16, Option<u64>),
     /// From one that is catching up, and whose roster has this version. The reply is a
     /// [`Briefing`].
     Roster(u64),
@@ -63,7 +65,7 @@ impl Question {
             // Enough for the other gateway to wait out two reads of the ledger.
             Self::Status(_) | Self::Flags(_) => Duration::from_secs(4),
             // A look-up may be waiting for these.
-            Self::Keep(_) | Self::News((0, 0)) => Duration::from_millis(1_500),
+            Self::Keep(_) | Self::News((0, 0)) | Self::Run(..) => Duration::from_millis(1_500),
             // It may also have to scan its book, or to finish the answer's own audits.
             Self::Tainted(..)
             | Self::Check(_)
@@ -158,6 +160,7 @@ impl Peers {
                 }
                 Question::Keep(news) => encode(&book.keep_copies(news).await),
                 Question::News(after) => encode(&book.news_page(after).await?),
+                Question::Run(gateway, caught_up) => encode(&book.run_for(gateway, caught_up)),
                 Question::Roster(version) => encode(&self.brief(version)),
                 // While the roster goes on changing, this would keep undoing the asker's way back to the ledger.
                 Question::Updates(_) if self.core.has_lease() => return None,
