@@ -17,7 +17,7 @@ from pathlib import Path
 
 import pytest
 import requests
-from common import BINARY, ROOT, Process, eventually, fetch, hearthmesh
+from common import BINARY, ROOT, Process, eventually, fetch, get, hearthmesh
 from pool import Pool, small
 from pool.gateway import Gateway
 
@@ -106,6 +106,36 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         pool.await_audits()
         catch(cheater_name)
         assert gateway.get(f"/v1/receipts/{right['receipt']}")["flagged"] == []
+
+
+def test_one_disk_from_between_two_restores_of_all_five_stops_nobody(tmp_path):
+    """Bug 682."""
+    with Pool.up(tmp_path, small(5)) as pool:
+        verifiers = pool.named("verifier")
+        pool.command("backup", tmp_path / "backup")
+        pool.kill("gateway:0")
+
+        def restore_all():
+            for name in verifiers:
+                shutil.rmtree(disk(pool, name))
+                hearthmesh("restore", tmp_path / "backup", "--data-dir", disk(pool, name))
+            pool.restart(*verifiers)
+
+        pool.kill(*verifiers)
+        restore_all()
+        # So this disk knows of more starts than the others will have had since the second restore.
+        for _ in range(2):
+            pool.kill(*verifiers)
+            pool.restart(*verifiers)
+        pool.kill(*verifiers)
+        old = shutil.copytree(disk(pool, "verifier:0"), tmp_path / "old")
+        restore_all()
+        pool.kill("verifier:0")
+        shutil.rmtree(disk(pool, "verifier:0"))
+        old.rename(disk(pool, "verifier:0"))
+        pool.restart("verifier:0")
+        for name in verifiers:
+            eventually(lambda: get(pool.nodes[name]["url"] + "/v1/verdicts"), f"{name} shows the ledger")
 
 
 def test_a_revoked_volunteer_stays_out_after_a_new_issuer_and_a_restore(tmp_path):

@@ -233,7 +233,7 @@ impl<M: Machine> Ledger<M> {
             }
             match fault {
                 Fault::Outlived(later) => outlived = later,
-                Fault::Lost(..) => return pending().await,
+                Fault::Lost(..) | Fault::Parted => return pending().await,
                 _ => sleep(FAULT_RETRY).await,
             }
         }
@@ -244,7 +244,7 @@ impl<M: Machine> Ledger<M> {
         let before = std::mem::replace(&mut *self.0.lock(), Err(refusal.clone()));
         if before.as_ref().err() != Some(&refusal) {
             match fault {
-                Fault::Lost(..) => tracing::error!(%fault, "the replica stopped"),
+                Fault::Lost(..) | Fault::Parted => tracing::error!(%fault, "the replica stopped"),
                 _ => tracing::error!(%fault, "the replica stopped, and will start again"),
             }
         }

@@ -268,7 +268,7 @@ impl Link {
         &self,
         vote: Vote,
         meta: SnapshotMeta,
-        Image { head, state, attachments }: Image,
+        Image { head, state, attachments, lineage }: Image,
     ) -> Result<Vote, Unreachable<Types>> {
         self.peers.tally.lock().ask(vote, 0);
         self.send_verdicts(head.count).await?;
@@ -277,9 +277,10 @@ impl Link {
         loop {
             let end = state.len().min(offset + PIECE_BYTES);
             let (bytes, is_last) = (state.slice(offset..end), end == state.len());
-            let attachments = if is_last { attachments.clone() } else { Vec::new() };
-            let piece =
-                Piece { vote, meta: meta.clone(), head, offset, bytes, is_last, attachments };
+            let (attachments, lineage) =
+                if is_last { (attachments.clone(), lineage.clone()) } else { Default::default() };
+            let meta = meta.clone();
+            let piece = Piece { vote, meta, head, offset, bytes, is_last, attachments, lineage };
             match self.call(Request::Snapshot(piece)).await? {
                 (Reply::More, _) if !is_last => offset = end,
                 (Reply::Lacks(lacking), _) => self.send_attachments(lacking).await?,

@@ -11,6 +11,8 @@ pub struct Settings {
     pub seats: usize,
     /// For election timeouts and incarnations. Must differ from one start to the next.
     pub seed: u64,
+    /// The date of this start. It only tells one restore from another: nothing saved rests on it.
+    pub date_ms: u64,
     /// The log is compacted once it has grown by this much, or by the size of the state if more.
     pub compact_after_bytes: usize,
     /// How many entries a follower may lag and still be sure to need no snapshot.
@@ -20,7 +22,7 @@ pub struct Settings {
 impl Settings {
     /// Settings that keep the log within a few tens of megabytes, and its replay well under a second.
     pub fn new(seat: Seat, seats: usize, seed: u64) -> Self {
-        Self { seat, seats, seed, compact_after_bytes: 4 << 20, lagging_entries: 128 }
+        Self { seat, seats, seed, date_ms: 0, compact_after_bytes: 4 << 20, lagging_entries: 128 }
     }
 }
 

@@ -8,6 +8,7 @@ use crate::{
     Hash, Head, Pin, Record,
     raft::{LeaderId, LogId, SnapshotMeta, Types, Vote},
     rejoin::{self, Incarnations},
+    storage::Lineage,
 };
 
 /// Entries and snapshots travel in pieces of about this size. One command, or one verdict with its
@@ -78,6 +79,8 @@ pub struct Piece {
     pub is_last: bool,
     /// With the last piece: the attachments that the snapshot names.
     pub attachments: Vec<Hash>,
+    /// With the last piece: the entries that it stands for.
+    pub lineage: Lineage,
 }
 
 /// The answer to a [`Request`].

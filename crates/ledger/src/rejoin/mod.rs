@@ -27,8 +27,8 @@ use crate::Seat;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Incarnation {
-    /// Starts so far, as far as the replica and its peers know.
-    pub count: u32,
+    /// Starts so far, as far as the replica and its peers know. A restore makes it leap.
+    pub count: u64,
     /// Tells apart two lives that began from the same disk.
     pub nonce: u32,
 }

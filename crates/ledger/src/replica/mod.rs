@@ -49,8 +49,9 @@ const SURVEY_GRACE: Duration = Duration::from_millis(300);
 const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 const POLLS_PER_SURVEY: u32 = 25;
 
-/// A backup counts no starts. Counting on from here, a disk from before the restore is the old one.
-const STARTS_BEFORE_A_RESTORE: u32 = 1 << 20;
+/// A backup knows of no later starts and terms. A restored replica counts both on from this plus the
+/// date, so that any disk from before that restore is the old one. To count higher is always safe.
+const BEFORE_A_RESTORE: u64 = 1 << 20;
 
 /// A replica between one start and the fault or the stop that ends it.
 pub struct Replica<M: Machine> {
@@ -79,22 +80,27 @@ impl<M: Machine> Replica<M> {
         machine: M,
         (outlived, nonce): (Incarnation, u32),
     ) -> Result<(Self, Applier<M>), Fault> {
-        let Settings { seat, seats, compact_after_bytes, .. } = *settings;
+        let Settings { seat, seats, date_ms, compact_after_bytes, .. } = *settings;
         let founded_with = store.contents().standing.known.0.len();
         if founded_with != 0 && founded_with != seats {
             return Err(Fault::OtherPool(founded_with));
         }
+        let leap = BEFORE_A_RESTORE + date_ms;
         let begin = |Standing { known, condition }: &mut Standing| {
             known.0.resize(seats, Incarnation::default());
             if outlived > known.of(seat) && *condition == Condition::Whole {
                 *condition = Condition::Damaged;
             }
             if *condition == Condition::Restored {
-                known.0[seat].count = known.0[seat].count.max(STARTS_BEFORE_A_RESTORE);
+                known.0[seat].count = known.0[seat].count.max(leap);
             }
             known.0[seat] = outlived.max(known.of(seat)).next(nonce);
         };
         store.save_standing(begin).await?;
+        let is_restored = store.contents().standing.condition == Condition::Restored;
+        if is_restored && store.contents().vote.is_none_or(|vote| vote.leader_id.term < leap) {
+            store.save_vote(Vote::new(leap, 0)).await?;
+        }
         let progress = watch::Sender::new(());
         let applier = Applier::new(store.clone(), machine, progress.clone(), compact_after_bytes)?;
         let replica = Self {

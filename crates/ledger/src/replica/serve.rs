@@ -1,16 +1,18 @@
 //! Answering the other replicas.
 //!
-//! Invariant: no vote is given to, and nothing is taken from, a replica that lacks this one's pin.
+//! Invariants:
+//! - No vote is given to, and nothing is taken from, a replica that lacks this one's pin.
+//! - Nothing is taken from a leader whose log differs from what the machine has applied.
 
 use bytes::Bytes;
 use openraft::Snapshot;
 
 use super::Replica;
 use crate::{
-    Head, Machine, Pin, Record,
+    Fault, Head, Machine, Pin, Record,
     raft::{LogId, Vote},
     rejoin::Incarnations,
-    storage::Image,
+    storage::{Image, Lineage},
     wire::{Piece, Reply, Request, Stamped, Testimony},
 };
 
@@ -75,6 +77,8 @@ impl<M: Machine> Replica<M> {
             }
             Request::Vote(ask) => Reply::Vote(raft?.vote(ask).await.ok()?),
             Request::Append(entries) => {
+                let mut ids = entries.entries.iter().map(|it| it.log_id).chain(entries.prev_log_id);
+                self.may_follow(entries.vote, |own| ids.any(|id| own.contradicts(id)))?;
                 let named = entries.entries.iter().flat_map(crate::raft::attachments_of);
                 let lacking = self.peers.store.contents().lacks(named);
                 if !lacking.is_empty() {
@@ -93,6 +97,19 @@ impl<M: Machine> Replica<M> {
                 Reply::ReadPoint(entries, head)
             }
         })
+    }
+
+    /// Stops the replica if a leader that Raft would follow `differs` from what has been applied. Raft
+    /// takes it for granted that none does, and would go on from this machine with that one's entries.
+    fn may_follow(&self, leader: Vote, differs: impl FnOnce(&Lineage) -> bool) -> Option<()> {
+        self.raft.get()?;
+        let contents = self.peers.store.contents();
+        let is_current = contents.vote.is_some_and(|own| own.leader_id <= leader.leader_id);
+        if is_current && differs(&contents.lineage) {
+            self.peers.store.fail(Fault::Parted);
+            return None;
+        }
+        Some(())
     }
 
     /// The asker's incarnation has been learned by now. So a promise of this replica either shows
@@ -122,7 +139,8 @@ impl<M: Machine> Replica<M> {
 
     async fn receive_piece(&self, piece: Piece) -> Option<Reply> {
         let raft = self.raft.get()?;
-        let Piece { vote, meta, head, offset, bytes, is_last, attachments } = piece;
+        let Piece { vote, meta, head, offset, bytes, is_last, attachments, lineage } = piece;
+        self.may_follow(vote, |own| own.parts_from(&lineage))?;
         let lacking = self.peers.store.contents().lacks(&attachments);
         if !lacking.is_empty() {
             return Some(Reply::Lacks(lacking));
@@ -144,7 +162,7 @@ impl<M: Machine> Replica<M> {
         };
         // The verdicts may have gone to an earlier life of this replica.
         self.peers.store.contents().head_at(head.count)?;
-        let snapshot = Snapshot { meta, snapshot: Image { head, state, attachments } };
+        let snapshot = Snapshot { meta, snapshot: Image { head, state, attachments, lineage } };
         Some(Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.ok()?.vote))
     }
 }

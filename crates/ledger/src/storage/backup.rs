@@ -22,7 +22,7 @@ use crate::{
     wire::PIECE_BYTES,
 };
 
-const MAGIC: &[u8; 20] = b"hearthmesh backup 3\n";
+const MAGIC: &[u8; 20] = b"hearthmesh backup 4\n";
 
 /// Why a backup cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -61,6 +61,9 @@ pub enum Fault {
     /// The peer at this seat has a saved verdict that the majority has lost. The replica stays stopped.
     #[error("verifier {0} holds a verdict {1} that the others have lost: see the runbook")]
     Lost(Seat, u64),
+    /// The leader's log lacks what this replica has applied, as after a restore. The replica stays stopped.
+    #[error("this disk is from a history that the others have left: see the runbook")]
+    Parted,
     /// Raft gave up.
     #[error("Raft stopped: {0}")]
     Raft(String),

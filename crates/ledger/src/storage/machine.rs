@@ -91,14 +91,18 @@ impl<M: Machine> Applier<M> {
     pub fn capture(&self) -> (SnapshotMeta, Image) {
         let applied = self.applied.lock();
         let (head, state) = (applied.head, applied.machine.snapshot().into());
-        (applied.meta.clone(), Image { head, state, attachments: applied.machine.attachments() })
+        let attachments = applied.machine.attachments();
+        let lineage = self.store.contents().lineage.clone();
+        (applied.meta.clone(), Image { head, state, attachments, lineage })
     }
 
     fn restore(&self, meta: SnapshotMeta, image: &Image) -> Result<(), Fault> {
         let mut applied = self.applied.lock();
         let restored = applied.machine.restore(&image.state);
         restored.map_err(|why| Fault::Unreadable(why.to_string()))?;
-        self.store.contents().applied = Pin { head: image.head, entry: meta.last_log_id };
+        let mut contents = self.store.contents();
+        contents.applied = Pin { head: image.head, entry: meta.last_log_id };
+        contents.lineage = image.lineage.clone();
         (applied.head, applied.meta) = (image.head, meta);
         self.progress.send_replace(());
         Ok(())
@@ -151,8 +155,9 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
             {
                 let mut applied = self.applied.lock();
                 applied.meta.last_log_id = Some(entry.log_id);
-                self.store.contents().applied =
-                    Pin { head: applied.head, entry: Some(entry.log_id) };
+                let mut contents = self.store.contents();
+                contents.applied = Pin { head: applied.head, entry: Some(entry.log_id) };
+                contents.lineage.extend(entry.log_id);
             }
             if let Some(proposer) = proposer {
                 proposer.send(());

@@ -9,6 +9,7 @@
 
 mod backup;
 mod disk;
+mod lineage;
 mod log;
 mod machine;
 mod pin;
@@ -26,6 +27,7 @@ use std::{
 pub use backup::{BadBackup, check_backup, export};
 use bytes::Bytes;
 pub use disk::{Directory, Disk, Fault};
+pub use lineage::Lineage;
 pub use log::Log;
 pub use machine::{Applied, Applier, Machine};
 use openraft::storage::IOFlushed;
@@ -82,6 +84,8 @@ pub struct Contents {
     pub pin: Pin,
     /// How far the machine has come in this life.
     pub applied: Pin,
+    /// The entries that took it there.
+    pub lineage: Lineage,
 }
 
 /// What rejoining has to remember.
@@ -94,6 +98,8 @@ pub struct Standing {
 /// The machine's state at one point of the log, and the verdicts that it had reached by then.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Image {
+    /// The entries that it stands for.
+    pub lineage: Lineage,
     pub head: Head,
     pub state: Bytes,
     /// All that the state or those verdicts may name.

@@ -29,12 +29,13 @@ impl Contents {
         self.reaches(pin) || is_before_own && self.reaches(self.pin)
     }
 
-    /// Whether this replica lacks the pin, and its log shows that it lacks the pinned entry too. With that
-    /// entry, or with a snapshot in its place, the other's machine may just have gone wrong.
+    /// Whether this replica lacks the pin, and is known to lack the pinned entry too. With that entry,
+    /// the other's machine may just have gone wrong.
     pub fn belies(&self, pin: Pin) -> bool {
         let is_missing = |entry: LogId| {
-            self.entries.front().is_some_and(|first| first.log_id.index <= entry.index)
-                && self.entries.iter().all(|it| it.log_id != entry)
+            let is_ahead = self.applied.entry.is_none_or(|applied| applied.index < entry.index);
+            self.lineage.contradicts(entry)
+                || is_ahead && self.entries.iter().all(|it| it.log_id != entry)
         };
         !self.holds(pin) && pin.entry.is_some_and(is_missing)
     }

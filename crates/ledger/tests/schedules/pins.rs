@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::TryStreamExt;
 use hearthmesh_ledger::{Directory, Head, Phase, Pin, Seat};
 use rand::{Rng, seq::SliceRandom};
+use rayon::prelude::*;
 use tokio::time::sleep;
 
 use crate::{
@@ -62,6 +63,12 @@ impl Pool {
         }
         [c, d].into_iter().for_each(|seat| self.start(seat));
         seats
+    }
+
+    /// Saves verdict `index` of a chain that has another writer from its second on.
+    async fn saves_anew(&self, index: u32) -> bool {
+        let command = history::Command { writer: 1, number: index - 1 };
+        within(RECOVERY, async || self.write_anywhere(command).await).await.is_some()
     }
 
     fn start_all(self: &Arc<Self>) {
@@ -270,9 +277,8 @@ fn the_four_stop_once_the_third_holder_is_back_until_the_operator_has_chosen_a_c
 
 /// Bug 16.
 #[test]
-#[should_panic(expected = "they go on")]
-fn known_issue_four_that_have_compacted_their_logs_go_on_though_the_third_holder_is_back() {
-    for_each(0..1, async |pool| {
+fn four_that_have_compacted_their_logs_stop_once_the_third_holder_is_back() {
+    for_each(SEEDS, async |pool| {
         let [holder, others @ ..] = pool.lose_unseen().await;
         for number in 3..100 {
             pool.save(number).await;
@@ -451,15 +457,13 @@ fn one_disk_from_before_a_restore_of_all_five_stops_nobody() {
 
 /// Bug 682.
 #[test]
-#[should_panic(expected = "they have stopped")]
-fn known_issue_one_disk_from_between_two_restores_of_all_five_stops_the_ledger() {
+fn one_disk_from_between_two_restores_of_all_five_stops_nobody() {
     for_each(0..60, async |pool| return_from_before_a_restore(pool, 2).await);
 }
 
 /// Bug 682. The three holders have had elections that the two survivors missed.
 #[test]
-#[should_panic(expected = "that the others have lost")]
-fn known_issue_one_disk_from_before_verdicts_were_given_up_stops_the_ledger() {
+fn one_disk_from_before_verdicts_were_given_up_stops_nobody_else() {
     for_each(0..200, async |pool| {
         let [first, old, b, c, d] = pool.settle::<5>().await;
         let (backup, holders, others) =
@@ -506,5 +510,81 @@ fn a_newer_disk_that_is_found_while_a_restore_waits_still_wins() {
         assert!(!pool.any_answers(&ALL).await);
         pool.restart_on(found, disk);
         pool.expect_everywhere(ALL, 2).await;
+    });
+}
+
+/// The pool gives verdicts up, and `restores` so many verifiers, or else empties one. Then a disk that has
+/// those verdicts comes back, with its pin or without, compacted or not. Gives the other four seats,
+/// and how many verdicts they have.
+async fn return_from_another_history(pool: &Arc<Pool>, restores: usize) -> ([Seat; 4], u32) {
+    let draw = |below: usize| pool.rng().random_range(0..below);
+    let [first, old, b, c, d] = pool.settle::<5>().await;
+    let backup = pool.backup(first).await;
+    sleep(A_WHILE).await;
+    let earlier = [first, b].map(|it| (it, pool.copy_disk(it)));
+    [c, d].into_iter().for_each(|seat| pool.kill(seat));
+    for _ in 0..draw(3) {
+        pool.cut_off(&[pool.leader().unwrap_or(first)]);
+        sleep(A_WHILE).await;
+        pool.cut_off(&[]);
+        sleep(A_WHILE).await;
+    }
+    // A repeat makes an entry, and no verdict.
+    let lost = [1, 3, 30][draw(3)];
+    for number in (2..=lost).chain(std::iter::repeat_n(1, 30 * draw(2))) {
+        pool.save(number).await;
+    }
+    pool.save_and_stop(&[first, old, b], lost).await;
+    let (disk, pin) = (pool.copy_disk(old), pool.drives[old].lock().pin);
+
+    ALL.into_iter().for_each(|seat| pool.drives[seat].lock().pin = Some(Pin::default()));
+    earlier.into_iter().for_each(|(seat, disk)| pool.swap_disk(seat, disk));
+    pool.swap_disk(old, File::default());
+    for seat in [old, first, b, c, d].into_iter().take(restores) {
+        pool.swap_disk(seat, backup.clone());
+    }
+    pool.history.lock().clear();
+    pool.start_all();
+    pool.expect_everywhere(ALL, 1).await;
+    let count = [1, 2, 40][draw(3)];
+    for count in 2..=count {
+        assert!(pool.saves_anew(count).await);
+    }
+
+    pool.kill(old);
+    pool.drives[old].lock().pin = [pin, Some(Pin::default())][draw(2)];
+    pool.restart_on(old, disk);
+    ([first, b, c, d], count)
+}
+
+/// Bug 682. Raft would follow the new leaders from the old snapshot, and then pin the old chain.
+#[test]
+fn a_disk_from_a_history_that_a_restore_gave_up_stops_and_misleads_nobody_else() {
+    let run = |seed| {
+        for_each(seed..seed + 1, async |pool| {
+            let restores = [1, 3, 5][seed as usize % 3];
+            let (others, count) = return_from_another_history(pool, restores).await;
+            for round in 1..=3 {
+                pool.any_answers(&ALL).await;
+                assert!(pool.saves_anew(count + round).await, "seed {seed}");
+                pool.expect_everywhere(others, (count + round) as usize).await;
+                let leader = pool.leader().into_iter().collect();
+                for seat in if round == 1 { leader } else { others.to_vec() } {
+                    pool.restart_on(seat, pool.copy_disk(seat));
+                }
+            }
+        });
+    };
+    crate::seeds().into_par_iter().for_each(run);
+}
+
+/// Without a restore nothing says that the loss was accepted, so they may stop, as in bug 16.
+#[test]
+fn a_disk_from_a_history_that_was_lost_misleads_nobody() {
+    for_each(0..60, async |pool| {
+        let (_, count) = return_from_another_history(pool, 0).await;
+        pool.any_answers(&ALL).await;
+        pool.saves_anew(count + 1).await;
+        pool.any_answers(&ALL).await;
     });
 }

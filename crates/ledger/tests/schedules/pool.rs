@@ -2,7 +2,7 @@
 
 use std::{
     future::{Future, pending},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -68,6 +68,7 @@ pub struct Pool {
     pub history: Mutex<Vec<Event>>,
     /// When narrating: the start, and what was said last.
     pub narration: Mutex<Option<(Instant, String)>>,
+    began: OnceLock<Instant>,
     ballast_bytes: usize,
     running: Mutex<Vec<Option<Running>>>,
     rng: Mutex<ChaCha8Rng>,
@@ -100,6 +101,7 @@ impl Pool {
             weather: Mutex::new(Weather { delay_ms: 2, ..Weather::default() }),
             history: Mutex::default(),
             narration: Mutex::default(),
+            began: OnceLock::new(),
             // Now and then a state that takes several pieces to send.
             ballast_bytes: if rng.random_ratio(1, 32) { 600_000 } else { 0 },
             running: Mutex::new((0..seats).map(|_| None).collect()),
@@ -132,6 +134,7 @@ impl Pool {
         let settings = Settings {
             compact_after_bytes: 3000,
             lagging_entries: 4,
+            date_ms: self.began.get_or_init(Instant::now).elapsed().as_millis() as u64,
             ..Settings::new(seat, self.seats, self.rng().random())
         };
         let (ballast_bytes, bug) = (self.ballast_bytes + 4 * self.bulk_bytes, self.bug);

@@ -26,7 +26,7 @@ pub use reader::{Alarm, Reader};
 pub use state_machine::StateMachine;
 
 use self::{handler::LinkHandler, network::Verifiers, proposer::Proposer};
-use crate::{Trusted, keeper::Keeper};
+use crate::{Trusted, date::date_ms, keeper::Keeper};
 
 /// Short, so that a healed partition is noticed well within promise 4's 5 s.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ pub async fn run(node: Trusted) -> Result<()> {
     ensure!(signer.public_key() == node.pool.evidence, "the key file's second line is wrong");
     let peers = Arc::new(Verifiers::new(endpoint.clone(), &node));
     let (ledger, replica) = Ledger::new(
-        Settings::new(seat, verifiers.len(), rand::random()),
+        Settings { date_ms: date_ms(), ..Settings::new(seat, verifiers.len(), rand::random()) },
         Arc::new(Directory::new(&node.data_dir, Some(node.key_file.with_extension("pin")))),
         peers.clone(),
         move || StateMachine::new(keyring.clone(), signer.clone(), budget),
