@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     Disk, Fault, Hash, Head, Machine, Network, Phase, Record, Refusal, Seat, Settings, Status,
@@ -22,7 +22,7 @@ use crate::{
     wire::{Reply, Request},
 };
 
-/// How long a proposer waits. Its command may still commit afterwards.
+/// How long a proposer waits, unless the disk is slow. Its command may still commit afterwards.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often a disk that has failed is tried again.
@@ -78,8 +78,8 @@ impl<M: Machine> Ledger<M> {
         if !replica.peers.store.contents().lacks(&command.attachments).is_empty() {
             return Err(Refusal::LacksAttachment);
         }
-        match timeout(PROPOSAL_TIMEOUT, raft.client_write(command)).await {
-            Ok(Ok(_)) => Ok(look(&replica.applied.lock().machine)),
+        match replica.peers.store.patiently(PROPOSAL_TIMEOUT, raft.client_write(command)).await {
+            Some(Ok(_)) => Ok(look(&replica.applied.lock().machine)),
             _ => Err(Refusal::NoMajority),
         }
     }

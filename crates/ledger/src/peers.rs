@@ -119,9 +119,14 @@ impl Peers {
         holds: Head,
         request: Request,
     ) -> Option<(Reply, Incarnation)> {
+        let has_entries = matches!(&request, Request::Append(it) if !it.entries.is_empty());
         let request = Stamped { holds, ..self.stamp(request) }.encode();
-        let limit = call_timeout(request.len());
-        let reply = timeout(limit, self.network.call(seat, request)).await.ok()??;
+        let (limit, call) = (call_timeout(request.len()), self.network.call(seat, request));
+        // Raft would call again with more entries, whose write would again outlast the call.
+        let reply = match has_entries {
+            true => self.store.patiently(limit, call).await??,
+            false => timeout(limit, call).await.ok()??,
+        };
         let Stamped { known, message, .. } = Stamped::decode(&reply)?;
         self.learn(&known).ok()?;
         Some((message, known.of(seat)))

@@ -38,7 +38,7 @@ use serde::{Deserialize, Serialize};
 use tables::Change;
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -55,6 +55,10 @@ const HANGS_AFTER: Duration = Duration::from_secs(3);
 
 /// How many writes an election may still need once a vote is saved, with some slack.
 const WRITES_AFTER_A_VOTE: u32 = 3;
+
+/// How many writes a command may wait for: its own, its verdict's, and one ahead of each.
+const WRITES_FOR_A_COMMAND: u32 = 4;
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// How quick the disk is.
 #[derive(Default)]
@@ -202,6 +206,18 @@ impl Store {
     pub fn has_just_voted(&self) -> bool {
         let voted_at = self.writing.lock().voted_at;
         voted_at.is_some_and(|at| at.elapsed() < self.write_time() * WRITES_AFTER_A_VOTE)
+    }
+
+    /// Waits for `work` until `limit`, or for as long as a command takes on disks as slow as this is.
+    pub async fn patiently<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let began = Instant::now();
+        let patience = async {
+            sleep(limit).await;
+            while began.elapsed() < self.write_time() * WRITES_FOR_A_COMMAND {
+                sleep(LOOK_AGAIN).await;
+            }
+        };
+        tokio::select! { biased; done = work => Some(done), () = patience => None }
     }
 
     /// Releases the disk for the next life, whoever still holds this store.

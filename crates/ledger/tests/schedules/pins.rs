@@ -379,8 +379,7 @@ fn disks_that_are_all_slow_still_elect_a_leader() {
 
 /// Bug 683.
 #[test]
-#[should_panic(expected = "no leader")]
-fn known_issue_disks_whose_every_write_takes_nearly_three_seconds_elect_nobody() {
+fn disks_whose_every_write_takes_nearly_three_seconds_still_save() {
     for_each(SEEDS, async |pool| {
         let [leader, others @ ..] = pool.settle::<5>().await;
         pool.drives.iter().for_each(|it| it.lock().lag = Duration::from_millis(2900));
@@ -389,6 +388,23 @@ fn known_issue_disks_whose_every_write_takes_nearly_three_seconds_elect_nobody()
         let is_saved = async || pool.write_anywhere(command(2)).await;
         assert!(within(Duration::from_millis(50 * 2900), is_saved).await.is_some(), "no leader");
     });
+}
+
+/// Bug 683. Every call to a follower had a new entry, and was given up before that was written.
+#[test]
+fn slow_disks_save_while_commands_keep_coming() {
+    for lag_ms in [1200, 2000, 2900] {
+        for_each(0..5, async |pool| {
+            let [leader, ..] = pool.settle::<5>().await;
+            pool.drives.iter().for_each(|it| it.lock().lag = Duration::from_millis(lag_ms));
+            for _ in 0..200 {
+                let pool = pool.clone();
+                tokio::spawn(async move { pool.write_anywhere(command(2)).await });
+                sleep(Duration::from_millis(200)).await;
+            }
+            assert_eq!(pool.running(leader).unwrap().0.status().head.count, 2, "{lag_ms} ms");
+        });
+    }
 }
 
 /// Bug 681. The time of the last writes says nothing of a disk that has been idle since.
