@@ -15,13 +15,18 @@ A restored replica also waits while even one pin names a verdict that nobody has
 **One whole verifier now stops the other four.** If a verdict's other two holders went back with their pins, the four went on even once the third was up, though the loss could then be seen.
 Now a leader that is refused for a pin asks whether that peer's database holds it too. If so, and a majority then confirms the leader, and its log lacks the pinned entry, it stops until it is restarted. So does the next, which leaves no majority.
 Within promise 3 that cannot happen. `the_four_stop_once_the_third_holder_is_back_…` shows it, and `a_machine_that_is_known_to_be_old_…` the limit.
-It costs this: after verdicts were given up, a disk from before can stop the pool again ([bug 682](bug-682-a-disk-from-before-a-restore.md)).
+It costs this: if verdicts were given up without a restore, a disk from before can stop the pool again ([bug 682](bug-682-a-disk-from-before-a-restore.md)).
+
+**Also once they have compacted their logs.** The four then could not tell whether they had ever had the pinned entry, and went on. Now a snapshot lists the last entry of each past leader (`crates/ledger/src/storage/lineage.rs`), which tells who wrote every entry.
+`four_that_have_compacted_their_logs_stop_…` was a known issue until then, and passed on 1,000 seeds. Snapshots and backups have a new format.
 
 **What is left.**
 
 - While the third holder is down, the four see just what four sound ones see, and promise 3 has those serve; so no rule can close that. `known_issue_two_machines_that_went_back_whole_…` shows it. Each leader also serves for the round trips that it takes to ask.
 - A pin without its database stops only its own verifier. A signature would not help: the checksum already rules out damage, and a pin from before a restore was signed too ([bug 22](bug-22-leader-that-cannot-serve.md)).
-- Once the four have compacted their logs past the pinned entry, they cannot tell a loss from one verifier that computed a wrong verdict, and that must not stop the pool. Snapshots would have to list every past leader's first entry. That was not tried; `known_issue_four_that_have_compacted_…` shows it.
+- If the holders had an election that the other two missed, the four can elect the same leader in the same term. Their log then seems to have the pinned entry, as if one verifier had computed a wrong verdict, and that must not stop the pool.
+  `known_issue_four_that_elect_the_same_leader_…` shows it. To tell the two apart, a pin would have to name a hash of all commands so far, and the four would have to keep that hash for every entry, for ever.
+- A snapshot forgets all but the last 65,536 leaders.
 
 **Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. A second check found that a restore could do better, as above.
 The model check pins at the moment of a commit, but a replica pins just after it applies, so disks that are all lost in between leave no sign.

@@ -1,4 +1,4 @@
-# Bug 682: one disk from before a restore stopped the ledger (partly fixed)
+# Bug 682: one disk from before a restore stopped the ledger
 
 **How it showed.** In simulation, all five were restored, and later one came back with its disk from before. In 42 of 80 runs the ledger stopped, though no verdict was lost. In 11 more that verifier became the leader, with its old log.
 After a restore that had two survivors and gave verdicts up, such a disk set off the stop of [bug 16](bug-16-pins-outvoted.md) in 12 of 160 runs.
@@ -11,8 +11,19 @@ After a restore that had two survivors and gave verdicts up, such a disk set off
 
 **Cost.** A machine from before a restore now counts as old. If it has a verdict that the restore lost, and that no other pin named, it mostly stops only itself.
 
-**What is left.**
+## The rest
 
-- A second restore of all five counts from 2^20 again. `known_issue_one_disk_from_between_two_restores_…` shows it. A clock would tell the two apart, but the ledger trusts none. Restore again, without that disk.
-- An old disk that has a verdict which was given up can still stop the leaders, even without its pin. It is likely that its log then ends later than theirs, so that it counts as caught up. The runbook's row for `holds a verdict` covers that.
-  `known_issue_one_disk_from_before_verdicts_were_given_up_…` shows it. It has the holders go through elections that the survivors miss.
+An independent tester had found two more cases, and the author a third while testing their fix.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A disk from between two restores of all five stopped the ledger. | Both restores counted from 2^20. | A restored replica counts its starts on from 2^20 plus the date, in milliseconds. |
+| A disk with a verdict that was given up stopped the leaders. | Its log ended in a later term than theirs, so it counted as caught up. | Terms leap in the same way. |
+| So did such a disk if it had a snapshot and no pin, in about a quarter of the runs. | Raft takes all that is applied to be in the leader's log. It went on from the old state with the new entries, and pinned the old chain. | A replica stops if a current leader's entries differ from those that it has applied, which its snapshot [now lists](bug-16-pins-outvoted.md). Within promise 3 none do. |
+
+Nothing saved rests on the clock: a higher count or term is always safe. If a later restore has an earlier date, a disk from between the two can still stop the ledger.
+
+The runbook gave a verdict up by emptying its holder's directory. That leaves no sign that the loss was accepted, so the old disk's return looks just like bug 16, and must stop the ledger. The runbook now restores that one verifier.
+
+**Tests.** `one_disk_from_between_two_restores_…` and `one_disk_from_before_verdicts_were_given_up_…` were known issues. The first passed on 1,000 seeds, and `tests/test_saved.py` has it on real processes.
+`a_disk_from_a_history_that_a_restore_gave_up_…` passed on 2,000 seeds (`SCHEDULES=0..2000`), with one, three or five restored. `a_disk_from_a_history_that_was_lost_misleads_nobody` has the emptied directory.

@@ -288,6 +288,30 @@ fn four_that_have_compacted_their_logs_stop_once_the_third_holder_is_back() {
     });
 }
 
+/// Bug 16. The four repeat an election that they have forgotten, so their log seems to have the pinned entry.
+#[test]
+#[should_panic(expected = "they go on")]
+fn known_issue_four_that_elect_the_same_leader_in_the_same_term_go_on_though_the_holder_is_back() {
+    for_each(0..200, async |pool| {
+        let [a, b, holder, c, d] = pool.settle::<5>().await;
+        sleep(Duration::from_millis(100)).await;
+        let old = [a, b].map(|seat| (seat, pool.copy_disk(seat), pool.drives[seat].lock().pin));
+        [c, d].into_iter().for_each(|seat| pool.kill(seat));
+        pool.cut_off(&[a]);
+        sleep(A_WHILE).await;
+        pool.save_and_stop(&[a, b, holder], 2).await;
+        for (seat, disk, pin) in old {
+            pool.drives[seat].lock().pin = pin;
+            pool.restart_on(seat, disk);
+        }
+        [c, d].into_iter().for_each(|seat| pool.start(seat));
+        pool.history.lock().clear();
+        pool.save(1).await;
+        pool.start(holder);
+        assert!(!pool.any_answers(&[a, b, c, d]).await, "they go on");
+    });
+}
+
 #[test]
 fn a_machine_that_is_known_to_be_old_stops_only_itself() {
     for_each(SEEDS, async |pool| {
