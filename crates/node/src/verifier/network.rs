@@ -80,7 +80,8 @@ impl Network for Verifiers {
             };
             let (limit, shortest) = (call_timeout(request.len()), call_timeout(0));
             *stalls_at.lock().get_or_insert(Instant::now() + shortest + STALL) += limit - shortest;
-            let reply = link.call(encode(&ToPeer::Ledger(request)), limit).await.ok()?;
+            // The ledger drops the call when it has waited enough, which is later on a slow disk.
+            let reply = link.call(encode(&ToPeer::Ledger(request)), Duration::MAX).await.ok()?;
             *stalls_at.lock() = None;
             Some(reply)
         })
