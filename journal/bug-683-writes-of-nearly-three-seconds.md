@@ -8,5 +8,7 @@ And a proposal gave up after 3 s, so its next try queued behind it, and was late
 **Fix.** Both wait for as long as four of the leader's own writes take, if that is longer. Only timeouts have changed, and none on disks that write in 0.25 s.
 
 **Tests.** `disks_whose_every_write_takes_nearly_three_seconds_still_save`, which was a known issue, and `slow_disks_save_while_commands_keep_coming`, in `crates/ledger/tests/schedules/pins.rs`.
+On real processes, by hand, every verifier's `fdatasync` was delayed by 1.4 s while `revoke` ran twice a second. In 30 s one of 60 was confirmed before the fix, and 54 after.
+A first fix passed in simulation and changed nothing there, since the verifiers' links had a timeout of their own. No test in the suite holds that line.
 
 **Cost.** A leader with a slow disk repeats a lost call later. On such disks a restart still takes about a minute, and gateways and commands keep their own timeouts.
