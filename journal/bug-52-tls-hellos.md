@@ -20,6 +20,12 @@ Before a handshake nothing but the address tells a replayed hello from a user's.
 Asking for a second hello costs the flooder one read, and no arithmetic. Serving the newest first gives a user the same odds as each of the flooder's connections.
 The token comes only after the signature, so whatever the gateway does, it does to both. The first is a case in `tests/test_tls_flood.py` that is expected to fail.
 
+**Why no gateway can do better.** Say that it can sign S times a second, and that F hellos a second come from the user's address. The flooder can make each with the user's own TLS library, and go on as that does until the signature has come.
+Up to then the two have the same distribution, and a stock client sends its token only afterwards. So whatever rule picks the hellos to answer, the user's is picked with the same chance as any other, which is at most S / F.
+To keep the promise, S would have to be 99.9% of whatever F the flooder likes. The way out is to give users something that the flooder lacks, such as an address: let the balancer do TLS, where it still sees them.
+
+A cheaper key only raises S. With P-256 in place of RSA-4096, on four busy cores, the test's flood still cost 91 of 152 requests.
+
 **Checked independently.** 12,000 addresses each left a hello of 64 kB unfinished at the port of the links. The gateway grew by 270 MB, and no answer was slower. The test has a dearer key than the original, and allows no loss either. It has since been made to flood for as long.
 The original case no longer starts its gateway, since it edits the pool file after that was signed.
 The two were compared again, independently: the test has the same rate, length, sockets and patience, so it is as strict.

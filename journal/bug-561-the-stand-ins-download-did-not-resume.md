@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Checked independently.** Real volunteers joined with the right file from ten kinds of leftover (whole, too long, junk, flipped bits), and after cuts inside the file's header.
-By reading: behind a proxy that ignores `Range`, a cut download now stays stuck until its `.partial` file is deleted, as a language model's does.
+By reading: behind a proxy that ignores `Range`, a cut download stayed stuck, which is [bug 810](bug-810-a-proxy-that-ignores-range.md).

@@ -5,6 +5,7 @@ import re
 import socket
 import subprocess
 import threading
+import time
 
 import pytest
 import requests
@@ -19,7 +20,7 @@ def pool(tmp_path_factory):
 
 
 @contextlib.contextmanager
-def link(pool, carry):
+def link(pool, carry, takes_ranges=True):
     """A way to the gateway, and the bytes asked for on it. `carry(path, answer, socket)` sends each answer on."""
     asked, host = [], re.search("//(.*):", pool.url)[1]
 
@@ -34,6 +35,7 @@ def link(pool, carry):
                 while not request.endswith(b"\r\n\r\n") and (more := client.recv(4096)):
                     request += more
                 asked.extend(int(start) for start in re.findall(rb"(?i)range: bytes=(\d+)-", request))
+                request = request if takes_ranges else re.sub(rb"(?i)range: .*\n", b"", request)
                 gateway.sendall(request[:-2] + b"Connection: close\r\n\r\n")
                 carry(request.split()[1].decode(), gateway.makefile("rb").read(), client)
 
@@ -82,6 +84,26 @@ def test_the_stand_ins_weights_come_over_such_a_link_too(tmp_path):
         volunteer = pool.run("cut-off", BINARY, "volunteer", "--join", url, "--invitation", pool.invite(2))
         volunteer.says("Joined as s2-")
         assert len(asked) == (volunteer.folder / "volunteer-data/model.safetensors").stat().st_size // 1_000_000 + 1
+
+
+@pytest.mark.parametrize("seconds", [0, 23], ids=["fast", "slower than a range may be"])
+def test_a_cut_download_ends_behind_a_proxy_that_ignores_range(pool, seconds):
+    def cut_once(path, answer, client):
+        if not path.endswith("model"):
+            return client.sendall(answer)
+        if len(asked) == 1:
+            return client.sendall(answer[:300_000])
+        # What the volunteer has already is what comes slowly, so no try that is cut short gains anything.
+        for at in range(0, 230_000, 1_000):
+            client.sendall(answer[at : at + 1_000])
+            time.sleep(seconds / 230)
+        client.sendall(answer[230_000:])
+
+    with link(pool, cut_once, takes_ranges=False) as (url, asked):
+        volunteer = join(pool, f"no-ranges-{seconds}", url)
+        volunteer.says("Joined as s2-", within_s=120)
+    assert fetched(volunteer) == wanted(pool)
+    volunteer.stop()
 
 
 @pytest.mark.parametrize("damaged", [False, True])

@@ -41,8 +41,8 @@ impl Exact {
 impl Kernels for Exact {
     type Cache = Cache;
 
-    fn room_for(_: &Cache, rows: usize) -> usize {
-        rows
+    fn room_for(cache: &Cache, rows: usize) -> usize {
+        cache.room_for(rows)
     }
 
     fn compute(&mut self, x: &mut Vec<f32>, sessions: Batch<Cache>) -> Result<(), BackendError> {

@@ -50,11 +50,13 @@ fn a_step_needs_every_earlier_row_and_room() {
         let y = run(step(1, &x, 10..15)).unwrap();
         assert_eq!(y, model.block(0).reference(&x.slice(0..15)).slice(10..15));
         assert!(matches!(run(step(1, &x, 16..17)), Err(BackendError::MissingRows)));
-        let outputs = backend.run_steps(&[step(2, &x, 0..2033), step(1, &x, 15..16)]);
+        // The room is for 2,048 rows, and is taken 64 at a time.
+        run(step(1, &x, 15..64)).unwrap();
+        let outputs = backend.run_steps(&[step(2, &x, 0..1984), step(1, &x, 64..65)]);
         assert!(matches!(outputs[..], [Ok(_), Err(BackendError::Full)]));
         backend.close(2);
-        run(step(1, &x, 15..16)).unwrap();
-        assert!(matches!(run(step(2, &x, 2033..2034)), Err(BackendError::MissingRows)));
+        run(step(1, &x, 64..65)).unwrap();
+        assert!(matches!(run(step(2, &x, 1984..1985)), Err(BackendError::MissingRows)));
     }
 }
 

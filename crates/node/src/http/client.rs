@@ -1,11 +1,15 @@
 //! Asking a trusted role's HTTP API, from commands that can block.
 
-use std::{env, fs, time::Duration};
+use std::{
+    env, fs,
+    io::{self, Read},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use ureq::{
     Agent, Body,
-    http::{Method, Request, StatusCode},
+    http::{Method, Request, Response, StatusCode},
     tls::{PemItem, RootCerts, TlsConfig, parse_pem},
 };
 
@@ -27,18 +31,26 @@ pub fn is_unavailable(error: &anyhow::Error) -> bool {
 
 /// The body of a successful `GET`, sent with `bearer` as its token.
 pub fn get(url: &str, bearer: Option<&str>) -> Result<Body> {
-    call(Method::GET, url, bearer, None, &[])
+    call(Method::GET, url, bearer, None, &[]).map(Response::into_body)
 }
 
 /// The same for a file's bytes from `start` on. Reading fails after a while, stalled or not; then
 /// ask for the rest.
-pub fn get_from(url: &str, bearer: Option<&str>, start: u64) -> Result<Body> {
-    call(Method::GET, url, bearer, Some(start), &[])
+pub fn get_from(url: &str, bearer: Option<&str>, start: u64) -> Result<impl Read + use<>> {
+    let response = call(Method::GET, url, bearer, Some(start), &[])?;
+    if start == 0 || response.status() == StatusCode::PARTIAL_CONTENT {
+        return Ok(response.into_body().into_reader());
+    }
+    // A proxy ignores `Range`. Then the whole file has to come in one go, however long that takes.
+    drop(response);
+    let mut whole = get(url, bearer)?.into_reader();
+    io::copy(&mut whole.by_ref().take(start), &mut io::sink())?;
+    Ok(whole)
 }
 
 /// The same for a `PUT` of `body`, with no token.
 pub fn put(url: &str, body: &[u8]) -> Result<Body> {
-    call(Method::PUT, url, None, None, body)
+    call(Method::PUT, url, None, None, body).map(Response::into_body)
 }
 
 fn call(
@@ -47,7 +59,7 @@ fn call(
     bearer: Option<&str>,
     start: Option<u64>,
     body: &[u8],
-) -> Result<Body> {
+) -> Result<Response<Body>> {
     let has_scheme = ["http://", "https://"].iter().any(|scheme| url.starts_with(scheme));
     ensure!(has_scheme, "a gateway's address starts with https:// or http://");
     let timeout = Some(ANSWER_TIMEOUT);
@@ -72,9 +84,7 @@ fn call(
     if !head.status.is_success() {
         return Err(Refused(head.status, body.read_to_string()?).into());
     }
-    let ranged = start.unwrap_or(0) == 0 || head.status == StatusCode::PARTIAL_CONTENT;
-    ensure!(ranged, "the server, or a proxy before it, does not take `Range` requests");
-    Ok(body)
+    Ok(Response::from_parts(head, body))
 }
 
 /// The public authorities, unless `SSL_CERT_FILE` names others, as a pool with its own does.

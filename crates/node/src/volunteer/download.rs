@@ -81,7 +81,7 @@ fn fill(url: &str, word: &str, name: &str, length: Length, partial: &Path) -> Re
     bar.reset_eta();
     while have < bytes {
         let copied = get_from(url, Some(word), have).and_then(|body| {
-            let mut rest = bar.wrap_read(body.into_reader().take(bytes - have));
+            let mut rest = bar.wrap_read(body.take(bytes - have));
             Ok(io::copy(&mut rest, &mut file)?)
         });
         if copied.is_ok() && !is_exact {

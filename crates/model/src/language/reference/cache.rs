@@ -1,7 +1,9 @@
 //! A session's keys and values, and attention to them.
 //!
-//! Invariant: a row's result does not depend on which queries attend with it. Its position alone
-//! decides the lane of each value, and those that it does not see add zeros.
+//! Invariants:
+//! - A row's result does not depend on which queries attend with it. Its position alone decides the
+//!   lane of each value, and those that it does not see add zeros.
+//! - A cache takes memory for no more rows than [`Cache::room_for`] says.
 
 use super::{
     machine::{Machine, Op},
@@ -9,6 +11,14 @@ use super::{
     product::{LANES, Lanes, Rows, multiply},
 };
 use crate::language::family::{Architecture, Attention};
+
+/// A cache grows by at most so many rows. To copy it costs far less than their attention does.
+const GROWTH_ROWS: usize = 64;
+
+/// The rows that a cache makes room for, in order to hold `rows`.
+fn rounded(rows: usize) -> usize {
+    rows.next_power_of_two().min(rows.next_multiple_of(GROWTH_ROWS)).max(LANES)
+}
 
 /// The keys and values of a session's rows so far. The default is that of a new session.
 #[derive(Clone, Default)]
@@ -32,6 +42,12 @@ impl Cache {
         self.rows
     }
 
+    /// The rows that it would take memory for, if it held `rows`. Forgotten ones keep theirs.
+    pub fn room_for(&self, rows: usize) -> usize {
+        let channels = self.layers.iter().filter_map(|layer| layer.values.first());
+        channels.map(|kept| kept.capacity() * LANES).fold(rounded(rows), usize::max)
+    }
+
     /// Forgets all but the first `rows` rows.
     pub fn truncate(&mut self, rows: usize) {
         self.rows = self.rows.min(rows);
@@ -49,14 +65,18 @@ impl Cached {
     /// Keeps the rows from position `start` on.
     pub fn append(&mut self, model: &Architecture, start: usize, keys: &[f32], values: &[f32]) {
         let channels = model.kv_heads * model.head_size;
+        let end = start + values.len() / channels;
+        let room = rounded(end);
         self.keys.resize_with(model.kv_heads, Rows::default);
         for (head, kept) in self.keys.iter_mut().enumerate() {
             kept.truncate(start);
+            kept.make_room(room, model.head_size);
             kept.extend(keys.chunks(model.head_size).skip(head).step_by(model.kv_heads));
         }
         self.values.resize_with(channels, Vec::new);
         for (channel, kept) in self.values.iter_mut().enumerate() {
-            kept.resize((start + values.len() / channels).div_ceil(LANES), Lanes::default());
+            kept.reserve_exact((room / LANES).saturating_sub(kept.len()));
+            kept.resize(end.div_ceil(LANES), Lanes::default());
             let kept: &mut [f32] = bytemuck::cast_slice_mut(kept);
             for (kept, row) in kept[start..].iter_mut().zip(values.chunks(channels)) {
                 // Times zero it would spoil earlier rows. Later ones are spoiled by its row's key.

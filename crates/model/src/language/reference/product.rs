@@ -103,6 +103,11 @@ impl Rows {
         cast_slice_mut(&mut self.lanes)
     }
 
+    /// Takes the memory for `rows` rows of `width` in all, and no more.
+    pub fn make_room(&mut self, rows: usize, width: usize) {
+        self.lanes.reserve_exact((rows * width.div_ceil(LANES)).saturating_sub(self.lanes.len()));
+    }
+
     pub fn truncate(&mut self, rows: usize) {
         self.lanes.truncate(rows * self.length);
     }
