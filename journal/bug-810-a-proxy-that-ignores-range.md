@@ -1,6 +1,6 @@
 # Bug 810: a cut download was stuck behind a proxy that ignores `Range`
 
-**How it showed.** The volunteer ended with "does not take `Range` requests", and so did each later start, until its `.partial` file was deleted. This was left over from [bug 561](bug-561-the-stand-ins-download-did-not-resume.md).
+**How it showed.** An independent check of bug 561 found it by reading. The volunteer ended with "does not take `Range` requests", and so did each later start, until its `.partial` file was deleted. This was left over from [bug 561](bug-561-the-stand-ins-download-did-not-resume.md).
 The link need not even break: a volunteer itself cuts each request after 20 s, so behind such a proxy no download that took longer could ever end.
 
 **Cause.** A whole file, in answer to a request for its rest, counted as an error.

@@ -1,6 +1,6 @@
 # Bug 811: the caches of `exact` took more memory than was counted
 
-**How it showed.** By reading, beside [bug 421](bug-421-memory-under-attack.md), and then with a counting allocator.
+**How it showed.** Found by a developer, by reading, beside [bug 421](bug-421-memory-under-attack.md), and then with a counting allocator.
 
 **Causes.** The engine counted a session's rows. But its cache grew by doubling, to nearly twice as many, and kept its memory when the session was cut back.
 

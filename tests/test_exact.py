@@ -55,6 +55,33 @@ def test_an_answer_has_the_same_bits_each_time_and_is_checked(pool):
     assert first["choices"] == second["choices"] and first["hearthmesh"]["exact"]
 
 
+def assert_compared_bit_for_bit(pool, **more):
+    """An answer that is `exact` though its request did not ask for that."""
+    asked = {"prompt": "Once", "max_tokens": 8, "ignore_eos": True, "seed": 5, "logprobs": 0, "return_token_ids": True}
+    post = lambda path, **fields: pool.gateways[0].call("POST", path, json=asked | fields)
+    eventually(lambda: post("/v1/completions") and pool.get("/v1/status").get("auditing"), "both stages serve, and are audited")
+    answer = post("/v1/completions").json()
+    [choice] = answer["choices"]
+    assert answer["hearthmesh"]["exact"]
+    kept = {"token_ids": choice["token_ids"], "logprobs": choice["logprobs"]["token_logprobs"]} | more
+    assert post("/v1/comparisons", answer=kept).json().get("status") == "matches"
+    kept["logprobs"][3] -= 0.001
+    found = post("/v1/comparisons", answer=kept).json()
+    assert (found["status"], found["first_difference"], found["tolerance"]) == ("differs", 3, 0)
+    assert post("/v1/comparisons", answer=kept | {"exact": False}).json()["status"] == "matches"
+
+
+def test_an_exact_pool_compares_bit_for_bit_unasked(pool):
+    assert_compared_bit_for_bit(pool)
+
+
+def test_an_answer_that_says_exact_is_compared_bit_for_bit(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        for stage in (1, 2):
+            pool.volunteer(f"stage-{stage}", pool.invite(stage), "--class", "exact").says("Joined")
+        assert_compared_bit_for_bit(pool, exact=True)
+
+
 def test_coarse_volunteers_serve_exact_too_and_outlive_their_backends_and_say_so(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
         stage, is_dead = Llama(pool, 1), False

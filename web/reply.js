@@ -10,6 +10,8 @@ export const MARKS = {
   tainted: ["bad", "Do not trust it", "A part of it was found wrong, or it went through a volunteer that was later caught."],
   unverified: ["warn", "Nobody can vouch for it", "Sampling was down or was cut short, or a volunteer has yet to show its work."],
   expired: ["plain", "Too old to say", "The pool no longer has its details. Nobody on its route has been caught."],
+  // The page's own, while a receipt cannot be looked up.
+  unknown: ["warn", "Do not rely on it for now", "The gateway has not said whether it is still to be trusted."],
 };
 // A receipt is looked up often while its answer is young or being checked, and at every verdict.
 const LOOK_MS = { least: 700, most: 30_000, shareOfAge: 0.05 };
@@ -66,6 +68,7 @@ export class Reply {
   #known;
   #isExact = false;
   #trouble;
+  #lookUpError;
   #isAsking = false;
   #wake = () => {};
 
@@ -77,7 +80,11 @@ export class Reply {
   }
 
   get status() {
-    return this.#known?.status;
+    const said = this.#known?.status;
+    if (!said || said === "tainted") return said;
+    // Verdicts come by a way of their own, which needs no token.
+    if (this.route.some(verdictOn)) return "tainted";
+    return this.#lookUpError ? "unknown" : said;
   }
 
   offer(label, title, onclick) {
@@ -104,6 +111,7 @@ export class Reply {
         if (hearthmesh) {
           [this.route, this.#isExact] = [hearthmesh.route.split(",").filter(Boolean), hearthmesh.exact];
           this.#known = { status: hearthmesh.integrity, served_by: hearthmesh.served_by };
+          this.#lookUpError = undefined;
         } else {
           await onToken?.(++tokens);
         }
@@ -132,18 +140,22 @@ export class Reply {
 
   async #follow() {
     const began = performance.now();
-    watch(["verdicts"], undefined, () => this.#wake());
-    while (this.status !== "expired") {
-      const wasLive = this.#isLive;
-      const known = await lookUp(this.#receipt).catch(() => undefined);
+    watch(["verdicts"], undefined, () => {
+      this.#draw();
+      this.#wake();
+    });
+    for (;;) {
+      const [wasLive, woken] = [this.#isLive, new Promise((wake) => (this.#wake = wake))];
+      const { known, error } = await lookUp(this.#receipt).then((known) => ({ known }), (error) => ({ error }));
       // What was true in mid-answer, or before a check was asked for, is no news.
-      if (known && wasLive === this.#isLive && !this.#isAsking) {
-        [this.#known, this.route] = [known, known.route.length >= this.route.length ? known.route : this.route];
+      if (wasLive === this.#isLive && !this.#isAsking) {
+        this.#lookUpError = error && !wasLive ? error.message || "no reason was given" : undefined;
+        if (known) [this.#known, this.route] = [known, known.route.length >= this.route.length ? known.route : this.route];
         this.#draw();
       }
       const { least, most, shareOfAge } = LOOK_MS;
       const waitMs = this.#known?.check?.state === "running" ? 0 : Math.min(most, (performance.now() - began) * shareOfAge);
-      await Promise.race([pause(Math.max(least, waitMs)), new Promise((wake) => (this.#wake = wake))]);
+      await Promise.race([pause(Math.max(least, waitMs)), woken]);
     }
   }
 
@@ -157,7 +169,7 @@ export class Reply {
     const status = this.#isLive ? undefined : this.status;
     const caught = this.route.filter(verdictOn);
     this.#redraw("route", [this.route, this.#isLive, caught, this.labels, pool.status?.stages], () => this.#stages());
-    this.#redraw("trust", [this.#isLive, status, check, current, caught, this.#trouble], () => {
+    this.#redraw("trust", [this.#isLive, status, check, current, caught, this.#trouble, this.#lookUpError], () => {
       if (!status) return this.#isLive ? [note("Volunteers are working on it…")] : [];
       const why = this.#trouble ?? check?.reason;
       return [
@@ -184,6 +196,7 @@ export class Reply {
       const link = h("a", { href: `#/verdicts/${verdictOn(caught[0]).index}` }, "See the evidence");
       return [`It went through ${caught.join(" and ")}, since caught cheating. That taints all its answers, even earlier ones. `, link];
     }
+    if (status === "unknown") return `${MARKS.unknown[2]} Its receipt cannot be looked up: ${this.#lookUpError}.`;
     if (this.#known?.served_by && !this.route.length) return "The gateway computed this answer itself, while volunteers worked on a secret test in its place.";
     if (status === "checked" && (this.#isExact || this.#known.exact)) return "Trusted machines redid all of it in exact arithmetic, and got the same bits. No volunteer can have swayed a word.";
     return MARKS[status][2];

@@ -22,7 +22,10 @@ mod state;
 mod turns;
 mod updates;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -194,12 +197,17 @@ impl Gateway {
         at_once: usize,
     ) -> Vec<Result<(), SessionError>> {
         let user = (caller.user.0, caller.cache_key);
-        let sessions = generators.iter_mut().map(|generator| {
+        // One failure fails the whole answer, so no session begins after it.
+        let failure = &OnceLock::new();
+        let sessions = generators.iter_mut().map(|generator| async move {
+            failure.get().copied().map_or(Ok(()), Err)?;
             let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, *tokens));
-            self.canaries.generate(
-                Request { payload, prompt, turn, earlier: None, draft, is_hurried: true },
-                generator,
-            )
+            let request = Request { payload, prompt, turn, earlier: None, draft, is_hurried: true };
+            self.canaries.generate(request, generator).await.inspect_err(|why| {
+                if *why != SessionError::Cancelled {
+                    failure.get_or_init(|| *why);
+                }
+            })
         });
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
     }

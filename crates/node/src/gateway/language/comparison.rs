@@ -34,15 +34,14 @@ pub struct Given {
     /// Whether its request says all that its picks depended on.
     #[serde(skip)]
     pub can_replay: bool,
-    /// Whether it is to be the reference's bit for bit.
-    #[serde(skip)]
-    pub is_exact: bool,
+    /// Its response's `exact`: whether it is to be the reference's bit for bit.
+    pub exact: Option<bool>,
 }
 
 impl Given {
     /// How far a logit may be from the reference's, in nats.
     pub fn tolerance(&self) -> f32 {
-        if self.is_exact { 0.0 } else { COARSE_TOLERANCE }
+        if self.exact == Some(true) { 0.0 } else { COARSE_TOLERANCE }
     }
 }
 

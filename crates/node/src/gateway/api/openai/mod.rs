@@ -230,7 +230,8 @@ impl OpenAi {
         let compare = async move |this: Self, slot: Slot, turn: Turn, body| {
             let Prepared { settings, rows, mut grammars, answer, prepaid, .. } =
                 this.prepare(endpoint, true, &slot, &turn, body).await?;
-            let (given, count) = (answer.expect("it was required"), rows.rows());
+            let (mut given, count) = (answer.expect("it was required"), rows.rows());
+            given.exact.get_or_insert(this.api.node.pool.exact);
             let Some(output) = this.api.core.reference(slot.user, rows).await else {
                 slot.settle(prepaid, 0);
                 return Err(Problem::unavailable("no auditor is there to run the reference"));

@@ -174,7 +174,7 @@ impl Request {
         };
         if let Some(given) = &mut request.answer {
             given.can_replay = seed.is_some() || sampling.temperature == 0.0;
-            given.is_exact = request.form.assurance.is_exact();
+            given.exact = request.form.assurance.is_exact().then_some(true).or(given.exact);
             let count = given.token_ids.len();
             if count == 0
                 || given.logprobs.as_ref().map_or(!given.can_replay, |it| it.len() != count)

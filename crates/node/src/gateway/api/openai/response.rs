@@ -90,13 +90,18 @@ impl Writer {
     }
 
     /// A stream's chunk for `piece`. The first brings one for every choice, since clients want to
-    /// hear of those in order.
+    /// hear of those in order. Only the stream's very first chunk both opens a choice and has a token:
+    /// the `openai` package counts the log-probabilities of any other such chunk twice.
     pub(super) fn chunks(&mut self, piece: &Piece) -> Vec<Value> {
         let is_first = !self.choices[0].has_begun;
-        let indices = if is_first { 0..self.choices.len() } else { piece.choice..piece.choice + 1 };
-        let chunks = indices.map(|index| {
-            let choice =
-                self.choice(index, (index == piece.choice).then_some(piece).as_slice(), false);
+        let openings = (0..if is_first { self.choices.len() } else { 0 }).map(|it| (it, None));
+        let own = [(piece.choice, Some(piece))].into_iter();
+        let parts: Vec<_> = match piece.choice {
+            0 => own.chain(openings.skip(1)).collect(),
+            _ => openings.chain(own).collect(),
+        };
+        let chunks = parts.into_iter().map(|(index, piece)| {
+            let choice = self.choice(index, piece.as_slice(), false);
             self.envelope(vec![choice], is_first && index == 0)
         });
         chunks.collect()

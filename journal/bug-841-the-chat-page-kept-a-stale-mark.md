@@ -1,0 +1,11 @@
+# Bug 841: the chat page kept a stale mark
+
+**How it showed.** Found by an independent tester. The page went on saying `audited` while the receipt gave a 503, or after its token was revoked and its volunteer flagged. It said "Nobody on its route has been caught" of an expired answer for good.
+
+**Cause.** It passed over every look-up that failed, stopped looking at `expired`, and drew only after a look-up that succeeded.
+
+**Fix.** While a look-up fails, the mark is "Do not rely on it for now", with the reason. A verdict on the route taints the answer by itself, and the page never stops looking.
+
+**Tests.** `tests/test_chat_marks.py`.
+
+**Cost.** A mark changes for as long as the gateway is away. An expired answer is still looked up twice a minute, or more often while the page is young.
