@@ -6,6 +6,6 @@
 
 **Fix.** While a look-up fails, the mark is "Do not rely on it for now", with the reason. A verdict on the route taints the answer by itself, and the page never stops looking.
 
-**Tests.** `tests/test_chat_marks.py`.
+**Tests.** `tests/test_chat_marks.py`. The demo's first test had kept a mark as it was by failing its look-ups, and now holds them back.
 
 **Cost.** A mark changes for as long as the gateway is away. An expired answer is still looked up twice a minute, or more often while the page is young.

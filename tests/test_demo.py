@@ -61,13 +61,16 @@ def test_an_answer_streams_in_with_its_route_and_can_be_checked(demo, page):
         new MutationObserver(note).observe(document.body, { subtree: true, childList: true });
     }""")
     # One answer in five is drawn, and its mark would turn `checked` by itself before the button is pressed.
-    page.route("**/v1/receipts/*", lambda lookup: lookup.abort())
+    held = []
+    page.route("**/v1/receipts/*", lambda lookup: held.append(lookup))
     reply = ask(page, "What is the capital of Japan?")
     expect(reply.locator(".said")).to_contain_text("Tokyo")
     assert "The capital of" in page.evaluate("[...seen]")
     expect(reply.locator(".pipeline li")).to_have_text([re.compile(rf"^s{stage}-\d") for stage in range(1, 5)])
     expect(reply.locator(".mark")).to_have_text("Sampled, not recomputedaudited")
     button(reply, "Check this answer").click()
+    for lookup in held:
+        lookup.continue_()
     page.unroute("**/v1/receipts/*")
     expect(reply).to_have_attribute("data-status", "checked", timeout=PATIENCE_MS)
     button(reply, "Ask again in exact").click()

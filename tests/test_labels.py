@@ -5,9 +5,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from common import eventually
+from common import eventually, normal
 from pool import Pool
-from pool.gateway import Gateway
+from pool.gateway import INFER, Gateway, request_for
 
 CHEATER = "s2-0"
 ASKED = {"prompt": "Once upon a time", "temperature": 0, "ignore_eos": True, "return_token_ids": True, "max_tokens": 200}
@@ -81,3 +81,16 @@ def test_an_unseen_answer_waits_for_a_quarantine_that_began_while_it_was_being_m
     scene.hurry.set()
     for answer in answers:
         scene.assert_right(answer.result())
+
+
+def test_the_stand_in_makes_an_answer_again_if_a_verdict_comes_while_it_is_being_made(tmp_path):
+    scenario = "pool = { stages = 2, pipelines = 5, spares = 0, verifiers = 1, gateways = 1, auditors = 1, link_delay_ms = [10, 20] }\n"
+    scenario += "".join(f'[[cheater]]\nvolunteer = "s2-{at}"\nattack = "skip"\nshare = 0.2\n' for at in range(4))
+    with Pool.up(tmp_path, scenario) as pool, ThreadPoolExecutor(16) as users:
+        ask = lambda _: Gateway(pool.url, pool.token).call("POST", INFER, json=request_for(normal(1))).json()
+        labels = []
+        flag_some = lambda: labels.extend(it.get("parameters", {}).get("integrity") for it in users.map(ask, range(200)))
+        eventually(lambda: flag_some() or len(pool.blamed()) == 4, "all four are flagged", 180)
+        print(labels.count("tainted"), "tainted")
+        # A verdict can still come between an answer's end and its response.
+        assert labels.count("tainted") <= 2

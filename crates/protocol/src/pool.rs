@@ -50,6 +50,9 @@ pub struct Pool {
     /// The keys that auditors had before. They count only on a silence, which nobody can sign for again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_auditors: Vec<PublicKey>,
+    /// The keys that all others had before.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_keys: Vec<PublicKey>,
     /// What its reference must compute.
     pub reference: KnownAnswers,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
@@ -189,9 +192,16 @@ impl Pool {
         1 + usize::from(self.two_auditors)
     }
 
-    /// Whether it is a later edition of `other`.
+    /// Whether it is a later edition of `other`. One that was made from an older copy is not, whatever
+    /// its number, if it could bring back a key that `other` has replaced.
     pub fn succeeds(&self, other: &Self) -> bool {
-        self.root == other.root && self.edition > other.edition
+        self.root == other.root
+            && self.edition > other.edition
+            && other.replaced().all(|key| self.replaced().any(|own| own == key))
+    }
+
+    fn replaced(&self) -> impl Iterator<Item = &PublicKey> {
+        self.former_auditors.iter().chain(&self.former_keys)
     }
 
     /// The largest reply of an auditor: both tensors of every hop, and the hashes above them.

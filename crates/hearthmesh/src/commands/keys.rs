@@ -1,6 +1,9 @@
 //! `hearthmesh rotate` and `hearthmesh publish`: the two commands that use the root key.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_node::{
@@ -36,6 +39,7 @@ pub struct RotateArgs {
 }
 
 pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
+    let _lock = signing.lock_folder();
     let (pool, dir, new) = (signing.pool.load()?, signing.pool.dir(), Identity::generate());
     let (root, mut secrets) = (signing.root(&pool)?, vec![new.seed()]);
     let node = Role::ALL.into_iter().find_map(|role| {
@@ -57,8 +61,12 @@ pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
     }
     let edited = pool.text.replace(&old.to_string(), &new.public_key().to_string());
     let mut edited = Pool::from_toml(&edited)?;
-    edited.former_auditors.extend(matches!(node, Some((Role::Auditor, _))).then_some(old));
+    match node {
+        Some((Role::Auditor, _)) => edited.former_auditors.push(old),
+        _ => edited.former_keys.push(old),
+    }
     let (pool, partial) = (edited.sign(&root)?, path.with_added_extension("partial"));
+    signing.check(&pool)?;
     fs::create_dir_all(dir.0.join("keys"))?;
     _ = fs::remove_file(&partial);
     write_secret(&partial, &secrets)?;
@@ -69,16 +77,27 @@ pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
 }
 
 pub fn publish(args: Args) -> Result<Outcome> {
+    let _lock = args.lock_folder();
     let pool = args.pool.load()?;
-    let pool = SignedPool::try_from(pool.text.clone()).or_else(|_| {
-        let signed = pool.sign(&args.root(&pool)?)?;
+    let signed = SignedPool::try_from(pool.text.clone())
+        .or_else(|_| anyhow::Ok(pool.sign(&args.root(&pool)?)?))?;
+    args.check(&signed)?;
+    if signed.text != pool.text {
         replace(&args.pool.pool, &[signed.text.as_bytes()])?;
-        anyhow::Ok(signed)
-    })?;
-    args.send(pool)
+    }
+    args.send(signed)
 }
 
 impl Args {
+    /// Two commands at once would make two editions of one file. Some file systems have no locks.
+    fn lock_folder(&self) -> Option<File> {
+        File::open(self.pool.dir().0.join(".")).ok().filter(|it| it.lock().is_ok())
+    }
+
+    fn check(&self, next: &Pool) -> Result<()> {
+        if self.offline { Ok(()) } else { register::check_succession(next) }
+    }
+
     fn root(&self, pool: &Pool) -> Result<Identity> {
         let path = self.root.clone().unwrap_or_else(|| self.pool.dir().root_file());
         let root = Identity::from_seed(read_secret(&path).context("give --root the root key")?);

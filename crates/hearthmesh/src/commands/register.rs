@@ -1,13 +1,16 @@
 //! How the operator's commands read and write the ledger's register.
 
-use std::{thread::sleep, time::Duration};
+use std::{
+    thread::{scope, sleep},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use hearthmesh_node::{
     http::{get, put},
     operator::Issuer,
 };
-use hearthmesh_protocol::{Notice, Peer, Pool, Register, decode, encode};
+use hearthmesh_protocol::{Notice, Peer, Pool, Register, SignedPool, decode, encode};
 
 /// Between tries. Together they outlast an election, as after the leader was stopped for its new key.
 const PAUSES_S: [u64; 4] = [0, 1, 2, 3];
@@ -28,6 +31,27 @@ pub fn save(pool: &Pool, notice: &Notice) -> Result<()> {
         }
     }
     bail!("no majority of verifiers took it; it is safe to repeat\n{}", errors.join("\n"))
+}
+
+/// Fails if `next` was made from an older file than the pool has. A verifier that had been away
+/// would take it, and then refuse the pool's own.
+pub fn check_succession(next: &Pool) -> Result<()> {
+    let held = |verifier: &Peer| {
+        let url = url(verifier, "pool.toml");
+        let held = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
+        (held.root == next.root).then(|| (url, held.text == next.text || next.succeeds(&held)))
+    };
+    let answers: Vec<_> = scope(|scope| {
+        let asked = Vec::from_iter(next.verifiers.iter().map(|it| scope.spawn(move || held(it))));
+        asked.into_iter().filter_map(|it| it.join().ok()?).collect()
+    });
+    let (takers, refusers): (Vec<_>, Vec<_>) = answers.into_iter().partition(|(_, takes)| *takes);
+    match refusers.first() {
+        Some((url, _)) if refusers.len() >= takers.len() => bail!(
+            "the pool has a later file, so nothing was changed; put {url} in the place of yours, and begin again"
+        ),
+        _ => Ok(()),
+    }
 }
 
 pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {

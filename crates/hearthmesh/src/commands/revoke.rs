@@ -1,6 +1,6 @@
 //! `hearthmesh revoke`: withdraws tokens or invitations, everywhere and for good.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hearthmesh_node::operator::Grant;
 use hearthmesh_protocol::{Invitation, Name, Notice, Serial};
 
@@ -42,21 +42,21 @@ pub fn run(args: Args) -> Result<Outcome> {
         numbers.extend((is_named && issued.serial == serial(number)).then_some(number));
     }
     if let (Kind::Invitation, Ok(name)) = (args.kind, which.parse::<Name>()) {
-        let bound = register::read(&pool, &issuer)?.bound.into_values();
+        let why = "only the ledger knows volunteers' names; in an outage give the invitation's serial, or the name that it was made for";
+        let bound = register::read(&pool, &issuer).context(why)?.bound.into_values();
         numbers.extend(bound.filter(|it| it.name == name).map(|it| it.terms.serial));
     }
     ensure!(
         !numbers.is_empty(),
         "this pool never issued that {noun}; give all of it, or its serial or name in `hearthmesh list`"
     );
-    for number in numbers {
-        let notice = Notice::revoke(serial(number), &issuer.key);
-        for refusal in register::tell_gateways(&pool, &notice) {
-            eprintln!(
-                "A gateway has not confirmed it, and has to hear it from the ledger: {refusal}"
-            );
-        }
-        register::save(&pool, &notice)?;
+    let notices = Vec::from_iter(numbers.iter().map(|it| Notice::revoke(serial(*it), &issuer.key)));
+    // All go to the gateways first, since in an outage the ledger takes none.
+    for refusal in notices.iter().flat_map(|it| register::tell_gateways(&pool, it)) {
+        eprintln!("A gateway has not confirmed it, and has to hear it from the ledger: {refusal}");
+    }
+    for (number, notice) in numbers.iter().zip(&notices) {
+        register::save(&pool, notice)?;
         println!("The ledger has saved that {noun} {number} is revoked.");
     }
     Ok(Outcome::Fine)

@@ -6,7 +6,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     ops::Range,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -125,22 +125,38 @@ impl Issuer {
         let (name, issuer) = (name.into(), format!("{:.16}", self.key.public_key()));
         let line = serde_json::to_string(&Issued { serial, name, terms, expires_s, issuer })?;
         let append = || {
-            let mut file =
-                File::options().append(true).create(true).mode(0o600).open(&self.list)?;
-            file.write_all((line + "\n").as_bytes())?;
+            let mut file = File::options()
+                .read(true)
+                .append(true)
+                .create(true)
+                .mode(0o600)
+                .open(&self.list)?;
+            _ = file.lock();
+            let mut last = *b"\n";
+            file.read_at(&mut last, file.metadata()?.len().saturating_sub(1))?;
+            let ending = if last == *b"\n" { "" } else { "\n" };
+            file.write_all(format!("{ending}{line}\n").as_bytes())?;
             file.sync_data()?;
             disk::sync_name(&self.list)
         };
         append().with_context(|| format!("cannot add to {}", self.list.display()))
     }
 
-    /// The list, oldest first.
+    /// The list, oldest first. Nothing was handed out for a line that is cut short, as by a full disk.
     pub fn issued(&self) -> Result<Vec<Issued>> {
-        let text = match fs::read_to_string(&self.list) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        let text = match fs::read(&self.list) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             text => text?,
         };
-        let lines: Result<_, _> = text.lines().map(serde_json::from_str).collect();
-        lines.with_context(|| format!("{} has a damaged line; delete it", self.list.display()))
+        let lines = text.split(|it| *it == b'\n').map(serde_json::from_slice).zip(1..);
+        let whole = lines.filter(|(it, _)| !it.as_ref().is_err_and(serde_json::Error::is_eof));
+        let list = self.list.display();
+        whole
+            .map(|(it, number)| {
+                it.ok().with_context(|| {
+                    format!("line {number} of {list} is damaged; mend or delete that line")
+                })
+            })
+            .collect()
     }
 }

@@ -13,7 +13,7 @@ use axum::{
         header::{CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::{IntoResponse, Response},
-    routing::{get, put},
+    routing::get,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -79,7 +79,7 @@ pub fn router(node: &Trusted, proposer: Proposer) -> Router {
         .route("/v1/replica", get(replica))
         .route("/v1/backup", get(backup))
         .route("/v1/register", get(register).put(revoke))
-        .route("/v1/pool.toml", put(publish))
+        .route("/v1/pool.toml", get(pool_file).put(publish))
         .with_state(Arc::new(Api {
             ledger: proposer.ledger.clone(),
             proposer,
@@ -234,6 +234,10 @@ async fn revoke(State(api): State<Arc<Api>>, body: Body) -> Result<(), Problem> 
         api.proposer.submit(vec![Notice::Revoke(serial, signature)], Vec::new()).await?;
     }
     Ok(())
+}
+
+async fn pool_file(State(api): State<Arc<Api>>) -> String {
+    api.keyring.pool().text.clone()
 }
 
 /// A new pool file holds here at once, saved or not.

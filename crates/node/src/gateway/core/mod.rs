@@ -138,6 +138,7 @@ impl Gateway {
         Ok(())
     }
 
+    /// Runs the stand-in's one step. An answer that is known to be tainted is made again.
     pub(super) async fn infer(
         &self,
         caller: Caller,
@@ -145,19 +146,25 @@ impl Gateway {
     ) -> Result<(Tensor, Served), SessionError> {
         let digest = self.core.node.pool.verification.then(|| Digest::of(&prompt));
         let repeat = digest.is_some_and(|digest| self.recent.lock().note(&digest.hash));
-        let (draft, mut output) = (Draft::new(caller.user, &self.core.book), Output::default());
-        let payload = Payload { repeat, ..caller.into() };
-        let request = Request {
-            payload,
-            prompt,
-            turn: ((0, 0), &[]),
-            earlier: None,
-            draft: &draft,
-            is_hurried: true,
-        };
-        let ended = self.canaries.infer(request, &mut output).await;
-        let served = self.close(&draft, [ended])?;
-        Ok((output.0.ok_or(SessionError::Failed)?, served))
+        for _ in 0..MAKINGS_MAX {
+            let (draft, mut output) = (Draft::new(caller.user, &self.core.book), Output::default());
+            let request = Request {
+                payload: Payload { repeat, ..caller.into() },
+                prompt: prompt.clone(),
+                turn: ((0, 0), &[]),
+                earlier: None,
+                draft: &draft,
+                is_hurried: true,
+            };
+            let ended = self.canaries.infer(request, &mut output).await;
+            let is_fit = ended.is_err() || self.await_fitness(&draft, &output).await;
+            let served = self.close(&draft, [ended])?;
+            if is_fit {
+                return Ok((output.0.ok_or(SessionError::Failed)?, served));
+            }
+            self.core.book.withdraw(served.entry.stub.serial);
+        }
+        Err(SessionError::Failed)
     }
 
     /// Runs a session for each of `generators`, `at_once` at a time. They make one answer. One that
