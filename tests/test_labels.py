@@ -91,6 +91,5 @@ def test_the_stand_in_makes_an_answer_again_if_a_verdict_comes_while_it_is_being
         labels = []
         flag_some = lambda: labels.extend(it.get("parameters", {}).get("integrity") for it in users.map(ask, range(200)))
         eventually(lambda: flag_some() or len(pool.blamed()) == 4, "all four are flagged", 180)
-        print(labels.count("tainted"), "tainted")
         # A verdict can still come between an answer's end and its response.
         assert labels.count("tainted") <= 2

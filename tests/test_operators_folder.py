@@ -19,7 +19,10 @@ def pool(tmp_path):
 
 
 def copy_of_folder(pool, name):
-    return shutil.copytree(pool.files, pool.folder / name, ignore=shutil.ignore_patterns("logs", "*.partial", "*.tmp"))
+    (copy := pool.folder / name).mkdir()
+    for file in ("pool.toml", "root.key", "issuer.key"):
+        shutil.copy(pool.files / file, copy)
+    return copy
 
 
 def listed(pool):

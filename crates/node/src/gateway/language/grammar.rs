@@ -108,7 +108,9 @@ fn start(text: &Text) -> Result<(Child, UnixStream)> {
 /// Runs one of this program's commands, with the other end of the socket as its input.
 pub(super) fn spawn(command: &str) -> io::Result<(Child, UnixStream)> {
     let (control, theirs) = UnixStream::pair()?;
-    let child = Command::new(std::env::current_exe()?)
+    // Once a new release has taken its place, this program has no other name.
+    let path = std::env::current_exe().ok().filter(|it| it.exists());
+    let child = Command::new(path.unwrap_or("/proc/self/exe".into()))
         .arg(command)
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
