@@ -110,14 +110,15 @@ ODDITIES = {
     "{{ ['a'.title is defined, 'a'['format'] is defined, [].index is defined, {}.title is defined, {'title': 1}.title] }}{{ [1, 2][1.0] }}": "[True, True, True, False, 1]",
     "{{ '{a}{{'.format(a=['\\xa0']) }}{{ '%s%%' | format('é') }}{{ '{:>2}'.format('e') }}": "['\\xa0']{é% e",
     "{% macro m(a, b=5) %}{{ a is defined }}{{ b }};{% endmacro %}{{ m(no) }}{{ m(1, no) }}{{ m(b=no, a=no) }}{{ m() }}{{ {}.get('a', no) }}": "False5;True;False;False5;",
+    "{{ {'a': 1}.keys() }}": "dict_keys(['a'])",
+    "{{ [{'a': 1}.values()] }}{{ '' ~ {'a': 1}.items() }}{{ range(2) }}{{ range(5, 1, -2) }}": "[dict_values([1])]dict_items([('a', 1)])range(0, 2)range(5, 1, -2)",
     "{% autoescape true %}{{ '<' }}{% endautoescape %}": None,
 } | dict.fromkeys("{{ %s }}" % it for it in [
-    "{'a': 1}.keys()", "[{'a': 1}.values()]", "'' ~ {'a': 1}.items()", "range(2)", "range(2)[1:]", "['<' | safe]",
+    "range(2)[1:]", "['<' | safe]",
     "[1] | select == [1]", "[0] != range(1)", "[{'a': range(1)}] == [{'a': [0]}]", "range(1) in [[0]]", "[0] in [range(1)]", "range(1) is eq [0]", "[0] == [0] == range(1)",
     "'a' | safe | trim + '<'", "('a' | safe)[0] + '<'", "('a' | safe)[:1] + '<'", "('a' | safe).join('<>')", "'a' | safe | first + '<'", "[[0]].count(range(1))",
-    "'{:>5}'.format('é')", "'%5s' | format('é')", "'{0[0]}'.format([1])", "{'a': 1} | attr('a')", "{'a': 1} | pprint", "[{'a': 1}] | groupby('a')",
+    "'{:>5}'.format('é')", "'%5s' | format('é')", "'{0[0]}'.format([1])", "{'a': 1} | attr('a')", "{'a': 1} | pprint", "[{'a': 1}] | groupby('a')", "(2.5).real",
 ])
-STILL_ODD = {"{% with a = 1, b = a %}{{ b }}{% endwith %}": "", "{{ (2.5).real }}": "2.5"}
 
 
 @pytest.fixture(scope="module")
@@ -126,7 +127,7 @@ def shown(tmp_path_factory):
     folder = tmp_path_factory.mktemp("shown")
     said = "{% for it in messages %}{{ it.reasoning_content }}{{ it.content }}{% endfor %}"
     template = said + "{% if spelling is defined %}" + "".join(f"{{% if spelling == {at} %}}{{% for it in all %}}{{{{ {it} }}}}|{{% endfor %}}{{% endif %}}" for at, it in enumerate(SPELLINGS)) + "{% endif %}"
-    template += "".join(f"{{% if oddity == {at} %}}{it}{{% endif %}}" for at, it in enumerate(ODDITIES | STILL_ODD))
+    template += "".join(f"{{% if oddity == {at} %}}{it}{{% endif %}}" for at, it in enumerate(ODDITIES))
     with Pool.up(folder, small.scenario(small.write(folder / "model.gguf", template=template, context=4096))) as pool:
 
         def text(raw="", **asked):
@@ -147,14 +148,8 @@ def test_a_template_has_pythons_types(shown):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 594: it is refused")
-def test_a_template_can_print_a_dicts_keys(shown):
-    assert shown(chat_template_kwargs={"oddity": list(ODDITIES).index("{{ {'a': 1}.keys() }}")}) == "dict_keys(['a'])"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 661: some scopes and attributes are MiniJinja's")
-def test_a_template_has_jinjas_scopes_and_attributes(shown):
-    for at, due in enumerate(STILL_ODD.values(), len(ODDITIES)):
-        assert shown(chat_template_kwargs={"oddity": at}) in (due, None)
+def test_a_template_can_use_all_of_jinja(shown):
+    assert shown(chat_template_kwargs={"oddity": list(ODDITIES).index("{{ {'a': 1} | pprint }}")}) == "{'a': 1}"
 
 
 @pytest.mark.parametrize(("raw", "due"), [

@@ -1,7 +1,8 @@
 //! `tokenize FILE.gguf [TEMPLATE]`: answers each line of JSON with one, for `scripts/compare-text`.
 //!
 //! A string gets its ids as a prompt, and their text. An object of variables gets what the
-//! template in the file `TEMPLATE` makes of them, and whether its own format of calls is used.
+//! template in the file `TEMPLATE` makes of them, and whether its own format of calls is used. A pair of
+//! a template and its variables gets the text or the error.
 
 use std::{env, error::Error, fs, io};
 
@@ -23,6 +24,14 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let shown: String =
                     ids.iter().map(|id| decoder.push(text.shown(*id), &[]).0).collect();
                 json!([ids, shown])
+            }
+            Value::Array(pair) => {
+                let source = pair[0].as_str().ok_or("no template")?;
+                let variables = pair[1].as_object().ok_or("no object")?;
+                let template = Template::new(source, "<s>", "</s>");
+                json!(
+                    template.and_then(|it| it.render_with(variables)).map_err(|it| it.to_string())
+                )
             }
             variables => {
                 let template = template.as_ref().ok_or("name a template")?;

@@ -3,6 +3,7 @@
 mod decoder;
 mod python;
 mod sampler;
+mod subset;
 mod template;
 mod tokenizer;
 mod tools;

@@ -1,9 +1,11 @@
 //! What MiniJinja does otherwise than Jinja2 under `transformers`, done as there.
 //!
 //! Invariant: every value that becomes text does so through [`printed`] or [`to_json`], so that a
-//! prompt has the tokens that its model was trained on.
+//! prompt has the tokens that its model was trained on. And a filter, a test, a method or an operator
+//! that is not known to agree with Jinja's is refused once it is reached.
 
 use std::{
+    cmp::Ordering::{Equal, Greater, Less},
     collections::BTreeSet,
     sync::{Arc, Mutex},
     vec,
@@ -18,17 +20,29 @@ use minijinja::{
 use minijinja_contrib::pycompat;
 use unicode_general_category::{GeneralCategory, get_general_category};
 
+use super::subset::is_among;
+
 const INDENT_MAX: usize = 16;
 const DEPTH_MAX: usize = 500;
-const NOT_CACHED: u8 = !0;
-/// A `dict`'s methods, which Jinja finds as well as its keys, each with the filter that looks it up.
-const METHODS: [(&str, &str); 5] = [
-    ("items", ".items"),
-    ("keys", ".keys"),
-    ("values", ".values"),
-    ("get", ".get"),
-    ("copy", ".copy"),
-];
+/// Up to here a float holds every integer.
+pub(super) const EXACT_MAX: i64 = 1 << 53;
+/// What a template may use. `tests/manual/random_templates.py` compares these with Jinja's.
+const FILTERS: &str = "abs capitalize count d default dictsort e escape first float format indent int \
+    items join last length list lower map max min reject rejectattr replace reverse safe select \
+    selectattr sort string title tojson trim unique upper";
+const TESTS: &str = "boolean defined divisibleby eq equalto == ne != lt lessthan < le <= gt \
+    greaterthan > ge >= even odd false true float in integer iterable mapping none number sameas \
+    sequence string undefined";
+const CALLED_METHODS: &str = "capitalize count endswith find format get isalnum isalpha isascii isdigit \
+    isnumeric isspace items join keys lower lstrip replace rfind rstrip split splitlines startswith \
+    strip title upper values";
+/// A `dict`'s methods, which Jinja finds as well as its keys, and those that its sandbox hides.
+const DICT_METHODS: &str = "items keys values get copy fromkeys";
+const UNSAFE_METHODS: &str = "clear pop popitem setdefault update";
+/// What Python's numbers, ranges, views and generators have.
+const RARE_ATTRIBUTES: &str = "as_integer_ratio bit_count bit_length conjugate denominator from_bytes \
+    from_number fromhex hex imag is_integer numerator real to_bytes start step stop isdisjoint mapping \
+    close send throw gi_running gi_suspended gi_yieldfrom";
 /// The methods of a `str`, which Jinja finds too.
 const TEXT_METHODS: &str = "capitalize casefold center count encode endswith expandtabs find format \
     format_map index isalnum isalpha isascii isdecimal isdigit isidentifier islower isnumeric \
@@ -36,7 +50,7 @@ const TEXT_METHODS: &str = "capitalize casefold center count encode endswith exp
     removesuffix replace rfind rindex rjust rpartition rsplit rstrip split splitlines startswith \
     strip swapcase title translate upper zfill";
 /// The filters that give a generator, each with the one that is called in its place.
-const GENERATORS: [(&str, &str); 10] = [
+const GENERATORS: [(&str, &str); 8] = [
     ("select", "*select"),
     ("reject", "*reject"),
     ("selectattr", "*selectattr"),
@@ -45,8 +59,6 @@ const GENERATORS: [(&str, &str); 10] = [
     ("unique", "*unique"),
     ("items", "*items"),
     ("reverse", "*reverse"),
-    ("batch", "*batch"),
-    ("slice", "*slice"),
 ];
 
 /// A method, not called.
@@ -65,20 +77,41 @@ struct Given;
 
 impl Object for Given {}
 
-/// It is true even if empty, and gives each item once.
+/// It is true even if empty, and gives each item once. Jinja takes them at other times than we do, so
+/// whoever begins takes all, and leaves an error for the next. Only a loop that ends leaves it empty.
 #[derive(Clone, Debug)]
-struct Generator(Arc<Mutex<vec::IntoIter<Value>>>);
+struct Generator {
+    items: Arc<Mutex<Vec<Value>>>,
+    is_in_loop: bool,
+}
 
-impl Iterator for Generator {
+impl Generator {
+    fn replace(&self, items: Vec<Value>) -> Vec<Value> {
+        self.items.lock().map(|mut it| std::mem::replace(&mut *it, items)).unwrap_or_default()
+    }
+}
+
+/// One pass over a generator.
+struct Pass(Generator, Option<vec::IntoIter<Value>>);
+
+impl Iterator for Pass {
     type Item = Value;
 
     fn next(&mut self) -> Option<Value> {
-        self.0.lock().ok()?.next()
+        let why = "it uses a generator again, which is not supported without `| list`";
+        let take = || self.0.replace(vec![refusal(why).into()]).into_iter();
+        let item = self.1.get_or_insert_with(take).next();
+        if item.is_none() && self.0.is_in_loop {
+            self.0.replace(Vec::new());
+        }
+        item
     }
 
     /// `loop.last` needs it.
     fn size_hint(&self) -> (usize, Option<usize>) {
-        self.0.lock().map_or((0, None), |it| it.size_hint())
+        let untaken = || self.0.items.lock().map_or(0, |it| it.len());
+        let left = self.1.as_ref().map_or_else(untaken, ExactSizeIterator::len);
+        (left, Some(left))
     }
 }
 
@@ -88,7 +121,7 @@ impl Object for Generator {
     }
 
     fn enumerate(self: &Arc<Self>) -> Enumerator {
-        Enumerator::Iter(Box::new(Self::clone(self)))
+        Enumerator::Iter(Box::new(Pass(Self::clone(self), None)))
     }
 
     fn is_true(self: &Arc<Self>) -> bool {
@@ -99,8 +132,15 @@ impl Object for Generator {
 /// A `range`, or what a `dict`'s `keys`, `values` or `items` gives. Neither is a list.
 #[derive(Debug)]
 struct View {
-    is_range: bool,
+    /// How Python writes a range, or the name of the method.
+    name: String,
     items: Value,
+}
+
+impl View {
+    fn is_range(&self) -> bool {
+        self.name.starts_with("range")
+    }
 }
 
 impl Object for View {
@@ -120,7 +160,9 @@ pub(super) fn imitate(jinja: &mut Environment) {
     jinja.add_function("~", |left: &Value, right: &Value| Ok(printed(left)? + &printed(right)?));
     jinja.add_function("range", |lower: isize, upper: Option<isize>, step: Option<isize>| {
         let items = functions::range(lower, upper, step)?;
-        Ok(Value::from_object(View { is_range: true, items }))
+        let (start, stop) = upper.map_or((0, lower), |it| (lower, it));
+        let step = step.filter(|it| *it != 1).map_or(String::new(), |it| format!(", {it}"));
+        Ok(Value::from_object(View { name: format!("range({start}, {stop}{step})"), items }))
     });
     guard_operators(jinja);
     jinja.add_filter("safe", |value: &Value| printed(value).map(Value::from_safe_string));
@@ -128,7 +170,17 @@ pub(super) fn imitate(jinja: &mut Environment) {
         if value.is_safe() { Ok(value.clone()) } else { printed(value).map(Value::from) }
     });
     jinja.add_filter("tojson", to_json);
-    jinja.add_filter("join", join);
+    jinja.add_filter("join", |state: &State, value: &Value, args: Rest<ValueOrKwargs>| {
+        let args = args.into_values();
+        let (gaps, options): (&[Value], Kwargs) = from_args(&args)?;
+        let gap = match gaps {
+            [] if options.has("d") => printed(options.get("d")?)?,
+            [] => String::new(),
+            [gap] => printed(gap)?,
+            _ => return Err(ErrorKind::TooManyArguments.into()),
+        };
+        join(state, value, &gap, options)
+    });
     jinja.add_filter("sort", sort);
     jinja.add_filter("dictsort", |state: &State, value: &Value, options: Kwargs| {
         let by_value = options.get::<Option<&str>>("by")? == Some("value");
@@ -141,32 +193,27 @@ pub(super) fn imitate(jinja: &mut Environment) {
         ("upper", Value::from_function(filters::upper)),
         ("lower", Value::from_function(filters::lower)),
         ("capitalize", Value::from_function(filters::capitalize)),
-        ("title", Value::from_function(filters::title)),
+        ("title", Value::from_function(title)),
         ("indent", Value::from_function(indent)),
     ];
     for (name, usual) in of_texts {
         jinja.add_filter(
             name,
             move |state: &mut State, value: &Value, args: Rest<ValueOrKwargs>| {
-                let args = [vec![text(value)?.into()], spell_ahead(&args.into_values())?].concat();
+                let args = [vec![text(value)?.into()], args.into_values()].concat();
                 usual.call(state, &args)
             },
         );
     }
-    jinja.add_filter("format", |state: &mut State, value: &Value, args: Rest<ValueOrKwargs>| {
-        let (pattern, args) = (text(value)?, spell_ahead(&args.into_values())?);
-        let has_width = |field: &str| {
-            let spec =
-                field.split_once(')').filter(|_| field.starts_with('(')).map_or(field, |it| it.1);
-            spec.starts_with(|it: char| !it.is_ascii_alphabetic())
-        };
-        check_widths(pattern.replace("%%", "").split('%').skip(1).any(has_width), &args)?;
-        Value::from_function(filters::format).call(state, &[vec![pattern.into()], args].concat())
+    jinja.add_filter("format", format_percents);
+    jinja.add_filter("int", |state: &mut State, value: Value| {
+        check_number(&value)?;
+        Value::from_function(filters::int).call(state, &[value])
     });
-    // These are not Jinja's, but for their names.
-    for name in ["attr", "groupby", "pprint"] {
-        jinja.remove_filter(name);
-    }
+    jinja.add_filter("float", |state: &mut State, value: Value| {
+        check_number(&value)?;
+        Value::from_function(filters::float).call(state, &[value])
+    });
     let of_items = [
         ("first", Value::from_function(filters::first)),
         ("last", Value::from_function(filters::last)),
@@ -185,37 +232,33 @@ pub(super) fn imitate(jinja: &mut Environment) {
         jinja.add_filter(name, move |state: &State, value: &Value, options: Kwargs| {
             let keeps_case = options.get::<Option<bool>>("case_sensitive")? == Some(true);
             let order = [("reverse", is_reversed.into()), ("case_sensitive", keeps_case.into())];
-            let (by, order) =
-                (options.get("attribute")?, Kwargs::from_iter::<[(_, Value); 2]>(order));
+            let (by, order) = (path(&options)?, Kwargs::from_iter::<[(_, Value); 2]>(order));
             options.assert_all_used()?;
             sort_by(state, value, by, &order)?.get_item_by_index(0)
         });
     }
     for (name, filter) in GENERATORS {
         jinja.add_filter(filter, move |state: &mut State, args: Rest<ValueOrKwargs>| {
-            let all = state.apply_filter(name, &args.into_values())?;
+            let mut args = args.into_values();
+            check_names(name, &args)?;
+            if let Some(input) = args.first_mut() {
+                refuse_markup(input)?;
+                if !input.is_true() && !is_among("unique items reverse", name) {
+                    *input = Vec::<Value>::new().into();
+                }
+            }
+            let all = state.apply_filter(name, &args)?;
             // A text is reversed at once.
             if all.as_str().is_some() {
                 return Ok(all);
             }
-            let items = Vec::from_iter(all.try_iter()?).into_iter();
-            Ok(Value::from_object(Generator(Arc::new(items.into()))))
+            let items = Arc::new(all.try_iter()?.checked().collect::<Result<Vec<_>, _>>()?.into());
+            Ok(Value::from_object(Generator { items, is_in_loop: false }))
         });
     }
-    for (name, filter) in METHODS {
-        jinja.add_filter(filter, move |value: &Value| {
-            if has_method(value, name) {
-                Ok(Value::from_object(Method))
-            } else {
-                value.get_attr(name)
-            }
-        });
-    }
-    jinja.add_filter("[]", |value: &Value, key: &Value| {
-        let found = value.get_item(key)?;
-        let is_method =
-            found.is_undefined() && key.as_str().is_some_and(|it| has_method(value, it));
-        Ok(if is_method { Value::from_object(Method) } else { found })
+    jinja.add_test("sameas", |value: &Value, other: &Value| match other.kind() {
+        ValueKind::Bool | ValueKind::None => Ok(tests::is_sameas(value, other)),
+        _ => Err(refusal("`sameas` is supported for `true`, `false` and `none` only")),
     });
     jinja.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     jinja.add_test("sequence", |value: &Value| {
@@ -233,23 +276,56 @@ fn guard_operators(jinja: &mut Environment) {
         };
         Ok(vec![ready(right)?, ready(left)?])
     });
+    // Jinja takes a constant's sign after its power.
+    for (name, least) in [("/", -EXACT_MAX), ("**", 0)] {
+        jinja.add_function(name, move |left: Value, right: Value| {
+            let is_small = |it: &Value| {
+                it.is_integer() && it.as_i64().is_some_and(|it| (least..=EXACT_MAX).contains(&it))
+            };
+            match is_small(&left) && is_small(&right) {
+                true => Ok(vec![right, left]),
+                false => Err(unsupported("`/`, `//`, `%` or `**` of other than plain integers")),
+            }
+        });
+    }
+    jinja.add_function("{}", |Rest(mut all): Rest<Value>| {
+        all.iter().step_by(2).try_for_each(|key| refuse_unlisted("has as a key", key))?;
+        all.reverse();
+        Ok(all)
+    });
     jinja.add_function("==", |state: &State, left: Value, right: Value| {
         check_comparison(state, &left, &right).map(|()| vec![right, left])
+    });
+    jinja.add_function("<", |state: &State, left: Value, right: Value| {
+        check_order(state, &left).and(check_order(state, &right)).map(|()| vec![right, left])
     });
     jinja.add_function("is in", |state: &State, item: Value, all: Value| {
         check_search(state, &item, &all).map(|()| vec![all, item])
     });
     jinja.add_function("[_]", |all: Value, key: Value| {
         refuse_markup(&all)?;
+        refuse_unlisted("looks for", &key)?;
+        if let Some(name) = key.as_str().filter(|it| is_attribute(it))
+            && all.get_item(&key)?.is_undefined()
+        {
+            return Ok(vec![0.into(), vec![attribute(&all, name)?].into()]);
+        }
         let can_find = has_places(&all) && (is_dict(&all) || as_float(&key).is_none());
         Ok(vec![key, if can_find { all } else { Value::from(Vec::<Value>::new()) }])
     });
+    jinja.add_function("._", attribute);
     jinja.add_function("[:]", |all: Value, start: Value, stop: Value, step: Value| {
         refuse_markup(&all)?;
+        if all.is_none() {
+            return Err(refusal("it slices `none`"));
+        }
         refuse_unlisted("slices", &all).map(|()| vec![step, stop, start, all])
     });
     // Of a text's letters MiniJinja knows neither the number nor the last.
     jinja.add_function("% for", |state: &State, all: Value| {
+        if let Some(it) = all.downcast_object_ref::<Generator>() {
+            return Ok(vec![Value::from_object(Generator { is_in_loop: true, ..it.clone() })]);
+        }
         let Some(string) = all.as_str() else { return Ok(vec![all]) };
         state.consume_fuel(string.len() as u64)?;
         Ok::<_, Error>(vec![string.chars().collect()])
@@ -269,18 +345,32 @@ fn guard_operators(jinja: &mut Environment) {
             Ok((left == right) != matches!(name, "ne" | "!="))
         });
     }
+    let orders = [
+        ("lt lessthan <", [Less; 2]),
+        ("le <=", [Less, Equal]),
+        ("gt greaterthan >", [Greater; 2]),
+        ("ge >=", [Greater, Equal]),
+    ];
+    for (names, holds) in orders {
+        for name in names.split(' ') {
+            jinja.add_test(name, move |state: &State, left: &Value, right: &Value| {
+                check_order(state, left).and(check_order(state, right))?;
+                Ok(holds.contains(&left.cmp(right)))
+            });
+        }
+    }
     jinja.add_test("in", |state: &mut State, item: Value, all: Value| {
+        // The test would take a generator's error for a no.
+        let all = if is_generator(&all) { filters::list(state, all)? } else { all };
         check_search(state, &item, &all)?;
         Ok(Value::from_function(tests::is_in).call(state, &[item, all])?.is_true())
     });
-    jinja.add_function("% autoescape", |_: &Value| -> Result<Value, Error> {
-        Err(refusal("`autoescape` is not supported"))
-    });
+    jinja.add_function("% refuse", |what: &str| -> Result<Value, Error> { Err(unsupported(what)) });
 }
 
-/// Sends each operator by way of its [guard](guard_operators). The detours lie after the last
-/// instruction, so that no jump has to be moved.
-fn add_detours(instructions: &mut Instructions) {
+/// Sends each operator by way of its [guard](guard_operators), which [`imitate`] has set up. The detours
+/// lie after the last instruction, so that no jump has to be moved.
+pub(super) fn mend(instructions: &mut Instructions) {
     use Instruction::*;
     let end = instructions.add(Jump(u32::MAX));
     let (mut macros, mut parameters) = (BTreeSet::new(), BTreeSet::new());
@@ -293,66 +383,74 @@ fn add_detours(instructions: &mut Instructions) {
             macros.insert(name);
         }
     }
-    let mut follows_name = false;
+    let landings = (0..end).filter_map(|at| match instructions.get(at)? {
+        Jump(to) | JumpIfFalseOrPop(to) | JumpIfTrueOrPop(to) => Some(*to),
+        _ => None,
+    });
+    let (landings, mut follows_name) = (landings.collect::<BTreeSet<_>>(), false);
     for at in 0..end {
         let Some(instruction) = instructions.get(at).cloned() else { break };
         let guarded = |guard, count: u16| {
             vec![CallFunction(guard, Some(count)), UnpackList(count.into()), instruction.clone()]
         };
+        let refused =
+            |what: String| vec![LoadConst(what.into()), CallFunction("% refuse", Some(1))];
         let steps = match instruction {
+            ApplyFilter(name, ..) if !is_among(FILTERS, name) => {
+                refused(format!("the filter `{name}`"))
+            }
+            ApplyFilter(name, count, id) => {
+                let generator = GENERATORS.iter().find(|it| it.0 == name);
+                Vec::from_iter(generator.map(|it| ApplyFilter(it.1, count, id)))
+            }
+            PerformTest(name, ..) if !is_among(TESTS, name) => {
+                refused(format!("the test `{name}`"))
+            }
+            PushAutoEscape => refused("`autoescape`".into()),
+            StringConcat => vec![CallFunction("~", Some(2))],
+            Div | IntDiv | Rem => guarded("/", 2),
+            Pow => guarded("**", 2),
+            BuildMap(pairs) => match u16::try_from(2 * pairs) {
+                Ok(count) => guarded("{}", count),
+                Err(_) => refused("so long a dict".into()),
+            },
             Add => guarded("+", 2),
             In => guarded("is in", 2),
-            Eq | Ne | Lt | Lte | Gt | Gte | CompareAndPreserve(_) => guarded("==", 2),
-            GetItem if !follows_name => guarded("[_]", 2),
+            Eq | Ne => guarded("==", 2),
+            Lt | Lte | Gt | Gte | CompareAndPreserve(_) => guarded("<", 2),
+            GetItem if !follows_name || landings.contains(&at) => guarded("[_]", 2),
             Slice => guarded("[:]", 4),
-            PushLoop(_) => guarded("% for", 1),
+            // A loop with no flags only asks the `if` of the next.
+            PushLoop(1..) | FastRecurse | CallFunction("loop", Some(1)) => guarded("% for", 1),
             CallFunction(name, Some(count)) if macros.contains(name) => guarded("% call", count),
             StoreLocal(_) if parameters.contains(&at) => guarded("% parameter", 1),
-            GetAttr(name) if is_text_method(name) => {
-                vec![LoadConst(name.into()), ApplyFilter("[]", Some(2), NOT_CACHED)]
+            GetAttr(name) if is_attribute(name) => {
+                vec![LoadConst(name.into()), CallFunction("._", Some(2))]
             }
             _ => Vec::new(),
         };
-        follows_name = matches!(&instruction, LoadConst(key) if key.as_str().is_some());
-        let places: Vec<_> = steps.into_iter().map(|it| instructions.add(it)).collect();
-        if let Some((&detour, instruction)) = places.first().zip(instructions.get_mut(at)) {
-            *instruction = Jump(detour);
-            instructions.add(Jump(at + 1));
+        follows_name = matches!(&instruction, LoadConst(key) if key.as_str().is_some_and(|it| !is_attribute(it)));
+        let replacement = match &steps[..] {
+            [] => continue,
+            [only] => only.clone(),
+            _ => {
+                let places = steps.into_iter().chain([Jump(at + 1)]).map(|it| instructions.add(it));
+                Jump(places.min().unwrap_or(end))
+            }
+        };
+        if let Some(instruction) = instructions.get_mut(at) {
+            *instruction = replacement;
         }
     }
 }
 
-/// Sends the operators that cannot be replaced otherwise to what [`imitate`] has set up.
-pub(super) fn mend(instructions: &mut Instructions) {
-    let filter = |name: &str| METHODS.iter().find(|it| it.0 == name).map(|it| it.1);
-    let (mut at, mut follows_method) = (0, false);
-    while let Some(instruction) = instructions.get_mut(at) {
-        match instruction {
-            Instruction::StringConcat => *instruction = Instruction::CallFunction("~", Some(2)),
-            Instruction::PushAutoEscape => {
-                *instruction = Instruction::CallFunction("% autoescape", Some(1));
-            }
-            Instruction::GetItem if follows_method => {
-                *instruction = Instruction::ApplyFilter("[]", Some(2), NOT_CACHED);
-            }
-            Instruction::ApplyFilter(name, ..) => {
-                *name = GENERATORS.iter().find(|it| it.0 == *name).map_or(*name, |it| it.1);
-            }
-            Instruction::GetAttr(name) => {
-                if let Some(filter) = filter(name) {
-                    *instruction = Instruction::ApplyFilter(filter, Some(1), NOT_CACHED);
-                }
-            }
-            _ => {}
-        }
-        follows_method = matches!(instruction, Instruction::LoadConst(key) if key.as_str().is_some_and(|it| filter(it).is_some() || is_text_method(it)));
-        at += 1;
-    }
-    add_detours(instructions);
+/// An error where Jinja might have none. MiniJinja has no use for its kind here.
+pub(super) fn refusal(why: impl Into<String>) -> Error {
+    Error::new(ErrorKind::EvalBlock, why.into())
 }
 
-fn refusal(why: impl Into<String>) -> Error {
-    Error::new(ErrorKind::InvalidOperation, why.into())
+fn unsupported(what: &str) -> Error {
+    refusal(format!("{what} is not supported"))
 }
 
 fn is_dict(value: &Value) -> bool {
@@ -360,17 +458,87 @@ fn is_dict(value: &Value) -> bool {
     value.kind() == ValueKind::Map && !is_namespace
 }
 
-fn is_text_method(name: &str) -> bool {
-    TEXT_METHODS.split(' ').any(|it| it == name)
+/// Whether some value has it in Python, other than as a key.
+fn is_attribute(name: &str) -> bool {
+    let all = [TEXT_METHODS, DICT_METHODS, UNSAFE_METHODS, RARE_ATTRIBUTES];
+    name.starts_with("__") || all.iter().any(|it| is_among(it, name))
+}
+
+/// `value.name`.
+fn attribute(value: &Value, name: &str) -> Result<Value, Error> {
+    let is_rare = value.kind() != ValueKind::Map && is_among(RARE_ATTRIBUTES, name);
+    let is_markup = value.is_safe();
+    if is_rare && !value.is_undefined() && value.as_str().is_none()
+        || is_markup
+        || name.starts_with("__")
+    {
+        Err(unsupported(&format!("the attribute `{name}`")))
+    } else if has_method(value, name) {
+        Ok(Value::from_object(Method))
+    } else if is_dict(value) && is_among(UNSAFE_METHODS, name) {
+        Ok(Value::UNDEFINED)
+    } else {
+        value.get_attr(name)
+    }
+}
+
+/// Refuses what a filter is asked by name to apply or to look up, unless that is known to agree.
+fn check_names(filter: &str, args: &[Value]) -> Result<(), Error> {
+    let name = |at: usize| args.get(at).and_then(Value::as_str);
+    let (applied, known) = match filter {
+        "map" => (name(1), FILTERS),
+        "select" | "reject" => (name(1), TESTS),
+        "selectattr" | "rejectattr" => {
+            check_path(args.get(1).unwrap_or(&Value::UNDEFINED))?;
+            (name(2), TESTS)
+        }
+        _ => (None, ""),
+    };
+    let gives_generator = |name| GENERATORS.iter().any(|it| it.0 == name);
+    if let Some(applied) = applied.filter(|it| !is_among(known, it) || gives_generator(*it)) {
+        return Err(unsupported(&format!("`{applied}` in `{filter}`")));
+    }
+    let (_, options): (&[Value], Kwargs) = from_args(args)?;
+    if options.has("default") && options.peek::<&Value>("default")?.is_none() {
+        return Err(unsupported("`default=none`"));
+    }
+    let path = options.has("attribute").then(|| options.peek("attribute")).transpose()?;
+    path.map_or(Ok(()), check_path)
+}
+
+/// A filter's `attribute`, if it has one.
+fn path(options: &Kwargs) -> Result<Option<&str>, Error> {
+    if options.has("attribute") {
+        check_path(options.peek("attribute")?)?;
+    }
+    options.get("attribute")
+}
+
+fn check_path(path: &Value) -> Result<(), Error> {
+    let is_key = |it: &str| !is_attribute(it) && !it.starts_with(['+', '-']);
+    let is_known = match path.as_str() {
+        Some(path) => path.split(['.', ',']).all(is_key),
+        None => path.is_integer() && path.as_usize().is_some(),
+    };
+    is_known.then_some(()).ok_or_else(|| unsupported(&format!("`{path}` as a filter's attribute")))
+}
+
+/// Python reads more kinds of numeral, and has no largest integer.
+fn check_number(value: &Value) -> Result<(), Error> {
+    let is_plain = |it: &str| it.len() < 16 && it.bytes().all(|it| b"0123456789.-".contains(&it));
+    match value.as_str().is_none_or(is_plain) && as_float(value).is_none_or(|it| it.abs() < 1e30) {
+        true => Ok(()),
+        false => Err(refusal("`int` and `float` are supported for plain numbers only")),
+    }
 }
 
 fn has_method(value: &Value, name: &str) -> bool {
     match value.kind() {
-        ValueKind::String => is_text_method(name),
+        ValueKind::String => is_among(TEXT_METHODS, name),
         ValueKind::Seq | ValueKind::Iterable if has_places(value) => {
             matches!(name, "count" | "index") || (name == "copy" && !value.is_tuple())
         }
-        _ => is_dict(value) && METHODS.iter().any(|it| it.0 == name),
+        _ => is_dict(value) && is_among(DICT_METHODS, name),
     }
 }
 
@@ -380,15 +548,18 @@ fn is_generator(value: &Value) -> bool {
 
 /// Whether `[0]` can find something in it.
 fn has_places(value: &Value) -> bool {
-    !is_generator(value) && value.downcast_object_ref::<View>().is_none_or(|it| it.is_range)
+    !is_generator(value) && value.downcast_object_ref::<View>().is_none_or(View::is_range)
 }
 
 /// Refuses what MiniJinja would take for a list, though it is none.
 fn refuse_unlisted(verb: &str, value: &Value) -> Result<(), Error> {
     let what = match value.downcast_object_ref::<View>() {
-        Some(View { is_range: true, .. }) => "a `range`",
+        Some(view) if view.is_range() => "a `range`",
         Some(_) => "a dict's `keys`, `values` or `items`",
         None if is_generator(value) => "a generator",
+        None if value.kind() == ValueKind::Plain => {
+            return Err(unsupported("a method that is not called"));
+        }
         None => return Ok(()),
     };
     Err(refusal(format!("it {verb} {what}, which is not supported without `| list`")))
@@ -413,6 +584,18 @@ fn check_comparison(state: &State, left: &Value, right: &Value) -> Result<(), Er
             false => check_comparison(state, &item, &other),
         }
     })
+}
+
+/// MiniJinja puts a slice or a sum of lists after every other list, whatever they hold.
+fn check_order(state: &State, value: &Value) -> Result<(), Error> {
+    refuse_unlisted("compares", value)?;
+    match value.kind() {
+        ValueKind::Iterable => Err(unsupported("the order of a slice or a sum of lists")),
+        ValueKind::Seq => value
+            .try_iter()?
+            .try_for_each(|it| state.consume_fuel(1).and_then(|()| check_order(state, &it))),
+        _ => Ok(()),
+    }
 }
 
 fn check_search(state: &State, item: &Value, all: &Value) -> Result<(), Error> {
@@ -488,6 +671,15 @@ impl Style {
     }
 
     fn write(&self, value: &Value, depth: usize, out: &mut String) -> Result<(), Error> {
+        if let Some(view) = value.downcast_object_ref::<View>().filter(|_| !self.is_json) {
+            *out += &view.name;
+            if !view.is_range() {
+                *out += "(";
+                self.write(&view.items, depth + 1, out)?;
+                *out += ")";
+            }
+            return Ok(());
+        }
         refuse_unlisted("prints", value)?;
         match (value.kind(), value.as_str(), as_float(value)) {
             (_, Some(string), _) if self.is_json => self.write_json_string(string, out),
@@ -512,6 +704,10 @@ impl Style {
             (value.kind() == ValueKind::Map, value.is_tuple() && !self.is_json);
         let mut items: Vec<_> = value.try_iter()?.collect();
         if is_map && self.sorts_keys {
+            if !items.iter().all(Value::is_integer) && items.iter().any(|it| it.as_str().is_none())
+            {
+                return Err(unsupported("`sort_keys` with keys that are no texts"));
+            }
             items.sort_by_cached_key(|key| (i128::try_from(key.clone()).ok(), key.to_string()));
         }
         let [open, close] = match items.len() {
@@ -604,15 +800,6 @@ fn spell_float(float: f64) -> String {
     parts.map_or(spelt.clone(), |(digits, exponent)| format!("{digits}e{exponent:+03}"))
 }
 
-/// Makes text of those that a function of MiniJinja's would misspell.
-fn spell_ahead(args: &[Value]) -> Result<Vec<Value>, Error> {
-    let is_tie = |it: f64| spell_float(it).split('e').next() != format!("{it:?}").split('e').next();
-    map_arguments(args, |it| {
-        let is_misspelt = it.as_object().is_some() || as_float(it).is_some_and(is_tie);
-        Ok(if is_misspelt { text(it)?.into() } else { it.clone() })
-    })
-}
-
 /// Changes each of a call's arguments, the named ones too.
 fn map_arguments(
     args: &[Value],
@@ -626,12 +813,45 @@ fn map_arguments(
     args.iter().map(|it| if it.is_kwargs() { change_named(it) } else { change(it) }).collect()
 }
 
-/// MiniJinja measures a field in bytes.
-fn check_widths(has_width: bool, args: &[Value]) -> Result<(), Error> {
-    if has_width && args.iter().any(|it| !it.to_string().is_ascii()) {
-        return Err(refusal("a width in `format` is supported for ASCII only"));
+/// The filter `format`, for `%s`, and `%d` with an integer.
+fn format_percents(pattern: &Value, args: Rest<Value>) -> Result<String, Error> {
+    let (pattern, mut args, mut out) = (text(pattern)?, args.iter(), String::new());
+    let mut letters = pattern.chars();
+    while let Some(letter) = letters.next() {
+        let field = (letter == '%').then(|| letters.next());
+        let mut next = || args.next().filter(|it| !it.is_kwargs());
+        let value = match field {
+            None | Some(Some('%')) => Some(&Value::from(letter)),
+            Some(Some('s')) => next(),
+            Some(Some('d')) => next().filter(|it| it.is_integer()),
+            Some(_) => None,
+        };
+        out += &printed(value.ok_or_else(|| unsupported(&format!("`format` of `{pattern}`")))?)?;
+    }
+    Ok(out)
+}
+
+/// Refuses all fields of the method `format` but the plain ones, and widths for ASCII and integers.
+fn check_fields(pattern: &str, args: &[Value]) -> Result<(), Error> {
+    let can_pad = |it: &Value| it.is_integer() || it.as_str().is_some_and(str::is_ascii);
+    let fields = pattern.replace("{{", "");
+    for (field, _) in fields.split('{').skip(1).filter_map(|it| it.split_once('}')) {
+        let (name, spec) = field.split_once(':').unwrap_or((field, ""));
+        let width = spec.strip_prefix(['<', '>']).unwrap_or(spec);
+        let is_width = width.bytes().all(|it| it.is_ascii_digit()) && !width.starts_with('0');
+        let is_name = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
+        if !is_name || !spec.is_empty() && !(is_width && args.iter().all(can_pad)) {
+            return Err(unsupported(&format!("`{{{field}}}` in `format`, with such arguments,")));
+        }
     }
     Ok(())
+}
+
+fn title(string: &str) -> Result<String, Error> {
+    match string.contains(|it: char| !it.is_ascii() || is_space(it) && !it.is_whitespace()) {
+        true => Err(refusal("`title` is supported for plain ASCII only")),
+        false => Ok(filters::title(string.into())),
+    }
 }
 
 /// What a filter's `attribute` names in `item`.
@@ -641,13 +861,12 @@ fn follow(item: &Value, attribute: Option<&str>) -> Result<Value, Error> {
     parts.try_fold(item.clone(), |it, part| it.get_item(&key(part)))
 }
 
-fn join(state: &State, value: &Value, gap: Option<&str>, options: Kwargs) -> Result<String, Error> {
-    let (gap, attribute) =
-        (gap.or(options.get("d")?).unwrap_or_default(), options.get("attribute")?);
+fn join(state: &State, value: &Value, gap: &str, options: Kwargs) -> Result<String, Error> {
+    let attribute = path(&options)?;
     options.assert_all_used()?;
-    let items = value.try_iter()?.map(|item| {
+    let items = value.try_iter()?.checked().map(|item| {
         state.consume_fuel(1 + gap.len() as u64 / 64)?;
-        printed(&follow(&item, attribute)?)
+        printed(&follow(&item?, attribute)?)
     });
     Ok(items.collect::<Result<Vec<_>, _>>()?.join(gap))
 }
@@ -688,7 +907,7 @@ fn escape(state: &State, value: &Value) -> Result<Value, Error> {
 }
 
 fn sort(state: &State, value: &Value, options: Kwargs) -> Result<Value, Error> {
-    sort_by(state, value, options.get("attribute")?, &options)
+    sort_by(state, value, path(&options)?, &options)
 }
 
 /// MiniJinja's ignores the case of ASCII alone.
@@ -697,10 +916,11 @@ fn sort_by(state: &State, all: &Value, by: Option<&str>, options: &Kwargs) -> Re
     let is_reversed = options.get::<Option<bool>>("reverse")? == Some(true);
     options.assert_all_used()?;
     let parts: Vec<_> = by.map_or(vec![None], |it| it.split(',').map(Some).collect());
-    let keyed = all.try_iter()?.enumerate().map(|(at, item)| {
-        state.consume_fuel(1)?;
+    let keyed = all.try_iter()?.checked().enumerate().map(|(at, item)| {
+        let item = state.consume_fuel(1).and(item)?;
         let keys = parts.iter().map(|part| {
             let key = follow(&item, *part)?;
+            check_order(state, &key)?;
             Ok(key
                 .as_str()
                 .filter(|_| !keeps_case)
@@ -732,6 +952,9 @@ fn call_method(
     name: &str,
     args: &[Value],
 ) -> Result<Value, Error> {
+    if !is_among(CALLED_METHODS, name) {
+        return Err(unsupported(&format!("the method `{name}`")));
+    }
     let Some(string) = value.as_str() else {
         match (name, args) {
             ("count", [item]) => check_search(state, item, value)?,
@@ -743,7 +966,7 @@ fn call_method(
         let items = pycompat::unknown_method_callback(state, value, name, args)?;
         let is_view = matches!(name, "keys" | "values" | "items");
         return Ok(if is_view {
-            Value::from_object(View { is_range: false, items })
+            Value::from_object(View { name: format!("dict_{name}"), items })
         } else {
             items
         });
@@ -754,7 +977,7 @@ fn call_method(
         "isspace" => (!string.is_empty() && string.chars().all(is_space)).into(),
         "join" => {
             let none = Kwargs::from_iter(None::<(&str, Value)>);
-            join(state, from_args::<(&Value,)>(args)?.0, Some(string), none)?.into()
+            join(state, from_args::<(&Value,)>(args)?.0, string, none)?.into()
         }
         "split" if args.first().is_none_or(Value::is_none) => {
             let (_, cuts): (Option<&str>, Option<i64>) = from_args(args)?;
@@ -793,15 +1016,10 @@ fn call_method(
             words.collect::<String>().into()
         }
         "format" => {
-            let (pattern, args) = (string.replace("{{", ""), spell_ahead(args)?);
-            for (field, _) in pattern.split('{').skip(1).filter_map(|it| it.split_once('}')) {
-                let (path, spec) = field.split_once(':').unwrap_or((field, ""));
-                if path.contains(['.', '[']) {
-                    return Err(refusal("`format` cannot look inside its arguments"));
-                }
-                check_widths(!spec.is_empty(), &args)?;
-            }
-            pycompat::unknown_method_callback(state, value, name, &args)?
+            check_fields(string, args)?;
+            let spell =
+                |it: &Value| Ok(if it.is_integer() { it.clone() } else { text(it)?.into() });
+            pycompat::unknown_method_callback(state, value, name, &map_arguments(args, spell)?)?
         }
         _ => pycompat::unknown_method_callback(state, value, name, args)?,
     })

@@ -4,17 +4,26 @@
 //! budget. Some operations are charged only once they are done, so a server also has them
 //! [run elsewhere](Template::run_all_with).
 
-use std::{collections::BTreeMap, sync::OnceLock, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+    thread,
+};
 
 use minijinja::{
     AutoEscape, Environment, Error, ErrorKind, State, Value, context,
-    machinery::{CodeGenerator, Instructions, Token, eval, make_string_output, parse, tokenize},
+    machinery::{
+        CodeGenerator, Instruction, Instructions, Token, eval, make_string_output, parse, tokenize,
+    },
     syntax::SyntaxConfig,
     value::{Serde, merge_maps},
 };
 use serde_json::{Map, json};
 
-use super::{TextError, python};
+use super::{
+    TextError, python,
+    subset::{self, unsupported},
+};
 
 /// About 64 bytes or one instruction each.
 const FUEL: u64 = 1_000_000;
@@ -23,6 +32,8 @@ const STACK_BYTES: usize = 1 << 29;
 const NAME: &str = "chat";
 /// The variable that holds a run's time. No template can spell it.
 const NOW: &str = "the time";
+/// The kind of error that `raise_exception` gives. MiniJinja has no use for it here.
+const RAISED: ErrorKind = ErrorKind::BadInclude;
 
 type Runner = fn(&TemplateJob) -> Result<String, TextError>;
 
@@ -52,7 +63,8 @@ pub struct TemplateJob(Template, Option<(Map<String, serde_json::Value>, i64)>);
 struct Compiled<'a> {
     jinja: Environment<'a>,
     instructions: Instructions<'a>,
-    blocks: BTreeMap<&'a str, Instructions<'a>>,
+    /// The variables that it [cannot be given](subset::check).
+    hidden: BTreeSet<&'a str>,
 }
 
 impl Template {
@@ -97,13 +109,7 @@ impl TemplateJob {
     pub fn run(&self) -> Result<String, TextError> {
         let Self(Template { source, bos_token, eos_token }, input) = self;
         // Jinja reads every end of a line so.
-        let mut source = source.replace("\r\n", "\n").replace('\r', "\n");
-        // This block only marks, for training, what the assistant said.
-        for open in ["{% ", "{%- "] {
-            source = source.replace(&format!("{open}generation "), &format!("{open}if true "));
-            source = source.replace(&format!("{open}endgeneration "), &format!("{open}endif "));
-        }
-        let source = mend_literals(&source)?;
+        let source = mend(&source.replace("\r\n", "\n").replace('\r', "\n"))?;
         let compiled = Compiled::new(&source, bos_token, eos_token)?;
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
     }
@@ -122,22 +128,32 @@ impl<'a> Compiled<'a> {
         } else {
             jinja.remove_global("namespace");
         }
+        jinja.remove_global("debug");
         jinja.set_fuel(Some(FUEL));
         python::imitate(&mut jinja);
         jinja.add_function("raise_exception", |message: String| -> Result<Value, Error> {
-            Err(Error::new(ErrorKind::InvalidOperation, message))
+            Err(Error::new(RAISED, message))
         });
         jinja.add_function("strftime_now", |state: &State, format: &str| {
+            let fields = format.replace("%%", "").replace("%-d", "");
+            let is_known = |it: &str| it.starts_with(|letter| "aAbBdeHIjmMpSyYFT".contains(letter));
+            if !fields.split('%').skip(1).all(is_known) {
+                return Err(python::refusal(format!("the date `{format}` is not supported")));
+            }
             let now = timestamp(state.lookup(NOW).and_then(|it| it.as_i64()).unwrap_or_default());
-            jiff::fmt::strtime::format(format, now).unwrap_or_default()
+            jiff::fmt::strtime::format(format, now).map_err(|why| python::refusal(why.to_string()))
         });
         jinja.add_global("bos_token", bos_token);
         jinja.add_global("eos_token", eos_token);
+        let tree = parse(source, NAME, syntax)?;
+        let hidden = subset::check(&tree)?;
         let mut code = CodeGenerator::new(NAME, source);
-        code.compile_stmt(&parse(source, NAME, syntax)?);
-        let (mut instructions, mut blocks) = code.finish();
-        blocks.values_mut().chain([&mut instructions]).for_each(python::mend);
-        Ok(Self { jinja, instructions, blocks })
+        // From here on macros see all that is set. MiniJinja overlooks some of what they read.
+        code.add(Instruction::Enclose(NOW));
+        code.compile_stmt(&tree);
+        let (mut instructions, _) = code.finish();
+        python::mend(&mut instructions);
+        Ok(Self { jinja, instructions, hidden })
     }
 
     fn render(
@@ -153,9 +169,17 @@ impl<'a> Compiled<'a> {
                 Serde(variables).into(),
                 Serde(json!({ NOW: time_s })).into(),
             ]);
-            let (Self { jinja, instructions, blocks }, mut text) = (self, String::new());
+            let (Self { jinja, instructions, hidden }, mut text) = (self, String::new());
+            let is_given = |name: &&&str| {
+                all.get_attr(name).is_ok_and(|it| !it.is_undefined())
+                    || jinja.globals().any(|it| it.0 == **name)
+            };
+            if let Some(name) = hidden.iter().find(is_given) {
+                let why = "in a loop or a macro and sets it further down, which is not supported";
+                return Err(python::refusal(format!("it reads the given `{name}` {why}")));
+            }
             let out = &mut make_string_output(&mut text);
-            eval(jinja, instructions, all, blocks, out, AutoEscape::None)?;
+            eval(jinja, instructions, all, &BTreeMap::new(), out, AutoEscape::None)?;
             Ok::<_, Error>(text)
         };
         // Most templates take no tools to be `none`, but one that is made for tools needs these.
@@ -163,7 +187,10 @@ impl<'a> Compiled<'a> {
             let datetime = timestamp(time_s).strftime("%b %d %Y").to_string();
             context!(tools => Vec::<Value>::new(), functions => "[]", datetime)
         };
-        let either = || render(context!()).or_else(|why| render(for_tools()).or(Err(why)));
+        let either = || match render(context!()) {
+            Err(why) if lacks_a_value(&why) => render(for_tools()).or(Err(why)),
+            first => first,
+        };
         thread::scope(|scope| {
             let deep = thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, either);
             let deep = deep.map_err(|why| TextError::Template(why.to_string()))?;
@@ -172,36 +199,72 @@ impl<'a> Compiled<'a> {
     }
 }
 
+/// Whether Jinja would have failed too, and perhaps for want of tools. Where only we fail, a second
+/// try with other variables would give another prompt.
+fn lacks_a_value(error: &Error) -> bool {
+    let words = error.detail().unwrap_or_default().split(' ');
+    match error.kind() {
+        RAISED | ErrorKind::UndefinedError => true,
+        ErrorKind::InvalidOperation => {
+            words.into_iter().any(|it| it == "none" || it == "undefined")
+        }
+        _ => false,
+    }
+}
+
 fn timestamp(time_s: i64) -> jiff::Timestamp {
     jiff::Timestamp::from_second(time_s).unwrap_or_default()
 }
 
-/// Refuses what MiniJinja reads otherwise than Jinja. And keeps it from joining constants with `~`
-/// as it compiles, since it would spell them in its own way.
-fn mend_literals(source: &str) -> Result<String, TextError> {
-    let refuse = |what| Err(TextError::Template(format!("it has {what}, which is not supported")));
+/// Refuses what MiniJinja reads otherwise than Jinja, and gives blocks the scopes that they have there.
+fn mend(source: &str) -> Result<String, TextError> {
     if source.contains(|it| ('\x1c'..='\x1f').contains(&it)) {
-        return refuse("a control character that only Python takes for a space");
+        return unsupported("a control character that only Python takes for a space");
+    }
+    let mut tags = source.split("{%").skip(1).map(|it| it.trim_start_matches(['-', '+']));
+    if tags.any(|it| it.trim_start().starts_with("raw")) {
+        return unsupported("`raw`");
     }
     let tokens = tokenize(source, false, SyntaxConfig::default());
     let tokens = tokens.collect::<Result<Vec<_>, Error>>()?;
     let constants = ["none", "None", "true", "True", "false", "False"];
     let is_name = |it: &Token| matches!(it, Token::Ident(name) if !constants.contains(name));
-    let (mut mended, mut done) = (String::new(), 0);
+    let (mut mended, mut done, mut opens_set) = (String::new(), 0, false);
     for window in tokens.windows(3) {
         let [(before, _), (token, span), (after, _)] = window else { continue };
         let (start, end) = (span.start_offset as usize, span.end_offset as usize);
-        if matches!(token, Token::Str(_) | Token::String(_)) {
-            let spelt = source[start..end].replace("\\\\", "");
-            if ["\\/", "\\a", "\\v", "\\N", "\\U", "\\\n"].iter().any(|it| spelt.contains(it)) {
-                return refuse("a rare escape in a string");
+        let spelt = &source[start..end];
+        opens_set = match (before, token) {
+            (Token::BlockStart, _) => matches!(token, Token::Ident("set")),
+            _ => opens_set && !matches!(token, Token::Assign | Token::BlockEnd),
+        };
+        let instead = match (before, token, after) {
+            (_, Token::Str(_) | Token::String(_), _) if has_rare_escape(spelt) => {
+                return unsupported("a rare escape in a string");
             }
-        } else if matches!(token, Token::Tilde) && !is_name(before) && !is_name(after) {
-            mended = mended + &source[done..end] + "''|string~";
-            done = end;
-        }
+            // MiniJinja would join constants as it compiles, and spell them in its own way.
+            (_, Token::Tilde, _) if !is_name(before) && !is_name(after) => "~''|string~",
+            // This block only marks, for training, what the assistant said.
+            (Token::BlockStart, Token::Ident("generation"), _) => "with",
+            (Token::BlockStart, Token::Ident("endgeneration"), _) => "endwith",
+            (Token::BlockStart, Token::Ident("endset"), _) => "endwith %}{% endset",
+            (_, _, Token::BlockEnd) if opens_set => &format!("{spelt} %}}{{% with"),
+            _ => continue,
+        };
+        mended = mended + &source[done..start] + instead;
+        done = end;
     }
     Ok(mended + &source[done..])
+}
+
+fn has_rare_escape(literal: &str) -> bool {
+    literal.replace("\\\\", "").split('\\').skip(1).any(|rest| {
+        let is_surrogate = rest.starts_with("ud") || rest.starts_with("uD");
+        let is_signed = rest.starts_with("u+") || rest.starts_with("x+");
+        is_surrogate
+            || is_signed
+            || rest.starts_with(|it: char| !it.is_ascii() || "/avNU\n".contains(it))
+    })
 }
 
 /// A namespace is the only thing that a template can change, so only one that is used as a value can

@@ -190,6 +190,74 @@ fn a_template_that_python_would_read_otherwise_is_refused() {
     assert_eq!(Template::new(r"\a{{ '\\a' }}", "", "").unwrap().render(&[]).unwrap(), r"\a\a");
 }
 
+/// What `source` makes of `a = 'Given'` and `l = [3, 1, 2]`.
+fn rendered(source: &str) -> Result<String, TextError> {
+    let given = json!({ "a": "Given", "l": [3, 1, 2] });
+    Template::new(source, "<s>", "</s>")?.render_with(given.as_object().unwrap())
+}
+
+#[test]
+fn a_template_has_jinjas_scopes_and_attributes() {
+    let cases = [
+        ("{% set a = 'new' %}{% macro m() %}{{ a[1:] }}{% endmacro %}{{ m() }}", "ew"),
+        ("{% generation %}{% set a = 1 %}{% endgeneration %}{{ a }}", "Given"),
+        ("{% set b -%} {% set a = 1 %}{{ a }} {%- endset %}{{ a }}{{ b }}", "Given1"),
+        ("{{ '{% generation %}' }}", "{% generation %}"),
+        ("{% for i in l %}{{ b }}{% endfor %}{% set b = 1 %}{{ b }}", "1"),
+        (
+            "{% for i in ['ab'] recursive %}{{ loop.last }}{{ loop(i) if i[1:] }}{% endfor %}",
+            "TrueFalseTrue",
+        ),
+        ("{% set key = 'items' %}{{ {}[key] is defined }}{{ {'pop': 1}.pop }}", "True"),
+        ("{{ l | join(none) }}{{ debug is defined }}", "3None1None2False"),
+        ("{{ dict({'a': 1}, **{a: 2}) }}", "{'a': 1, 'Given': 2}"),
+    ];
+    let wrong = cases.iter().filter(|it| rendered(it.0).as_deref() != Ok(it.1));
+    assert_eq!(wrong.map(|it| it.0).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn what_is_not_known_to_agree_with_jinja_is_refused_by_name() {
+    let cases = [
+        ("{% for i in l %}{{ a }}{% endfor %}{% set a = 1 %}", "the given `a`"),
+        ("{% for i in l %}{{ bos_token }}{% endfor %}{% set bos_token = 1 %}", "`bos_token`"),
+        ("{% with b = 1, c = b %}{{ c }}{% endwith %}", "`with`"),
+        ("{% macro m(b, c=b) %}{{ c }}{% endmacro %}{{ m(1) }}", "a default in `m`"),
+        ("{% macro m() %}{{ varargs }}{% endmacro %}{{ m() }}", "`varargs`"),
+        ("{% macro m() %}{% endmacro %}{{ m is mapping }}", "the macro `m`"),
+        ("{% for i in l %}{% continue %}{% else %}E{% endfor %}", "`else`"),
+        ("{% for i in l %}{{ loop is mapping }}{% endfor %}", "`loop`"),
+        ("{% for i in l %}{% set b %}{% break %}{% endset %}{% endfor %}{{ a }}", "`break`"),
+        (
+            "{% set n = namespace(k=1) %}{% for i in l if n.k %}{% set n.k = 0 %}{{ i }}{% endfor %}",
+            "`k`",
+        ),
+        ("{% set g = l | select %}{% set h = g | select %}{{ g | list }}", "generator again"),
+        ("{% set g = l | select %}{% set h = g | select %}{{ 1 is in g }}", "generator again"),
+        ("{{ [a] | map(attribute='title') | select | list | length }}", "`title`"),
+        ("{{ (2.5).real }}", "`real`"),
+        ("{{ l[:1] < [4] }}", "order of a slice"),
+        ("{{ 9007199254740993 / 3 }}", "quotient"),
+        ("{% raw %}\n{% endraw %}", "`raw`"),
+        (r"{{ '\é' }}", "escape"),
+        (r"{{ '\ud83e\udd99' }}", "escape"),
+        ("{{ 'center' is filter }}", "`filter`"),
+        ("{{ strftime_now('%Z') }}", "`%Z`"),
+    ];
+    let is_refused = |source, why| rendered(source).is_err_and(|it| it.to_string().contains(why));
+    let wrong = cases.iter().filter(|it| !is_refused(it.0, it.1));
+    assert_eq!(wrong.map(|it| it.0).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn what_only_we_refuse_is_not_tried_again_with_an_empty_list_of_tools() {
+    for odd in ["a | center", "a | pprint", "a.zfill(9)", "range(2)[1:]", "'%s' % tools"] {
+        let source =
+            format!("{{% if tools is none %}}{{{{ {odd} }}}}{{% else %}}Tools{{% endif %}}");
+        assert!(rendered(&source).is_err(), "{odd}");
+    }
+}
+
 #[test]
 fn calls_are_written_as_the_template_does_or_else_plainly() {
     let template = |calls: &str| {
