@@ -172,7 +172,10 @@ impl Tensor {
             }
             start += part.rows();
         }
-        let bytes = if pieces.len() == 1 { pieces.pop()? } else { pieces.concat().into() };
+        // First rows may be kept for long, and a slice would keep all of its part, where nobody counts it.
+        let is_start = rows.start == 0 && rows.end < parts[0].rows();
+        let bytes =
+            if pieces.len() == 1 && !is_start { pieces.pop()? } else { pieces.concat().into() };
         Self::new(element, width as usize, bytes).ok().filter(|joined| joined.rows() == rows.len())
     }
 

@@ -2,7 +2,7 @@
 
 use hearthmesh_audit::Calibrated;
 use hearthmesh_emulator::{Arithmetic, Emulate};
-use hearthmesh_model::{Class, Matrix, Model, ModelError, WIDTH_MIN};
+use hearthmesh_model::{Class, Element, Matrix, Model, ModelError, Tensor, WIDTH_MIN};
 
 #[test]
 fn a_saved_model_is_the_same_model_and_a_changed_one_is_not() {
@@ -42,4 +42,11 @@ fn a_model_that_the_noise_bound_does_not_cover_is_refused() {
     assert!(matches!(open(WIDTH_MIN - 1, 0.75), Err(ModelError::Narrow(15))));
     assert!(matches!(open(WIDTH_MIN, 257.0), Err(ModelError::Inexact(_, Class::Bf16))));
     assert!(matches!(open(WIDTH_MIN, 65536.0), Err(ModelError::Inexact(_, Class::Fp16))));
+}
+
+#[test]
+fn the_first_row_of_a_tensor_keeps_no_other_in_memory() {
+    let all = [Tensor::round(&Matrix::zeros(256, 64), Element::F32)];
+    let row = Tensor::join(&all, 0..1).unwrap();
+    assert!(!all[0].bytes().as_ptr_range().contains(&row.bytes().as_ptr()));
 }
