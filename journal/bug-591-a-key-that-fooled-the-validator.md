@@ -9,3 +9,6 @@
 **Test.** `test_an_answer_is_validated_as_it_is_written_whatever_its_keys` in `tests/test_schemas.py`.
 
 **Cost.** None, but that no answer in JSON can have that key.
+
+**Attacked independently,** by reading only, with no success. The check comes before every parse of an answer or a call, and decodes each key, so escapes and spaces before the colon do not hide one.
+`serde_json` has one other such key, for numbers, but is built without the feature `arbitrary_precision` that gives it a meaning.

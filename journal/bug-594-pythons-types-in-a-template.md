@@ -19,4 +19,10 @@ No more chats are refused: see [the fourth check](right-answers.md#a-fourth-time
 **Checked independently,** for the test that 1b32cf2 replaced. Its 12 texts are what Jinja 3.1.6 gives. The two old cases that passed are unchanged, and the one of `safe`, which was expected to fail, now has to pass.
 No case lets a wrong prompt through. But that of `dict_keys` was not as strict: it had wanted Jinja's text, as an expected failure, and now wants a refusal.
 
-**Still open.** So Jinja runs templates that we refuse, and promise A18 wants their prompt. `test_a_template_can_print_a_dicts_keys` has the old demand again, and is expected to fail.
+**Since then** a range and a dict's `keys()`, `values()` and `items()` are printed as in Python. Those four cases of `test_a_template_has_pythons_types` now want Jinja's text, where they wanted a refusal.
+
+**Attacked independently,** with `tests/manual/random_templates.py` and by hand. The fix's own cases held. But a generator that was handed to a filter or a test, and then used again, gave another prompt, and so could any refusal,
+by [bug 770](bug-770-a-second-try-with-other-variables.md). Both are mended.
+
+**Still open.** Jinja runs templates that we refuse, and promise A18 wants their prompt. The fix of [bug 661](bug-661-scopes-and-attributes-in-a-template.md) refuses more, since a refusal is better than a wrong prompt.
+Only running Jinja itself would end that, and a gateway has no Python. `test_a_template_can_use_all_of_jinja` is expected to fail.

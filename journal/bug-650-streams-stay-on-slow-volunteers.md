@@ -11,3 +11,7 @@ counts its lag from 1.5 times the usual. First attempts are dealt as before, and
 **Test.** `nor_does_it_there_with_other_draws`, in `crates/lab/tests/simulate.rs`, with those four seeds among its own. Not tried on real processes.
 
 **Cost.** Where tokens take over 0.4 s, an honest volunteer that is clearly slower than another of its stage loses more streams, each with a replay and a route penalty.
+
+**Checked independently.** `nor_does_it_on_a_language_model` is as strict as before: its four changes to the scenario only moved into a constant, and its seed and assertions are the same.
+`large_caches_count_once…` only gained an assertion. With nobody ever taken to lag, the new test fails and the old one passes.
+By reading, the mean is of whole routes, so a slow volunteer can make an honest neighbour look slow. That moves streams, and blames nobody. No further seeds were run.

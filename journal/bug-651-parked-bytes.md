@@ -8,3 +8,5 @@ And it counted only the rows that could be reused, though it kept the outputs of
 **Test.** `parked_tensors_are_limited_in_bytes…`, in `crates/node/src/gateway/core/turns.rs`.
 
 **Cost.** A conversation that outgrows its user's share is computed anew with each turn.
+
+**Checked independently.** With no bytes counted the test fails: one user's turns and another's hold 124 MiB, where it wants 20. Reading showed tensors that hold more than they count, which is [bug 771](bug-771-a-parked-row-held-its-whole-prompt.md).

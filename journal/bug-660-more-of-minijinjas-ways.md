@@ -12,10 +12,13 @@
 | The filters `attr`, `groupby` and `pprint` | refused |
 | The escapes `\/`, `\a`, `\v`, `\N` and `\U`, a backslash at a line's end, and the bytes `1C` to `1F` in a template | the template is refused |
 
-**Cause.** MiniJinja departs from Jinja2. What is left is [bug 661](bug-661-scopes-and-attributes-in-a-template.md).
+**Cause.** MiniJinja departs from Jinja2. What was left is [bug 661](bug-661-scopes-and-attributes-in-a-template.md).
 
 **Fix.** In `python.rs` and `template.rs` of `crates/model/src/text`.
 
 **Tests.** `test_a_template_has_pythons_types` in `tests/test_right_answers.py`, and `a_template_that_python_would_read_otherwise_is_refused` in the model's crate.
 
 **Cost.** A model whose template needs one of the refused cannot chat. None of `trl`'s 220 does.
+
+**Attacked independently,** by hand and with random templates. Three rows had gaps: `loop.last` over a text in a recursive loop, a method that is looked up by a variable, and any refusal,
+which could become another prompt ([bug 770](bug-770-a-second-try-with-other-variables.md)). The first two were mended with bug 661.

@@ -68,7 +68,7 @@ The script now allows for that, and the same requests were asked again.
 ## A fourth time
 
 By a fourth checker, who mended [594](bug-594-pythons-types-in-a-template.md). This attempt was on templates alone, and **it did not fail**: it found bugs [660](bug-660-more-of-minijinjas-ways.md), now fixed, and
-[661](bug-661-scopes-and-attributes-in-a-template.md), which is open. Both need a template written for the purpose. The fixes are the checker's own, and have not been attacked.
+[661](bug-661-scopes-and-attributes-in-a-template.md), which has since been fixed. Both need a template written for the purpose. The fixes are the checker's own. Their files say how they were attacked later.
 
 `SEED=660 manual/template_fuzz.py` ran 50 chats for each of the 220 templates of `trl`, before and after those fixes, against Jinja set up by hand as `transformers` does it.
 Both times 9,953 prompts were the same and none differed. We alone refused 2, Jinja alone 24, and both 1,021.
