@@ -1,6 +1,6 @@
 # Bug 770: a template that only we refused was tried again with other variables
 
-**How it showed.** By reading, on the fix of [bug 660](bug-660-more-of-minijinjas-ways.md), by an independent tester. `{% if tools is none %}{{ a | center }}{% else %}Tools{% endif %}` gave `Tools`, where Jinja gives `a`.
+**How it showed.** By reading, on the fix of [bug 660](bug-660-more-of-minijinjas-ways.md), by an independent tester. `{% if tools is none %}{{ a | center }}{% else %}Tools{% endif %}` gave `Tools`, where Jinja takes the other branch.
 
 **Cause.** A template that is made for tools fails without them, so after any error it was run again with `tools=[]`. That included errors which Jinja does not have, so a refusal could become another prompt.
 

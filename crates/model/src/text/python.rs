@@ -840,7 +840,8 @@ fn check_fields(pattern: &str, args: &[Value]) -> Result<(), Error> {
         let width = spec.strip_prefix(['<', '>']).unwrap_or(spec);
         let is_width = width.bytes().all(|it| it.is_ascii_digit()) && !width.starts_with('0');
         let is_name = name.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
-        if !is_name || !spec.is_empty() && !(is_width && args.iter().all(can_pad)) {
+        let is_plain = spec.is_empty() || is_width && args.iter().all(can_pad);
+        if !is_name || !is_plain {
             return Err(unsupported(&format!("`{{{field}}}` in `format`, with such arguments,")));
         }
     }
