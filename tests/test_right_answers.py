@@ -63,7 +63,15 @@ def test_no_stop_string_cuts_a_number(gateway):
     assert json.loads(got["choices"][0]["message"]["content"]) == 789
 
 
-def test_a_prompt_with_the_date_is_compared_as_of_its_own_time_or_not_at_all(gateway):
+@pytest.fixture
+def attentive_gateway(tmp_path):
+    """Its model has no script. One that has all but ignores the date, and often gives two days the same bits."""
+    with Pool.up(tmp_path, small.scenario(small.write(tmp_path / "model.gguf", template=TEMPLATE))) as pool:
+        yield pool.gateways[0]
+
+
+def test_a_prompt_with_the_date_is_compared_as_of_its_own_time_or_not_at_all(attentive_gateway):
+    gateway = attentive_gateway
     asked = {"chat_template_kwargs": {"dated": True}, "logprobs": True, "hearthmesh": {"exact": True}}
     got = ask(gateway, "x", return_token_ids=True, **asked).json()
     [choice] = got["choices"]
