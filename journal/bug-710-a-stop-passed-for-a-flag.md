@@ -8,6 +8,6 @@ By reading, `tests/checker`, `tests/attacks` and the checks in `crates/lab` take
 
 **Test.** The error that `tests/promises/record.py --plant` puts in for C1 is now a cheater that is stopped and goes on. The old check misses it, and the new one finds it. Eight kept records pass the new check; half of them put it to a test.
 
-**Checked independently,** by reading. The recorder's check is at least as strict: it never stops counting sooner than before, so whatever broke the old one breaks it.
-The new planted error takes the same branch as the old, that of a cheater who is never caught. `catch_cheater` and both loops end on fewer verdicts, within the same limits.
+**Checked independently.** The recorder's check is at least as strict: it never stops counting sooner than before, so whatever broke the old one breaks it.
+On a fresh record the new check found both the old planted error and the new one, which the old check missed. `catch_cheater` and both loops end on fewer verdicts, within the same limits.
 One wait in `tests/test_full_checks.py` asked for a single verdict of any kind. It now asks that the cheater's latest be a flag and that nobody else have one, so it allows a stop before the flag, as the promises do.
