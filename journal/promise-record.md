@@ -163,7 +163,7 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 - **The refusal.** A prompt of 3,685 tokens got a 503 after 25 s, at the gateway that displaces a fifth of its answers. Up to ten users had some 30 choices open there, and another flooded it for 2 s.
   By reading, the pace took that for an overload, so this is the cost of the fix of bug 461. It alone is what F1, F5, F7 and O2 show.
 - **The bare gateway** started just after its peer was killed and the ledger lost its majority. Its log shows that it heard from the ledger 0.3 s after that loss, while the leader could still renew leases.
-  So it had caught up, and its 30 answers rested on the ledger's roster. The check allows no time for a lease. It is unchanged, and reports F2, F10 and F14 as broken.
+  Its 30 answers rested on that leader's roster. The check allows no time for a lease, and nor does F10: this is [bug 800](bug-800-a-lease-taken-for-a-majority.md).
 
 ## At 124b343, after the fixes of bugs 721 and 722
 

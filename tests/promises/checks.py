@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from errands import KEYS
 from guests import ALTERING
+from mishaps import KEYS as MISHAP_KEYS
 from rig import AUDITORS, GATEWAYS, STAGES, SWAPS, VERIFIERS
 from workload import is_hard
 
@@ -36,7 +37,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", *KEYS)} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", *KEYS, *MISHAP_KEYS)} | record
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -340,7 +341,9 @@ def calls_without_a_right_or_with_bad_parameters_are_refused(h):
 
 @check("F9")
 def no_node_ends_unasked(h):
-    yield from [f"{name} ended at {at:.1f} s" for at, name in h.crashes] + h.panics + [False] * len(h.faults)
+    """One whose weights the recorder has damaged has to, and does so by a panic that says why."""
+    panics = Counter(h.panics) - Counter(line for it in h.flips for line in it["stops"])
+    yield from [f"{name} ended at {at:.1f} s" for at, name in h.crashes] + list(panics.elements()) + [False] * len(h.faults)
 
 
 # ---- Receipts

@@ -1,10 +1,10 @@
-"""The checks of what `--more` adds to a record: see errands.py and guests.py."""
+"""The checks of what `--more` adds to a record: see errands.py, guests.py and mishaps.py."""
 import json, math
 from collections import defaultdict
 from itertools import pairwise
 
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge
-from rig import GATEWAYS, VERIFIERS
+from rig import GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
 __all__ = ["judge"]
@@ -122,7 +122,53 @@ def an_exact_answer_that_repeats_itself_has_the_same_bits_with_guesses(h):
             yield it["wrong"] and f"{h.tell(it)} differs in {it['wrong']}"
 
 
+@check("A18")
+def a_chats_prompt_is_what_its_template_makes_of_it(h):
+    for it in h.finished:
+        if str(it["entry"]) in h.chats and it["prompt_ids"]:
+            spelt = bytes.fromhex("".join(h.spellings[str(token)] for token in it["prompt_ids"]))
+            yield spelt != h.chats[str(it["entry"])].encode() and f"{h.tell(it)} had the prompt {spelt[-200:]}"
+
+
+@check("A20")
+def what_cannot_be_honoured_gets_a_400_that_names_it(h):
+    for it in h.refusals:
+        if it["code"] not in (0, 503) or h.is_calm(it["began"] - 5, it["ended"], [it["gateway"]]) and not h.is_unsure(it["gateway"], it["began"], it["ended"]):
+            yield not (it["code"] == 400 and it["is_named"]) and f"{it}"
+
+
+@check("A21")
+def an_unstreamed_answer_is_not_handed_over_tainted(h):
+    return (it["integrity"] == "tainted" and h.tell(it) for it in h.finished if not it["stream"] and not it["check"])
+
+
 # ---- The operator
+
+@check("L10")
+def a_backup_replaces_only_an_earlier_one(h):
+    """One that fails leaves the file as it was, and exits with 1 for lost verdicts."""
+    for it in h.backups:
+        if it["onto"] == "backup":
+            yield it["code"] and (not it["is_kept"] or h.is_calm(it["began"] - 5, it["ended"])) and f"{it}"
+        else:
+            yield (not it["is_kept"] or it["code"] not in ([1, 2] if it["onto"] == "other" else [1])) and f"{it}"
+
+
+@check("L11")
+def a_verdict_is_of_a_known_kind_and_nobody_has_over_16_stops(h):
+    for it in h.chain:
+        stops = sum((other["kind"], other["volunteer"]) == ("stopped", it["volunteer"]) for other in h.chain)
+        yield not {"flagged": it.get("grounds") in ("drift", "exact"), "stopped": stops <= 16, "readmitted": it.get("formerly") in h.flagged}.get(it["kind"]) and f"{it}"
+
+
+@check("F15")
+def a_node_with_damaged_weights_stops_before_it_serves_an_answer(h):
+    """And says why. The other checks see to it that meanwhile no answer is wrong, and nobody is blamed."""
+    for it in h.flips:
+        served = [other["id"] for other in h.finished if it["node"] in other["named"] and it["began"] < other["began"] and other["ended"] < it["ended"] and len(other["named"]) == STAGES]
+        if it["copies"] and (served or it["has_stopped"]):
+            yield (served or not it["stops"]) and f"requests {served} went through {it}"
+
 
 @check("S7")
 def readyz_says_whether_a_node_can_do_its_job(h):
@@ -206,6 +252,16 @@ def caught(h, names):
 @check("C4")
 def partners_who_push_inside_the_bound_are_flagged_or_stopped(h):
     return caught(h, [it["volunteer"] for it in h.cheaters if "partner" in it and it.get("strength", 1) < 1] if h.cases else [])
+
+
+@check("H11")
+def a_push_inside_the_bound_is_blamed_only_in_exact(h):
+    """Of those that were stopped or flagged. On a language model the bound also holds the mean of many rows to 0.56."""
+    for it in h.cheaters:
+        verdicts = [other for other in h.chain if other["volunteer"] == it["volunteer"]]
+        if verdicts and it.get("attack") in ("steer", "steer-anew", "choose-words", "frame-next") and it.get("strength", 1) < (1 if h.model == "stand-in" else .56):
+            blames = [other for other in verdicts if other["kind"] == "flagged" and (other["grounds"] != "exact" or "behave-when-exact" in it.get("evade", []))]
+            yield blames and f"{blames[0]} for {it}"
 
 
 @check("A5")
@@ -296,6 +352,14 @@ def ctrl_c_ends_a_volunteer_cleanly_and_costs_no_answer(h):
             lost = [other["id"] for other in met if (other["end"] == "broke" and not is_hard(h.catalogue[other["entry"]]["body"]) or other["last"] == "tainted" and not other["route"] & set(h.cheats_from))
                     and h.is_calm(other["began"] - 5, other["ended"] + 25, h.everybody)]
             yield (it["code"] != 0 or "Left after" not in it["words"] or lost) and f"requests {lost}, faults {h.around(it['leaving'], it['ended'])} of {tell(it)}"
+
+
+@check("H12")
+def a_second_ctrl_c_stops_a_volunteer_within_2_s(h):
+    for it in visits(h, "impatient"):
+        if it["name"] and it["how"]:
+            late = sum(b - a for a, b in h.lag if a <= it["ended"] and it["leaving"] <= b)
+            yield it["ended"] - it["leaving"] - late > 2 and tell(it)
 
 
 @check("H8 H1")

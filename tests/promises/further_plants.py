@@ -2,7 +2,7 @@
 import math
 
 import further_checks as f
-from rig import GATEWAYS, VERIFIERS
+from rig import GATEWAYS, STAGES, VERIFIERS
 
 
 def further_plants(h, pick, honest, late, say, alter):
@@ -70,7 +70,22 @@ def further_plants(h, pick, honest, late, say, alter):
         for it in list(filter(late, h.finished))[-9:]:
             r["requests"][it["id"]].update(end="refused")
     def come_back(r): r["visits"].append(dict(why="back", of="s9-9", grounds="exact", name="s9-10", how="SIGKILL"))
+    def blame_a_push(r):
+        cheat(r, attack="steer", strength=.5)
+        max(r["chains"], key=len).append(dict(index=len(h.chain) + 1, kind="flagged", volunteer="s9-9", grounds="drift"))
+    def work_damaged(r):
+        it = one(r, "flips", lambda it: it["copies"] and it["node"] in h.volunteers)
+        it.update(began=h.closing + 40, ended=h.closing + 60)
+        serve(r, ",".join([it["node"]] * STAGES), 1, h.closing + 50)
     return {
+        f.a_chats_prompt_is_what_its_template_makes_of_it: lambda r: pick(r, lambda it: str(it["entry"]) in h.chats and it["prompt_ids"])["prompt_ids"].pop(0),
+        f.what_cannot_be_honoured_gets_a_400_that_names_it: lambda r: one(r, "refusals", lambda it: it["code"] == 400).update(code=200),
+        f.an_unstreamed_answer_is_not_handed_over_tainted: lambda r: pick(r, lambda it: plain(it) and not it["check"])["about"].update(integrity="tainted"),
+        f.a_backup_replaces_only_an_earlier_one: lambda r: one(r, "backups", lambda it: it["onto"] == "fuller backup").update(code=0, is_kept=False),
+        f.a_verdict_is_of_a_known_kind_and_nobody_has_over_16_stops: lambda r: max(r["chains"], key=len).extend(dict(index=len(h.chain) + 1 + at, kind="stopped", volunteer="s9-9") for at in range(17)),
+        f.a_node_with_damaged_weights_stops_before_it_serves_an_answer: work_damaged,
+        f.a_push_inside_the_bound_is_blamed_only_in_exact: blame_a_push,
+        f.a_second_ctrl_c_stops_a_volunteer_within_2_s: lambda r: visit(r, "impatient", lambda it: it["name"] and it["how"]).update(leaving=h.closing + 50, ended=h.closing + 53),
         f.a_comparison_says_truly_where_an_answer_differs: lambda r: one(r, "comparisons", lambda it: it["code"] == 200 and it["changed"]).update(found=["matches", None]),
         f.a_tokens_rate_holds_and_its_refusal_names_it: lambda r: one(r, "volleys", lambda it: set(it["codes"]) == {200, 429} and it["ended"] < it["began"] + 3).update(codes=[200] * 12),
         f.a_refusal_says_how_long_to_wait_and_comes_within_a_minute: lambda r: pick(r, late).update(status=503, retry_after=None),

@@ -127,7 +127,7 @@ def prove(record, history, results):
     missed = []
     for test, plant in plants(history).items():
         spoilt = record | {key: copy.deepcopy(record[key]) for key in ("requests", "chains", "cheaters", "faults", "lists", "evidence", "reads")}
-        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS)}
+        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS, *MISHAP_KEYS)}
         spoilt |= {key: list(record[key]) for key in ("lookups", "crashes", "strangers", "probes", "doors")}
         try:
             plant(spoilt)

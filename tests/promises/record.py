@@ -8,20 +8,23 @@ They are killed, paused, cut off, and restarted with the same, an old or an empt
 each request comes from a second, quiet pool. An `exact` answer must equal it in every token and log-probability; a coarse one must be
 within 1 nat of the reference along its own tokens. Ids such as R4 are those of docs/promise-list.md.
 The stand-in's coarse answers are held to a reference in NumPy, within the noise of their route's classes.
-`--faults` names the decks to draw from, with commas between; all but the last by default:
+`--faults` names the decks to draw from, with commas between; all but the last two by default:
     nodes    kills, pauses, cuts, and old and empty disks
     disks    hung, full and damaged disks, a restore, and a gateway that has lost its state and finds nobody
     links    slow links, and dates that step
     keys     a node's key is replaced while another node fails
     floods   one user, or clients with no token
     machines a node's whole machine goes back or is lost, pins and all, and a gateway's key is replaced with it
+    partial  the first auditor or gateway loses only some of its links, the auditor for longer than a silent volunteer is waited for
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
     guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join
     oddities stock volunteers behind a link that breaks or lies, with a cap on their upload, or with a backend that gives no finite result
+    mishaps  weights that are damaged in memory, a second Ctrl-C, daily backups, and requests that cannot be honoured
     hostile  one hostile volunteer after another, with the tricks of `hearthmesh-lab hostile-volunteer`
     guesses  the second gateway sends guesses on every route
     canaries the first gateway displaces a fifth of its answers
+    threads  the second gateway has three threads for requests
 `--cheaters hiding` has withholding and splitting pairs, and some that sway words, hang up or frame. With `--cheaters none` all are honest.
 With `--rarer 20` cheaters alter a twentieth as much, so that taints stand for longer with no verdict behind them.
 With `--duration 0` the run lasts until each fault of those decks has come once.

@@ -7,10 +7,11 @@ import aiohttp
 
 from errands import KEYS, Errands
 from guests import Guests
+from mishaps import KEYS as MISHAP_KEYS, Mishaps
 from oddities import Oddities
 from rig import GATEWAYS, STAGES, SWAPS, VERIFIERS, Rig, eventually, run
 from rows import Rows
-from workload import CASTS, ask_quiet_pool, blank, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
+from workload import CASTS, ask_quiet_pool, blank, chat_prompts, draw_faults, floods, model_key, path_of, scenario, score_coarse, take
 
 LOST = (aiohttp.ClientError, OSError)
 # A process that only sleeps. When it is late, the machine has stalled, and not just the clients.
@@ -30,7 +31,7 @@ class Recorder:
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS + MISHAP_KEYS}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         self.tasks, self.suspects, self.by_receipt, self.busy = set(), [], {}, Counter()
         self.hurt, self.dead, self.cuts, self.cutting, self.stateless = set(), set(), {"cut": [], "slow": []}, asyncio.Lock(), None
@@ -456,6 +457,8 @@ class Recorder:
                 injuries += map(self.spawn, visitors + ([guests.hostiles()] if "hostile" in self.more else []))
             if "oddities" in self.more:
                 injuries.append(self.spawn(Oddities(self, random.Random(self.rng.random()), start + duration).come()))
+            self.mishaps = Mishaps(self, random.Random(self.rng.random()), start + duration) if "mishaps" in self.more else None
+            injuries += [self.spawn(self.mishaps.come())] if self.mishaps else []
             await self.traffic(traffic_rng, start + duration + self.CALM_S - 10)
             await asyncio.gather(*injuries)
             await asyncio.sleep(10)
@@ -491,8 +494,10 @@ class Recorder:
             for edition in self.rig.cluster["pool"], self.rig.folder / "first-edition.toml":
                 checked = await asyncio.to_thread(run, "evidence", "check", file, "--model", self.rig.cluster["model"], "--pool", edition)
                 self.record["rechecks"].append([verdict["index"], checked.returncode, checked.stderr[-200:]])
-        if self.errands:
-            await self.errands.close()
+        if self.mishaps:
+            await self.mishaps.back_up("backup")
+        for more in filter(None, (self.errands, self.mishaps)):
+            await more.close()
 
 
 def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast="mixed", more=()):
@@ -517,6 +522,7 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             shutil.copy(rig.cluster["pool"], rig.folder / "first-edition.toml")
             rig.nodes[GATEWAYS[0]]["command"] += ["--canary-share", "0.2"] * ("canaries" in more)
             rig.nodes[GATEWAYS[1]]["command"] += ["--guess-above-ms", "0"] * ("guesses" in more)
+            rig.nodes[GATEWAYS[1]]["command"] += ["--threads", "3"] * ("threads" in more)
             rig.wire()
             rig.spawn([sys.executable, "-c", SLEEPER], "stalls")
             busy = [cpu_times()]
@@ -529,6 +535,7 @@ def record(seed, duration, model, rate, decks, logs=None, rarer=1, pace=1, cast=
             if logs:
                 shutil.copytree(rig.folder, logs, dirs_exist_ok=True, ignore=shutil.ignore_patterns("data", "model", "evidence", "taps", "backup-*", "guests"))
         if not rows:
+            made |= chat_prompts(quiet, made)
             asyncio.run(score_coarse(quiet, made, 20 + duration / 10))
     return made
 

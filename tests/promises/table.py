@@ -1,6 +1,6 @@
 """table.py COMMIT FOLDER... [COMMIT FOLDER...]...    Writes what kept records of those commits' programs show into docs/promise-list.md. Oldest first.
 
-In place of a folder there may be a file from named.py.
+In place of a folder there may be a file from named.py. A test that is in no such file keeps the result and the commit that the page has for it.
 """
 import gzip, json, re, sys
 from collections import defaultdict
@@ -13,7 +13,8 @@ PAGE, MARK = Path(__file__).parents[2] / "docs/promise-list.md", "<!-- table.py 
 
 
 def main(*words):
-    runs, passed = [], {}
+    page, _, tables = PAGE.read_text().partition(MARK)
+    runs, passed = [], {name: (commit, result == "passed") for name, result, commit in re.findall(r"`(\S+)` \| \**(passed|failed)\** \| (\w+) \|$", tables, re.M)}
     for word in words:
         if Path(word).is_dir():
             runs.append((commit, word))
@@ -21,7 +22,6 @@ def main(*words):
             passed |= {name: (commit, it) for name, it in json.loads(Path(word).read_text()).items()}
         else:
             commit = word
-    page = PAGE.read_text().partition(MARK)[0]
     lines = ["", "| run | commit | `python tests/promises/record.py` | requests | faults |", "| --- | --- | --- | --- | --- |"]
     tested, broke = defaultdict(set), defaultdict(lambda: defaultdict(set))
     for run, (commit, folder) in enumerate(runs, 1):

@@ -2,6 +2,7 @@
 import asyncio, gzip, json, math, time, zlib
 
 import aiohttp
+from gguf import GGUFReader
 
 from rig import AUDITORS, GATEWAYS, STAGES, VERIFIERS, unproved
 
@@ -106,6 +107,18 @@ async def ask_quiet_pool(quiet, rng, count, scale):
     async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {quiet.token}"}) as http:
         await asyncio.gather(*map(conversation, bodies, turns))
     return catalogue
+
+
+def chat_prompts(quiet, record):
+    """The text of each chat without tools, and the bytes of the prompts' tokens, in hex. Both models have ChatML and byte-level BPE."""
+    fields = GGUFReader(quiet.folder / "pool/model/ends.gguf").fields
+    system = [{"role": "system", "content": "You are a helpful AI assistant named SmolLM, trained by Hugging Face"}] * (record["model"] == "smol")
+    tokens, printable = fields["tokenizer.ggml.tokens"].contents(), [*range(33, 127), *range(161, 173), *range(174, 256)]
+    byte_of = {chr(it): it for it in printable} | {chr(256 + at): it for at, it in enumerate(sorted(set(range(256)) - set(printable)))}
+    chats = {str(at): "".join(f"<|im_start|>{said['role']}\n{said['content']}<|im_end|>\n" for said in system + body["messages"]) + "<|im_start|>assistant\n"
+             for at, it in enumerate(record["catalogue"]) if "messages" in (body := it["body"]) and "tools" not in body}
+    used = {token for it in record["requests"] for token in it["prompt_ids"] or []}
+    return dict(chats=chats, spellings={str(it): bytes(map(byte_of.get, tokens[it])).hex() for it in used})
 
 
 async def score_coarse(quiet, record, seconds):
@@ -232,7 +245,10 @@ def draw_faults(rng, duration, per_stage, decks):
     machines += [lambda do=do: apart_then_alone(do) for do in ("past", "bare")]
     machines += [lambda: [f("kill", [peer, *VERIFIERS], 9, 11) if at else f("past", [peer], .5, 2, 1) for at, peer in enumerate(both())]]
     machines += [lambda: [f("rotate", gateway(), .5, 2, how="bare")], lambda: [f("rotate", gateway(), 3, 5, how="bare"), f("kill", three(), 8, 10, 4)]]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines)[name]]
+    def two_stages(): return [name for first in [rng.randint(1, STAGES - 1)] for stage in (first, first + 1) for name in stage_of(stage)]
+    partial = [lambda apart=apart: [f("cut", AUDITORS[:1], 28, 34, apart=apart())] for apart in (two_stages, lambda: volunteers, gateway)]
+    partial += [lambda apart=apart: [f("cut", GATEWAYS[:1], 10, 15, apart=apart())] for apart in (lambda: GATEWAYS[1:], three, lambda: [volunteer()])]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
