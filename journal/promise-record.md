@@ -175,3 +175,35 @@ Recorded independently, once each, with `--duration 200`. These runs are not in 
 | `--seed 641 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries` | 6,552 | 130 | 560 |
 | `--seed 642 --rate 5 --rarer 3 --pace 3 --more errands,guests,guesses` | 1,484 | 116 | 560 |
 | `--seed 643 --model smol --rate 0.7 --pace 2 --more errands,guesses` | 214 | 82 | nothing; 560's check was not tested |
+
+## At 21d2f65, with mishaps and partial cuts
+
+Six runs, made independently on four cores that other tests shared, once each, saw 21,762 requests and 651 faults. The cores were 38 to 68% idle.
+None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, a revoked token that worked, or a flag on anybody honest.
+
+| `python tests/promises/record.py` | what broke |
+| --- | --- |
+| `--seed 721 --duration 200 --model stand-in --rate 30 --rarer 20 --pace 4 --faults nodes,disks,keys,machines --more errands,mishaps` | 560 |
+| `--seed 722 --duration 160 --model smol --rate 0.7 --pace 2 --more errands,guesses,mishaps` | 560 |
+| `--seed 723 --duration 240 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries,mishaps,threads` | 560; 824, in 2 of 7,135 answers |
+| `--seed 724 --duration 180 --rate 5 --rarer 20 --pace 4 --faults machines,nodes,disks,links,keys,floods --more errands,guests,hostile,guesses,canaries,oddities,mishaps` | 560 |
+| `--seed 725 --duration 180 --rate 5 --pace 2 --cheaters none --more errands,guests,guesses,canaries,oddities,threads` | 560 |
+| `--seed 726 --duration 120 --model stand-in --faults partial --rate 30 --cheaters none --more errands` | 821: six right answers were tainted, and two honest volunteers stopped |
+
+Reading the code beside these runs led to five bugs, each then shown on real processes. The deck `partial` was added for 821. The recorder adds no node and asks for no late check, so it cannot show 820, 822 or 823.
+
+| bug | what happened | promises |
+| --- | --- | --- |
+| 820 | A full check tainted a right answer, once the gateway had dropped its own tensors and the first or last volunteer had gone. So it did after two neighbours had left on Ctrl-C. | F12, R5, H7 |
+| 821 | One auditor's word on a silence was final, though the other auditor could reach both volunteers. | R5, H4 |
+| 822 | The same followed when an auditor was added, since only volunteers that had restarted dialled it. | R5, H4, U6 |
+| 823 | A gateway that had not restarted called its list complete, without the answers of a gateway that was added. | R9 |
+| 824 | The stand-in's answers were handed over `tainted`, and not made again. | A21 |
+
+**Not in the tables.** Seed 720 ran with `--duration 180 --rate 5 --rarer 3 --pace 3 --more errands,guests,hostile,guesses,canaries,oddities,mishaps`, and a first try was lost to an error of the recorder's own.
+The second had 1,461 requests and 134 faults, on cores that were 18% idle. It showed 560, and one 503 after 25 s for a prompt of 3,233 tokens, at the gateway that displaces a fifth of its answers: the cost of the fix of bug 461 again, it seems.
+
+**Changed after a first failure,** in seed 720, and not yet checked by anybody else. A node whose weights the recorder has damaged stops by a panic, as F15 asks. The check of F9 took all 12 such panics for breaks, and that of F15 looked for their words
+in the end of a backtrace. The recorder now notes the panics that follow its own damage and say that the weights are damaged, and F9 excuses only those. A first run of seed 722 was ended early for this change.
+
+Each of the eight new checks found the error that `--plant` put into the records of seeds 722 and 724. The older plant for H3 was missed in seed 724, and found in seed 723.
