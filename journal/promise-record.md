@@ -207,3 +207,5 @@ The second had 1,461 requests and 134 faults, on cores that were 18% idle. It sh
 in the end of a backtrace. The recorder now notes the panics that follow its own damage and say that the weights are damaged, and F9 excuses only those. A first run of seed 722 was ended early for this change.
 
 Each of the eight new checks found the error that `--plant` put into the records of seeds 722 and 724. The older plant for H3 was missed in seed 724, and found in seed 723.
+
+One more run, at b9ecbc0, is not in the tables: `--seed 727 --duration 200 --model stand-in --rate 30 --rarer 20 --pace 4 --faults nodes,disks,keys,machines --more errands,guests,mishaps`. Its 6,718 requests and 197 faults showed only 560.
