@@ -9,4 +9,6 @@ Every node listed the stolen key again, its thief got a lease, and the rightful 
 
 **Tests.** The first two in `tests/test_operators_folder.py`.
 
-**Cost.** The pool file has one more field, which older programs refuse once a key has been replaced. A node that was given a file from an old copy by hand takes no later one, until it is given the pool's own.
+**Cost.** The pool file has one more field, which older programs refuse once a key has been replaced.
+
+**Checked independently.** That found [bug 910](bug-910-an-unsaved-pool-file-stayed.md).

@@ -8,7 +8,7 @@ import tomllib
 
 import pytest
 import requests
-from common import BINARY, eventually, hearthmesh
+from common import BINARY, eventually, fetch, hearthmesh
 from pool import Pool
 
 
@@ -72,3 +72,22 @@ def test_in_an_outage_gateways_hear_of_all_of_a_names_tokens(pool):
     pool.kill(*pool.named("verifier"))
     pool.command("revoke", "token", "eve", expect=2)
     assert [gateway.call("GET", "/v1/tainted", it).status_code for it in tokens for gateway in pool.gateways] == [401] * 4
+
+
+def test_the_ledgers_pool_file_beats_one_that_it_never_saved(pool):
+    own, old, apart = (copy_of_folder(pool, name) for name in ("own", "old", "apart"))
+    *others, away = pool.named("verifier")
+    held = lambda: (fetch(pool.nodes[away]["url"] + "/v1/pool.toml", 10) or b"").decode()
+    pool.kill(away)
+    pool.nodes[away]["command"] = [re.sub("^--pool=.*", f"--pool={apart}/pool.toml", str(it)) for it in pool.nodes[away]["command"]]
+    (apart / "model.safetensors").symlink_to(pool.model)
+    hearthmesh("rotate", "gateway-1", cwd=own)
+    pool.kill(*others, *pool.named("gateway", "auditor"))
+    for _ in range(2):
+        hearthmesh("rotate", "issuer", "--offline", cwd=old)
+    pool.start(away)
+    eventually(held, "it is back")
+    hearthmesh("publish", cwd=old, expect=2)
+    assert held() == (old / "pool.toml").read_text()
+    pool.restart(*others)
+    eventually(lambda: held() == (apart / "pool.toml").read_text() == (own / "pool.toml").read_text(), "it has the ledger's, and has saved it")

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - Its pool file only ever gives way to a later edition that the root signed. That is saved, so a
-//!   restart brings no revoked key back.
+//!   restart brings no revoked key back. If neither its file nor the ledger's succeeds the other, as
+//!   when the operator signed two from one, the ledger's holds.
 //! - What it has once known to be revoked stays so, whatever a later register says.
 //! - Keys and addresses change while the node runs. All else in the file, the number of seats too,
 //!   waits for its next start.
@@ -100,20 +101,27 @@ impl Keyring {
 
     /// Takes a pool file, if it is a later edition. Never waits for the disk.
     pub fn adopt(&self, next: &SignedPool) {
-        let is_later = self.pool.send_if_modified(|pool| {
-            let is_later = next.succeeds(pool);
-            if is_later {
-                *pool = Arc::clone(next);
-            }
-            is_later
+        self.adopt_if(next, |own| next.succeeds(own));
+    }
+
+    /// For a volunteer, which has no ledger to choose between two lines of editions. Those who tell
+    /// it do, so it goes by the number alone.
+    pub fn adopt_as_told(&self, next: &SignedPool) {
+        self.adopt_if(next, |own| next.edition > own.edition);
+    }
+
+    fn adopt_if(&self, next: &SignedPool, beats: impl Fn(&Pool) -> bool) {
+        let mut before = None;
+        self.pool.send_if_modified(|pool| {
+            let is_taken = next.root == pool.root && next.text != pool.text && beats(pool);
+            before = is_taken.then(|| std::mem::replace(pool, Arc::clone(next)));
+            is_taken
         });
-        if !is_later {
-            return;
-        }
+        let Some(before) = before else { return };
         tracing::info!(edition = next.edition, "the pool file has a new edition");
         if let Some(file) = self.file.clone() {
             let pool = next.clone();
-            thread::spawn(move || save(&file.lock(), &pool));
+            thread::spawn(move || save(&file.lock(), &before, &pool));
         }
     }
 
@@ -127,7 +135,7 @@ impl Keyring {
 
     /// Takes the ledger's register.
     pub fn follow(&self, register: &Arc<Register>) {
-        register.pool.iter().for_each(|pool| self.adopt(pool));
+        register.pool.iter().for_each(|saved| self.adopt_if(saved, |own| !own.succeeds(saved)));
         let before = std::mem::replace(&mut *self.register.write(), register.clone());
         if !Arc::ptr_eq(&before, register) {
             self.revocations.extend(&register.revoked);
@@ -229,10 +237,10 @@ impl Keyring {
     }
 }
 
-fn save(path: &Path, pool: &Pool) {
+fn save(path: &Path, before: &Pool, pool: &Pool) {
     // Nodes on one machine may share the file with each other, and with the operator.
     let saved = fs::read_to_string(path).ok().and_then(|it| Pool::from_toml(&it).ok());
-    if saved.is_none_or(|saved| pool.succeeds(&saved))
+    if saved.is_none_or(|saved| pool.succeeds(&saved) || saved.text == before.text)
         && let Err(error) = disk::replace(path, &[pool.text.as_bytes()])
     {
         tracing::error!(%error, "cannot save the pool file; copy it here before a restart");

@@ -34,7 +34,7 @@ pub fn save(pool: &Pool, notice: &Notice) -> Result<()> {
 }
 
 /// Fails if `next` was made from an older file than the pool has. A verifier that had been away
-/// would take it, and then refuse the pool's own.
+/// would take it, until it had caught up.
 pub fn check_succession(next: &Pool) -> Result<()> {
     let held = |verifier: &Peer| {
         let url = url(verifier, "pool.toml");

@@ -87,7 +87,9 @@ impl Handler for LinkHandler {
                 self.open(open, reply);
             }
             (Ok(ToVolunteer::Pool(text)), None) if self.is_trusted(peer) => {
-                SignedPool::try_from(text).iter().for_each(|pool| self.node.keyring.adopt(pool));
+                SignedPool::try_from(text)
+                    .iter()
+                    .for_each(|pool| self.node.keyring.adopt_as_told(pool));
             }
             _ => link.close(),
         }
