@@ -89,6 +89,18 @@ def test_a_pasted_receipt_says_whether_to_trust_the_answer(pool, page):
     look(page, "answers")
 
 
+def test_more_of_the_tainted_list_keeps_the_warning_of_an_earlier_page(pool, page):
+    first = {"answers": [], "complete": False, "next_from_ms": 7, "retention_s": 600}
+    page.route("**/v1/tainted?from_ms=0", lambda route: route.fulfill(json=first))
+    page.route("**/v1/tainted?from_ms=7", lambda route: route.fulfill(json=first | {"complete": True, "next_from_ms": None}))
+    page.goto(pool.gateways[0].url + "/#/answers")
+    page.get_by_label("Your token").last.fill(pool.cluster["token"])
+    page.get_by_role("button", name="List them").click()
+    page.get_by_role("button", name="Show more").click()
+    expect(page.get_by_role("button", name="Show more")).to_have_count(0)
+    expect(page.get_by_text("some may be missing")).to_be_visible()
+
+
 def test_open_cases_take_an_operators_token(pool, page):
     page.goto(pool.gateways[0].url + "/#/cases")
     for token, words in [(pool.cluster["token"], "this is for operators"), (pool.operator, "No case is open")]:

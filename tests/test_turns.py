@@ -71,6 +71,14 @@ def test_only_requests_with_the_same_cache_key_share_a_cache_and_so_a_route(pool
     assert [it.prompt_tokens_details.cached_tokens for it in usages] == [0, 0, 0, 99]
 
 
+def test_two_cache_keys_that_are_made_to_collide_share_no_cache(pool):
+    asked = dict(model="hearthmesh", prompt=tokens(100), max_tokens=1)
+    # These have the same FxHash.
+    keys = ["N\u05ddc=jXQ" * 2, "\u066cN\u56ca~f" * 2]
+    usages = [pool.client.completions.create(**asked, extra_body={"prompt_cache_key": key}).usage for key in keys]
+    assert [it.prompt_tokens_details.cached_tokens for it in usages] == [0, 0]
+
+
 def test_a_reply_a_regeneration_and_an_edit_reuse_what_they_can_and_pass_a_full_check(pool):
     prompt = tokens(150)
     cached, answer, *_ = ask(pool.client, prompt)

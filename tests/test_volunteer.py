@@ -150,3 +150,12 @@ def test_a_leaver_is_done_though_a_gateway_dies_meanwhile_and_says_so(tmp_path):
         pool.kill("gateway:1")
         volunteer.says("gateway 1 is gone")
         volunteer.says("Left after")
+
+
+def test_a_leaver_gives_up_on_a_gateway_that_hangs(tmp_path):
+    with leaving_a_paused_gateway(tmp_path) as (pool, volunteer):
+        try:
+            assert volunteer.child.wait(90) == 0
+        finally:
+            pool.kill("gateway:1")
+        volunteer.says("gateway 1 has not confirmed")

@@ -65,22 +65,23 @@ function receiptCard(signal) {
 function taintedCard(signal) {
   const token = tokenField("user", "Your token", signal);
   const result = h("div", { class: "stack", "aria-live": "polite" });
-  const list = async (before, from_ms) => {
+  const list = async (before, wasComplete, from_ms) => {
     const page = await call(`v1/tainted?from_ms=${from_ms}`, { token: token.value });
     const answers = before.concat(page.answers);
+    const complete = wasComplete && page.complete;
     const row = (answer) => [when(answer.time_ms), route(answer), h("code", {}, answer.receipt)];
-    const onclick = () => list(answers, page.next_from_ms).catch((error) => result.append(trouble(error)));
+    const onclick = () => list(answers, complete, page.next_from_ms).catch((error) => result.append(trouble(error)));
     const amount = `${page.next_from_ms ? "More than " : ""}${count(answers.length, "tainted answer")}`;
     result.replaceChildren(...[
       p(`${amount} in the last ${count(page.retention_s / 60, "minute")}.`),
-      !page.complete && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
+      !complete && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
       answers.length > 0 && table(["Answered", "Route", "Receipt"], answers.map(row)),
       page.next_from_ms && h("button", { onclick }, "Show more"),
     ].filter(Boolean));
   };
   const onsubmit = (event) => {
     event.preventDefault();
-    list([], 0).catch((error) => result.replaceChildren(trouble(error)));
+    list([], true, 0).catch((error) => result.replaceChildren(trouble(error)));
   };
   return card("Which of my answers are tainted?", note("The box is for your token. A verdict taints every answer that its volunteer had a part in, even a checked one, to be safe. In the demo, the list has the tries that the page made to find a route, too."), h("form", { onsubmit }, token, h("button", {}, "List them")), result);
 }

@@ -25,6 +25,23 @@ pub struct Payload {
     pub follows: Option<(u64, u32)>,
 }
 
+/// What a request has been through before its next attempt.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct History<'a> {
+    /// The routes that have failed it, end to end.
+    pub(crate) failed: &'a [VolunteerId],
+    /// It has had to give up a route that did not fail.
+    pub(crate) is_moved: bool,
+    /// For a route.
+    pub(crate) waited_ms: u64,
+}
+
+impl History<'_> {
+    pub(crate) fn is_retry(&self) -> bool {
+        self.is_moved || !self.failed.is_empty()
+    }
+}
+
 /// An attempt that has begun.
 #[derive(Clone, Copy, Debug)]
 pub struct Departure {
@@ -111,11 +128,17 @@ impl Departure {
         Some(volunteers.get(id)?.kept_since(self.request, begun[at]))
     }
 
-    /// Whether it has to make way for another: somebody on its route is no longer serving, or has
+    /// Whether it has to make way for another: somebody on its route may not even finish it, or has
     /// begun a term in `exact`, which a coarse KV cache is of no use for.
     pub(crate) fn is_outdated(&self, volunteers: &Volunteers) -> bool {
-        volunteers.on(&self.route, |_, it| it.serving) != StageSet::first(self.route.len())
+        volunteers.on(&self.route, |_, it| it.serving || it.is_away)
+            != StageSet::first(self.route.len())
             || !volunteers.exact(&self.route).without(self.exact).is_empty()
+    }
+
+    /// Whether somebody on its route would rather be rid of it.
+    pub(crate) fn has_leaver(&self, volunteers: &Volunteers) -> bool {
+        !volunteers.on(&self.route, |_, it| it.is_away).is_empty()
     }
 }
 

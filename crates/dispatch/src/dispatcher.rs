@@ -34,7 +34,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    attempts::{Audits, CheckError, Departure, Ended, Ending, FullCheck, Payload, Retention, Sent},
+    attempts::{
+        Audits, CheckError, Departure, Ended, Ending, FullCheck, History, Payload, Retention, Sent,
+    },
     audits::{
         AuditOrder, Conclusion, Durations, Kind, OpenDraws, Queue,
         draw::{self, Draw},
@@ -198,15 +200,15 @@ impl Dispatcher {
         payload: &mut Payload,
         failed: &[VolunteerId],
     ) -> Result<Departure, NoRoute> {
-        self.start_after(now_ms, payload, (failed, 0))
+        self.start_after(now_ms, payload, History { failed, ..History::default() })
     }
 
-    /// The same for a request whose `history` is the routes that failed, and its wait for this one.
+    /// The same for a request with any `history`.
     pub(crate) fn start_after(
         &mut self,
         now_ms: u64,
         payload: &mut Payload,
-        history: (&[VolunteerId], u64),
+        history: History<'_>,
     ) -> Result<Departure, NoRoute> {
         let quota = self.is_auditing(now_ms).then(|| self.quota());
         let user = payload.user;
@@ -217,11 +219,11 @@ impl Dispatcher {
         {
             return Err(NoRoute::Congested);
         }
-        let earlier = self.earlier_turn(payload).filter(|_| history.0.is_empty());
+        let earlier = self.earlier_turn(payload).filter(|_| !history.is_retry());
         let usual = earlier.map(|it| it.route);
         let follows = earlier.and(payload.follows).map(|(serial, _)| serial);
         let is_too_early = follows.is_some_and(|serial| !self.may_hand_on(serial));
-        if is_too_early && quota.is_some() && history.1 < HAND_ON_WITHIN_MS {
+        if is_too_early && quota.is_some() && history.waited_ms < HAND_ON_WITHIN_MS {
             self.settlement.press(Pressure::Congested);
             return Err(NoRoute::Congested);
         }
@@ -334,11 +336,14 @@ impl Dispatcher {
         &mut self,
         now_ms: u64,
         (payload, earlier): (&Payload, Option<Route>),
-        (failed, waited_ms): (&[VolunteerId], u64),
+        history: History<'_>,
         quota: Option<usize>,
     ) -> Result<Route, NoRoute> {
         let (attempts, pipelines) = (self.volunteers.attempts, self.roster().pipelines());
-        let is_coarse_stream = payload.streams && !payload.exact;
+        let (failed, is_urgent) = (history.failed, history.waited_ms >= URGENT_MS);
+        // A stream that has begun is better slow than broken off.
+        let is_coarse_stream =
+            payload.streams && !payload.exact && !(is_urgent && history.is_retry());
         let is_paced = &|it: &Volunteer| {
             it.pace.is_early(now_ms)
                 || is_coarse_stream && it.is_too_slow_to_stream(attempts, pipelines)
@@ -347,10 +352,9 @@ impl Dispatcher {
         let is_audit_too_many =
             self.has_auditor && !self.holdings.has_room(payload.user, payload.rows);
         let has_room = &|id, it: &Volunteer| {
-            it.has_room(quota, || self.settlement.below(id), !failed.is_empty())
+            it.has_room(quota, || self.settlement.below(id), history.is_retry())
                 && !(is_audit_too_many && it.is_quarantined(self.outbox.acted_on()))
         };
-        let is_urgent = waited_ms >= URGENT_MS;
         let wish = Wish { now_ms, failed, earlier, is_urgent, is_paced, has_room };
         self.router.choose(&mut self.volunteers, &wish, &mut self.rng)
     }

@@ -14,6 +14,8 @@
 //!   those of a withholding pair. Held tokens all come from one attempt, and go with it.
 //! - The last token is released only once its attempt has ended, so requests end in the order of
 //!   the draws.
+//! - An attempt is closed for a leaver's sake only once the next has a route. For anybody who may no longer
+//!   serve, or who has to serve in `exact`, it is closed at once.
 //! - No route holds a session for long at a small part of the pool's pace, even if no one step is late.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
@@ -21,7 +23,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use hearthmesh_protocol::{RequestId, Route, STEP_ROWS_MAX, Stage, VolunteerId};
 
 use crate::{
-    attempts::{Departure, Ending, Payload, Sent},
+    attempts::{Departure, Ending, History, Payload, Sent},
     audits::Conclusion,
     dispatcher::{Dispatcher, Release},
     routing::NoRoute,
@@ -136,6 +138,8 @@ pub struct Session {
     moves: u32,
     /// The routes that failed it, end to end.
     failed: Vec<VolunteerId>,
+    /// It has had to give up one that did not, and so may use the room that is kept for retries.
+    is_moved: bool,
     /// When it began, or a step last came back.
     moved_ms: u64,
     /// Until a step has come back: when its user is refused, however many waits came before.
@@ -219,6 +223,7 @@ impl Session {
             hedges: 0,
             moves: 0,
             failed: Vec::new(),
+            is_moved: false,
             moved_ms: now_ms,
             refused_ms: None,
             unrouted: Some((now_ms, NoRoute::Congested)),
@@ -414,38 +419,56 @@ impl Session {
         // Tokens that are still held must not become another attempt's input.
         let lingering = if self.picked > self.released { 0 } else { ATTEMPTS_OUT_MAX - 1 };
         self.close_all_but(dispatcher, lingering);
-        let allowed = ATTEMPTS_IN_ALL_MAX + self.released / TOKENS_FOR_AN_ATTEMPT;
-        if self.tries == ATTEMPTS_MAX || self.tries_in_all == allowed {
+        if !self.may_try() {
             if self.attempts.iter().all(|attempt| attempt.phase != Phase::Late) {
                 self.stop(dispatcher, SessionError::Failed);
             }
             return;
         }
         let since_ms = self.unrouted.map_or(self.now_ms, |(since_ms, _)| since_ms);
-        let history = (&self.failed[..], self.now_ms - since_ms);
+        let (is_moved, waited_ms) = (self.is_moved, self.now_ms - since_ms);
+        let history = History { failed: &self.failed, is_moved, waited_ms };
         match dispatcher.start_after(self.now_ms, &mut self.payload, history) {
-            Ok(departure) => {
-                if self.steps == Steps::Many && self.tries == 0 {
-                    self.moved_ms = self.now_ms;
-                }
-                (self.tries, self.unrouted) = (self.tries + 1, None);
-                self.tries_in_all += 1;
-                self.actions.push_back(Action::Open(departure));
-                self.attempts.push(Attempt {
-                    departure,
-                    phase: Phase::Out,
-                    sent_rows: departure.reused,
-                    back_rows: departure.reused,
-                    since_ms: self.now_ms,
-                    out: VecDeque::new(),
-                    has_given: false,
-                    lag: Duration::ZERO,
-                    last_chance: None,
-                    is_spared: false,
-                });
-            }
+            Ok(departure) => self.open(departure),
             Err(why) => self.unrouted = Some((since_ms, why)),
         }
+    }
+
+    fn may_try(&self) -> bool {
+        self.tries < ATTEMPTS_MAX
+            && self.tries_in_all < ATTEMPTS_IN_ALL_MAX + self.released / TOKENS_FOR_AN_ATTEMPT
+    }
+
+    /// Takes an attempt off a leaver's hands, if another route has room for it now.
+    fn relieve(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        let history = History { failed: &self.failed, is_moved: true, waited_ms: 0 };
+        if self.may_try()
+            && let Ok(departure) = dispatcher.start_after(self.now_ms, &mut self.payload, history)
+        {
+            self.close(dispatcher, at, Ending::BrokenOff);
+            self.open(departure);
+        }
+    }
+
+    fn open(&mut self, departure: Departure) {
+        if self.steps == Steps::Many && self.tries == 0 {
+            self.moved_ms = self.now_ms;
+        }
+        (self.tries, self.unrouted) = (self.tries + 1, None);
+        self.tries_in_all += 1;
+        self.actions.push_back(Action::Open(departure));
+        self.attempts.push(Attempt {
+            departure,
+            phase: Phase::Out,
+            sent_rows: departure.reused,
+            back_rows: departure.reused,
+            since_ms: self.now_ms,
+            out: VecDeque::new(),
+            has_given: false,
+            lag: Duration::ZERO,
+            last_chance: None,
+            is_spared: false,
+        });
     }
 
     /// Sends what an attempt lacks of the input, up to a chunk for each stage, so that all work at once.
@@ -469,6 +492,7 @@ impl Session {
     }
 
     fn worry(&mut self, dispatcher: &mut Dispatcher, at: usize) {
+        self.attempts[at].last_chance.take_if(|_| !dispatcher.volunteers().have_choice());
         if self.worry_at_ms(&self.attempts[at]).is_none_or(|at_ms| at_ms > self.now_ms) {
             return;
         }
@@ -580,10 +604,13 @@ impl Session {
         let is_lost = self.attempts[at].phase == Phase::Stranded
             && dispatcher.volunteers().has_lost(&departure.route);
         if is_lost || departure.is_outdated(dispatcher.volunteers()) {
-            self.close(dispatcher, at, Ending::BrokenOff);
-        } else {
-            // A volunteer that was taken for gone has just shown that it is not.
-            self.attempts[at].phase = Phase::Out;
+            self.is_moved = true;
+            return self.close(dispatcher, at, Ending::BrokenOff);
+        }
+        // A volunteer that was taken for gone has just shown that it is not.
+        self.attempts[at].phase = Phase::Out;
+        if departure.has_leaver(dispatcher.volunteers()) {
+            self.relieve(dispatcher, at);
         }
     }
 

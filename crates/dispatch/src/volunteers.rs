@@ -50,6 +50,8 @@ impl Keep {
 #[derive(Debug, Default)]
 pub struct Volunteer {
     pub(crate) serving: bool,
+    /// It has given up its seat, and may finish what it has: no new doubt has fallen on it since.
+    pub(crate) is_away: bool,
     /// The ledger has shown a verdict on it that the roster does not show yet.
     is_barred: bool,
     pub(crate) reachable: bool,
@@ -228,6 +230,10 @@ impl Volunteers {
             };
             let it = self.each.entry(*id).or_default();
             it.is_barred &= standing != Standing::Flagged;
+            // One that is away is given no place in `exact`, so a term shows only in its look-back.
+            it.is_away = standing == Standing::Away
+                && (it.serving || it.is_away)
+                && orders.look_backs <= it.orders.look_backs;
             (it.serving, it.declares_exact) =
                 (standing == Standing::Serving && !it.is_barred, class == Class::Exact);
             orders.look_backs > std::mem::replace(&mut it.orders, orders).look_backs
@@ -318,9 +324,16 @@ impl Volunteers {
         lost.iter().any(|stage| self.workers(stage).next().is_some())
     }
 
-    /// Whether any stage has more than one worker.
+    /// Whether every stage has a worker, and some stage more than one.
     pub(crate) fn have_choice(&self) -> bool {
-        Stage::all(self.stages).any(|stage| self.workers(stage).nth(1).is_some())
+        let has = |stage, others| self.workers(stage).nth(others).is_some();
+        Stage::all(self.stages).all(|it| has(it, 0)) && Stage::all(self.stages).any(|it| has(it, 1))
+    }
+
+    /// Whether the member with this `id` is serving or away, and nobody else can work at its stage.
+    pub fn is_last(&self, id: VolunteerId) -> bool {
+        self.get(id).is_some_and(|it| it.serving || it.is_away)
+            && self.workers(self.roster.members[&id].name.stage).all(|other| other == id)
     }
 
     /// Whether tokens take clearly longer through a volunteer than through another of `stage`. One route

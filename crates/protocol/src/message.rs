@@ -101,7 +101,7 @@ pub enum ToGateway {
     /// A call from another gateway, about its users' answers; the HTTP API reads it and replies.
     Question(Bytes),
     /// A call: send no more work. The empty reply comes once none is in flight or awaits audit.
-    /// [`Refusal::NotYet`] asks the last volunteer of a stage to serve on, and to call again.
+    /// [`Refusal::NotYet`] asks it to serve on, and to call again.
     Leave,
     /// The sender has lately fallen behind, and each attempt keeps it busy for so many microseconds.
     Behind(u32),

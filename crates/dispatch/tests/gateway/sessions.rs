@@ -423,6 +423,107 @@ fn an_open_session_moves_to_exact_when_a_term_begins_but_not_for_a_coarse_hit() 
     assert!(user.attempts.len() == 2 && user.attempts[&first].serial.is_some());
 }
 
+/// Two pipelines. The third stage of the first has room for one session, and that of the second for
+/// four, of which one is kept for retries. Gives as many streams as find a route, the small one's first.
+fn busy_stage() -> (Pool, Vec<User>) {
+    let mut pool = Pool::new(2, 1, 1);
+    (0..16).for_each(|id| pool.gateways[0].handle_sessions_max(VolunteerId(id), Some(1_000)));
+    pool.gateways[0].handle_sessions_max(seat(3, 0), Some(1));
+    pool.gateways[0].handle_sessions_max(seat(3, 1), Some(4));
+    let mut users = Vec::from_iter((0..4).map(|_| User::new(&mut pool, 4, 30)));
+    users.iter_mut().for_each(|user| user.steps(&mut pool, 2));
+    users.sort_by_key(User::third);
+    (pool, users)
+}
+
+impl User {
+    fn third(&self) -> VolunteerId {
+        self.attempts[&self.current()].route[2]
+    }
+}
+
+fn send_away(pool: &mut Pool, id: VolunteerId) {
+    pool.amend(id, |it| it.standing = Standing::Away);
+    pool.sync_all();
+}
+
+#[test]
+fn a_leavers_session_may_take_the_room_that_is_kept_for_retries() {
+    let (mut pool, mut users) = busy_stage();
+    send_away(&mut pool, seat(3, 0));
+    users[0].steps(&mut pool, 1);
+    assert_eq!(users[0].third(), seat(3, 1));
+    users[0].steps(&mut pool, 27);
+    assert_eq!(users[0].result, Some(Ok(())));
+}
+
+#[test]
+fn a_leaver_keeps_its_sessions_until_another_has_room_or_they_end() {
+    let (mut pool, mut users) = busy_stage();
+    send_away(&mut pool, seat(3, 1));
+    users[1..].iter_mut().for_each(|user| user.steps(&mut pool, 5));
+    users[0].steps(&mut pool, 28);
+    users[1].steps(&mut pool, 1);
+    assert_eq!(users[1].third(), seat(3, 0));
+    send_away(&mut pool, seat(3, 0));
+    users[1].steps(&mut pool, 22);
+    users[2..].iter_mut().for_each(|user| user.steps(&mut pool, 23));
+    assert!(users.iter().all(|user| user.result == Some(Ok(()))));
+}
+
+#[test]
+fn a_leaver_that_comes_under_doubt_keeps_no_session() {
+    let doubts: [fn(&mut hearthmesh_protocol::Member); 4] = [
+        |it| it.standing = Standing::Flagged,
+        |it| it.standing = Standing::Revoked,
+        |it| it.orders.exact = true,
+        |it| it.orders.look_backs += 1,
+    ];
+    for doubt in doubts {
+        let mut pool = roomy_pool();
+        let mut user = User::new(&mut pool, 4, 30);
+        send_away(&mut pool, seat(3, 0));
+        user.steps(&mut pool, 5);
+        pool.amend(seat(3, 0), doubt);
+        pool.sync_all();
+        pool.amend(seat(3, 0), |it| it.orders.hits += 1);
+        pool.sync_all();
+        user.steps(&mut pool, 1);
+        assert_eq!(user.open().count(), 0);
+    }
+}
+
+#[test]
+fn a_slow_stream_is_not_taken_from_the_last_leaver_for_want_of_speed() {
+    let mut pool = quick_pool(2);
+    let mut user = User::new(&mut pool, 8, 30);
+    user.step_in(&mut pool, 20);
+    (0..2).for_each(|pipeline| send_away(&mut pool, seat(3, pipeline)));
+    (0..29).for_each(|_| user.step_in(&mut pool, 900));
+    assert_eq!(user.result, Some(Ok(())));
+}
+
+#[test]
+fn a_move_to_exact_on_a_busy_stage_breaks_no_stream() {
+    for is_other_full in [false, true] {
+        let (mut pool, mut users) = busy_stage();
+        pool.gateways[0].handle_sessions_max(seat(3, 1), Some(4 - u32::from(is_other_full)));
+        pool.gateways[0].handle_exact_speed(seat(3, 0), 0.1);
+        pool.amend(seat(3, 0), |it| (it.orders.quarantined, it.orders.exact) = (true, true));
+        pool.sync_all();
+        let user = &mut users[0];
+        user.steps(&mut pool, 1);
+        if is_other_full {
+            pool.now_ms += 3_000;
+            pool.sync_all();
+            user.tell(&mut pool, Event::Tick);
+            assert_eq!(user.attempts[&user.current()].exact, StageSet::only(stage(3)));
+        }
+        user.steps(&mut pool, 27);
+        assert_eq!(user.result, Some(Ok(())));
+    }
+}
+
 #[test]
 fn a_withholding_pair_that_cannot_be_kept_apart_gets_no_token_to_a_stream_s_user() {
     for (second, released) in [(4, 0), (5, 9)] {

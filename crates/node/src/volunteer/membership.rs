@@ -41,6 +41,8 @@ const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(30);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// A large model's sessions and audits take minutes.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A gateway says at once whether it still needs a leaver. One that is silent for so long hangs.
+const LEAVE_REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) const WAITING: &str =
     "waiting to join, which takes most of the verifiers, and all in a new pool";
 
@@ -214,7 +216,7 @@ async fn part_from(node: &Node, seat: usize, mut link: Link) -> Result<(), LinkE
 async fn take_leave(link: &Link) -> Result<(), LinkError> {
     let mut retry = Retry::new();
     loop {
-        let reply = link.call(encode(&ToGateway::Leave), LEAVE_TIMEOUT).await?;
+        let reply = link.call(encode(&ToGateway::Leave), LEAVE_REPLY_TIMEOUT).await?;
         if !matches!(decode(&reply), Ok(Refusal::NotYet)) {
             return Ok(());
         }

@@ -34,7 +34,7 @@ const ENROL_EVERY: Duration = Duration::from_secs(2);
 /// So long a hello waits for a gateway that has just started. With an enrolment, less than its volunteer waits.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
 /// How long a leaver waits for its attempts and audits without a majority, when none can finish.
-const DRAIN_IN_OUTAGE: Duration = Duration::from_secs(10);
+const DRAIN_IN_OUTAGE_MS: u64 = 10_000;
 
 /// Replies to another gateway's question about an answer.
 pub(super) type Replier = Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
@@ -198,37 +198,39 @@ impl GatewayHandler {
         Ok((enrolment, is_new))
     }
 
+    /// Replies at once, so that a leaver can tell a gateway that needs it from one that hangs.
     fn see_off(&self, link: &Link, reply: Reply) {
-        let (core, link, asked) = (self.core.clone(), link.clone(), Instant::now());
-        // One whose link broke while it was leaving asks again, with no hello.
-        let can_drain = {
-            let State { dispatcher, presences, .. } = &*core.lock();
-            let id =
-                presences.id_of(&link.peer()).filter(|_| presences.uptime(&link.peer()).is_none());
-            id.filter(|id| dispatcher.is_needed(*id)).map(|_| dispatcher.has_lease(core.now_ms()))
-        };
-        match can_drain {
-            Some(true) => return reply.send(encode(&Refusal::NotYet)),
-            Some(false) => return drop(reply),
-            None => {}
+        let core = &self.core;
+        match core.decide(|it, now_ms| it.presences.leave(&mut it.dispatcher, link, now_ms)) {
+            Err(refusal) => return reply.send(encode(&refusal)),
+            Ok(None) => {}
+            Ok(Some(id)) => {
+                let (core, link) = (core.clone(), link.clone());
+                tokio::spawn(async move {
+                    while can_drain(&core, &link) == Some(true) && !link.is_closed() {
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                    core.decide(|it, now_ms| it.dispatcher.report(now_ms, Report::Leave(id)));
+                });
+            }
         }
-        match core.decide(|it, now_ms| it.presences.leave(&mut it.dispatcher, &link, now_ms)) {
-            Err(refusal) => reply.send(encode(&refusal)),
-            Ok(None) => reply.send(Bytes::new()),
-            Ok(Some(id)) => drop(tokio::spawn(async move {
-                let is_needed = || core.lock().dispatcher.is_needed(id);
-                let has_lease = || core.lock().dispatcher.has_lease(core.now_ms());
-                let can_drain = || has_lease() || asked.elapsed() < DRAIN_IN_OUTAGE;
-                while is_needed() && can_drain() && !link.is_closed() {
-                    sleep(Duration::from_millis(100)).await;
-                }
-                core.decide(|it, now_ms| it.dispatcher.report(now_ms, Report::Leave(id)));
-                if !is_needed() {
-                    reply.send(Bytes::new());
-                }
-            })),
+        match can_drain(core, link) {
+            Some(true) => reply.send(encode(&Refusal::NotYet)),
+            Some(false) => drop(reply),
+            None => reply.send(Bytes::new()),
         }
     }
+}
+
+/// If the leaver on `link` is still needed: whether waiting can end that.
+fn can_drain(core: &Core, link: &Link) -> Option<bool> {
+    let State { dispatcher, presences, .. } = &mut *core.lock();
+    presences.id_of(&link.peer()).filter(|id| dispatcher.is_needed(*id))?;
+    // One whose link broke while it was leaving asks again, with no hello.
+    let (asked_ms, now_ms) = (presences.on(link).and_then(|it| it.asked_ms), core.now_ms());
+    Some(
+        dispatcher.has_lease(now_ms) || asked_ms.is_some_and(|it| now_ms < it + DRAIN_IN_OUTAGE_MS),
+    )
 }
 
 /// Whether the ledger has yet to take `enrolment`.

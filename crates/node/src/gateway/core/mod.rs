@@ -176,6 +176,9 @@ impl Gateway {
         generators: &mut [Completion],
         at_once: usize,
     ) -> Result<Served, SessionError> {
+        let keep = |it: &State| it.presences.keep_for_choices(&it.dispatcher);
+        let kept = (generators.len() > 1).then(|| keep(&self.core.lock()));
+        let _kept = kept.map(|it| it.ok_or(SessionError::NoRoute)).transpose()?;
         let (book, mut cached_tokens) = (&self.core.book, None);
         for making in 0..MAKINGS_MAX {
             let mut draft = Draft::new(caller.user, book);

@@ -40,6 +40,8 @@ pub(super) struct Presence {
     hello: Hello,
     since: Instant,
     stay: Stay,
+    /// When it first asked to leave.
+    pub(super) asked_ms: Option<u64>,
     /// Its invitation is revoked, whatever the roster says.
     is_revoked: bool,
     told: Option<&'static str>,
@@ -66,8 +68,8 @@ pub(super) enum Ping {
 #[derive(Clone, Copy, PartialEq)]
 enum Stay {
     Staying,
-    /// It first asked to leave at this time, and was asked to stay.
-    Detained(u64),
+    /// It would have left, but for answers whose choices take turns.
+    Finishing,
     Leaving,
 }
 
@@ -76,12 +78,14 @@ pub(super) struct Presences {
     present: HashMap<PublicKey, Presence>,
     /// Of all on the roster.
     ids: HashMap<PublicKey, VolunteerId>,
+    /// Shared with each answer of several choices that is being made.
+    choices: Arc<()>,
 }
 
 impl Presences {
     pub(super) fn new(roster: &Roster) -> Self {
         let ids = roster.members.iter().map(|(id, member)| (member.key, *id)).collect();
-        Self { present: HashMap::new(), ids }
+        Self { present: HashMap::new(), ids, choices: Arc::default() }
     }
 
     pub(super) fn id_of(&self, key: &PublicKey) -> Option<VolunteerId> {
@@ -152,9 +156,19 @@ impl Presences {
         let contact = Contact { link: link.clone(), waypoint, mac_key: hello.mac_key };
         let (ping, round_trip, since, stay) =
             (Ping::Answered, Duration::ZERO, Instant::now(), Stay::Staying);
-        let (is_revoked, told) = (false, None);
-        let presence =
-            Presence { contact, ping, round_trip, enrolment, hello, since, stay, is_revoked, told };
+        let (asked_ms, is_revoked, told) = (None, false, None);
+        let presence = Presence {
+            contact,
+            ping,
+            round_trip,
+            enrolment,
+            hello,
+            since,
+            stay,
+            asked_ms,
+            is_revoked,
+            told,
+        };
         // If the older link is another process with this key, it has to know to dial again: it
         // would otherwise wait for ever once the newer one has gone.
         let older = self.present.insert(key, presence).map(|older| older.contact.link);
@@ -172,30 +186,38 @@ impl Presences {
     }
 
     /// Takes the wish to leave that came on `link`, and gives who begins to. The last of a stage is
-    /// asked to stay for a moment, and for as long as there is no majority to enrol a newcomer.
-    /// Others' sessions move once the roster shows them away. The last one's cannot, and so run on.
+    /// asked to stay for a moment, for as long as there is no majority to enrol a newcomer, and for answers
+    /// whose choices may yet need a route. Others' sessions move once the roster shows them away.
     pub(super) fn leave(
         &mut self,
         dispatcher: &mut Dispatcher,
         link: &Link,
         now_ms: u64,
     ) -> Result<Option<VolunteerId>, Refusal> {
+        let (leaver, has_choices) =
+            (self.id_of(&link.peer()), Arc::strong_count(&self.choices) > 1);
         let Some(presence) = self.on(link).filter(|it| it.stay != Stay::Leaving) else {
             return Ok(None);
         };
-        let asked_ms = if let Stay::Detained(asked_ms) = presence.stay { asked_ms } else { now_ms };
-        let is_last = dispatcher.volunteers().reachable()
-            [presence.enrolment.invitation.terms.stage.position()]
-            == 1;
-        if is_last && (!dispatcher.has_lease(now_ms) || now_ms < asked_ms + STAY_MS) {
-            presence.stay = Stay::Detained(asked_ms);
+        let asked_ms = *presence.asked_ms.get_or_insert(now_ms);
+        let is_last = leaver.is_some_and(|id| dispatcher.volunteers().is_last(id));
+        let is_detained = !dispatcher.has_lease(now_ms) || now_ms < asked_ms + STAY_MS;
+        if is_last && (is_detained || has_choices) {
+            presence.stay = if is_detained { Stay::Staying } else { Stay::Finishing };
             return Err(Refusal::NotYet);
         }
         presence.stay = Stay::Leaving;
         self.review(dispatcher, link.peer());
-        let leaver = self.id_of(&link.peer());
         leaver.filter(|_| !is_last).map(|id| dispatcher.report(now_ms, Report::Leave(id)));
         Ok(leaver)
+    }
+
+    /// Keeps the last of each stage for an answer with several choices, until this is dropped. None if one
+    /// of those only waits for earlier such answers to end: it might else never get away.
+    pub(super) fn keep_for_choices(&self, dispatcher: &Dispatcher) -> Option<Arc<()>> {
+        let finishing = self.present.iter().filter(|(_, it)| it.stay == Stay::Finishing);
+        let mut finishing = finishing.filter_map(|(key, _)| self.id_of(key));
+        (!finishing.any(|id| dispatcher.volunteers().is_last(id))).then(|| self.choices.clone())
     }
 
     /// Gives the dispatcher the leader's answer, and follows what that changes on the roster.

@@ -1,9 +1,13 @@
 //! From a request's body to what is asked. No I/O.
 
-use std::{collections::BTreeMap, hash::BuildHasher, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
+    sync::LazyLock,
+    time::UNIX_EPOCH,
+};
 
 use hearthmesh_model::text::{Allowed, Sampling, Text};
-use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 
@@ -15,6 +19,9 @@ use crate::{
     },
     http::Problem,
 };
+
+/// Secret, since an application may make a `prompt_cache_key` of what its own users choose.
+static CACHE_KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 const STOPS_MAX: usize = 16;
 const STOP_BYTES_MAX: usize = 256;
@@ -157,7 +164,7 @@ impl Request {
                 token_ids: fields.take("return_token_ids")?.unwrap_or(false),
                 assurance: fields.take("hearthmesh")?.unwrap_or_default(),
                 created,
-                cache_key: FxBuildHasher.hash_one(fields.take::<String>("prompt_cache_key")?),
+                cache_key: CACHE_KEYS.hash_one(fields.take::<String>("prompt_cache_key")?),
             },
             prompt,
             settings: Settings {
