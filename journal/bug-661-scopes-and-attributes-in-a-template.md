@@ -33,4 +33,4 @@ They have both constructs of the test in `tests/test_right_answers.py` that was 
 
 **What this does not show.** That what is accepted agrees rests on those comparisons, and is no proof. And some templates give a prompt here where Jinja fails, as on comparing a text with a number.
 
-**Cost.** More templates are refused, which is [bug 594](bug-594-pythons-types-in-a-template.md). A model whose template has a statement that is refused does not load. No real template is known to.
+**Cost.** More templates are refused, which is [bug 594](bug-594-pythons-types-in-a-template.md). A model whose template has a statement that is refused does not load. That hit one real template, which is [bug 940](bug-940-a-real-template-no-longer-loaded.md).

@@ -370,7 +370,7 @@ fn guard_operators(jinja: &mut Environment) {
 
 /// Sends each operator by way of its [guard](guard_operators), which [`imitate`] has set up. The detours
 /// lie after the last instruction, so that no jump has to be moved.
-pub(super) fn mend(instructions: &mut Instructions) {
+pub(super) fn mend(instructions: &mut Instructions, barred_values: &BTreeSet<&str>) {
     use Instruction::*;
     let end = instructions.add(Jump(u32::MAX));
     let (mut macros, mut parameters) = (BTreeSet::new(), BTreeSet::new());
@@ -406,6 +406,10 @@ pub(super) fn mend(instructions: &mut Instructions) {
             PerformTest(name, ..) if !is_among(TESTS, name) => {
                 refused(format!("the test `{name}`"))
             }
+            Lookup(name) if barred_values.contains(name) => {
+                refused(format!("the macro `{name}` as a value"))
+            }
+            CallObject(_) => refused("a call of something other than a name or a method".into()),
             PushAutoEscape => refused("`autoescape`".into()),
             StringConcat => vec![CallFunction("~", Some(2))],
             Div | IntDiv | Rem => guarded("/", 2),

@@ -56,15 +56,20 @@ struct Walk<'a> {
     changed_by_macros: Names<'a>,
 }
 
-/// Gives the variables that `template` must not be given. It reads each in an inner scope and sets it
-/// further down, which in Jinja hides the given one.
-pub(super) fn check<'a>(template: &Stmt<'a>) -> Result<Names<'a>, TextError> {
+/// What a template is refused for only in some runs.
+pub(super) struct Barred<'a> {
+    /// Variables that it must not be given. It reads each in an inner scope and sets it further down,
+    /// which in Jinja hides the given one.
+    pub hidden: Names<'a>,
+    /// Macros that it must not come to use as values.
+    pub macros: Names<'a>,
+}
+
+pub(super) fn check<'a>(template: &Stmt<'a>) -> Result<Barred<'a>, TextError> {
     let mut walk = Walk::default();
     walk.statement(template)?;
-    if let Some(name) = walk.macros.intersection(&walk.values).next() {
-        return unsupported(&format!("the macro `{name}` as a value"));
-    }
-    refuse_late_test(&walk.ever_tested, &walk.changed_by_macros).map(|()| walk.hidden)
+    refuse_late_test(&walk.ever_tested, &walk.changed_by_macros)?;
+    Ok(Barred { hidden: walk.hidden, macros: &walk.macros & &walk.values })
 }
 
 pub(super) fn unsupported<T>(what: &str) -> Result<T, TextError> {
@@ -308,7 +313,8 @@ impl<'a> Walk<'a> {
                 self.use_loop(it.name, it.name == "cycle" && !call.args.is_empty())?;
             }
             Expr::GetAttr(it) => self.expression(&it.expr)?,
-            _ => unsupported("a call of something other than a name or a method")?,
+            // The call is refused once it is reached, before anything comes of its arguments.
+            other => return self.expression(other),
         }
         match &call.args[..] {
             [rest @ .., CallArg::KwargSplat(last)] if is_name(&call.expr, "dict") => {

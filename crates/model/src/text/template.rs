@@ -22,7 +22,7 @@ use serde_json::{Map, json};
 
 use super::{
     TextError, python,
-    subset::{self, unsupported},
+    subset::{self, Barred, unsupported},
 };
 
 /// About 64 bytes or one instruction each.
@@ -63,7 +63,7 @@ pub struct TemplateJob(Template, Option<(Map<String, serde_json::Value>, i64)>);
 struct Compiled<'a> {
     jinja: Environment<'a>,
     instructions: Instructions<'a>,
-    /// The variables that it [cannot be given](subset::check).
+    /// The variables that it [cannot be given](Barred::hidden).
     hidden: BTreeSet<&'a str>,
 }
 
@@ -146,13 +146,13 @@ impl<'a> Compiled<'a> {
         jinja.add_global("bos_token", bos_token);
         jinja.add_global("eos_token", eos_token);
         let tree = parse(source, NAME, syntax)?;
-        let hidden = subset::check(&tree)?;
+        let Barred { hidden, macros } = subset::check(&tree)?;
         let mut code = CodeGenerator::new(NAME, source);
         // From here on macros see all that is set. MiniJinja overlooks some of what they read.
         code.add(Instruction::Enclose(NOW));
         code.compile_stmt(&tree);
         let (mut instructions, _) = code.finish();
-        python::mend(&mut instructions);
+        python::mend(&mut instructions, &macros);
         Ok(Self { jinja, instructions, hidden })
     }
 

@@ -239,6 +239,7 @@ fn what_is_not_known_to_agree_with_jinja_is_refused_by_name() {
         ("{{ l[:1] < [4] }}", "order of a slice"),
         ("{{ 9007199254740993 / 3 }}", "quotient"),
         ("{% raw %}\n{% endraw %}", "`raw`"),
+        ("{{ [strftime_now][0](*['%Y']) }}", "a call of something other"),
         (r"{{ '\é' }}", "escape"),
         (r"{{ '\ud83e\udd99' }}", "escape"),
         ("{{ 'center' is filter }}", "`filter`"),
@@ -247,6 +248,14 @@ fn what_is_not_known_to_agree_with_jinja_is_refused_by_name() {
     let is_refused = |source, why| rendered(source).is_err_and(|it| it.to_string().contains(why));
     let wrong = cases.iter().filter(|it| !is_refused(it.0, it.1));
     assert_eq!(wrong.map(|it| it.0).collect::<Vec<_>>(), [""; 0]);
+}
+
+/// Bug 940.
+#[test]
+fn a_list_of_macros_that_is_never_filled_is_no_reason_to_refuse() {
+    let source = "{% macro m(x) %}{{ x }}{% endmacro %}{% set all = [m] if documents else [] %}\
+                  {% for i in range(all | length) %}{{ all[i](*[1]) }}{% endfor %}{{ m(2) }}";
+    assert_eq!(rendered(source).unwrap(), "2");
 }
 
 #[test]
