@@ -28,6 +28,10 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a disk that has failed is tried again.
 const FAULT_RETRY: Duration = Duration::from_millis(500);
 
+/// How long a leader stays away whose machine has failed on the log, as it would again. Any sooner, it
+/// could win every election, since followers let their own leader campaign first.
+const LEADER_RETRY: Duration = Duration::from_secs(5);
+
 /// A handle on one replica. Cheap to clone.
 pub struct Ledger<M: Machine>(Arc<Mutex<Present<M>>>);
 
@@ -228,12 +232,16 @@ impl<M: Machine> Ledger<M> {
             };
             let Err(fault) = life.await;
             self.stop(&fault).await;
+            let vote = opened.as_ref().ok().and_then(|store| store.contents().vote);
+            let led =
+                vote.is_some_and(|it| it.committed && it.leader_id.node_id == settings.seat as u64);
             if let Ok(store) = opened {
                 store.close().await;
             }
             match fault {
                 Fault::Outlived(later) => outlived = later,
                 Fault::Lost(..) | Fault::Parted => return pending().await,
+                Fault::Forked(_) | Fault::Unreadable(_) if led => sleep(LEADER_RETRY).await,
                 _ => sleep(FAULT_RETRY).await,
             }
         }

@@ -618,6 +618,23 @@ fn a_disk_from_a_history_that_a_restore_gave_up_stops_and_misleads_nobody_else()
     crate::seeds().into_par_iter().for_each(run);
 }
 
+/// Bug 930. Its log is as good as any, but its machine stops at the first verdict that it has otherwise.
+#[test]
+fn a_disk_with_another_chain_does_not_win_every_election() {
+    let run = |seed| {
+        for_each(seed..seed + 1, async |pool| {
+            let (others, count) = return_from_another_history(pool, 5).await;
+            for round in 1..=10 {
+                assert!(pool.saves_anew(count + round).await, "seed {seed}");
+                let pause_ms = pool.rng().random_range(1000..2000);
+                sleep(Duration::from_millis(pause_ms)).await;
+                others.into_iter().for_each(|seat| pool.restart_on(seat, pool.copy_disk(seat)));
+            }
+        });
+    };
+    crate::seeds().into_par_iter().for_each(run);
+}
+
 /// Without a restore nothing says that the loss was accepted, so they may stop, as in bug 16.
 #[test]
 fn a_disk_from_a_history_that_was_lost_misleads_nobody() {
