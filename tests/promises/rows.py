@@ -12,6 +12,8 @@ from models import stand_in
 
 # What one hop may be off by, as a share of its output's norm: stage 1's bounds in docs/statistics.md. The reference itself sums in fp32.
 NOISE = {"exact": 2e-6, "fp32": 2e-6, "tf32": .0031, "fp16": .0013, "fp16-acc16": .01, "bf16": .01}
+# One direction can be enlarged far less than most are.
+DIRECTIONS = 8
 
 
 def norms(rows):
@@ -19,12 +21,12 @@ def norms(rows):
 
 
 def gains(stages, x, rng):
-    """For each stage and row, how many times the later stages enlarge an error there: one along the row, or one in a random direction."""
+    """For each stage and row, how many times the later stages enlarge an error there: one along the row, or the worst of some in random directions."""
     found = []
     for at, stage in enumerate(stages):
         x = stand_in.forward(stage, x)
-        y, aside = stand_in.reference(stages[at + 1:], x), rng.standard_normal(x.shape)
-        errors = [x, aside * (norms(x) / norms(aside))[:, None]]
+        y, asides = stand_in.reference(stages[at + 1:], x), rng.standard_normal((DIRECTIONS, *x.shape))
+        errors = [x, *(aside * (norms(x) / norms(aside))[:, None] for aside in asides)]
         found.append(np.max([norms(stand_in.reference(stages[at + 1:], x + 1e-6 * it) - y) / norms(y) / 1e-6 for it in errors], axis=0))
     return np.array(found)
 
