@@ -34,7 +34,7 @@ const POOL: &str = "pool = { stages = 2, pipelines = 3, spares = 0, verifiers = 
 const TRIES: usize = 8;
 /// Two of the questions that gateways ask each other.
 const FOR_FLAGS: u8 = 3;
-const FOR_ROSTER: u8 = 6;
+const FOR_ROSTER: u8 = 7;
 const LONG: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
