@@ -1,6 +1,6 @@
 //! An attempt as the dispatcher knows it: a [`Departure`] while it is out, and then an [`Ended`].
 
-use hearthmesh_protocol::{PerStage, RequestId, Route, StageSet, Stamp, VolunteerId};
+use hearthmesh_protocol::{PerStage, RequestId, Route, Stage, StageSet, Stamp, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::volunteers::Volunteers;
@@ -121,6 +121,24 @@ impl Departure {
             && self.stepped_ms >= volunteers.needed_ms
     }
 
+    /// The hops of which a tensor may be missing after one fault or none. Those are the first and the last, if
+    /// their volunteers are gone, since the gateway drops its copies early; and those of two neighbours that are
+    /// both gone, if one is off duty.
+    pub(crate) fn out_of_reach(&self, volunteers: &Volunteers) -> StageSet {
+        let stages = self.route.len();
+        let gone =
+            StageSet::first(stages).without(volunteers.on(&self.route, |_, it| it.reachable));
+        let serving = volunteers.on(&self.route, |_, it| it.serving);
+        let is_excused = |stage: &Stage| {
+            [stage.previous(), stage.next(stages)].into_iter().any(|other| {
+                other.is_none_or(|it| {
+                    gone.contains(it) && !(serving.contains(it) && serving.contains(*stage))
+                })
+            })
+        };
+        gone.iter().filter(is_excused).collect()
+    }
+
     /// The count of the volunteer with this `id` from which its hop ages, if it has one that has not lapsed.
     pub(crate) fn kept_since(&self, volunteers: &Volunteers, id: VolunteerId) -> Option<u64> {
         let at = self.route.iter().position(|it| *it == id)?;
@@ -171,6 +189,9 @@ pub enum CheckError {
     /// It has passed, which counts once that is saved.
     #[error("the gateway cannot save this check's result yet; look the receipt up later")]
     Unsaved,
+    /// What is missing is held only by volunteers that were gone before it began.
+    #[error("a volunteer that holds part of this answer has gone; try again if it comes back")]
+    Gone,
 }
 
 /// How far an attempt is with the full check that its user may ask for.
@@ -179,9 +200,11 @@ pub(crate) enum FullCheck {
     #[default]
     NotAsked,
     Waiting,
-    /// With whether its volunteers have had to hold the attempt throughout.
     UnderWay {
+        /// Whether its volunteers have had to hold the attempt throughout.
         was_held: bool,
+        /// The hops that were [out of reach](Departure::out_of_reach) before anybody was asked.
+        gone: StageSet,
     },
     /// The reason matters only if the attempt is neither checked nor tainted.
     Ended(CheckError),

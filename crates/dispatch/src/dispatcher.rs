@@ -841,7 +841,7 @@ impl Dispatcher {
         let attempt = self.attempts.get_mut(order.serial).expect("it was just there");
         let ran = attempt.ran();
         // Its volunteers may have been asked at any time until now.
-        if let FullCheck::UnderWay { was_held } = &mut attempt.audits.full_check {
+        if let FullCheck::UnderWay { was_held, .. } = &mut attempt.audits.full_check {
             *was_held &= attempt.departure.is_held(&self.volunteers);
         }
         let mut conclusion = order.conclude(attempt, findings.as_ref(), has_recheck);

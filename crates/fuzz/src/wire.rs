@@ -148,14 +148,19 @@ fn to_auditor() -> Decoder {
         witness: true,
         user: Some(1),
     };
-    let part = Part { stages: 2..5, baton: vec![7; 40].into() };
+    let part =
+        Part { stages: 2..5, baton: vec![7; 40].into(), shown: Shown(vec![None, input.clone()]) };
     let job =
         AuditJob { trail: trail(), dithers, scope, part, answer_from: 0, input, output: None };
     let confirm = ToAuditor::Confirm(findings(0).hops.remove(0));
     message(&[ToAuditor::Hello(invitation()), ToAuditor::Audit(job.into()), confirm], |message| {
         let ToAuditor::Audit(job) = message else { return };
         use_trail(&job.trail.ticket, &job.trail.signed_hops);
-        job.input.iter().chain(&job.output).for_each(use_tensor);
+        job.input
+            .iter()
+            .chain(&job.output)
+            .chain(job.part.shown.0.iter().flatten())
+            .for_each(use_tensor);
     })
 }
 

@@ -6,7 +6,7 @@
 //!   when the operator signed two from one, the ledger's holds.
 //! - What it has once known to be revoked stays so, whatever a later register says.
 //! - Keys and addresses change while the node runs. All else in the file, the number of seats too,
-//!   waits for its next start.
+//!   waits for its next start. Only a new auditor is known at once, since silence towards one is a fault.
 
 use std::{
     collections::HashSet,
@@ -86,12 +86,19 @@ impl Keyring {
     /// Where `key` sits among the nodes of `role`, if it does.
     pub fn seat(&self, role: Role, key: PublicKey) -> Option<usize> {
         let seat = Peer::index_in(role.peers(&self.pool.borrow()), key);
-        seat.filter(|seat| *seat < role.peers(&self.first).len())
+        seat.filter(|seat| role == Role::Auditor || *seat < role.peers(&self.first).len())
     }
 
     /// Who sits there.
     pub fn peer(&self, role: Role, seat: usize) -> Option<Peer> {
         role.peers(&self.pool.borrow()).get(seat).cloned()
+    }
+
+    /// The same, once somebody does.
+    pub async fn seated(&self, role: Role, seat: usize) -> Peer {
+        let mut pool = self.pool.subscribe();
+        let pool = pool.wait_for(|pool| seat < role.peers(pool).len()).await;
+        role.peers(&pool.expect("the sender is in `self`"))[seat].clone()
     }
 
     /// Returns once `peer` sits there no longer.

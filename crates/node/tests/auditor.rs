@@ -163,7 +163,7 @@ impl Rig {
             let (hops, answer) = (StageSet::at(at..at + 1), findings.hits().is_empty());
             let part = AuditJob {
                 scope: Scope { hops, answer, ..job.scope },
-                part: Part { stages: at..at + 1, baton },
+                part: Part { stages: at..at + 1, baton, ..Part::default() },
                 input: job.input.clone().filter(|_| at == 0),
                 output: job.output.clone().filter(|_| at + 1 == STAGES_DEFAULT),
                 ..job.clone()
@@ -230,6 +230,21 @@ async fn a_silent_route_cannot_pass_for_an_auditor_that_is_cut_off() {
     rig.join(Identity::generate(), Opening::default()).await;
     let findings = rig.audit(&tensors).await.expect("it reaches a bystander");
     assert!(findings.taints() && findings.unopened == StageSet::first(STAGES_DEFAULT));
+}
+
+#[tokio::test]
+async fn what_another_auditor_has_fetched_counts_only_if_it_is_what_was_signed() {
+    let mut rig = Rig::new();
+    let tensors = rig.tensors(1.0, |at, y| if at == 3 { Matrix::zeros(1, WIDTH) } else { y });
+    let right = rig.tensors_from(tensors[0].unpack(), |_, y| y);
+    rig.join(Identity::generate(), Opening::default()).await;
+    let mut job = rig.job(&tensors);
+    job.part.shown = Shown(right.into_iter().map(Some).collect());
+    let (findings, _) = rig.call(job.clone()).await.unwrap();
+    assert!(findings.taints() && findings.recomputed() == StageSet::first(3));
+
+    job.part.shown = Shown(tensors.into_iter().map(Some).collect());
+    assert_eq!(rig.call(job).await.unwrap().0.hits(), StageSet::at(3..4));
 }
 
 #[tokio::test]
@@ -373,7 +388,7 @@ async fn a_gateway_cannot_alter_a_baton_or_use_it_for_another_part() {
     let (job, other) = (rig.job(&tensors), rig.job(&tensors));
     let part = |job: &AuditJob, stages: std::ops::Range<usize>, baton| AuditJob {
         scope: Scope { hops: StageSet::at(stages.clone()), ..job.scope },
-        part: Part { stages, baton },
+        part: Part { stages, baton, ..Part::default() },
         ..job.clone()
     };
     let (_, baton) = rig.call(part(&job, 0..2, Bytes::new())).await.unwrap();

@@ -224,6 +224,9 @@ pub enum ToAuditor {
     Keeper(ToKeeper),
     /// A gateway's call, as [`ToGateway::Copies`].
     Copies(Bytes),
+    /// A gateway's call, to gather this job's tensors for another auditor, and recompute nothing. The reply
+    /// is an `Option<Shown>`.
+    Fetch(Box<AuditJob>),
 }
 
 /// A gateway's call to an auditor or a verifier, about the copies that this node keeps by itself. The
@@ -263,7 +266,15 @@ pub struct Part {
     pub stages: Range<usize>,
     /// What the auditor of the part before handed on.
     pub baton: Bytes,
+    /// What another auditor has fetched. Each tensor counts only if it has the signed digest.
+    pub shown: Shown,
 }
+
+/// Some of an attempt's tensors, by position, from the session's input on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shown(#[serde(deserialize_with = "at_most::<SHOWN_MAX, _, _>")] pub Vec<Option<Tensor>>);
+
+const SHOWN_MAX: usize = STAGES_MAX + 1;
 
 /// Which hops of an attempt to recompute, and how to go about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

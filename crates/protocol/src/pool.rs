@@ -193,10 +193,12 @@ impl Pool {
     }
 
     /// Whether it is a later edition of `other`. One that was made from an older copy is not, whatever
-    /// its number, if it could bring back a key that `other` has replaced.
+    /// its number, if it could bring back a key that `other` has replaced. Nor is one with more or fewer
+    /// verifiers, from which none of them could start.
     pub fn succeeds(&self, other: &Self) -> bool {
         self.root == other.root
             && self.edition > other.edition
+            && self.verifiers.len() == other.verifiers.len()
             && other.replaced().all(|key| self.replaced().any(|own| own == key))
     }
 

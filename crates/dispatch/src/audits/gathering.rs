@@ -45,6 +45,11 @@ impl Gathering {
         }
     }
 
+    /// Tensor `at` has come by another way, and matches the signed hops.
+    pub fn handle_tensor(&mut self, at: usize) {
+        self.missing &= !(1 << at);
+    }
+
     /// The first questions: to the scope's openers, and for what they do not hold, to its hops or any holder.
     pub fn first_asks(&mut self) -> Vec<Ask> {
         let mut asks = self.ask(self.scope.openers, self.missing);

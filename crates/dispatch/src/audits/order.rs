@@ -5,7 +5,8 @@
 //! - A taint is final, so a tensor that nobody showed in time is asked for once more first, in a
 //!   recheck. Only the taint waits for that: the pair is reported at once, and the attempt settles.
 //! - No volunteer can make a full check end with nothing said. A tensor that is not shown taints the
-//!   answer, as long as it must still be held. For an older one the check fails, and says so.
+//!   answer, as long as it must still be held. For an older one the check fails, and says so; as it
+//!   does if the holders were gone before it began, and so cannot have gone because of it.
 
 use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet, message::Scope};
 
@@ -121,21 +122,30 @@ impl AuditOrder {
         if kind != Kind::FullCheck && !(kind == Kind::Due && attempt.audited) {
             audits.claimed = audits.claimed.without(self.scope.hops.without(recomputed));
         }
-        let was_held = audits.full_check == FullCheck::UnderWay { was_held: true };
+        let (was_held, gone) = match audits.full_check {
+            FullCheck::UnderWay { was_held, gone } => (was_held, gone),
+            _ => (false, StageSet::NONE),
+        };
         if kind == Kind::FullCheck {
-            audits.full_check =
-                FullCheck::Ended(findings.map_or(CheckError::Unable, |_| CheckError::TooOld));
+            let why =
+                if was_held && !gone.is_empty() { CheckError::Gone } else { CheckError::TooOld };
+            audits.full_check = FullCheck::Ended(findings.map_or(CheckError::Unable, |_| why));
         }
         let Some(findings) = findings else { return Conclusion::default() };
         audits.cleared = audits.cleared.union(findings.cleared());
         audits.answer_passed |= findings.divergence.is_some() && !findings.moved_answer();
 
-        let (cleared, checked) = (audits.cleared, attempt.is_checked());
+        let (cleared, answer_passed) = (audits.cleared, audits.answer_passed);
+        let (checked, stages) = (attempt.is_checked(), attempt.departure.route.len());
+        // The test of the answer takes the tensors at both ends.
+        let lacks_end = gone.iter().any(|it| it.previous().and(it.next(stages)).is_none());
+        let is_excused = StageSet::first(stages).without(cleared).without(gone).is_empty()
+            && (answer_passed || lacks_end);
         let is_missing = match kind {
             Kind::Recheck => !self.scope.hops.without(cleared).is_empty(),
             // Disks do fail together, and then there is nothing to tell of the answer.
             Kind::FullCheck => {
-                was_held && !checked && !(self.scope.hops == ran && cleared.is_empty())
+                was_held && !is_excused && !(self.scope.hops == ran && cleared.is_empty())
             }
             Kind::Again | Kind::Due | Kind::Older => !self.gate.without(cleared).is_empty(),
         };

@@ -113,7 +113,8 @@ impl Queue {
                         let hops = attempt.ran().without(attempt.audits.cleared);
                         (order.scope.hops, order.scope.openers) = (hops, hops);
                         let was_held = attempt.departure.is_held(volunteers);
-                        attempt.audits.full_check = FullCheck::UnderWay { was_held };
+                        let gone = attempt.departure.out_of_reach(volunteers);
+                        attempt.audits.full_check = FullCheck::UnderWay { was_held, gone };
                     }
                     _ => {}
                 }

@@ -1,9 +1,9 @@
 //! A user has an answer checked: how that ends, whatever its volunteers do.
 
 use hearthmesh_dispatch::{AuditOrder, CheckError, Conclusion, Payload};
-use hearthmesh_protocol::{Findings, Outcome, StageSet};
+use hearthmesh_protocol::{Finding, Findings, Outcome, StageSet, Standing};
 
-use crate::pool::{Pool, REAL, clean, stage};
+use crate::pool::{Pool, REAL, clean, seat, stage};
 
 /// One pipeline, and a finished attempt that was not drawn, with so many `later` ones.
 fn answered(later: usize) -> (Pool, u64) {
@@ -48,6 +48,57 @@ fn an_answer_that_honest_volunteers_may_have_dropped_is_not_tainted_and_the_chec
         assert_eq!(check(&mut pool, serial, Some(unseen)), Conclusion::default());
         assert_eq!(pool.gateways[0].full_check(serial), Some(Err(CheckError::TooOld)));
     }
+}
+
+/// The volunteers of these stages have `crashed`, or `left`.
+fn without_volunteers(pool: &mut Pool, crashed: &[u8], left: &[u8]) {
+    left.iter().for_each(|it| pool.amend(seat(*it, 0), |it| it.standing = Standing::Away));
+    pool.sync_all();
+    crashed
+        .iter()
+        .chain(left)
+        .for_each(|it| pool.gateways[0].handle_reachable(seat(*it, 0), false));
+}
+
+#[test]
+fn what_only_those_hold_who_have_gone_taints_nothing_until_they_are_back_and_withhold_it() {
+    let cases: [(&[u8], &[u8]); 5] =
+        [(&[1], &[]), (&[8], &[]), (&[], &[1]), (&[], &[3, 4]), (&[3], &[4])];
+    for (crashed, left) in cases {
+        let ((mut pool, serial), gone) = (answered(100), [crashed, left].concat());
+        without_volunteers(&mut pool, crashed, left);
+        assert_eq!(check(&mut pool, serial, Some(&gone)), Conclusion::default(), "{gone:?}");
+        let gateway = &mut pool.gateways[0];
+        assert_eq!(gateway.full_check(serial), Some(Err(CheckError::Gone)));
+
+        gone.iter().for_each(|it| gateway.handle_reachable(seat(*it, 0), true));
+        gateway.check_in_full(serial).unwrap();
+        let order = gateway.poll_audit().unwrap();
+        let unseen = |stage| Finding { stage, outcome: Outcome::Unseen };
+        let findings =
+            Findings { hops: order.scope.hops.iter().map(unseen).collect(), ..clean(&order) };
+        assert!(gateway.handle_findings(0, &order, Some(findings)).tainted, "{gone:?}");
+    }
+}
+
+#[test]
+fn nobody_hides_behind_another_who_has_gone_and_no_pair_by_playing_dead() {
+    let cases: [(&[u8], &[u8], &[u8]); 4] =
+        [(&[3, 4], &[], &[3, 4]), (&[], &[3], &[3, 4]), (&[], &[1], &[1, 2]), (&[], &[1], &[1, 8])];
+    for (crashed, left, unseen) in cases {
+        let (mut pool, serial) = answered(100);
+        without_volunteers(&mut pool, crashed, left);
+        assert!(check(&mut pool, serial, Some(unseen)).tainted, "{unseen:?}");
+    }
+}
+
+#[test]
+fn to_go_once_a_check_has_begun_is_no_excuse() {
+    let (mut pool, serial) = answered(100);
+    pool.gateways[0].check_in_full(serial).unwrap();
+    let order = pool.gateways[0].poll_audit().unwrap();
+    without_volunteers(&mut pool, &[], &[8]);
+    assert!(pool.gateways[0].handle_findings(0, &order, Some(without(&order, &[8]))).tainted);
 }
 
 #[test]

@@ -34,24 +34,27 @@ pub fn save(pool: &Pool, notice: &Notice) -> Result<()> {
 }
 
 /// Fails if `next` was made from an older file than the pool has. A verifier that had been away
-/// would take it, until it had caught up.
+/// would take it, until it had caught up. Fails too if it adds or drops a verifier.
 pub fn check_succession(next: &Pool) -> Result<()> {
     let held = |verifier: &Peer| {
         let url = url(verifier, "pool.toml");
         let held = SignedPool::try_from(get(&url, None).ok()?.read_to_string().ok()?).ok()?;
-        (held.root == next.root).then(|| (url, held.text == next.text || next.succeeds(&held)))
+        (held.root == next.root).then_some((url, held))
     };
     let answers: Vec<_> = scope(|scope| {
         let asked = Vec::from_iter(next.verifiers.iter().map(|it| scope.spawn(move || held(it))));
         asked.into_iter().filter_map(|it| it.join().ok()?).collect()
     });
-    let (takers, refusers): (Vec<_>, Vec<_>) = answers.into_iter().partition(|(_, takes)| *takes);
-    match refusers.first() {
-        Some((url, _)) if refusers.len() >= takers.len() => bail!(
-            "the pool has a later file, so nothing was changed; put {url} in the place of yours, and begin again"
-        ),
-        _ => Ok(()),
-    }
+    let (takers, refusers): (Vec<_>, Vec<_>) =
+        answers.into_iter().partition(|(_, held)| held.text == next.text || next.succeeds(held));
+    let Some((url, held)) = refusers.first().filter(|_| refusers.len() >= takers.len()) else {
+        return Ok(());
+    };
+    let why = match held.verifiers.len() == next.verifiers.len() {
+        true => "the pool has a later file",
+        false => "a pool's number of verifiers cannot change",
+    };
+    bail!("{why}, so nothing was changed; put {url} in the place of yours, and begin again")
 }
 
 pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {

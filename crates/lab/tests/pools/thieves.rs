@@ -235,7 +235,7 @@ impl Thief {
             dithers: keys.iter().map(|key| key.dither(request)).collect(),
             scope: Scope::new(StageSet::first(2), StageSet::first(2), true),
             answer_from: 1,
-            part: Part { stages: 0..2, baton: Bytes::new() },
+            part: Part { stages: 0..2, ..Part::default() },
             input: Some(input),
             output: Some(output),
         }

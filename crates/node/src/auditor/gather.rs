@@ -35,7 +35,7 @@ const WITNESSES: usize = 32;
 
 /// What could be had of an attempt's tensors.
 pub(super) struct Gathered {
-    tensors: Vec<Option<Tensor>>,
+    pub(super) tensors: Vec<Option<Tensor>>,
     pub(super) unopened: StageSet,
     pub(super) withheld: StageSet,
     pub(super) late: StageSet,
@@ -62,6 +62,11 @@ pub(super) async fn gather(volunteers: &Volunteers, job: &AuditJob) -> Option<Ga
     let own = Scope { answer: scope.answer && part.stages.end >= ran, ..*scope };
     let has_input = input.is_some() || part.stages.start > 0;
     let mut gathering = Gathering::new(own, ran, has_input, output.is_some());
+    for (at, shown) in part.shown.0.iter().enumerate().take(ran + 1) {
+        if keep(trail, &mut tensors, at, shown.clone()) {
+            gathering.handle_tensor(at);
+        }
+    }
 
     let limit = time_to_open(ticket);
     let hedge = limit / HEDGE_PART;

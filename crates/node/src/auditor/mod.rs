@@ -30,7 +30,7 @@ use hearthmesh_dispatch::Passes;
 use hearthmesh_model::{Class, Tensor};
 use hearthmesh_protocol::{
     Attestation, Finding, Outcome, PublicKey, Stage, StageSet, Trail, decode, encode,
-    message::{AuditJob, AuditReply, Refusal, ToAuditor},
+    message::{AuditJob, AuditReply, Refusal, Shown, ToAuditor},
 };
 use hearthmesh_transport::{Admission, Config, Endpoint, Handler, Link, Reply};
 use parking_lot::Mutex;
@@ -52,8 +52,8 @@ use crate::{
 const HELLO_BYTES_MAX: usize = 256;
 /// Thousands of requests to open.
 const VOLUNTEER_QUEUE_BYTES: usize = 1 << 20;
-/// The most that a job holds: the session's output, and a baton's three and a bit.
-const JOB_TENSORS_MAX: usize = 5;
+/// The most that a job holds, beside one for each stage: the session's two ends, and a baton's three and a bit.
+const JOB_TENSORS_MAX: usize = 6;
 /// After a start, volunteers need a moment to dial it.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// What is taken to be spare where the system does not say.
@@ -161,6 +161,14 @@ impl Auditor {
         self.cores.run(work, lane, examine).await?
     }
 
+    /// The tensors of a `job`, for an auditor that may have no way to their volunteers.
+    async fn fetch(self: Arc<Self>, job: Box<AuditJob>) -> Option<Shown> {
+        let (model, rows) = (&self.node.model, job.trail.ticket.rows as usize);
+        let bytes = tensor_bytes(model, self.node.pool.stages + 1, rows);
+        let _room = self.memory.tensors.book(Lane::Of(job.scope.user), bytes).await?;
+        Some(Shown(gather::gather(&self.volunteers, &job).await?.tensors))
+    }
+
     /// What is no `hit` books nothing: that is how a gateway probes the threads.
     async fn second_opinion(self: Arc<Self>, hit: Finding) -> Option<Option<Attestation>> {
         let mut _room = None;
@@ -236,10 +244,11 @@ struct LinkHandler(Arc<Auditor>);
 
 impl Handler for LinkHandler {
     fn admit(&self, peer: &PublicKey) -> Admission {
+        let pool = &self.0.node.pool;
         match self.0.is_gateway(*peer) {
             true => Admission::Member {
                 frame_limit_bytes: keeper::CALL_BYTES_MAX
-                    .max(self.0.node.pool.max_message_bytes(JOB_TENSORS_MAX)),
+                    .max(pool.max_message_bytes(JOB_TENSORS_MAX + pool.stages)),
             },
             false => Admission::Stranger { frame_limit_bytes: HELLO_BYTES_MAX },
         }
@@ -262,6 +271,10 @@ impl Handler for LinkHandler {
                     }
                     reply.send_or_close(encode(&audited));
                 });
+            }
+            (ToAuditor::Fetch(job), true) => {
+                let tensors = auditor.clone().fetch(job);
+                tokio::spawn(async move { reply.send_or_close(encode(&tensors.await)) });
             }
             (ToAuditor::Passed(requests), true) => {
                 reply.send(encode(&auditor.passes.lock().of(&requests)));

@@ -4,7 +4,6 @@
 //! Invariant: once it has asked to leave, it introduces itself to no gateway again.
 
 use std::{
-    future::pending,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -230,10 +229,17 @@ pub fn keep_links(node: &Arc<Node>) -> JoinSet<()> {
     for index in 0..node.config.pool.gateways.len() {
         tasks.spawn(keep_gateway(node.clone(), index));
     }
-    for index in 0..node.config.pool.auditors.len() {
+    tasks.spawn(keep_auditors(node.clone()));
+    tasks
+}
+
+/// Those of later editions too: to an auditor that it did not dial, it would seem to withhold its hops.
+async fn keep_auditors(node: Arc<Node>) {
+    let mut tasks = JoinSet::new();
+    for index in 0.. {
+        node.keyring.seated(Role::Auditor, index).await;
         tasks.spawn(keep_auditor(node.clone(), index));
     }
-    tasks
 }
 
 async fn keep_gateway(node: Arc<Node>, index: usize) {
@@ -292,7 +298,7 @@ async fn keep_auditor(node: Arc<Node>, index: usize) {
 async fn dial(node: &Node, (role, seat): (Role, usize), retry: &mut Retry) -> Link {
     let mut warned = false;
     loop {
-        let Some(peer) = node.keyring.peer(role, seat) else { return pending().await };
+        let peer = node.keyring.seated(role, seat).await;
         match dial_once(node, (role, seat), peer.clone()).await {
             Ok(link) => return link,
             Err(DialError::Outdated) if role == Role::Gateway => {

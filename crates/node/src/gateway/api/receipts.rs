@@ -108,6 +108,9 @@ async fn tainted(
             .filter(|it| it.current && it.value.1 < u64::MAX)
             .map(|it| latest_ms.max(it.value.1))
     });
+    // A gateway that was added since this one's start has not been asked.
+    let are_all = api.peers.keyring.pool().gateways.len() <= lists.len();
+    let complete_from_ms = complete_from_ms.filter(|_| are_all);
     let each = |View { value: (list, _), current }: View<(Vec<_>, _)>| {
         list.into_iter().map(move |(stub, value)| (stub, View { value, current }))
     };

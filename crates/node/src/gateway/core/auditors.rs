@@ -8,14 +8,14 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
     Finding, Findings, Outcome, PublicKey, RequestId, STEP_ROWS_MAX, Stage, StageSet, decode,
     encode,
-    message::{AuditJob, Part, Scope, ToAuditor},
+    message::{AuditJob, Part, Scope, Shown, ToAuditor},
 };
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::client::Client;
@@ -40,6 +40,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const SHUNNED_FOR: Duration = Duration::from_secs(300);
 /// Any other call may wait behind its user's earlier ones, so it has this long, and then only fails.
 const SHARE_WAIT_MAX: Duration = Duration::from_secs(1_800);
+/// So many others try for what one auditor was not shown. They have this long, and the time to show it.
+const FETCHERS_MAX: usize = 3;
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How an auditor's latest call ended, and when.
 #[derive(Clone, Copy)]
@@ -193,7 +196,7 @@ impl Auditors {
     /// Has `job` done, in as many parts as that takes, and says by whom. None if some stage has no auditor.
     pub(super) async fn audit(
         &self,
-        turn: usize,
+        among: Among<'_>,
         job: &AuditJob,
     ) -> Option<(Findings, Vec<usize>)> {
         let (mut findings, mut baton) = (Findings::default(), Bytes::new());
@@ -203,20 +206,42 @@ impl Auditors {
             let call = |stages: Range<usize>| {
                 let hops = job.scope.hops.intersection(StageSet::at(stages.clone()));
                 let answer = job.scope.answer && findings.hits().is_empty();
+                let shown = job.part.shown.0.iter().take(stages.end + 1).cloned().enumerate();
+                let shown = Shown(shown.map(|(at, it)| it.filter(|_| at >= start)).collect());
                 ToAuditor::Audit(Box::new(AuditJob {
                     scope: Scope { hops, answer, ..job.scope },
                     input: job.input.clone().filter(|_| start == 0),
                     output: job.output.clone().filter(|_| stages.end >= ran),
-                    part: Part { stages, baton: baton.clone() },
+                    part: Part { stages, baton: baton.clone(), shown },
                     ..job.clone()
                 }))
             };
-            let ((found, next), end, seat) = self.ask((turn, &[]), start, call).await?;
+            let ((found, next), end, seat) = self.ask(among, start, call).await?;
             findings.append(found);
             seats.push(seat);
             (start, baton) = (end, next);
         }
         Some((findings, seats))
+    }
+
+    /// The seats that are not among these.
+    pub(super) fn besides(&self, seats: &[usize]) -> Vec<usize> {
+        (0..self.all.len()).filter(|seat| !seats.contains(seat)).collect()
+    }
+
+    /// The tensors of `job` that each of a few ready auditors at these `seats` says that it was shown.
+    pub(super) async fn fetch(&self, turn: usize, seats: &[usize], job: AuditJob) -> Vec<Shown> {
+        let ticket = &job.trail.ticket;
+        let limit = FETCH_TIMEOUT + SHOWING_A_VALUE * ticket.width * ticket.rows;
+        let call = encode(&ToAuditor::Fetch(Box::new(job)));
+        let fetch = async |seat: &usize| {
+            let reply = timeout(limit, self.all[*seat].0.call(call.clone(), Duration::MAX)).await;
+            decode::<Option<_>>(&reply.ok()??).ok()?
+        };
+        let round = seats.iter().cycle().skip(turn % seats.len().max(1)).take(seats.len());
+        let ready = round.filter(|seat| !self.all[**seat].1.borrow().is_empty());
+        let ready = Vec::from_iter(ready.take(FETCHERS_MAX));
+        join_all(ready.into_iter().map(fetch)).await.into_iter().flatten().collect()
     }
 
     /// What the reference alone makes of a session's input `x` in the stages before position `end`.

@@ -1,8 +1,11 @@
-//! Has an audit made, and each of its hits confirmed.
+//! Has an audit made, and each of its hits and final silences confirmed.
 //!
-//! Invariant: a hit goes to the ledger only if somebody besides its auditor has recomputed it. That is
-//! a second auditor, or else this gateway, which holds the stages for volunteers anyway. To wait for an
-//! auditor that is away would break promise 2, and to call answers unverified meanwhile, promise 4.
+//! Invariants:
+//! - A hit goes to the ledger only if somebody besides its auditor has recomputed it. That is a second
+//!   auditor, or else this gateway, which holds the stages for volunteers anyway. To wait for an auditor
+//!   that is away would break promise 2, and to call answers unverified meanwhile, promise 4.
+//! - A recheck or a full check lacks a tensor only if other auditors, if any are ready, could not get it
+//!   either. They only fetch it: if they judged it, one stolen key could clear every withholding pair.
 
 use std::{io::ErrorKind, time::Duration};
 
@@ -10,7 +13,7 @@ use hearthmesh_audit::is_hit;
 use hearthmesh_model::{Model, ModelError};
 use hearthmesh_protocol::{
     Attestation, Finding, Findings, Outcome, Peer, Pool,
-    message::{AuditJob, ToAuditor},
+    message::{AuditJob, Part, Scope, Shown, ToAuditor},
 };
 use tokio::{sync::Semaphore, task::spawn_blocking, time::Instant};
 
@@ -34,7 +37,11 @@ pub(super) async fn audit(
     job: AuditJob,
 ) -> Option<Findings> {
     let turn = serial as usize;
-    let (mut findings, finders) = auditors.audit(turn, &job).await?;
+    let (mut findings, finders) = auditors.audit((turn, &[]), &job).await?;
+    if job.scope.patient {
+        findings =
+            with_others_tensors(auditors, (turn, &auditors.besides(&finders)), job, findings).await;
+    }
     let mut refuted = Vec::new();
     for hop in findings.hops.iter_mut().filter(|it| matches!(it.outcome, Outcome::Beyond { .. })) {
         match second_opinion(auditors, (turn, &finders), hop).await {
@@ -52,6 +59,51 @@ pub(super) async fn audit(
         findings.doubt_pair(stage, node.pool.stages);
     }
     Some(findings)
+}
+
+/// Has the auditors of `findings` do their `job` again, if the `others` are shown tensors that they lacked.
+/// Its volunteers have had their time, so nobody waits long again.
+async fn with_others_tensors(
+    auditors: &Auditors,
+    (turn, others): Among<'_>,
+    mut job: AuditJob,
+    mut findings: Findings,
+) -> Findings {
+    job.scope.patient = false;
+    let (scope, ran) = (job.scope, job.trail.signed_hops.len());
+    let unseen = |it: &Findings| scope.hops.without(it.recomputed());
+    let lacks_answer =
+        |it: &Findings| scope.answer && it.divergence.is_none() && it.hits().is_empty();
+    let (hops, answer) = (unseen(&findings), lacks_answer(&findings));
+    if hops.is_empty() && !answer || others.is_empty() {
+        return findings;
+    }
+    let wanted = AuditJob {
+        scope: Scope { hops, openers: hops, answer, ..scope },
+        part: Part { stages: 0..ran, ..Part::default() },
+        ..job.clone()
+    };
+    for Shown(mut shown) in auditors.fetch(turn, others, wanted).await {
+        // Anything larger would cost the link to the auditor that is sent it.
+        shown.resize(ran + 1, None);
+        shown.iter_mut().for_each(|it| _ = it.take_if(|it| !job.trail.ticket.fits(it)));
+        let has = |ends: [usize; 2]| ends.iter().all(|at| shown[*at].is_some());
+        let helps = unseen(&findings).iter().any(|it| has([it.position(), it.position() + 1]))
+            || lacks_answer(&findings) && has([0, ran]);
+        if !helps {
+            continue;
+        }
+        shown[0].take_if(|_| job.input.is_some());
+        shown[ran].take_if(|_| job.output.is_some());
+        job.part.shown = Shown(shown);
+        if let Some((again, _)) = auditors.audit((turn, others), &job).await
+            && findings.recomputed().without(again.recomputed()).is_empty()
+            && (lacks_answer(&findings) || !lacks_answer(&again))
+        {
+            findings = again;
+        }
+    }
+    findings
 }
 
 /// The signature on `hit` of an auditor that had no part in finding it.

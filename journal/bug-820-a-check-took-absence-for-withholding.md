@@ -1,0 +1,16 @@
+# Bug 820: a full check took absence for withholding
+
+**How it showed.** Found by an independent tester. The first or the last stage's volunteer left or crashed, a user asked for a full check, and a right answer turned `tainted` for good.
+So it did after two neighbours had both left properly.
+
+**Cause.** The gateway is the second holder of the first and the last tensor, but keeps only 32 MiB of finished attempts. `AuditOrder::conclude` asked only whether the volunteers had to hold the hop, and not whether they were there.
+
+**Fix.** As a check starts, the gateway notes the hops that are out of reach (`Departure::out_of_reach`): the first or the last, if it cannot reach that volunteer, and those of two neighbours that it cannot reach, of whom one is off duty.
+If nothing else is missing, the check fails, says that a volunteer has gone, and can be asked for again. The answer keeps its label.
+
+Whoever is there and shows nothing still taints, as does whoever goes after the check has begun, and two neighbours that are both down while on duty, as in a draw. Draws and their rechecks are as before, so promise 2 is too.
+
+**What cannot be told apart.** A cheater that has gone before a check is taken for an honest leaver, and its answer is then not `checked`, but not tainted either.
+Once the gateway has dropped its copy, an end stage that is online without its hops, or that has died unnoticed, is taken for a cheater that withholds: its answer "was never shown".
+
+**Tests.** `test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing` in `tests/test_silence.py`, and three in `crates/dispatch/tests/gateway/full_checks.rs`, from `what_only_those_hold_who_have_gone` on.

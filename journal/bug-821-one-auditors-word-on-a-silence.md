@@ -1,0 +1,15 @@
+# Bug 821: one auditor's word on a silence was final
+
+**How it showed.** Found by an independent tester. For 30 s one of two auditors could not be reached from two neighbouring stages, which reached everybody else. Right answers were tainted, and honest volunteers published as `stopped`.
+
+**Cause.** An auditor counts silence if it reaches any volunteer at all. A recheck or a full check went to one auditor, often the same, and nobody else was asked.
+
+**Fix.** If a recheck or a full check lacks a tensor, the gateway has up to three other auditors fetch it (`ToAuditor::Fetch`), and the first then does the job again with what they bring (`with_others_tensors` in `gateway/core/confirm.rs`).
+
+The others only carry tensors, which count if they have the signed digests. It would be simpler to take a second auditor's findings, but then one stolen key could clear every withholding pair.
+Nobody is asked anything until a tensor has been missing for the whole of that audit, so volunteers learn of no draw by it.
+
+The first audit still reports the pair, so it is in quarantine until its rechecks end, some 22 s later, and again and again while the link is bad. That is no blame, and nothing is published.
+
+**Tests.** In `tests/test_silence.py`, `test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nobody`, and `test_a_pair_that_withholds_from_both_auditors_is_stopped`, which holds with and without the fix.
+In `crates/node/tests/auditor.rs`, `what_another_auditor_has_fetched_counts_only_if_it_is_what_was_signed`.

@@ -1,0 +1,82 @@
+"""A tensor that cannot be had taints an answer only if somebody withholds it."""
+
+import signal
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+from common import eventually, normal
+from pool import Pool
+from pool.ailments import NO_WAY, restart_with
+from pool.gateway import INFER, request_for
+
+POOL = "pool = { stages = 4, pipelines = %d, spares = 0, verifiers = 1, gateways = 1, auditors = %d, classes = { %s = 1 } }"
+
+
+def checked(gateway, answers):
+    """How a full check of each ends: its status, or why it has failed."""
+    for it in answers:
+        assert gateway.call("POST", f"/v1/receipts/{it['receipt']}/check").ok
+
+    def ending(answer):
+        receipt = gateway.get(f"/v1/receipts/{answer['receipt']}")
+        return receipt["check"].get("reason") if receipt["check"] else receipt["status"]
+
+    return {eventually(lambda: ending(it), "its check ends", 120) for it in answers}
+
+
+@pytest.mark.parametrize(
+    "kind, gone, how, later",
+    [("fp32", "s4-0", signal.SIGKILL, 260), ("exact", "s1-0", signal.SIGTERM, 260), ("fp32", "s2-0 s3-0", signal.SIGTERM, 0)],
+)
+def test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing(tmp_path, kind, gone, how, later):
+    with Pool.up(tmp_path, POOL % (1, 1, kind)) as pool:
+        gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(20)]
+        # The gateway drops its own copies of the first and the last tensor to make room for these.
+        for _ in range(later):
+            pool.infer(normal(64))
+        for name in gone.split():
+            pool.signal(name, how)
+            assert pool.has_ended(name, 60)
+        eventually(lambda: sum(gateway.get("/v1/status")["reachable"]) == 4 - len(gone.split()), "the gateway has noticed")
+        answers = [it for it in answers if gateway.status(it) == "audited"][:4]
+        [ending] = checked(gateway, answers) - {"checked"}
+        assert "has gone" in ending
+
+        for name in gone.split():
+            pool.start(name)
+        eventually(lambda: gateway.get("/v1/status")["reachable"] == [1] * 4, "all are back")
+        assert checked(gateway, answers) == {"checked"}
+
+
+def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nobody(tmp_path):
+    with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
+        gateway, auditor = pool.gateways[0], tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"][0]
+        for name in ("s2-0", "s2-1", "s3-0", "s3-1"):
+            restart_with(pool, name, NO_WAY.replace("PORT", auditor["address"].rsplit(":", 1)[1]), awaits=False).touch()
+        pool.kill("auditor:0")
+        pool.restart("auditor:0")
+        eventually(lambda: [gateway.get("/v1/status")[it] for it in ("reachable", "auditors")] == [[2] * 4, 2], "all are back")
+        pool.await_audits()
+
+        answers, cases = [], lambda: gateway.get("/v1/cases", pool.operator)["cases"]
+        eventually(lambda: answers.extend(pool.infer(normal(1))[1] for _ in range(10)) or cases(), "a pair is reported", 60)
+        assert checked(gateway, [it for it in answers if gateway.status(it) == "audited"][:6]) == {"checked"}
+        eventually(lambda: pool.verdicts() or not cases(), "its recheck ends", 120)
+        assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
+
+
+def test_a_pair_that_withholds_from_both_auditors_is_stopped(tmp_path):
+    plan = '\n[[cheater]]\nvolunteer = "%s"\npartner = "%s"\nattack = "skip"\nshare = 0.5\nevade = ["withhold"]'
+    with Pool.up(tmp_path, POOL % (1, 2, "fp32") + plan % ("s2-0", "s3-0") + plan % ("s3-0", "s2-0")) as pool:
+        gateway, wrong = pool.gateways[0], []
+
+        def is_stopped():
+            response = gateway.call("POST", INFER, json=request_for(x := normal(1)))
+            if response.ok and not np.allclose(response.json()["outputs"][0]["data"], pool.reference(x).ravel(), atol=1e-2):
+                wrong.append(response.json()["parameters"])
+            return pool.verdicts() == {"s2-0": "stopped", "s3-0": "stopped"}
+
+        eventually(is_stopped, "both are stopped", 120)
+        eventually(lambda: set(map(gateway.status, wrong)) <= {"tainted", "unverified"}, "no wrong answer is vouched for")
