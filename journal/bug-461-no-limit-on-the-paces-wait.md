@@ -18,5 +18,13 @@ If it is refused, a pool with room fails it every time. Between 12 and 30 s of w
 
 **Checked independently.** On real processes, the limit refused requests in a pool that had room ([bug 620](bug-620-refused-with-room.md)).
 
-**The first case came back.** `test_an_overloaded_pace_…` passed in two full runs, and timed out in a third on a busy machine. So the fix is not whole, and that test, otherwise unchanged, is again marked as expected to fail.
-The cause is not confirmed. By reading, a crowd that was [let in too far](bug-701-a-sudden-crowd.md) stops being an overload once enough of it is refused, and the rest then wait without limit.
+**The first case came back.** `test_an_overloaded_pace_…` passed in two full runs, and timed out in a third on a busy machine. Two gaps were found by reading:
+
+- The limit ended when a session left. A long prompt is many steps, each with its own time, so one that left after 24 s could take far longer. Now it is refused if it is not back after 28 s.
+- Whether there was an overload was asked once, at the deadline. Now a request stays in one that it has met. An overload itself is remembered for 5 s and not 25, so that those who come after a crowd are not refused for it.
+
+The first has its own test, `test_in_an_overload_the_thirty_seconds_hold_…`, which failed twice of twice without the fix. The first case failed once of twice. With it, both passed ten times of ten, five at once on four busy cores, and the mark is gone.
+The second gap has no test of its own.
+
+**The known-issue tests, checked independently.** The one for a prompt that is slow even alone is as it first was. The one for a busy machine was added, and replaced nothing. Both keep the 30 s.
+They use the pace alone, so they could not show the gaps above. The test on real processes has kept its workload and its limit.

@@ -1,9 +1,16 @@
-# Bug 731: a drill at 1,000 requests a second loses some while a gateway is down (open)
+# Bug 731: a drill at 1,000 requests a second loses some in its faults (partly fixed)
 
-**How it showed.** `scenarios/canaries/short-faults.toml` has broken `answers_through_faults` both times that it was run, on a busy machine. At eaa631d, 711 requests failed while one of two gateways was killed for 3 s.
+**How it showed.** `scenarios/canaries/short-faults.toml` broke `answers_through_faults` both times that it was run, on a busy machine. At eaa631d, 711 requests failed while one of two gateways was killed for 3 s.
 Each had a clear error, and no answer was wrong. The drill's other checks held.
 
-**Cause.** The first time, bursts overloaded the other gateway, which refused 886 requests. That is probably so again: the report shows only the first error, the dead gateway's refused connection.
-Whether the pool had room was not measured, and no fix has been tried.
+**Cause.** A burst is 3,000 requests, and one gateway has about 2,100 sessions. A request waited for every other kind of room, but was refused at once if no session was free.
 
-**Test.** `test_a_gateways_death_in_a_burst_costs_no_request` in `tests/test_canaries.py`. It takes seven minutes, so it is marked as expected to fail, and runs only with `--runxfail`.
+**Fix.** It waits for a session too. Cut to 40 s, with each gateway killed once, the drill lost 1,629 requests without the fix and none with it.
+
+**Cost.** In a lasting overload, a 503 comes after that wait and not at once.
+
+**What is left.** The whole drill then ran once, on four cores that it shared with a compiler. All 379,966 requests were answered, and none failed while a gateway was down.
+But it still broke that check: 474 were refused as overloaded, the first in a burst while all auditors were down, before the other gateway answered them. The cause is not confirmed: cut to 28 s with that fault alone, and without the compiler, none was refused.
+
+**Tests.** `a_burst_of_more_users_than_sessions_waits_…` in `gateway/api/admission.rs`.
+`test_a_gateways_death_in_a_burst_costs_no_request` in `tests/test_canaries.py` is the whole drill. It takes seven minutes, is marked as expected to fail, and runs only with `--runxfail`.

@@ -7,6 +7,7 @@ import random
 import re
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -350,7 +351,6 @@ def test_no_canary_is_late_when_many_long_prompts_are_displaced_at_once(pool):
     assert metric(pool, gateway, "late_canaries") == before
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="bug 461: on a busy machine some still wait longer")
 def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
         restart(pool, 0, "--canary-share", "1")
@@ -361,6 +361,27 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
         for connection, began in asked:
             connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
             assert connection.getresponse().readline()
+
+
+def test_in_an_overload_the_thirty_seconds_hold_for_prompts_that_have_left_for_slow_volunteers(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
+        restart(pool, 0, "--canary-share", "1")
+        stage, alone, asked = Llama(pool, 2), threading.Lock(), []
+
+        def slowly(x, notes):
+            with alone:
+                time.sleep(bool(asked) * 0.5)
+            return stage(x)
+
+        join(pool, [(1, "exact", None), (2, "fp32", slowly)])
+        await_volunteers(pool)
+        users = [pool.new_token(f"user-{number}") for number in range(16)]
+        asked += [(streams.enter_context(contextlib.closing(begin(pool, tokens(1000), 2, it))), time.monotonic()) for it in users]
+        for connection, began in asked:
+            connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
+            response = connection.getresponse()
+            assert response.status in (200, 503) and response.readline()
+        assert not pool.blamed()
 
 
 @contextlib.contextmanager
@@ -416,6 +437,6 @@ def test_a_gateway_on_a_busy_machine_serves_a_users_long_prompts_late_and_refuse
             assert [it.result().status_code for it in answers] == [200, 200]
 
 
-@pytest.mark.xfail(run=False, reason="bug 731: the other gateway refuses some")
+@pytest.mark.xfail(run=False, reason="bug 731: on a busy machine a gateway refuses some of a burst while the auditors are down")
 def test_a_gateways_death_in_a_burst_costs_no_request():
     subprocess.run([LAB, "drill", ROOT / "scenarios/canaries/short-faults.toml"], check=True)

@@ -13,7 +13,14 @@
 //! - No one user makes the others' clocks more than half as slow again.
 //! - Only a crowd is an [overload](Pace::is_overloaded). A busy machine and long prompts cost time alone.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -33,8 +40,12 @@ const PEAK_KEPT: f64 = 0.995;
 pub(super) const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Sessions that make a clock over so many times as slow are an overload.
 const OVERLOADED: f64 = 4.0;
+/// It lasts so long after that, for the rest of a burst whose first sessions have [given way](Place::gives_way).
+const OVERLOAD_KEPT: Duration = Duration::from_secs(5);
 /// In one, a session leaves within this time of its request, or is refused: many clients give up after 30 s.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(25);
+/// Its prompt then has at least so long to come back, before it is refused all the same.
+pub(super) const TRIP_MIN: Duration = Duration::from_secs(3);
 /// A prompt that would come near that all alone has so many times its wait, or it could never be served.
 const WAIT_MAX_IN_LONE_WAITS: f64 = 2.5;
 /// Outside an overload, a session that has waited this long has all the usual time for its first step.
@@ -79,6 +90,8 @@ struct OwnClock {
     /// What it read at that reading of the common one.
     read: (f64, f64),
     sessions: f64,
+    /// Places that have [given way](Place::gives_way), and are not yet dropped.
+    uncounted: usize,
     /// How many times slower it is. Each of its sessions weighs as many times less.
     crowd: f64,
     overloaded: Option<Instant>,
@@ -91,6 +104,7 @@ pub(super) struct Place {
     pub(super) user: u64,
     /// Its clock's reading when it was taken.
     pub(super) began: f64,
+    has_given_way: AtomicBool,
 }
 
 /// How long after its request a session may leave in an overload, if its prompt is so much `work`.
@@ -112,7 +126,7 @@ impl Pace {
     /// Call it before the coin is tossed.
     pub(super) fn enter(self: &Arc<Self>, user: u64) -> Arc<Place> {
         let began = self.count(&mut self.clock.lock(), user, 1.0);
-        Arc::new(Place { pace: self.clone(), user, began })
+        Arc::new(Place { pace: self.clone(), user, began, has_given_way: false.into() })
     }
 
     /// Whether a new session of `user`, whose prompt is so much `work`, may begin. In an overload, it has to be
@@ -171,15 +185,21 @@ impl Pace {
     fn count(&self, clock: &mut Clock, user: u64, more: f64) -> f64 {
         let (now, instant) = (clock.advance(), clock.read.1);
         let is_choosing = clock.choosers.get(&user).is_some_and(|it| it.elapsed() < CHOOSER_KEPT);
-        let new =
-            OwnClock { read: (now, now), sessions: 0.0, crowd: 1.0, overloaded: None, is_choosing };
+        let new = OwnClock {
+            read: (now, now),
+            sessions: 0.0,
+            uncounted: 0,
+            crowd: 1.0,
+            overloaded: None,
+            is_choosing,
+        };
         let own = clock.users.entry(user).or_insert(new);
         let (reading, sessions) = (own.at(now), own.sessions + more);
         let crowd = (self.most_displaced(sessions) / self.own_threads).max(1.0);
         let overloaded = (crowd > OVERLOADED).then_some(instant).or(own.overloaded);
         let is_choosing = is_choosing || own.is_choosing;
-        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing };
-        if sessions == 0.0 {
+        *own = OwnClock { read: (reading, now), sessions, crowd, overloaded, is_choosing, ..*own };
+        if sessions == 0.0 && own.uncounted == 0 {
             clock.users.remove(&user);
         }
         // Any number of the heaviest users may be taken to ask for all that they can.
@@ -228,7 +248,7 @@ impl Clock {
     fn is_overloaded(&self, user: u64) -> bool {
         let own = self.users.get(&user).map(|it| (it.crowd, it.overloaded));
         own.into_iter().chain([(self.crowd, self.overloaded)]).any(|(crowd, overloaded)| {
-            crowd > OVERLOADED || overloaded.is_some_and(|it| it.elapsed() < WAIT_MAX)
+            crowd > OVERLOADED || overloaded.is_some_and(|it| it.elapsed() < OVERLOAD_KEPT)
         })
     }
 }
@@ -267,6 +287,24 @@ impl Place {
         choosers.insert(self.user, Instant::now());
     }
 
+    /// Whether its session is to be refused now, in an overload, so that others can leave: even a much smaller
+    /// crowd would keep its first `work` for longer than is `left` of the time that it had to leave `within`.
+    /// If so it counts no more from this moment, since a displaced answer's place is dropped later than another.
+    pub(super) fn gives_way(&self, work: f64, (left, within): (Duration, Duration)) -> bool {
+        let clock = &mut *self.pace.clock.lock();
+        let (now, slack, crowd) = (clock.advance(), clock.slack, clock.crowd);
+        let own = clock.users.get_mut(&self.user).expect("it is kept as long as its places");
+        let crowding = crowd * own.crowd;
+        let needed_s = (self.began + work - own.at(now)) * slack * crowding.min(CROWDED);
+        let spare = within.mul_f64(if crowding > CROWDED { 1.0 - WAIT_SHARES[0] } else { 0.0 });
+        let gives_way = crowding > 1.0 && needed_s > left.saturating_sub(spare).as_secs_f64();
+        if gives_way && !self.has_given_way.swap(true, Relaxed) {
+            own.uncounted += 1;
+            self.pace.count(clock, self.user, -1.0);
+        }
+        gives_way
+    }
+
     /// Waits until its clock reads so much.
     pub(super) async fn wait_until(&self, reading: f64) {
         let left_s =
@@ -298,7 +336,9 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.pace.count(&mut self.pace.clock.lock(), self.user, -1.0);
+        let (clock, has_given_way) = (&mut *self.pace.clock.lock(), *self.has_given_way.get_mut());
+        clock.users.entry(self.user).and_modify(|it| it.uncounted -= usize::from(has_given_way));
+        self.pace.count(clock, self.user, if has_given_way { 0.0 } else { -1.0 });
     }
 }
 
@@ -386,7 +426,7 @@ mod tests {
             let pace = Pace::new(0.02, 2);
             // An overload that is over.
             drop(Vec::from_iter((0..500).map(|user| pace.enter(user))));
-            sleep(WAIT_MAX).await;
+            sleep(Duration::from_secs(5)).await;
             (0..2).for_each(|_| pace.note_probe(times));
             let users = (0..2_048).map(|_| 0).chain(2..2 + others);
             let mut places = Vec::from_iter(users.map(|user| pace.enter(user)));
@@ -419,18 +459,59 @@ mod tests {
         assert!(began.elapsed().as_secs() < 30 || pace.is_overloaded(1), "it had no reply");
     }
 
+    /// How many of the `places` leave, in an overload. All are kept meanwhile, as a displaced answer's is
+    /// until its step ends.
+    async fn count_leavers(places: &[Arc<Place>], work: f64) -> usize {
+        assert!(places.iter().all(|it| it.pace.is_overloaded(it.user)));
+        let (within, deadline) = (wait_max(work), Instant::now() + wait_max(work));
+        let leaves = async |place: &Arc<Place>| {
+            let gives_way = async {
+                while !place.gives_way(work, (deadline - Instant::now(), within)) {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = gives_way => 0,
+                () = place.wait_to_leave(work, 0.0, 0.0) => 1,
+            }
+        };
+        futures::future::join_all(places.iter().map(leaves)).await.into_iter().sum()
+    }
+
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "too many were let in")]
-    async fn known_issue_701_a_sudden_crowd_is_let_in_further_than_it_leaves_in_time() {
-        for (share, users, work) in [(1.0, 1_000, 1.0), (0.02, 1_000, 3.0), (0.02, 1, 6.0)] {
+    async fn so_much_of_a_sudden_crowd_gives_way_that_the_rest_leave_in_time() {
+        for (share, users, work, times) in [
+            (1.0, 1_000, 1.0, 1.0),
+            (0.02, 1_000, 3.0, 1.0),
+            (0.02, 1, 6.0, 1.0),
+            (0.02, 1_000, 6.0, 1.0),
+            (1.0, 1_000, 2.0, 2.0),
+            (1.0, 1_000, 2.0, 5.0),
+        ] {
             let (pace, began) = (Pace::new(share, 2), Instant::now());
+            (0..2).for_each(|_| pace.note_probe(times));
             let users = (0..1_000).map(|it| it % users);
             let users = users.filter(|user| pace.has_room(*user, work, wait_max(work)));
             let places = Vec::from_iter(users.map(|user| pace.enter(user)));
-            places.last().unwrap().wait_to_leave(work, 0.0, 0.0).await;
+            let leavers = count_leavers(&places, work).await;
             assert!(began.elapsed() < wait_max(work), "too many were let in");
-            assert!(places.len() >= 2);
+            assert!((2..100).contains(&leavers), "{leavers} of {work} s at {share}");
+            drop(places);
+            assert!(pace.clock.lock().users.is_empty());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_gives_way_to_a_crowd_that_is_soon_gone() {
+        let pace = Pace::new(0.02, 2);
+        let places = [1, 2].map(|user| pace.enter(user));
+        let crowd = Vec::from_iter((3..1_000).map(|user| pace.enter(user)));
+        let goes = async {
+            sleep(Duration::from_secs(5)).await;
+            drop(crowd);
+        };
+        assert_eq!(tokio::join!(count_leavers(&places, 3.0), goes).0, 2);
     }
 
     /// Of the oldest of forty users' displaced answers, if so many of them hung up before, its own user last.

@@ -412,15 +412,14 @@ impl Slot {
             (Resource::Caches, usize::from(needs.rows.is_some())),
             (Resource::CacheRows, needs.rows.map_or(0, cache_rows)),
         ];
-        let with_rows = [whole, &session[1..]].concat();
-        let without = [whole, &session[1..4], &[(Resource::ShortSessions, 1)]].concat();
+        let with_rows = [whole, &session].concat();
+        let without = [whole, &session[..4], &[(Resource::ShortSessions, 1)]].concat();
         // A short one takes whichever kind of room is free first, since its user's others wait behind it.
         let take = || match is_short && self.take(&without).is_ok() {
             true => Ok(()),
             false => self.take(&with_rows),
         };
         self.wait_until(turn, take).await?;
-        self.take(&session[..1])?;
         self.release(&[Resource::BodyBytes]);
         Ok(1 + (1..sessions).take_while(|_| self.take(&session).is_ok()).count())
     }
@@ -696,6 +695,24 @@ mod tests {
         let waiting = futures::future::join_all((0..500).map(|_| ask(&admission, 1, small)));
         assert!(waiting.await.into_iter().all(|it| it.is_err_and(|why| why.status == 429)));
         assert!(began.elapsed() < Duration::from_secs(28));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_more_users_than_sessions_waits_and_is_refused_only_if_none_end() {
+        for (each_s, served) in [(1, 3_000), (60, ROOM.limits(Resource::Sessions, false).1)] {
+            let (admission, began) = (Admission::new(false, || ROOM), Instant::now());
+            let request = async |user| {
+                let slot = open(&admission, user, 0).unwrap();
+                let needs = Needs { work: 1, rows: None, input_bytes: 1 };
+                let started = slot.start(&slot.turn(1).await.unwrap(), &[], (1, needs)).await;
+                assert!(began.elapsed() <= WAIT_MAX[0] + RECHECK);
+                started.ok()?;
+                sleep(Duration::from_secs(each_s)).await;
+                Some(())
+            };
+            let ended = futures::future::join_all((0..3_000).map(request)).await;
+            assert_eq!(ended.into_iter().flatten().count(), served);
+        }
     }
 
     #[tokio::test]

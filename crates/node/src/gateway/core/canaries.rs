@@ -2,11 +2,11 @@
 //!
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
-//! - In an overload, a request none of whose sessions has left in [its time](pace::wait_max) is refused.
+//! - In an overload, a request none of whose sessions has left in [its time](pace::wait_max) is refused,
+//!   and so is one that has no token [soon after](pace::TRIP_MIN). It stays in an overload that it has met.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
 
 use std::{
-    future::pending,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,7 +22,7 @@ use hearthmesh_dispatch::{
 };
 use hearthmesh_model::Tensor;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::{
     driver::{Output, Request, carry},
@@ -32,7 +32,7 @@ use crate::gateway::{
     answers::Entry,
     generator::Generator,
     language::{Completion, Completions, Paced, ShortPrompts},
-    pace,
+    pace::{self, Place},
     reference::Reference,
 };
 
@@ -146,13 +146,28 @@ impl Canaries {
         let (draft, work) = (request.draft, reference.costs.prompt(tokens.len()));
         let (wait_max, waited) = (pace::wait_max(work), draft.waited());
         let deadline = Instant::now() + wait_max.saturating_sub(waited.unwrap_or_default());
-        let is_overloaded = || reference.pace.is_overloaded(user);
-        // Once one choice has left, the others take their time.
-        let refused = async || {
-            sleep_until(deadline).await;
-            if waited.is_none() || draft.has_left.load(Relaxed) || !is_overloaded() {
-                pending::<()>().await;
+        let has_met_overload = AtomicBool::new(false);
+        let is_overloaded = || {
+            let is_now = reference.pace.is_overloaded(user);
+            has_met_overload.fetch_or(is_now, Relaxed) || is_now
+        };
+        let refused = async |place: Option<&Place>| {
+            let within = deadline - Instant::now();
+            while !draft.is_refused.load(Relaxed) {
+                let left = deadline - Instant::now();
+                let gives_way = |it: &Place| it.gives_way(work, (left, within));
+                // Once one choice has left, the others take their time.
+                if is_overloaded()
+                    && waited.is_some()
+                    && !draft.has_left.load(Relaxed)
+                    && (left.is_zero() || place.is_some_and(gives_way))
+                {
+                    break;
+                }
+                sleep(if left.is_zero() { pace::LOOK_EVERY } else { left.min(pace::LOOK_EVERY) })
+                    .await;
             }
+            draft.is_refused.store(true, Relaxed);
             Err(SessionError::Overloaded)
         };
         let has_room = async {
@@ -169,7 +184,7 @@ impl Canaries {
         tokio::select! {
             biased;
             () = answer.cancelled() => return Err(SessionError::Cancelled),
-            refused = refused() => return refused,
+            refused = refused(None) => return refused,
             has_room = has_room => has_room?,
         }
         request.earlier = self.core.turns.lock().take(owner, tokens);
@@ -181,7 +196,7 @@ impl Canaries {
             let (tokens, first) = it.made_up.as_ref()?;
             Some((tokens.get(..*rows as usize)?.into(), first.clone()))
         });
-        let chosen = is_chosen.then(|| (kept, reference.seat(place, most)));
+        let chosen = is_chosen.then(|| (kept, reference.seat(place.clone(), most)));
         let displaced = async {
             let (kept, seat) = chosen?;
             let made_up = language.make_up((kept, tokens.len()), self.short_prompts.clone()).await;
@@ -189,14 +204,21 @@ impl Canaries {
         };
         let mut ended = tokio::select! {
             biased;
-            refused = refused() => refused,
+            refused = refused(Some(&place)) => refused,
             left = paced.wait_to_leave(displaced) => left,
         };
+        drop(place);
+        if draft.is_refused.load(Relaxed) {
+            ended = Err(SessionError::Overloaded);
+        }
         if ended.is_ok() {
             draft.has_left.store(true, Relaxed);
-            request.is_hurried = entered.elapsed() < pace::LONG_WAIT
-                || wait_max == pace::WAIT_MAX && is_overloaded();
+            let is_limited = wait_max == pace::WAIT_MAX && is_overloaded();
+            request.is_hurried = is_limited || entered.elapsed() < pace::LONG_WAIT;
+            request.refused_at = is_limited.then(|| deadline + pace::TRIP_MIN);
             ended = carry(&self.core, request, &mut paced).await;
+            let has_failed = ended == Err(SessionError::Overloaded) && draft.waited().is_some();
+            draft.is_refused.fetch_or(has_failed, Relaxed);
         }
         if paced.end(&ended).await {
             self.core.lock().counters.late_canaries += 1;

@@ -13,7 +13,7 @@ use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{RequestId, Stage, message::Failure};
 use tokio::{
     sync::mpsc,
-    time::{sleep_until, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
@@ -40,6 +40,8 @@ pub(super) struct Request<'a> {
     pub(super) draft: &'a Draft<'a>,
     /// Whether its user can have a first step within 30 s, so that what it has waited counts.
     pub(super) is_hurried: bool,
+    /// When it is refused, if its prompt is not yet back and its user has no token.
+    pub(super) refused_at: Option<Instant>,
 }
 
 /// The stand-in's generator: its one output is its answer.
@@ -65,9 +67,11 @@ impl Generator for Output {
 /// Runs a session to its end.
 pub(super) async fn carry(
     core: &Arc<Core>,
-    Request { payload, prompt, turn: (user, tokens), mut earlier, draft, is_hurried }: Request<'_>,
+    request: Request<'_>,
     generator: &mut dyn Generator,
 ) -> Result<(), SessionError> {
+    let Request { payload, prompt, mut earlier, draft, is_hurried, mut refused_at, .. } = request;
+    let (user, tokens) = request.turn;
     let (listener, mut news) = mpsc::unbounded_channel();
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
     let follows = earlier.as_ref().and_then(|(it, rows)| Some((it.exchange.serial?, *rows)));
@@ -94,7 +98,7 @@ pub(super) async fn carry(
     // Later attempts have had their turn.
     let deadline_ms = driver.session.next_alarm_ms().expect("it has no route yet");
     let mut turn = timeout_at(core.instant(deadline_ms), core.turn.lock()).await.ok();
-    let (mut event, mut is_cancelled) = (Some(Event::Tick), false);
+    let (mut event, mut is_cancelled, mut is_refused) = (Some(Event::Tick), false, false);
     loop {
         let (room, mut output) = (core.room.notified(), None);
         for action in event.take().map(|event| driver.handle(event)).unwrap_or_default() {
@@ -130,7 +134,7 @@ pub(super) async fn carry(
                         let parked = Parked { user, tokens, made_up, prompt, turns, exchange };
                         core.turns.lock().park(parked);
                     }
-                    return result;
+                    return if is_refused { Err(SessionError::Overloaded) } else { result };
                 }
                 action => driver.act(action),
             }
@@ -139,6 +143,7 @@ pub(super) async fn carry(
             !driver.exchanges.is_empty() || driver.session.is_over_share(&core.lock().dispatcher)
         });
         if let Some(output) = output {
+            refused_at = None;
             let row = generator.pick(output).await;
             event = Some(Event::Picked { is_last: row.is_none() });
             driver.input.extend(row);
@@ -150,6 +155,11 @@ pub(super) async fn carry(
             () = generator.cancelled(), if !is_cancelled => {
                 is_cancelled = true;
                 Some(Event::Cancelled)
+            }
+            () = sleep_until(refused_at.unwrap_or(core.started)), if refused_at.is_some() && !is_cancelled => {
+                (refused_at, is_refused) = (None, draft.waited().is_some());
+                is_cancelled = is_refused;
+                is_refused.then_some(Event::Cancelled)
             }
             Some(news) = news.recv() => driver.hear(news),
             () = core.vacancy.notified(), if driver.session.lacks_route() => Some(Event::Tick),

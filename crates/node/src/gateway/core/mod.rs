@@ -155,6 +155,7 @@ impl Gateway {
                 earlier: None,
                 draft: &draft,
                 is_hurried: true,
+                refused_at: None,
             };
             let ended = self.canaries.infer(request, &mut output).await;
             let is_fit = ended.is_err() || self.await_fitness(&draft, &output).await;
@@ -212,7 +213,15 @@ impl Gateway {
         let sessions = generators.iter_mut().map(|generator| async move {
             failure.get().copied().map_or(Ok(()), Err)?;
             let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, *tokens));
-            let request = Request { payload, prompt, turn, earlier: None, draft, is_hurried: true };
+            let request = Request {
+                payload,
+                prompt,
+                turn,
+                earlier: None,
+                draft,
+                is_hurried: true,
+                refused_at: None,
+            };
             self.canaries.generate(request, generator).await.inspect_err(|why| {
                 if *why != SessionError::Cancelled {
                     failure.get_or_init(|| *why);

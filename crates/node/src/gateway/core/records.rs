@@ -212,6 +212,8 @@ pub(super) struct Draft<'a> {
     pub(super) is_admitted: AtomicBool,
     /// The pace has let one of them leave.
     pub(super) has_left: AtomicBool,
+    /// One of them was refused for an overload, so the others need not wait on.
+    pub(super) is_refused: AtomicBool,
     /// None before its first token.
     pub(super) parts: Mutex<Option<Parts>>,
 }
@@ -235,6 +237,7 @@ impl<'a> Draft<'a> {
             asked: None,
             is_admitted: false.into(),
             has_left: false.into(),
+            is_refused: false.into(),
             parts: None.into(),
         }
     }
