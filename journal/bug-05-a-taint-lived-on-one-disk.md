@@ -26,3 +26,5 @@ The keepers were attacked by reading, which found bugs [381](bug-381-one-keeper-
 It now keeps the earliest 1,024 taints that no keeper has. `a_taint_that_no_other_node_has_outlives_its_disk_…` in `crates/node/src/gateway/answers/tests.rs` shows it.
 
 **Another, not closed.** The two runs do differ at the auditor that found a hit, just before the link went. If each audit brought the taint to keep in that case, the auditor would have it. That was not built, and would not cover a taint for withheld tensors, which the gateway decides.
+
+**Checked independently again.** A taint that nobody else had outlived about 1,400 later routes and one or two empty disks, in 3 of 3 runs. Before the fix it was lost.

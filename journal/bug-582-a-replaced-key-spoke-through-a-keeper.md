@@ -20,3 +20,5 @@ This breaks K1, and is a known issue: `test_nothing_that_a_replaced_key_has_seal
 
 **Checked independently.** That test showed the remainder ten times of ten, with the old key's own copies in place of forged ones. Reading found no way past the week.
 `rotate` carries earlier secrets over only if the last key file is still in the operator's folder.
+
+**Checked independently again.** True hits, in `exact` and `q8`, outlived a lost disk, two replaced keys and three kills.

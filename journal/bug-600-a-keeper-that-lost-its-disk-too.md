@@ -16,3 +16,5 @@ A start says `audited` of an earlier answer if it has heard all keepers, or one 
 A restart of the whole pool with one trusted node missing does, at every start until that node is back or the gateway has run for a retention window.
 
 **What it does not cover.** If every holder of a taint loses its disk before a running gateway has given it back, and the gateway's machine goes back whole, nothing is left of it anywhere.
+
+**Checked independently.** An auditor or a verifier lost its copies, and then the gateway went back whole twice: never `audited`, in 4 runs. The changed tests are as strict, by reading.

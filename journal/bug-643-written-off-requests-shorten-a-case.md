@@ -16,3 +16,5 @@ Before the fix a cheater had a new try after 1,065 to 1,919 audited requests; no
 **Cost.** A case lasts some 3 s longer, and longer still with each outage. Batches and the judge's snapshot have changed.
 
 **Not covered.** The 2 s are an allowance, not a confirmed write. A gateway that is killed while its disk lags by more has counted requests that then read `unverified`.
+
+**Checked independently.** On real processes, with no outage, four kills of the auditor or four of the gateway, the case ended after 2,607, 2,585 and 4,029 audited or checked answers.

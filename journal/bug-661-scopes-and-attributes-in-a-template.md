@@ -34,3 +34,5 @@ They have both constructs of the test in `tests/test_right_answers.py` that was 
 **What this does not show.** That what is accepted agrees rests on those comparisons, and is no proof. And some templates give a prompt here where Jinja fails, as on comparing a text with a number.
 
 **Cost.** More templates are refused, which is [bug 594](bug-594-pythons-types-in-a-template.md). A model whose template has a statement that is refused does not load. That hit one real template, which is [bug 940](bug-940-a-real-template-no-longer-loaded.md).
+
+**Checked independently.** 40 chats for each of 361 real templates gave 12,966 prompts that were Jinja's, and none that was not. `with` is now tested only in the crate, and not on a pool.

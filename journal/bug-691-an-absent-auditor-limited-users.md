@@ -10,3 +10,5 @@ Each user still had only one answer unsettled at a time, though the other audito
 **Test.** `test_a_small_auditor_that_is_away_limits_nobody` in `tests/test_audit_memory.py`.
 
 **Cost.** A small auditor that has just come back can be given audits that were drawn under the others' limit. It takes those in turn.
+
+**Checked independently.** Pausing the small auditor lifted the limit, and resuming it brought that back. While it came and went, all 1,592 answers were right and `audited`.

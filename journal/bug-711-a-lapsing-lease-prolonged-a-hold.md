@@ -16,3 +16,5 @@ An outage of all auditors still costs nobody a try, with or without the ledger.
 **Still open.** The hold now ends, but only after three answers of the leader: one tells of the other's auditor, one brings the roster that has the report, and one says that all have acted on it.
 If one answer comes in 0.9 s or less, no answer of the other gateway is `unverified`. If they are further apart, it holds for up to about 11 s, and a busy gateway gives `unverified` answers from the fourth second on. `known_issue_711_…` shows that.
 To report without the first answer would cost tries in every outage of both ledger and auditors. To stop asking for a lease, so that the leader hands the draws on, would slow every recovery after one lost answer. Neither was built.
+
+**Checked independently.** Beside a gateway that was cut off from its auditor, with five patterns of its link to the ledger, all 9,591 of the other's answers were `audited`. Losing single replies was not tried.

@@ -6,3 +6,5 @@ If that report was slow, about 100 more attempts could push an old hop off the d
 **Fix.** When the leader has the draw, the gateway asks again whether the hops are kept. If not, it writes off what is unsettled, as it does when an audit begins too late. No volunteer knows of the draw by then.
 
 **Test.** `nobody_is_held_to_a_hop_that_was_pushed_out_…` in `crates/dispatch/tests/gateway/keeping.rs`.
+
+**Checked independently.** A paused auditor and a flapping link to the ledger gave no case and no taint in 13,773 requests. Whether a hop was pushed out was not confirmed.

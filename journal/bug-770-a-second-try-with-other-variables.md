@@ -9,3 +9,5 @@
 **Test.** `what_only_we_refuse_is_not_tried_again_with_an_empty_list_of_tools`, in the model's crate, fails without the fix.
 
 **Cost.** None for `trl`'s 220 templates: see [bug 661](bug-661-scopes-and-attributes-in-a-template.md).
+
+**Checked independently.** In 20 templates that were aimed at the second try, no refusal became another prompt.

@@ -7,3 +7,5 @@
 **Fix.** The test has a model with no script. Its template, requests and assertions are unchanged. With 150 random times, each answer matched its own prompt and differed from that of the day before.
 
 **Cost.** One more small pool in the tests.
+
+**Checked independently.** The changed test is as strict.

@@ -13,3 +13,5 @@ While its clock runs true no other leader can exist by then, so no roster is kno
 **Test.** `test_a_bare_gateway_that_reaches_only_a_leader_without_its_majority_refuses` in `tests/test_stale_leader.py`. It holds the gateway's dials until the followers are dead.
 
 **Cost.** One more read at each start.
+
+**Checked independently.** A bare gateway caught up under a flood of reads, and in 2.2 s at a round trip of 500 ms (1.7 s before). Through a proxy that stalls each piece for half a second it took 19 s or more, against 4 to 6.

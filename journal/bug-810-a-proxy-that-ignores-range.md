@@ -10,3 +10,5 @@ The link need not even break: a volunteer itself cuts each request after 20 s, s
 **Test.** `test_a_cut_download_ends_behind_a_proxy_that_ignores_range` in `tests/test_stage.py`, on a fast link and a slow one.
 
 **Cost.** Behind such a proxy each try carries the file from its first byte, so the link has to hold for one whole download.
+
+**Checked independently.** Downloads ended despite three cuts, a stall or no `Content-Length`, the stand-in's too.

@@ -9,3 +9,5 @@
 **Test.** `test_the_stand_in_makes_an_answer_again_if_a_verdict_comes_while_it_is_being_made` in `tests/test_labels.py`.
 
 **Cost.** Such an answer takes twice as long.
+
+**Checked independently.** Its test failed 6 of 6 times before the fix, and passed 6 of 6 after. Under cheaters and outages no request failed, and 1 answer of 2,600 came `tainted`.

@@ -9,3 +9,5 @@
 **Tests.** `tests/test_chat_marks.py`. The demo's first test had kept a mark as it was by failing its look-ups, and now holds them back.
 
 **Cost.** A mark changes for as long as the gateway is away. An expired answer is still looked up twice a minute, or more often while the page is young.
+
+**Checked independently.** The marks stayed true with the page offline, the verifiers dead and the gateway restarted. A paused gateway leaves the old mark until a look-up times out, after 30 s. The demo's test is as strict.

@@ -9,3 +9,5 @@
 **Test.** `test_choices_that_take_turns_do_not_each_wait_for_a_dead_stage` in `tests/test_choices.py`.
 
 **Cost.** None.
+
+**Checked independently.** A paused stage and an unstreamed request each failed at 24.0 s. A failover and a restart gave the undisturbed text.

@@ -9,3 +9,5 @@
 **Test.** `tests/test_replaced_program.py`.
 
 **Cost.** None.
+
+**Checked independently.** With the program replaced, moved or removed, and its children killed, 24 of 24 requests were answered the same.

@@ -11,4 +11,4 @@ Every node listed the stolen key again, its thief got a lease, and the rightful 
 
 **Cost.** The pool file has one more field, which older programs refuse once a key has been replaced.
 
-**Checked independently.** That found [bug 910](bug-910-an-unsaved-pool-file-stayed.md).
+**Checked independently.** That found [bug 910](bug-910-an-unsaved-pool-file-stayed.md). A node that is taken out of the file by hand is not among the replaced keys, and two editions that were signed offline from an older copy brought one back. So `rotate` a node before you take it out.

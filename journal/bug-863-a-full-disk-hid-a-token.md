@@ -9,3 +9,5 @@
 **Test.** `test_a_line_that_a_full_disk_cut_short_hides_no_token_from_revoke` in `tests/test_operators_folder.py`.
 
 **Cost.** None.
+
+**Checked independently.** After 248 writes that were cut short, `list` and `revoke` worked.
