@@ -28,5 +28,5 @@ The runbook gave a verdict up by emptying its holder's directory. That leaves no
 **Tests.** `one_disk_from_between_two_restores_…` and `one_disk_from_before_verdicts_were_given_up_…` were known issues. The first passed on 1,000 seeds, and `tests/test_saved.py` has it on real processes.
 `a_disk_from_a_history_that_a_restore_gave_up_…` passed on 2,000 seeds (`SCHEDULES=0..2000`), with one, three or five restored. `a_disk_from_a_history_that_was_lost_misleads_nobody` has the emptied directory.
 
-**One failure is unexplained.** A run of `a_disk_from_a_history_…` with `SCHEDULES=2000..5000` failed, and its message was not kept, so it is not known whether the ledger was late or wrong.
-It did not recur in some 24,000 more schedules, among them those seeds four times over and the usual 300 twelve times. A seed repeats exactly only in a build with `--cfg tokio_unstable`, which was not tried.
+**One failure, in some 27,000 schedules,** of `a_disk_from_a_history_…` was very likely [bug 930](bug-930-an-old-disk-won-every-election.md). Its message was not kept, and a seed repeats exactly only in a build with `--cfg tokio_unstable`.
+One schedule in 36 has three lost verdicts, two new ones, no repeats and no pin. With those draws forced, 5 of 3,750 saved nothing in time without that bug's fix, and none of 8,750 with it.
