@@ -1,4 +1,4 @@
-# Bug 820: a full check took absence for withholding
+# Bug 820: a full check took absence for withholding (partly fixed)
 
 **How it showed.** Found by an independent tester. The first or the last stage's volunteer left or crashed, a user asked for a full check, and a right answer turned `tainted` for good.
 So it did after two neighbours had both left properly.
@@ -12,5 +12,6 @@ Whoever is there and shows nothing still taints, as does whoever goes after the 
 
 **What cannot be told apart.** A cheater that has gone before a check is taken for an honest leaver, and its answer is then not `checked`, but not tainted either.
 Once the gateway has dropped its copy, an end stage that is online without its hops, or that has died unnoticed, is taken for a cheater that withholds: its answer "was never shown".
+That errs on the safe side, and stays open: not to taint would let such a cheater veto every check. `test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk` is expected to fail.
 
 **Tests.** `test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing` in `tests/test_silence.py`, and three in `crates/dispatch/tests/gateway/full_checks.rs`, from `what_only_those_hold_who_have_gone` on.

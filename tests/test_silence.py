@@ -1,5 +1,6 @@
 """A tensor that cannot be had taints an answer only if somebody withholds it."""
 
+import shutil
 import signal
 import tomllib
 from pathlib import Path
@@ -48,6 +49,20 @@ def test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing(tmp_path, kin
             pool.start(name)
         eventually(lambda: gateway.get("/v1/status")["reachable"] == [1] * 4, "all are back")
         assert checked(gateway, answers) == {"checked"}
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 820: it looks like a cheater that shows nothing")
+def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path):
+    with Pool.up(tmp_path, POOL % (1, 1, "fp32")) as pool:
+        gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(20)]
+        for _ in range(260):
+            pool.infer(normal(64))
+        pool.signal("s4-0", signal.SIGTERM)
+        assert pool.has_ended("s4-0", 60)
+        shutil.rmtree(pool.nodes["s4-0"]["data_dir"])
+        pool.start("s4-0")
+        eventually(lambda: gateway.get("/v1/status")["reachable"] == [1] * 4, "it is back")
+        assert "tainted" not in checked(gateway, [it for it in answers if gateway.status(it) == "audited"][:4])
 
 
 def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nobody(tmp_path):
