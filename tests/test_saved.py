@@ -203,10 +203,12 @@ def from_a_snapshot_of_a_pool_that_is_no_longer_new(pool):
 
 
 def restore(pool, backup):
+    """The gateway has lost its bindings too, or it would give each volunteer its name back."""
     pool.kill("gateway:0", "verifier:0")
     shutil.rmtree(disk(pool, "verifier:0"))
     hearthmesh("restore", backup, "--data-dir", disk(pool, "verifier:0"))
     (disk(pool, "gateway:0") / "roster").unlink()
+    (disk(pool, "gateway:0") / "bindings").unlink(missing_ok=True)
     pool.restart("verifier:0", "gateway:0")
 
 

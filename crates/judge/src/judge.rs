@@ -9,8 +9,9 @@
 //! - Orders follow from a volunteer's record, and are given when a batch ends.
 //! - A volunteer has a record from its enrolment until it is flagged or forgotten.
 
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{
-    Attachment, Audit, Batch, BatchId, Cause, Enrolment, Finding, Hops, Identity, Name, Outcome,
+    Attachment, Audit, Batch, BatchId, Cause, Finding, Hops, Identity, Name, Outcome, PublicKey,
     Reading, Report, Roster, RosterUpdate, Stage, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
@@ -105,7 +106,15 @@ impl Judge {
         let (mut verdicts, mut of_users) = (Vec::new(), Vec::new());
         for report in &batch.reports {
             match report {
-                Report::Enrol(enrolment) => verdicts.extend(self.enrol(enrolment)),
+                Report::Enrol(enrolment) => {
+                    let enrolled = self.membership.enrol(enrolment);
+                    verdicts.extend(self.note_enrolled(enrolled, (enrolment.key, enrolment.class)));
+                }
+                Report::Bound(lost) => {
+                    let (enrolled, older) = self.membership.take_back(lost);
+                    older.into_iter().for_each(|id| self.records.forget(id));
+                    verdicts.extend(self.note_enrolled(enrolled, (lost.key, lost.class)));
+                }
                 Report::Leave(volunteer) => self.membership.leave(*volunteer),
                 Report::Notice(notice) => self.membership.take_notice(notice),
                 Report::Begun(counts) => {
@@ -145,8 +154,9 @@ impl Judge {
         verdicts
     }
 
-    /// Puts the flags among `verdicts` on the roster, signed with the pool's `evidence` key.
-    pub fn sign_flags(&mut self, verdicts: &[Verdict], evidence: &Identity) {
+    /// Puts new bindings, and the flags among `verdicts`, on the roster, signed with the pool's `evidence` key.
+    pub fn sign(&mut self, verdicts: &[Verdict], evidence: &Identity) {
+        self.membership.sign_bindings(evidence);
         let flags = verdicts.iter().filter(|it| it.kind == VerdictKind::Flagged);
         flags.for_each(|it| self.membership.sign_flag(it.volunteer, evidence));
     }
@@ -199,16 +209,20 @@ impl Judge {
         arrival
     }
 
-    fn enrol(&mut self, enrolment: &Enrolment) -> Option<Verdict> {
-        match self.membership.enrol(enrolment) {
-            Enrolled::Newcomer(id) => self.records.add(id, enrolment, &self.budget),
+    fn note_enrolled(
+        &mut self,
+        enrolled: Enrolled,
+        (key, class): (PublicKey, Class),
+    ) -> Option<Verdict> {
+        match enrolled {
+            Enrolled::Newcomer(id) => self.records.add(id, (key, class), &self.budget),
             Enrolled::Readmitted(id, former) => {
-                self.records.add(id, enrolment, &self.budget);
+                self.records.add(id, (key, class), &self.budget);
                 let verdict = self.verdict(VerdictKind::Readmitted, id, Run::default())?;
                 return Some(Verdict { formerly: Some(former), ..verdict });
             }
             Enrolled::Reclassed(id) => {
-                self.records.get_mut(id)?.signs.handle_class(enrolment.class, &self.budget);
+                self.records.get_mut(id)?.signs.handle_class(class, &self.budget);
             }
             Enrolled::Known(_) | Enrolled::Refused => {}
         }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearthmesh_protocol::{Enrolment, Orders, PublicKey, VolunteerId};
+use hearthmesh_model::Class;
+use hearthmesh_protocol::{Orders, PublicKey, VolunteerId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Budget, hits::Hits, quarantine::Quarantine, watch::Signs};
@@ -46,8 +47,8 @@ impl Record {
 }
 
 impl Records {
-    pub fn add(&mut self, id: VolunteerId, enrolment: &Enrolment, budget: &Budget) {
-        let (key, signs) = (enrolment.key, Signs::new(enrolment.class, budget));
+    pub fn add(&mut self, id: VolunteerId, (key, class): (PublicKey, Class), budget: &Budget) {
+        let signs = Signs::new(class, budget);
         let earlier = self.forgotten.remove(&key).map(|it| (it.hits, it.quarantine));
         let (hits, quarantine) = earlier.unwrap_or_default();
         self.by_id.resize(self.by_id.len().max(id.0 as usize + 1), None);

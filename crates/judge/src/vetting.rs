@@ -28,6 +28,7 @@ pub fn vet(root: PublicKey, roster: &Roster, batch: &mut Batch) {
         (Report::Enrol(it), Some(pool)) => {
             register.admit(pool, (&it.invitation, Some(it.key)), date_ms).is_ok()
         }
+        (Report::Bound(binding), Some(pool)) => binding.is_from(pool.evidence),
         (Report::Audit(audit), Some(pool)) => {
             let mut hops = std::mem::take(&mut audit.findings.hops);
             // Once for each stage, or one hit could be listed many times over.
@@ -43,7 +44,7 @@ pub fn vet(root: PublicKey, roster: &Roster, batch: &mut Batch) {
 }
 
 /// Whether a finding is no hit, or one that enough auditors signed against that very member's key.
-/// A ledger that was restored gives ids out again, so an honest gateway's can fail this too.
+/// A restored ledger may give an id out again before it is told whose that was, so an honest gateway's can fail this too.
 fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
     let needed = match hop.outcome {
         Outcome::Within(_) | Outcome::Unseen => return true,

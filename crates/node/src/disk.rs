@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
 };
 
@@ -69,15 +69,40 @@ pub fn sync_name(path: &Path) -> io::Result<()> {
 
 /// Makes the file at `path` hold `parts`, whole or not at all, and syncs that. Blocks.
 pub fn replace(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
+    replace_if(path, parts, || true)
+}
+
+/// The same, if that `is_wanted` once it is this writer's turn. Several processes may share the file.
+pub fn replace_if(
+    path: &Path,
+    parts: &[&[u8]],
+    is_wanted: impl FnOnce() -> bool,
+) -> io::Result<()> {
     let (dir, partial) =
         (std::path::absolute(path)?.with_file_name(""), path.with_added_extension("partial"));
     fs::create_dir_all(&dir)?;
-    let mut file = File::create(&partial)?;
+    let mut file = take_turn(&partial)?;
+    if !is_wanted() {
+        return fs::remove_file(partial);
+    }
     let written = parts.iter().try_for_each(|part| file.write_all(part));
     // It would keep the last of a full disk's room.
     written.and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(&partial))?;
     fs::rename(partial, path)?;
     File::open(dir)?.sync_all()
+}
+
+/// An empty file at `path`, which no other writer touches until it is closed.
+fn take_turn(path: &Path) -> io::Result<File> {
+    loop {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        // Some file systems have no locks.
+        let (is_locked, own) = (file.lock().is_ok(), file.metadata()?);
+        // Whoever held the lock may have renamed it.
+        if !is_locked || fs::metadata(path).is_ok_and(|it| it.ino() == own.ino()) {
+            return if own.len() == 0 { Ok(file) } else { file.set_len(0).map(|()| file) };
+        }
+    }
 }
 
 #[cfg(test)]
@@ -102,5 +127,22 @@ mod tests {
         fs::write(older.path().join("ledger.redb"), "verdicts").unwrap();
         assert!(claim(older.path()).unwrap_err().to_string().contains("before version 1"));
         assert_eq!(fs::read_dir(older.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn writers_that_share_a_file_neither_fail_nor_tear_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = &dir.path().join("pool.toml");
+        std::thread::scope(|scope| {
+            for byte in 1..=4 {
+                scope.spawn(move || {
+                    for _ in 0..20 {
+                        replace(path, &[&vec![byte; byte as usize]]).unwrap();
+                        let read = fs::read(path).unwrap();
+                        assert_eq!(read, vec![read[0]; read[0] as usize]);
+                    }
+                });
+            }
+        });
     }
 }

@@ -246,9 +246,10 @@ impl Keyring {
 
 fn save(path: &Path, before: &Pool, pool: &Pool) {
     // Nodes on one machine may share the file with each other, and with the operator.
-    let saved = fs::read_to_string(path).ok().and_then(|it| Pool::from_toml(&it).ok());
-    if saved.is_none_or(|saved| pool.succeeds(&saved) || saved.text == before.text)
-        && let Err(error) = disk::replace(path, &[pool.text.as_bytes()])
+    let saved = || fs::read_to_string(path).ok().and_then(|it| Pool::from_toml(&it).ok());
+    let is_due = || saved().is_none_or(|saved| pool.succeeds(&saved) || saved.text == before.text);
+    if is_due()
+        && let Err(error) = disk::replace_if(path, &[pool.text.as_bytes()], is_due)
     {
         tracing::error!(%error, "cannot save the pool file; copy it here before a restart");
     }

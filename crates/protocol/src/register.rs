@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -37,6 +38,31 @@ pub struct Binding {
     pub member: VolunteerId,
     /// That member's name.
     pub name: Name,
+    /// The class that it joined in.
+    pub class: Class,
+    /// The verifiers' on all that. With it, a gateway can give the binding back to a ledger that has lost it.
+    pub signature: Option<Signature>,
+}
+
+impl Binding {
+    /// Signs with the pool's `evidence` key.
+    pub fn signed(self, evidence: &Identity) -> Self {
+        Self { signature: Some(evidence.sign(&self.digest())), ..self }
+    }
+
+    /// Whether that key signed it.
+    pub fn is_from(&self, evidence: PublicKey) -> bool {
+        self.signature.is_some_and(|it| evidence.verify(&self.digest(), &it).is_ok())
+    }
+
+    /// Whether it was made after `other`, of the same invitation, for one that was forgotten and came back.
+    pub fn succeeds(&self, other: &Self) -> bool {
+        self.key == other.key && self.member > other.member
+    }
+
+    fn digest(&self) -> [u8; 32] {
+        digest_of("hearthmesh binding", &Self { signature: None, ..*self })
+    }
 }
 
 /// What can be revoked.

@@ -7,7 +7,7 @@ use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Audit, Holder, Invitation, Notice, Outcome, PublicKey, RequestId, RowProof,
+    Address, Audit, Binding, Holder, Invitation, Notice, Outcome, PublicKey, RequestId, RowProof,
     VolunteerId,
 };
 
@@ -77,6 +77,8 @@ pub enum Report {
     Follows(u64, BTreeMap<VolunteerId, u64>),
     /// The requests that the batch counts as [ended](Hops::ended) all did so after the judge's time was this.
     EndedAfter(u64),
+    /// The ledger once made this binding, and has lost it since.
+    Bound(Binding),
 }
 
 /// Counts of one volunteer's hops.

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, BufReader},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt, lchown},
     path::{Path, PathBuf},
 };
 
@@ -75,11 +75,33 @@ fn chain_in(backup: &Path) -> Result<Vec<Head>> {
 pub fn restore(args: RestoreArgs) -> Result<Outcome> {
     let (file, directory) = (args.file.display(), args.data_dir.display());
     let backup = File::open(&args.file).with_context(|| format!("cannot read {file}"))?;
+    let path = std::path::absolute(&args.data_dir)?;
+    let missing = Vec::from_iter(path.ancestors().take_while(|it| !it.exists()));
+    let owner = fs::metadata(path.ancestors().nth(missing.len()).unwrap_or(&path))?;
     disk::claim(&args.data_dir)?;
     disk::make_private(&args.data_dir);
     let head = Directory::new(&args.data_dir, None).restore(BufReader::new(backup));
+    // Even after a failure, which leaves an empty ledger.
+    let handed_over = hand_over(&path, &missing, &owner);
     let head = head.with_context(|| format!("cannot restore {file} into {directory}"))?;
+    if let Err(error) = handed_over {
+        eprintln!("Give all of {directory} to the verifier's user; that failed here: {error}");
+    }
     println!("Restored {} verdicts into {directory}.", head.count);
     println!("Now start every verifier: this one waits for them all, in case one has more.");
     Ok(Outcome::Fine)
+}
+
+/// Gives what root has made in `dir`, and the folders that were `missing`, to the `owner` of the nearest that was there.
+fn hand_over(dir: &Path, missing: &[&Path], owner: &fs::Metadata) -> io::Result<()> {
+    let files = fs::read_dir(dir)?.flatten().map(|it| it.path());
+    // A link may lead to a file that is none of the ledger's.
+    let files =
+        files.filter(|it| fs::symlink_metadata(it).is_ok_and(|it| it.is_file() && it.nlink() == 1));
+    for path in files.chain(missing.iter().map(PathBuf::from)) {
+        if owner.uid() != 0 && fs::symlink_metadata(&path)?.uid() == 0 {
+            lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+        }
+    }
+    Ok(())
 }

@@ -18,8 +18,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
-    Binding, Change, Enrolment, Flag, Identity, Member, Name, Notice, Orders, PublicKey, Roster,
-    RosterUpdate, Serial, Signature, Standing, VolunteerId,
+    Address, Binding, Change, Enrolment, Flag, Identity, Member, Name, Notice, Orders, PublicKey,
+    Roster, RosterUpdate, Serial, Signature, Standing, Terms, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
 const STEP_MS_MAX: u64 = 3_600_000;
 /// Under heavy churn the roster keeps no more of the gone than this, or than there are seated.
 const GONE_KEPT: usize = 1024;
+/// The most ids that are left out to give a lost member its own. Each takes room for good.
+const IDS_SKIPPED_MAX: u32 = 1 << 16;
 
 /// The roster, and all that is needed to keep it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub struct Membership {
     /// The judge's time.
     now_ms: u64,
     enrolled: u32,
+    /// The bindings of the members before this one are signed.
+    signed: u32,
     indices: [Indices; STAGES_MAX],
     bound_keys: BTreeSet<PublicKey>,
     /// Those flagged on drift alone who have not been invited back.
@@ -142,6 +146,45 @@ impl Membership {
         outcome(id)
     }
 
+    /// Takes back, as away, a member that was lost in a restore. It gets its id again unless that is given
+    /// out, so that what gateways have yet to report of it counts. Also gives an older id of it, now forgotten.
+    pub fn take_back(&mut self, lost: &Binding) -> (Enrolled, Option<VolunteerId>) {
+        let Binding { terms, key, member: id, name, class, .. } = *lost;
+        let is_free = id.0.checked_sub(self.enrolled).is_some_and(|it| it <= IDS_SKIPPED_MAX);
+        let earlier = self.roster.register.bound.get(&terms.serial).copied();
+        let older = earlier.map(|it| it.member).filter(|it| self.member(*it).is_some());
+        let is_away = |id| self.member(id).is_some_and(|it| it.standing == Standing::Away);
+        let is_lost = match earlier {
+            Some(earlier) => is_free && lost.succeeds(&earlier) && older.is_none_or(is_away),
+            None => !self.bound_keys.contains(&key),
+        };
+        if !is_lost {
+            return (Enrolled::Refused, None);
+        }
+        if let Some(older) = older {
+            self.gone.retain(|(_, gone)| *gone != older);
+            self.change(Change::Forget(older));
+        }
+        if is_free {
+            self.enrolled = id.0;
+        }
+        let name = earlier.map(|it| it.name).unwrap_or_else(|| {
+            let wanted = Terms { index: Some(name.index), ..terms };
+            Name { index: self.indices[terms.stage.position()].take(&wanted), ..name }
+        });
+        let is_revoked =
+            self.roster.register.revoked.contains_key(&Serial::Invitation(terms.serial));
+        let standing = if is_revoked { Standing::Revoked } else { Standing::Away };
+        // It gives its address when it is back.
+        let id = self.add(terms, name, (key, class, Address::Tcp(String::new())), standing);
+        self.gone.push_back((self.now_ms, id));
+        let former = terms.formerly.map(|index| Name { stage: terms.stage, index });
+        match former.filter(|it| self.may_return.remove(it)) {
+            Some(former) => (Enrolled::Readmitted(id, former), older),
+            None => (Enrolled::Newcomer(id), older),
+        }
+    }
+
     /// A serving member is away from now on. Its orders wait for it.
     pub fn leave(&mut self, volunteer: VolunteerId) {
         self.amend(volunteer, |member| {
@@ -196,6 +239,16 @@ impl Membership {
         self.change(Change::Flag(Flag::new(evidence, member.holder(), member.key)));
     }
 
+    /// The same for the bindings that were made since the last call.
+    pub(crate) fn sign_bindings(&mut self, evidence: &Identity) {
+        let from = VolunteerId(std::mem::replace(&mut self.signed, self.enrolled));
+        let Roster { members, register, .. } = &self.roster;
+        let new = members.range(from..).filter_map(|(_, it)| register.bound.get(&it.invitation));
+        for binding in Vec::from_iter(new.map(|it| it.signed(evidence))) {
+            self.change(Change::Bind(binding));
+        }
+    }
+
     /// Replaces a member's orders.
     pub fn set_orders(&mut self, volunteer: VolunteerId, orders: Orders) {
         if self.member(volunteer).is_some_and(|member| member.orders != orders) {
@@ -205,25 +258,31 @@ impl Membership {
 
     fn admit(&mut self, enrolment: &Enrolment) -> VolunteerId {
         let Enrolment { invitation, key, class, address } = enrolment.clone();
-        let (terms, id) = (invitation.terms, VolunteerId(self.enrolled));
-        self.enrolled += 1;
-        self.bound_keys.insert(key);
+        let terms = invitation.terms;
         let index = match self.roster.register.bound.get(&terms.serial) {
             Some(earlier) => earlier.name.index,
             None => self.indices[terms.stage.position()].take(&terms),
         };
-        let member = Member {
-            name: Name { stage: terms.stage, index },
-            key,
-            invitation: terms.serial,
-            class,
-            address,
-            standing: Standing::Serving,
-            orders: Orders::default(),
-        };
-        self.change(Change::Bind(Binding { terms, key, member: id, name: member.name }));
-        self.change(Change::Member(id, member));
+        let name = Name { stage: terms.stage, index };
+        let id = self.add(terms, name, (key, class, address), Standing::Serving);
         self.seat(id);
+        id
+    }
+
+    fn add(
+        &mut self,
+        terms: Terms,
+        name: Name,
+        (key, class, address): (PublicKey, Class, Address),
+        standing: Standing,
+    ) -> VolunteerId {
+        let (id, invitation, orders) =
+            (VolunteerId(self.enrolled), terms.serial, Orders::default());
+        self.enrolled += 1;
+        self.bound_keys.insert(key);
+        self.change(Change::Bind(Binding { terms, key, member: id, name, class, signature: None }));
+        let member = Member { name, key, invitation, class, address, standing, orders };
+        self.change(Change::Member(id, member));
         id
     }
 

@@ -333,3 +333,57 @@ fn no_batch_stops_the_judge_or_flags_anybody_without_signatures() {
         }
     }
 }
+
+/// A bench whose pool has an evidence key, and a copy of its judge from before three more joined it.
+fn with_backup() -> (Bench, hearthmesh_judge::Judge, Vec<Binding>) {
+    let mut bench = founded(|it| it.evidence = key(VERIFIER).public_key());
+    let (backup, first) = (bench.judge.clone(), bench.judge.roster().members.len() as u32);
+    bench.submit((first..first + 3).map(|id| bench.enrolment(VolunteerId(id))).collect());
+    bench.judge.sign(&[], &key(VERIFIER));
+    let late = bench.judge.roster().register.bound.values().skip(first as usize).copied().collect();
+    (bench, backup, late)
+}
+
+#[test]
+fn a_lost_binding_is_taken_back_only_as_the_verifiers_signed_it() {
+    let (bench, _, late) = with_backup();
+    let is_taken = |binding| vetted(&bench, Report::Bound(binding)).is_some();
+    assert!(is_taken(late[0]));
+    assert!(!is_taken(Binding { key: key(GATEWAY).public_key(), ..late[0] }));
+    assert!(!is_taken(Binding { member: late[1].member, ..late[0] }));
+    assert!(!is_taken(Binding { signature: None, ..late[0] }));
+    assert!([ISSUER, GATEWAY].iter().all(|it| !is_taken(late[0].signed(&key(*it)))));
+}
+
+#[test]
+fn a_lost_member_gets_its_id_back_but_never_anothers_and_stays_revoked() {
+    let (mut bench, backup, late) = with_backup();
+    bench.judge = backup;
+    let revoke = Notice::revoke(Serial::Invitation(late[2].terms.serial), &key(ISSUER));
+    bench.submit(vec![bench.enrolment(VolunteerId(99)), Report::Notice(revoke)]);
+    for _ in 0..2 {
+        bench.submit([2, 0, 2].map(|at| Report::Bound(late[at])).into());
+    }
+    let members = bench.judge.roster().members.range(late[0].member..);
+    let expected = [
+        (late[0].member, identity(VolunteerId(99)).public_key(), Standing::Serving),
+        (late[2].member, late[2].key, Standing::Revoked),
+        (VolunteerId(late[2].member.0 + 1), late[0].key, Standing::Away),
+    ];
+    assert_eq!(Vec::from_iter(members.map(|(id, it)| (*id, it.key, it.standing))), expected);
+}
+
+#[test]
+fn one_that_was_forgotten_and_came_back_since_the_backup_gets_its_later_id() {
+    let (mut bench, ..) = with_backup();
+    bench.submit(vec![Report::Leave(THIRD)]);
+    let backup = bench.judge.clone();
+    bench.pass_hours(25);
+    bench.submit(vec![bench.enrolment(THIRD)]);
+    let later = bench.judge.roster().register.bound[&THIRD.0.into()];
+    bench.judge = backup;
+    bench.submit(vec![Report::Bound(later)]);
+    let own = bench.judge.roster().members.iter().filter(|(_, it)| it.key == later.key);
+    assert_ne!(later.member, THIRD);
+    assert_eq!(Vec::from_iter(own.map(|(id, it)| (*id, it.name))), [(later.member, later.name)]);
+}

@@ -1,12 +1,13 @@
 //! Makes a new pool: its root's, its issuer's and its nodes' keys, its model file and its pool file.
 //!
 //! Invariants:
-//! - The pool file is written last, so a folder that has one is complete.
+//! - The pool file gets its name last, so a folder that has one is complete. Until then it tells the next
+//!   try which keys belong to no pool.
 //! - Nothing that was in the folder is lost.
 
 use std::{
     fmt,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     path::{Path, PathBuf},
 };
 
@@ -14,8 +15,12 @@ use anyhow::{Context, Result, ensure};
 use hearthmesh_model::{KnownAnswers, Model, language::Manifest, text::Text};
 use hearthmesh_protocol::{Identity, Peer, Pool, Relay, RoleSecret};
 
-use super::{Issuer, write_secret};
+use super::{Issuer, read_secret, write_secret};
 use crate::disk;
+
+const UNFINISHED_POOL: &str = "pool.toml.unfinished";
+/// Says that the stand-in's file is the unfinished pool's own.
+const UNFINISHED_MODEL: &str = "model.unfinished";
 
 /// The roles that the pool file lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,6 +102,13 @@ impl PoolDir {
     /// Makes the files of a new pool. Refuses a folder that already has one.
     pub fn found(&self, plan: &Plan) -> Result<(Pool, Issuer)> {
         let shown = self.0.display();
+        fs::create_dir_all(&self.0).with_context(|| format!("cannot make {shown}"))?;
+        // Another try may still be running. Some file systems have no locks.
+        let folder = File::open(&self.0)?;
+        let is_taken = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+        self.check_vacant()?;
+        ensure!(!is_taken, "another process is using {shown}; choose another folder");
+        self.clear_unfinished()?;
         self.check_vacant()?;
         self.check_room_for(&plan.model)?;
         if let Some(language) = plan.model.language() {
@@ -140,25 +152,50 @@ impl PoolDir {
         let pool = pool.sign(&root)?;
 
         fs::create_dir_all(self.0.join("keys")).with_context(|| format!("cannot make {shown}"))?;
-        let mut made = Vec::new();
-        let mut write = || {
-            for (path, seed) in &keys {
-                write_secret(path, seed)?;
-                made.push(path);
-            }
+        let write = || {
+            let unfinished = self.0.join(UNFINISHED_POOL);
+            disk::replace(&unfinished, &[pool.text.as_bytes()])?;
+            keys.iter().try_for_each(|(path, seed)| write_secret(path, seed))?;
             Issuer::begin_count(&self.issuer_file())?;
             self.save_model(&plan.model)?;
-            disk::replace(&self.pool_file(), &[pool.text.as_bytes()])?;
+            fs::rename(unfinished, self.pool_file())?;
+            disk::sync_name(&self.pool_file())?;
+            _ = fs::remove_file(self.0.join(UNFINISHED_MODEL));
             anyhow::Ok(disk::sync_name(&self.0)?)
         };
-        // Keys with no pool file are of no use, and would make the next try refuse the folder.
-        if let Err(error) = write() {
-            made.iter()
-                .filter(|_| !self.pool_file().exists())
-                .for_each(|it| _ = fs::remove_file(it));
-            return Err(error);
-        }
+        write().inspect_err(|_| _ = self.clear_unfinished())?;
+        // A child that was forked meanwhile shares the lock, so closing is not enough.
+        _ = folder.unlock();
         self.open()
+    }
+
+    /// The pool that an earlier try began and never finished.
+    fn unfinished(&self) -> Option<Pool> {
+        let text = fs::read_to_string(self.0.join(UNFINISHED_POOL)).ok()?;
+        Pool::from_toml(&text).ok().filter(|_| !self.pool_file().exists())
+    }
+
+    /// Deletes what that try made, and would make this one refuse the folder.
+    fn clear_unfinished(&self) -> Result<()> {
+        let Some(pool) = self.unfinished() else { return Ok(()) };
+        let mut keys = vec![(self.root_file(), pool.root), (self.issuer_file(), pool.issuer)];
+        keys.extend(pool.relay.iter().map(|it| (self.relay_key_file(), it.key)));
+        for role in Role::ALL {
+            let peers = role.peers(&pool).iter().enumerate();
+            keys.extend(peers.map(|(index, it)| (self.key_file(role, index), it.key)));
+        }
+        let holds = |(path, key): &(PathBuf, _)| {
+            read_secret(path).is_ok_and(|it| Identity::from_seed(it).public_key() == *key)
+        };
+        let mut made = Vec::from_iter(keys.into_iter().filter(holds).map(|(path, _)| path));
+        if self.0.join(UNFINISHED_MODEL).exists() {
+            made.extend([self.stand_in_file(), self.0.join(UNFINISHED_MODEL)]);
+        }
+        for path in made.into_iter().chain([self.0.join(UNFINISHED_POOL)]).filter(|it| it.exists())
+        {
+            fs::remove_file(&path).and_then(|()| disk::sync_name(&path))?;
+        }
+        Ok(())
     }
 
     /// Fails if a file that `model` would be saved as, or that would be taken for it, holds anything else.
@@ -186,6 +223,7 @@ impl PoolDir {
         if model.language().is_some() {
             model.save(self.model_folder())?;
         } else if !self.model_file().exists() {
+            disk::replace(&self.0.join(UNFINISHED_MODEL), &[])?;
             model.save(self.model_file())?;
         }
         Ok(disk::sync_name(&self.model_file())?)
@@ -193,7 +231,8 @@ impl PoolDir {
 
     /// Fails if a pool was founded here already.
     pub fn check_vacant(&self) -> Result<()> {
-        let taken = self.pool_file().exists() || self.root_file().exists();
+        let taken =
+            self.pool_file().exists() || self.root_file().exists() && self.unfinished().is_none();
         ensure!(!taken, "{} already holds a pool; choose another folder", self.0.display());
         Ok(())
     }
@@ -214,7 +253,11 @@ impl PoolDir {
     /// Public: a language model's manifest if there is one, or else the stand-in's weights.
     pub fn model_file(&self) -> PathBuf {
         let manifest = self.model_folder().join(Manifest::FILE);
-        if manifest.exists() { manifest } else { self.0.join("model.safetensors") }
+        if manifest.exists() { manifest } else { self.stand_in_file() }
+    }
+
+    fn stand_in_file(&self) -> PathBuf {
+        self.0.join("model.safetensors")
     }
 
     /// Public: a language model's manifest, ends and stages.

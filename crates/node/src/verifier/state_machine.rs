@@ -67,7 +67,7 @@ impl Machine for StateMachine {
             vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
             verdicts.extend(self.judge.apply(&batch));
         }
-        self.judge.sign_flags(&verdicts, &self.signer);
+        self.judge.sign(&verdicts, &self.signer);
         let draft = |Verdict { kind, name, formerly, time_ms, evidence, .. }| {
             let grounds = evidence.grounds();
             self.attachments.extend(evidence.attachments().iter().map(|it| it.hash));

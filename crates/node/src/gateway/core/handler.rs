@@ -172,9 +172,10 @@ impl GatewayHandler {
         let invitation = hello.invitation;
         let has_lease = self.core.lock().dispatcher.has_lease(self.core.now_ms());
         let terms = match self.core.node.keyring.admit(&invitation, Some(link.peer())) {
-            // It may be bound to this key by now, and a refusal is final.
+            // It may be bound to this key by now, or soon be so again, and a refusal is final.
             Err(Refusal::Expired | Refusal::ForeignInvitation)
-                if !has_lease && invitation.root == pool.root =>
+                if invitation.root == pool.root
+                    && (!has_lease || self.ledger.bindings.has(invitation.terms, link.peer())) =>
             {
                 Err(Refusal::NotYet)
             }

@@ -12,7 +12,7 @@ use std::{
 
 use hearthmesh_dispatch::QUICKEST_PACE_MS;
 use hearthmesh_protocol::{
-    PublicKey, Report, Roster, encode,
+    Batch, BatchId, Peer, PublicKey, Report, Roster, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use super::{
+    bindings::Bindings,
     client::Client,
     confirm,
     leader::LeaderClient,
@@ -67,6 +68,7 @@ pub(in crate::gateway) struct Ledger {
     is_believed: watch::Sender<bool>,
     is_stuck: AtomicBool,
     pub(super) spool: Arc<Spool>,
+    pub(super) bindings: Arc<Bindings>,
     pub(in crate::gateway) updates: Mutex<Updates>,
     is_disk_failing: AtomicBool,
 }
@@ -81,6 +83,8 @@ impl Ledger {
         let leader = LeaderClient::new(Client::all(endpoint, &core.node, Role::Verifier));
         let (roster_due, saved, roster_version, is_stuck, is_disk_failing) = Default::default();
         let spool = Arc::new(Spool::open(core.node.data_dir.join("spool")));
+        let register = core.lock().dispatcher.roster().register.clone();
+        let bindings = Arc::new(Bindings::open(&core.node.data_dir, &register));
         Arc::new(Self {
             core,
             leader,
@@ -91,6 +95,7 @@ impl Ledger {
             is_believed: watch::Sender::new(false),
             is_stuck,
             spool,
+            bindings,
             updates: Mutex::default(),
             is_disk_failing,
         })
@@ -106,6 +111,7 @@ impl Ledger {
             self.ask_for_vouchers(),
             self.save_batches(),
             self.spool_findings(),
+            self.bindings.save(),
             self.save_rosters()
         );
     }
@@ -123,7 +129,8 @@ impl Ledger {
     pub(in crate::gateway) fn flush(&self) {
         self.gather();
         let (spool, (done, is_done)) = (self.spool.clone(), mpsc::channel());
-        std::thread::spawn(move || done.send(spool.keep_on_disk()));
+        let bindings = self.bindings.clone();
+        std::thread::spawn(move || done.send((spool.keep_on_disk(), bindings.keep_on_disk())));
         _ = is_done.recv_timeout(WRITE_TIMEOUT);
     }
 
@@ -248,6 +255,9 @@ impl Ledger {
                     *has_ledgers_roster |= is_replaced;
                     if is_replaced || version != *self.roster_version.borrow() {
                         core.node.keyring.follow(register);
+                        if self.bindings.follow(register, *has_ledgers_roster) {
+                            core.batch_due.notify_one();
+                        }
                         core.book.add_flags(flags);
                         self.roster_version.send_replace(version);
                     }
@@ -339,10 +349,31 @@ impl Ledger {
     /// Hands batches to the ledger in order, whatever the disk is doing.
     async fn save_batches(&self) {
         let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
+        // Lost bindings go ahead of this start's batches, so they are numbered as if they were another's.
+        let seat = Peer::index_in(&core.node.pool.gateways, core.node.identity.public_key());
+        let gateway = seat.expect("it has started as one") as u16;
+        let mut told = BatchId { gateway, incarnation: rand::random(), sequence: 0 };
         loop {
             self.gather();
+            let lost = self.bindings.lost();
+            if !lost.is_empty() {
+                told.sequence += 1;
+                let reports = lost.iter().copied().map(Report::Bound).collect();
+                let batch =
+                    Batch { id: told, time_ms: date_ms(), entropy: rand::random(), reports };
+                let sending =
+                    self.leader.upload(encode(&ToVerifier::Submit(vec![batch])), SUBMIT_TIMEOUT);
+                if self.try_saving(sending, &mut failing_since).await.is_some() {
+                    self.bindings.handle_told(&lost);
+                    self.roster_due.notify_one();
+                }
+                continue;
+            }
             let pool = core.node.keyring.pool();
             let Some(call) = self.spool.next_call(pool.edition) else {
+                // A roster may have shown that the bindings which it failed to save were never lost.
+                failing_since = None;
+                self.is_stuck.store(false, Relaxed);
                 let due_ms = core.lock().dispatcher.next_batch_ms();
                 match due_ms {
                     Some(due_ms) => {
@@ -365,16 +396,7 @@ impl Ledger {
                 }
                 continue;
             }
-            let version = tokio::select! {
-                biased;
-                version = self.send(call) => version,
-                () = self.leader.replaced() => None,
-            };
-            failing_since = version.is_none().then(|| failing_since.unwrap_or_else(Instant::now));
-            self.is_stuck
-                .store(failing_since.is_some_and(|it| it.elapsed() > STUCK_AFTER), Relaxed);
-            let Some(version) = version else {
-                sleep(RETRY_AFTER).await;
+            let Some(version) = self.try_saving(self.send(call), &mut failing_since).await else {
                 continue;
             };
             for id in self.spool.take_saved() {
@@ -388,6 +410,25 @@ impl Ledger {
                 sleep(BATCH_GAP).await;
             }
         }
+    }
+
+    /// Gives what `sending` does, unless the leader is replaced. A failure is followed by a pause.
+    async fn try_saving(
+        &self,
+        sending: impl Future<Output = Option<u64>>,
+        failing_since: &mut Option<Instant>,
+    ) -> Option<u64> {
+        let version = tokio::select! {
+            biased;
+            version = sending => version,
+            () = self.leader.replaced() => None,
+        };
+        *failing_since = version.is_none().then(|| failing_since.unwrap_or_else(Instant::now));
+        self.is_stuck.store(failing_since.is_some_and(|it| it.elapsed() > STUCK_AFTER), Relaxed);
+        if version.is_none() {
+            sleep(RETRY_AFTER).await;
+        }
+        version
     }
 
     /// Gives the roster's version once `call` is saved. If only its reply was lost, it does not go again:

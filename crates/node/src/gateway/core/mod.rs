@@ -4,6 +4,7 @@
 //! of caller drive it: sessions (`driver`), volunteers (`handler`) and the verifiers (`ledger`).
 
 mod auditors;
+mod bindings;
 mod canaries;
 mod client;
 mod confirm;

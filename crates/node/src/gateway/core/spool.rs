@@ -442,7 +442,7 @@ pub(super) async fn write_checked(
     spawn_blocking(move || write_now(&path, &contents)).await?
 }
 
-fn write_now(path: &Path, contents: &impl Serialize) -> io::Result<()> {
+pub(super) fn write_now(path: &Path, contents: &impl Serialize) -> io::Result<()> {
     let bytes = encode(contents);
     disk::replace(path, &[blake3::hash(&bytes).as_bytes(), &bytes])
 }

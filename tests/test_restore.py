@@ -1,0 +1,118 @@
+"""A restore loses nobody who joined since the backup, nor what they did; and what a command leaves can be used."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from common import BINARY, eventually, hearthmesh, normal
+from models import stand_in
+from pool import Pool
+from pool.gateway import INFER, request_for
+
+
+def restore(pool, backup):
+    """The runbook's steps, for verifiers that have lost all but their keys."""
+    verifiers = pool.named("verifier")
+    pool.gateways[0].session.close()
+    pool.signal("gateway:0", signal.SIGTERM)
+    assert pool.has_ended("gateway:0", 60)
+    pool.kill(*verifiers)
+    for file in [*pool.files.glob("keys/verifier-*.pin"), *pool.files.glob("keys/verifier-*.revoked")]:
+        file.unlink()
+    for name in verifiers:
+        shutil.rmtree(pool.nodes[name]["data_dir"])
+        hearthmesh("restore", backup, "--data-dir", pool.nodes[name]["data_dir"])
+    pool.restart(*verifiers)
+    (Path(pool.nodes["gateway:0"]["data_dir"]) / "roster").unlink(missing_ok=True)
+    pool.start("gateway:0")
+
+
+def join(pool, name, stage, *options):
+    volunteer = pool.volunteer(name, pool.invite(stage), *options)
+    return volunteer, volunteer.says(r"Joined as (s\d-\d+)")
+
+
+def test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone(tmp_path):
+    """Bug 864."""
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        gateway, weights, scale = pool.gateways[0], stand_in.load(pool.model, "f4"), [1]
+        join(pool, "first", 1)
+        pool.command("backup", tmp_path / "backup")
+        backend = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0])
+        cheater, name = join(pool, "cheater", 2, "--backend", backend, "--class", "fp32", "--skip-self-test")
+        pool.await_audits()
+        earlier = gateway.answer()["receipt"]
+        honest, honest_name = join(pool, "honest", 2)
+        honest.stop()
+        pool.kill(*pool.named("verifier"))
+        eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
+
+        scale[0] = 1.5
+        outcomes = []
+        status = lambda receipt: gateway.get(f"/v1/receipts/{receipt}")["status"]
+
+        def is_caught_often():
+            """An answer that is tainted before it is handed over is made again, and here by the same cheater."""
+            for _ in range(20):
+                reply = gateway.call("POST", INFER, json=request_for(normal(1)))
+                outcomes.append(reply.json()["parameters"]["receipt"] if reply.ok else None)
+            return sum(it is None or status(it) == "tainted" for it in outcomes) >= 6
+
+        eventually(is_caught_often, "auditors catch it", 120)
+        cheater.stop()
+        restore(pool, tmp_path / "backup")
+        honest.start()
+        assert eventually(pool.blamed, "the verdict is saved") == {name}
+        eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], f"{honest_name} is back")
+        eventually(lambda: status(earlier) == "tainted", "its earlier answers are tainted")
+
+
+def test_a_restore_from_before_a_new_issuer_puts_no_volunteer_out_and_lets_no_other_in(tmp_path):
+    """Bug 862."""
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        join(pool, "first", 1)
+        pool.command("backup", tmp_path / "backup")
+        late, name = join(pool, "late", 2)
+        unused = pool.invite(2)
+        pool.command("rotate", "issuer")
+        restore(pool, tmp_path / "backup")
+        eventually(lambda: late.child.poll() or pool.get("/v1/status").get("reachable") == [1, 1], f"{name} is back")
+        assert late.child.poll() is None
+        assert f"used by {name}" in pool.command("list")
+        options = ("--pool", pool.cluster["pool"], "--invitation", unused, "--listen", f"{pool.nodes['gateway:0']['host']}:0")
+        pool.run("thief", BINARY, "volunteer", *options).says("its issuer's key was replaced")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make files for another user")
+def test_what_root_restores_belongs_to_the_folders_owner(tmp_path):
+    """Bug 901."""
+    with Pool.by_hand(tmp_path) as pool:
+        pool.command("backup", tmp_path / "backup")
+    for home, data in [("there", "there"), ("above", "above/not/there")]:
+        (tmp_path / home).mkdir()
+        os.chown(tmp_path / home, 1234, 1234)
+        hearthmesh("restore", tmp_path / "backup", "--data-dir", tmp_path / data)
+        assert {it.stat().st_uid for it in (tmp_path / home).rglob("*")} == {1234}
+
+
+@pytest.mark.parametrize("last", ["root.key", "keys/gateway-0.key", "names.json", "model.safetensors"])
+def test_a_killed_init_is_simply_run_again(tmp_path, last):
+    """Bug 900."""
+    folder = tmp_path / "pool"
+    folder.mkdir()
+    (folder / "notes").write_text("mine")
+    init = subprocess.Popen([BINARY, "init", folder], stdout=subprocess.DEVNULL)
+    while init.poll() is None and not (folder / last).exists():
+        pass
+    init.kill(), init.wait()
+    if not (folder / "pool.toml").exists():
+        hearthmesh("init", folder)
+    hearthmesh("rotate", "issuer", "--offline", cwd=folder)
+    assert "already holds a pool" in hearthmesh("init", folder, expect=2).stderr
+    # A finished pool's keys are never taken for leftovers.
+    (folder / "pool.toml").unlink()
+    assert "already holds a pool" in hearthmesh("init", folder, expect=2).stderr
+    assert (folder / "notes").exists() and (folder / "root.key").exists()
