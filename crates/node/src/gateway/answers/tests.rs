@@ -81,6 +81,11 @@ struct Keepers([Option<RefCell<News>>; 4]);
 /// A keeper has a blank row here if it has caught up since it started.
 const CAUGHT_UP: Key = (0, 0);
 
+/// Without that row, which would take an answer's place in the book's memory.
+fn news_in(kept: &RefCell<News>) -> News {
+    kept.borrow().iter().filter(|it| it.0 != CAUGHT_UP).cloned().collect()
+}
+
 fn run_of(kept: &RefCell<News>, caught_up: Option<u64>) -> KeeperRun {
     kept.borrow_mut().extend(caught_up.map(|_| (CAUGHT_UP, Answer::default())));
     KeeperRun { id: 1, has_caught_up: kept.borrow().iter().any(|it| it.0 == CAUGHT_UP) }
@@ -120,7 +125,7 @@ impl Keepers {
             let kept = self.0[usize::from(keeper)].as_ref();
             let send = async |news| kept.map(|it| it.borrow_mut().extend(news)).is_some();
             let page = |news| NewsPage { news, next: None, is_informed: true };
-            let fetch = async |_| kept.map(|it| page(it.borrow().clone()));
+            let fetch = async |_| kept.map(|it| page(news_in(it)));
             let run = async |caught_up| kept.map(|it| run_of(it, caught_up));
             tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
         });
