@@ -146,8 +146,8 @@ impl Gateway {
         prompt: Tensor,
     ) -> Result<(Tensor, Served), SessionError> {
         let digest = self.core.node.pool.verification.then(|| Digest::of(&prompt));
-        let repeat = digest.is_some_and(|digest| self.recent.lock().note(&digest.hash));
         for _ in 0..MAKINGS_MAX {
+            let repeat = digest.is_some_and(|digest| self.recent.lock().note(&digest.hash));
             let (draft, mut output) = (Draft::new(caller.user, &self.core.book), Output::default());
             let request = Request {
                 payload: Payload { repeat, ..caller.into() },
