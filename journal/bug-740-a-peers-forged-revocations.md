@@ -9,7 +9,7 @@
 
 **Fix.** `take_revocations` checks them on a thread of its own, for 5 s at most, and skips known serials altogether. A peer's roster keeps only the signatures that this gateway has. A peer whose list was not checked to its end lends no roster in that round.
 
-**Test.** `a_stolen_gateways_forged_revocations_hold_up_no_real_one` and `a_stolen_gateway_spoils_no_revocations_signature` in `crates/lab/tests/pools/thieves.rs`.
+**Test.** `a_stolen_gateways_forged_revocations_hold_up_no_real_one`, `a_stolen_gateways_roster_with_forged_revocations_holds_up_no_real_one` and `a_stolen_gateway_spoils_no_revocations_signature` in `crates/lab/tests/pools/thieves.rs`.
 
 **Cost.** A stolen peer can still hold up a start in an outage for 5 s, and keep one thread busy until the ledger is heard.
 

@@ -523,10 +523,12 @@ fn a_stolen_auditors_forged_revocations_hold_up_no_start() {
     assert!(began.elapsed() < Duration::from_secs(25), "it took {:?}", began.elapsed());
 }
 
+type Revoked = BTreeMap<Serial, Signature>;
+
 /// Starts the first gateway again with no verifier, so that it asks the thief, who tells it of `revoked`.
-fn start_on_a_thiefs_briefing(thief: &Thief, revoked: BTreeMap<Serial, Signature>) -> Running {
+fn start_on_a_thiefs_briefing(thief: &Thief, roster: Option<Roster>, revoked: Revoked) -> Running {
     let (heard_the_ledger, flags) = (2u8, Vec::<Flag>::new());
-    let briefing = encode(&(heard_the_ledger, None::<Roster>, flags, revoked));
+    let briefing = encode(&(heard_the_ledger, roster, flags, revoked));
     thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
     for name in ["gateway:0", "verifier:0", "verifier:1", "verifier:2"] {
         end(&thief.processes, name);
@@ -543,22 +545,55 @@ fn tell_revocation(thief: &Thief, notice: &Notice) -> bool {
     http::put(&url, &encode(&(serial, signature))).is_ok()
 }
 
+/// What the first gateway tells a peer that has no roster.
+fn briefing_of_the_first(thief: &Thief) -> (Option<Roster>, Revoked) {
+    let question = ToGateway::Question(encode(&(FOR_ROSTER, 0u64)));
+    let (_, roster, _, revoked): (u8, _, Vec<Flag>, _) =
+        thief.call(&thief.pool.gateways[0], &question).unwrap();
+    (roster, revoked)
+}
+
 #[test]
 fn a_stolen_gateways_forged_revocations_hold_up_no_real_one() {
+    check_that_forged_revocations_hold_up_no_real_one(false);
+}
+
+#[test]
+fn a_stolen_gateways_roster_with_forged_revocations_holds_up_no_real_one() {
+    check_that_forged_revocations_hold_up_no_real_one(true);
+}
+
+fn check_that_forged_revocations_hold_up_no_real_one(are_on_a_roster: bool) {
     let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
     let thief = Thief::of(Role::Gateway, dir.path(), POOL);
     let [Notice::Revoke(_, signature), _] = thief.forged_notices(&thief.keys[0]) else { panic!() };
-    let forged = (0..200_000).map(|it| (Serial::Token(it), signature));
-    let _gateway = start_on_a_thiefs_briefing(&thief, forged.collect());
-    let (_, issuer) = thief.files.open().unwrap();
-    eventually("one is confirmed while those are being checked", || {
-        let asked = thief.loot.lies.load(Relaxed);
-        eventually("it asks again", || thief.loot.lies.load(Relaxed) > asked);
-        std::thread::sleep(Duration::from_millis(500));
-        let notice = Notice::revoke(Serial::Invitation(rand::random()), &issuer.key);
-        let began = Instant::now();
-        tell_revocation(&thief, &notice) && began.elapsed() < Duration::from_secs(3)
+    let mut forged = Revoked::from_iter((0..200_000).map(|it| (Serial::Token(it), signature)));
+    let roster = are_on_a_roster.then(|| {
+        let mut roster = Roster::clone(&thief.roster());
+        roster.version += 1_000;
+        Arc::make_mut(&mut roster.register).revoked.append(&mut forged);
+        roster
     });
+    let _gateway = start_on_a_thiefs_briefing(&thief, roster, forged);
+    let (_, issuer) = thief.files.open().unwrap();
+    let (asked, mut confirmed) = (|| thief.loot.lies.load(Relaxed), Revoked::new());
+    // The gateway checks them anew after each question. A disk that stalls may cost one confirmation, not one a round.
+    let mut last_refused_in = asked();
+    eventually("every one is confirmed for two whole rounds of checking", || {
+        let notice = Notice::revoke(Serial::Invitation(rand::random()), &issuer.key);
+        let Notice::Revoke(serial, signature) = notice else { panic!() };
+        match tell_revocation(&thief, &notice) {
+            true => _ = confirmed.insert(serial, signature),
+            false => last_refused_in = asked(),
+        }
+        asked() > last_refused_in + 2
+    });
+
+    let (roster, revoked) = briefing_of_the_first(&thief);
+    assert!(confirmed.iter().all(|(serial, it)| revoked.get(serial) == Some(it)));
+    for (serial, it) in roster.iter().flat_map(|it| &it.register.revoked).chain(&revoked) {
+        assert_eq!(Notice::Revoke(*serial, *it), Notice::revoke(*serial, &issuer.key));
+    }
 }
 
 #[test]
@@ -570,7 +605,7 @@ fn a_stolen_gateway_spoils_no_revocations_signature() {
     };
     let real = Notice::revoke(serial, &thief.files.open().unwrap().1.key);
     eventually("it is confirmed", || tell_revocation(&thief, &real));
-    let _gateway = start_on_a_thiefs_briefing(&thief, [(serial, forged)].into());
+    let _gateway = start_on_a_thiefs_briefing(&thief, None, [(serial, forged)].into());
     eventually("it has been told", || thief.loot.lies.load(Relaxed) > 2);
 
     let question = ToGateway::Question(encode(&(FOR_ROSTER, u64::MAX)));
