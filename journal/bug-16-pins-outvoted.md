@@ -34,3 +34,5 @@ The model check pins at the moment of a commit, but a replica pins just after it
 A third check read the rule for restores, and found no fault. `verifiers_that_all_go_back_together_…` now waits for each replica to say that it gives up, in place of 3 s, and looks at all three: it is as strict.
 A third check ran the stop and both of the runbook's ways out on real processes, and they worked. It found the changed `known_issue_two_machines_…` as strict as before.
 In simulation it found [680](bug-680-one-pin-stopped-the-leaders.md) and [682](bug-682-a-disk-from-before-a-restore.md).
+
+**Checked independently.** After four verifiers had gone back and held six elections, the holder's return stopped the ledger. Compacted logs ran only in simulation.

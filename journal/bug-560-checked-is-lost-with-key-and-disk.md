@@ -30,4 +30,4 @@ Nor would an auditor's signature do. A receipt does not bind the answer's text, 
 That is so today if the gateway keeps its disk, and is a reason for the runbook's clean machine.
 
 **Recorded again,** once each, with the options in [the record](promise-record.md). In seed 641 no `checked` was lost, in 1,377 looks after a new key and a lost disk. Seed 640, whose new keys start on bare machines, still shows it.
-Seed 641 broke two other checks. Two wrong answers of a stopped pair ended `unverified`, as in [bug 8](bug-08-stop-and-past-answers.md). And one honest coarse answer of 1,873 was off by 1.10 times its route's noise, which was not explained.
+Seed 641 broke two other checks. Two wrong answers of a stopped pair ended `unverified`, as in [bug 8](bug-08-stop-and-past-answers.md). And one honest coarse answer of 1,873 was off by 1.10 times its route's noise, which was the recorder's [bug 922](bug-922-the-recorder-allowed-too-little-noise.md).

@@ -1,6 +1,6 @@
 # Bug 582: the thief of a replaced gateway key could speak through a keeper for ever (partly fixed)
 
-**How it showed.** By reading. The [secret of a gateway's seat](bug-304-hits-lived-on-one-disk.md) was never replaced, and a gateway reports as its own whatever copy bears that seal.
+**How it showed.** An independent check of the fixes of bug 304 found it, by reading. The [secret of a gateway's seat](bug-304-hits-lived-on-one-disk.md) was never replaced, and a gateway reports as its own whatever copy bears that seal.
 So whoever had once had its key file needed only an auditor's key, years later, to flag anybody. It could also read the new key's copies, learn the incarnation from them, and have the ledger take all its batches for repeats.
 Before that fix, `rotate` had ended all this.
 

@@ -9,3 +9,5 @@
 **Test.** `one_pin_whose_verdict_is_on_no_disk_stops_no_leader` in `crates/ledger/tests/schedules/pins.rs`.
 
 **Cost.** One more round trip before a stop.
+
+**Checked independently.** A pin whose verdict was on no disk stopped only its own verifier, through six kills of the leader.

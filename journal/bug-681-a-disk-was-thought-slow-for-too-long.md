@@ -9,3 +9,5 @@
 **Test.** `disks_that_were_slow_or_hung_elect_a_leader_soon_after_…` in `crates/ledger/tests/schedules/pins.rs`.
 
 **Cost.** None on quick disks. At 2.5 s for each write, the slowest of 40 first saves after a leader's death took the time of 17 writes, up from 10.
+
+**Checked independently.** After repeated hangs of every disk for 2.5 to 4 s, and a leader's death, reads were back within 0.5 s, five times.

@@ -30,3 +30,6 @@ The runbook gave a verdict up by emptying its holder's directory. That leaves no
 
 **One failure, in some 27,000 schedules,** of `a_disk_from_a_history_…` was very likely [bug 930](bug-930-an-old-disk-won-every-election.md). Its message was not kept, and a seed repeats exactly only in a build with `--cfg tokio_unstable`.
 One schedule in 36 has three lost verdicts, two new ones, no repeats and no pin. With those draws forced, 5 of 3,750 saved nothing in time without that bug's fix, and none of 8,750 with it.
+
+**Checked independently.** Four partial restores, with clocks that were off by -50 to +10 years, were each followed by an old and an empty disk, and lost nothing.
+A disk with another chain showed [bug 930](bug-930-an-old-disk-won-every-election.md). The changed tests are as strict.

@@ -12,3 +12,5 @@ On real processes, by hand, every verifier's `fdatasync` was delayed by 1.4 s wh
 A first fix passed in simulation and changed nothing there, since the verifiers' links had a timeout of their own. No test in the suite holds that line.
 
 **Cost.** A leader with a slow disk repeats a lost call later. On such disks a restart still takes about a minute, and gateways and commands keep their own timeouts.
+
+**Checked independently.** Of 80 revocations, all were confirmed at 2.85 s for each sync, and 58 across a restart. But at 2.4 s only 38 were, in a run that lost its leader for some 20 s with nobody killed.

@@ -1,6 +1,6 @@
 # 711. A lapsing lease prolonged a hold
 
-**Seen** by reading the fix of [bug 37](bug-37-smaller-promises.md), and then in a test of the dispatcher; not on real processes. A gateway with no auditor holds settlement for 1 s or 10 s, and each lapse of its lease began that time anew.
+**Seen** by an independent reader of the fix of [bug 37](bug-37-smaller-promises.md), and then in a test of the dispatcher; not on real processes. A gateway with no auditor holds settlement for 1 s or 10 s, and each lapse of its lease began that time anew.
 One that lost most of the leader's answers, but was never given up, held the other gateways for good.
 
 A first fix had the time stand still without a lease. Then it never ran for a gateway that kept asking for a lease and got none, as when its link loses every second answer of the leader.

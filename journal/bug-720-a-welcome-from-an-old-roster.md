@@ -1,6 +1,6 @@
 # Bug 720: a gateway that is behind welcomed a revoked volunteer
 
-**How it showed.** In seed 620 of [the record](promise-record.md#at-eaa631d-the-last-programs). A gateway came back with an old disk in an outage, 4 s after it had confirmed an invitation's revocation. That volunteer started again just then, and said "Joined as".
+**How it showed.** An independent record found it, in seed 620 of [the record](promise-record.md#at-eaa631d-the-last-programs). A gateway came back with an old disk in an outage, 4 s after it had confirmed an invitation's revocation. That volunteer started again just then, and said "Joined as".
 It got no work, since a gateway that is behind takes no token.
 
 **Cause.** `hold_back` covered HTTP alone. A hello on a volunteer's link was answered at once (`gateway/core/handler.rs`), from a roster that the pin has shown to be old. Such a volunteer is then connected, as [bug 721](bug-721-a-revoked-volunteer-works-on-in-an-outage.md) needs.

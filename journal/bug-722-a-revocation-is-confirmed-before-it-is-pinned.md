@@ -1,6 +1,6 @@
 # Bug 722: a revocation is confirmed before the pin counts it
 
-**How it showed.** While the test of [bug 720](bug-720-a-welcome-from-an-old-roster.md) was being written. A gateway is killed as soon as `revoke` returns, and starts on an old disk with its own pin. If it reaches no other trusted node, it takes the revoked token.
+**How it showed.** The author of the test of [bug 720](bug-720-a-welcome-from-an-old-roster.md) found it, while writing that. A gateway is killed as soon as `revoke` returns, and starts on an old disk with its own pin. If it reaches no other trusted node, it takes the revoked token.
 
 **Cause.** The gateway confirms a revocation once its disk has it, and the auditors and verifiers have been offered it. The pin follows on a timer of 100 ms (`pin_bars`), after a sync. Until then the old disk looks sound.
 By reading, any one trusted node that knows better ends it, as in [bug 563](bug-563-a-machine-that-goes-back-forgets-revocations.md).

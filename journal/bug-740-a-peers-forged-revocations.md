@@ -1,6 +1,6 @@
 # Bugs 740 and 741: a stolen gateway's forged revocations held up a peer, or spoiled a true one
 
-**How they showed.** By reading, during the second fix of [bug 722](bug-722-a-revocation-is-confirmed-before-it-is-pinned.md), and then on real processes. A gateway that starts in an outage asks its peers for their revocations.
+**How they showed.** The author of the second fix of [bug 722](bug-722-a-revocation-is-confirmed-before-it-is-pinned.md) found them by reading, and showed them on real processes. A gateway that starts in an outage asks its peers for their revocations.
 
 - **740.** A thief answers with 200,000 forged ones. The gateway then confirms no true one to the operator.
 - **741.** A thief answers with a serial that is truly revoked, and a false signature. The gateway keeps that signature in place of the true one, and passes it on, so others refuse the revocation.

@@ -1,6 +1,6 @@
 # Bug 800: a gateway with no state caught up from a leader that had lost its majority
 
-**How it showed.** In seed 624 of [the record](promise-record.md#at-eaa631d-the-last-programs). A gateway with no disk and no pin started just after its peer was killed and the ledger lost its majority. It gave 30 answers in that outage.
+**How it showed.** An independent record found it, in seed 624 of [the record](promise-record.md#at-eaa631d-the-last-programs). A gateway with no disk and no pin started just after its peer was killed and the ledger lost its majority. It gave 30 answers in that outage.
 
 **The check is right.** It was first blamed for allowing no time for a lease. But F10 says that such a gateway refuses if it "reaches neither a majority nor a running peer", and this one never did.
 Promise 4 allows 2 s for marking answers, and none for this.
