@@ -8,6 +8,6 @@
 
 **Test.** `test_in_an_outage_gateways_hear_of_all_of_a_names_tokens` in `tests/test_operators_folder.py`.
 
-**Cost.** None.
+**Cost.** None, unless a gateway hangs: see below.
 
 **Checked independently.** In an outage 20 tokens were refused within 2.1 s, and later reached the ledger. A hung gateway costs 6 s for each token before the ledger hears of any.

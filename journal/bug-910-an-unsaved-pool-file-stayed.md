@@ -9,4 +9,4 @@ It then took no later edition, and once it led, the thief of the replaced key go
 
 **Test.** `test_the_ledgers_pool_file_beats_one_that_it_never_saved` in `tests/test_operators_folder.py`.
 
-**Cost.** None. If two operators sign at the same moment, a volunteer may keep the loser's file until the next edition, which the loser's second try is.
+**Cost.** If two operators sign at the same moment, a volunteer may keep the loser's file until the next edition, which the loser's second try is.
