@@ -231,7 +231,7 @@ def main():
     parser.add_argument("--width", type=int, default=256)
     parser.add_argument("--seed", type=int, default=1)
     # Tries more kernels against the bound. Off for its time; neither was measured. Turn it on after a change to the
-    # bound, as record-all does. See journal/noise-bound.md.
+    # bound, as record-all does. No journal entry; journal/noise-bound.md has the bound.
     parser.add_argument("--extra-ways", action="store_true", help="add less usual kernels")
     args = parser.parse_args()
 

@@ -19,6 +19,8 @@ PROGRAMS = Path(os.environ.get("HEARTHMESH_PROGRAMS") or ROOT / os.environ.get("
 BINARY = PROGRAMS / "hearthmesh"
 LAB = BINARY.with_name("hearthmesh-lab")
 # In a test of upgrades `up` starts these programs, and a node that is started again runs the others.
+# Unset by default, since it needs a second build; scripts/roll-upgrade sets it. No measured gain. See
+# journal/versions.md.
 OLDER = os.environ.get("HEARTHMESH_OLDER") and Path(os.environ["HEARTHMESH_OLDER"])
 LIBC = ctypes.CDLL(None, use_errno=True)
 PR_SET_PDEATHSIG = 1

@@ -401,6 +401,8 @@ def main():
     parser.add_argument("--seeds", type=int, nargs="+", default=range(1, 6))
     parser.add_argument("--rounds", type=int, default=21)
     parser.add_argument("--jobs", type=int, default=3, help="pools at once; each takes about one core")
+    # Shows that the checks can fail: each of the three faults was found. Off, since the run then has to fail. Turn it
+    # on after changing a check. See journal/fault-campaign.md.
     parser.add_argument("--plant", choices=["spool", "past", "cut"])
     parser.add_argument("--one", type=int, help=argparse.SUPPRESS)
     args = parser.parse_args()

@@ -45,8 +45,13 @@ from rig import STAGES, broken, held, isolate, unproved
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    # Off by default: `--more` and the decks `machines` and `partial`, since they add load, and faults that show known
+    # issues. Turn them on for a full record: `machines` showed bugs 560 and 563, and `partial` bug 821. `--keep` takes
+    # disk; turn it on to judge a run `--again`, whose saving was not measured. See journal/promise-record.md.
     for name, kind, default in [("seed", int, 1), ("duration", int, 90), ("model", str, "tiny"), ("faults", str, "nodes,disks,links,keys,floods"), ("rate", float, None), ("rarer", float, 1), ("pace", float, 1), ("cheaters", str, "mixed"), ("more", str, ""), ("keep", Path, None), ("again", Path, None), ("show", int, 3)]:
         parser.add_argument("--" + name, type=kind, default=default)
+    # Shows that each check can fail; it once showed a check of H3 that missed its error. Off, since it judges the
+    # checks and not the pool. Turn it on after adding or changing a check. See journal/promise-record.md.
     parser.add_argument("--plant", action="store_true")
     args = parser.parse_args()
     if args.again:

@@ -91,6 +91,8 @@ class Pool:
                 child.wait(30)
             except subprocess.TimeoutExpired:
                 child.kill()
+        # KEEP saves a pool's disks and logs. Off, since they fill the disk. Set it to look into a break. No measured
+        # gain. No journal entry.
         if not os.environ.get("KEEP"):
             shutil.rmtree(self.folder, ignore_errors=True)
 

@@ -23,6 +23,7 @@ struct Cli {
 
 /// `scripts/release` supplies the commit. Asking git here would rebuild the lab after each one.
 fn version() -> &'static str {
+    // Set it for a build that others will run. No measured gain. No journal entry.
     let commit = option_env!("HEARTHMESH_COMMIT").unwrap_or("not recorded");
     let (release, oldest) = (env!("CARGO_PKG_VERSION"), VERSIONS.start());
     format!("{release} (commit {commit}; format versions {oldest} to {VERSION})").leak()

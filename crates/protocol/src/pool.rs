@@ -41,10 +41,14 @@ pub struct Pool {
     /// When false there are no signed hops, canaries or audits; only for measuring their cost.
     pub verification: bool,
     /// Whether it takes only volunteers that declare `exact`.
+    // Off by default. `init --exact`, in crates/hearthmesh/src/commands/init.rs, says what it
+    // gains, why it is off and when to turn it on, and names the journal entry.
     #[serde(default)]
     pub exact: bool,
     /// Whether a hit counts only once two auditors have signed it. Otherwise the gateway stands in for
     /// a second that is away.
+    // Off by default. `init --two-auditors`, in crates/hearthmesh/src/commands/init.rs, says what
+    // it gains, why it is off and when to turn it on, and names the journal entry.
     #[serde(default)]
     pub two_auditors: bool,
     /// The keys that auditors had before. They count only on a silence, which nobody can sign for again.
@@ -56,6 +60,8 @@ pub struct Pool {
     /// What its reference must compute.
     pub reference: KnownAnswers,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
+    // Off by default. `init --relay`, in crates/hearthmesh/src/commands/init.rs, says what it
+    // gains, why it is off and when to turn it on, and names the journal entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay: Option<Relay>,
     /// A gateway's index in this list is its name in tickets and batches.

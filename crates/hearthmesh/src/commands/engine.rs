@@ -70,6 +70,8 @@ pub struct EngineArgs {
     #[arg(long, env = "HEARTHMESH_GPU_LAYERS", value_name = "N")]
     gpu_layers: Option<usize>,
     /// The length of the self-test's longest session [default: the context, or as much of it as is cheap]
+    // Tests sessions as long as the context; the gain was not measured. Off, since that can take
+    // minutes. Turn it on to try a new kernel. No journal entry.
     #[arg(long, env = "HEARTHMESH_TEST_ROWS", value_name = "N")]
     pub test_rows: Option<usize>,
     /// How many sessions the server at --backend can keep open

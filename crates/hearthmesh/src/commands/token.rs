@@ -20,7 +20,8 @@ pub struct Args {
     tokens_per_min: Option<u32>,
     /// Let it see open cases, metrics, evidence and backups
     // Off, since evidence can show users' conversations, and open cases would warn a cheater. Turn
-    // it on only for the operator's own tools. There is no gain to measure. See journal/keys.md.
+    // it on only for the operator's own tools. There is no gain to measure, and no journal entry;
+    // journal/keys.md says why it cannot revoke.
     #[arg(long)]
     operator: bool,
     #[command(flatten)]

@@ -22,13 +22,16 @@ pub struct GatewayArgs {
     #[arg(long, env = "HEARTHMESH_CANARY_SHARE", default_value_t = gateway::CANARY_SHARE)]
     canary_share: f64,
     /// Sentences for a language model's canaries, as docs/canaries.md describes [default: built in]
+    // Keeps the first stage from knowing canaries by the built-in words, which are public; the gain
+    // was not measured. Off, since the operator has to write it. Give one if the first stage may
+    // read prompts. See journal/canary-sessions.md.
     #[arg(long, env = "HEARTHMESH_CANARY_CORPUS", value_name = "FILE")]
     canary_corpus: Option<PathBuf>,
     /// Send guesses of the next tokens along, where a round trip takes at least this [default: never]
-    // Gains 1.1 to 1.2 tokens for each round trip on prose, and 1.6 to 2.9 on code that is being
-    // edited. Off, since audits get 14 to 22% more rows, and its effect on canaries' secrecy was
-    // not measured. Turn it on for slow links, if answers copy much of their prompts and auditors
-    // have room. See journal/guesses.md.
+    // A round trip then brings 1.1 to 1.2 tokens of prose in place of one, and 1.6 to 2.9 of code
+    // that is being edited. Off, since audits get 14 to 22% more rows, and its effect on canaries'
+    // secrecy was not measured. Turn it on for slow links, if answers copy much of their prompts
+    // and auditors have room. See journal/guesses.md.
     #[arg(long, env = "HEARTHMESH_GUESS_ABOVE_MS", value_name = "MS")]
     guess_above_ms: Option<u64>,
     /// Threads for requests; one costs the least for each
@@ -66,6 +69,9 @@ pub struct AuditorArgs {
     #[command(flatten)]
     pub node: TrustedArgs,
     /// The stages to audit, whose files it needs. Each stage needs some auditor [default: all]
+    // Lets an auditor hold only a part of the model; the gain was not measured. Off, since every
+    // part then needs its own auditors, and the tensor at each cut is opened twice. Turn it on if
+    // the model does not fit one machine. See journal/audits-in-parts.md.
     #[arg(long, env = "HEARTHMESH_STAGES", value_delimiter = ',', value_name = "STAGE,..")]
     stages: Vec<Stage>,
 }

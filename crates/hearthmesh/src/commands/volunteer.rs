@@ -59,15 +59,16 @@ pub struct Args {
     home: HomeArgs,
     /// Join with --class, whatever a self-test would say. With --backend, also sign its results unchecked, which can get you flagged
     // Saves the self-test and, with `--backend`, the check of each step, which took the built-in
-    // `q8` from 1.7 to about 4.9 s of CPU; a backend's gain was not measured. Off, since an
-    // unchecked volunteer is outside promise 1, and one was framed in 13 s. Turn it on only to test
-    // a pool. See journal/bug-28-framed-volunteers.md.
+    // `q8` from 1.6 and 1.8 s of CPU to 4.7 and 5.0; a backend's gain was not measured. Off, since
+    // an unchecked volunteer is outside promise 1, and one was framed in 13 s. Turn it on only to
+    // test a pool. See journal/bug-28-framed-volunteers.md.
     #[arg(long, requires = "class")]
     skip_self_test: bool,
     /// Take hops on this open TCP port [default: none, if the pool has a relay]
-    // Lets neighbours connect without the relay's help; the gain was not measured. Off, since most
-    // homes have no open port. Turn it on if yours has, with `--advertise` if a router forwards it.
-    // See journal/links.md.
+    // Lets neighbours connect over TCP, without the relay's help. QUIC took 2.5 to 3.5 times the
+    // CPU for each message; a whole volunteer's gain was not measured. Off, since most homes have
+    // no open port. Turn it on if yours has, with `--advertise` if a router forwards it. See
+    // journal/links.md.
     #[arg(long, env = "HEARTHMESH_LISTEN", value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// How others reach that port, if a router forwards it

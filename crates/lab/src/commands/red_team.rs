@@ -18,6 +18,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     taps: Option<PathBuf>,
     /// Use an injector with this flaw
+    // Shows that the classifier finds a leak. Off, since it then scores a flawed injector and not
+    // ours. Turn it on after changing the classifier. No measured gain. No journal entry.
     #[arg(long, conflicts_with = "taps")]
     leak: Option<Leak>,
 }

@@ -38,6 +38,9 @@ pub struct CheaterPlan {
     #[default(Schedule::Random)]
     pub schedule: Schedule,
     /// Strength grows from 0 over this time.
+    // This, `partner` and `evade` describe an attack, and have no gain to measure. They are off,
+    // since a plain cheater is alone and does not hide. Set them to drill one that is not plain. No
+    // journal entry.
     pub ramp_s: f64,
     /// Cheats on the same requests, in the same direction.
     pub partner: Option<Name>,
@@ -226,6 +229,8 @@ pub struct Fault {
     #[serde(default = "default_age_s")]
     pub age_s: f64,
     /// For a cut-off: only this half of the target's traffic is cut.
+    // Off, since a plain cut is whole. Set it to drill a link that fails in one direction. It
+    // describes a fault, and has no measured gain. No journal entry.
     pub one_way: Option<OneWay>,
 }
 

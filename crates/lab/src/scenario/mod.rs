@@ -49,6 +49,8 @@ pub struct Scenario {
     #[serde(rename = "fault")]
     pub faults: Vec<Fault>,
     /// Further faults, drawn from the seed.
+    // Off, so that a scenario has only the faults that it names. Turn it on to look for failures
+    // that nobody thought of. No measured gain. No journal entry.
     pub chaos: Option<Chaos>,
     /// The file's text, for flaws that show only once the model is open.
     #[serde(skip)]
@@ -88,6 +90,9 @@ pub struct PoolPlan {
     #[default(Class::ALL.into_iter().zip([1.0, 1.0, 3.0, 2.0, 3.0]).collect())]
     pub classes: BTreeMap<Class, f64>,
     /// The range of a volunteer's one-way delay.
+    // This, `far_ms`, `quic_share` and `churn_per_hour` describe volunteers, and have no gain to
+    // measure. They are off so that a plain scenario is quick and steady. Set them to drill
+    // volunteers in their homes. See journal/links.md for what QUIC costs.
     pub link_delay_ms: [f64; 2],
     /// Volunteers whose delay is given, and not drawn.
     pub far_ms: BTreeMap<Name, f64>,
@@ -118,6 +123,9 @@ pub struct Traffic {
     /// Changes of rate, in order of time.
     pub phases: Vec<Phase>,
     /// Bunches the requests without changing their mean rate.
+    // This, `phases`, `prompts`, `cancel_share`, `ending_share`, `exact_share` and `trace` describe
+    // users, and have no gain to measure. They are off so that plain traffic is even. Set one to
+    // drill users who behave so. No journal entry.
     pub bursts: Option<Bursts>,
     /// How many users there are.
     #[default(30_000)]

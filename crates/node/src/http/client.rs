@@ -89,6 +89,8 @@ fn call(
 
 /// The public authorities, unless `SSL_CERT_FILE` names others, as a pool with its own does.
 fn roots() -> Result<RootCerts> {
+    // Unset by default, since it replaces the public authorities. Set it for a pool that has its
+    // own. No measured gain. No journal entry.
     let Some(path) = env::var_os("SSL_CERT_FILE") else { return Ok(RootCerts::WebPki) };
     let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let certificates = parse_pem(&text).filter_map(|item| match item {
