@@ -31,3 +31,5 @@ That is so today if the gateway keeps its disk, and is a reason for the runbook'
 
 **Recorded again,** once each, with the options in [the record](promise-record.md). In seed 641 no `checked` was lost, in 1,377 looks after a new key and a lost disk. Seed 640, whose new keys start on bare machines, still shows it.
 Seed 641 broke two other checks. Two wrong answers of a stopped pair ended `unverified`, as in [bug 8](bug-08-stop-and-past-answers.md). And one honest coarse answer of 1,873 was off by 1.10 times its route's noise, which was the recorder's [bug 922](bug-922-the-recorder-allowed-too-little-noise.md).
+
+**Two gaps in that fix** were [bug 920](bug-920-a-lost-disk-and-a-later-key.md), where no other gateway had the receipt, and [bug 921](bug-921-a-fifth-key.md), from the fifth key on. The first says what is left of it.

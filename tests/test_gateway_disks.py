@@ -479,6 +479,42 @@ def test_what_a_check_found_outlives_a_disk_that_is_lost_after_a_start_with_a_ne
             assert first_word(pool.gateways[0], answer)["status"] == "checked", how
 
 
+def checked_answer(pool):
+    asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
+    ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
+    return eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
+
+
+UNSEEN_LOSS = pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a start that sees no loss saves no check for a later key")
+
+
+@pytest.mark.parametrize("how, with_pin", [("empty", False), ("old", False), pytest.param("old", True, marks=UNSEEN_LOSS)])
+def test_what_a_check_found_outlives_the_disk_and_a_later_key_of_a_lone_gateway(tmp_path, how, with_pin):
+    with Pool.up(tmp_path, POOL.replace("gateways = 2", "gateways = 1") + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
+        copy_disk(pool)
+        unseen, last = checked_answer(pool), checked_answer(pool)
+        if with_pin:
+            pool.kill(OWNER)
+            shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
+        come_back(pool, how)
+        # Copies are made in order, so by then the other's has come back too.
+        assert first_word(pool.gateways[0], last)["status"] == "checked"
+        pool.command("rotate", "gateway-0")
+        come_back(pool, "same")
+        assert first_word(pool.gateways[0], unseen)["status"] == "checked"
+
+
+def test_what_a_check_found_outlives_a_disk_that_is_lost_under_a_fifth_key(tmp_path):
+    with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
+        answer = checked_answer(pool)
+        for _ in range(4):
+            pool.command("rotate", "gateway-0")
+            come_back(pool, "same")
+            assert first_word(pool.gateways[0], answer)["status"] == "checked"
+        come_back(pool, "empty")
+        assert first_word(pool.gateways[0], answer)["status"] == "checked"
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")
 def test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway(tmp_path):
     with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:

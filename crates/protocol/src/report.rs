@@ -101,7 +101,7 @@ pub struct AnswerUpdate {
     pub is_tainted: bool,
     /// Whether its `audited` has been taken back.
     pub is_doubted: bool,
-    /// If it was shown as `checked`, one for each key of its gateway.
+    /// If it was shown as `checked`, one for each of its gateway's latest keys.
     pub passed: Vec<PassedCheck>,
     /// At an auditor or a lone verifier the gateway's start is here, and a MAC has its place in `answer`.
     pub incarnation: Option<u64>,
@@ -118,32 +118,37 @@ impl AnswerUpdate {
 }
 
 /// A gateway's note to itself that an answer has passed a full check. Nobody else can make one.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PassedCheck {
+    /// Higher than those of the answer's earlier ones, which other keys made.
+    pub number: u32,
     /// When the answer ended.
     pub ended_ms: u64,
     /// Whether every hop of it was in `exact`.
     pub is_exact: bool,
     /// Whether the gateway computed some of it.
     pub by_gateway: bool,
-    /// Over these, the answer's name and its whole route.
-    pub mac: [u8; 32],
+    /// What its receipt id holds, encrypted, with a MAC that also covers these and its later routes.
+    pub stub: Vec<u8>,
 }
 
 impl PassedCheck {
-    /// For one answer. Only its gateway can tell a false one, so the first are kept.
+    /// For one answer. Only the present key's counts, so the latest are kept.
     pub const KEPT_MAX: usize = 4;
 
-    /// Those of `more` that `kept` lacks, if it has room for another.
+    /// Those of `more` that `kept` lacks, and would keep.
     pub fn lacking<'a>(kept: &[Self], more: &'a [Self]) -> impl Iterator<Item = &'a Self> {
-        more.iter().filter(move |it| kept.len() < Self::KEPT_MAX && !kept.contains(it))
+        let least = kept.iter().min().filter(|_| kept.len() >= Self::KEPT_MAX);
+        more.iter().filter(move |it| Some(*it) > least && !kept.contains(it))
     }
 
-    /// Adds them, as far as that room goes.
+    /// Adds them. The result is the same in any order.
     pub fn unite(kept: &mut Vec<Self>, more: &[Self]) {
-        while let Some(new) = { Self::lacking(kept, more).next() } {
-            kept.push(*new);
-        }
+        kept.extend_from_slice(more);
+        kept.sort();
+        kept.dedup();
+        kept.drain(..kept.len().saturating_sub(Self::KEPT_MAX));
+        kept.shrink_to_fit();
     }
 }
 

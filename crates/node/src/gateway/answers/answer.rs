@@ -60,7 +60,7 @@ pub struct Answer {
     pub later: Vec<Holder>,
     /// The stops that its volunteers had behind them as they joined it.
     pub after_stops: Vec<Stop>,
-    /// Once it has been shown as `checked`, one for each key of its gateway. By themselves they vouch for nothing.
+    /// Once it has been shown as `checked`, one for each of its gateway's latest keys. By themselves they vouch for nothing.
     pub passed: Vec<PassedCheck>,
     /// Once this is known, so are all who served it.
     pub ended_ms: Option<u64>,

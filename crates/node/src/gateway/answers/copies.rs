@@ -514,6 +514,7 @@ impl AnswerBook {
         for (side, news) in [own, theirs].into_iter().enumerate() {
             news.iter().for_each(|(key, it)| both.entry(*key).or_default()[side].merge(it));
         }
+        let has_lost = self.database.losses.load(Relaxed) > 0;
         let (mut memory, mut regained) = (self.memory.lock(), Vec::new());
         for (key, [mut own, theirs]) in both {
             let (is_lacking, is_unshared) = (!own.has_news_of(&theirs), !theirs.has_news_of(&own));
@@ -526,14 +527,21 @@ impl AnswerBook {
                 // It may only seem old, and nobody is asked twice.
                 memory.apply(key, &own);
             }
-            if (is_lacking || lacks_stub) && !own.passed.is_empty() && key.1 != self.incarnation {
-                regained.extend(own.stub.map(|stub| (stub, own)));
+            // A thief may have the present key too, so a check with no stub beside it is saved only after a loss.
+            let is_lost = has_lost
+                && !self.database.is_whole_for(key.1)
+                && memory.rows.get(&key).is_none_or(|it| !it.is_whole && !it.has_passed);
+            let is_new = (is_lacking || lacks_stub) && key.1 != self.incarnation;
+            if !own.passed.is_empty() && (is_lost || is_new && own.stub.is_some()) {
+                regained.push((key, own));
             }
         }
         drop(memory);
-        for (stub, mut answer) in regained {
-            if self.check_key.restore(&stub, &mut answer) {
-                self.save_restored(stub.key(), &answer);
+        for (key, mut answer) in regained {
+            if let Some(stub) = self.check_key.stub_of(key, &answer)
+                && self.check_key.restore(&stub, &mut answer)
+            {
+                self.save_restored(key, &answer);
             }
         }
         self.wake_for_news();

@@ -1012,6 +1012,77 @@ fn a_new_key_makes_no_copy_of_a_check_that_only_a_thief_of_the_old_one_tells_of(
     }
 }
 
+impl Keepers {
+    /// With their news as the ledger and lone keepers hold it.
+    fn without_stubs(&self) -> Self {
+        let all = self.those(|_| true);
+        for kept in all.0.iter().flatten() {
+            kept.replace_with(|it| NewsPage::from(as_updates(&*it)).news);
+        }
+        all
+    }
+}
+
+/// A checked answer, and a copy of the whole machine from just before its check.
+fn checked_among_all(dir: &TempDir) -> (Stub, Keepers, std::path::PathBuf) {
+    let (book, stub, keepers) = settled_among_all(dir);
+    let machine = copy(dir, &[FILE, PIN]);
+    book.mark(stub.serial, Trust::Checked);
+    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
+    keepers.even_out_with(&book);
+    (stub, keepers, machine)
+}
+
+/// What a new key says on that `disk`, after a start with the old one in which nothing was looked up.
+fn said_after_both_keys(keepers: &Keepers, disk: &Path, stub: &Stub) -> Option<Status> {
+    keepers.even_out_with(&start_with_key(0, disk));
+    keepers.status(&start_with_key(9, disk), stub)
+}
+
+#[test]
+fn a_check_outlives_a_lost_disk_and_a_later_key_though_no_other_gateway_has_it() {
+    let dir = tempdir().unwrap();
+    let (stub, keepers, old) = checked_among_all(&dir);
+    fs::copy(dir.path().join(PIN), old.join(PIN)).unwrap();
+    for disk in [copy(&dir, &[]), copy(&dir, &[PIN]), old] {
+        let said = said_after_both_keys(&keepers.without_stubs(), &disk, &stub);
+        assert_eq!(said, Some(Status::Checked));
+    }
+}
+
+#[test]
+fn a_check_outlives_any_number_of_keys_and_then_its_disk() {
+    let dir = tempdir().unwrap();
+    let (stub, keepers, _) = checked_among_all(&dir);
+    let disk = copy(&dir, &[FILE, PIN]);
+    for number in 1..10 {
+        keepers.even_out_with(&start_with_key(number, &disk));
+        let emptied = start_with_key(number, &copy(&dir, &[]));
+        assert_eq!(
+            keepers.without_stubs().status(&emptied, &stub),
+            Some(Status::Checked),
+            "{number}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_disk_saves_no_check_of_another_answer_route_or_key() {
+    let dir = tempdir().unwrap();
+    let (book, stub, keepers) = settled_among_all(&dir);
+    let other = answer(&book, 0);
+    book.mark(stub.serial, Trust::Checked);
+    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
+    let own = book.memory.lock().recall(stub.key()).0;
+    let shorter = Answer { later: own.later[..1].into(), ..own.clone() };
+    let thiefs = CheckKey::new(&Identity::generate()).news_of(&stub, &own).unwrap();
+    for (stub, copied) in [(stub, thiefs), (stub, shorter), (other, own)] {
+        let keepers = Keepers(ALL.map(|_| Some(vec![(stub.key(), copied.to_copy())].into())));
+        let said = said_after_both_keys(&keepers.without_stubs(), &copy(&dir, &[]), &stub);
+        assert_eq!(said, Some(Status::Unverified));
+    }
+}
+
 #[test]
 fn a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_its_taint() {
     let dir = tempdir().unwrap();
