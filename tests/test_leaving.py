@@ -5,7 +5,9 @@ import time
 
 import pytest
 import requests
+from attacks.hostile import join
 from common import eventually
+from models.llama import Llama
 from pool import Pool
 from test_cache_room import CACHE_MIB
 
@@ -32,3 +34,24 @@ def test_the_last_of_a_stage_finish_an_answer(tmp_path, gateways, leavers, choic
         *_, end = events
         assert end == b"data: [DONE]"
         assert all(it.child.wait(120) == 0 and it.says("Left after") for it in last)
+
+
+def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        first, delay_s = Llama(pool, 1), [0.1]
+        join(pool, [(1, "fp32", lambda x, _: time.sleep(delay_s[0]) or first(x))])
+        leaver = pool.volunteer("leaver", pool.invite(2), "--class", "exact", "--threads", "1")
+        eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 1], "both have joined")
+        asked = {"prompt": "Once", "max_tokens": 400, "ignore_eos": True, "stream": True}
+        answer = requests.post(pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, stream=True, timeout=120)
+        events = (line for line in answer.iter_lines(None) if line.startswith(b"data:"))
+        next(events)
+        leaver.child.send_signal(signal.SIGINT)
+        # For longer than a leaver waits in an outage.
+        time.sleep(15)
+        pool.kill(*pool.named("verifier"))
+        time.sleep(8)
+        delay_s[0] = 0
+        *_, end = events
+        assert end == b"data: [DONE]"

@@ -82,6 +82,30 @@ def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nob
         assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
 
 
+def test_nor_does_one_that_shares_the_stages_with_the_only_other(tmp_path):
+    with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
+        gateway, auditor = pool.gateways[0], tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"][0]
+        for name in ("s1-0", "s1-1", "s2-0", "s2-1"):
+            restart_with(pool, name, NO_WAY.replace("PORT", auditor["address"].rsplit(":", 1)[1]), awaits=False).touch()
+        for name, stages in zip(pool.named("auditor"), ("1,2", "3,4")):
+            pool.kill(name)
+            pool.nodes[name]["command"] += ["--stages", stages]
+            pool.restart(name)
+        eventually(lambda: gateway.get("/v1/status")["reachable"] == [2] * 4, "all are back")
+        pool.await_audits()
+
+        answers, cases = [], lambda: gateway.get("/v1/cases", pool.operator)["cases"]
+
+        def is_reported():
+            response = gateway.call("POST", INFER, json=request_for(normal(1)))
+            answers.extend([response.json()["parameters"]] if response.ok else [])
+            return cases()
+
+        eventually(is_reported, "a pair is reported", 120)
+        eventually(lambda: pool.verdicts() or not cases(), "its recheck ends", 120)
+        assert not pool.verdicts() and "tainted" not in map(gateway.status, answers)
+
+
 def test_a_pair_that_withholds_from_both_auditors_is_stopped(tmp_path):
     plan = '\n[[cheater]]\nvolunteer = "%s"\npartner = "%s"\nattack = "skip"\nshare = 0.5\nevade = ["withhold"]'
     with Pool.up(tmp_path, POOL % (1, 2, "fp32") + plan % ("s2-0", "s3-0") + plan % ("s3-0", "s2-0")) as pool:

@@ -411,6 +411,11 @@ impl Volunteers {
         })
     }
 
+    /// Whether any attempt through `volunteer` is out.
+    pub fn is_at_work(&self, volunteer: VolunteerId) -> bool {
+        self.get(volunteer).is_some_and(|it| it.in_flight > 0)
+    }
+
     /// Whether any attempt through `volunteer` is out, or is not below `finished_below`.
     pub(crate) fn is_needed(&self, volunteer: VolunteerId, finished_below: u64) -> bool {
         self.get(volunteer).is_some_and(|it| it.in_flight > 0 || it.ended_below > finished_below)

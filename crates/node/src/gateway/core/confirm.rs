@@ -39,8 +39,7 @@ pub(super) async fn audit(
     let turn = serial as usize;
     let (mut findings, finders) = auditors.audit((turn, &[]), &job).await?;
     if job.scope.patient {
-        findings =
-            with_others_tensors(auditors, (turn, &auditors.besides(&finders)), job, findings).await;
+        findings = with_others_tensors(auditors, (turn, &finders), job, findings).await;
     }
     let mut refuted = Vec::new();
     for hop in findings.hops.iter_mut().filter(|it| matches!(it.outcome, Outcome::Beyond { .. })) {
@@ -61,21 +60,25 @@ pub(super) async fn audit(
     Some(findings)
 }
 
-/// Has the auditors of `findings` do their `job` again, if the `others` are shown tensors that they lacked.
+/// Has the `finders` do their `job` again, if other auditors are shown tensors that they lacked.
 /// Its volunteers have had their time, so nobody waits long again.
 async fn with_others_tensors(
     auditors: &Auditors,
-    (turn, others): Among<'_>,
+    (turn, finders): (usize, &[usize]),
     mut job: AuditJob,
     mut findings: Findings,
 ) -> Findings {
+    let others = &auditors.besides(finders);
+    // One that did only a part has not asked for the other parts' tensors.
+    let is_alone = finders.iter().all(|it| *it == finders[0]);
+    let fetchers = auditors.besides(if is_alone { finders } else { &[] });
     job.scope.patient = false;
     let (scope, ran) = (job.scope, job.trail.signed_hops.len());
     let unseen = |it: &Findings| scope.hops.without(it.recomputed());
     let lacks_answer =
         |it: &Findings| scope.answer && it.divergence.is_none() && it.hits().is_empty();
     let (hops, answer) = (unseen(&findings), lacks_answer(&findings));
-    if hops.is_empty() && !answer || others.is_empty() {
+    if hops.is_empty() && !answer || fetchers.is_empty() {
         return findings;
     }
     let wanted = AuditJob {
@@ -83,7 +86,7 @@ async fn with_others_tensors(
         part: Part { stages: 0..ran, ..Part::default() },
         ..job.clone()
     };
-    for Shown(mut shown) in auditors.fetch(turn, others, wanted).await {
+    for Shown(mut shown) in auditors.fetch(turn, &fetchers, wanted).await {
         // Anything larger would cost the link to the auditor that is sent it.
         shown.resize(ran + 1, None);
         shown.iter_mut().for_each(|it| _ = it.take_if(|it| !job.trail.ticket.fits(it)));

@@ -33,7 +33,7 @@ const QUESTION_BYTES_MAX: usize = 16 << 20;
 const ENROL_EVERY: Duration = Duration::from_secs(2);
 /// So long a hello waits for a gateway that has just started. With an enrolment, less than its volunteer waits.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
-/// How long a leaver waits for its attempts and audits without a majority, when none can finish.
+/// How long a leaver waits for its audits without a majority, when none can finish.
 const DRAIN_IN_OUTAGE_MS: u64 = 10_000;
 
 /// Replies to another gateway's question about an answer.
@@ -226,12 +226,18 @@ impl GatewayHandler {
 /// If the leaver on `link` is still needed: whether waiting can end that.
 fn can_drain(core: &Core, link: &Link) -> Option<bool> {
     let State { dispatcher, presences, .. } = &mut *core.lock();
-    presences.id_of(&link.peer()).filter(|id| dispatcher.is_needed(*id))?;
+    let id = presences.id_of(&link.peer()).filter(|id| dispatcher.is_needed(*id))?;
+    let now_ms = core.now_ms();
+    // Attempts need no majority.
+    let is_draining = dispatcher.has_lease(now_ms) || dispatcher.volunteers().is_at_work(id);
     // One whose link broke while it was leaving asks again, with no hello.
-    let (asked_ms, now_ms) = (presences.on(link).and_then(|it| it.asked_ms), core.now_ms());
-    Some(
-        dispatcher.has_lease(now_ms) || asked_ms.is_some_and(|it| now_ms < it + DRAIN_IN_OUTAGE_MS),
-    )
+    let Some(drained_ms) = presences.on(link).map(|it| &mut it.drained_ms) else {
+        return Some(is_draining);
+    };
+    if is_draining {
+        *drained_ms = Some(now_ms);
+    }
+    Some(now_ms < *drained_ms.get_or_insert(now_ms) + DRAIN_IN_OUTAGE_MS)
 }
 
 /// Whether the ledger has yet to take `enrolment`.

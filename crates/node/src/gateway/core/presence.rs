@@ -41,7 +41,9 @@ pub(super) struct Presence {
     since: Instant,
     stay: Stay,
     /// When it first asked to leave.
-    pub(super) asked_ms: Option<u64>,
+    asked_ms: Option<u64>,
+    /// When it could last get on with leaving.
+    pub(super) drained_ms: Option<u64>,
     /// Its invitation is revoked, whatever the roster says.
     is_revoked: bool,
     told: Option<&'static str>,
@@ -166,6 +168,7 @@ impl Presences {
             since,
             stay,
             asked_ms,
+            drained_ms: None,
             is_revoked,
             told,
         };
