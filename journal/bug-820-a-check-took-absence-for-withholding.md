@@ -15,3 +15,5 @@ Once the gateway has dropped its copy, an end stage that is online without its h
 That errs on the safe side, and stays open: not to taint would let such a cheater veto every check. `test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk` is expected to fail.
 
 **Tests.** `test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing` in `tests/test_silence.py`, and three in `crates/dispatch/tests/gateway/full_checks.rs`, from `what_only_those_hold_who_have_gone` on.
+
+**Checked independently.** Checks tainted nothing after an end stage was killed, revoked or frozen under traffic, two neighbours were revoked, or all four left. A cheater and a withholding pair still had their wrong answers tainted. An end stage that is wiped, or frozen in an idle pool, still taints.

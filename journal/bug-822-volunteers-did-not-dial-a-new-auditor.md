@@ -9,3 +9,5 @@ and took all the others for withholders: right answers were tainted, and honest 
 One that cannot reach the new auditor is covered by the fix of [821](bug-821-one-auditors-word-on-a-silence.md).
 
 **Test.** `test_running_volunteers_open_their_hops_to_a_new_auditor` in `tests/test_added_nodes.py`.
+
+**Checked independently.** Running volunteers dialled an added auditor, which alone had a cheater flagged after 51 requests, and nobody else.

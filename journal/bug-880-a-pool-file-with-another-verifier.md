@@ -7,3 +7,5 @@
 **Fix.** Such a file is no later edition (`Pool::succeeds`), so neither the ledger nor any running node takes it. `publish` and `rotate` say why, and change nothing.
 
 **Test.** `test_a_verifier_cannot_be_added` in `tests/test_added_nodes.py`.
+
+**Checked independently.** Files with more or fewer verifiers were refused, and replacing a verifier's key still works.
