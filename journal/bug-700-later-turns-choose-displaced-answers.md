@@ -8,3 +8,5 @@ So a user could ask for one token at a time until an answer said `served_by`, an
 **Cost.** An honest user who does so is as open to bug 532 as one who has hung up.
 
 **Test.** `the_later_turns_of_displaced_conversations_…` in `gateway/language/canary.rs`. It holds the order, and the lateness was not shown on real processes.
+
+**Checked independently.** Once: 20 users went on with displaced conversations, and twelve canaries were late. None of a bystander's nine answers was displaced, so its protection was not shown.

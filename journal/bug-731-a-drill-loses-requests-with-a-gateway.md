@@ -14,3 +14,5 @@ But it still broke that check: 474 were refused as overloaded, the first in a bu
 
 **Tests.** `a_burst_of_more_users_than_sessions_waits_…` in `gateway/api/admission.rs`.
 `test_a_gateways_death_in_a_burst_costs_no_request` in `tests/test_canaries.py` is the whole drill. It takes seven minutes, is marked as expected to fail, and runs only with `--runxfail`.
+
+**Checked independently.** With volunteers paused for 2 s, three bursts of 4,000 were all answered rightly, where 1,341 to 1,932 had been refused. Bursts of 7,200 with a pause of 8 s got right answers or 503s within 12 s, in under 350 MiB. The whole drill was not run.

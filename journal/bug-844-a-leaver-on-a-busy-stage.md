@@ -12,3 +12,5 @@ One that was already waiting for a place finishes its open sessions in its own c
 **Tests.** In the dispatcher: `a_leavers_session_may_take_the_room_that_is_kept_for_retries`, `a_leaver_keeps_its_sessions_until_another_has_room_or_they_end`, `a_leaver_that_comes_under_doubt_keeps_no_session` and `a_move_to_exact_on_a_busy_stage_breaks_no_stream`.
 
 **Cost.** A move needs room at every stage while the old attempt is open. Without it the leaver finishes the session, and gives up after ten minutes as before.
+
+**Checked independently.** In 13 rounds of Ctrl-C to one to four of four volunteers, at two gateways, 132 answers matched an undisturbed one, and none broke off. A revoked leaver lost its sessions within a second. A slow leaver on a full stage still broke a stream, which is bug 971.

@@ -11,3 +11,5 @@ By reading, a slow stream could also be given up for its lag, since *another* st
 **Tests.** `tests/test_leaving.py`, and `a_slow_stream_is_not_taken_from_the_last_leaver_for_want_of_speed` in the dispatcher.
 
 **Cost.** Those refusals, which are the 503 that would follow its leaving anyway. A leaver that is not the last does not stay for choices that have yet to begin: they wait for room like any new request.
+
+**Checked independently.** Those rounds of bug 844 had 41 whole answers with several choices, and 65 refusals before any token. Leaving took at most 22 s. An election (bug 970) or a neighbour's death (bug 971) still broke the last leaver's stream.

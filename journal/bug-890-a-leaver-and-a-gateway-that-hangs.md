@@ -9,3 +9,5 @@
 **Test.** `test_a_leaver_gives_up_on_a_gateway_that_hangs` in `tests/test_volunteer.py`.
 
 **Cost.** Leaving takes up to 0.8 s longer. To a gateway that wakes later, it is as if the volunteer had crashed.
+
+**Checked independently.** Its test passed again. A volunteer with this fix, at a gateway without it, gives up after 30 s in mid-stream.

@@ -7,3 +7,5 @@ It never crossed tokens, since caches are kept by user as well. It gave no wrong
 **Fix.** The hash is the standard library's keyed one, with a secret that is drawn at each start. Caches do not outlive a gateway.
 
 **Test.** `test_two_cache_keys_that_are_made_to_collide_share_no_cache` in `tests/test_turns.py`.
+
+**Checked independently.** By reading, and by running its test again.

@@ -7,3 +7,5 @@
 **Fix.** The list is complete only if every page was.
 
 **Test.** `test_more_of_the_tainted_list_keeps_the_warning_of_an_earlier_page` in `tests/test_dashboard.py`.
+
+**Checked independently.** By reading, and by running its test again.

@@ -5,8 +5,10 @@ It then took no later edition, and once it led, the thief of the replaced key go
 
 **Cause.** A node takes a file before the ledger has saved it. Since that fix, neither of two such files succeeded the other, and nothing chose between them.
 
-**Fix.** The ledger's file beats any that does not succeed it. A volunteer has no ledger, and hears of editions only from nodes that do, so it goes by their numbers, as before.
+**Fix.** The ledger's file beats any that does not succeed it.
 
 **Test.** `test_the_ledgers_pool_file_beats_one_that_it_never_saved` in `tests/test_operators_folder.py`.
 
-**Cost.** If two operators sign at the same moment, a volunteer may keep the loser's file until the next edition, which the loser's second try is.
+**Cost.** None.
+
+**Checked independently.** Volunteers at first went by an edition's number alone, which was [bug 972](bug-972-volunteers-kept-a-stray-pool-file.md).

@@ -9,3 +9,5 @@
 **Test.** `a_list_of_macros_that_is_never_filled_is_no_reason_to_refuse`, in the model's crate.
 
 **Cost.** None. Such a chat with `documents` or `knobs` still gets a 400. Qwen3-Omni's templates never loaded, since one name is both a namespace and a loop's variable there. Both belong to [bug 594](bug-594-pythons-types-in-a-template.md).
+
+**Checked independently.** Jamba's template gave Jinja's prompt in 4 of 4 chats. Of 44 cases with macros and calls, 14 matched Jinja, 30 got a 400, and none differed.

@@ -91,3 +91,26 @@ def test_the_ledgers_pool_file_beats_one_that_it_never_saved(pool):
     assert held() == (old / "pool.toml").read_text()
     pool.restart(*others)
     eventually(lambda: held() == (apart / "pool.toml").read_text() == (own / "pool.toml").read_text(), "it has the ledger's, and has saved it")
+
+
+def test_volunteers_refuse_a_stray_pool_file_and_give_one_up_for_the_ledgers(pool):
+    own, old, misled = (copy_of_folder(pool, name) for name in ("own", "old", "misled"))
+    sound, invitation = pool.volunteer("sound", pool.invite(1)), pool.invite(2)
+    sound.says("Joined")
+    has_own = lambda folder: next(folder.rglob("pool.toml")).read_text() == (own / "pool.toml").read_text()
+    hearthmesh("rotate", "gateway-1", cwd=own)
+    eventually(lambda: has_own(sound.folder), "the volunteer has the new edition")
+    pool.kill(*pool.named("verifier", "auditor", "gateway"))
+    for _ in range(2):
+        hearthmesh("rotate", "gateway-0", "--offline", cwd=old)
+    shutil.copy(old / "pool.toml", misled)
+    auditor = pool.nodes["auditor:0"]
+    auditor["command"] = [re.sub("^--pool=.*", f"--pool={old}/pool.toml", str(it)) for it in auditor["command"]] + [f"--model={pool.model}"]
+    pool.start("auditor:0")
+    options = ("--pool", misled / "pool.toml", "--model", pool.model, "--listen", f"{auditor['host']}:0")
+    pool.run("second", BINARY, "volunteer", "--invitation", invitation, *options)
+    metrics = lambda: requests.get(auditor["url"] + "/metrics", headers={"Authorization": f"Bearer {pool.operator}"}, timeout=30).text
+    eventually(lambda: fetch(auditor["url"] + "/healthz") and "\nhearthmesh_auditor_volunteers 2" in metrics(), "both have heard the auditor", 60)
+    pool.restart(*pool.named("verifier"))
+    eventually(lambda: has_own(misled), "the ledger's file holds", 60)
+    assert has_own(sound.folder)

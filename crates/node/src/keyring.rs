@@ -111,10 +111,9 @@ impl Keyring {
         self.adopt_if(next, |own| next.succeeds(own));
     }
 
-    /// For a volunteer, which has no ledger to choose between two lines of editions. Those who tell
-    /// it do, so it goes by the number alone.
-    pub fn adopt_as_told(&self, next: &SignedPool) {
-        self.adopt_if(next, |own| next.edition > own.edition);
+    /// Takes a pool file that the ledger has saved, unless its own is a later edition of that.
+    pub fn adopt_saved(&self, saved: &SignedPool) {
+        self.adopt_if(saved, |own| !own.succeeds(saved));
     }
 
     fn adopt_if(&self, next: &SignedPool, beats: impl Fn(&Pool) -> bool) {
@@ -142,10 +141,12 @@ impl Keyring {
 
     /// Takes the ledger's register.
     pub fn follow(&self, register: &Arc<Register>) {
-        register.pool.iter().for_each(|saved| self.adopt_if(saved, |own| !own.succeeds(saved)));
+        register.pool.iter().for_each(|saved| self.adopt_saved(saved));
         let before = std::mem::replace(&mut *self.register.write(), register.clone());
         if !Arc::ptr_eq(&before, register) {
             self.revocations.extend(&register.revoked);
+            // Volunteers are told again, now that it is saved.
+            self.pool.send_if_modified(|_| before.pool != register.pool);
         }
     }
 
@@ -195,7 +196,9 @@ impl Keyring {
     pub fn tell<'a>(&self, links: impl IntoIterator<Item = &'a Link>) {
         let pool = self.pool();
         if pool.edition > 1 {
-            let message = encode(&ToVolunteer::Pool(pool.text.clone()));
+            let is_saved = self.register().pool.as_ref().is_some_and(|it| it.text == pool.text);
+            let kind = if is_saved { ToVolunteer::SavedPool } else { ToVolunteer::Pool };
+            let message = encode(&kind(pool.text.clone()));
             links.into_iter().for_each(|link| _ = link.send(message.clone()));
         }
     }

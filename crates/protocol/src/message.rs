@@ -37,6 +37,8 @@ pub enum ToVolunteer {
     /// A call from a gateway that has begun so many attempts with it: these hops are to be kept as if
     /// they had just taken a step. The reply, if they will be, is empty.
     Keep(u64, Vec<RequestId>),
+    /// In place of [`Pool`](Self::Pool), if that is the very file that the ledger has saved.
+    SavedPool(String),
 }
 
 /// Opens an attempt with the first rows of a parked one, just as if it had computed them itself. Its

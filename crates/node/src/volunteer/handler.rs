@@ -87,9 +87,10 @@ impl Handler for LinkHandler {
                 self.open(open, reply);
             }
             (Ok(ToVolunteer::Pool(text)), None) if self.is_trusted(peer) => {
-                SignedPool::try_from(text)
-                    .iter()
-                    .for_each(|pool| self.node.keyring.adopt_as_told(pool));
+                SignedPool::try_from(text).iter().for_each(|it| self.node.keyring.adopt(it));
+            }
+            (Ok(ToVolunteer::SavedPool(text)), None) if self.is_trusted(peer) => {
+                SignedPool::try_from(text).iter().for_each(|it| self.node.keyring.adopt_saved(it));
             }
             _ => link.close(),
         }
