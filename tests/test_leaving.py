@@ -55,3 +55,25 @@ def test_a_leaver_finishes_its_answer_though_the_majority_is_lost_late_in_that(t
         delay_s[0] = 0
         *_, end = events
         assert end == b"data: [DONE]"
+
+
+@pytest.mark.xfail(strict=False, reason="bug 971: no retry goes through a leaver")
+def test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEARTHMESH_CANARY_SHARE", "0")
+    with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool:
+        first, leaver = (pool.volunteer(f"v{it}", pool.invite(it), "--class", "exact", "--threads", "1") for it in (1, 2))
+        eventually(lambda: pool.get("/v1/status")["reachable"] == [1, 1], "both have joined")
+        asked = {"prompt": "Once", "max_tokens": 1000, "ignore_eos": True, "stream": True}
+        answer = requests.post(pool.url + "/v1/completions", json=asked, headers={"Authorization": f"Bearer {pool.token}"}, stream=True, timeout=40)
+        events = (line for line in answer.iter_lines(None) if line.startswith(b"data:"))
+        next(events)
+        leaver.child.send_signal(signal.SIGINT)
+        for _ in range(30):
+            first.child.send_signal(signal.SIGSTOP)
+            time.sleep(0.2)
+            first.child.send_signal(signal.SIGCONT)
+            time.sleep(0.002)
+        first.child.kill()
+        pool.volunteer("spare", pool.invite(1), "--class", "exact", "--threads", "1")
+        *_, end = events
+        assert end == b"data: [DONE]"

@@ -17,6 +17,7 @@
 //! - An attempt is closed for a leaver's sake only once the next has a route. For anybody who may no longer
 //!   serve, or who has to serve in `exact`, it is closed at once.
 //! - No route holds a session for long at a small part of the pool's pace, even if no one step is late.
+//!   One with a leaver does, for as long as no other has room.
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
@@ -498,6 +499,13 @@ impl Session {
         }
         let (suspicious, attempt) = (self.suspicious(), &mut self.attempts[at]);
         let waited_ms = u128::from(self.now_ms - attempt.since_ms);
+        let is_given_up = attempt.last_chance.is_some_and(|slow| waited_ms >= slow.as_millis());
+        // No retry could come back to a leaver, and the others may have no room.
+        if is_given_up && attempt.departure.has_leaver(dispatcher.volunteers()) {
+            attempt.last_chance = None;
+            self.relieve(dispatcher, at);
+            return self.worry(dispatcher, at);
+        }
         let is_suspicious =
             waited_ms >= suspicious.as_millis() && !std::mem::replace(&mut attempt.is_spared, true);
         // Unless quicker routes are seen to exist, no attempt is closed to make room for a probe.
@@ -509,7 +517,6 @@ impl Session {
         if is_suspicious && !is_probed {
             return self.worry(dispatcher, at);
         }
-        let is_given_up = attempt.last_chance.is_some_and(|slow| waited_ms >= slow.as_millis());
         if attempt.phase == Phase::Out && !is_given_up && !is_probed {
             attempt.phase = Phase::Overdue;
             return self.actions.push_back(Action::Ping(attempt.departure.route, self.waits.ping));

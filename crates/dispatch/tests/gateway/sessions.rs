@@ -504,6 +504,25 @@ fn a_slow_stream_is_not_taken_from_the_last_leaver_for_want_of_speed() {
 }
 
 #[test]
+fn a_slow_leaver_loses_a_stream_only_once_another_has_room() {
+    let mut pool = quick_pool(2);
+    (0..2).for_each(|pipeline| pool.gateways[0].handle_sessions_max(seat(3, pipeline), Some(1)));
+    let (mut user, mut other) = (User::new(&mut pool, 8, 60), User::new(&mut pool, 8, 1));
+    user.step_in(&mut pool, 20);
+    send_away(&mut pool, user.third());
+    (0..40).for_each(|_| user.step_in(&mut pool, 900));
+    assert_eq!((user.released, user.attempts.len()), (41, 1));
+    let relief = other.third();
+    other.steps(&mut pool, 1);
+    // It does not take a token for that.
+    pool.now_ms += 900;
+    user.tell(&mut pool, Event::Tick);
+    assert_eq!((user.open().count(), user.third()), (1, relief));
+    user.steps(&mut pool, 19);
+    assert_eq!(user.result, Some(Ok(())));
+}
+
+#[test]
 fn a_move_to_exact_on_a_busy_stage_breaks_no_stream() {
     for is_other_full in [false, true] {
         let (mut pool, mut users) = busy_stage();
