@@ -1,0 +1,16 @@
+# Bug 971: no retry goes through a leaver (partly open)
+
+**How it showed.** An independent tester broke streams that a leaver was finishing, in two ways. Each breaks H7, and neither breaks a stream without Ctrl-C.
+
+- The leaver was slow for 16 s, and the other volunteer of its stage was full. The stream ended with "the pool is overloaded".
+- The leaver was the last of its stage, and a neighbour that had a spare was killed. The stream ended with "some stage has no volunteer".
+
+**Cause.** Routing never takes a leaver, even for a session that it was finishing. Once that attempt is closed, the leaver has no work, and is let go. Bugs [844](bug-844-a-leaver-on-a-busy-stage.md) and [845](bug-845-the-last-of-a-stage-left.md) left two ways to close it: for its lag, and because it has failed.
+
+**Fix, of the first.** A route with a leaver is given up for its lag only once the next attempt has a route. That is tried at each slow step, and may use the room for retries. A verdict, a revocation, a look-back or an order of `exact` ends the attempt as before, and a late step is still hedged.
+
+**Cost.** While some stage has no room even for a retry, a slow route with a leaver keeps its session, whoever on it is slow.
+
+**Still open.** If the attempt fails, and nobody else at the leaver's stage has room in time, the answer ends with an error. No token is wrong.
+
+**Tests.** `a_slow_leaver_loses_a_stream_only_once_another_has_room` in the dispatcher. `test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare` in `tests/test_leaving.py` is expected to fail.
