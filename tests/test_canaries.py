@@ -377,10 +377,13 @@ def test_in_an_overload_the_thirty_seconds_hold_for_prompts_that_have_left_for_s
         await_volunteers(pool)
         users = [pool.new_token(f"user-{number}") for number in range(16)]
         asked += [(streams.enter_context(contextlib.closing(begin(pool, tokens(1000), 2, it))), time.monotonic()) for it in users]
+        served = 0
         for connection, began in asked:
             connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
             response = connection.getresponse()
             assert response.status in (200, 503) and response.readline()
+            served += response.status == 200
+        assert served
         assert not pool.blamed()
 
 
