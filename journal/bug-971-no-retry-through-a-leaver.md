@@ -13,4 +13,8 @@
 
 **Still open.** If the attempt fails, and nobody else at the leaver's stage has room in time, the answer ends with an error. No token is wrong.
 
+**The attempt.** `keep_for_choices` was called for every answer, and not only for those of several choices, so that the last of a stage stays in service for all. The stream then outlived its neighbour in three runs of three, one of them with two gateways.
+It was not kept. By reading, every new request is then refused at once while the leaver finishes, where it now waits 5 s for a newcomer. It does nothing for a leaver whose stage has others that are full. And it changes how every last volunteer leaves, with no time left to run the other fault tests.
+A whole fix would let retries, and nothing else, through a leaver, and keep it until their sessions end.
+
 **Tests.** `a_slow_leaver_loses_a_stream_only_once_another_has_room` in the dispatcher. `test_a_leavers_answer_outlives_a_neighbour_that_has_a_spare` in `tests/test_leaving.py` is expected to fail.
