@@ -12,6 +12,16 @@ Keeping only the hits, by key, was rejected: without the counts of hops a run lo
 - No issuer's key makes such a signature.
 - A binding that the ledger will not take is offered once for each change of the register, and holds nothing up.
 
-**What is left.** If a gateway that has lost its disk too is started first, and enrols somebody, that one takes the next id. Its former holder then gets a new one, and its waiting hits are dropped as before. So the runbook says to start a gateway that has its disk first.
+**A gateway with no disk.** If one was started first, and enrolled somebody, that one took the next id, and the waiting hits of its former holder were dropped. This was found by reading, and then shown on real processes.
 
-**Tests.** `test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone` in `tests/test_restore.py` fails without the fix. The last three tests in `crates/judge/tests/judge/vetting.rs` are of what the ledger takes back.
+- A restored ledger now leaves out 4,096 ids, and gives each back only with a signed binding. It knows of a restore by the leap of the term in its log, so every replica leaves the gap at the same entry, a survivor too.
+  Leaving it in the restored snapshot would have made that differ from a survivor's.
+- The lost member may itself be back first, and then has a new id. So a gateway keeps the older binding until the ledger has it, and the ledger reads the old id as the new in later reports: in the counts of hops as in the hits.
+
+**What is left.** The runbook still says to start a gateway that has its disk first, since one with none knows no lost binding.
+
+- It gets its own waiting hits back from their copies, and may report them before the binding is back. Those are dropped. Holding them until every other gateway has spoken would hold up all its later reports, perhaps for good.
+- It cannot tell a volunteer of bug 862 from a thief of the former issuer's key, and refuses it. Started again later, that volunteer is let in.
+- An id can still be given out twice if over 4,096 joined since the backup, or if that backup is from before an earlier restore. By reading; no test shows that. The hits are then dropped as before, and fall on nobody else.
+
+**Tests.** `test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone` in `tests/test_restore.py` fails without the fix. So do the two cases with a stranger of `test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_first`. Two tests there are expected to fail, and show what is left. The last four tests in `crates/judge/tests/judge/vetting.rs` are of what the ledger takes back.

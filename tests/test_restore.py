@@ -4,16 +4,17 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
-from common import BINARY, eventually, hearthmesh, normal
+from common import BINARY, eventually, get, hearthmesh, normal
 from models import stand_in
 from pool import Pool
 from pool.gateway import INFER, request_for
 
 
-def restore(pool, backup):
+def restore(pool, backup, first="gateway:0", emptied=False):
     """The runbook's steps, for verifiers that have lost all but their keys."""
     verifiers = pool.named("verifier")
     pool.gateways[0].session.close()
@@ -27,12 +28,27 @@ def restore(pool, backup):
         hearthmesh("restore", backup, "--data-dir", pool.nodes[name]["data_dir"])
     pool.restart(*verifiers)
     (Path(pool.nodes["gateway:0"]["data_dir"]) / "roster").unlink(missing_ok=True)
-    pool.start("gateway:0")
+    if emptied:
+        shutil.rmtree(pool.nodes[first]["data_dir"])
+    pool.start(first)
 
 
 def join(pool, name, stage, *options):
     volunteer = pool.volunteer(name, pool.invite(stage), *options)
     return volunteer, volunteer.says(r"Joined as (s\d-\d+)")
+
+
+def catch_often(gateway):
+    """An answer that is tainted before it is handed over is made again, and here by the same cheater."""
+    outcomes = []
+
+    def is_caught_often():
+        for _ in range(20):
+            reply = gateway.call("POST", INFER, json=request_for(normal(1)))
+            outcomes.append(reply.json()["parameters"]["receipt"] if reply.ok else None)
+        return sum(it is None or gateway.get(f"/v1/receipts/{it}")["status"] == "tainted" for it in outcomes) >= 6
+
+    eventually(is_caught_often, "auditors catch it", 120)
 
 
 def test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone(tmp_path):
@@ -51,23 +67,72 @@ def test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_go
         eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
 
         scale[0] = 1.5
-        outcomes = []
-        status = lambda receipt: gateway.get(f"/v1/receipts/{receipt}")["status"]
-
-        def is_caught_often():
-            """An answer that is tainted before it is handed over is made again, and here by the same cheater."""
-            for _ in range(20):
-                reply = gateway.call("POST", INFER, json=request_for(normal(1)))
-                outcomes.append(reply.json()["parameters"]["receipt"] if reply.ok else None)
-            return sum(it is None or status(it) == "tainted" for it in outcomes) >= 6
-
-        eventually(is_caught_often, "auditors catch it", 120)
+        catch_often(gateway)
         cheater.stop()
         restore(pool, tmp_path / "backup")
         honest.start()
         assert eventually(pool.blamed, "the verdict is saved") == {name}
         eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], f"{honest_name} is back")
-        eventually(lambda: status(earlier) == "tainted", "its earlier answers are tainted")
+        eventually(lambda: gateway.get(f"/v1/receipts/{earlier}")["status"] == "tainted", "its earlier answers are tainted")
+
+
+def catch_a_newcomer_in_an_outage(pool, backup):
+    """Leaves hits waiting at the first of two gateways, and the other down. Gives the cheater's name and its stopped process."""
+    gateway, weights, scale = pool.gateways[0], stand_in.load(pool.model, "f4"), [1]
+    join(pool, "first", 1)
+    pool.command("backup", backup)
+    backend = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0])
+    cheater, name = join(pool, "cheater", 2, "--backend", backend, "--class", "fp32", "--skip-self-test")
+    pool.await_audits()
+    pool.kill("gateway:1", *pool.named("verifier"))
+    eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
+    scale[0] = 1.5
+    catch_often(gateway)
+    cheater.stop()
+    scale[0] = 1
+    return name, cheater
+
+
+@pytest.mark.parametrize("first_back", [["stranger"], ["cheater"], ["stranger", "cheater"]], ids="-".join)
+def test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_first(tmp_path, first_back):
+    """Bug 864."""
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        name, cheater = catch_a_newcomer_in_an_outage(pool, tmp_path / "backup")
+        restore(pool, tmp_path / "backup", "gateway:1", emptied=True)
+        for who in first_back:
+            if who == "cheater":
+                cheater.start()
+            else:
+                options = ("--pool", pool.cluster["pool"], "--invitation", pool.invite(2), "--class", "fp32")
+                pool.run(who, BINARY, "volunteer", *options, "--listen", f"{pool.nodes['gateway:1']['host']}:0")
+            expected = [1, first_back.index(who) + 1]
+            eventually(lambda: get(pool.nodes["gateway:1"]["url"] + "/v1/status", 10).get("reachable") == expected, f"the {who} has joined")
+        pool.start("gateway:0")
+        assert eventually(pool.blamed, "the verdict is saved") == {name}
+
+
+@pytest.mark.xfail(strict=False, reason="bug 864: it reports the hits from their copies before anybody has told the ledger whose they are")
+def test_hits_that_waited_count_though_their_own_gateway_has_no_disk_and_starts_first(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        name, _ = catch_a_newcomer_in_an_outage(pool, tmp_path / "backup")
+        restore(pool, tmp_path / "backup", emptied=True)
+        eventually(lambda: pool.get("/v1/status").get("majority"), "it has the ledger", 60)
+        time.sleep(3)
+        pool.start("gateway:1")
+        assert eventually(pool.blamed, "the verdict is saved", 15) == {name}
+
+
+@pytest.mark.xfail(strict=False, reason="bug 864: a gateway with no disk cannot tell that volunteer from a thief of the former issuer's key")
+def test_a_gateway_with_no_disk_puts_no_volunteer_out_after_a_restore_from_before_a_new_issuer(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        join(pool, "first", 1)
+        pool.command("backup", tmp_path / "backup")
+        late, _ = join(pool, "late", 2)
+        pool.command("rotate", "issuer")
+        pool.kill("gateway:1")
+        restore(pool, tmp_path / "backup", emptied=True)
+        with pytest.raises(subprocess.TimeoutExpired):
+            late.child.wait(15)
 
 
 def test_a_restore_from_before_a_new_issuer_puts_no_volunteer_out_and_lets_no_other_in(tmp_path):

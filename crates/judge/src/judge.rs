@@ -154,6 +154,20 @@ impl Judge {
         verdicts
     }
 
+    /// The ledger was restored from a backup, and may have given out more ids than it knows of.
+    pub fn handle_loss(&mut self) {
+        self.membership.reserve_ids();
+    }
+
+    /// Makes `batch` use the present ids of lost members that came back before their bindings. Call it before `vet`.
+    pub fn update_ids(&self, batch: &mut Batch) {
+        let new_ids = self.membership.new_ids();
+        if !new_ids.is_empty() {
+            let present = |id| new_ids.get(&id).copied().unwrap_or(id);
+            batch.reports.iter_mut().for_each(|it| it.map_ids(present));
+        }
+    }
+
     /// Puts new bindings, and the flags among `verdicts`, on the roster, signed with the pool's `evidence` key.
     pub fn sign(&mut self, verdicts: &[Verdict], evidence: &Identity) {
         self.membership.sign_bindings(evidence);

@@ -214,6 +214,28 @@ impl Report {
         })
     }
 
+    /// Replaces the ids in what it says of past hops.
+    pub fn map_ids(&mut self, new: impl Fn(VolunteerId) -> VolunteerId) {
+        match self {
+            Self::Begun(counts) => std::mem::take(counts)
+                .into_iter()
+                .for_each(|(id, hops)| *counts.entry(new(id)).or_default() += hops),
+            Self::Follows(_, counts) => std::mem::take(counts)
+                .into_iter()
+                .for_each(|(id, hops)| *counts.entry(new(id)).or_default() += hops),
+            Self::Audit(audit) => audit.route = audit.route.iter().map(|id| new(*id)).collect(),
+            Self::Shown(id, _) | Self::Withheld(id) | Self::Erased(id) => *id = new(*id),
+            // One that has a new id has come back since it left.
+            Self::Leave(_)
+            | Self::Enrol(_)
+            | Self::Notice(_)
+            | Self::AnswerUpdates(..)
+            | Self::Edition(_)
+            | Self::EndedAfter(_)
+            | Self::Bound(_) => {}
+        }
+    }
+
     /// Whether it can lead to a verdict or change who gets work. Such a report is sent at once, and
     /// is the last to be dropped from a full disk.
     pub fn is_urgent(&self) -> bool {

@@ -14,7 +14,7 @@ mod seating;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
@@ -37,6 +37,8 @@ const STEP_MS_MAX: u64 = 3_600_000;
 const GONE_KEPT: usize = 1024;
 /// The most ids that are left out to give a lost member its own. Each takes room for good.
 const IDS_SKIPPED_MAX: u32 = 1 << 16;
+/// So many ids are left out after a restore, for those who joined since the backup.
+const IDS_RESERVED: u32 = 1 << 12;
 
 /// The roster, and all that is needed to keep it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +51,10 @@ pub struct Membership {
     enrolled: u32,
     /// The bindings of the members before this one are signed.
     signed: u32,
+    /// The ids that were left out after a restore, and that no lost member has claimed yet.
+    reserved: BTreeSet<VolunteerId>,
+    /// By their lost ids, the members that enrolled again before their bindings came back.
+    new_ids: BTreeMap<VolunteerId, VolunteerId>,
     indices: [Indices; STAGES_MAX],
     bound_keys: BTreeSet<PublicKey>,
     /// Those flagged on drift alone who have not been invited back.
@@ -146,11 +152,23 @@ impl Membership {
         outcome(id)
     }
 
+    /// Keeps newcomers off the ids that may have been given out since a backup.
+    pub(crate) fn reserve_ids(&mut self) {
+        self.reserved.extend((self.enrolled..self.enrolled + IDS_RESERVED).map(VolunteerId));
+        self.enrolled += IDS_RESERVED;
+    }
+
+    pub(crate) fn new_ids(&self) -> &BTreeMap<VolunteerId, VolunteerId> {
+        &self.new_ids
+    }
+
     /// Takes back, as away, a member that was lost in a restore. It gets its id again unless that is given
     /// out, so that what gateways have yet to report of it counts. Also gives an older id of it, now forgotten.
     pub fn take_back(&mut self, lost: &Binding) -> (Enrolled, Option<VolunteerId>) {
         let Binding { terms, key, member: id, name, class, .. } = *lost;
-        let is_free = id.0.checked_sub(self.enrolled).is_some_and(|it| it <= IDS_SKIPPED_MAX);
+        let is_reserved = self.reserved.remove(&id);
+        let is_free =
+            is_reserved || id.0.checked_sub(self.enrolled).is_some_and(|it| it <= IDS_SKIPPED_MAX);
         let earlier = self.roster.register.bound.get(&terms.serial).copied();
         let older = earlier.map(|it| it.member).filter(|it| self.member(*it).is_some());
         let is_away = |id| self.member(id).is_some_and(|it| it.standing == Standing::Away);
@@ -159,15 +177,16 @@ impl Membership {
             None => !self.bound_keys.contains(&key),
         };
         if !is_lost {
+            if let Some(present) = earlier.filter(|it| is_reserved && it.key == key) {
+                self.new_ids.insert(id, present.member);
+            }
             return (Enrolled::Refused, None);
         }
         if let Some(older) = older {
             self.gone.retain(|(_, gone)| *gone != older);
             self.change(Change::Forget(older));
         }
-        if is_free {
-            self.enrolled = id.0;
-        }
+        let id = if is_free { id } else { VolunteerId(self.enrolled) };
         let name = earlier.map(|it| it.name).unwrap_or_else(|| {
             let wanted = Terms { index: Some(name.index), ..terms };
             Name { index: self.indices[terms.stage.position()].take(&wanted), ..name }
@@ -176,7 +195,7 @@ impl Membership {
             self.roster.register.revoked.contains_key(&Serial::Invitation(terms.serial));
         let standing = if is_revoked { Standing::Revoked } else { Standing::Away };
         // It gives its address when it is back.
-        let id = self.add(terms, name, (key, class, Address::Tcp(String::new())), standing);
+        self.add(id, terms, name, (key, class, Address::Tcp(String::new())), standing);
         self.gone.push_back((self.now_ms, id));
         let former = terms.formerly.map(|index| Name { stage: terms.stage, index });
         match former.filter(|it| self.may_return.remove(it)) {
@@ -244,6 +263,7 @@ impl Membership {
         let from = VolunteerId(std::mem::replace(&mut self.signed, self.enrolled));
         let Roster { members, register, .. } = &self.roster;
         let new = members.range(from..).filter_map(|(_, it)| register.bound.get(&it.invitation));
+        let new = new.filter(|it| it.signature.is_none());
         for binding in Vec::from_iter(new.map(|it| it.signed(evidence))) {
             self.change(Change::Bind(binding));
         }
@@ -264,26 +284,26 @@ impl Membership {
             None => self.indices[terms.stage.position()].take(&terms),
         };
         let name = Name { stage: terms.stage, index };
-        let id = self.add(terms, name, (key, class, address), Standing::Serving);
+        let id = VolunteerId(self.enrolled);
+        self.add(id, terms, name, (key, class, address), Standing::Serving);
         self.seat(id);
         id
     }
 
     fn add(
         &mut self,
+        id: VolunteerId,
         terms: Terms,
         name: Name,
         (key, class, address): (PublicKey, Class, Address),
         standing: Standing,
-    ) -> VolunteerId {
-        let (id, invitation, orders) =
-            (VolunteerId(self.enrolled), terms.serial, Orders::default());
-        self.enrolled += 1;
+    ) {
+        let (invitation, orders) = (terms.serial, Orders::default());
+        (self.enrolled, self.signed) = (self.enrolled.max(id.0 + 1), self.signed.min(id.0));
         self.bound_keys.insert(key);
         self.change(Change::Bind(Binding { terms, key, member: id, name, class, signature: None }));
         let member = Member { name, key, invitation, class, address, standing, orders };
         self.change(Change::Member(id, member));
-        id
     }
 
     fn expel(&mut self, volunteer: VolunteerId, standing: Standing) {

@@ -387,3 +387,29 @@ fn one_that_was_forgotten_and_came_back_since_the_backup_gets_its_later_id() {
     assert_ne!(later.member, THIRD);
     assert_eq!(Vec::from_iter(own.map(|(id, it)| (*id, it.name))), [(later.member, later.name)]);
 }
+
+#[test]
+fn after_a_loss_no_newcomer_takes_a_lost_id_and_reports_follow_one_that_was_back_first() {
+    let (mut bench, backup, late) = with_backup();
+    bench.judge = backup;
+    bench.judge.handle_loss();
+    bench.submit(vec![bench.enrolment(VolunteerId(99)), bench.enrolment(late[1].member)]);
+    bench.judge.sign(&[], &key(VERIFIER));
+    for _ in 0..2 {
+        bench.submit([2, 1, 0].map(|at| Report::Bound(late[at])).into());
+        bench.judge.sign(&[], &key(VERIFIER));
+    }
+    let bound = |at: usize| bench.judge.roster().register.bound[&late[at].terms.serial];
+    assert_eq!([bound(0), bound(2)], [late[0], late[2]]);
+    assert!(bound(1).succeeds(&late[1]));
+
+    let begun = |counts: &[(VolunteerId, u64)]| {
+        Report::Begun(counts.iter().map(|&(id, begun)| (id, Hops { begun, ended: 0 })).collect())
+    };
+    let (other, old, new) = (late[0].member, late[1].member, bound(1).member);
+    let reports = vec![begun(&[(other, 1), (old, 2), (new, 4)]), Report::Erased(old)];
+    let id = BatchId { gateway: 0, incarnation: 0, sequence: 1 };
+    let mut batch = Batch { id, time_ms: 0, entropy: [0; 32], reports };
+    bench.judge.update_ids(&mut batch);
+    assert_eq!(batch.reports, [begun(&[(other, 1), (new, 6)]), Report::Erased(new)]);
+}

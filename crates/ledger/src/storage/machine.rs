@@ -26,6 +26,8 @@ use crate::{
 
 /// What one entry costs to keep, beside its command.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// A restored replica's term leaps to the date, and so by a thousand for each second since any earlier restore.
+const TERMS_OF_A_RESTORE: u64 = 1_000;
 
 /// The replicated state. Given the same commands, every replica must compute the same bits.
 pub trait Machine: Send + 'static {
@@ -34,6 +36,10 @@ pub trait Machine: Send + 'static {
     /// machine has to recognise repeats. An error stops the replica: to skip a command that it
     /// cannot read would leave it quietly different from the others.
     fn apply(&mut self, command: &[u8]) -> Result<Vec<Draft>, Box<dyn Error + Send + Sync>>;
+
+    /// Entries may have been lost here, in a restore from a backup. The log itself shows this, so every
+    /// replica is told at the same place.
+    fn handle_loss(&mut self) {}
 
     /// The whole state.
     fn snapshot(&self) -> Vec<u8>;
@@ -143,6 +149,13 @@ impl<M: Machine> RaftStateMachine<Types> for Applier<M> {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, proposer)) = entries.try_next().await? {
+            {
+                let Applied { machine, meta, .. } = &mut *self.applied.lock();
+                let last_term = meta.last_log_id.map_or(u64::MAX, |it| it.leader_id.term);
+                if entry.log_id.leader_id.term.saturating_sub(last_term) >= TERMS_OF_A_RESTORE {
+                    machine.handle_loss();
+                }
+            }
             match entry.payload {
                 EntryPayload::Blank => {}
                 EntryPayload::Normal(command) => self.apply_command(&command.bytes).await?,

@@ -64,6 +64,7 @@ impl Machine for StateMachine {
                 break;
             }
             self.keep_updates(&batch);
+            self.judge.update_ids(&mut batch);
             vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
             verdicts.extend(self.judge.apply(&batch));
         }
@@ -77,6 +78,10 @@ impl Machine for StateMachine {
         let drafts = verdicts.into_iter().map(draft).collect();
         self.keyring.follow(&self.judge.roster().register);
         Ok(drafts)
+    }
+
+    fn handle_loss(&mut self) {
+        self.judge.handle_loss();
     }
 
     fn snapshot(&self) -> Vec<u8> {

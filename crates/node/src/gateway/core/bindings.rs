@@ -4,6 +4,7 @@
 //! - Only what the verifiers signed is kept, so no issuer's key, present or former, adds to it.
 //! - What the ledger lacks goes to it before any other report, lowest id first. So each member gets its id
 //!   back before a newcomer can take it, and before the hits that name it.
+//! - A binding that has a successor is kept until the ledger has been given it, since waiting hits may name its id.
 //! - What the ledger will not take back holds nothing up: it is offered once for each change of the register.
 
 use std::{
@@ -66,14 +67,14 @@ impl Bindings {
             return false;
         }
         for (serial, theirs) in register.bound.iter().filter(|_| is_ledgers) {
-            if kept.get(serial).is_none_or(|own| own != theirs && !own.succeeds(theirs)) {
+            if kept.get(serial).is_none_or(|own| own != theirs && !differ_in_id(own, theirs)) {
                 kept.insert(*serial, *theirs);
                 *changes += 1;
                 self.save_due.notify_one();
             }
         }
         let is_lost = |own: &&Binding| {
-            register.bound.get(&own.terms.serial).is_none_or(|it| own.succeeds(it))
+            register.bound.get(&own.terms.serial).is_none_or(|it| differ_in_id(own, it))
         };
         *lost = kept.values().filter(is_lost).copied().collect();
         lost.sort_by_key(|it| it.member);
@@ -95,7 +96,16 @@ impl Bindings {
     }
 
     pub(super) fn handle_told(&self, told: &[Binding]) {
-        self.known.lock().lost.retain(|it| !told.contains(it));
+        let Known { kept, changes, register, lost } = &mut *self.known.lock();
+        lost.retain(|it| !told.contains(it));
+        for own in told {
+            let theirs = register.as_ref().and_then(|it| it.bound.get(&own.terms.serial));
+            if let Some(theirs) = theirs.filter(|it| it.succeeds(own)) {
+                kept.insert(own.terms.serial, *theirs);
+                *changes += 1;
+                self.save_due.notify_one();
+            }
+        }
     }
 
     /// Writes them, unless the disk has them all. Blocks.
@@ -127,4 +137,9 @@ impl Bindings {
             is_failing = matches!(written, Ok(Err(_)));
         }
     }
+}
+
+/// Whether they give one key two ids.
+fn differ_in_id(one: &Binding, other: &Binding) -> bool {
+    one.succeeds(other) || other.succeeds(one)
 }
