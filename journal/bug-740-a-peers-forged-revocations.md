@@ -14,3 +14,5 @@
 **Cost.** A stolen peer can still hold up a start in an outage for 5 s, and keep one thread busy until the ledger is heard.
 
 **Checked independently.** With 200,000 forgeries inside a thief's roster, 261 of 261 revocations were confirmed, each within 0.21 s.
+
+**Checked independently again.** A rewrite of its test had dropped the limit of 3 s on each confirmation, which is back.

@@ -9,3 +9,5 @@
 **Test.** None for the gateway's part: no interface shows an audit's `repeat`, and one rounding counted twice shows in no verdict. `crates/judge/tests/judge/signs.rs` has the judge's.
 
 **Cost.** None.
+
+**Checked independently.** By reading: each making notes its input. The flag itself was not observed.

@@ -7,3 +7,5 @@ The tests' keepers note in a blank row that they have caught up, and sent that r
 Now they keep it to themselves. No assertion has changed.
 
 **911.** Found by an independent tester. A new question between gateways took the number that the tests in `crates/lab/tests/pools/thieves.rs` used for a roster, so three of them waited in vain. They have the new number.
+
+**Checked independently.** The changed test is as strict, by reading.

@@ -10,3 +10,5 @@ Every volunteer took it from there, listed a replaced key again, and refused the
 **Test.** `test_volunteers_refuse_a_stray_pool_file_and_give_one_up_for_the_ledgers` in `tests/test_operators_folder.py`.
 
 **Cost.** One more kind of message.
+
+**Checked independently.** Volunteers that were up to date refused a gateway's or an auditor's stray file. Those that were behind took it, and had the ledger's within 2 s of its return.

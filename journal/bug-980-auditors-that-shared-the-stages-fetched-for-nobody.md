@@ -9,3 +9,5 @@
 **Test.** `test_nor_does_one_that_shares_the_stages_with_the_only_other` in `tests/test_silence.py`.
 
 **Cost.** In such a pool too, a silent pair's stop waits for that fetch.
+
+**Checked independently.** Four more cases, with halves, quarters and shares that overlap, tainted nothing and stopped nobody. Two withholding pairs were still stopped.

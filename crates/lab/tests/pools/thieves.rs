@@ -582,7 +582,8 @@ fn check_that_forged_revocations_hold_up_no_real_one(are_on_a_roster: bool) {
     eventually("every one is confirmed for two whole rounds of checking", || {
         let notice = Notice::revoke(Serial::Invitation(rand::random()), &issuer.key);
         let Notice::Revoke(serial, signature) = notice else { panic!() };
-        match tell_revocation(&thief, &notice) {
+        let began = Instant::now();
+        match tell_revocation(&thief, &notice) && began.elapsed() < Duration::from_secs(3) {
             true => _ = confirmed.insert(serial, signature),
             false => last_refused_in = asked(),
         }
