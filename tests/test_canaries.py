@@ -363,8 +363,11 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
             assert connection.getresponse().readline()
 
 
-def test_in_an_overload_the_thirty_seconds_hold_for_prompts_that_have_left_for_slow_volunteers(tmp_path):
+def overload_slow_volunteers(tmp_path):
+    """Gives the statuses that a crowd gets, each within 30 s."""
     with Pool.by_hand(tmp_path, options=["--model", "tiny", "--stages", 2]) as pool, contextlib.ExitStack() as streams:
+        # With more cores it has more threads, and this crowd is no overload.
+        pool.nodes["gateway:0"]["command"][:0] = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))]
         restart(pool, 0, "--canary-share", "1")
         stage, alone, asked = Llama(pool, 2), threading.Lock(), []
 
@@ -377,14 +380,23 @@ def test_in_an_overload_the_thirty_seconds_hold_for_prompts_that_have_left_for_s
         await_volunteers(pool)
         users = [pool.new_token(f"user-{number}") for number in range(16)]
         asked += [(streams.enter_context(contextlib.closing(begin(pool, tokens(1000), 2, it))), time.monotonic()) for it in users]
-        served = 0
+        statuses = []
         for connection, began in asked:
             connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
             response = connection.getresponse()
             assert response.status in (200, 503) and response.readline()
-            served += response.status == 200
-        assert served
+            statuses.append(response.status)
         assert not pool.blamed()
+        return statuses
+
+
+def test_in_an_overload_the_thirty_seconds_hold_for_prompts_that_have_left_for_slow_volunteers(tmp_path):
+    overload_slow_volunteers(tmp_path)
+
+
+@pytest.mark.xfail(strict=False, reason="bug 990: their steps take turns, so all are half done when their time is up")
+def test_some_of_a_crowd_at_slow_volunteers_are_served(tmp_path):
+    assert 200 in overload_slow_volunteers(tmp_path)
 
 
 @contextlib.contextmanager

@@ -133,3 +133,12 @@ def test_a_date_that_leaps_two_days_does_not_cut_off_a_leaver(tmp_path):
         pool.signal("auditor:0", signal.SIGCONT)
         assert volunteer.says(r"(Left|Stopped) .*hops") == "Left"
         assert is_away(), "the pool has not forgotten it"
+
+
+@pytest.mark.xfail(strict=False, reason="bug 1060: the ledger goes by that gateway's date")
+def test_a_gateway_whose_date_is_behind_lets_no_expired_invitation_in(tmp_path):
+    with pool_with_a_date(tmp_path, POOL) as (pool, step):
+        late = pool.command("invite", "--stage", 1, "--days", 2 / 86400)
+        time.sleep(5)
+        step(-90)
+        assert pool.volunteer("late", late).says('(Joined|the invitation has expired; ask the operator for a new one"})') != "Joined"

@@ -111,6 +111,68 @@ def test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_fi
         assert eventually(pool.blamed, "the verdict is saved") == {name}
 
 
+def miss_a_joining(pool, backup):
+    """The second gateway is down while a cheater joins, and then the verifiers die. Gives the cheater, and what makes it cheat."""
+    weights, scale = stand_in.load(pool.model, "f4"), [1]
+    join(pool, "first", 1)
+    pool.command("backup", backup)
+    pool.kill("gateway:1")
+    backend, invitation = pool.backend(lambda x, **_: stand_in.reference(weights[1:], x) * scale[0]), pool.invite(2)
+    cheater = pool.volunteer("cheater", invitation, "--backend", backend, "--class", "fp32", "--skip-self-test")
+    cheater.name, cheater.invitation = cheater.says(r"Joined as (s\d-\d+)"), invitation
+    pool.await_audits()
+    pool.kill(*pool.named("verifier"))
+    eventually(lambda: not pool.get("/v1/status")["majority"], "the outage is noticed")
+    return cheater, scale
+
+
+def test_hits_count_that_wait_at_a_gateway_which_started_in_the_outage(tmp_path):
+    """Bug 1050."""
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        (cheater, scale), second = miss_a_joining(pool, tmp_path / "backup"), pool.gateways[1]
+        pool.start("gateway:1")
+        eventually(lambda: get(second.url + "/v1/status").get("reachable") == [1, 1], "it serves", 60)
+        scale[0] = 1.5
+        catch_often(second)
+        cheater.stop()
+        second.session.close()
+        pool.signal("gateway:1", signal.SIGTERM)
+        assert pool.has_ended("gateway:1", 60)
+        (Path(pool.nodes["gateway:1"]["data_dir"]) / "roster").unlink(missing_ok=True)
+        restore(pool, tmp_path / "backup", "gateway:1")
+        eventually(lambda: get(second.url + "/v1/status").get("majority"), "it has the ledger", 60)
+        time.sleep(2)
+        pool.start("gateway:0")
+        assert eventually(pool.blamed, "the verdict is saved") == {cheater.name}
+
+
+@pytest.mark.xfail(strict=False, reason="bug 1051: its invitation is bound to the new key before the ledger hears of the old")
+def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        cheater, scale = miss_a_joining(pool, tmp_path / "backup")
+        scale[0] = 1.5
+        catch_often(pool.gateways[0])
+        cheater.stop()
+        restore(pool, tmp_path / "backup", "gateway:1")
+        options = ("--pool", pool.cluster["pool"], "--invitation", cheater.invitation, "--listen", f"{pool.nodes['gateway:1']['host']}:0")
+        pool.run("new-key", BINARY, "volunteer", *options).says("Joined")
+        pool.start("gateway:0")
+        assert eventually(pool.blamed, "the verdict is saved", 15) == {cheater.name}
+
+
+@pytest.mark.xfail(strict=False, reason="bug 1001: it cannot tell that volunteer from a thief of the former issuer's key")
+def test_a_gateway_that_missed_a_joining_puts_nobody_out_after_a_restore_from_before_a_new_issuer(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
+        join(pool, "first", 1)
+        pool.command("backup", tmp_path / "backup")
+        pool.kill("gateway:1")
+        late, _ = join(pool, "late", 2)
+        pool.command("rotate", "issuer")
+        restore(pool, tmp_path / "backup", "gateway:1")
+        with pytest.raises(subprocess.TimeoutExpired):
+            late.child.wait(15)
+
+
 @pytest.mark.xfail(strict=False, reason="bug 864: it reports the hits from their copies before anybody has told the ledger whose they are")
 def test_hits_that_waited_count_though_their_own_gateway_has_no_disk_and_starts_first(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:

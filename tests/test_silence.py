@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 import tomllib
 from pathlib import Path
 
@@ -65,16 +66,30 @@ def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path)
         assert "tainted" not in checked(gateway, [it for it in answers if gateway.status(it) == "audited"][:4])
 
 
+def cut_an_auditor_off_from_two_stages(pool):
+    gateway, auditor = pool.gateways[0], tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"][0]
+    for name in ("s2-0", "s2-1", "s3-0", "s3-1"):
+        restart_with(pool, name, NO_WAY.replace("PORT", auditor["address"].rsplit(":", 1)[1]), awaits=False).touch()
+    pool.kill("auditor:0")
+    pool.restart("auditor:0")
+    eventually(lambda: [gateway.get("/v1/status")[it] for it in ("reachable", "auditors")] == [[2] * 4, 2], "all are back")
+    pool.await_audits()
+    return gateway
+
+
+@pytest.mark.xfail(strict=False, reason="bug 1061: only a recheck asks another auditor")
+def test_an_auditor_that_is_cut_off_from_two_stages_puts_nobody_in_quarantine(tmp_path):
+    with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
+        gateway = cut_an_auditor_off_from_two_stages(pool)
+        for _ in range(300):
+            pool.infer(normal(1))
+            time.sleep(0.05)
+            assert not gateway.get("/v1/cases", pool.operator)["cases"]
+
+
 def test_an_auditor_that_is_cut_off_from_two_stages_taints_nothing_and_stops_nobody(tmp_path):
     with Pool.up(tmp_path, POOL % (2, 2, "fp32")) as pool:
-        gateway, auditor = pool.gateways[0], tomllib.loads(Path(pool.cluster["pool"]).read_text())["auditors"][0]
-        for name in ("s2-0", "s2-1", "s3-0", "s3-1"):
-            restart_with(pool, name, NO_WAY.replace("PORT", auditor["address"].rsplit(":", 1)[1]), awaits=False).touch()
-        pool.kill("auditor:0")
-        pool.restart("auditor:0")
-        eventually(lambda: [gateway.get("/v1/status")[it] for it in ("reachable", "auditors")] == [[2] * 4, 2], "all are back")
-        pool.await_audits()
-
+        gateway = cut_an_auditor_off_from_two_stages(pool)
         answers, cases = [], lambda: gateway.get("/v1/cases", pool.operator)["cases"]
         eventually(lambda: answers.extend(pool.infer(normal(1))[1] for _ in range(10)) or cases(), "a pair is reported", 60)
         assert checked(gateway, [it for it in answers if gateway.status(it) == "audited"][:6]) == {"checked"}

@@ -280,12 +280,6 @@ impl Session {
         self.unrouted.is_some()
     }
 
-    /// The rows of its input that are not back on its furthest attempt.
-    pub fn rows_lacking(&self) -> u32 {
-        let back = self.attempts.iter().filter(|it| it.phase.is_open()).map(|it| it.back_rows);
-        self.rows().saturating_sub(back.max().unwrap_or_default())
-    }
-
     /// How long a volunteer may take to answer a ping.
     pub fn ping_timeout(&self) -> Duration {
         self.waits.ping

@@ -20,12 +20,10 @@ use minijinja::{
 use minijinja_contrib::pycompat;
 use unicode_general_category::{GeneralCategory, get_general_category};
 
-use super::subset::is_among;
+use super::subset::{EXACT_MAX, is_among};
 
 const INDENT_MAX: usize = 16;
 const DEPTH_MAX: usize = 500;
-/// Up to here a float holds every integer.
-pub(super) const EXACT_MAX: i64 = 1 << 53;
 /// What a template may use. `tests/manual/random_templates.py` compares these with Jinja's.
 const FILTERS: &str = "abs capitalize count d default dictsort e escape first float format indent int \
     items join last length list lower map max min reject rejectattr replace reverse safe select \

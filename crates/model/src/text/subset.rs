@@ -8,11 +8,13 @@ use std::collections::BTreeSet;
 
 use minijinja::machinery::ast::{BinOpKind, Call, CallArg, Expr, ForLoop, Macro, Stmt};
 
-use super::{TextError, python::EXACT_MAX};
+use super::TextError;
 
 type Names<'a> = BTreeSet<&'a str>;
 type Checked = Result<(), TextError>;
 
+/// Up to here a float holds every integer.
+pub(super) const EXACT_MAX: i64 = 1 << 53;
 const LOOP_ATTRIBUTES: &str =
     "index index0 revindex revindex0 first last length depth depth0 previtem nextitem";
 /// Names with a meaning of their own in Jinja: anywhere, and in a macro.

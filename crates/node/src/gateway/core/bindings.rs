@@ -28,6 +28,8 @@ const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Bindings {
     path: PathBuf,
+    /// The verifiers' key.
+    evidence: PublicKey,
     known: Mutex<Known>,
     /// How many changes the disk has. Held while writing.
     written: Mutex<u64>,
@@ -46,11 +48,12 @@ struct Known {
 
 impl Bindings {
     /// Picks up what an earlier start left in `data_dir`. Blocks.
-    pub(super) fn open(data_dir: &Path, register: &Arc<Register>) -> Self {
+    pub(super) fn open(data_dir: &Path, evidence: PublicKey, register: &Arc<Register>) -> Self {
         let path = data_dir.join(FILE);
         let known = Known { kept: read_checked(&path).unwrap_or_default(), ..Known::default() };
         let bindings = Self {
             path,
+            evidence,
             known: Mutex::new(known),
             written: Mutex::new(0),
             save_due: Notify::new(),
@@ -59,15 +62,22 @@ impl Bindings {
         bindings
     }
 
-    /// Takes a register, and says whether that lacks any. Unless it `is_ledgers`, a thief may have made it up.
+    /// Takes a register, and says whether that lacks any. Unless it `is_ledgers`, a thief may have made it up,
+    /// so only what is new and signed is kept of it.
     pub(super) fn follow(&self, register: &Arc<Register>, is_ledgers: bool) -> bool {
         let Known { kept, changes, register: before, lost } = &mut *self.known.lock();
         let before = std::mem::replace(before, is_ledgers.then(|| register.clone()));
         if before.is_some_and(|it| Arc::ptr_eq(&it, register)) {
             return false;
         }
-        for (serial, theirs) in register.bound.iter().filter(|_| is_ledgers) {
-            if kept.get(serial).is_none_or(|own| own != theirs && !differ_in_id(own, theirs)) {
+        for (serial, theirs) in &register.bound {
+            let replaces = |own| is_ledgers && own != theirs && !differ_in_id(own, theirs);
+            if kept.get(serial).is_none_or(replaces) {
+                // One forgery ends it, so that many cost no more.
+                if !(is_ledgers || *serial == theirs.terms.serial && theirs.is_from(self.evidence))
+                {
+                    break;
+                }
                 kept.insert(*serial, *theirs);
                 *changes += 1;
                 self.save_due.notify_one();

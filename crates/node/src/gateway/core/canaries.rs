@@ -3,8 +3,7 @@
 //! Invariants:
 //! - Whether a session is refused, and when it leaves, do not depend on the coin.
 //! - In an overload, a request none of whose sessions has left in [its time](pace::wait_max) is refused,
-//!   and so is one that has no token [soon after](pace::TRIP_MIN), or [gives way](super::crowd).
-//!   It stays in an overload that it has met.
+//!   and so is one that has no token [soon after](pace::TRIP_MIN). It stays in an overload that it has met.
 //! - Nothing that volunteers made of a canary reaches its user, whose answer is the reference's.
 
 use std::{
@@ -213,7 +212,7 @@ impl Canaries {
             ended = Err(SessionError::Overloaded);
         }
         if ended.is_ok() {
-            request.may_give_way = !draft.has_left.swap(true, Relaxed);
+            draft.has_left.store(true, Relaxed);
             let is_limited = wait_max == pace::WAIT_MAX && is_overloaded();
             request.is_hurried = is_limited || entered.elapsed() < pace::LONG_WAIT;
             request.refused_at = is_limited.then(|| deadline + pace::TRIP_MIN);

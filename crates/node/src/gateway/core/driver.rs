@@ -24,7 +24,7 @@ use super::{
     state::{Core, State, start_now},
     turns::{Owner, Parked},
 };
-use crate::gateway::{answers::Entry, generator::Generator, pace::LOOK_EVERY};
+use crate::gateway::{answers::Entry, generator::Generator};
 
 /// A stream that loses a volunteer should pause for at most this, and then its replay.
 const LATE_REPLAY_MS: u64 = 2_000;
@@ -42,8 +42,6 @@ pub(super) struct Request<'a> {
     pub(super) is_hurried: bool,
     /// When it is refused, if its prompt is not yet back and its user has no token.
     pub(super) refused_at: Option<Instant>,
-    /// Whether it may be refused sooner, for [older prompts](super::crowd). A request's first choice decides.
-    pub(super) may_give_way: bool,
 }
 
 /// The stand-in's generator: its one output is its answer.
@@ -72,15 +70,13 @@ pub(super) async fn carry(
     request: Request<'_>,
     generator: &mut dyn Generator,
 ) -> Result<(), SessionError> {
-    let Request { payload, prompt, mut earlier, draft, is_hurried, may_give_way, .. } = request;
+    let Request { payload, prompt, mut earlier, draft, is_hurried, mut refused_at, .. } = request;
     let (user, tokens) = request.turn;
     let (listener, mut news) = mpsc::unbounded_channel();
     let steps = if core.node.model.language().is_some() { Steps::Many } else { Steps::One };
     let follows = earlier.as_ref().and_then(|(it, rows)| Some((it.exchange.serial?, *rows)));
     let turns = earlier.as_ref().map_or(0, |(it, _)| it.turns + 1);
     let payload = Payload { rows: prompt.rows() as u32, follows, ..payload };
-    let mut limited = request.refused_at.map(|at| core.crowd.join(payload.rows, at));
-    let mut look_at = Instant::now();
     let mut session = Session::new(core.now_ms(), &core.lock().dispatcher, payload, steps);
     draft
         .waited()
@@ -105,7 +101,6 @@ pub(super) async fn carry(
     let (mut event, mut is_cancelled, mut is_refused) = (Some(Event::Tick), false, false);
     loop {
         let (room, mut output) = (core.room.notified(), None);
-        let has_returned = matches!(event, Some(Event::Returned(_)));
         for action in event.take().map(|event| driver.handle(event)).unwrap_or_default() {
             match action {
                 Action::Open(Departure { request, reused: 1.., .. }) => {
@@ -147,9 +142,8 @@ pub(super) async fn carry(
         turn.take_if(|_| {
             !driver.exchanges.is_empty() || driver.session.is_over_share(&core.lock().dispatcher)
         });
-        limited.iter_mut().for_each(|it| it.note(driver.session.rows_lacking(), has_returned));
         if let Some(output) = output {
-            limited = None;
+            refused_at = None;
             let row = generator.pick(output).await;
             event = Some(Event::Picked { is_last: row.is_none() });
             driver.input.extend(row);
@@ -162,11 +156,8 @@ pub(super) async fn carry(
                 is_cancelled = true;
                 Some(Event::Cancelled)
             }
-            () = sleep_until(look_at), if limited.is_some() && !is_cancelled => {
-                let now = Instant::now();
-                let ended = limited.take_if(|it| it.refused_at <= now || may_give_way && it.gives_way());
-                look_at = limited.as_ref().map_or(now, |it| it.refused_at.min(now + LOOK_EVERY));
-                is_refused = ended.is_some() && draft.waited().is_some();
+            () = sleep_until(refused_at.unwrap_or(core.started)), if refused_at.is_some() && !is_cancelled => {
+                (refused_at, is_refused) = (None, draft.waited().is_some());
                 is_cancelled = is_refused;
                 is_refused.then_some(Event::Cancelled)
             }

@@ -84,7 +84,8 @@ impl Ledger {
         let (roster_due, saved, roster_version, is_stuck, is_disk_failing) = Default::default();
         let spool = Arc::new(Spool::open(core.node.data_dir.join("spool")));
         let register = core.lock().dispatcher.roster().register.clone();
-        let bindings = Arc::new(Bindings::open(&core.node.data_dir, &register));
+        let bindings =
+            Arc::new(Bindings::open(&core.node.data_dir, core.node.pool.evidence, &register));
         Arc::new(Self {
             core,
             leader,

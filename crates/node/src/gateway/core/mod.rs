@@ -9,7 +9,6 @@ mod canaries;
 mod client;
 mod confirm;
 mod copies;
-mod crowd;
 mod driver;
 mod exchange;
 mod flights;
@@ -158,7 +157,6 @@ impl Gateway {
                 draft: &draft,
                 is_hurried: true,
                 refused_at: None,
-                may_give_way: false,
             };
             let ended = self.canaries.infer(request, &mut output).await;
             let is_fit = ended.is_err() || self.await_fitness(&draft, &output).await;
@@ -224,7 +222,6 @@ impl Gateway {
                 draft,
                 is_hurried: true,
                 refused_at: None,
-                may_give_way: false,
             };
             self.canaries.generate(request, generator).await.inspect_err(|why| {
                 if *why != SessionError::Cancelled {

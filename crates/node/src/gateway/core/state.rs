@@ -18,8 +18,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
-    auditors::Auditors, confirm, crowd::Crowd, flights::Flights, presence::Presences,
-    records::Records, turns::Turns,
+    auditors::Auditors, confirm, flights::Flights, presence::Presences, records::Records,
+    turns::Turns,
 };
 use crate::{
     Trusted,
@@ -42,7 +42,6 @@ pub(super) struct Core {
     pub(super) book: Arc<AnswerBook>,
     pub(super) auditors: Auditors,
     pub(super) turns: Mutex<Turns>,
-    pub(super) crowd: Crowd,
     /// Held by the one new session that may look for a route, so that they start in order.
     pub(super) turn: tokio::sync::Mutex<()>,
     /// Some volunteer may have room, or may have come back.
@@ -107,7 +106,6 @@ impl Core {
         let (auditors, started, started_ms) =
             (Auditors::new(endpoint, &node), Instant::now(), date_ms());
         Arc::new(Self {
-            crowd: Crowd::default(),
             turns: Turns::new(hearthmesh_system::spare_memory_bytes()).into(),
             node,
             index,
