@@ -13,3 +13,5 @@ The rest then go faster. Only the clocks decide it, and outside an overload nobo
 
 **The known-issue test, checked independently.** It had the first test's three crowds, its time limit and its lower bound of two sessions, but had lost its upper bound of 100.
 The test that replaces it has all of those, for the sessions that leave, and three more crowds.
+
+**Checked independently.** Of 40 requests with two choices and 4,000 tokens, one was served and the rest refused within 6 s, where all had been refused after 25 s. Beside a lasting crowd a bystander lost none of 70. The changed tests are as strict.

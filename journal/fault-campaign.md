@@ -61,7 +61,9 @@ The second was run once, with a compiler on the same cores. Seeds 1 to 5 had 17,
 The same seeds were run once more with the fixes of bugs 580 to 583, by somebody who had not written those of bug 304, with a compiler on the same cores. In 1,050 faults beside 86,049 requests,
 none of 80 verdicts, 420 revocations and 76 hits was lost. Two hits were exposed, and 176 more could not be counted. The pool resumed unaided each time, after 1.1 s at the median and 5.9 s at most.
 
-Just before those fixes, at 71bfb4f, 14 of the 17 cases that first showed bugs 16 to 27 held, and none broke. Three proved nothing, since they rely on files that are gone or on an edited pool file:
+At 64fa60e, `--seeds 11 12 13 14 15` had 1,050 faults beside 94,001 requests, and lost none of 80 verdicts, 391 revocations and 89 hits. The pool resumed unaided each time, after 0.7 s at the median and 2.8 s at most.
+
+Just before the fixes of bugs 580 to 583, at 71bfb4f, 14 of the 17 cases that first showed bugs 16 to 27 held, and none broke. Three proved nothing, since they rely on files that are gone or on an edited pool file:
 those of bugs 24 and 25, and the volunteer's hung disk of bug 27. Their copies in `tests/test_hangs.py` passed with the fixes.
 
 Earlier runs found two bugs. Before there were copies, 10 of 76 hits were lost. Pools that took up to 23 s to be ready led to bug 305.
