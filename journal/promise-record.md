@@ -209,3 +209,21 @@ in the end of a backtrace. The recorder now notes the panics that follow its own
 Each of the eight new checks found the error that `--plant` put into the records of seeds 722 and 724. The older plant for H3 was missed in seed 724, and found in seed 723.
 
 One more run, at b9ecbc0, is not in the tables: `--seed 727 --duration 200 --model stand-in --rate 30 --rarer 20 --pace 4 --faults nodes,disks,keys,machines --more errands,guests,mishaps`. Its 6,718 requests and 197 faults showed only 560.
+
+## At 64fa60e, after those fixes
+
+Seven runs, made independently, up to four at a time on four cores each, once each and with no check changed, saw 42,417 requests and 1,128 faults.
+None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, a revoked token that worked, or a flag on anybody honest. Only seed 741 held throughout. The list's tables have the commands.
+
+| seed | what broke | cause |
+| --- | --- | --- |
+| 740, 746 | 626 and 228 `checked` answers turned `unverified`. All had been checked before a new key started on a bare machine, and none was seen lost before the first such start. | Known issue 560 |
+| 742 | A stopped pair's wrong answer ended `unverified`. Its gateway had started twice between the answer and the stop. | Known issue 8 |
+| 742 | An invitation let a volunteer in some seconds after it had expired, at a gateway whose date was 90 s behind. By reading, the ledger judges it by that gateway's date too. | **New: bug 1060** |
+| 743 | 9 of 1,679 requests got a 503, all of about 2,000 tokens or more, at the gateway that displaces a fifth of its answers. | Known issue 461. Seeds 620 and 720 had one each; whether the fix of bug 990 added to it was not measured. |
+| 744 | 1.5% of hops were in quarantine, though nobody cheated: three volunteers, while one auditor was cut off from their stages. Seed 726 had 7.8%. Nobody was stopped, and nothing tainted. | **Bug 1061,** what is left of [821](bug-821-one-auditors-word-on-a-silence.md) |
+| 745, 746 | 17 streams of over 1,400 tokens had no reply for 31 to 54 s, and 34 such prompts got a 503. | Known issue 461 |
+| 745, 746 | So did 13 shorter prompts, four of them within 3 s. | An overload, it seems. The cause of those four was not found. |
+
+Seeds 745 and 746 ran at the default rate, which overloads four cores: they were 13 and 15% idle, with up to 313 requests open at a gateway. F8's three breaks are among those refusals. In the other runs the cores were 28 to 76% idle.
+`--plant` found all 84 errors that it had a place for in seed 740. Of the tests in `named.py`, the 22 in Python were run, and passed. Those in Rust keep their earlier results.
