@@ -227,3 +227,21 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 
 Seeds 745 and 746 ran at the default rate, which overloads four cores: they were 13 and 15% idle, with up to 313 requests open at a gateway. F8's three breaks are among those refusals. In the other runs the cores were 28 to 76% idle.
 `--plant` found all 84 errors that it had a place for in seed 740. Of the tests in `named.py`, the 22 in Python were run, and passed. Those in Rust keep their earlier results.
+
+## At 5f717f6, the last fix
+
+Four runs, made independently, together on four cores each, once each and with no check changed, saw 15,235 requests and 514 faults. The cores were 40 to 71% idle. They are not in the list's tables, and `--plant` was not run.
+None showed a wrong answer from an honest route, a lost verdict, a taint that was taken back, a revoked token that worked, or a flag on anybody honest.
+
+| `python tests/promises/record.py` | requests | faults | what broke |
+| --- | --- | --- | --- |
+| `--seed 750 --duration 200 --model stand-in --rate 30 --rarer 20 --pace 4 --faults nodes,disks,keys,machines --more errands,guests,mishaps` | 6,768 | 186 | 560; **A21**, twice |
+| `--seed 751 --duration 160 --model smol --rate 0.7 --pace 2 --more errands,guesses,mishaps` | 203 | 79 | nothing |
+| `--seed 752 --duration 200 --model stand-in --rate 30 --rarer 5 --pace 3 --cheaters hiding --more errands,guests,hostile,guesses,canaries,mishaps,threads` | 6,719 | 144 | 8 |
+| `--seed 753 --duration 180 --rate 5 --pace 2 --more errands,guests,hostile,guesses,canaries,oddities,mishaps` | 1,545 | 105 | **A21**, once; 461, it seems |
+
+- **New: A21 breaks while a gateway's disk hangs.** Three answers that were not streamed were handed over `tainted`, and not made again. Each time the gateway's disk hung, a volunteer on the route was flagged meanwhile, and the answer came within 0.2 s of the disk's return.
+  The label was true, and no answer was wrong. By reading, the gateway asks whether an answer is fit, then waits for its disk, and only then takes the label. The fix of [824](bug-824-the-stand-in-handed-over-tainted-answers.md) does not cover that wait. No test shows this yet.
+- **Known issue 560** (F3, F14). In 183 of 307 looks, a `checked` answer had lost that label. All had been checked before a new key started on a bare machine, and none was seen lost before that start.
+- **Known issue 8** (C5). A stopped pair's wrong answer ended `unverified`. Its gateway had started four times between the answer and the stop.
+- **Known issue 461, it seems** (F1, F5, F7, O2). A prompt of 3,758 tokens got a 503 for an overload after 14 s, at the gateway that displaces a fifth of its answers. That gateway's disk hung for 5 s of them, which was not ruled out as a cause.
