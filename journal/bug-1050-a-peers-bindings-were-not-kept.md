@@ -9,3 +9,5 @@
 **Test.** `test_hits_count_that_wait_at_a_gateway_which_started_in_the_outage` in `tests/test_restore.py`.
 
 **Cost.** Such a start checks a signature for each volunteer that it had not heard of.
+
+**Checked independently.** The first case and six variants pass. Hits are still lost if the gateway holds the cheater's older binding, which is [bug 1070](bug-1070-a-second-restore-drops-hits.md).

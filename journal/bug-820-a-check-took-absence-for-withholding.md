@@ -17,3 +17,5 @@ That errs on the safe side, and stays open: not to taint would let such a cheate
 **Tests.** `test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing` in `tests/test_silence.py`, and three in `crates/dispatch/tests/gateway/full_checks.rs`, from `what_only_those_hold_who_have_gone` on.
 
 **Checked independently.** Checks tainted nothing after an end stage was killed, revoked or frozen under traffic, two neighbours were revoked, or all four left. A cheater and a withholding pair still had their wrong answers tainted. An end stage that is wiped, or frozen in an idle pool, still taints.
+
+**Its test once failed on a busy machine,** with every answer `checked`. It had left the gateway only some 15 attempts to spare before that dropped its copies, and so many can still be unsettled. With 240 in place of 260 it ends so too. Each is now twice as large.

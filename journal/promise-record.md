@@ -241,7 +241,7 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 | `--seed 753 --duration 180 --rate 5 --pace 2 --more errands,guests,hostile,guesses,canaries,oddities,mishaps` | 1,545 | 105 | **A21**, once; 461, it seems |
 
 - **New: A21 breaks while a gateway's disk hangs.** Three answers that were not streamed were handed over `tainted`, and not made again. Each time the gateway's disk hung, a volunteer on the route was flagged meanwhile, and the answer came within 0.2 s of the disk's return.
-  The label was true, and no answer was wrong. By reading, the gateway asks whether an answer is fit, then waits for its disk, and only then takes the label. The fix of [824](bug-824-the-stand-in-handed-over-tainted-answers.md) does not cover that wait. No test shows this yet.
+  The label was true, and no answer was wrong. By reading, the gateway asks whether an answer is fit, then waits for its disk, and only then takes the label. The fix of [824](bug-824-the-stand-in-handed-over-tainted-answers.md) does not cover that wait. That is [bug 1080](bug-1080-a-verdict-while-the-label-waits.md).
 - **Known issue 560** (F3, F14). In 183 of 307 looks, a `checked` answer had lost that label. All had been checked before a new key started on a bare machine, and none was seen lost before that start.
 - **Known issue 8** (C5). A stopped pair's wrong answer ended `unverified`. Its gateway had started four times between the answer and the stop.
 - **Known issue 461, it seems** (F1, F5, F7, O2). A prompt of 3,758 tokens got a 503 for an overload after 14 s, at the gateway that displaces a fifth of its answers. That gateway's disk hung for 5 s of them, which was not ruled out as a cause.

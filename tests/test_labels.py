@@ -8,6 +8,7 @@ import pytest
 from common import eventually, normal
 from pool import Pool
 from pool.gateway import INFER, Gateway, request_for
+from test_hangs import Disk
 
 CHEATER = "s2-0"
 ASKED = {"prompt": "Once upon a time", "temperature": 0, "ignore_eos": True, "return_token_ids": True, "max_tokens": 200}
@@ -93,3 +94,19 @@ def test_the_stand_in_makes_an_answer_again_if_a_verdict_comes_while_it_is_being
         eventually(lambda: flag_some() or len(pool.blamed()) == 4, "all four are flagged", 180)
         # A verdict can still come between an answer's end and its response.
         assert labels.count("tainted") <= 2
+
+
+@pytest.mark.xfail(strict=False, reason="bug 1080: its label waits for the disk after it was found fit")
+def test_an_answer_is_made_again_if_a_verdict_comes_while_its_gateways_disk_hangs(tmp_path):
+    scenario = "pool = { stages = 2, pipelines = 5, spares = 0, verifiers = 1, gateways = 2, auditors = 1 }\n"
+    scenario += "".join(f'[[cheater]]\nvolunteer = "s2-{at}"\nattack = "skip"\nshare = 0.2\n' for at in range(4))
+    with Pool.up(tmp_path, scenario) as pool, ThreadPoolExecutor(64) as users:
+        disk = Disk(pool)
+        disk.give_to("gateway:0")
+        pool.await_audits()
+        ask = lambda at: Gateway(pool.gateways[at % 2].url, pool.token).call("POST", INFER, json=request_for(normal(1))).json()
+        labels = []
+        flag_some = lambda: labels.extend(it.get("parameters", {}).get("integrity") for it in users.map(ask, range(200)))
+        disk.hang(True)
+        eventually(lambda: flag_some() or len(pool.blamed()) == 4, "all four are flagged", 60)
+        assert "tainted" not in labels

@@ -35,9 +35,9 @@ def checked(gateway, answers):
 def test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing(tmp_path, kind, gone, how, later):
     with Pool.up(tmp_path, POOL % (1, 1, kind)) as pool:
         gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(20)]
-        # The gateway drops its own copies of the first and the last tensor to make room for these.
+        # The gateway drops its own copies of the first and the last tensor to make room for these, once half of them have settled.
         for _ in range(later):
-            pool.infer(normal(64))
+            pool.infer(normal(128))
         for name in gone.split():
             pool.signal(name, how)
             assert pool.has_ended(name, 60)
@@ -57,7 +57,7 @@ def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path)
     with Pool.up(tmp_path, POOL % (1, 1, "fp32")) as pool:
         gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(20)]
         for _ in range(260):
-            pool.infer(normal(64))
+            pool.infer(normal(128))
         pool.signal("s4-0", signal.SIGTERM)
         assert pool.has_ended("s4-0", 60)
         shutil.rmtree(pool.nodes["s4-0"]["data_dir"])
