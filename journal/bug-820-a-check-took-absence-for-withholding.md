@@ -18,4 +18,4 @@ That errs on the safe side, and stays open: not to taint would let such a cheate
 
 **Checked independently.** Checks tainted nothing after an end stage was killed, revoked or frozen under traffic, two neighbours were revoked, or all four left. A cheater and a withholding pair still had their wrong answers tainted. An end stage that is wiped, or frozen in an idle pool, still taints.
 
-**Its test once failed on a busy machine,** with every answer `checked`. It had left the gateway only some 15 attempts to spare before that dropped its copies, and so many can still be unsettled. With 240 in place of 260 it ends so too. Each is now twice as large.
+**Its test once failed on a busy machine,** with every answer `checked`. It had left the gateway only 15 to 30 attempts to spare before that dropped its copies, and so many can still be unsettled. With 240 in place of 260 it ends so too. Each is now twice as large.

@@ -220,7 +220,7 @@ None showed a wrong answer from an honest route, a lost verdict, a taint that wa
 | 740, 746 | 626 and 228 `checked` answers turned `unverified`. All had been checked before a new key started on a bare machine, and none was seen lost before the first such start. | Known issue 560 |
 | 742 | A stopped pair's wrong answer ended `unverified`. Its gateway had started twice between the answer and the stop. | Known issue 8 |
 | 742 | An invitation let a volunteer in some seconds after it had expired, at a gateway whose date was 90 s behind. By reading, the ledger judges it by that gateway's date too. | **New: bug 1060** |
-| 743 | 9 of 1,679 requests got a 503, all of about 2,000 tokens or more, at the gateway that displaces a fifth of its answers. | Known issue 461. Seeds 620 and 720 had one each; whether the fix of bug 990 added to it was not measured. |
+| 743 | 9 of 1,679 requests got a 503, all of about 2,000 tokens or more, at the gateway that displaces a fifth of its answers. | Known issue 461. Seeds 620 and 720 had one each; whether the fix of bug 990, which has since been undone, added to it was not measured. |
 | 744 | 1.5% of hops were in quarantine, though nobody cheated: three volunteers, while one auditor was cut off from their stages. Seed 726 had 7.8%. Nobody was stopped, and nothing tainted. | **Bug 1061,** what is left of [821](bug-821-one-auditors-word-on-a-silence.md) |
 | 745, 746 | 17 streams of over 1,400 tokens had no reply for 31 to 54 s, and 34 such prompts got a 503. | Known issue 461 |
 | 745, 746 | So did 13 shorter prompts, four of them within 3 s. | An overload, it seems. The cause of those four was not found. |
