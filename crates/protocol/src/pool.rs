@@ -57,6 +57,9 @@ pub struct Pool {
     /// The keys that all others had before.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_keys: Vec<PublicKey>,
+    /// Those among the former keys that were replaced as routine. All others count as stolen.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub routine_keys: Vec<PublicKey>,
     /// What its reference must compute.
     pub reference: KnownAnswers,
     /// The pool's own relay, for volunteers that cannot reach each other directly.
@@ -208,6 +211,11 @@ impl Pool {
             && other.replaced().all(|key| self.replaced().any(|own| own == key))
     }
 
+    /// Whether `key` has been replaced, and not as routine. What it vouched for is then in doubt.
+    pub fn is_stolen(&self, key: PublicKey) -> bool {
+        self.replaced().any(|it| *it == key) && !self.routine_keys.contains(&key)
+    }
+
     fn replaced(&self) -> impl Iterator<Item = &PublicKey> {
         self.former_auditors.iter().chain(&self.former_keys)
     }
@@ -305,6 +313,17 @@ mod tests {
         let root = Identity::generate();
         assert!(signed(&root, GATEWAYS_MAX).is_ok());
         assert!(matches!(signed(&root, GATEWAYS_MAX + 1), Err(PoolError::TooManyGateways)));
+    }
+
+    #[test]
+    fn a_replaced_key_counts_as_stolen_unless_that_was_routine() {
+        let root = Identity::generate();
+        let first = signed(&root, 1).unwrap();
+        let [stolen, routine] = [(); 2].map(|()| Identity::generate().public_key());
+        let (former_keys, routine_keys) = (vec![stolen, routine], vec![routine]);
+        let pool = Pool { former_keys, routine_keys, ..Pool::clone(&first) }.sign(&root).unwrap();
+        let keys = [stolen, routine, pool.gateways[0].key];
+        assert_eq!(keys.map(|it| pool.is_stolen(it)), [true, false, false]);
     }
 
     #[test]

@@ -176,6 +176,11 @@ impl AnswerUpdates {
         }
     }
 
+    /// What it has of one answer.
+    pub fn get(&self, answer: (u64, u64)) -> Option<&AnswerUpdate> {
+        self.0.get(&answer)
+    }
+
     /// The next [`PAGE`](Self::PAGE) of them `after` an answer.
     pub fn page(&self, after: (u64, u64)) -> Vec<AnswerUpdate> {
         let rest = self.0.range(after..).filter(|(answer, _)| **answer != after);

@@ -34,11 +34,17 @@ pub struct Args {
 pub struct RotateArgs {
     /// `issuer`, `relay`, or a node as its key file is named, such as gateway-0
     whose: String,
+    /// The old key was not stolen, so what it vouched for stays good. Without this, answers that a
+    /// gateway gave under its old key are no longer called `checked`
+    // Off, since a thief could have made those checks. Turn it on when a key is replaced only for
+    // its age. See journal/bug-582-a-replaced-key-spoke-through-a-keeper.md.
+    #[arg(long)]
+    routine: bool,
     #[command(flatten)]
     signing: Args,
 }
 
-pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
+pub fn rotate(RotateArgs { whose, routine, signing }: RotateArgs) -> Result<Outcome> {
     let _lock = signing.lock_folder();
     let (pool, dir, new) = (signing.pool.load()?, signing.pool.dir(), Identity::generate());
     let (root, mut secrets) = (signing.root(&pool)?, vec![new.seed()]);
@@ -65,6 +71,7 @@ pub fn rotate(RotateArgs { whose, signing }: RotateArgs) -> Result<Outcome> {
         Some((Role::Auditor, _)) => edited.former_auditors.push(old),
         _ => edited.former_keys.push(old),
     }
+    edited.routine_keys.extend(routine.then_some(old));
     let (pool, partial) = (edited.sign(&root)?, path.with_added_extension("partial"));
     signing.check(&pool)?;
     fs::create_dir_all(dir.0.join("keys"))?;
