@@ -123,6 +123,7 @@ impl Judge {
                 Report::Erased(volunteer) => self.note_erased(*volunteer),
                 Report::Shown(..)
                 | Report::Withheld(_)
+                | Report::Absent(_)
                 | Report::AnswerUpdates(..)
                 | Report::Edition(_)
                 | Report::EndedAfter(_)
@@ -143,6 +144,11 @@ impl Judge {
             }
             if let Report::Withheld(volunteer) = *report
                 && self.records.get_mut(volunteer).is_some_and(|it| it.quarantine.handle_withheld())
+            {
+                self.membership.stop(volunteer, self.clock.date_ms);
+            }
+            if let Report::Absent(volunteer) = *report
+                && self.records.get_mut(volunteer).is_some_and(|it| it.quarantine.handle_absent())
             {
                 self.membership.stop(volunteer, self.clock.date_ms);
             }

@@ -38,15 +38,26 @@ pub(crate) struct Quarantine {
     /// Its clean checked hops since its last term.
     clean_hops: u64,
     pub look_backs: u32,
-    /// Of the term for failing to open, which is served in its own class: it may be hiding hits.
+    /// Of the term for failing to open. Gateways have it served in `exact`, where nothing can be hidden.
     unopened_left: u32,
     /// The hops that it has failed to open in that term, and has not shown since; none if too many.
     unshown: Option<Vec<RequestId>>,
-    /// One of those has stayed away for good.
-    has_withheld: bool,
+    silence: Silence,
     case: Option<Case>,
     term: Option<Term>,
     pub stops: Stops,
+}
+
+/// What has come of the hops that a volunteer failed to open. Format 1 stored the first two as a `bool`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Silence {
+    /// They may yet turn up.
+    #[default]
+    Open,
+    /// It was there to be asked again, and one of them stayed away.
+    Withheld,
+    /// It has long been out of reach.
+    Absent,
 }
 
 /// Hits that lie less than a term apart.
@@ -79,7 +90,7 @@ impl Quarantine {
     /// openings, and is one offence.
     pub fn handle_unopened(&mut self, request: RequestId, is_witnessed: bool) {
         if self.unopened_left == 0 {
-            (self.unshown, self.has_withheld) = (Some(Vec::new()), false);
+            (self.unshown, self.silence) = (Some(Vec::new()), Silence::Open);
             self.stops.silence = Stop::default();
         }
         self.stops.silence.is_witnessed |= is_witnessed;
@@ -102,9 +113,19 @@ impl Quarantine {
 
     /// One of them never will. Returns whether it is the term's first: the later hops are all checked.
     pub fn handle_withheld(&mut self) -> bool {
-        let is_first = !std::mem::replace(&mut self.has_withheld, true);
+        let is_first = std::mem::replace(&mut self.silence, Silence::Withheld) != Silence::Withheld;
         self.look_backs += u32::from(is_first);
         self.stops.silence.is_due |= is_first && self.unopened_left > 0;
+        is_first
+    }
+
+    /// It has not come back to show them. Returns whether that is the term's first doubt on its past.
+    pub fn handle_absent(&mut self) -> bool {
+        let is_first = self.silence == Silence::Open;
+        if is_first {
+            self.silence = Silence::Absent;
+            self.look_backs += 1;
+        }
         is_first
     }
 

@@ -79,6 +79,9 @@ pub enum Report {
     EndedAfter(u64),
     /// The ledger once made this binding, and has lost it since.
     Bound(Binding),
+    /// It was reported for not showing a hop, and has been out of reach for too long to wait for.
+    /// That casts doubt on its past as [`Withheld`](Self::Withheld) does, but publishes nothing.
+    Absent(VolunteerId),
 }
 
 /// Counts of one volunteer's hops.
@@ -229,7 +232,9 @@ impl Report {
                 .into_iter()
                 .for_each(|(id, hops)| *counts.entry(new(id)).or_default() += hops),
             Self::Audit(audit) => audit.route = audit.route.iter().map(|id| new(*id)).collect(),
-            Self::Shown(id, _) | Self::Withheld(id) | Self::Erased(id) => *id = new(*id),
+            Self::Shown(id, _) | Self::Withheld(id) | Self::Erased(id) | Self::Absent(id) => {
+                *id = new(*id)
+            }
             // One that has a new id has come back since it left.
             Self::Leave(_)
             | Self::Enrol(_)
