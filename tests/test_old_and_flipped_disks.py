@@ -22,7 +22,6 @@ def test_an_old_disk_in_an_outage_lets_no_revoked_user_or_operator_in(tmp_path):
         user, operator = pool.new_token("leaver"), pool.command("token", "sacked", "--operator")
         codes = lambda: (complete(pool, user).status_code, pool.gateways[0].call("GET", "/metrics", operator).status_code)
         assert codes() == (200, 200)
-        eventually(Path(pool.nodes[OWNER]["data_dir"], "roster").exists, "its disk has a roster")
         copy_disk(pool)
         for token in user, operator:
             pool.command("revoke", "token", token)

@@ -94,7 +94,6 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         assert {status(pool, leaked, name) for name in lost} == {401}
         eventually(lambda: re.search(r"mallory.*revoked", pool.command("list")), "the ledger has the revocation again")
 
-        (disk(pool, "gateway:0") / runbook_step(6)[0]).unlink(missing_ok=True)
         pool.start("gateway:0")
         assert eventually(lambda: status(pool, leaked), "the gateway runs") == 401
         eventually(lambda: {status(pool, leaked, name) for name in [*verifiers, "auditor:0"]} == {401}, "every node refuses the token")
@@ -207,7 +206,6 @@ def restore(pool, backup):
     pool.kill("gateway:0", "verifier:0")
     shutil.rmtree(disk(pool, "verifier:0"))
     hearthmesh("restore", backup, "--data-dir", disk(pool, "verifier:0"))
-    (disk(pool, "gateway:0") / "roster").unlink()
     (disk(pool, "gateway:0") / "bindings").unlink(missing_ok=True)
     pool.restart("verifier:0", "gateway:0")
 
@@ -259,14 +257,15 @@ def test_a_confirmed_revocation_outlives_a_power_cut_that_leaves_no_majority(poo
     pool.kill("gateway:0", "auditor:0", *verifiers)
     pool.start("gateway:0"), pool.start("auditor:0")
     try:
-        assert [eventually(lambda: status(pool, token), "the gateway runs") for token in tokens] == [401] * 3
+        assert [eventually(lambda: status(pool, token), "the gateway runs") for token in tokens] == [503] * 3
         assert eventually(lambda: status(pool, tokens[0], "auditor:0"), "the auditor runs") == 401
         late = pool.command("token", "oscar", "--operator")
         pool.command("revoke", "token", late, expect=2)
-        assert status(pool, late) == 401
+        assert status(pool, late) == 503
     finally:
         pool.restart(*verifiers)
         eventually(lambda: pool.get("/v1/status").get("majority"), "the pool is back")
+    assert [eventually(lambda: {status(pool, token)} - {503}, "it has caught up") for token in [*tokens, late]] == [{401}] * 4
     eventually(lambda: re.search(r"oscar.*revoked", pool.command("list")), "the gateway tells the ledger what it missed")
 
 

@@ -117,6 +117,13 @@ impl<M: Machine> Ledger<M> {
         Ok(replica.look(look))
     }
 
+    /// A linearizable read of the chain's head, for a witness to whom a read had given `seen` by the date
+    /// `seen_ms`. If the chain has lost that, and not by a restore, this replica stops. The host must
+    /// have checked that the witness does not make it up.
+    pub async fn hear_witness(&self, seen: Head, seen_ms: u64) -> Result<Head, Refusal> {
+        self.replica()?.hear_witness(seen, seen_ms).await
+    }
+
     /// A look at what this replica has applied, without asking anybody. All that it shows is
     /// saved, but more may be: after a restart it even shows less than it did before.
     pub fn peek<T>(&self, look: impl FnOnce(&M, &[Record]) -> T) -> Result<T, Refusal> {
@@ -240,7 +247,7 @@ impl<M: Machine> Ledger<M> {
             }
             match fault {
                 Fault::Outlived(later) => outlived = later,
-                Fault::Lost(..) | Fault::Parted => return pending().await,
+                _ if fault.is_lasting() => return pending().await,
                 Fault::Forked(_) | Fault::Unreadable(_) if led => sleep(LEADER_RETRY).await,
                 _ => sleep(FAULT_RETRY).await,
             }
@@ -252,7 +259,7 @@ impl<M: Machine> Ledger<M> {
         let before = std::mem::replace(&mut *self.0.lock(), Err(refusal.clone()));
         if before.as_ref().err() != Some(&refusal) {
             match fault {
-                Fault::Lost(..) | Fault::Parted => tracing::error!(%fault, "the replica stopped"),
+                _ if fault.is_lasting() => tracing::error!(%fault, "the replica stopped"),
                 _ => tracing::error!(%fault, "the replica stopped, and will start again"),
             }
         }

@@ -15,9 +15,14 @@ use hearthmesh_protocol::{Notice, Peer, Pool, Register, SignedPool, decode, enco
 /// Between tries. Together they outlast an election, as after the leader was stopped for its new key.
 const PAUSES_S: [u64; 4] = [0, 1, 2, 3];
 
-/// Gives a revocation to every gateway, which needs no ledger to sync it. Returns why some did not.
-pub fn tell_gateways(pool: &Pool, notice: &Notice) -> Vec<String> {
-    refusals(&pool.gateways, notice)
+/// Gives a revocation to every gateway, which needs no ledger to take it. Returns, in the order of
+/// the pool file, the id of the run that took it or why none did.
+pub fn tell_gateways(pool: &Pool, notice: &Notice) -> Vec<Result<String>> {
+    scope(|scope| {
+        let tell = |gateway| scope.spawn(move || give(gateway, notice));
+        let told = Vec::from_iter(pool.gateways.iter().map(tell));
+        told.into_iter().map(|it| it.join().expect("a call does not panic")).collect()
+    })
 }
 
 /// Gives `notice` to every verifier, so that none can keep it from the leader.
@@ -66,12 +71,17 @@ pub fn read(pool: &Pool, issuer: &Issuer) -> Result<Register> {
 }
 
 fn refusals(nodes: &[Peer], notice: &Notice) -> Vec<String> {
+    let refusal = |it: &Peer| Some(format!("{}: {:#}", it.url, give(it, notice).err()?));
+    nodes.iter().filter_map(refusal).collect()
+}
+
+/// Returns the node's reply.
+fn give(node: &Peer, notice: &Notice) -> Result<String> {
     let (path, body) = match notice {
         Notice::Pool(next) => ("pool.toml", next.text.clone().into()),
         Notice::Revoke(serial, signature) => ("register", encode(&(serial, signature))),
     };
-    let refusal = |it: &Peer| Some(format!("{}: {:#}", it.url, put(&url(it, path), &body).err()?));
-    nodes.iter().filter_map(refusal).collect()
+    Ok(put(&url(node, path), &body)?.read_to_string()?)
 }
 
 fn url(node: &Peer, path: &str) -> String {

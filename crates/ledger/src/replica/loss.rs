@@ -1,13 +1,14 @@
-//! A leader stops once one peer proves that the majority has lost a verdict.
+//! A replica stops once a peer or a witness proves that the majority has lost a verdict.
 //!
-//! Invariant: within promise 3 nobody can prove that, since a leader that a majority has confirmed
-//! after a pin was shown holds that pin. Nor does one stray file, or one old machine, prove it.
+//! Invariant: within promise 3 nobody can prove that. A leader that a majority has confirmed after a pin
+//! was shown holds that pin, and a read holds all that an earlier read did. Nor does one stray file, one
+//! old machine, or a witness from before a restore prove it.
 
 use futures::FutureExt;
 
-use super::Replica;
+use super::{BEFORE_A_RESTORE, Replica};
 use crate::{
-    Fault, Machine, Pin, Seat,
+    Fault, Head, Machine, Pin, Refusal, Seat,
     rejoin::Condition,
     wire::{Reply, Request},
 };
@@ -29,6 +30,30 @@ impl<M: Machine> Replica<M> {
                 }
             }
         }
+    }
+
+    /// See [`Ledger::hear_witness`](crate::Ledger::hear_witness).
+    pub async fn hear_witness(&self, seen: Head, seen_ms: u64) -> Result<Head, Refusal> {
+        self.become_current().await?;
+        let (head, store) = (self.applied.lock().head, &self.peers.store);
+        let (own, vote) = {
+            let contents = store.contents();
+            (contents.head_at(seen.count), contents.vote)
+        };
+        // A restore counts terms on from its date, and elections never keep up with milliseconds.
+        let term = vote.map_or(0, |it| it.leader_id.term);
+        let is_restored_since = term > BEFORE_A_RESTORE.saturating_add(seen_ms);
+        match (own == Some(seen), is_restored_since) {
+            (true, _) => {}
+            (false, true) => {
+                tracing::warn!(
+                    seen = seen.count,
+                    "a restore has given up verdicts that a gateway saw"
+                )
+            }
+            (false, false) => return Err(store.fail(Fault::Witnessed(seen.count)).into()),
+        }
+        Ok(head)
     }
 
     /// Whether the peer's database holds the pinned verdict, and is its latest, for all that it can tell.

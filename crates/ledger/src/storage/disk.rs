@@ -61,6 +61,9 @@ pub enum Fault {
     /// The peer at this seat has a saved verdict that the majority has lost. The replica stays stopped.
     #[error("verifier {0} holds a verdict {1} that the others have lost: see the runbook")]
     Lost(Seat, u64),
+    /// A witness was shown this verdict, and the majority has lost it. The replica stays stopped.
+    #[error("a gateway has seen a verdict {0} that the verifiers have lost: see the runbook")]
+    Witnessed(u64),
     /// The leader's log lacks what this replica has applied, as after a restore. The replica stays stopped.
     #[error("this disk is from a history that the others have left: see the runbook")]
     Parted,
@@ -70,6 +73,13 @@ pub enum Fault {
     /// An earlier fault has closed the database.
     #[error("the database is closed")]
     Closed,
+}
+
+impl Fault {
+    /// Whether it shows that verdicts are lost, so that starting again is for the operator to decide.
+    pub(crate) fn is_lasting(&self) -> bool {
+        matches!(self, Self::Lost(..) | Self::Witnessed(_) | Self::Parted)
+    }
 }
 
 impl<E: Into<redb::Error>> From<E> for Fault {

@@ -11,6 +11,7 @@ mod proposer;
 mod published;
 mod reader;
 mod state_machine;
+mod witness;
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,6 +25,7 @@ pub use network::ToPeer;
 pub use published::{Checkpoint, Decision, Listing, Verdict};
 pub use reader::{Alarm, Reader};
 pub use state_machine::StateMachine;
+pub use witness::Sighting;
 
 use self::{handler::LinkHandler, network::Verifiers, proposer::Proposer};
 use crate::{Trusted, date::date_ms, keeper::Keeper};
@@ -58,6 +60,7 @@ pub async fn run(node: Trusted) -> Result<()> {
         endpoint.clone(),
     ));
     let for_gateways = router.clone().merge(http::secret_router(ledger.clone()));
+    let for_gateways = for_gateways.merge(witness::router(&node, ledger.clone()));
     let for_gateways = for_gateways.layer(axum::Extension(http::FromGateway));
     let keeper = Keeper::start(&node.data_dir, node.keyring.clone())?;
     endpoint.serve(Arc::new(LinkHandler::new(&node, proposer.clone(), for_gateways, keeper)));

@@ -1,5 +1,5 @@
-//! A gateway's flags and revocations, as each auditor and each verifier keeps them by itself. They are
-//! all that tells a machine which has gone back whole, in an outage, whom it has shut out since.
+//! A gateway's flags and revocations, as each auditor and each verifier keeps them by itself. So they
+//! outlive a restore of the ledger, and a revocation that was made in an outage outlives a gateway's disk.
 //!
 //! Invariant: no keeper's word is taken for one.
 
@@ -11,15 +11,12 @@ use std::{
 
 use futures::future::join_all;
 use hearthmesh_protocol::{Bar, Roster, message::ToKeeper};
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use super::peers::Peers;
 use crate::revocations::Signed;
 
-/// A start, or the operator, may be waiting.
+/// The operator is waiting.
 const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
 /// Enough for tens of thousands of signatures.
 const CHECKING_WAIT: Duration = Duration::from_secs(5);
@@ -30,7 +27,7 @@ const BARS_PER_CALL: usize = 1_024;
 
 impl Peers {
     /// How many flags and revocations it knows of.
-    pub(super) fn bars(&self) -> (usize, usize) {
+    fn bars(&self) -> (usize, usize) {
         (self.book.flags().len(), self.keyring.revocations.count())
     }
 
@@ -42,12 +39,6 @@ impl Peers {
 
     fn lone_keepers(&self) -> impl Iterator<Item = usize> {
         0..usize::from(self.book.keepers() - self.gateways)
-    }
-
-    /// Takes what those have that answer at once. A thief's may take minutes to check.
-    pub(super) async fn gather_bars(&self) {
-        let all = join_all(self.lone_keepers().map(|at| self.take_bars(at, KEEPER_WAIT)));
-        _ = timeout(KEEPER_WAIT + CHECKING_WAIT, all).await;
     }
 
     /// Returns once those that answer at once have synced it.
@@ -62,7 +53,7 @@ impl Peers {
 
     async fn share_bars_with(&self, at: usize) {
         let mut theirs = loop {
-            match self.take_bars(at, SLOW_LINK_WAIT).await {
+            match self.take_bars(at).await {
                 Some(theirs) => break theirs,
                 None => sleep(ASK_AGAIN_AFTER).await,
             }
@@ -112,8 +103,8 @@ impl Peers {
     }
 
     /// Gives all that the keeper says it has, and that is rightly signed.
-    async fn take_bars(&self, at: usize, limit: Duration) -> Option<HashSet<Bar>> {
-        let said: Vec<Bar> = self.core.ask_keeper(at, ToKeeper::Bars, limit).await?;
+    async fn take_bars(&self, at: usize) -> Option<HashSet<Bar>> {
+        let said: Vec<Bar> = self.core.ask_keeper(at, ToKeeper::Bars, SLOW_LINK_WAIT).await?;
         let (pool, known) = (self.keyring.pool(), self.all_bars());
         let is_signed = move |it: &Bar| known.contains(it) || it.is_from(&pool);
         let check = || HashSet::from_iter(said.into_iter().filter(is_signed));

@@ -1,12 +1,13 @@
 //! How a gateway catches up after a start, and where its answer book's news is copied.
 //!
-//! Invariant: it takes no token and welcomes no volunteer until its roster is the ledger's, or a peer's,
-//! or its own from a disk that has not gone back. In those last cases it has still asked its peers first,
-//! and the auditors and verifiers for their flags and revocations. A peer's word is taken for no flag and no
-//! revocation, and for the rest of its roster only until the ledger is heard. From then on it takes from peers
-//! only what the verifiers have signed.
+//! Invariant: it takes no token and welcomes no volunteer until it has the roster, the flags and the
+//! revocations from a majority of verifiers, or from a peer that is serving. Its own disk is never enough:
+//! a machine that has gone back whole looks just like one that was restarted.
+//!
+//! A peer's word is taken for no flag and no revocation, and for the rest of its roster only until the
+//! ledger is heard. From then on it takes from peers only what the verifiers have signed.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use axum::{
     extract::Request,
@@ -14,18 +15,15 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use hearthmesh_protocol::{
-    AnswerUpdate, Report, Roster, SignedUpdate, Standing, decode, encode, message::ToKeeper,
+    AnswerUpdate, Report, Roster, SignedUpdate, Standing, decode, message::ToKeeper,
 };
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
     openai::Refusal,
-    peers::{BEHIND, Briefing, Footing, Peers, Question},
+    peers::{BEHIND, Briefing, Peers, Question},
     state::Shared,
 };
 use crate::{
@@ -38,36 +36,25 @@ use crate::{
 
 /// So long a request waits for a gateway that has just started.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(4);
-/// A gateway with a good disk waits no longer for its peers. Later there is time for a slow link.
-const FIRST_ASK_WAIT: Duration = Duration::from_millis(1_500);
 /// The ledger's word is better, and mostly comes within this.
 const LEDGER_FIRST: Duration = Duration::from_millis(300);
 const ASK_WAIT: Duration = Duration::from_secs(8);
 /// A look-up may be waiting for an auditor or a verifier.
 const KEEPER_WAIT: Duration = Duration::from_millis(1_500);
 const ASK_EVERY: Duration = Duration::from_millis(500);
-const PIN_EVERY: Duration = Duration::from_millis(100);
-/// The operator is waiting.
-const PIN_WAIT: Duration = Duration::from_secs(3);
 
 /// Refuses whatever depends on the roster while that cannot be believed.
 pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
     let path = request.uri().path();
-    let is_held = api.peers.is_behind()
-        && (request.headers().contains_key(AUTHORIZATION) || path.starts_with("/v1/volunteers"));
-    if is_held {
-        let mut footing = api.peers.footing.subscribe();
-        if timeout(CATCH_UP_WAIT, footing.wait_for(|it| *it > Footing::Behind)).await.is_err() {
-            let problem = Problem::unavailable(BEHIND);
-            api.tally.refused(&problem);
-            let is_openai =
-                ["completions", "comparisons", "/v1/models"].iter().any(|it| path.contains(it));
-            return if is_openai {
-                Refusal(problem).into_response()
-            } else {
-                problem.into_response()
-            };
-        }
+    let has_token =
+        [AUTHORIZATION.as_str(), "x-api-key"].iter().any(|it| request.headers().contains_key(*it));
+    let is_held = has_token || path.starts_with("/v1/volunteers");
+    if is_held && !api.core.ledger.is_believed_within(CATCH_UP_WAIT).await {
+        let problem = Problem::unavailable(BEHIND);
+        api.tally.refused(&problem);
+        let is_openai =
+            ["completions", "comparisons", "/v1/models"].iter().any(|it| path.contains(it));
+        return if is_openai { Refusal(problem).into_response() } else { problem.into_response() };
     }
     next.run(request).await
 }
@@ -105,86 +92,48 @@ impl Peers {
             tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
         });
         let catch_up = async {
+            let from_ledger = async {
+                self.witness.testified().await;
+                self.core.ledger.heard().await;
+            };
+            let from_peers = async {
+                sleep(LEDGER_FIRST).await;
+                join_all(self.others().map(|peer| self.follow_peer(peer))).await;
+                pending().await
+            };
             tokio::select! {
-                () = self.core.ledger.heard() => self.rest_on(Footing::Ledger),
-                () = self.follow_peers() => {}
+                () = from_ledger => self.core.ledger.believe_roster(),
+                () = from_peers => {}
             }
-            let peers = (0..self.gateways).filter(|it| *it != self.book.gateway);
-            join_all(peers.map(|peer| self.follow_updates(peer))).await;
+            join_all(self.others().map(|peer| self.follow_updates(peer))).await;
         };
-        tokio::join!(catch_up, join_all(keepers), self.pin_bars(), self.share_bars());
+        tokio::join!(catch_up, join_all(keepers), self.share_bars(), self.witness.keep(&self.core));
     }
 
-    /// Sooner than the roster is saved. If they cannot be, it is right that the disk should be behind.
-    async fn pin_bars(&self) {
-        let mut pinned = (0, 0);
+    /// The other gateways' seats.
+    pub(super) fn others(&self) -> impl Iterator<Item = u16> {
+        (0..self.gateways).filter(|it| *it != self.book.gateway)
+    }
+
+    /// Keeps taking what `peer` knows, for ever. If that one is serving, so can this one.
+    async fn follow_peer(self: &Arc<Self>, peer: u16) {
         loop {
-            sleep(PIN_EVERY).await;
-            // Neither count ever falls while the gateway runs.
-            let count = self.bars();
-            if count == pinned {
-                continue;
+            let question = Question::Roster(self.core.roster().version);
+            if let Some(briefing) = self.ask(peer, question).await {
+                self.take_briefing(briefing).await;
             }
-            let (pin, flags) = (self.book.pin.clone(), self.book.flags());
-            let revocations = self.keyring.revocations.all();
-            tokio::join!(self.keyring.revocations.are_saved(), self.book.flush(ASK_WAIT));
-            let pinning = spawn_blocking(move || {
-                pin.update(|it| {
-                    it.flags.extend(flags);
-                    it.revocations.extend(revocations);
-                })
-            });
-            if pinning.await.is_ok_and(|is_pinned| is_pinned) {
-                pinned = count;
-                self.pinned_revocations.send_replace(count.1);
-            }
-        }
-    }
-
-    /// Waits until no start can find a pin that lacks the revocations so far. False if that takes too long.
-    pub(super) async fn are_revocations_pinned(&self) -> bool {
-        let (count, mut pinned) = (self.bars().1, self.pinned_revocations.subscribe());
-        timeout(PIN_WAIT, pinned.wait_for(|it| *it >= count)).await.is_ok()
-    }
-
-    fn rest_on(&self, footing: Footing) {
-        if footing > Footing::Behind {
-            self.footing.send_modify(|it| *it = footing.max(*it));
-            self.core.ledger.believe_roster();
-        }
-    }
-
-    async fn follow_peers(&self) {
-        let has_pin = self.book.pin.at_start.roster.is_some();
-        let own = if self.core.has_whole_disk { Footing::Disk } else { Footing::Behind };
-        let (mut limit, mut gathering) = (FIRST_ASK_WAIT, Some(self.gather_bars()));
-        sleep(LEDGER_FIRST).await;
-        loop {
-            let question = encode(&Question::Roster(self.core.roster().version));
-            let peers = (0..self.gateways).filter(|it| *it != self.book.gateway);
-            let replies = peers.map(|peer| self.core.ask_gateway(peer, question.clone(), limit));
-            let mut best = Footing::Behind;
-            let gathered = OptionFuture::from(gathering.take());
-            let replies = tokio::join!(join_all(replies), gathered).0.into_iter().flatten();
-            for Briefing { footing, mut roster, flags, revoked } in
-                replies.flat_map(|it| decode(&it))
-            {
-                if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
-                    tracing::error!(
-                        "another gateway tells of flags that no verifier signed; replace its key"
-                    );
-                    continue;
-                }
-                if self.take_revocations(revoked, roster.as_mut()).await {
-                    self.core.adopt(roster);
-                    best = best.max(footing);
-                }
-            }
-            // With no pin it cannot tell what a peer lacks that has only its disk to go by.
-            let lent = if has_pin || best == Footing::Ledger { best } else { own };
-            self.rest_on(own.max(lent));
-            limit = ASK_WAIT;
             sleep(ASK_EVERY).await;
+        }
+    }
+
+    async fn take_briefing(&self, Briefing { is_serving, mut roster, flags, revoked }: Briefing) {
+        if !self.heed(&flags) || roster.as_ref().is_some_and(|it| !self.proves_flags(it)) {
+            tracing::error!(
+                "another gateway tells of flags that no verifier signed; replace its key"
+            );
+        } else if self.take_revocations(revoked, roster.as_mut()).await && is_serving {
+            self.core.adopt(roster);
+            self.core.ledger.believe_roster();
         }
     }
 

@@ -19,6 +19,7 @@ mod pool;
 mod receipts;
 mod state;
 mod verdicts;
+mod witness;
 
 use std::{sync::Arc, time::Duration};
 

@@ -27,17 +27,16 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/v1/register", put(revoke).layer(DefaultBodyLimit::max(REVOCATION_BYTES_MAX)))
 }
 
-/// For `hearthmesh revoke` alone, so it is no part of the public API.
-async fn revoke(api: Shared, body: Bytes) -> Result<(), Problem> {
+/// For `hearthmesh revoke` alone, so it is no part of the public API. Gives the id of this run, which
+/// refuses what was revoked from now on.
+async fn revoke(api: Shared, body: Bytes) -> Result<String, Problem> {
     let signed = api.node.keyring.check_revocation(&body).map_err(Problem::bad_request)?;
     api.node.keyring.revocations.extend(&[signed].into());
     api.peers.core.adopt(None);
+    // In an outage these copies are what brings it to the ledger later. No confirmation rests on them.
     let copied = api.peers.offer_bar(Bar::Revocation(signed.0, signed.1));
-    let saved = api.node.keyring.revocations.are_saved();
-    let (is_saved, is_pinned, ()) = tokio::join!(saved, api.peers.are_revocations_pinned(), copied);
-    (is_saved && is_pinned)
-        .then_some(())
-        .ok_or_else(|| Problem::unavailable("its disk has not taken it"))
+    tokio::join!(api.node.keyring.revocations.are_saved(), copied);
+    Ok(api.peers.run.to_string())
 }
 
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {

@@ -11,11 +11,12 @@ use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_protocol::{Flag, Holder, Roster, Serial, Signature, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{sync::watch, time::timeout};
+use tokio::time::timeout;
 
 use super::{
     admission::{Admission, FULL_CHECKS},
     feed::Feed,
+    witness::Witness,
 };
 use crate::{
     Keyring,
@@ -94,24 +95,12 @@ pub enum CheckRefusal {
     Core(CheckError),
 }
 
-/// What a gateway's roster rests on.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Footing {
-    /// Nothing that it can believe.
-    #[default]
-    Behind,
-    /// A disk that has not gone back, its own or a peer's.
-    Disk,
-    /// The ledger, as it or a peer has heard it since starting.
-    Ledger,
-}
-
 /// A gateway's reply to one that is catching up.
 #[derive(Serialize, Deserialize)]
 pub struct Briefing {
-    /// What its roster rests on.
-    pub footing: Footing,
-    /// That roster, if it is later than the asker's.
+    /// Whether it has caught up itself.
+    pub is_serving: bool,
+    /// Its roster, if it is later than the asker's.
     pub roster: Option<Roster>,
     /// Those that it knows of, which may be more than that roster has.
     pub flags: Vec<Flag>,
@@ -129,9 +118,9 @@ pub(in crate::gateway) struct Peers {
     pub admission: Arc<Admission>,
     /// One scan of the answer book at a time.
     pub scan: tokio::sync::Mutex<()>,
-    pub(super) footing: watch::Sender<Footing>,
-    /// How many revocations this start has found in the pin, or put there.
-    pub(super) pinned_revocations: watch::Sender<usize>,
+    pub(super) witness: Witness,
+    /// Tells this process from the gateway's earlier and later ones.
+    pub(super) run: u64,
 }
 
 impl Peers {
@@ -184,15 +173,16 @@ impl Peers {
     }
 
     pub(super) fn is_behind(&self) -> bool {
-        *self.footing.borrow() == Footing::Behind
+        !self.core.ledger.is_believed()
     }
 
     /// For a gateway whose roster has this `version`.
     fn brief(&self, version: u64) -> Briefing {
-        let (footing, roster) = (*self.footing.borrow(), self.core.roster());
+        // In this order, so that what it gives is no older than its catching up.
+        let (is_serving, roster) = (!self.is_behind(), self.core.roster());
         let roster = (roster.version > version).then(|| Roster::clone(&roster));
         Briefing {
-            footing,
+            is_serving,
             roster,
             flags: self.book.flags(),
             revoked: self.keyring.revocations.all(),

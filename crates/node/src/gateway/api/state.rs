@@ -18,6 +18,7 @@ use super::{
     feed::Feed,
     metrics::{self, Tally},
     peers::{BEHIND, Peers},
+    witness::Witness,
 };
 use crate::{
     Trusted,
@@ -83,8 +84,8 @@ impl Api {
             feed: feed.clone(),
             admission: admission.clone(),
             scan: Default::default(),
-            footing: Default::default(),
-            pinned_revocations: Default::default(),
+            witness: Witness::new(&node.data_dir),
+            run: rand::random(),
         });
         Arc::new(Self {
             node: node.clone(),

@@ -1,7 +1,6 @@
 //! A gateway's dealings with the verifiers: its lease and roster, its batches, and reads.
 
 use std::{
-    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -46,13 +45,11 @@ const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A crowd that joins at once is enrolled in few batches.
 const BATCH_GAP: Duration = Duration::from_millis(5);
 const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(250);
-const SAVE_ROSTER_GAP: Duration = Duration::from_secs(2);
 /// A disk that takes longer to write what waits is said to be failing, and holds up no exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const WRITE_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// While the disk is slow or fails, findings still reach the spool this often, to be copied from there.
 const GATHER_EVERY: Duration = Duration::from_millis(10);
-const ROSTER_FILE: &str = "roster";
 
 pub(in crate::gateway) struct Ledger {
     core: Arc<Core>,
@@ -64,18 +61,13 @@ pub(in crate::gateway) struct Ledger {
     roster_version: watch::Sender<u64>,
     /// Whether there has been a lease since the start, and so the ledger's own roster.
     was_heard: watch::Sender<bool>,
-    /// Whether the gateway has caught up. Until then its roster must not move its pin, or welcome anybody.
+    /// Whether the gateway has caught up. Until then it takes no token, and welcomes nobody.
     is_believed: watch::Sender<bool>,
     is_stuck: AtomicBool,
     pub(super) spool: Arc<Spool>,
     pub(super) bindings: Arc<Bindings>,
     pub(in crate::gateway) updates: Mutex<Updates>,
     is_disk_failing: AtomicBool,
-}
-
-/// The roster that an earlier start knew, so that inference can run before a majority is back.
-pub(super) fn saved_roster(data_dir: &Path) -> Roster {
-    spool::read_checked(&data_dir.join(ROSTER_FILE)).unwrap_or_default()
 }
 
 impl Ledger {
@@ -112,8 +104,7 @@ impl Ledger {
             self.ask_for_vouchers(),
             self.save_batches(),
             self.spool_findings(),
-            self.bindings.save(),
-            self.save_rosters()
+            self.bindings.save()
         );
     }
 
@@ -135,16 +126,19 @@ impl Ledger {
         _ = is_done.recv_timeout(WRITE_TIMEOUT);
     }
 
-    /// The gateway has caught up, so its roster is to be saved and pinned.
+    /// The gateway has caught up, from a majority or from a peer that is serving.
     pub(in crate::gateway) fn believe_roster(&self) {
-        if !self.is_believed.send_replace(true) {
-            self.roster_version.send_modify(|_| {});
-        }
+        self.is_believed.send_replace(true);
+    }
+
+    /// Whether the gateway has caught up.
+    pub(in crate::gateway) fn is_believed(&self) -> bool {
+        *self.is_believed.borrow()
     }
 
     /// Whether the gateway has caught up, or does within `limit`.
-    pub(super) async fn is_believed_within(&self, limit: Duration) -> bool {
-        *self.is_believed.borrow()
+    pub(in crate::gateway) async fn is_believed_within(&self, limit: Duration) -> bool {
+        self.is_believed()
             || timeout(limit, self.is_believed.subscribe().wait_for(|it| *it)).await.is_ok()
     }
 
@@ -465,25 +459,5 @@ impl Ledger {
             self.is_stuck.store(false, Relaxed);
         }
         Some(())
-    }
-
-    /// Keeps a copy of the roster on disk. It can be fetched again, so failing is no harm.
-    async fn save_rosters(&self) {
-        let mut version = self.roster_version.subscribe();
-        while version.changed().await.is_ok() {
-            let roster = self.core.lock().dispatcher.roster().clone();
-            let (pin, mark) = (self.core.book.pin.clone(), roster.version);
-            let is_believed = *self.is_believed.borrow();
-            if let Err(error) =
-                spool::write_checked(self.core.node.data_dir.join(ROSTER_FILE), roster).await
-            {
-                tracing::warn!(%error, "cannot save the roster");
-            }
-            if is_believed {
-                _ = spawn_blocking(move || pin.update(|it| it.roster = Some(mark))).await;
-                // Not before the first pin, without which a restart would not believe the disk.
-                sleep(SAVE_ROSTER_GAP).await;
-            }
-        }
     }
 }

@@ -70,8 +70,6 @@ const MAKINGS_MAX: usize = 6;
 /// What the HTTP API asks of a gateway. Any of its futures but `generate` may be dropped.
 pub(super) struct Gateway {
     pub(super) ledger: Arc<Ledger>,
-    /// Whether the pin showed at the start that the roster and the revocations on disk had not gone back.
-    pub(super) has_whole_disk: bool,
     core: Arc<Core>,
     canaries: Canaries,
     recent: Mutex<RecentInputs>,
@@ -89,20 +87,12 @@ impl Gateway {
         book: Arc<AnswerBook>,
         (canary_share, completions): (f64, Option<Arc<Completions>>),
     ) -> Result<Arc<Self>> {
-        let roster = ledger::saved_roster(&node.data_dir);
-        node.keyring.follow(&roster.register);
-        book.add_flags(&roster.flags);
-        let (pinned, revocations) = (&book.pin.at_start, &node.keyring.revocations);
-        let mut lost = pinned.revocations.clone();
-        lost.retain(|serial, _| !revocations.contains(*serial));
-        revocations.extend(&lost);
-        book.add_flags(&Vec::from_iter(pinned.flags.iter().copied()));
-        let has_whole_disk =
-            lost.is_empty() && pinned.roster.is_some_and(|it| roster.version >= it);
-        let core = Core::new(node, (index, incarnation), roster, &endpoint, book);
+        // A pin of format 1 may hold some that are nowhere else.
+        node.keyring.revocations.extend(&book.pin.at_start.revocations);
+        book.add_flags(&Vec::from_iter(book.pin.at_start.flags.iter().copied()));
+        let core = Core::new(node, (index, incarnation), Roster::default(), &endpoint, book);
         let gateway = Arc::new(Self {
             ledger: Ledger::new(core.clone(), &endpoint),
-            has_whole_disk,
             canaries: Canaries::new(core.clone(), canary_share, completions)?,
             recent: Mutex::default(),
             gateways: Client::all(&endpoint, &core.node, Role::Gateway),

@@ -22,7 +22,7 @@ use hearthmesh_protocol::{
 };
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::sync::watch;
 
 use super::confirm::{Unsigned, that_count};
 use crate::disk;
@@ -435,13 +435,6 @@ fn cut(Batch { id, time_ms, reports, .. }: Batch) -> Vec<Waiting> {
 }
 
 /// Replaces the file at `path`, whole or not at all, with `contents` behind their hash.
-pub(super) async fn write_checked(
-    path: PathBuf,
-    contents: impl Serialize + Send + 'static,
-) -> io::Result<()> {
-    spawn_blocking(move || write_now(&path, &contents)).await?
-}
-
 pub(super) fn write_now(path: &Path, contents: &impl Serialize) -> io::Result<()> {
     let bytes = encode(contents);
     disk::replace(path, &[blake3::hash(&bytes).as_bytes(), &bytes])
