@@ -1,7 +1,7 @@
 //! One number for all that nodes must agree on: messages, files, and the judge's rules.
 //!
-//! Links use the highest version that both ends know. The ledger goes on to a version once every
-//! verifier knows it. `docs/upgrading.md` says how to make a new one.
+//! Links speak only the newest version, and what any version stored can still be read.
+//! `docs/upgrading.md` says how to make a new one.
 
 use std::{error::Error, ops::RangeInclusive};
 
@@ -9,9 +9,9 @@ use serde::de::DeserializeOwned;
 
 use crate::decode;
 
-/// The newest version, in which this program writes its own disk.
-pub const VERSION: u32 = 1;
-/// All that it can speak and read.
+/// The newest version, which this program speaks, and in which it writes its own disk.
+pub const VERSION: u32 = 2;
+/// All whose files it can read.
 pub const VERSIONS: RangeInclusive<u32> = 1..=VERSION;
 
 /// Something has a version that is not among [`VERSIONS`].
