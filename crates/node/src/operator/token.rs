@@ -57,6 +57,11 @@ pub enum BadToken {
 }
 
 impl<'a> Grant<'a> {
+    /// A user's, with no limit of any kind.
+    pub const fn unlimited(user: &'a str, serial: u64) -> Self {
+        Self { user, serial, requests_per_s: 0, tokens_per_min: 0, rights: Rights::User }
+    }
+
     /// The same for every token of this user.
     pub fn user_id(&self) -> UserId {
         let hash = blake3::hash(self.user.as_bytes());
