@@ -3,7 +3,10 @@
 //! Invariant: nothing here depends on orders, seats or the roster's version, which moves when a
 //! case opens.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Json, Router,
@@ -12,19 +15,23 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-use hearthmesh_protocol::{Member, Name, Roster, VERSIONS};
+use hearthmesh_protocol::{Member, Name, VERSION};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::state::{Api, Shared};
 use crate::http::{Path, Problem};
 
+/// Anybody may ask for the list, so it is made no more often than this while the roster stands still.
+const LIST_LASTS: Duration = Duration::from_secs(1);
+
 pub fn routes() -> Router<Arc<Api>> {
     let latest = Arc::new(Mutex::new(None));
     let volunteers = async move |api: Shared, headers: HeaderMap| {
-        let (roster, mut latest) = (api.core.roster(), latest.lock());
-        latest.take_if(|list: &mut List| list.version != roster.version);
-        latest.get_or_insert_with(|| List::of(&roster)).respond(&headers)
+        let (version, mut latest) = (api.core.roster().version, latest.lock());
+        latest
+            .take_if(|list: &mut List| list.version != version || list.made.elapsed() > LIST_LASTS);
+        latest.get_or_insert_with(|| List::of(&api)).respond(&headers)
     };
     Router::new()
         .route("/v1/status", get(status))
@@ -43,7 +50,7 @@ async fn status(api: Shared) -> Json<Value> {
         "auditors": health.auditors,
         "reachable": health.reachable,
         "release": env!("CARGO_PKG_VERSION"),
-        "oldest_version": VERSIONS.start(),
+        "oldest_version": VERSION,
         "gateway": api.book.gateway,
         "stages": pool.stages,
         "language_model": api.node.model.language().map(|it| &it.manifest().name),
@@ -53,21 +60,26 @@ async fn status(api: Shared) -> Json<Value> {
     }))
 }
 
-/// The list of volunteers, which is made again only when the roster has changed.
+/// The list of volunteers, ready to send.
 struct List {
+    /// Of the roster that it was made from.
     version: u64,
+    made: Instant,
     tag: String,
     body: Bytes,
 }
 
 impl List {
-    fn of(roster: &Roster) -> Self {
-        let mut members: Vec<_> = roster.members.values().collect();
-        members.sort_unstable_by_key(|member| member.name);
-        let volunteers: Vec<_> = members.into_iter().map(public).collect();
+    fn of(api: &Api) -> Self {
+        let roster = api.core.roster();
+        let online = api.core.online(roster.members.keys().copied());
+        let mut members: Vec<_> = roster.members.iter().collect();
+        members.sort_unstable_by_key(|(_, member)| member.name);
+        let volunteers: Vec<_> =
+            members.into_iter().map(|(id, member)| public(member, online.contains(id))).collect();
         let body = Bytes::from(json!({ "volunteers": volunteers }).to_string());
         let tag = format!("\"{:.16}\"", blake3::hash(&body).to_hex().as_str());
-        Self { version: roster.version, tag, body }
+        Self { version: roster.version, made: Instant::now(), tag, body }
     }
 
     fn respond(&self, headers: &HeaderMap) -> Response {
@@ -81,15 +93,16 @@ impl List {
 
 async fn volunteer(api: Shared, Path(name): Path<Name>) -> Result<Json<Value>, Problem> {
     let roster = api.core.roster();
-    let member = roster.members.values().find(|member| member.name == name);
-    let member =
+    let member = roster.members.iter().find(|(_, member)| member.name == name);
+    let (id, member) =
         member.ok_or_else(|| Problem::not_found(format!("no volunteer is named {name}")))?;
-    let mut standing = public(member);
+    let mut standing = public(member, api.core.online([*id]).contains(id));
     standing["key"] = json!(member.key);
     standing["uptime_s"] = json!(api.core.uptime(&member.key).map(|it| it.as_secs()));
     Ok(Json(standing))
 }
 
-fn public(member: &Member) -> Value {
-    json!({ "name": member.name, "class": member.class, "standing": member.standing })
+fn public(member: &Member, is_online: bool) -> Value {
+    let Member { name, class, standing, .. } = member;
+    json!({ "name": name, "class": class, "standing": standing, "online": is_online })
 }

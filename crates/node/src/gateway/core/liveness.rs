@@ -6,12 +6,13 @@ use std::{collections::HashSet, future::pending, sync::Arc, time::Duration};
 use futures::future::join_all;
 use hearthmesh_dispatch::Departure;
 use hearthmesh_protocol::{
-    PublicKey, Report, Route, Stage, Standing, decode, encode, message::ToVolunteer,
+    PublicKey, Report, Route, Stage, Standing, VolunteerId, decode, encode, message::ToVolunteer,
 };
 use hearthmesh_transport::Link;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
+    Gateway,
     presence::Ping,
     state::{Core, State},
 };
@@ -25,6 +26,21 @@ const SLOW_AFTER: Duration = Duration::from_millis(300);
 const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// One that has no link at two looks this far apart gives up its seat, until it is back.
 const ABSENCE_LOOK_EVERY: Duration = Duration::from_secs(45);
+
+impl Gateway {
+    /// Those of `ids` that have a link here and have not fallen silent on it. The roster hears that
+    /// one is gone only from [`report_absences`], which waits so as not to give its seat away.
+    pub(in crate::gateway) fn online(
+        &self,
+        ids: impl IntoIterator<Item = VolunteerId>,
+    ) -> HashSet<VolunteerId> {
+        let State { dispatcher, presences, .. } = &mut *self.core.lock();
+        let is_online = |id: &VolunteerId| {
+            presences.of(dispatcher.roster(), *id).is_some_and(|it| it.ping != Ping::Overdue)
+        };
+        ids.into_iter().filter(is_online).collect()
+    }
+}
 
 /// The volunteer with this `key` has hung up or fallen silent.
 pub(super) fn lose(
