@@ -124,7 +124,7 @@ def pretend(page, pool, each_stage, first=0):
     """Replaces the list of volunteers; all else still comes from the real gateway."""
     standing = lambda n: "flagged" if n % 97 == 3 else "away" if n % 23 == 5 else "serving"
     names = [f"s{stage}-{index}" for stage in range(1, 9) for index in range(first, first + each_stage)]
-    volunteers = [{"name": name, "class": "bf16", "standing": standing(n)} for n, name in enumerate(names)]
+    volunteers = [{"name": name, "class": "bf16", "standing": standing(n), "online": True} for n, name in enumerate(names)]
     status = pool.gateways[0].get("/v1/status") | {"reachable": [each_stage] * 8}
     page.route("**/v1/volunteers", lambda route: route.fulfill(json={"volunteers": volunteers}))
     page.route("**/v1/status", lambda route: route.fulfill(json=status))

@@ -1,89 +1,111 @@
-// A user's own answers: whether to trust one, and which are tainted.
-import { badge, card, count, h, note, p, table, when } from "./dom.js";
-import { call, pause, verdictOn } from "./gateway.js";
-import { MARKS } from "./reply.js";
+// A user's own answers: whether to trust one, and which are tainted. Both stay up to date while they are shown.
+import { badge, card, count, h, note, p, table, trouble, update, when } from "./dom.js";
+import { call, pool, repeat, successive, unwrapped, verdictOn, watch } from "./gateway.js";
+import { Receipt, receiptLink } from "./receipt.js";
 import { tokenField } from "./token.js";
 
-const CHECK_POLLS = 120;
-const CHECK_POLL_MS = 500;
+// For each page of the list, since a user may ask for only one a second.
+const LIST_REST_MS = 3000;
 
-const trouble = (error) => h("p", { role: "alert", class: "note" }, `No luck: ${error.message}.`);
-
-function route({ route, flagged }) {
+function route(names, flagged = []) {
   const hop = (name) => {
     const verdict = verdictOn(name);
     const href = verdict ? `#/verdicts/${verdict.index}` : `#/volunteers/${name}`;
-    return h("a", { class: `badge ${flagged.includes(name) ? "bad" : "plain"}`, href }, name);
+    return h("a", { class: `badge ${verdict || flagged.includes(name) ? "bad" : "plain"}`, href }, name);
   };
-  return h("div", { class: "route" }, route.length ? route.map(hop) : "the gateway itself");
+  return h("div", { class: "route", "data-key": "route" }, names.length ? names.map(hop) : "the gateway itself");
 }
 
-function receiptCard(signal) {
-  const receipt = h("input", { placeholder: "Receipt", "aria-label": "Receipt", required: "", spellcheck: "false" });
-  const token = tokenField("user", "Your token", signal);
-  const result = h("div", { class: "stack", "aria-live": "polite", hidden: "" });
-  const ask = (id, suffix = "", method = "GET") =>
-    call(`v1/receipts/${encodeURIComponent(id)}${suffix}`, { token: token.value, method });
-
-  const checkInFull = async (answer, button) => {
-    Object.assign(button, { disabled: true, textContent: "Checking…" });
-    let now = await ask(answer.receipt, "/check", "POST");
-    for (let poll = 0; poll < CHECK_POLLS && now.check?.state === "running"; poll++) {
-      now = await pause(CHECK_POLL_MS).then(() => ask(answer.receipt));
-    }
-    if (button.isConnected) show(now);
-    if (now.check) throw new Error(now.check.reason ?? "the check has not finished; look again later");
-  };
-  const show = (answer) => {
-    const [tone, title, words] = MARKS[answer.status];
-    const onclick = ({ target }) =>
-      checkInFull(answer, target).catch((error) => {
-        target.remove();
-        result.append(trouble(error));
-      });
-    const stale = !answer.current && answer.status !== "tainted";
-    result.replaceChildren(
-      h("div", { class: `banner ${tone}` }, h("h2", {}, title), p(words),
-        stale && note("The ledger cannot be read now, so a recent verdict may be missing."),
-        note(badge(tone, answer.status), ` Answered ${when(answer.time_ms)}.`)),
-      route(answer),
-    );
-    if (["audited", "unverified"].includes(answer.status)) result.append(h("button", { onclick }, "Check it in full"));
-  };
-  const onsubmit = async (event) => {
-    event.preventDefault();
-    await ask(receipt.value.trim()).then(show, (error) => result.replaceChildren(trouble(error)));
-    result.hidden = false;
-  };
-  return card("Can I trust this answer?",
-    note("For an answer that a program got: paste its id, which is its receipt. The second box is for the token of the user who asked."),
-    h("form", { onsubmit }, receipt, token, h("button", {}, "Look up")),
-    result,
-  );
+function standing(receipt) {
+  const { status, known, error, isChecking, checkTrouble } = receipt;
+  // The gateway knows of no such answer, or of no such user: there is nothing to give a label to.
+  if (!known && status !== "tainted" && error?.status < 500) return trouble(error.message);
+  const { tone, title, words } = receipt.describe();
+  return [
+    h("div", { class: `banner ${tone}`, "data-status": status }, h("h2", {}, title), p(words),
+      note(badge(tone, status), known && ` Answered ${when(known.time_ms)}.`)),
+    known && route(receipt.route, known.flagged),
+    receipt.canBeChecked && h("button", { "aria-disabled": isChecking, onclick: () => receipt.check() }, isChecking ? "Checking…" : "Check it in full"),
+    checkTrouble && trouble(checkTrouble),
+  ];
 }
 
-function taintedCard(signal) {
-  const token = tokenField("user", "Your token", signal);
-  const result = h("div", { class: "stack", "aria-live": "polite" });
-  const list = async (before, wasComplete, from_ms) => {
-    const page = await call(`v1/tainted?from_ms=${from_ms}`, { token: token.value });
-    const answers = before.concat(page.answers);
-    const complete = wasComplete && page.complete;
-    const row = (answer) => [when(answer.time_ms), route(answer), h("code", {}, answer.receipt)];
-    const onclick = () => list(answers, complete, page.next_from_ms).catch((error) => result.append(trouble(error)));
-    const amount = `${page.next_from_ms ? "More than " : ""}${count(answers.length, "tainted answer")}`;
-    result.replaceChildren(...[
-      p(`${amount} in the last ${count(page.retention_s / 60, "minute")}.`),
-      !complete && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
-      answers.length > 0 && table(["Answered", "Route", "Receipt"], answers.map(row)),
-      page.next_from_ms && h("button", { onclick }, "Show more"),
-    ].filter(Boolean));
+function receiptCard(leaving, token, linked) {
+  const field = h("input", { placeholder: "Receipt", "aria-label": "Receipt", required: "", spellcheck: "false", autocomplete: "off", value: linked });
+  const node = h("div", { class: "stack", "aria-live": "polite" });
+  const nextSignal = successive(leaving);
+  const show = (id) => {
+    const signal = nextSignal();
+    const receipt = new Receipt(id, { node, signal, onchange: () => signal.aborted || update(node, standing(receipt)) });
+    receipt.tell();
   };
   const onsubmit = (event) => {
     event.preventDefault();
-    list([], true, 0).catch((error) => result.replaceChildren(trouble(error)));
+    field.value = unwrapped(field.value).replace(/[.,;]$/, "");
+    if (!field.reportValidity() || !token.reportValidity()) return;
+    // A reload then shows the same receipt.
+    history.replaceState(null, "", /^[\w-]+$/.test(field.value) ? `#/answers/${field.value}` : "#/answers");
+    show(field.value);
   };
-  return card("Which of my answers are tainted?", note("The box is for your token. A verdict taints every answer that its volunteer had a part in, even a checked one, to be safe. In the demo, the list has the tries that the page made to find a route, too."), h("form", { onsubmit }, token, h("button", {}, "List them")), result);
+  if (linked) show(linked);
+  return card("Can I trust this answer?",
+    note("Paste its receipt. The chat shows one under each answer, and a program gets it as the answer's id."),
+    h("form", { onsubmit }, field, h("button", {}, "Look up")),
+    node,
+  );
 }
 
-export const answers = (signal) => [receiptCard(signal), taintedCard(signal)];
+// The first `pages` pages of the list, as one.
+async function readTainted(pages) {
+  let list = { answers: [], complete: true, next_from_ms: 0 };
+  for (let read = 0; read < pages && list.next_from_ms !== null; read++) {
+    const page = await call(`v1/tainted?from_ms=${list.next_from_ms}`, { as: "user" });
+    list = { ...page, answers: list.answers.concat(page.answers), complete: list.complete && page.complete };
+  }
+  return list;
+}
+
+function taintedCard(leaving, token) {
+  const node = h("div", { class: "stack" });
+  const nextSignal = successive(leaving);
+  let list, error;
+
+  const draw = (pages) => {
+    const why = pool.status === null ? "the gateway does not answer" : error?.message;
+    const answers = list?.answers ?? [];
+    const row = (answer) => [when(answer.time_ms), route(answer.route, answer.flagged), receiptLink(answer.receipt)];
+    const amount = `${list?.next_from_ms ? "More than " : ""}${count(answers.length, "tainted answer")}`;
+    // Those that were listed stay tainted, but an old count would say that there are no others.
+    update(node,
+      why ? trouble(why) : list && h("p", { role: "status" }, `${amount} in the last ${count(list.retention_s / 60, "minute")}.`),
+      list && (why || !list.complete) && note("A gateway or the ledger is out of reach, or a gateway has lately restarted or had disk trouble, so some may be missing."),
+      answers.length > 0 && table(["Answered", "Route", "Receipt"], answers.map(row), answers.map((it) => it.receipt)),
+      list?.next_from_ms && h("button", { onclick: () => show(pages + 1) }, "Show more"),
+    );
+  };
+  const show = (pages) => {
+    const signal = nextSignal();
+    watch(["status", "verdicts"], signal, () => draw(pages));
+    repeat(pages * LIST_REST_MS, signal, async () => {
+      const read = await readTainted(pages).then((list) => [list], (error) => [list, error]);
+      if (signal.aborted) return;
+      [list, error] = read;
+      draw(pages);
+    });
+  };
+  const onclick = () => {
+    if (!token.reportValidity()) return;
+    [list, error] = [];
+    show(1);
+  };
+  return card("Which of my answers are tainted?",
+    note("A verdict taints every answer that its volunteer had a part in, even a checked one, to be safe."),
+    h("button", { onclick }, "List them"),
+    node,
+  );
+}
+
+export function answers(signal, linked) {
+  const token = tokenField("user", "Your token", signal);
+  return [h("label", { class: "token" }, "Only the user who asked can look an answer up.", token), receiptCard(signal, token, linked), taintedCard(signal, token)];
+}

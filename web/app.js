@@ -3,7 +3,7 @@ import { answers } from "./answers.js";
 import { cases } from "./cases.js";
 import { chat } from "./chat.js";
 import { banner, p } from "./dom.js";
-import { connect, pool, watch } from "./gateway.js";
+import { connect, nameFrom, pool, watch } from "./gateway.js";
 import { condition, overview } from "./overview.js";
 import { recordTraffic } from "./traffic.js";
 import { verdict } from "./verdict.js";
@@ -11,36 +11,46 @@ import { volunteer } from "./volunteer.js";
 
 const views = new Map(Object.entries({ chat, pool: overview, answers, cases, verdicts: verdict, volunteers: volunteer }));
 // Whoever wrote the link chose the argument, and views put it into paths and into commands to be pasted.
-const ARGUMENTS = { verdicts: /^[1-9]\d*$/, volunteers: /^s\d+-\d+$/ };
+// So each view that takes one has a reader, which gives undefined for a broken one.
+const ARGUMENTS = {
+  verdicts: (text) => text.match(/^[1-9]\d*$/)?.[0],
+  volunteers: nameFrom,
+  answers: (text) => text.match(/^[\w-]*$/)?.[0],
+};
 let leaving = new AbortController();
 let hasChat;
-let chatScroll = 0;
+// A chat that is shown for the first time opens at its end.
+let chatScroll;
 
 async function show() {
   leaving.abort();
   if (document.querySelector(".chat")) chatScroll = scrollY;
   const { signal } = (leaving = new AbortController());
-  const [, asked, argument] = location.hash.split("/");
+  const [, asked, text = ""] = location.hash.split("/");
   const name = views.has(asked) && (asked !== "chat" || hasChat) ? asked : hasChat ? "chat" : "pool";
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.hash === `#/${name}` ? "page" : null;
   }
+  const argument = ARGUMENTS[name]?.(text);
   let content;
   try {
-    content = ARGUMENTS[name]?.test(argument) === false
+    content = ARGUMENTS[name] && argument === undefined
       ? [banner("warn", "There is no such page", p("The link is broken."))]
-      : await views.get(name)(signal, ARGUMENTS[name] && argument);
+      : await views.get(name)(signal, argument);
   } catch (error) {
-    content = [banner("warn", "This page cannot be shown", p(`The gateway says: ${error.message}.`))];
+    content = [banner("warn", "This page cannot be shown", p(`The reason: ${error.message}.`))];
   }
   if (signal.aborted) return;
   document.querySelector("main").replaceChildren(...content);
-  scrollTo(0, name === "chat" ? chatScroll : 0);
+  document.title = `${document.querySelector("nav [aria-current]")?.textContent ?? "Pool"} · Hearthmesh`;
+  scrollTo(0, name === "chat" ? (chatScroll ?? 0) : 0);
+  if (name === "chat" && chatScroll === undefined) document.querySelector(".thread > :last-child")?.scrollIntoView({ block: "nearest" });
 }
 
 watch(["status"], undefined, () => {
   const { tone, word } = condition(pool.status);
   Object.assign(document.querySelector("#pulse"), { className: `badge ${tone}`, textContent: word });
+  document.querySelector("#disk").hidden = !pool.status?.disk_failing;
   // The first page depends on the model, so it waits until the gateway has answered or failed to.
   const hadChat = hasChat;
   if (pool.status !== undefined) hasChat ||= Boolean(pool.status?.language_model);

@@ -1,6 +1,6 @@
 // Open cases and the watch list, for operators only: a volunteer must not learn that it is watched.
-import { badge, card, h, note, number, p, table } from "./dom.js";
-import { call } from "./gateway.js";
+import { badge, card, h, note, number, p, table, trouble, update } from "./dom.js";
+import { call, pool, repeat, successive, tokenOf, watch } from "./gateway.js";
 import { tokenField } from "./token.js";
 
 const REFRESH_MS = 2000;
@@ -15,28 +15,37 @@ const row = (one) => [
   number(one.baseline),
 ];
 
-export function cases(signal) {
-  const token = tokenField("operator", "An operator's token", signal);
-  const result = h("div", { "aria-live": "polite" });
-  let timer;
-  const refresh = async () => {
-    const content = await call("v1/cases", { token: token.value }).then(
-      ({ cases }) => (cases.length ? table(HEADS, cases.map(row)) : p("No case is open.")),
-      (error) => note(`No luck: ${error.message}.`),
-    );
-    result.replaceChildren(content);
-    clearTimeout(timer);
-    if (!signal.aborted) timer = setTimeout(refresh, REFRESH_MS);
+const caseTable = ({ cases }) => (cases.length ? table(HEADS, cases.map(row), cases.map((one) => one.volunteer)) : p("No case is open."));
+
+// A node that shows `path`, as `draw` draws it, until `signal` ends.
+function live(path, draw, signal) {
+  const node = h("div", { class: "stack" });
+  let content;
+  const show = () => update(node, pool.status === null ? trouble("the gateway does not answer") : content?.());
+  watch(["status"], signal, show);
+  repeat(REFRESH_MS, signal, async () => {
+    content = await call(path, { as: "operator" }).then((body) => () => draw(body), (error) => () => trouble(error.message));
+    show();
+  });
+  return node;
+}
+
+export function cases(leaving) {
+  const open = h("div");
+  const nextSignal = successive(leaving);
+  const start = () => {
+    const signal = nextSignal();
+    open.replaceChildren(live("v1/cases", caseTable, signal));
   };
   const onsubmit = (event) => {
     event.preventDefault();
-    refresh();
+    start();
   };
-  if (token.value) refresh();
+  if (tokenOf("operator")) start();
   return [
     card("Open cases",
       note("A case is a reason to look closer, never blame: honest volunteers appear here too. Do not tell a volunteer that it is listed. The box is for an operator's token."),
-      h("form", { onsubmit }, token, h("button", {}, "Show")),
-      result),
+      h("form", { onsubmit }, tokenField("operator", "An operator's token", leaving), h("button", {}, "Show")),
+      open),
   ];
 }

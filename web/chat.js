@@ -1,11 +1,11 @@
-// The first page of a pool that serves a language model. The conversation outlives a visit to other pages.
+// The first page of a pool that serves a language model. The conversation is kept for as long as the tab is open.
+import { caveatFor, messagesFor } from "./conversation.js";
 import { card, h, note, p } from "./dom.js";
-import { pool, tokenOf } from "./gateway.js";
-import { Reply, chunks, mark } from "./reply.js";
+import { Refusal, pool, watch } from "./gateway.js";
+import { mark } from "./receipt.js";
+import { LEFT, Reply, chunks } from "./reply.js";
 import { tokenField } from "./token.js";
 
-// Earlier questions that the model is reminded of, with their answers.
-const TURNS_RECALLED = 3;
 // How near the bottom a reader has to be for the page to follow a growing answer, in pixels.
 const FOLLOW_PX = 160;
 
@@ -14,15 +14,23 @@ export const setup = {
   model: undefined,
   about: [],
   suggestions: ["Why is the sky blue?", "Write a short poem about the sea."],
-  maxTokens: 1024,
+  // The gateway's own limit, which it fits to the room that the chat leaves.
+  maxTokens: undefined,
   asksForToken: true,
   aside: () => [],
 };
 
 const thread = h("div", { class: "thread" });
+const words = h("textarea", { placeholder: "Ask something", "aria-label": "Your question", rows: 1 });
+const unsaved = h("p", { class: "alert warn", hidden: "" }, "This chat is too long for the browser to keep, so a reload would lose its latest part.");
+// As in conversation.js. Each also has `first`: the earliest turn that still fitted the model when it was answered.
 let turns = [];
+let clearing = new AbortController();
 let running;
 let page;
+// The gateway's latest status, from before any silence.
+let model;
+watch(["status"], undefined, () => (model = pool.status ?? model));
 
 // Runs `deed` unless another is running. It gets a signal that says when the user has pressed Stop.
 export async function exclusively(deed) {
@@ -34,6 +42,7 @@ export async function exclusively(deed) {
   } finally {
     running = undefined;
     document.body.classList.remove("busy");
+    save();
   }
 }
 
@@ -44,6 +53,7 @@ export function say(...nodes) {
 }
 
 export const reveal = (node) => node.scrollIntoView({ block: "nearest" });
+export const newReply = (title) => new Reply({ title }, clearing.signal);
 export const question = (text) => h("p", { class: "question" }, text);
 
 // Keeps a growing answer in view, unless the reader has scrolled away from its end.
@@ -52,53 +62,142 @@ export function follow(node) {
   if (Math.abs(below + FOLLOW_PX / 2) < FOLLOW_PX) reveal(node);
 }
 
-async function answer(messages, isExact, signal) {
-  const reply = new Reply(isExact && "Asked again, in exact arithmetic");
-  say(reply.node);
-  const request = { messages, max_tokens: setup.maxTokens, ...(isExact && { hearthmesh: { exact: true } }) };
-  const isWhole = await reply.play(chunks(request, signal), () => follow(reply.node));
-  if (isWhole && !isExact) {
-    const why = "Slower, but every machine gets the same bits, so a check leaves no room at all to sway a word.";
-    reply.offer("Ask again in exact", why, () => exclusively((signal) => answer(messages, true, signal)));
+function save() {
+  try {
+    sessionStorage.setItem("chat", JSON.stringify({ turns, draft: words.value }));
+    unsaved.hidden = true;
+  } catch {
+    unsaved.hidden = false;
   }
-  if (isWhole && isExact) reply.check();
-  follow(reply.node);
-  return reply;
 }
 
-function ask(text) {
-  return exclusively(async (signal) => {
-    const trusted = turns.filter(({ reply }) => reply.text && reply.status !== "tainted").slice(-TURNS_RECALLED);
-    const earlier = trusted.flatMap(({ asked, reply }) => [asked, { role: "assistant", content: reply.text }]);
-    const asked = { role: "user", content: text };
-    say(question(text));
-    turns.push({ asked, reply: await answer([...earlier, asked], false, signal) });
+function restore() {
+  const saved = JSON.parse(sessionStorage.getItem("chat")) ?? { turns: [], draft: "" };
+  words.value = saved.draft;
+  turns = saved.turns.map((turn) => ({ ...turn, replies: turn.replies.map((reply) => new Reply(reply, clearing.signal)) }));
+  for (const turn of turns) {
+    thread.append(question(turn.asked), ...turn.replies.map((reply) => reply.node));
+    turn.replies.forEach((reply) => equip(reply, turn));
+  }
+  // The browser is about to hang up, which would else look like the gateway's failure.
+  addEventListener("beforeunload", () => running?.abort(new Refusal(LEFT)));
+  // A phone may drop a hidden tab without a further word.
+  document.addEventListener("visibilitychange", save);
+  addEventListener("pagehide", save);
+}
+
+// Gives `reply` the buttons that ask its question again.
+function equip(reply, turn) {
+  const again = (isExact) => () => {
+    if (!hasToken()) return;
+    exclusively((signal) => answer(turn, isExact, signal));
+    focusBox();
+  };
+  reply.offers = () => {
+    if (reply !== turn.replies.at(-1) || reply.state === "live") return [];
+    if (reply.state !== "whole") return [{ label: "Try again", title: "Asks the same question.", onclick: again(turn.isExact) }];
+    const why = "Slower, but every machine gets the same bits, so a check leaves no room at all to sway a word.";
+    return !turn.isExact || reply.status === "tainted" ? [{ label: "Ask again in exact", title: why, onclick: again(true) }] : [];
+  };
+  reply.show();
+}
+
+// The chunks of an answer to `turn`. While the chat is too long, the older half of it is left out, and `reply` says so.
+async function* fitted(turn, reply, signal) {
+  const earlier = turns.slice(0, turns.indexOf(turn));
+  for (let first = earlier.at(-1)?.first ?? 0; ; first = Math.ceil((first + earlier.length) / 2)) {
+    const request = { messages: messagesFor(earlier.slice(first), turn.asked), max_tokens: setup.maxTokens };
+    try {
+      for await (const chunk of chunks({ ...request, ...(turn.isExact && { hearthmesh: { exact: true } }) }, signal)) {
+        if (!reply.status) reply.show({ caveat: caveatFor(earlier, (turn.first = first)) });
+        yield chunk;
+      }
+      return;
+    } catch (error) {
+      if (error.code !== "context_length_exceeded") throw error;
+      if (first === earlier.length) throw new Refusal("this question is too long for the model, even by itself; shorten it");
+    }
+  }
+}
+
+async function answer(turn, isExact, signal) {
+  const before = turn.replies.at(-1);
+  const reply = newReply(isExact ? "Asked again, in exact arithmetic" : undefined);
+  turn.isExact = isExact;
+  turn.replies.push(reply);
+  equip(reply, turn);
+  if (before) before.node.after(reply.node);
+  else thread.append(reply.node);
+  // A try that came to nothing gives way to the new one. Any other stays, with its mark.
+  if (before?.text === "" && before.state !== "whole") turn.replies.splice(-2, 1)[0].remove();
+  else before?.show();
+  reveal(reply.node);
+  const isWhole = await reply.play(fitted(turn, reply, signal), () => follow(reply.node));
+  if (isWhole && isExact) reply.check();
+  follow(reply.node);
+}
+
+function ask(asked) {
+  return exclusively((signal) => {
+    const turn = { asked, replies: [], first: turns.at(-1)?.first ?? 0 };
+    turns.push(turn);
+    say(question(asked));
+    return answer(turn, false, signal);
   });
 }
 
+// On a phone that would bring up the keyboard, over the answer.
+const hasTouchKeyboard = () => matchMedia("(pointer: coarse)").matches;
+const focusBox = () => hasTouchKeyboard() || words.focus({ preventScroll: true });
+
+function fitBox() {
+  words.style.height = "";
+  if (words.value) words.style.height = `${words.scrollHeight + words.offsetHeight - words.clientHeight}px`;
+}
+
 function composer() {
-  const words = h("input", { placeholder: "Ask something", "aria-label": "Your question", required: "", autocomplete: "off" });
   const onsubmit = (event) => {
     event.preventDefault();
     if (running || !words.value.trim() || !hasToken()) return;
     ask(words.value.trim());
     words.value = "";
+    fitBox();
+    focusBox();
   };
-  const stop = h("button", { type: "button", class: "stop-answer", onclick: () => running?.abort() }, "Stop");
-  return h("form", { class: "composer", onsubmit }, words, h("button", { class: "send" }, "Ask"), stop);
+  words.oninput = words.onfocus = fitBox;
+  words.onkeydown = (event) => {
+    // Enter also ends a word in an input method, and is a touch keyboard's only way to a new line.
+    if (event.key === "Enter" && !event.shiftKey && !event.isComposing && !hasTouchKeyboard()) onsubmit(event);
+  };
+  const stop = () => {
+    running?.abort();
+    focusBox();
+  };
+  return h("form", { class: "composer", onsubmit },
+    words, h("button", { type: "button", class: "stop-answer", onclick: stop }, "Stop"), h("button", { class: "send" }, "Ask"));
+}
+
+// A click moves things on this page, so the second of a double click would land on some other control.
+function dropSecondClick(event) {
+  if (event.detail < 2 || !event.target.closest("button, a")) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 function hasToken() {
-  return tokenOf("user") || (page.querySelector("input[type=password]").reportValidity() && false);
+  return Boolean(sessionStorage.getItem("user")) || page.querySelector("input[type=password]").reportValidity();
 }
 
 function welcome() {
-  const { language_model, stages } = pool.status;
+  const { language_model, stages } = model;
   const suggest = (text) => h("button", { class: "quiet", onclick: () => hasToken() && ask(text) }, text);
   const clear = () => {
     running?.abort();
-    turns = [];
+    clearing.abort();
+    [turns, clearing] = [[], new AbortController()];
     thread.replaceChildren();
+    save();
+    focusBox();
   };
   return h("header", { class: "welcome" },
     h("h1", {}, "Ask a model that runs on volunteers' machines"),
@@ -116,7 +215,7 @@ function meanings() {
     audited: "Its volunteers are being spot-checked, in secret. This answer may still be wrong.",
     checked: "Trusted machines redid this very answer, because you asked or it fell in the sample.",
     tainted: "It, or a volunteer on its route, was found wrong. This overrides the others.",
-    unverified: "Spot checks were down.",
+    unverified: "Spot checks were down, or were cut short.",
   };
   return card("What the marks mean", Object.entries(briefly).map(entry),
     h("details", { class: "note" }, h("summary", {}, "What is exact?"),
@@ -126,9 +225,11 @@ function meanings() {
 }
 
 export function chat() {
-  page ??= h("div", { class: "chat" },
-    h("div", { class: "talk" }, welcome(), thread, composer()),
-    h("aside", { class: "stack" }, setup.aside(), meanings()),
-  );
+  if (!page) {
+    const talk = h("div", { class: "talk" }, welcome(), thread, unsaved, composer());
+    talk.addEventListener("click", dropSecondClick, { capture: true });
+    page = h("div", { class: "chat" }, talk, h("aside", { class: "stack" }, setup.aside(), meanings()));
+    restore();
+  }
   return [page];
 }

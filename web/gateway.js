@@ -1,7 +1,16 @@
 // Talks to the gateway that served the page, and keeps what every view shares up to date.
 
+const CALL_WAIT_MS = 30_000;
+const STATUS_WAIT_MS = 3000;
+
 // A name is like s3-0.
 export const stageOf = (name) => parseInt(name.slice(1));
+
+// The name that somebody means by "S3-0", "s3 – 0" or "3 0", if any.
+export function nameFrom(typed) {
+  const [, stage, index] = typed.normalize("NFKC").match(/^\W*s?\s*0*(\d+)[\W_]+0*(\d+)\W*$/i) ?? [];
+  return stage && `s${stage}-${index}`;
+}
 
 // A field is undefined until it is first heard of; `status` is null while the gateway is silent.
 export const pool = { status: undefined, volunteers: undefined, verdicts: [] };
@@ -13,30 +22,74 @@ export function watch(fields, signal, show) {
   show();
 }
 
-// Rejects with the gateway's own words.
-export async function call(path, { token, method } = {}) {
-  const headers = token ? { Authorization: `Bearer ${token.trim()}` } : {};
-  const request = fetch(path, { method, headers, signal: AbortSignal.timeout(30_000) });
-  const response = await request.catch(() => Promise.reject(new Error("the gateway does not answer")));
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error);
-  return body;
+// Text as it was before a mail program or a word processor had it: with no quotes, spaces or unseen characters.
+export const unwrapped = (pasted) => pasted.replace(/[\s\p{Cf}\p{Quotation_Mark}`<>]/gu, "");
+
+// The "user" or "operator" token that this tab was given. Documents often show one with the word before it.
+export const tokenOf = (kind) => unwrapped((sessionStorage.getItem(kind) ?? "").replace(/^.*\bbearer\s/i, ""));
+
+// Why a call failed, in words for the user. `status` is HTTP's, and is missing if the gateway did not answer.
+export class Refusal extends Error {
+  constructor(message, { status, code, warning } = {}) {
+    super(message.replace(/\.$/, ""));
+    Object.assign(this, { status, code, warning });
+  }
 }
 
-// The "user" or "operator" token that this tab was given.
-export const tokenOf = (kind) => sessionStorage.getItem(kind)?.trim();
+function authorization(kind) {
+  const token = tokenOf(kind);
+  const [stray] = token.match(/[^!-~]/u) ?? [];
+  if (!token) throw new Refusal("it takes a token, from the pool's operator", { status: 401 });
+  if (stray) throw new Refusal(`your token has a “${stray}” in it, which no token has; copy it again`, { status: 401 });
+  return { Authorization: `Bearer ${token}` };
+}
+
+// Gives the response if it is a success, and otherwise rejects with a `Refusal`. `as` is the kind of token to send.
+export async function send(path, { as, method, json, signal = AbortSignal.timeout(CALL_WAIT_MS) } = {}) {
+  const headers = { ...(as && authorization(as)), ...(json && { "Content-Type": "application/json" }) };
+  const response = await fetch(path, { method, headers, body: JSON.stringify(json), signal }).catch(noAnswer);
+  if (response.ok) return response;
+  // A proxy in front of the gateway has error pages of its own.
+  const { error, warning } = await response.json().catch(() => ({}));
+  const message = error?.message ?? error ?? `the gateway does not answer (HTTP ${response.status})`;
+  throw new Refusal(message, { status: response.status, code: error?.code, warning });
+}
+
+function noAnswer() {
+  throw new Refusal("the gateway does not answer");
+}
+
+export const call = (path, options) => send(path, options).then((response) => response.json().catch(noAnswer));
 
 export const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
-async function poll(field, periodMs, read) {
-  for (let last; ; await pause(periodMs)) {
-    if (document.hidden && last) continue;
+// Runs `deed` now, and again after each rest, until `signal` ends. It waits while the tab is hidden.
+export async function repeat(restMs, signal, deed) {
+  for (let isFirst = true; !signal?.aborted; isFirst = false) {
+    if (isFirst || !document.hidden) await deed();
+    await pause(restMs);
+  }
+}
+
+// A source of signals, each of which ends when the next is taken, or when `leaving` ends.
+export function successive(leaving) {
+  let latest;
+  return () => {
+    latest?.abort();
+    latest = new AbortController();
+    return AbortSignal.any([leaving, latest.signal]);
+  };
+}
+
+function poll(field, periodMs, read) {
+  let last;
+  repeat(periodMs, undefined, async () => {
     const value = await read();
     const text = JSON.stringify(value);
-    if (text === last) continue;
+    if (text === last) return;
     [pool[field], last] = [value, text];
     changes.dispatchEvent(new Event(field));
-  }
+  });
 }
 
 function followVerdicts() {
@@ -55,11 +108,19 @@ function followVerdicts() {
 }
 
 export function connect() {
-  const silent = () => pause(3000).then(() => null);
+  const unconfirmed = () => pool.volunteers?.map((volunteer) => ({ ...volunteer, online: null }));
+  const silent = () => pause(STATUS_WAIT_MS).then(() => null);
   poll("status", 1000, () => Promise.race([call("v1/status").catch(() => null), silent()]));
-  poll("volunteers", 2000, () => call("v1/volunteers").then((list) => list.volunteers, () => pool.volunteers));
+  poll("volunteers", 2000, () => call("v1/volunteers").then((list) => list.volunteers, unconfirmed));
   followVerdicts();
 }
 
 export const verdictOn = (name) =>
   pool.verdicts.find((verdict) => verdict.kind === "flagged" && verdict.volunteer === name);
+
+// How to show a volunteer: its standing on the ledger, but "serving" only while this gateway says that it is online.
+export function stateOf({ standing, online }) {
+  if (standing === "flagged" || standing === "revoked") return standing;
+  if (online === null || pool.status === null) return "unknown";
+  return standing === "serving" && online ? "serving" : "away";
+}

@@ -1,12 +1,13 @@
 // The pool by stage. Volunteers are in order of name: who works with whom is not public.
-import { h, legend, note, number } from "./dom.js";
-import { pool, stageOf, watch } from "./gateway.js";
+import { h, legend, note, number, trouble, update } from "./dom.js";
+import { nameFrom, pool, stageOf, stateOf, watch } from "./gateway.js";
 
 const STANDINGS = ["serving", "away", "revoked", "flagged"];
 // By the most volunteers in a stage: the side of a cell and the gap, in pixels.
 const SIZES = [[10, 70, 5], [60, 16, 3], [200, 9, 2], [800, 6, 1], [Infinity, 3, 0]];
 
-function cell({ name, class: hardware, standing }, named) {
+function cell(volunteer, named) {
+  const [{ name, class: hardware }, standing] = [volunteer, stateOf(volunteer)];
   const title = `${name}, ${hardware}, ${standing}`;
   // Tabbing through thousands of cells helps nobody; the search box is there instead.
   const tabindex = named || standing === "flagged" ? null : -1;
@@ -26,7 +27,6 @@ export function mapCard(signal) {
     while (stages.length < pool.status.stages) stages.push({ tally: h("span"), cells: h("div", { class: "cells" }) });
     map.style.setProperty("--columns", Math.min(stages.length, 8));
     map.replaceChildren(...stages.map(column));
-    drawVolunteers();
   });
   watch(["status"], signal, () =>
     stages.forEach(({ tally }, i) => {
@@ -42,19 +42,24 @@ export function mapCard(signal) {
     map.classList.toggle("named", named);
     map.style.setProperty("--cell", `min(100%, ${size[1]}px)`);
     map.style.setProperty("--gap", `${size[2]}px`);
-    stages.forEach(({ cells }, i) => cells.replaceChildren(...members[i].map((one) => cell(one, named))));
+    stages.forEach(({ cells }, i) => update(cells, members[i].map((one) => cell(one, named))));
     empty.hidden = pool.volunteers?.length !== 0;
   }
-  watch(["volunteers"], signal, drawVolunteers);
+  watch(["status", "volunteers"], signal, drawVolunteers);
 
-  const name = h("input", { placeholder: "Name", "aria-label": "A volunteer's name", required: "", size: 8 });
+  const name = h("input", { placeholder: "Such as s1-0", "aria-label": "A volunteer's name", required: "", size: 10, autocapitalize: "off", spellcheck: "false" });
+  const advice = h("div", { hidden: "" });
   const onsubmit = (event) => {
     event.preventDefault();
-    location.hash = `#/volunteers/${encodeURIComponent(name.value.trim())}`;
+    const meant = nameFrom(name.value);
+    if (meant) location.hash = `#/volunteers/${meant}`;
+    else update(advice, trouble("a volunteer's name is its stage and a number, such as s1-0"));
+    advice.hidden = Boolean(meant);
   };
   const search = h("form", { onsubmit }, name, h("button", {}, "Find"));
   return h("section", { class: "card" },
     h("div", { class: "heading" }, h("h2", {}, "The pool, by stage"), search),
+    advice,
     note("Each request passes through one volunteer of every stage, in order."),
     map,
     empty,

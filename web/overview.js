@@ -1,5 +1,5 @@
 // The pool's page: whether answers are audited, who serves, and the verdicts.
-import { badge, banner, card, h, note, number, p, tile, when } from "./dom.js";
+import { badge, banner, card, h, note, number, p, tile, update, when } from "./dom.js";
 import { pool, watch } from "./gateway.js";
 import { mapCard } from "./map.js";
 import { trafficCard } from "./traffic.js";
@@ -27,7 +27,8 @@ export function condition(status) {
     );
   }
   if (!status.auditing) {
-    return unverified("No auditor can be reached. Requests are still answered, and marked unverified.");
+    const why = status.auditors ? "The auditors are too few, or have fallen behind." : "No auditor can be reached.";
+    return unverified(`${why} Requests are still answered, and marked unverified.`);
   }
   const how = "Trusted machines recompute a secret sample of every volunteer's work. A volunteer that " +
     "tampers is flagged, gets no more work, and its past answers are marked tainted.";
@@ -49,7 +50,7 @@ function tiles() {
 
 function verdicts() {
   const row = ({ index, kind, volunteer, time_ms }) =>
-    h("li", {}, h("a", { href: `#/verdicts/${index}` },
+    h("li", { "data-key": index }, h("a", { href: `#/verdicts/${index}` },
       h("span", { class: "note" }, `#${index}`),
       h("b", {}, volunteer),
       badge(kind === "flagged" ? "bad" : "plain", kind),
@@ -61,7 +62,7 @@ function verdicts() {
     pool.status?.majority && !latest.length && note("None so far. They appear here as they are saved."),
     latest.length > 0 && h("ol", { class: "verdicts" }, latest.map(row)),
     pool.verdicts.length > latest.length && note(`The latest ${VERDICTS_SHOWN} of ${number(pool.verdicts.length)}.`),
-  ].filter(Boolean);
+  ];
 }
 
 export function overview(signal) {
@@ -70,15 +71,9 @@ export function overview(signal) {
   const ledger = h("div", { class: "stack" });
   watch(["status"], signal, () => {
     const { tone, title, words } = condition(pool.status);
-    headline.replaceChildren(banner(tone, title, p(words)));
+    update(headline, banner(tone, title, p(words)));
   });
   watch(["status", "volunteers"], signal, () => figures.replaceChildren(...tiles()));
-  let drawn;
-  watch(["status", "verdicts"], signal, () => {
-    // Drawing the list again would lose the reader's place in it.
-    const state = `${pool.status?.majority} ${pool.verdicts.length}`;
-    if (state !== drawn) ledger.replaceChildren(...verdicts());
-    drawn = state;
-  });
+  watch(["status", "verdicts"], signal, () => update(ledger, verdicts()));
   return [headline, figures, h("div", { class: "overview" }, mapCard(signal), card("Verdicts", ledger)), trafficCard(signal)];
 }

@@ -2,7 +2,7 @@
 import { h } from "./dom.js";
 
 export function tokenField(kind, label, signal) {
-  const field = h("input", { type: "password", placeholder: label, "aria-label": label, required: "" });
+  const field = h("input", { type: "password", placeholder: label, "aria-label": label, required: "", autocomplete: "off" });
   const recall = () => (field.value = sessionStorage.getItem(kind) ?? "");
   field.oninput = () => {
     sessionStorage.setItem(kind, field.value);

@@ -1,7 +1,7 @@
 // What this gateway has served since the page was opened, from its metrics. They take an operator's
 // token: whoever knew how many requests were users' could count the canaries.
 import { card, h, note, number } from "./dom.js";
-import { pause, pool, tokenOf } from "./gateway.js";
+import { pause, pool, send, tokenOf } from "./gateway.js";
 import { plot } from "./plot.js";
 import { tokenField } from "./token.js";
 
@@ -24,9 +24,7 @@ export async function recordTraffic() {
   for (; ; await pause(PERIOD_MS)) {
     if (!tokenOf("operator")) continue;
     try {
-      const headers = { Authorization: `Bearer ${tokenOf("operator")}` };
-      const response = await fetch("metrics", { headers, signal: AbortSignal.timeout(2 * PERIOD_MS) });
-      if (!response.ok) throw new Error((await response.json()).error);
+      const response = await send("metrics", { as: "operator", signal: AbortSignal.timeout(2 * PERIOD_MS) });
       const sample = parse(await response.text());
       // A gateway that has restarted counts from zero.
       samples.splice(0, sample.answers < samples.at(-1)?.answers ? Infinity : samples.length - SAMPLES_KEPT + 1);
@@ -75,7 +73,8 @@ export function trafficCard(signal) {
     locked.hidden = samples.length > 0 && !trouble;
     remark.textContent = trouble ? `No luck: ${trouble}.` : samples.length === 1 ? "Measuring…" : "";
     remark.hidden = !remark.textContent;
-    if (samples.length > 1) figures.replaceChildren(...plots());
+    // Old plots would pass for the last minute's.
+    figures.replaceChildren(...(samples.length > 1 && !trouble ? plots() : []));
   };
   news.addEventListener("sample", draw, { signal });
   draw();

@@ -1,6 +1,6 @@
 // One volunteer: its standing and uptime for anyone, and its work and drift for an operator.
-import { banner, card, h, note, number, p, tile } from "./dom.js";
-import { call, pause, stageOf, tokenOf, verdictOn } from "./gateway.js";
+import { banner, card, h, note, number, p, tile, trouble, update } from "./dom.js";
+import { call, repeat, stageOf, stateOf, tokenOf, verdictOn, watch } from "./gateway.js";
 import { plot } from "./plot.js";
 import { tokenField } from "./token.js";
 
@@ -12,11 +12,13 @@ const STANDINGS = {
   flagged: ["bad", "is flagged", "A saved verdict blames it. It gets no more work, and every answer that went through it is tainted."],
 };
 
-function headline({ name, standing, uptime_s }) {
+function headline(name, state, error) {
   const verdict = verdictOn(name);
-  const [tone, state, words] = STANDINGS[verdict ? "flagged" : standing === "serving" && uptime_s === null ? "away" : standing];
+  if (error?.status === 404) return banner("warn", `No volunteer is named ${name}`, p(h("a", { href: "#/pool" }, "See who is in the pool")));
+  if (state === "unknown") return banner("warn", `How ${name} stands is not known`, p(`It cannot be looked up just now: ${error?.message ?? "the gateway does not answer"}.`));
+  const [tone, title, words] = STANDINGS[state];
   const link = verdict && p(h("a", { href: `#/verdicts/${verdict.index}` }, "See what it did, and the evidence"));
-  return banner(tone, `${name} ${state}`, p(words), link);
+  return banner(tone, `${name} ${title}`, p(words), link);
 }
 
 function duration(s) {
@@ -24,10 +26,10 @@ function duration(s) {
   return `${number(Math.floor(s / size))} ${unit}`;
 }
 
-function tiles(known, work) {
+function tiles(known, state, work) {
   return [
     tile(`Stage ${stageOf(known.name)}`, `its kind of rounding is ${known.class}`),
-    tile(known.uptime_s === null ? "–" : duration(known.uptime_s), known.uptime_s === null ? "not connected" : "uptime"),
+    state !== "unknown" && (known.online ? tile(duration(known.uptime_s), "uptime") : tile("–", "not connected")),
     work && tile(number(work.hops), "requests worked on"),
     work && tile(number(work.clean_hops), "recomputed, and passed"),
     work && tile(number(work.hits), "recomputed, and failed", work.hits ? "bad" : ""),
@@ -47,28 +49,34 @@ function drift({ history, baseline, quarantined }) {
   ].filter(Boolean);
 }
 
-export async function volunteer(signal, name) {
-  const [top, figures, picture] = [h("div"), h("div", { class: "tiles" }), h("div", { class: "stack" })];
+export function volunteer(signal, name) {
+  const [top, figures, picture] = [h("div", { role: "status" }), h("div", { class: "tiles" }), h("div", { class: "stack" })];
   const locked = h("label", { class: "token note" },
     "For operators only, since a volunteer must not learn when it is checked.",
     tokenField("operator", "An operator's token", signal));
-  const details = card("Its work, and its drift against its baseline", locked, picture);
-  let known, drawn;
-  const refresh = async () => {
-    known = await call(`v1/volunteers/${name}`);
-    const token = tokenOf("operator");
-    const work = token ? await call(`v1/cases/${name}`, { token }).catch(() => undefined) : undefined;
-    figures.replaceChildren(...tiles(known, work));
-    const state = JSON.stringify([known.standing, known.uptime_s === null, verdictOn(name), work]);
-    if (state === drawn) return;
-    drawn = state;
-    top.replaceChildren(headline(known));
-    [locked.hidden, details.hidden] = [Boolean(work), known.standing === "flagged"];
-    picture.replaceChildren(...(work ? drift(work) : []));
+  const [details, key] = [card("Its work, and its drift against its baseline", locked, picture), note()];
+  // Each comes with the error of its latest reading.
+  let known, knownError, work, workError, plotted;
+
+  const draw = () => {
+    const state = verdictOn(name) ? "flagged" : known ? stateOf(known) : "unknown";
+    if (known || knownError) update(top, headline(name, state, knownError));
+    update(figures, known && tiles(known, state, work));
+    update(key, known && ["Its public key: ", h("code", {}, known.key)]);
+    [locked.hidden, details.hidden] = [Boolean(work), !known || state === "flagged"];
+    const facts = JSON.stringify([work, workError?.message]);
+    if (facts !== plotted) picture.replaceChildren(...(work ? drift(work) : workError ? [trouble(workError.message)] : []));
+    plotted = facts;
   };
-  await refresh();
-  (async () => {
-    while (await pause(REFRESH_MS), !signal.aborted) await refresh().catch(() => {});
-  })();
-  return [top, figures, details, note("Its public key: ", h("code", {}, known.key))];
+  watch(["status", "verdicts"], signal, draw);
+  repeat(REFRESH_MS, signal, async () => {
+    const unconfirmed = (error) => [known && { ...known, online: null }, error];
+    [known, knownError] = await call(`v1/volunteers/${name}`).then((it) => [it], unconfirmed);
+    draw();
+  });
+  repeat(REFRESH_MS, signal, async () => {
+    [work, workError] = tokenOf("operator") ? await call(`v1/cases/${name}`, { as: "operator" }).then((it) => [it], (error) => [undefined, error]) : [];
+    draw();
+  });
+  return [top, figures, details, key];
 }

@@ -1,8 +1,9 @@
 // The demo's additions to the dashboard. Only the demo's own process serves this, and what it calls.
-import { exclusively, follow, question, reveal, say, setup } from "/web/chat.js";
-import { card, count, h, note, p, powerOfTen } from "/web/dom.js";
-import { call, pause, pool, stageOf, tokenOf, verdictOn, watch } from "/web/gateway.js";
-import { Reply, chunks, lookUp } from "/web/reply.js";
+import { exclusively, follow, newReply, question, reveal, say, setup } from "/web/chat.js";
+import { card, count, h, note, p, powerOfTen, trouble } from "/web/dom.js";
+import { call, pause, pool, stageOf, verdictOn, watch } from "/web/gateway.js";
+import { lookUp } from "/web/receipt.js";
+import { chunks } from "/web/reply.js";
 
 const CHEAT = { text: "What is the capital of Japan?", tokens: 24 };
 const KILL = { text: "What is photosynthesis?", tokens: 100, afterTokens: 10 };
@@ -49,7 +50,7 @@ async function watchCase(name, node) {
     meter.ariaValueNow = Math.round(100 * share);
   };
   for (; !verdictOn(name); await pause(POLL_MS)) {
-    const work = await call(`v1/cases/${name}`, { token: tokenOf("operator") }).catch(() => null);
+    const work = await call(`v1/cases/${name}`, { as: "operator" }).catch(() => null);
     if (!work) continue;
     // However strong the odds, a verdict takes several results.
     const share = Math.min(0.9, work.log10_e_value / work.log10_threshold);
@@ -71,7 +72,7 @@ async function watchCase(name, node) {
 }
 
 async function cheat(name, signal) {
-  const [right, wrong] = [new Reply("Before the cheating"), new Reply(`Through ${name}, your cheater`)];
+  const [right, wrong] = [newReply("Before the cheating"), newReply(`Through ${name}, your cheater`)];
   const pair = h("div", { class: "pair" }, right.node);
   say(scene(`You make ${name} cheat: it skips its part of the work, and signs as if it had done it.`), question(CHEAT.text), pair);
   await control("hush");
@@ -85,7 +86,7 @@ async function cheat(name, signal) {
     const isFoundOut = () => quarantined.has(name) || verdictOn(name);
     const isWhole = await wrong.play(onRoute((route) => route.includes(name) || isFoundOut(), CHEAT, signal), () => follow(wrong.node));
     if (isWhole && wrong.text === right.text) {
-      wrong.node.querySelector("h3").textContent = `While ${name} was cheating`;
+      wrong.show({ title: `While ${name} was cheating` });
       say(scene(`The pool was quicker than you: it was already on to ${name}, and kept its work from you. Try another.`));
     }
   } finally {
@@ -99,7 +100,7 @@ async function cheat(name, signal) {
 }
 
 async function kill(name, signal) {
-  const reply = new Reply();
+  const reply = newReply();
   say(scene(`You pull the plug on ${name}, in the middle of an answer that it is working on.`), question(KILL.text), reply.node);
   const onToken = async (tokens) => {
     follow(reply.node);
@@ -117,8 +118,8 @@ async function kill(name, signal) {
 const grid = h("div", { class: "crew", role: "radiogroup", "aria-label": "A volunteer to meddle with" });
 const news = h("div", { class: "stack" });
 const buttons = [cheat, kill].map((deed) => {
-  const trouble = (error) => say(h("p", { class: "alert bad", role: "alert" }, `No luck: ${error.message}.`));
-  return h("button", { class: deed === cheat ? "" : "quiet", onclick: () => exclusively((signal) => deed(chosen, signal).catch(trouble)) });
+  const complain = (error) => say(trouble(error.message));
+  return h("button", { class: deed === cheat ? "" : "quiet", onclick: () => exclusively((signal) => deed(chosen, signal).catch(complain)) });
 });
 let drawn;
 
@@ -159,7 +160,7 @@ function draw() {
 }
 
 async function refresh() {
-  const cases = await call("v1/cases", { token: tokenOf("operator") }).then((it) => it.cases, () => []);
+  const cases = await call("v1/cases", { as: "operator" }).then((it) => it.cases, () => []);
   quarantined.clear();
   cases.forEach((it) => quarantined.add(it.volunteer));
   demo = await call("demo/state");

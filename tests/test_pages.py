@@ -1,0 +1,439 @@
+"""The pages as a user meets them: in a real browser, at a real gateway, with tokens typed in by hand.
+
+The tests share one pool and run in order. Those that harm it come last.
+"""
+
+import contextlib
+import json
+import re
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from attacks.hostile import join
+from browsing import SIZES, browser, look, page  # noqa: F401
+from common import eventually
+from models.llama import Llama
+from playwright.sync_api import Locator, Page, Route, expect
+from pool import Pool
+from test_hangs import Disk
+
+# The fixtures of `browsing` are imported by the names that tests take them by.
+# ruff: noqa: F811
+
+Json = dict[str, Any]
+CONTEXT = 600
+CHEATER = "s2-0"
+GOOD = re.compile("audited|checked")
+COMPLETIONS = "**/v1/chat/completions"
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    options = ["--model", "tiny", "--stages", 2, "--max-rows", CONTEXT]
+    with Pool.by_hand(tmp_path_factory.mktemp("pages"), options=options) as pool:
+        stage, pool.cheats = Llama(pool, 2), False
+        join(pool, [(1, "exact", None), (2, "fp32", lambda x, _: stage(x) * (2 if pool.cheats else 1))])
+        await_audits(pool)
+        yield pool
+
+
+def complete(pool: Pool, **wishes: bool) -> Json:
+    """What the gateway says of a new answer, or nothing if it gave none."""
+    asked = {"prompt": "Hi", "max_tokens": 4, "hearthmesh": wishes}
+    return pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
+
+
+def await_audits(pool: Pool) -> None:
+    eventually(lambda: complete(pool).get("integrity") == "audited", "answers are audited")
+
+
+class Chat:
+    """The chat page, and the requests that it has sent."""
+
+    def __init__(self, page: Page, pool: Pool) -> None:
+        self.page, self.sent = page, []
+        self.box, self.replies = page.get_by_label("Your question"), page.locator(".reply")
+        # The model has random weights, so a test that needs certain words puts them into the gateway's stream.
+        self.deltas: list[Json] = []
+        page.route(COMPLETIONS, self.pass_on)
+        page.goto(pool.url)
+        page.get_by_label("Your token").fill(pool.token)
+
+    def pass_on(self, route: Route) -> None:
+        self.sent.append(route.request.post_data_json)
+        # Such a model seldom ends its turn.
+        asked = self.sent[-1] | {"max_tokens": 4, "min_tokens": 4}
+        if not self.deltas:
+            return route.continue_(post_data=asked)
+        response = route.fetch(post_data=asked)
+        last = [json.loads(line[5:]) for line in response.text().splitlines() if line.startswith("data: {")][-1]
+        chunks = [{"id": last["id"], "choices": [{"delta": delta}]} for delta in self.deltas] + [last | {"choices": []}]
+        body = "".join(f"data: {data}\n\n" for data in [*map(json.dumps, chunks), "[DONE]"])
+        route.fulfill(body=body, content_type="text/event-stream")
+
+    def ask(self, text: str, answer: str | None = None) -> Locator:
+        """The reply, once it has ended."""
+        if answer is not None:
+            self.deltas = [{"content": answer}]
+        before = self.replies.count()
+        self.box.fill(text)
+        self.box.press("Enter")
+        return self.ended(before)
+
+    def ended(self, index: int) -> Locator:
+        expect(self.replies.nth(index)).to_have_class("reply")
+        return self.replies.nth(index)
+
+    def last_sent(self) -> list[str]:
+        return [message["content"] for message in self.sent[-1]["messages"]]
+
+
+@pytest.fixture
+def chat(page: Page, pool: Pool) -> Chat:
+    return Chat(page, pool)
+
+
+def button(scope: Page | Locator, name: str) -> Locator:
+    return scope.get_by_role("button", name=name, exact=True)
+
+
+def shows(node: Locator, status: str | re.Pattern[str]) -> None:
+    expect(node).to_have_attribute("data-status", status)
+
+
+def look_up(page: Page, pool: Pool, receipt: str, token: str | None = None) -> Locator:
+    page.goto(pool.url + "/#/answers")
+    page.get_by_label("Your token").fill(token or pool.token)
+    page.get_by_label("Receipt", exact=True).fill(receipt)
+    button(page, "Look up").click()
+    return page.locator("main [data-status]")
+
+
+def test_a_chat_and_its_draft_survive_a_reload_until_it_is_cleared(chat: Chat, page: Page) -> None:
+    reply = chat.ask("Who are you?", "A **model**.")
+    receipt = reply.locator(".receipt").inner_text()
+    chat.box.fill("And then")
+    page.reload()
+    expect(page.locator(".question")).to_have_text(["Who are you?"])
+    expect(reply.locator(".said")).to_have_text("A model.")
+    expect(reply.locator(".receipt")).to_have_text(receipt)
+    expect(chat.box).to_have_value("And then")
+    shows(reply, GOOD)
+    chat.ask("And then?")
+    assert chat.last_sent() == ["Who are you?", "A **model**.", "And then?"]
+    button(page, "Clear the chat").click()
+    page.reload()
+    expect(chat.box).to_be_visible()
+    expect(chat.replies).to_have_count(0)
+
+
+def test_a_good_mark_is_not_shown_unless_the_gateway_has_lately_said_so(chat: Chat, page: Page) -> None:
+    page.clock.install()
+    shows(reply := chat.ask("Hello"), GOOD)
+    page.route("**/v1/receipts/*", lambda _: None)
+    # As when a laptop wakes up.
+    page.clock.fast_forward(13_000)
+    shows(reply, "pending")
+    page.reload()
+    shows(reply, "pending")
+
+
+def test_a_receipt_is_one_click_from_its_look_up_and_exact_is_not_said_to_be_swayed(chat: Chat, page: Page) -> None:
+    button(chat.ask("Hello"), "Ask again in exact").click()
+    shows(exact := chat.ended(1), "checked")
+    receipt = exact.locator(".receipt").inner_text()
+    exact.locator(".receipt").click()
+    for _ in range(2):
+        expect(page.get_by_label("Receipt", exact=True)).to_have_value(receipt)
+        shows(page.locator("main [data-status]"), "checked")
+        expect(page.locator("main")).to_contain_text("got the same bits")
+        expect(page.locator("main")).not_to_contain_text("may still have been swayed")
+        page.reload()
+
+
+def test_a_follow_up_has_every_earlier_turn_and_the_answer_that_was_asked_again(chat: Chat) -> None:
+    for turn in range(5):
+        chat.ask(f"q{turn}", f"a{turn}")
+    chat.deltas = [{"content": "exact a1"}]
+    button(chat.replies.nth(1), "Ask again in exact").click()
+    expect(chat.ended(2)).to_contain_text("exact a1")
+    assert chat.last_sent() == ["q0", "a0", "q1"]
+    expect(chat.ask("q5").locator(".alert")).to_have_count(0)
+    assert chat.last_sent() == ["q0", "a0", "q1", "exact a1", "q2", "a2", "q3", "a3", "q4", "a4", "q5"]
+
+
+def test_a_chat_that_no_longer_fits_says_what_the_model_was_not_shown(chat: Chat, page: Page) -> None:
+    # The model takes each of these digits for a token.
+    long = "7" * (CONTEXT * 2 // 3)
+    chat.ask(long)
+    chat.ask("short")
+    expect(chat.ask(long)).to_contain_text("no longer fits the model, so it was not shown the first question")
+    assert chat.last_sent()[::2] == ["short", long]
+    expect(chat.ask(long * 2).get_by_role("alert")).to_contain_text("too long for the model, even by itself")
+    expect(chat.ask("last")).to_contain_text("not shown an earlier question that got no answer")
+    assert chat.last_sent()[::2] == ["short", long, "last"]
+    look(page, "chat-too-long")
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_a_double_click_on_ask_asks_once_and_stops_nothing(chat: Chat, page: Page, size: str) -> None:
+    held: list[Route] = []
+    page.route(COMPLETIONS, lambda route: held.append(route))
+    page.set_viewport_size(SIZES[size])
+    chat.box.fill("Hello")
+    button(page, "Ask").dblclick(delay=60)
+    expect(chat.replies).to_have_class(["reply live"])
+    held[0].fallback()
+    shows(chat.ended(0), GOOD)
+    assert len(held) == 1
+
+
+def test_a_question_that_failed_or_was_stopped_or_left_stays_and_can_be_tried_again(
+    chat: Chat, page: Page, pool: Pool
+) -> None:
+    page.get_by_label("Your token").fill("wrong")
+    reply = chat.ask("Hello")
+    expect(reply.get_by_role("alert")).to_contain_text("token is not one of this pool's")
+    look(page, "chat-failed")
+    page.get_by_label("Your token").fill(pool.token)
+    page.route(COMPLETIONS, lambda _: None, times=2)
+    button(reply, "Try again").click()
+    button(page, "Stop").click()
+    expect(reply).to_contain_text("You stopped it")
+    button(reply, "Try again").click()
+    expect(reply).to_have_class("reply live")
+    page.reload()
+    expect(reply.get_by_role("alert")).to_contain_text("left before the answer ended")
+    button(reply, "Try again").press("Enter")
+    shows(reply, GOOD)
+    expect(page.locator(".question")).to_have_text(["Hello"])
+    expect(chat.box).to_be_focused()
+    assert chat.last_sent() == ["Hello"]
+
+
+def test_the_box_takes_several_lines(chat: Chat, page: Page) -> None:
+    one_line = chat.box.bounding_box()["height"]
+    chat.box.press_sequentially("one")
+    chat.box.press("Shift+Enter")
+    chat.box.press_sequentially("  *two*")
+    assert chat.box.bounding_box()["height"] > one_line
+    chat.box.press("Enter")
+    chat.ended(0)
+    assert chat.last_sent() == ["one\n  *two*"] == [page.locator(".question").inner_text()]
+    assert chat.box.bounding_box()["height"] == one_line
+
+
+MARKDOWN = """# Tea
+
+It is **hot**, *green* and `wet`. See [the guide](https://example.org/tea).
+
+3. Boil
+   - slowly
+4. Pour
+
+```python
+print("<b>tea</b>", "and a line that is much too long for the screen of a telephone")
+```
+
+| kind | minutes |
+| ---: | --- |
+| green | 2 |
+
+> 1 < 2 &amp; so on
+"""
+MARKUP = [
+    "<script>document.title = 'run'</script>",
+    "<img src=/planted onerror=\"document.title = 'run'\">",
+    "[click](javascript:document.title='run')",
+    "[click](data:text/html,run)",
+    "[click](#/verdicts/1)",
+]
+
+
+def test_markdown_is_drawn_and_can_neither_run_nor_fetch_anything(chat: Chat, page: Page, pool: Pool) -> None:
+    said = chat.ask("Tea?", MARKDOWN).locator(".said")
+    for selector, text in {
+        "h4": "Tea",
+        "strong": "hot",
+        "em": "green",
+        "p code": "wet",
+        "ol[start='3'] ul li": "slowly",
+        "td:last-child": "2",
+        "blockquote": "1 < 2 & so on",
+        "a[href='https://example.org/tea'][rel~=noreferrer]": "the guide",
+    }.items():
+        expect(said.locator(selector)).to_have_text(text)
+    expect(said).to_contain_text("the guide (example.org)")
+    expect(said.locator("pre")).to_contain_text('print("<b>tea</b>"')
+    look(page, "chat-markdown")
+
+    fetched: list[str] = []
+    page.on("request", lambda request: fetched.append(request.url))
+    said = chat.ask(MARKUP[1], "\n\n".join(MARKUP)).locator(".said")
+    expect(said.locator("*")).to_have_text(MARKUP)
+    expect(page.locator(".question").last).to_have_text(MARKUP[1])
+    expect(chat.ask("Show me", f"![a picture]({pool.url}/planted)").locator(".said a")).to_have_text("a picture")
+    expect(page.locator(".thread :is(img, script)")).to_have_count(0)
+    assert page.title() != "run" and not any("planted" in url for url in fetched)
+
+
+def test_thinking_is_folded_and_is_not_sent_back(chat: Chat, page: Page) -> None:
+    chat.deltas = [{"reasoning_content": "Let me <b>"}, {"reasoning_content": "see."}, {"content": "Four."}]
+    reply = chat.ask("Two and two?")
+    expect(reply.locator(".said")).to_have_text("Four.")
+    expect(reply.get_by_text("Let me <b>see.")).to_be_hidden()
+    reply.get_by_text("Its thinking").press("Enter")
+    expect(reply.get_by_text("Let me <b>see.")).to_be_visible()
+    look(page, "chat-thinking")
+    chat.ask("Sure?")
+    assert chat.last_sent() == ["Two and two?", "Four.", "Sure?"]
+
+
+def test_a_token_works_as_it_is_pasted_or_is_told_what_is_wrong(chat: Chat, page: Page, pool: Pool) -> None:
+    token, field = pool.token, page.get_by_label("Your token")
+    for pasted in f"“{token}”", f" '{token[:40]} {token[40:]}'\u00a0\u200b", f"Authorization: Bearer {token}":
+        field.fill(pasted)
+        shows(chat.ask("Hello"), GOOD)
+    field.fill(token[:40] + "…")
+    expect(chat.ask("Hello").get_by_role("alert")).to_contain_text("your token has a “…” in it")
+    shows(look_up(page, pool, f" “{complete(pool)['receipt']}”,", f"‘{token}’"), GOOD)
+    page.get_by_role("link", name="Operators").click()
+    page.get_by_label("An operator's token").fill(f"„{pool.operator}“")
+    button(page, "Show").click()
+    expect(page.get_by_text("No case is open")).to_be_visible()
+
+
+def test_find_takes_a_name_as_people_type_it(page: Page, pool: Pool) -> None:
+    def find(typed: str) -> None:
+        page.goto(pool.url + "/#/pool")
+        page.get_by_label("A volunteer's name").fill(typed)
+        page.keyboard.press("Enter")
+
+    for typed in "S2-0", " s2 – 0 ", "2-0", "“s2_00”":
+        find(typed)
+        expect(page.locator("h1")).to_have_text("s2-0 is serving")
+    find("s2-77")
+    expect(page.locator("h1")).to_have_text("No volunteer is named s2-77")
+    find("Ada")
+    expect(page.get_by_role("alert")).to_contain_text("such as s1-0")
+
+
+def test_a_volunteers_page_says_what_is_wrong_with_a_token(page: Page, pool: Pool) -> None:
+    page.goto(pool.url + "/#/volunteers/s1-0")
+    for token, words in ("wrong", "not one of this pool's"), (pool.token, "this is for operators"):
+        page.get_by_label("An operator's token").fill(token)
+        expect(page.get_by_role("alert")).to_contain_text(words)
+    page.get_by_label("An operator's token").fill(pool.operator)
+    expect(page.get_by_text("requests worked on")).to_be_visible()
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_a_dead_volunteer_is_soon_not_green(page: Page, pool: Pool) -> None:
+    spare = pool.volunteer("spare", pool.invite(1), "--class", "exact")
+    name = spare.says(r"Joined as (s\d+-\d+)")
+    page.goto(pool.url + "/#/pool")
+    cell = page.locator(".cells a", has_text=name)
+    expect(cell).to_have_class("serving")
+    cell.focus()
+    spare.stop()
+    expect(cell).to_have_class("away")
+    expect(cell).to_be_focused()
+    # The page did not wait for the ledger, which keeps the seat for a time.
+    assert pool.get(f"/v1/volunteers/{name}")["standing"] == "serving"
+
+
+def test_while_the_gateway_is_down_nothing_is_vouched_for_and_then_its_bad_disk_is_shown(
+    page: Page, pool: Pool
+) -> None:
+    volunteer, overview = page.context.new_page(), page.context.new_page()
+    volunteer.goto(pool.url + "/#/volunteers/s1-0")
+    overview.goto(pool.url + "/#/pool")
+    shows(label := look_up(page, pool, complete(pool)["receipt"]), GOOD)
+    button(page, "List them").click()
+    expect(page.get_by_text("0 tainted answers")).to_be_visible()
+    expect(volunteer.locator("h1")).to_have_text("s1-0 is serving")
+    expect(overview.locator(".cells a.serving")).to_have_count(2)
+
+    disk = Disk(pool)
+    pool.kill("gateway:0")
+    shows(label, "unknown")
+    expect(page.get_by_text("0 tainted answers")).to_have_count(0)
+    expect(volunteer.locator("h1")).to_have_text("How s1-0 stands is not known")
+    expect(volunteer.get_by_text("uptime")).to_have_count(0)
+    expect(overview.locator(".cells a.serving")).to_have_count(0)
+    look(volunteer, "volunteer-unknown")
+
+    pool.nodes["gateway:0"]["command"][:0] = disk.words
+    pool.restart("gateway:0")
+    expect(volunteer.locator("h1")).to_have_text("s1-0 is serving")
+    await_audits(pool)
+    warnings = [it.get_by_text("This gateway's disk is full or hangs") for it in (page, volunteer, overview)]
+    expect(warnings[0]).to_be_hidden()
+    disk.hang()
+    eventually(lambda: complete(pool) and pool.get("/v1/status")["disk_failing"], "the gateway notices")
+    for warning in warnings:
+        expect(warning).to_be_visible()
+    look(overview, "disk-failing")
+    disk.hang(False)
+    expect(warnings[0]).to_be_hidden()
+
+
+@contextlib.contextmanager
+def cheating(pool: Pool) -> Iterator[None]:
+    pool.cheats = True
+    yield
+    pool.cheats = False
+
+
+def test_the_operators_table_keeps_its_focus_and_its_scroll_as_it_changes(page: Page, pool: Pool) -> None:
+    await_audits(pool)
+    with cheating(pool):
+        pool.tainted = complete(pool, check=True, exact=False)
+    assert pool.tainted["integrity"] == "tainted"
+    page.set_viewport_size(SIZES["narrow"])
+    page.goto(pool.url + "/#/cases")
+    page.get_by_label("An operator's token").fill(pool.operator)
+    page.keyboard.press("Enter")
+    link, scroller = page.get_by_role("link", name=CHEATER), page.locator(".scroll").first
+    link.focus()
+    scrolled, before = scroller.evaluate("it => (it.scrollLeft = 30, it.scrollLeft)"), scroller.inner_text()
+    eventually(lambda: complete(pool) and scroller.inner_text() != before, "the table changes")
+    expect(link).to_be_focused()
+    assert scroller.evaluate("it => it.scrollLeft") == scrolled > 0
+
+
+def test_without_a_majority_no_label_is_good_and_a_known_taint_is_shown(page: Page, pool: Pool) -> None:
+    shows(label := look_up(page, pool, complete(pool, check=True)["receipt"]), "checked")
+    pool.kill("verifier:0", "verifier:1")
+    shows(label, "unknown")
+    expect(label).to_contain_text("Do not rely on it for now")
+    look(page, "answers-unknown")
+    tainted = look_up(page.context.new_page(), pool, pool.tainted["receipt"])
+    shows(tainted, "tainted")
+    expect(tainted).to_contain_text("Do not trust it")
+    pool.restart("verifier:0", "verifier:1")
+    shows(label, "checked")
+
+
+def test_a_verdict_reaches_every_label_that_is_shown_and_later_questions(chat: Chat, page: Page, pool: Pool) -> None:
+    await_audits(pool)
+    reply = chat.ask("I am Ada.", "Hello, Ada.")
+    page.reload()
+    shows(reply, GOOD)
+    receipts, receipt = page.context.new_page(), complete(pool, check=True)["receipt"]
+    shows(label := look_up(receipts, pool, receipt), "checked")
+    button(receipts, "List them").click()
+    expect(receipts.locator("tbody")).to_contain_text(pool.tainted["receipt"])
+
+    with cheating(pool):
+        eventually(lambda: (complete(pool), pool.blamed())[1], "the cheater is flagged", 120)
+    shows(label, "tainted")
+    expect(receipts.locator("tbody")).to_contain_text(receipt)
+    look(receipts, "answers-tainted")
+    shows(reply, "tainted")
+
+    join(pool, [(2, "exact", None)])
+    expect(chat.ask("Who am I?")).to_contain_text("not shown an earlier answer that is tainted")
+    assert chat.last_sent() == ["I am Ada.\n\nWho am I?"]
+    look(page, "chat-tainted")
