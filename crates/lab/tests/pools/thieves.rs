@@ -277,8 +277,7 @@ impl Thief {
             let refusal = http::get(&model, Some(&Pass::new(invitation, key).to_string()));
             assert!(refusal.unwrap_err().to_string().starts_with("401"));
             let rights = Rights::Operator;
-            let grant =
-                Grant { user: "eve", serial: 9, requests_per_s: 0, tokens_per_min: 0, rights };
+            let grant = Grant { rights, ..Grant::unlimited("eve", 9) };
             assert_eq!(self.infer(&grant.sign(key).unwrap()), 401);
             let [Notice::Revoke(serial, signature), Notice::Pool(own)] = self.forged_notices(key)
             else {
@@ -443,7 +442,7 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
         Some(roster)
     };
     let brief = |roster: Option<Roster>, flags: &[Flag]| {
-        let (heard_the_ledger, revoked) = (2u8, 0u8);
+        let (heard_the_ledger, revoked) = (true, 0u8);
         let briefing = encode(&(heard_the_ledger, roster, flags, revoked));
         thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
         let before = thief.loot.lies.load(Relaxed);
@@ -527,7 +526,7 @@ type Revoked = BTreeMap<Serial, Signature>;
 
 /// Starts the first gateway again with no verifier, so that it asks the thief, who tells it of `revoked`.
 fn start_on_a_thiefs_briefing(thief: &Thief, roster: Option<Roster>, revoked: Revoked) -> Running {
-    let (heard_the_ledger, flags) = (2u8, Vec::<Flag>::new());
+    let (heard_the_ledger, flags) = (true, Vec::<Flag>::new());
     let briefing = encode(&(heard_the_ledger, roster, flags, revoked));
     thief.loot.replies.lock().insert(FOR_ROSTER, briefing);
     for name in ["gateway:0", "verifier:0", "verifier:1", "verifier:2"] {

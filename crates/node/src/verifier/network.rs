@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_ledger::{Network, Seat, call_timeout};
-use hearthmesh_protocol::{Notice, VERSION, encode};
+use hearthmesh_protocol::{Notice, encode};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -45,15 +45,6 @@ impl Verifiers {
     pub fn new(endpoint: Endpoint, node: &Trusted) -> Self {
         let stalls_at = node.pool.verifiers.iter().map(|_| Mutex::new(None)).collect();
         Self { endpoint, keyring: node.keyring.clone(), stalls_at }
-    }
-
-    /// The newest version that every verifier knows, if the one at `seat` has a link to each other.
-    pub fn common_version(&self, seat: Seat) -> Option<u32> {
-        let mut others = (0..self.stalls_at.len()).filter(|other| *other != seat);
-        others.try_fold(VERSION, |common, other| {
-            let peer = self.keyring.peer(Role::Verifier, other)?;
-            Some(common.min(self.endpoint.connected(&peer.key)?.version()))
-        })
     }
 
     /// Calls `seat`, if there is a link to it, and gives its reply.

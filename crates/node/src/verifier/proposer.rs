@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use hearthmesh_ledger::{Command, Ledger, Refusal, Seat};
-use hearthmesh_protocol::{Batch, BatchId, Notice, Report, SignedPool, decode, encode};
+use hearthmesh_protocol::{Batch, BatchId, Notice, Report, SignedPool, VERSION, decode, encode};
 use tokio::time::sleep;
 
 use super::{
@@ -61,7 +61,6 @@ impl Proposer {
     /// On the leader: saves `notices` and `batches`. Gives the version of a roster that shows all that came of
     /// them, unless some [must wait](hearthmesh_judge::must_wait).
     /// A pool file that is later than the ledger's goes first, and so does the first.
-    /// The ledger goes on to the version that all verifiers have in common, and never back.
     pub async fn submit(
         &self,
         mut notices: Vec<Notice>,
@@ -79,13 +78,11 @@ impl Proposer {
             batches.insert(0, Batch { id, time_ms, entropy: rand::random(), reports });
         }
         let ids = Vec::from_iter(batches.iter().map(|it| it.id));
-        let common = self.peers.common_version(self.seat).unwrap_or_default();
-        let version = ledger.peek(|state, _| state.version)?.max(common);
         let named =
             batches.iter_mut().flat_map(Batch::row_proofs_mut).flat_map(|it| &it.attachments);
         let command = Command {
             attachments: named.map(|it| it.hash).collect(),
-            bytes: encode(&(version, &batches)),
+            bytes: encode(&(VERSION, &batches)),
         };
         let outcome = |StateMachine { judge, .. }: &StateMachine| {
             ids.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
