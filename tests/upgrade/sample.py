@@ -70,7 +70,10 @@ def read(pool: Pool, notes: Json) -> Json:
             "verdicts": gateway.get("/v1/verdicts")["verdicts"],
             "receipts": {it: look_up(gateway, it, notes["token"]) for it in notes["receipts"]},
             "hits": hits(pool, notes),
-            "volunteers": gateway.get("/v1/volunteers")["volunteers"],
+            "volunteers": [
+                {key: it[key] for key in ("name", "class", "standing")}
+                for it in gateway.get("/v1/volunteers")["volunteers"]
+            ],
             "revoked_token": gateway.call("GET", "/v1/tainted", notes["revoked_token"]).status_code,
         }
         for gateway in pool.gateways
