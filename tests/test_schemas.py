@@ -97,7 +97,7 @@ def finished(pool, schema, biases, as_call=False, **more):
     """The status, and the JSON of each answer or call that ended well, which has to fit."""
     asked = {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 100, "temperature": 2, "logit_bias": biases} | more
     if as_call:
-        asked |= {"tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}], "tool_choice": "required", "max_tokens": 160}
+        asked |= {"tools": [{"type": "function", "function": {"name": "f", "parameters": schema, "strict": True}}], "tool_choice": "required", "max_tokens": 160}
     else:
         asked["response_format"] = {"type": "json_schema", "json_schema": {"name": "it", "schema": schema}}
     reply = Gateway(pool.url, pool.token).call("POST", "/v1/chat/completions", json=asked)

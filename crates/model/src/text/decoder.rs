@@ -3,15 +3,19 @@
 //! Invariants:
 //! - What it has given out is whole characters, and no part of a stop string that is yet to be
 //!   completed. Joined, it is the same however the bytes were cut into tokens.
-//! - A stop string ends only words. It cuts neither JSON, nor a call, nor the mark that opens one.
+//! - A stop string ends only words. It cuts neither thinking, nor JSON, nor a call, nor the mark that
+//!   opens one.
 
 use std::{mem::take, sync::Arc};
+
+use super::thinking::{Splitter, Thinking};
 
 /// The end of an answer that cannot be shown yet. Small, so that a copy serves to go back to.
 #[derive(Clone, Debug, Default)]
 pub struct Decoder {
     /// The start of a character.
     partial: Vec<u8>,
+    splitter: Splitter,
     /// Perhaps the start of a stop string, or of a call.
     held: String,
     words: Words,
@@ -30,8 +34,8 @@ pub(super) enum Words {
 }
 
 impl Decoder {
-    pub(super) fn new(words: Words) -> Self {
-        Self { words, ..Self::default() }
+    pub(super) fn new(thinking: Thinking, words: Words) -> Self {
+        Self { splitter: Splitter::new(thinking), words, ..Self::default() }
     }
 
     /// Takes a token's `bytes`. Gives the text that may now be shown, and whether one of `stops`,
@@ -41,8 +45,15 @@ impl Decoder {
         let last = self.partial.utf8_chunks().last().map_or(&[][..], |chunk| chunk.invalid());
         let may_go_on = str::from_utf8(last).is_err_and(|error| error.error_len().is_none());
         let whole = self.partial.len() - if may_go_on { last.len() } else { 0 };
-        self.held += &String::from_utf8_lossy(self.partial.drain(..whole).as_slice());
+        let text = String::from_utf8_lossy(self.partial.drain(..whole).as_slice()).into_owned();
+        let split = self.splitter.push(&text, false);
+        let (shown, stopped) = self.push_answer(&split.answer, stops);
+        (split.before + &shown, stopped)
+    }
 
+    /// The same for `text` that follows any thinking.
+    fn push_answer(&mut self, text: &str, stops: &[String]) -> (String, bool) {
+        self.held += text;
         let words = self.count_words();
         let found = stops.iter().filter_map(|it| Some((self.held[..words].find(it)?, it.len())));
         if let Some((start, _)) = found.min_by_key(|(start, length)| (start + length, *start)) {
@@ -81,8 +92,9 @@ impl Decoder {
     /// What is left to show when the answer has ended, and whether one of `stops` was in it. Half a
     /// character is left out, and half a mark is words.
     pub fn finish(&mut self, stops: &[String]) -> (String, bool) {
+        let split = self.splitter.push("", true);
         let mut rest = Self { held: take(self).held, ..Self::default() };
-        let (shown, stopped) = rest.push(&[], stops);
-        (shown + &rest.held, stopped)
+        let (shown, stopped) = rest.push_answer(&split.answer, stops);
+        (split.before + &shown + &rest.held, stopped)
     }
 }

@@ -1,10 +1,13 @@
 //! A language model's text: its tokenizer, its chat template, and how its tokens are picked.
 
 mod decoder;
+mod defaults;
+mod history;
 mod python;
 mod sampler;
 mod subset;
 mod template;
+mod thinking;
 mod tokenizer;
 mod tools;
 mod vocabulary;
@@ -13,11 +16,13 @@ pub use decoder::Decoder;
 pub use sampler::{Pick, Sampling, Steering};
 use serde_json::{Map, Value};
 pub use template::{Message, Template, TemplateJob};
-pub use tools::{Allowed, CallFormat, CallReader, Part};
+pub use thinking::{Marks, Thinking};
+pub use tools::{Allowed, CallFormat, CallReader, Part, Tool};
 
 use self::{
+    history::Fit,
     tokenizer::Tokenizer,
-    vocabulary::{Kind, Scheme, Vocabulary},
+    vocabulary::{Kind, Scheme, Space, Vocabulary},
 };
 use crate::language::{Ends, Metadata};
 
@@ -33,9 +38,12 @@ pub enum TextError {
     /// The vocabulary is damaged, or of a kind that is not supported.
     #[error("the model's tokenizer cannot be used: {0}")]
     Tokenizer(String),
-    /// The template is broken, or refuses this conversation.
+    /// The template is broken, or does what cannot be done here.
     #[error("the model's chat template failed: {0}")]
     Template(String),
+    /// The template refuses this conversation, and would in Jinja too.
+    #[error("the model's chat template failed: {0}")]
+    Refused(String),
     /// The process that runs templates cannot be started just now.
     #[error("the model's chat template cannot be run now: {0}")]
     NoRunner(String),
@@ -49,10 +57,17 @@ pub struct Text {
     /// The token that starts each prompt, if the model wants one.
     start: Option<u32>,
     ends: Vec<u32>,
+    suppressed: Vec<u32>,
+    sampling: Sampling,
     template: Template,
     /// Some files have another for conversations with tools.
     tool_template: Option<Template>,
     calls: CallFormat,
+    /// What is done to a history that the template refuses.
+    fits: Vec<Fit>,
+    /// None if the model does not think.
+    marks: Option<Marks>,
+    thinking_key: &'static str,
     chat_stops: &'static [&'static str],
 }
 
@@ -77,23 +92,34 @@ impl Text {
         let tool_template = metadata.text("tokenizer.chat_template.tool_use").map(compile);
         let tool_template = tool_template.and_then(Result::ok);
         let calls = CallFormat::of(tool_template.as_ref().unwrap_or(&template));
-        // A control token that marks a call has to be seen, to be read.
+        let marks = Marks::of(template.source());
+        let is_mark = |token| marks.is_some_and(|it| [it.open(), it.close()].contains(&token));
+        // A control token that marks a call or thinking has to be seen, to be read.
         let kinds = vocabulary.entries().map(|(token, kind)| match kind {
-            Kind::Control if calls.uses(token) => Kind::Added,
+            Kind::Control if calls.uses(token) || is_mark(token) => Kind::Added,
             kind => kind,
         });
-        let text = Self {
+        let mut text = Self {
             kinds: kinds.collect(),
             tokenizer: Tokenizer::new(&vocabulary)?,
-            adds_space: matches!(vocabulary.scheme, Scheme::SentencePiece { adds_space: true, .. }),
+            adds_space: matches!(
+                vocabulary.scheme,
+                Scheme::SentencePiece { space: Space::BeforeEach, .. }
+            ),
             start: bos.filter(|_| *adds_bos),
             ends: vocabulary.ends.clone(),
+            suppressed: vocabulary.suppressed.clone(),
+            sampling: defaults::sampling(metadata),
+            thinking_key: history::thinking_key(template.source()),
             template,
             tool_template,
             calls,
+            fits: Vec::new(),
+            marks,
             chat_stops,
         };
         text.chat(&[Message { role: "user", content: "Hello".into() }])?;
+        text.learn_fits();
         Ok(text)
     }
 
@@ -121,6 +147,7 @@ impl Text {
 
     /// The text of that prompt, for `messages` and `tools` as OpenAI writes them, except that a call's
     /// arguments are an object. The template also gets the `variables`, and `time_s` since 1970.
+    /// Only a conversation that the template refuses is rewritten to suit it.
     pub fn conversation(
         &self,
         messages: Vec<Value>,
@@ -128,21 +155,63 @@ impl Text {
         variables: Map<String, Value>,
         time_s: i64,
     ) -> Result<String, TextError> {
-        let (mut template, mut all) = (&self.template, Map::new());
         let of_tools = |it: &Value| it["role"] == "tool" || it["tool_calls"].is_array();
         let has_tools = !tools.is_empty() || messages.iter().any(of_tools);
-        let messages = if has_tools && !self.calls.is_native {
-            self.calls.spell_out(&messages, &tools)
-        } else if tools.is_empty() {
-            messages
-        } else {
-            template = self.tool_template.as_ref().unwrap_or(template);
-            all.insert("tools".into(), tools.into());
-            messages
+        let render = |messages: Vec<Value>, tools: &[Value]| {
+            let (mut template, mut all) = (&self.template, Map::new());
+            if !tools.is_empty() {
+                template = self.tool_template.as_ref().unwrap_or(template);
+                all.insert("tools".into(), tools.into());
+            }
+            all.insert("messages".into(), messages.into());
+            all.extend(variables.clone());
+            template.render_at(&all, time_s)
         };
-        all.insert("messages".into(), messages.into());
-        all.extend(variables);
-        template.render_at(&all, time_s)
+        let render_or_fit = |mut messages: Vec<Value>, tools: &[Value]| {
+            history::move_thinking(&mut messages, self.thinking_key);
+            let refusal = match render(messages.clone(), tools) {
+                Err(refusal @ TextError::Refused(_)) => refusal,
+                done => return done,
+            };
+            let fitted = self.fits.iter().fold(messages.clone(), |so_far, fit| fit.apply(so_far));
+            if fitted == messages { Err(refusal) } else { render(fitted, tools) }
+        };
+        let spelt_out = || render_or_fit(self.calls.spell_out(&messages, &tools), &[]);
+        if has_tools && !self.calls.is_native {
+            return spelt_out();
+        }
+        match render_or_fit(messages.clone(), &tools) {
+            // Some templates can write only the plainest schemas and arguments.
+            Err(TextError::Refused(_)) if has_tools => spelt_out(),
+            done => done,
+        }
+    }
+
+    /// Notes each way of fitting a history that the template turns out to need.
+    fn learn_fits(&mut self) {
+        for fit in Fit::ALL {
+            let is_refused = |messages: Vec<Value>| {
+                let messages = self.fits.iter().fold(messages, |so_far, fit| fit.apply(so_far));
+                let has_calls = messages.iter().any(|it| it["tool_calls"].is_array());
+                let template = self.tool_template.as_ref().filter(|_| has_calls);
+                let variables = Map::from_iter([("messages".into(), messages.into())]);
+                (self.calls.is_native || !has_calls)
+                    && template.unwrap_or(&self.template).render_with(&variables).is_err()
+            };
+            if fit.probes().into_iter().any(is_refused) {
+                self.fits.push(fit);
+            }
+        }
+    }
+
+    /// Whether the model may think before it answers a chat.
+    pub fn thinks(&self) -> bool {
+        self.marks.is_some()
+    }
+
+    /// Whether its answer to a chat's `prompt` begins with thinking.
+    pub fn thinking(&self, prompt: &str) -> Thinking {
+        self.marks.map_or(Thinking::None, |marks| marks.after(prompt))
     }
 
     /// How the model writes calls to tools.
@@ -173,6 +242,16 @@ impl Text {
     /// The tokens that end an answer.
     pub fn ends(&self) -> &[u32] {
         &self.ends
+    }
+
+    /// The tokens that the model's file bans from every answer.
+    pub fn suppressed(&self) -> &[u32] {
+        &self.suppressed
+    }
+
+    /// How its file wants it sampled, as far as a request does not say.
+    pub fn sampling(&self) -> Sampling {
+        self.sampling
     }
 
     /// A token's bytes, which may be part of a character. A control token's are its name.

@@ -1,13 +1,13 @@
 //! Picks the next token from a row of logits.
 //!
-//! Invariant: a pick depends only on the logits, the settings and the answer before it.
+//! Invariant: a pick depends only on the logits, the settings and the tokens before it.
 //! There is no generator to rewind.
 //!
 //! Every token gets Gumbel noise from a hash of the seed, the place and its own id, and the highest
 //! sum wins. That is an exact draw, and a small change to the logits seldom changes it, so a seed
 //! mostly gives the same answer on different volunteers too.
 
-use std::f32::consts::LN_2;
+use std::{f32::consts::LN_2, sync::Arc};
 
 use itertools::Itertools;
 
@@ -19,6 +19,8 @@ const BINS_PER_NAT: f32 = 8.0;
 const NEGLIGIBLE_NATS: f32 = 25.0;
 /// As in other servers, a lower temperature is taken for 0.
 const TEMPERATURE_MIN: f32 = 1e-5;
+/// Sums of logits that are no larger stay finite.
+const LOGIT_MAX: f32 = 1e30;
 
 /// How to pick.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +37,11 @@ pub struct Sampling {
     pub frequency_penalty: f32,
     /// Taken off once if it is there at all.
     pub presence_penalty: f32,
+    /// Divides the logit of a token that is in the prompt or the answer, or multiplies a negative one.
+    /// 1 for none.
+    pub repetition_penalty: f32,
+    /// Only so many of the latest tokens count for that; all if `None`.
+    pub repetition_window: Option<usize>,
     /// All chance comes from it.
     pub seed: u64,
     /// Report the pick's log-probability, and those of so many of the likeliest tokens.
@@ -50,6 +57,8 @@ impl Default for Sampling {
             min_p: 0.0,
             frequency_penalty: 0.0,
             presence_penalty: 0.0,
+            repetition_penalty: 1.0,
+            repetition_window: None,
             seed: 0,
             logprobs: None,
         }
@@ -59,6 +68,8 @@ impl Default for Sampling {
 /// What bears on one pick, beside the logits and the settings.
 #[derive(Clone, Debug, Default)]
 pub struct Steering {
+    /// What came before the answer. Only the repetition penalty reads it.
+    pub prompt: Arc<[u32]>,
     /// The answer so far.
     pub answer: Vec<u32>,
     /// Added to these tokens' logits. Minus infinity bans one.
@@ -95,7 +106,7 @@ impl Sampling {
     /// The answer's next token. `logits` are spoilt.
     pub fn pick(&self, logits: &mut [f32], steering: &Steering) -> Pick {
         // The head can overflow on finite activations, and a volunteer chooses those.
-        logits.iter_mut().for_each(|it| *it = if it.abs() < 1e30 { *it } else { -1e30 });
+        logits.iter_mut().for_each(|it| *it = if it.abs() < LOGIT_MAX { *it } else { -LOGIT_MAX });
         let own = self.logprobs.map(|count| (logits.to_vec(), count));
         self.steer(logits, steering);
 
@@ -123,6 +134,18 @@ impl Sampling {
     }
 
     fn steer(&self, logits: &mut [f32], steering: &Steering) {
+        // First, so that a bias moves a logit by just what it says.
+        if self.repetition_penalty != 1.0 {
+            let latest = steering.prompt.iter().chain(&steering.answer).rev();
+            let mut was_seen = vec![false; logits.len()];
+            for token in latest.take(self.repetition_window.unwrap_or(usize::MAX)) {
+                let (logit, penalty) = (&mut logits[*token as usize], self.repetition_penalty);
+                if !std::mem::replace(&mut was_seen[*token as usize], true) {
+                    let penalised = if *logit > 0.0 { *logit / penalty } else { *logit * penalty };
+                    *logit = penalised.clamp(-LOGIT_MAX, LOGIT_MAX);
+                }
+            }
+        }
         steering.biases.iter().for_each(|(token, bias)| logits[*token as usize] += bias);
         if self.frequency_penalty != 0.0 || self.presence_penalty != 0.0 {
             for (token, times) in steering.answer.iter().counts() {

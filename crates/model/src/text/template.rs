@@ -81,6 +81,11 @@ impl Template {
         RUNNER.get_or_init(|| runner);
     }
 
+    /// The Jinja that it was made from.
+    pub(super) fn source(&self) -> &str {
+        &self.source
+    }
+
     /// The text after which the model writes the assistant's next turn.
     pub fn render(&self, messages: &[Message]) -> Result<String, TextError> {
         self.render_with(&Map::from_iter([("messages".into(), json!(messages))]))
@@ -296,6 +301,7 @@ fn refuse_cycles(source: &str) -> Result<(), TextError> {
 
 impl From<Error> for TextError {
     fn from(error: Error) -> Self {
-        Self::Template(error.detail().map_or_else(|| error.kind().to_string(), str::to_owned))
+        let why = error.detail().map_or_else(|| error.kind().to_string(), str::to_owned);
+        if lacks_a_value(&error) { Self::Refused(why) } else { Self::Template(why) }
     }
 }

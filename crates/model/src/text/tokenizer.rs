@@ -9,7 +9,8 @@ use tokenizers::{
     EncodeOptions, RegexPattern, RegexSyntax, SplitDelimiterBehavior,
     models::bpe::{BPE, BpeConfig, Merges},
     normalizers::{Prepend, Replace},
-    pipeline::{Model, Normalizer, PreTokenizer},
+    piece_normalizers::{Metaspace, WhitespaceMatch},
+    pipeline::{Model, Normalizer, PieceNormalizer, PreTokenizer},
     pre_tokenizers::{Digits, Sequence, Split, SplitPattern},
     vocab::{AddedToken, AddedVocabulary},
 };
@@ -17,14 +18,11 @@ use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::{
     TextError,
-    vocabulary::{Kind, Scheme, Vocabulary},
+    vocabulary::{Kind, QWEN_SPLITTERS, Scheme, Space, Vocabulary},
 };
 
 /// How SentencePiece writes a space.
-const SPACE: &str = "\u{2581}";
-
-/// These also want each accent composed with its letter.
-const QWEN_SPLITTERS: [&str; 2] = ["qwen2", "deepseek-r1-qwen"];
+const SPACE: char = '\u{2581}';
 
 const GPT2: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+";
 const LLAMA3: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
@@ -57,9 +55,8 @@ impl Tokenizer {
             }
             starts.push(spellings.len() as u32);
         }
-        let composes = matches!(vocabulary.scheme, Scheme::Bytes { splitter, .. } if QWEN_SPLITTERS.contains(&splitter));
         let whole = vocabulary.kinds.iter().map(|it| it.is_whole()).collect();
-        Ok(Self { pipeline, composes, whole, spellings, starts })
+        Ok(Self { pipeline, composes: vocabulary.composes, whole, spellings, starts })
     }
 
     pub(super) fn encode(&self, text: &str) -> Result<Vec<u32>, TextError> {
@@ -102,7 +99,7 @@ fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer
     // If two tokens are spelt alike, the first is the one that text becomes.
     let numbered = vocabulary.tokens.iter().enumerate().rev();
     config.vocab = numbered.map(|(id, token)| (token.clone(), id as u32)).collect();
-    let (mut normalizers, mut splitter) = (Vec::new(), PreTokenizer::None);
+    let (mut normalizers, mut metaspace, mut splitter) = (Vec::new(), None, PreTokenizer::None);
     match &vocabulary.scheme {
         Scheme::Bytes { splitter: name, merges } => {
             let pairs = merges.iter().map(|merge| merge.split_once(' ').ok_or("a broken merge"));
@@ -122,13 +119,20 @@ fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer
                 _ => return Err(format!("its way of splitting text, `{name}`, is unknown").into()),
             };
         }
-        Scheme::SentencePiece { scores, adds_space } => {
+        Scheme::SentencePiece { scores, space } => {
             config.merges = merges_by_score(vocabulary, scores);
             config.byte_fallback = true;
             let unknown = vocabulary.entries().find(|(_, kind)| *kind == Kind::Unknown);
             config.unk_token = unknown.map(|(token, _)| token.to_owned());
-            normalizers.extend(adds_space.then(|| Normalizer::Prepend(Prepend::new(SPACE.into()))));
-            normalizers.push(Normalizer::Replace(Replace::new(" ", SPACE)?));
+            match *space {
+                Space::BeforeEach => {
+                    normalizers.push(Normalizer::Prepend(Prepend::new(SPACE.into())));
+                    normalizers.push(Normalizer::Replace(Replace::new(" ", SPACE.to_string())?));
+                }
+                Space::IfLacking(scheme) => {
+                    metaspace = Some(Metaspace::new(SPACE, scheme, WhitespaceMatch::OnlySpace));
+                }
+            }
         }
     }
 
@@ -145,7 +149,7 @@ fn assemble(vocabulary: &Vocabulary) -> tokenizers::Result<tokenizers::Tokenizer
     Ok(tokenizers::Tokenizer::from_parts(
         added,
         normalizers,
-        None,
+        metaspace.map(PieceNormalizer::Metaspace),
         splitter,
         model,
         plain,

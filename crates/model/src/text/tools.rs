@@ -7,14 +7,21 @@
 
 use std::mem::take;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Decoder, Template, decoder::Words};
+use super::{
+    Decoder, Template,
+    decoder::Words,
+    thinking::{BLANKS_RULE, Splitter, Thinking},
+};
 
 const NAME: &str = "probe_name";
 const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
 const SAID: &str = "probe_text";
+/// The blanks around thinking where the answer has a form. With more, a model could fill it with them.
+const GAP_RULE: &str = r"/[ \n]{1,4}/";
 
 /// Calls are written `open` name `middle` arguments, then `between` name `middle` arguments for each
 /// further one, then `close`.
@@ -32,14 +39,51 @@ pub struct CallFormat {
 /// What an answer may be.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Allowed {
-    /// The tools that it may call, each with the schema of its arguments.
-    pub tools: Vec<(String, Value)>,
+    /// The tools that it may call.
+    pub tools: Vec<Tool>,
     /// It has to call one.
     pub must_call: bool,
     /// It may call several.
     pub parallel: bool,
     /// If it calls none, it is JSON of this schema.
     pub schema: Option<Value>,
+    /// Whether thinking comes before all that.
+    pub thinking: Thinking,
+}
+
+/// A function that a model may call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tool {
+    /// What a call names it by.
+    pub name: String,
+    /// That of its arguments, which are an object.
+    pub schema: Value,
+    /// A call keeps to all of the schema, or its request fails. If not, it keeps to as much as can be
+    /// followed.
+    pub is_strict: bool,
+}
+
+impl Tool {
+    /// From the `parameters` that a request gives it, which are null if it has none.
+    pub fn new(name: &str, parameters: &Value, is_strict: bool) -> Result<Self, &'static str> {
+        let is_object = |kind: &Value| kind == "object";
+        let admits_objects = |kind: &Value| {
+            is_object(kind) || kind.as_array().is_some_and(|it| it.iter().any(is_object))
+        };
+        let mut schema = match parameters {
+            Value::Null => json!({}),
+            Value::Object(given) if given.get("type").is_none_or(admits_objects) => json!(given),
+            _ if is_strict => return Err("its `parameters` must be the schema of an object"),
+            _ => json!({ "additionalProperties": true }),
+        };
+        // JSON Schema allows any further arguments unless told not to, but no function wants those.
+        let usual = ["type", "title", "description", "properties", "required", "$defs", "$schema"];
+        if schema.as_object().is_some_and(|it| it.keys().all(|key| usual.contains(&key.as_str()))) {
+            schema["additionalProperties"] = false.into();
+        }
+        schema["type"] = "object".into();
+        Ok(Self { name: name.into(), schema, is_strict })
+    }
 }
 
 impl CallFormat {
@@ -110,35 +154,78 @@ impl CallFormat {
 
     /// A decoder for an answer that keeps to what is `allowed`.
     pub fn decoder(&self, allowed: &Allowed) -> Decoder {
-        Decoder::new(match allowed {
-            Allowed { must_call: true, .. } | Allowed { schema: Some(_), .. } => Words::None,
-            _ if allowed.tools.is_empty() => Words::All,
-            _ if self.follows_text(allowed) => Words::Until(self.open.as_str().into()),
-            _ => Words::Unless(self.open.as_str().into()),
-        })
+        Decoder::new(
+            allowed.thinking,
+            match allowed {
+                Allowed { must_call: true, .. } | Allowed { schema: Some(_), .. } => Words::None,
+                _ if allowed.tools.is_empty() => Words::All,
+                _ if self.follows_text(allowed) => Words::Until(self.open.as_str().into()),
+                _ => Words::Unless(self.open.as_str().into()),
+            },
+        )
     }
 
     /// The grammar of what is `allowed`, in llguidance's Lark. None if that is any text.
     pub fn grammar(&self, allowed: &Allowed) -> Option<String> {
-        let quote = |text: &str| Value::from(text).to_string();
-        let text = allowed.schema.as_ref().map(json_rule);
-        if allowed.tools.is_empty() {
-            return text.map(|json| format!("start: {json}"));
+        let Allowed { tools, must_call, parallel, schema, thinking } = allowed;
+        if tools.is_empty() && schema.is_none() {
+            return None;
         }
-        let text = text.unwrap_or("TEXT".into());
-        let or_text = if allowed.must_call { String::new() } else { format!("{text} | ") };
-        let lead = if self.follows_text(allowed) { "TEXT" } else { "" };
-        let more = self.between.as_deref().filter(|_| allowed.parallel);
-        let more = more.map_or(String::new(), |between| format!("({} call)*", quote(between)));
-        let close = if self.close.is_empty() { String::new() } else { quote(&self.close) };
-        let calls = allowed.tools.iter().map(|(name, arguments)| {
-            format!("{} {}", quote(&format!("{name}{}", self.middle)), json_rule(arguments))
-        });
-        Some(format!(
-            "start: {or_text}open call {more} {close}\nopen[lazy]: {lead} {}\ncall: {}\nTEXT: /(?s:.*)/",
-            quote(&self.open),
-            calls.collect::<Vec<_>>().join(" | "),
-        ))
+        let quote = |text: &str| Value::from(text).to_string();
+        let is_free = !must_call && schema.is_none();
+        let mut rules = vec![format!("TEXT: /(?s:.*)/\nBLANKS: {BLANKS_RULE}\nGAP: {GAP_RULE}")];
+        // The answers that begin at once, and those that follow thinking.
+        let (mut first, mut later) = (Vec::new(), Vec::new());
+        if is_free {
+            first.push("TEXT");
+            later.push("TEXT");
+        } else if let Some(schema) = schema.as_ref().filter(|_| !must_call) {
+            rules.push(format!("json: {}", json_rule(schema, true)));
+            first.push("json");
+            later.push("GAP? json");
+        }
+        if !tools.is_empty() {
+            let more = self.between.as_deref().filter(|_| *parallel);
+            let more = more.map_or(String::new(), |between| format!("({} call)*", quote(between)));
+            let close = if self.close.is_empty() { String::new() } else { quote(&self.close) };
+            let calls = tools.iter().map(|Tool { name, schema, is_strict }| {
+                let head = quote(&format!("{name}{}", self.middle));
+                format!("{head} {}", json_rule(schema, *is_strict))
+            });
+            rules.push(format!("calls: call {more} {close}\ncall: {}", calls.format(" | ")));
+            // What may come before the first call, with no thinking and after it.
+            let (lead, later_lead) = match (self.follows_text(allowed), is_free) {
+                (true, _) => ("TEXT", "TEXT"),
+                (false, true) => ("", "BLANKS"),
+                (false, false) => ("", "GAP?"),
+            };
+            let unless_thinking = match thinking {
+                Thinking::Optional(marks) => format!("& ~(BLANKS {} TEXT)", quote(marks.open())),
+                _ => String::new(),
+            };
+            let open = quote(&self.open);
+            rules.push(format!("OPEN: ({lead} {open}) {unless_thinking}\nopen[lazy]: OPEN"));
+            rules.push(format!("later_open[lazy]: {later_lead} {open}"));
+            first.push("open calls");
+            later.push("later_open calls");
+        }
+        let (mut starts, opening, marks) = match thinking {
+            Thinking::None => {
+                return Some(format!("start: {}\n{}", first.join(" | "), rules.join("\n")));
+            }
+            Thinking::Optional(marks) => {
+                let blanks = if is_free { "BLANKS" } else { "GAP?" };
+                (first, format!("{blanks} {}", quote(marks.open())), marks)
+            }
+            // Where any text will do, the model may end in its thinking.
+            Thinking::Begun(marks) => {
+                (Vec::from_iter(is_free.then_some("TEXT")), String::new(), marks)
+            }
+        };
+        rules.push(format!("thought[lazy]: {opening} TEXT {}", quote(marks.close())));
+        rules.push(format!("later: {}", later.join(" | ")));
+        starts.push("thought later");
+        Some(format!("start: {}\n{}", starts.join(" | "), rules.join("\n")))
     }
 
     /// For a template that knows nothing of tools: puts `tools` in the first message, calls in the
@@ -188,18 +275,24 @@ impl CallFormat {
 }
 
 /// With free whitespace a model, or a volunteer, could fill the whole answer with it.
-fn json_rule(schema: &Value) -> String {
+/// Unless it `is_strict`, llguidance passes over the keywords and formats that it lacks.
+fn json_rule(schema: &Value, is_strict: bool) -> String {
     let mut schema = schema.as_object().cloned().unwrap_or_default();
-    let style =
-        json!({ "whitespace_flexible": false, "item_separator": ", ?", "key_separator": ": ?" });
+    let style = json!({
+        "whitespace_flexible": false,
+        "item_separator": ", ?",
+        "key_separator": ": ?",
+        "lenient": !is_strict,
+    });
     schema.insert("x-guidance".into(), style);
     format!("%json {}", Value::Object(schema))
 }
 
-/// Takes an answer's text as it comes, and tells its words from its calls.
+/// Takes an answer's text as it comes, and tells its thinking, its words and its calls apart.
 pub struct CallReader {
     format: CallFormat,
     follows_text: bool,
+    splitter: Splitter,
     state: State,
     /// Perhaps the start of a mark.
     held: String,
@@ -223,6 +316,8 @@ enum State {
 /// A stretch of an answer.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Part {
+    /// Some of the thinking that comes before it, without the marks.
+    Thought(String),
     /// Some of its text.
     Words(String),
     /// The start of a call to the tool of this name.
@@ -236,12 +331,21 @@ impl CallReader {
     pub fn new(format: &CallFormat, allowed: &Allowed) -> Self {
         let state = if allowed.tools.is_empty() { State::Words } else { State::Before };
         let follows_text = format.follows_text(allowed);
-        Self { format: format.clone(), follows_text, state, held: String::new() }
+        let splitter = Splitter::new(allowed.thinking);
+        Self { format: format.clone(), follows_text, splitter, state, held: String::new() }
+    }
+
+    /// Whether the text so far is all thinking, or its marks.
+    pub fn is_thinking(&self) -> bool {
+        self.splitter.is_thinking()
     }
 
     /// What can be told with so much more `text`, which may be the answer's last.
     pub fn push(&mut self, text: &str, is_last: bool) -> Vec<Part> {
-        let mut parts: Vec<_> = text.chars().filter_map(|letter| self.read(letter)).collect();
+        let split = self.splitter.push(text, is_last);
+        let thought = Some(split.thought).filter(|it| !it.is_empty());
+        let mut parts = Vec::from_iter(thought.map(Part::Thought));
+        parts.extend(split.answer.chars().filter_map(|letter| self.read(letter)));
         if matches!(self.state, State::Words) || (is_last && matches!(self.state, State::Before)) {
             parts.push(Part::Words(take(&mut self.held)));
         }

@@ -4,19 +4,32 @@
 
 use std::collections::HashSet;
 
+use tokenizers::piece_normalizers::PrependScheme;
+
 use crate::language::Metadata;
 
 /// The keys `tokenizer.ggml.*` that are read.
 const READ: &str =
     "model pre tokens token_type merges scores add_space_prefix add_bos_token bos_token_id";
+const PREPEND: &str = "metaspace.prepend_scheme";
+const NFC: &str = "normalizer.nfc";
+const SUPPRESSED: &str = "suppress_tokens";
 /// These name the tokens that end an answer.
 const END_KEYS: &str =
     "eos_token_id eot_token_id eom_token_id fim_pad_token_id fim_rep_token_id fim_sep_token_id";
 /// These name tokens that no prompt is given unasked.
 const HARMLESS: &str = "unknown_token_id padding_token_id seperator_token_id cls_token_id mask_token_id \
     fim_pre_token_id fim_suf_token_id fim_mid_token_id prefix_token_id suffix_token_id middle_token_id";
+/// These bear only on pairs of texts, which encoders and rerankers take.
+const OF_PAIRS: &str = "add_sep_token token_type_count";
+/// This drops spaces before punctuation as tokens become text, which is meant for BERT's kind of
+/// vocabulary. Neither llama-server nor `transformers` does that to an answer of the kinds read here.
+const CLEAN_SPACES: &str = "clean_spaces";
 /// These would change a prompt if they were true.
-const FALSE: &str = "add_eos_token add_sep_token remove_extra_whitespaces";
+const FALSE: &str = "add_eos_token remove_extra_whitespaces normalizer.lowercase normalizer.strip_accents \
+    dna_auto_tags";
+/// These compose each accent with its letter, unless the file says otherwise.
+pub(super) const QWEN_SPLITTERS: [&str; 2] = ["qwen2", "deepseek-r1-qwen"];
 /// A file names few of its ends, so llama.cpp knows them by their spelling, whatever their kind.
 const ENDS: &str = "<|im_end|> <|eot_id|> <|eom_id|> <|end_of_text|> <|endoftext|> <|end|> <end_of_turn> \
     <eos> <EOT> _<EOT> [EOT] [EOS] <end_of_utterance> <turn|> <｜end▁of▁sentence｜> \
@@ -52,7 +65,16 @@ pub(super) enum Scheme<'a> {
     /// Byte-pair encoding, within the pieces that the splitter so named makes.
     Bytes { splitter: &'a str, merges: Vec<String> },
     /// SentencePiece's kind, with a score for each token.
-    SentencePiece { scores: Vec<f64>, adds_space: bool },
+    SentencePiece { scores: Vec<f64>, space: Space },
+}
+
+/// Where SentencePiece puts a space in front of the pieces of text between whole tokens.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Space {
+    /// Before each, even one that begins with a space. So it is where a file names no scheme.
+    BeforeEach,
+    /// Before those that the scheme names, unless they begin with one.
+    IfLacking(PrependScheme),
 }
 
 pub(super) struct Vocabulary<'a> {
@@ -64,6 +86,10 @@ pub(super) struct Vocabulary<'a> {
     pub eos: Option<u32>,
     /// The tokens that end an answer, `eos` first.
     pub ends: Vec<u32>,
+    /// The tokens that no answer has.
+    pub suppressed: Vec<u32>,
+    /// Each accent is composed with its letter, as Unicode's NFC says.
+    pub composes: bool,
     pub template: Option<&'a str>,
 }
 
@@ -89,17 +115,42 @@ impl<'a> Vocabulary<'a> {
         if let Some(key) = file.keys().find(|key| !is_understood(file, key)) {
             return Err(format!("its key `{key}` may change a prompt, and is not understood"));
         }
+        let unfit =
+            |name| format!("its `{}` cannot be followed in its kind of vocabulary", key(name));
+        let prepend = match file.text(&key(PREPEND)) {
+            Some("never") => Some(PrependScheme::Never),
+            Some("first") => Some(PrependScheme::First),
+            Some("always") => Some(PrependScheme::Always),
+            _ if file.has(&key(PREPEND)) => return Err(missing(PREPEND)),
+            _ => None,
+        };
         let scheme = match file.text(&key("model")).ok_or_else(|| missing("model"))? {
+            "gpt2" if prepend.is_some_and(|it| it != PrependScheme::Never) => {
+                return Err(unfit(PREPEND));
+            }
             "gpt2" => Scheme::Bytes {
                 splitter: file.text(&key("pre")).ok_or_else(|| missing("pre"))?,
                 merges: file.texts(&key("merges")).ok_or_else(|| missing("merges"))?,
             },
             "llama" => Scheme::SentencePiece {
                 scores: for_each_token("scores")?,
-                adds_space: flag("add_space_prefix", true)?,
+                space: match flag("add_space_prefix", true)? {
+                    true => prepend.map_or(Space::BeforeEach, Space::IfLacking),
+                    false => Space::IfLacking(PrependScheme::Never),
+                },
             },
             other => return Err(format!("its kind, `{other:.40}`, is neither `gpt2` nor `llama`")),
         };
+        let composes = match scheme {
+            Scheme::Bytes { splitter, .. } => flag(NFC, QWEN_SPLITTERS.contains(&splitter))?,
+            Scheme::SentencePiece { .. } if flag(NFC, false)? => return Err(unfit(NFC)),
+            Scheme::SentencePiece { .. } => false,
+        };
+        let suppressed = match file.numbers(&key(SUPPRESSED)) {
+            None if file.has(&key(SUPPRESSED)) => return Err(missing(SUPPRESSED)),
+            ids => ids.into_iter().flatten().filter(|id| (0.0..tokens.len() as f64).contains(id)),
+        };
+        let mut suppressed: Vec<_> = suppressed.map(|id| id as u32).collect();
         // Older files do not say, and these are the models that want one.
         let usually_adds_bos = match scheme {
             Scheme::Bytes { splitter, .. } => splitter.starts_with("llama") || splitter == "tekken",
@@ -133,8 +184,10 @@ impl<'a> Vocabulary<'a> {
                 ends.extend((!ends.contains(&id)).then_some(id));
             }
         }
+        // A grammar that allows only an end must be able to end the answer.
+        suppressed.retain(|id| !ends.contains(id));
         let template = file.text("tokenizer.chat_template");
-        Ok(Self { scheme, tokens, kinds, bos, adds_bos, eos, ends, template })
+        Ok(Self { scheme, tokens, kinds, bos, adds_bos, eos, ends, suppressed, composes, template })
     }
 
     /// Each token, in the order of their ids.
@@ -152,6 +205,8 @@ fn is_understood(file: &Metadata, key: &str) -> bool {
         // A list of the templates' names, and a copy of the vocabulary.
         Some("chat_templates" | "huggingface") => true,
         _ if is_in(FALSE) => file.flag(key) == Some(false),
-        _ => [READ, END_KEYS, HARMLESS].into_iter().any(is_in),
+        _ => [READ, PREPEND, NFC, SUPPRESSED, END_KEYS, HARMLESS, OF_PAIRS, CLEAN_SPACES]
+            .into_iter()
+            .any(is_in),
     }
 }

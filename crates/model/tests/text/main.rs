@@ -1,14 +1,23 @@
 //! Tokenizers, templates, the sampler and the decoder. `scripts/compare-text` does the long comparison.
 
+mod histories;
+mod keys;
 mod sampler;
+mod thinking;
 
 use std::{collections::BTreeMap, path::Path, process::Command};
 
 use hearthmesh_model::{
     language::{Gguf, tiny},
-    text::{Allowed, CallReader, Decoder, Message, Part, Template, Text, TextError},
+    text::{Allowed, CallReader, Decoder, Message, Part, Template, Text, TextError, Tool},
 };
 use serde_json::json;
+
+fn with_template(source: &str) -> Text {
+    let mut metadata = tiny().metadata;
+    metadata.set_text("tokenizer.chat_template", source);
+    Text::new(&metadata).unwrap()
+}
 
 fn real(name: &str) -> Text {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/fetch-models");
@@ -128,7 +137,8 @@ fn an_accent_is_composed_with_a_letter_and_never_with_a_control_token() {
 fn a_stop_string_ends_words_and_no_call_however_the_text_is_cut() {
     let stops = ["\n", "<t", "!<"].map(String::from);
     let call = "<tool_call>\n{\"name\": \"go\", \"arguments\": {}}\n</tool_call>";
-    let allowed = Allowed { tools: vec![("go".into(), json!({}))], ..Allowed::default() };
+    let allowed =
+        Allowed { tools: vec![Tool::new("go", &json!({}), true).unwrap()], ..Allowed::default() };
     let text = Text::new(&tiny().metadata).unwrap();
     for (said, cut_to) in [
         (format!("é<!{call}\n{call}"), None),
@@ -154,7 +164,7 @@ fn a_template_has_pythons_methods_may_refuse_and_cannot_run_away() {
     let render = |source| Template::new(source, "<s>", "</s>")?.render(&hello());
     let trimmed = "{% for m in messages %}\n  {% if m.content.startswith('He') %}\n{{ bos_token + m['content'].upper() }}{% endif %}{% endfor %}";
     assert_eq!(render(trimmed).unwrap(), "<s>HELLO");
-    assert_eq!(render("{{ raise_exception('no') }}"), Err(TextError::Template("no".into())));
+    assert_eq!(render("{{ raise_exception('no') }}"), Err(TextError::Refused("no".into())));
     for endless in [
         "{% for a in range(99999) %}{% for b in range(99999) %}{% endfor %}{% endfor %}",
         "{% set n = namespace(s='x') %}{% for a in range(40) %}{% set n.s = n.s + n.s %}{% endfor %}",
@@ -304,7 +314,10 @@ fn calls_are_written_as_the_template_does_or_else_plainly() {
             "{prompt}"
         );
 
-        let allowed = Allowed { tools: vec![("go".into(), json!({}))], ..Allowed::default() };
+        let allowed = Allowed {
+            tools: vec![Tool::new("go", &json!({}), true).unwrap()],
+            ..Allowed::default()
+        };
         let parts = CallReader::new(text.calls(), &allowed).push(written, true);
         assert_eq!(parts[..2], [Part::Call("go".into()), Part::Argument('{')]);
         assert_eq!(parts[parts.len() - 2..], [Part::Argument('1'), Part::Argument('}')]);

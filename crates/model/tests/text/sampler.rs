@@ -107,6 +107,25 @@ fn penalties_count_a_token_once_or_each_time() {
 }
 
 #[test]
+fn a_repetition_penalty_counts_each_token_of_the_prompt_and_the_answer_once() {
+    let steering = Steering { prompt: [0, 0, 2].into(), answer: vec![2, 3], ..Steering::default() };
+    for (logits, repetition_penalty, repetition_window, wanted) in [
+        ([3.0, 2.0, 0.0, 0.0], 1.4, None, 0),
+        ([3.0, 2.0, 0.0, 0.0], 1.6, None, 1),
+        ([3.0, 2.0, 0.0, 0.0], 1.6, Some(3), 0),
+        ([3.0, 2.0, 0.0, 0.0], 1.6, Some(4), 1),
+        ([-9.0, -3.0, -2.0, -9.0], 1.4, None, 2),
+        ([-9.0, -3.0, -2.0, -9.0], 1.6, None, 1),
+        ([0.0, 3.0, 0.0, 2.0], 0.5, None, 3),
+        ([0.0, 3.0, 0.0, 2.0], 0.5, Some(0), 1),
+    ] {
+        let sampling =
+            Sampling { temperature: 0.0, repetition_penalty, repetition_window, ..plain() };
+        assert_eq!(sampling.pick(&mut { logits }, &steering).token, wanted, "{sampling:?}");
+    }
+}
+
+#[test]
 fn no_logits_get_a_token_past_a_mask() {
     let hostile = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, f32::MAX, 9e29, -9e29, 0.0, 60.0];
     let mut rng = StdRng::seed_from_u64(0);
@@ -115,10 +134,13 @@ fn no_logits_get_a_token_past_a_mask() {
         let mut one_of = |values: [f32; 3]| values[rng.random_range(0..3)];
         let (temperature, top_p) = (one_of([0.0, 1e-5, 2.0]), one_of([0.0, 0.5, 1.0]));
         let (top_k, min_p) = (one_of([0.0, 1.0, 5.0]) as usize, one_of([0.0, 0.1, 1.0]));
-        let sampling = Sampling { temperature, top_p, top_k, min_p, seed, ..plain() };
+        let repetition_penalty = [0.01, 1.0, 2.0][seed as usize % 3];
+        let sampling =
+            Sampling { temperature, top_p, top_k, min_p, repetition_penalty, seed, ..plain() };
         let steering = Steering {
             mask: Some(vec![rng.random_range(1..=255)]),
             biases: vec![(0, 100.0)],
+            prompt: [1, 2, 3].into(),
             ..at(0)
         };
         assert!(steering.allows(sampling.pick(&mut logits, &steering).token), "{sampling:?}");

@@ -39,9 +39,15 @@ const WINDOW: &str = "attention.sliding_window";
 /// Keys that begin so say where a file came from, or are read elsewhere.
 const OTHERS_KEYS: [&str; 7] =
     ["general.", "quantize.", "training.", "mradermacher.", "split.", "tokenizer.", "hearthmesh."];
-/// These of a family's keys say what its tensors show, or matter only to models that are refused.
-const HARMLESS: [&str; 5] = [
+/// These of a family's keys say what its tensors show, or matter only to layers that it does not have.
+/// A converter copies them from any configuration that names them.
+const HARMLESS: [&str; 10] = [
     "vocab_size",
+    "attention.layer_norm_epsilon",
+    "expert_gating_func",
+    "expert_group_count",
+    "expert_group_used_count",
+    "rope.freq_base_swa",
     "tensor_data_layout",
     "expert_used_count",
     "rope.scaling.finetuned",

@@ -224,7 +224,9 @@ impl Generator for Paced<'_> {
             let bias = if *guessed == piece.pick.token { 2.0 * DECISIVE } else { -DECISIVE };
             biases.push((canary.guess(self.rows, place), bias));
         }
-        let steering = Steering { answer: canary.tokens[self.rows..].into(), biases, mask: None };
+        let (prompt, so_far) = canary.tokens.split_at(self.rows);
+        let steering =
+            Steering { prompt: prompt.into(), answer: so_far.into(), biases, mask: None };
         let sampling = Sampling { seed: canary.seed, ..answer.settings.sampling };
         let (own, next) = answer.ask_head(output, sampling, steering).await;
         canary.tokens.push(own.token);

@@ -27,6 +27,8 @@ const LINGER_MAX: Duration = Duration::from_millis(40);
 /// How an answer is made, and when it ends.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
+    /// The tokens that it follows.
+    pub prompt: Arc<[u32]>,
     /// How its tokens are picked.
     pub sampling: Sampling,
     /// It ends with so many tokens.
@@ -159,7 +161,9 @@ impl Completion {
     pub(super) async fn steering(&mut self) -> Steering {
         let Settings { min_tokens, ignore_eos, ref biases, .. } = *self.settings;
         let (text, answer) = (&self.shared.model.text, self.tokens.clone());
-        let mut steering = Steering { answer, biases: biases.clone(), mask: None };
+        let prompt = self.settings.prompt.clone();
+        let mut steering = Steering { prompt, answer, biases: biases.clone(), mask: None };
+        steering.biases.extend(text.suppressed().iter().map(|it| (*it, f32::NEG_INFINITY)));
         if self.tokens.len() < min_tokens && !ignore_eos {
             steering.biases.extend(text.ends().iter().map(|end| (*end, f32::NEG_INFINITY)));
         }

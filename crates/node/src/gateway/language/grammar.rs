@@ -9,8 +9,11 @@
 //! - From its first reply on, a process can take no more memory than that reply says.
 //! - A [`Grammar`] always has one question under way, so a mask is made while volunteers work.
 //! - A mask allows an end only if the answer so far has passed its [`Validation`].
+//! - A tool that is not strict fails no answer. Its schema is followed as far as it can be: whole, in
+//!   outline, or, if even that ends the process, not at all.
 
 use std::{
+    collections::HashSet,
     io::{self, IoSlice, IoSliceMut, Read, Write},
     mem::MaybeUninit,
     os::{
@@ -22,12 +25,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use hearthmesh_model::text::{Allowed, CallFormat, Text};
+use hearthmesh_model::text::{Allowed, CallFormat, Text, Tool};
 use hearthmesh_protocol::{decode, encode};
 use llguidance::{
-    Matcher, ParserFactory,
+    Matcher, ParserFactory, TokenParser,
     api::TopLevelGrammar,
     toktrie::{ApproximateTokEnv, SimpleVob, TokEnv, TokRxInfo, TokTrie},
 };
@@ -38,9 +41,16 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    task::spawn_blocking,
+};
 
-use super::validation::Validation;
+use super::{
+    Completions,
+    loosening::{any_object, outline},
+    validation::{Validation, has_held_numbers, naming},
+};
 
 /// The program's command that runs [`serve_grammars`].
 const COMMAND: &str = "grammars";
@@ -66,6 +76,16 @@ type Reply = (Duration, usize, Result<Bytes, String>);
 #[derive(Default)]
 pub(super) struct Grammars(Mutex<Option<(Child, UnixStream)>>);
 
+/// What an answer's process is told.
+#[derive(Clone)]
+pub struct Rules {
+    asked: Arc<str>,
+    /// The same with any arguments for the tools that are not strict, if there are such.
+    loosest: Option<Arc<str>>,
+    /// The tools that may be at fault if the process ends.
+    strict_tools: Arc<[String]>,
+}
+
 /// One answer's process. It ends when this is dropped.
 pub struct Grammar {
     socket: tokio::net::UnixStream,
@@ -76,11 +96,30 @@ pub struct Grammar {
     pub cpu: Duration,
     /// The most memory that it can take, as far as that is known.
     pub bytes: usize,
+    /// The loosest rules, for another process if this one fails.
+    spare: Option<(Arc<Completions>, Arc<str>)>,
+    /// The processor time of the one whose place it took.
+    earlier_cpu: Duration,
+    strict_tools: Arc<[String]>,
+}
+
+impl Completions {
+    /// Starts to follow the [`Grammar::rules`], for one answer.
+    pub async fn grammar(self: Arc<Self>, rules: Rules) -> Result<Grammar> {
+        let Rules { asked, loosest, strict_tools } = rules;
+        let spare = loosest.map(|it| (self.clone(), it));
+        Ok(Grammar { spare, strict_tools, ..self.fork(asked).await? })
+    }
+
+    async fn fork(self: Arc<Self>, rules: Arc<str>) -> Result<Grammar> {
+        let socket = spawn_blocking(move || self.grammars.fork(&self.model.text, &rules)).await??;
+        Ok(Grammar::new(socket)?)
+    }
 }
 
 impl Grammars {
     /// The socket of a new process, which has been given the `rules`. Blocks.
-    pub(super) fn fork(&self, text: &Text, rules: &str) -> Result<UnixStream> {
+    fn fork(&self, text: &Text, rules: &str) -> Result<UnixStream> {
         let (mut ours, theirs) = UnixStream::pair()?;
         let mut parent = self.0.lock();
         parent.take_if(|(child, _)| !matches!(child.try_wait(), Ok(None)));
@@ -121,7 +160,9 @@ pub(super) fn spawn(command: &str) -> io::Result<(Child, UnixStream)> {
 
 /// Each token's bytes, and the tokens that end an answer. One with no bytes is never allowed.
 fn vocabulary(text: &Text) -> (Vec<Vec<u8>>, Vec<u32>) {
+    let suppressed: HashSet<_> = text.suppressed().iter().collect();
     let words = (0..text.vocabulary() as u32).map(|token| match text.shown(token) {
+        _ if suppressed.contains(&token) => Vec::new(),
         _ if text.ends().contains(&token) => [&[SPECIAL][..], b"<end>"].concat(),
         shown if shown.contains(&SPECIAL) => Vec::new(),
         shown => shown.to_vec(),
@@ -134,12 +175,30 @@ impl Grammar {
     pub const USUAL_BYTES: usize = 64 << 20;
 
     /// What a process is told, for an answer that keeps to what is `allowed`. None if that is any text.
-    pub fn rules(text: &Text, allowed: &Allowed) -> Option<Arc<str>> {
-        let rules = || serde_json::to_string(&(text.calls(), allowed)).expect("it is JSON").into();
-        (allowed.schema.is_some() || !allowed.tools.is_empty()).then(rules)
+    pub fn rules(text: &Text, allowed: &Allowed) -> Option<Rules> {
+        if allowed.schema.is_none() && allowed.tools.is_empty() {
+            return None;
+        }
+        let write =
+            |it: &Allowed| serde_json::to_string(&(text.calls(), it)).expect("it is JSON").into();
+        let loosest = || {
+            let mut allowed = allowed.clone();
+            allowed
+                .tools
+                .iter_mut()
+                .filter(|it| !it.is_strict)
+                .for_each(|it| it.schema = any_object());
+            write(&allowed)
+        };
+        let strict = allowed.tools.iter().filter(|it| it.is_strict);
+        Some(Rules {
+            asked: write(allowed),
+            loosest: allowed.tools.iter().any(|it| !it.is_strict).then(loosest),
+            strict_tools: strict.map(|it| format!("`{}`", it.name)).collect(),
+        })
     }
 
-    pub(super) fn new(socket: UnixStream) -> io::Result<Self> {
+    fn new(socket: UnixStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let socket = tokio::net::UnixStream::from_std(socket)?;
         Ok(Self {
@@ -148,6 +207,9 @@ impl Grammar {
             reply: None,
             cpu: Duration::ZERO,
             bytes: Self::USUAL_BYTES,
+            spare: None,
+            earlier_cpu: Duration::ZERO,
+            strict_tools: Arc::default(),
         })
     }
 
@@ -155,16 +217,38 @@ impl Grammar {
     pub(super) async fn ask(&mut self, answer: &[u32]) {
         if answer != self.asked && (self.reply().await.is_ok() || !answer.starts_with(&self.asked))
         {
-            let kept = answer.iter().zip(&self.asked).take_while(|(a, b)| a == b).count();
-            (self.asked, self.reply) = (answer.to_vec(), None);
-            // If the process has ended, reading will tell.
-            _ = self.socket.write_all(&frame(&(kept, &answer[kept..]))).await;
+            self.send(answer).await;
         }
+    }
+
+    async fn send(&mut self, answer: &[u32]) {
+        let kept = answer.iter().zip(&self.asked).take_while(|(a, b)| a == b).count();
+        (self.asked, self.reply) = (answer.to_vec(), None);
+        // If the process has ended, reading will tell.
+        _ = self.socket.write_all(&frame(&(kept, &answer[kept..]))).await;
     }
 
     /// A bit for each token that may follow the answer last asked about, at first an empty one.
     /// An error stands until tokens are taken back.
     pub async fn reply(&mut self) -> Result<Bytes, String> {
+        let reply = self.read().await;
+        let Some((completions, rules)) = self.spare.clone().filter(|_| reply.is_err()) else {
+            return reply;
+        };
+        let next = completions.fork(rules).await;
+        self.spare = None;
+        let Ok(next) = next else { return reply };
+        let (earlier_cpu, bytes, strict_tools) = (self.cpu, self.bytes, self.strict_tools.clone());
+        let mut next = Self { earlier_cpu, bytes, strict_tools, ..next };
+        if next.read().await.is_ok() && !self.asked.is_empty() {
+            next.send(&self.asked).await;
+        }
+        *self = next;
+        self.read().await
+    }
+
+    /// The reply of the process that it has now.
+    async fn read(&mut self) -> Result<Bytes, String> {
         if let Some(reply) = &self.reply {
             return reply.clone();
         }
@@ -175,9 +259,13 @@ impl Grammar {
         };
         let (cpu, bytes, reply) = read.await.unwrap_or_else(|| {
             let all = Duration::from_secs(allowance_s(self.asked.len()));
-            (all, 0, Err("it takes too much time or memory to follow".into()))
+            let suspects = match &self.strict_tools[..] {
+                [] => String::new(),
+                all => format!(" (the strict tools: {})", all.join(", ")),
+            };
+            (all, 0, Err(format!("it takes too much time or memory to follow{suspects}")))
         });
-        (self.cpu, self.bytes) = (cpu, self.bytes.max(bytes));
+        (self.cpu, self.bytes) = (self.earlier_cpu + cpu, self.bytes.max(bytes));
         self.reply.insert(reply).clone()
     }
 }
@@ -257,10 +345,9 @@ fn follow(
     confine: impl FnOnce() -> Result<usize>,
 ) -> Result<()> {
     allow(0)?;
-    let (format, allowed): (CallFormat, Allowed) =
+    let (format, mut allowed): (CallFormat, Allowed) =
         serde_json::from_str(&read_frame::<String>(&mut socket)?)?;
-    let grammar = TopLevelGrammar::from_lark(format.grammar(&allowed).context("it is any text")?);
-    let fresh = Matcher::new(factory.create_parser(grammar));
+    let fresh = Matcher::new(compile(factory, &format, &mut allowed));
     let validation = Validation::new(format, allowed).map_err(first_line);
     let trie = factory.tok_env().tok_trie();
     let (mut matcher, mut answer, mut said) = (fresh.clone(), Vec::new(), Vec::new());
@@ -288,6 +375,41 @@ fn follow(
     }
 }
 
+/// The parser of what is `allowed`, in which a tool that is not strict is loosened if need be.
+fn compile(
+    factory: &ParserFactory,
+    format: &CallFormat,
+    allowed: &mut Allowed,
+) -> Result<TokenParser> {
+    let parser = |allowed: &Allowed| {
+        factory.create_parser(TopLevelGrammar::from_lark(
+            format.grammar(allowed).context("it is any text")?,
+        ))
+    };
+    for tool in allowed.tools.iter_mut().filter(|it| !it.is_strict && !has_held_numbers(&it.schema))
+    {
+        tool.schema = outline(&tool.schema);
+    }
+    let all_as_asked = parser(allowed);
+    if all_as_asked.is_ok() || allowed.tools.is_empty() {
+        return all_as_asked;
+    }
+    let alone = |tool: &Tool| {
+        parser(&Allowed { tools: vec![tool.clone()], must_call: true, ..Allowed::default() })
+    };
+    for tool in &mut allowed.tools {
+        let Err(why) = alone(tool) else { continue };
+        if tool.is_strict {
+            bail!("{}: {why}", naming(tool));
+        }
+        tool.schema = outline(&tool.schema);
+        if alone(tool).is_err() {
+            tool.schema = any_object();
+        }
+    }
+    parser(allowed)
+}
+
 /// Fails if `mask` lets an answer end that has `said` what its schemas forbid.
 fn validate(
     validation: &Validation,
@@ -302,12 +424,16 @@ fn validate(
     let Err(why) = validation.check(&said) else { return Ok(()) };
     // Only a number can be mended by going on, as from 0 to 0.5.
     trie.eos_tokens().iter().for_each(|end| mask.disallow_token(*end));
-    if mask.is_zero() || said.parse::<f64>().is_err() { Err(why) } else { Ok(()) }
+    if mask.is_zero() || validation.answer_in(&said).parse::<f64>().is_err() {
+        Err(why)
+    } else {
+        Ok(())
+    }
 }
 
 /// The rest of llguidance's errors quotes the grammar.
 fn first_line(error: anyhow::Error) -> String {
-    error.to_string().lines().next().unwrap_or_default().to_owned()
+    format!("{error:#}").lines().next().unwrap_or_default().to_owned()
 }
 
 pub(super) fn frame<T: Serialize>(message: &T) -> Vec<u8> {
@@ -330,6 +456,7 @@ mod tests {
     use hearthmesh_audit::Calibrated;
     use hearthmesh_model::{
         Model,
+        language::tiny,
         text::{Allowed, CallReader, Part, Sampling},
     };
     use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -346,7 +473,7 @@ mod tests {
         let (mut ours, theirs) = UnixStream::pair().unwrap();
         let factory = factory(vocabulary(text)).unwrap();
         thread::spawn(move || follow(&factory, theirs, |_| Ok(()), || Ok(0)));
-        ours.write_all(&frame(&&*Grammar::rules(text, allowed).unwrap())).unwrap();
+        ours.write_all(&frame(&&*Grammar::rules(text, allowed).unwrap().asked)).unwrap();
         Grammar::new(ours).unwrap()
     }
 
@@ -397,12 +524,8 @@ mod tests {
     async fn a_model_that_may_call_is_free_until_it_begins_to() {
         let (shared, schema) =
             (shared(), json!({ "properties": { "to": { "type": "string" } }, "type": "object" }));
-        let tools = vec![("go".into(), schema.clone()), ("go_on".into(), schema)];
-        let call = |name, to: Value| {
-            format!(
-                "<tool_call>\n{{\"name\": \"{name}\", \"arguments\": {{\"to\":{to}}}}}\n</tool_call>"
-            )
-        };
+        let tools = ["go", "go_on"].map(|name| Tool::new(name, &schema, true).unwrap()).to_vec();
+        let call = |name, to: Value| call(name, &json!({ "to": to }).to_string());
         let (one, other) = (call("go", json!("}\\\"{")), call("go_on", json!("é")));
         for (said, parallel, wanted) in [
             ("a <tool> <tool_c".to_owned(), true, Some("a <tool> <tool_c")),
@@ -412,24 +535,125 @@ mod tests {
             (format!("So {}", call("go", json!(1))), true, None),
             (one[..one.len() - 1].to_owned(), true, None),
         ] {
-            let (text, allowed) = (
-                &shared.model.text,
-                Allowed { tools: tools.clone(), parallel, ..Allowed::default() },
+            let allowed = Allowed { tools: tools.clone(), parallel, ..Allowed::default() };
+            assert_eq!(
+                read(&shared.model.text, &allowed, &said).await.as_deref(),
+                wanted,
+                "{said}"
             );
-            let (mut grammar, mut fits) = (grammar(text, &allowed), true);
-            let tokens = [&text.encode(&said).unwrap(), &text.ends()[..1]].concat();
-            for (place, token) in tokens.iter().map(|it| *it as usize).enumerate() {
-                grammar.ask(&tokens[..place]).await;
-                fits &=
-                    grammar.reply().await.is_ok_and(|mask| mask[token / 8] >> (token % 8) & 1 == 1);
-            }
-            let parts = CallReader::new(text.calls(), &allowed).push(&said, true).into_iter();
-            let read = parts.map(|part| match part {
-                Part::Words(words) => words,
-                Part::Call(name) => format!("|{name}"),
-                Part::Argument(letter) => letter.into(),
-            });
-            assert_eq!(fits.then(|| read.collect::<String>()).as_deref(), wanted, "{said}");
+        }
+    }
+
+    /// What a user gets of all that is `said`, if the grammar allows that.
+    async fn read(text: &Text, allowed: &Allowed, said: &str) -> Option<String> {
+        let mut grammar = grammar(text, allowed);
+        let tokens = [&text.encode(said).unwrap(), &text.ends()[..1]].concat();
+        for (place, token) in tokens.iter().map(|it| *it as usize).enumerate() {
+            grammar.ask(&tokens[..place]).await;
+            grammar.reply().await.ok().filter(|mask| mask[token / 8] >> (token % 8) & 1 == 1)?;
+        }
+        let parts = CallReader::new(text.calls(), allowed).push(said, true).into_iter();
+        let read = parts.map(|part| match part {
+            Part::Thought(thought) => format!("({thought})"),
+            Part::Words(words) => words,
+            Part::Call(name) => format!("|{name}"),
+            Part::Argument(letter) => letter.into(),
+        });
+        Some(read.collect())
+    }
+
+    fn call(name: &str, arguments: &str) -> String {
+        format!("<tool_call>\n{{\"name\": \"{name}\", \"arguments\": {arguments}}}\n</tool_call>")
+    }
+
+    #[tokio::test]
+    async fn thinking_is_free_and_what_follows_it_has_its_form() {
+        let mut metadata = tiny().metadata;
+        metadata.set_text("tokenizer.chat_template", "<think>");
+        let text = Text::new(&metadata).unwrap();
+        let (begun, optional) = (text.thinking("<think>\n"), text.thinking(""));
+        let json = Allowed { schema: Some(json!({ "type": "integer" })), ..Allowed::default() };
+        let may = Allowed {
+            tools: vec![Tool::new("go", &Value::Null, true).unwrap()],
+            ..Allowed::default()
+        };
+        let must = Allowed { must_call: true, ..may.clone() };
+        let (go, stay) = (call("go", "{}"), call("stay", "{}"));
+        for (allowed, thinking, said, wanted) in [
+            (&json, begun, "a 1\n</think>\n\n7".to_owned(), Some("(a 1)7".to_owned())),
+            (&json, begun, "7".into(), None),
+            (&json, begun, "a</think>b".into(), None),
+            (&json, optional, "<think>a</think>7".into(), Some("(a)7".into())),
+            (&json, optional, "7".into(), Some("7".into())),
+            (&must, begun, format!("a</think>\n\n{go}"), Some("(a)|go{}".into())),
+            (&must, begun, "a</think>b".into(), None),
+            (&must, optional, go.clone(), Some("|go{}".into())),
+            (&may, begun, "cut short".into(), Some("(cut short)".into())),
+            (&may, begun, format!("{stay}</think>b{go}"), Some(format!("({stay})b|go{{}}"))),
+            (&may, optional, format!("\n<think>{stay}</think>b"), Some(format!("({stay})b"))),
+            (&may, optional, format!("<think>a</think>{stay}"), None),
+            (&may, optional, format!("b <think>{stay}"), None),
+            (&may, optional, format!("b{go}"), Some("b|go{}".into())),
+        ] {
+            let allowed = Allowed { thinking, ..allowed.clone() };
+            assert_eq!(read(&text, &allowed, &said).await, wanted, "{said}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_tool_that_is_not_strict_is_followed_as_far_as_it_can_be() {
+        let (shared, word) = (shared(), json!({ "type": "string" }));
+        let having = |it: &Value| json!({ "properties": { "v": it }, "required": ["v"] });
+        let plain = having(&json!({ "type": "string", "pattern": "^a$" }));
+        // Each with a value that fits, and one that even its outline forbids.
+        for (schema, fitting, unfit) in [
+            (
+                json!({ "type": "array", "items": word, "uniqueItems": true }),
+                r#"["a"]"#,
+                Some("[1]"),
+            ),
+            (
+                json!({ "type": "object", "propertyNames": word, "additionalProperties": word }),
+                "{}",
+                Some("1"),
+            ),
+            (json!({ "type": "string", "format": "path" }), r#""/""#, Some("1")),
+            (json!({ "type": "string", "pattern": "^(?!-)[a-z-]+$" }), r#""a""#, Some("1")),
+            (
+                json!({ "oneOf": [having(&word), { "required": ["w"], "type": "object" }], "type": "object" }),
+                r#"{"w":1}"#,
+                Some("1"),
+            ),
+            (json!({ "type": "string", "not": { "const": "" } }), r#""a""#, Some("1")),
+            (json!({ "type": "string", "required": true, "nullable": true }), r#""a""#, Some("1")),
+            (
+                json!({ "type": "integer", "enum": [1_u64 << 60 | 1] }),
+                "1152921504606846977",
+                Some("[]"),
+            ),
+            (json!({ "type": "any" }), "1", None),
+            (json!({ "$ref": "#/$defs/Lost" }), "1", None),
+            (json!({ "$ref": "schemas/elsewhere.json" }), "1", None),
+            (json!({ "not": {} }), "1", None),
+        ] {
+            let offer = |is_strict| {
+                let tools = [("odd", &having(&schema), is_strict), ("plain", &plain, false)];
+                let tools = tools
+                    .map(|(name, schema, is_strict)| Tool::new(name, schema, is_strict).unwrap());
+                Allowed { tools: tools.into(), ..Allowed::default() }
+            };
+            let (text, allowed) = (&shared.model.text, offer(false));
+            let may_call = async |name, value: &str| {
+                read(text, &allowed, &call(name, &format!(r#"{{"v":{value}}}"#))).await.is_some()
+            };
+            assert!(may_call("odd", fitting).await, "{schema}");
+            assert!(
+                unfit.is_none() || !may_call("odd", unfit.unwrap_or_default()).await,
+                "{schema}"
+            );
+            assert!(may_call("plain", r#""a""#).await && !may_call("plain", r#""b""#).await);
+            let refusal = grammar(text, &offer(true)).reply().await.expect_err(&schema.to_string());
+            assert!(refusal.starts_with("in the tool `odd`"), "{refusal}");
         }
     }
 }

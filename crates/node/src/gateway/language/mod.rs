@@ -9,6 +9,7 @@ mod completion;
 mod grammar;
 mod head;
 mod look_up;
+mod loosening;
 mod patterns;
 mod short_prompts;
 mod template;
@@ -78,12 +79,6 @@ impl Completions {
             preparing,
             prompts,
         })))
-    }
-
-    /// Starts to follow the [`Grammar::rules`], for one answer.
-    pub async fn grammar(self: Arc<Self>, rules: Arc<str>) -> Result<Grammar> {
-        let socket = spawn_blocking(move || self.grammars.fork(&self.model.text, &rules)).await??;
-        Ok(Grammar::new(socket)?)
     }
 
     /// Does `work` on another thread, first come first served.

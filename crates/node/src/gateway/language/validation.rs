@@ -3,8 +3,8 @@
 //! llguidance accepts some schemas that it keeps only nearly. This runs beside it, in the answer's own
 //! process, since a user's schema can make a validator take any time too.
 
-use anyhow::{Result, anyhow, bail, ensure};
-use hearthmesh_model::text::{Allowed, CallFormat, CallReader, Part};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use hearthmesh_model::text::{Allowed, CallFormat, CallReader, Part, Tool};
 use jsonschema::{ValidationOptions, Validator};
 use serde_json::{Map, Value, json};
 
@@ -18,27 +18,35 @@ const ROUNDED_FROM: f64 = (1_u64 << 53) as f64;
 pub(super) struct Validation {
     format: CallFormat,
     allowed: Allowed,
-    /// One for each tool.
-    tools: Vec<Validator>,
+    /// One for each tool that is strict, in its place.
+    tools: Vec<Option<Validator>>,
     schema: Option<Validator>,
 }
 
 impl Validation {
     /// Fails if a schema is none, or has a number that cannot be held.
     pub(super) fn new(format: CallFormat, mut allowed: Allowed) -> Result<Self> {
-        let tools = allowed.tools.iter_mut().map(|(_, schema)| validator(schema));
+        let tools = allowed.tools.iter_mut().map(|tool| {
+            let made = tool.is_strict.then(|| validator(&mut tool.schema)).transpose();
+            made.with_context(|| naming(tool))
+        });
         let tools = tools.collect::<Result<_>>()?;
         let schema = allowed.schema.as_mut().map(validator).transpose()?;
         Ok(Self { format, allowed, tools, schema })
     }
 
-    /// Says why `answer` may not end as it is, though its grammar lets it.
-    pub(super) fn check(&self, answer: &str) -> Result<()> {
+    /// What follows any thinking in what the model has `said`.
+    pub(super) fn answer_in(&self, said: &str) -> String {
+        self.allowed.thinking.answer_in(said)
+    }
+
+    /// Says why the model may not end with what it has `said`, though its grammar lets it.
+    pub(super) fn check(&self, said: &str) -> Result<()> {
         let mut calls = Vec::new();
-        if self.format.may_call_in(answer) {
-            for part in CallReader::new(&self.format, &self.allowed).push(answer, true) {
+        if self.format.may_call_in(said) {
+            for part in CallReader::new(&self.format, &self.allowed).push(said, true) {
                 match part {
-                    Part::Words(_) => {}
+                    Part::Thought(_) | Part::Words(_) => {}
                     Part::Call(name) => calls.push((name, String::new())),
                     Part::Argument(letter) => {
                         calls.last_mut().expect("it has begun").1.push(letter)
@@ -47,17 +55,34 @@ impl Validation {
             }
         }
         for (name, arguments) in &calls {
-            let named = self.allowed.tools.iter().zip(&self.tools).filter(|(it, _)| it.0 == *name);
-            let found = named.map(|(it, tool)| fits(tool, &it.1, arguments)).reduce(Result::or);
-            found.unwrap_or_else(|| bail!("the answer called a tool that there is not"))?;
+            let named =
+                self.allowed.tools.iter().zip(&self.tools).filter(|(it, _)| it.name == *name);
+            let found = named.map(|(tool, validator)| {
+                let kept =
+                    validator.as_ref().map_or(Ok(()), |it| fits(it, &tool.schema, arguments));
+                kept.with_context(|| naming(tool))
+            });
+            found
+                .reduce(Result::or)
+                .unwrap_or_else(|| bail!("the answer called a tool that there is not"))?;
         }
         match self.schema.as_ref().zip(self.allowed.schema.as_ref()) {
             _ if !calls.is_empty() => Ok(()),
             _ if self.allowed.must_call => bail!("the answer called no tool"),
-            Some((validator, schema)) => fits(validator, schema, answer),
+            Some((validator, schema)) => fits(validator, schema, &self.answer_in(said)),
             None => Ok(()),
         }
     }
+}
+
+/// What an error about `tool` begins with.
+pub(super) fn naming(tool: &Tool) -> String {
+    format!("in the tool `{}`", tool.name)
+}
+
+/// Whether `schema` has no number that an answer would miswrite.
+pub(super) fn has_held_numbers(schema: &Value) -> bool {
+    prepare(&mut schema.clone()).is_ok()
 }
 
 /// The `validator` is that of `schema`.
@@ -149,7 +174,7 @@ fn modernise(keywords: &mut Map<String, Value>) -> Result<()> {
     Ok(())
 }
 
-fn is_held(value: &Value) -> bool {
+pub(super) fn is_held(value: &Value) -> bool {
     match value {
         Value::Number(number) => number.as_f64().is_some_and(|it| it.abs() < ROUNDED_FROM),
         Value::Array(values) => values.iter().all(is_held),

@@ -1,6 +1,6 @@
 //! The parts of a request that only a chat has: messages, tools and the answer's format. No I/O.
 
-use hearthmesh_model::text::{Allowed, Text, TextError};
+use hearthmesh_model::text::{Allowed, Text, TextError, Tool};
 use serde_json::{Map, Value, json};
 
 use super::{extent::Extent, fields::Fields};
@@ -55,6 +55,7 @@ impl Chat {
         }
         let mut allowed = Allowed {
             tools: each("tools", &tools, tool)?,
+            thinking: Default::default(),
             must_call: false,
             parallel: fields.take("parallel_tool_calls")?.unwrap_or(true),
             schema: schema(format).map_err(|why| Problem::invalid("response_format", why))?,
@@ -64,7 +65,7 @@ impl Chat {
             choice if choice == "none" => (tools, allowed.tools) = Default::default(),
             choice if choice == "required" => allowed.must_call = true,
             choice => {
-                allowed.tools.retain(|(name, _)| choice["function"]["name"] == *name);
+                allowed.tools.retain(|tool| choice["function"]["name"] == tool.name);
                 (allowed.must_call, allowed.parallel) = (true, false);
             }
         }
@@ -165,26 +166,14 @@ fn call(call: &Value) -> Result<Value, &'static str> {
     Ok(json!({ "id": id, "type": "function", "function": function }))
 }
 
-/// Its name, and the schema of its arguments.
-fn tool(tool: &Value) -> Result<(String, Value), &'static str> {
+fn tool(tool: &Value) -> Result<Tool, &'static str> {
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "_-.".contains(letter);
     let name = tool["function"]["name"].as_str().filter(|_| tool["type"] == "function");
     let name =
         name.filter(|it| (1..=NAME_BYTES_MAX).contains(&it.len()) && it.chars().all(is_plain));
     let name =
         name.ok_or("it must be a `function`, named by up to 64 of a-z, A-Z, 0-9, _, - and .")?;
-    let mut schema = match &tool["function"]["parameters"] {
-        Value::Null => json!({}),
-        Value::Object(given) if given.get("type").is_none_or(|it| it == "object") => json!(given),
-        _ => return Err("its `parameters` must be the schema of an object"),
-    };
-    // JSON Schema allows any further arguments unless told not to, but no function wants those.
-    let usual = ["type", "title", "description", "properties", "required", "$defs", "$schema"];
-    if schema.as_object().is_some_and(|it| it.keys().all(|key| usual.contains(&key.as_str()))) {
-        schema["additionalProperties"] = false.into();
-    }
-    schema["type"] = "object".into();
-    Ok((name.to_owned(), schema))
+    Tool::new(name, &tool["function"]["parameters"], tool["function"]["strict"] == true)
 }
 
 fn schema(format: Option<Value>) -> Result<Option<Value>, &'static str> {

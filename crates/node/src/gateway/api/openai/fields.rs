@@ -16,11 +16,10 @@ const IGNORED: [&str; 6] =
 
 /// Parameters of OpenAI and vLLM that are not supported, or in a chat only, with the values that do
 /// nothing.
-const NEUTRAL: [(&str, &str); 16] = [
+const NEUTRAL: [(&str, &str); 15] = [
     ("best_of", "[1]"),
     ("echo", "[false]"),
     ("suffix", r#"[""]"#),
-    ("repetition_penalty", "[1]"),
     ("tools", "[[]]"),
     ("functions", "[[]]"),
     ("tool_choice", r#"["none", "auto"]"#),

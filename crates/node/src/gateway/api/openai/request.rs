@@ -146,6 +146,8 @@ impl Request {
             min_p: fields.within("min_p", 0.0..=1.0)?.unwrap_or(0.0),
             frequency_penalty: fields.within("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
             presence_penalty: fields.within("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+            repetition_penalty: fields.within("repetition_penalty", 0.01..=2.0)?.unwrap_or(1.0),
+            repetition_window: None,
             seed: seed.map_or_else(|| rand::random_range(0..SEEDS), |seed| seed as u64),
             logprobs,
         };
@@ -168,6 +170,7 @@ impl Request {
             },
             prompt,
             settings: Settings {
+                prompt: Default::default(),
                 sampling,
                 max_tokens: 0,
                 min_tokens: fields.take("min_tokens")?.unwrap_or(0),
@@ -204,7 +207,11 @@ impl Request {
         let is_chat = form.endpoint == Endpoint::Chat;
         let param = if is_chat { "messages" } else { "prompt" };
         let tokens = match prompt {
-            Prompt::Chat(chat) => text.prompt(text.clip(&chat.render(text, time_s)?, context)),
+            Prompt::Chat(chat) => {
+                let prompt = chat.render(text, time_s)?;
+                settings.allowed.thinking = text.thinking(&prompt);
+                text.prompt(text.clip(&prompt, context))
+            }
             Prompt::Text(prompt) => text.prompt(text.clip(&prompt, context)),
             Prompt::Tokens(tokens) => Ok(tokens),
         };
@@ -245,6 +252,7 @@ impl Request {
         if is_chat && !settings.ignore_eos {
             settings.stops.extend(text.chat_stops().iter().map(|stop| stop.to_string()));
         }
+        settings.prompt = tokens[..].into();
         Ok((tokens, settings))
     }
 }

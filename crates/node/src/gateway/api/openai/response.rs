@@ -196,8 +196,10 @@ impl Choice {
     fn say(&mut self, text: &str, is_last: bool, stream: bool) -> Value {
         // Each call has a name only where it begins.
         let (mut words, mut calls) = (String::new(), Vec::<(Option<String>, String)>::new());
+        let mut thought = String::new();
         for part in self.reader.push(text, is_last) {
             match (part, calls.last_mut()) {
+                (Part::Thought(more), _) => thought += &more,
                 (Part::Words(more), _) => words += &more,
                 (Part::Call(name), _) => calls.push((Some(name), String::new())),
                 (Part::Argument(letter), Some((_, arguments))) => arguments.push(letter),
@@ -206,6 +208,9 @@ impl Choice {
         }
         let mut message = if self.has_begun { json!({}) } else { json!({ "role": "assistant" }) };
         message["content"] = (calls.is_empty() || !words.is_empty()).then_some(words).into();
+        if !thought.is_empty() {
+            message["reasoning_content"] = thought.into();
+        }
         let calls = calls.into_iter().map(|(name, arguments)| {
             let mut call = json!({ "function": { "arguments": arguments } });
             if let Some(name) = name {

@@ -1,0 +1,166 @@
+//! Tells what a reasoning model thinks from what it then answers.
+//!
+//! Invariants:
+//! - Thinking comes first, and once. A mark later in the answer is plain text.
+//! - What a [`Splitter`] gives out is, joined, the same however the text was cut.
+
+use std::mem::take;
+
+use serde::{Deserialize, Serialize};
+
+/// What opens and what closes the thinking, in the templates that have any.
+const MARKS: [(&str, &str); 5] = [
+    ("<think>", "</think>"),
+    ("[THINK]", "[/THINK]"),
+    ("<seed:think>", "</seed:think>"),
+    ("<thought>", "</thought>"),
+    ("<|START_THINKING|>", "<|END_THINKING|>"),
+];
+/// Around a mark these belong to neither the thinking nor the answer.
+const BLANKS: [char; 4] = [' ', '\t', '\r', '\n'];
+/// Any number of them, in llguidance's Lark.
+pub(super) const BLANKS_RULE: &str = r"/[ \t\r\n]*/";
+
+/// The two marks between which a model thinks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks(usize);
+
+impl Marks {
+    /// Those that the `source` of a template names, if any.
+    pub(super) fn of(source: &str) -> Option<Self> {
+        let is_named =
+            |(open, close): &(&str, &str)| source.contains(open) || source.contains(close);
+        MARKS.iter().position(is_named).map(Self)
+    }
+
+    pub(super) fn open(self) -> &'static str {
+        MARKS[self.0].0
+    }
+
+    pub(super) fn close(self) -> &'static str {
+        MARKS[self.0].1
+    }
+
+    /// How the answer to `prompt` begins. A template that is told not to think closes the marks itself.
+    pub(super) fn after(self, prompt: &str) -> Thinking {
+        match prompt.trim_end_matches(BLANKS) {
+            prompt if prompt.ends_with(self.open()) => Thinking::Begun(self),
+            prompt if prompt.ends_with(self.close()) => Thinking::None,
+            _ => Thinking::Optional(self),
+        }
+    }
+}
+
+/// Whether an answer begins with thinking.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Thinking {
+    /// It does not.
+    #[default]
+    None,
+    /// It does if the model begins with the opening mark.
+    Optional(Marks),
+    /// It does, since the prompt ends with the opening mark.
+    Begun(Marks),
+}
+
+impl Thinking {
+    /// What follows the thinking in all that a model has `said`.
+    pub fn answer_in(self, said: &str) -> String {
+        Splitter::new(self).push(said, true).answer
+    }
+}
+
+/// Takes a model's text as it comes, and tells its thinking from its answer.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Splitter {
+    phase: Phase,
+    /// Blanks, and perhaps the start of a mark.
+    held: String,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Phase {
+    /// The opening mark may yet come. Some models write it though the prompt has it already.
+    Start {
+        marks: Marks,
+        has_begun: bool,
+    },
+    /// Nothing but blanks has followed the opening mark.
+    Opened(Marks),
+    Thought(Marks),
+    /// Nothing but blanks has followed the closing mark.
+    Closed,
+    #[default]
+    Answer,
+}
+
+/// What a [`Splitter`] can tell with some more text.
+#[derive(Debug, Default)]
+pub(super) struct Split {
+    /// What is surely no part of the answer, as it was written: the thinking, its marks and blanks.
+    pub before: String,
+    /// The thinking in that.
+    pub thought: String,
+    pub answer: String,
+}
+
+impl Splitter {
+    pub(super) fn new(thinking: Thinking) -> Self {
+        let phase = match thinking {
+            Thinking::None => Phase::Answer,
+            Thinking::Optional(marks) => Phase::Start { marks, has_begun: false },
+            Thinking::Begun(marks) => Phase::Start { marks, has_begun: true },
+        };
+        Self { phase, held: String::new() }
+    }
+
+    /// Whether thinking has begun, and the answer has not.
+    pub(super) fn is_thinking(&self) -> bool {
+        !matches!(self.phase, Phase::Answer | Phase::Start { has_begun: false, .. })
+    }
+
+    /// Takes more `text`. If it is the last, half a mark is plain text.
+    pub(super) fn push(&mut self, text: &str, is_last: bool) -> Split {
+        self.held += text;
+        let mut split = Split::default();
+        while let Some(next) = self.advance(&mut split, is_last) {
+            self.phase = next;
+        }
+        split
+    }
+
+    /// Moves what belongs to this phase into `split`. Gives the next phase, if that has begun.
+    fn advance(&mut self, split: &mut Split, is_last: bool) -> Option<Phase> {
+        let unblank = self.held.trim_start_matches(BLANKS);
+        let blanks = self.held.len() - unblank.len();
+        let (length, next) = match self.phase {
+            Phase::Start { marks, .. } if unblank.starts_with(marks.open()) => {
+                (blanks + marks.open().len(), Some(Phase::Opened(marks)))
+            }
+            Phase::Start { marks, .. } if marks.open().starts_with(unblank) && !is_last => {
+                (0, None)
+            }
+            Phase::Start { marks, has_begun: true } => (0, Some(Phase::Opened(marks))),
+            Phase::Start { has_begun: false, .. } => (0, Some(Phase::Answer)),
+            Phase::Opened(_) | Phase::Closed if unblank.is_empty() => (blanks, None),
+            Phase::Opened(marks) => (blanks, Some(Phase::Thought(marks))),
+            Phase::Closed => (blanks, Some(Phase::Answer)),
+            Phase::Thought(marks) => {
+                let (held, close) = (&self.held, marks.close());
+                let found = held.find(close);
+                let mut starts = held.char_indices().map(|(at, _)| at);
+                let half = || starts.find(|at| !is_last && close.starts_with(&held[*at..]));
+                let end = found.or_else(half).unwrap_or(held.len());
+                let thought = held[..end].trim_end_matches(BLANKS);
+                split.thought += thought;
+                found.map_or((thought.len(), None), |at| (at + close.len(), Some(Phase::Closed)))
+            }
+            Phase::Answer => {
+                split.answer = take(&mut self.held);
+                return None;
+            }
+        };
+        split.before.extend(self.held.drain(..length));
+        next
+    }
+}

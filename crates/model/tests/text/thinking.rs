@@ -1,0 +1,83 @@
+//! What a model thinks, apart from what it answers.
+
+use hearthmesh_model::text::{Allowed, CallReader, Part, Text, Thinking, Tool};
+use serde_json::{Map, json};
+
+use crate::with_template;
+
+const CALL: &str = "<tool_call>\n{\"name\": \"go\", \"arguments\": {}}\n</tool_call>";
+
+/// The thinking and the answer that a user gets of `said`, if it comes in pieces of `size` bytes.
+fn read(text: &Text, thinking: Thinking, said: &str, size: usize) -> [String; 2] {
+    let tools = vec![Tool::new("go", &json!({}), true).unwrap()];
+    let (allowed, stops) = (Allowed { tools, thinking, ..Allowed::default() }, ["STOP".to_owned()]);
+    let (mut decoder, mut reader) =
+        (text.calls().decoder(&allowed), CallReader::new(text.calls(), &allowed));
+    let mut parts = Vec::new();
+    for bytes in said.as_bytes().chunks(size) {
+        let (shown, stopped) = decoder.push(bytes, &stops);
+        parts.extend(reader.push(&shown, false));
+        if stopped {
+            break;
+        }
+    }
+    parts.extend(reader.push(&decoder.finish(&stops).0, true));
+    let [mut thought, mut answer] = [String::new(), String::new()];
+    for part in parts {
+        match part {
+            Part::Thought(more) => thought += &more,
+            Part::Words(more) => answer += &more,
+            Part::Call(name) => answer += &format!("|{name}"),
+            Part::Argument(letter) => answer.push(letter),
+        }
+    }
+    [thought, answer]
+}
+
+#[test]
+fn thinking_is_told_from_the_answer_however_the_text_is_cut() {
+    let text = with_template("{{ messages[0].content.split('</think>')[-1] }}");
+    let (calls_in_thought, calls_after) =
+        (format!("{CALL}</think>No"), format!("Go</think>\n\n{CALL}"));
+    for (prompt, said, wanted) in [
+        (
+            "<think>\n",
+            "Hm é.\n\nSo.\n</think>\n\nYes </think> <think>",
+            ["Hm é.\n\nSo.", "Yes </think> <think>"],
+        ),
+        ("<think>\n", "<think>\nHm</think>Yes", ["Hm", "Yes"]),
+        ("<think>\n", "Cut short </thi", ["Cut short </thi", ""]),
+        ("<think>\n", "<thi", ["<thi", ""]),
+        ("<think>\n", "a STOP b</think>c STOP d", ["a STOP b", "c "]),
+        ("<think>\n", &calls_in_thought, [CALL, "No"]),
+        ("<think>\n", &calls_after, ["Go", "|go{}"]),
+        ("assistant\n", "\n<think>\n\n</think>\n\nYes", ["", "Yes"]),
+        ("assistant\n", "<think>a <</think>b", ["a <", "b"]),
+        ("assistant\n", " <thin air", ["", " <thin air"]),
+        ("assistant\n", "<thi", ["", "<thi"]),
+        ("assistant\n", "Say <think>so</think>", ["", "Say <think>so</think>"]),
+        ("<think>\n\n</think>\n\n", "<think>a</think>", ["", "<think>a</think>"]),
+    ] {
+        for size in 1..=said.len() {
+            assert_eq!(read(&text, text.thinking(prompt), said, size), wanted, "{said} by {size}");
+        }
+    }
+}
+
+#[test]
+fn only_a_template_that_names_the_marks_thinks() {
+    let plain = with_template("{{ messages[0].content }}");
+    assert_eq!((plain.thinks(), plain.thinking("<think>")), (false, Thinking::None));
+    let text = with_template("[THINK]");
+    assert_eq!(read(&text, text.thinking("Hi"), "[THINK]a[/THINK]b", 1), ["a", "b"]);
+}
+
+#[test]
+fn earlier_thinking_goes_where_the_template_reads_it() {
+    for key in ["m.reasoning_content", "m.thinking", "m['reasoning']"] {
+        let text =
+            with_template(&format!("{{% for m in messages %}}{{{{ {key} }}}}{{% endfor %}}"));
+        let turn = json!({ "role": "assistant", "content": "Yes", "reasoning_content": "Hm" });
+        assert_eq!(text.conversation(vec![turn], vec![], Map::new(), 0).unwrap(), "Hm");
+    }
+}

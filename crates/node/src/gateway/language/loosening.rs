@@ -1,0 +1,47 @@
+//! Looser schemas for a tool that is not strict, and whose own cannot be followed. No I/O.
+
+use serde_json::{Map, Value, json};
+
+use super::validation::is_held;
+
+const TYPES: [&str; 7] = ["null", "boolean", "integer", "number", "string", "array", "object"];
+
+/// The loosest: any arguments at all.
+pub(super) fn any_object() -> Value {
+    json!({ "type": "object" })
+}
+
+/// What `schema` says of types, names and choices, as far as it says that in a valid way. Patterns,
+/// formats and bounds are left out. Whatever fits `schema` fits this too.
+pub(super) fn outline(schema: &Value) -> Value {
+    let Value::Object(keywords) = schema else { return json!({}) };
+    let is_type = |it: &Value| it.as_str().is_some_and(|it| TYPES.contains(&it));
+    let has = |keyword| keywords.contains_key(keyword);
+    let mut kept = Map::new();
+    for (keyword, value) in keywords {
+        let value = match (keyword.as_str(), value) {
+            ("type", Value::Array(types)) if types.iter().all(is_type) => value.clone(),
+            ("type", _) if is_type(value) => value.clone(),
+            ("required", Value::Array(names)) if names.iter().all(Value::is_string) => {
+                value.clone()
+            }
+            ("enum", Value::Array(choices)) if !choices.is_empty() && is_held(value) => {
+                value.clone()
+            }
+            ("const", _) if is_held(value) => value.clone(),
+            ("$ref", Value::String(target)) if target.starts_with('#') => value.clone(),
+            ("properties" | "$defs" | "definitions", Value::Object(all)) => {
+                all.iter().map(|(name, it)| (name, outline(it))).collect()
+            }
+            ("anyOf" | "oneOf" | "allOf" | "prefixItems", Value::Array(all)) if !all.is_empty() => {
+                all.iter().map(outline).collect()
+            }
+            ("additionalProperties", _) if has("patternProperties") => continue,
+            ("additionalProperties" | "items", Value::Bool(_)) => value.clone(),
+            ("additionalProperties" | "items", Value::Object(_)) => outline(value),
+            _ => continue,
+        };
+        kept.insert(keyword.clone(), value);
+    }
+    kept.into()
+}
