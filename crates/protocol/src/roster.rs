@@ -85,7 +85,7 @@ pub enum Standing {
 pub struct Orders {
     /// It is in quarantine: each of its hops is recomputed, and an answer that is not streamed waits for that.
     pub quarantined: bool,
-    /// That is for a withheld tensor. Beside another such, streams wait too.
+    /// That is for a tensor that it did not show, and is served in `exact`.
     pub withheld: bool,
     /// It serves in `exact`, whatever it declared: in quarantine, or while it waits for a place there.
     pub exact: bool,
@@ -97,6 +97,14 @@ pub struct Orders {
     pub hits: u32,
     /// Whenever this grows, every gateway audits all of its hops that it still has a trail for.
     pub look_backs: u32,
+}
+
+impl Orders {
+    /// Whether it is to serve in `exact` for any reason. A hop in `exact` is judged by its hash, so a
+    /// volunteer that withholds tensors can hide nothing there.
+    pub fn is_held_in_exact(&self) -> bool {
+        self.exact || self.withheld
+    }
 }
 
 /// One step from a roster to the next.

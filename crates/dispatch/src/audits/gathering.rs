@@ -85,6 +85,11 @@ impl Gathering {
         self.missing == 0
     }
 
+    /// Whether tensor `at` is there, if it was needed.
+    pub fn has_tensor(&self, at: usize) -> bool {
+        self.missing & 1 << at == 0
+    }
+
     /// Whether both tensors of `stage` are there, if they were needed.
     pub fn can_recompute(&self, stage: Stage) -> bool {
         self.missing & (input_of(stage) | output_of(stage)) == 0
