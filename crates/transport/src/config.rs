@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hearthmesh_protocol::{Identity, PublicKey, VERSIONS};
+use hearthmesh_protocol::{Identity, PublicKey, VERSION};
 
 use crate::{Link, RelayPass, Reply, Scope, Wire};
 
@@ -50,7 +50,7 @@ impl Config {
             identity,
             listen,
             scope: Scope::Machine,
-            versions: VERSIONS,
+            versions: VERSION..=VERSION,
             relay: None,
             wire: None,
             frame_limit_bytes: 64 << 20,

@@ -97,7 +97,7 @@ impl Client {
     }
 
     fn token(&self, user: &str, serial: u64, requests_per_s: u32, rights: Rights) -> String {
-        let grant = Grant { user, serial, requests_per_s, tokens_per_min: 0, rights };
+        let grant = Grant { requests_per_s, rights, ..Grant::unlimited(user, serial) };
         grant.sign(&self.issuer).expect("a plain name")
     }
 
