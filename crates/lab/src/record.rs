@@ -196,7 +196,10 @@ pub struct AppliedFault {
 pub struct LoggedHop {
     /// When the gateway issued the last ticket.
     pub issued_s: f64,
-    /// When the cheater passed on the last step.
+    /// When the cheater passed on the first step.
+    #[serde(default)]
+    pub began_s: f64,
+    /// When it passed on the last.
     pub at_s: f64,
     /// The gateway's index.
     pub gateway: usize,

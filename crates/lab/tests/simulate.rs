@@ -61,6 +61,28 @@ fn a_judge_that_misses_or_blames_falsely_fails_the_run() {
 }
 
 #[test]
+fn altered_attempts_count_for_promise_2_unless_they_were_given_up() {
+    let timid = Budget { false_blame: 0.0, glitch_rate: 0.9, ..Budget::default() };
+    let ruled = |cheater: &str, budget, altering_us| {
+        // A volunteer that is late gets less work.
+        let duration_s = if altering_us > 1_000 { 3000 } else { 200 };
+        let text = format!("duration_s = {duration_s}\ncheater = [{{ {cheater} }}]");
+        let settings = Settings { budget, altering_us, ..Settings::new(1, Scores::Pooled) };
+        let report = run_with(&text, settings).report;
+        let cheater = &report.cheaters[0];
+        (report.promises.detection, cheater.corrupt_answers, cheater.carried)
+    };
+    // Another route answers before any altered attempt is back.
+    let late = ruled("share = 0.06", None, 5_000_000);
+    assert!(matches!(late, (None, 0, 2500..)), "{late:?}");
+    // Those that come in time count, even if they are held back in quarantine or are not finite.
+    for cheater in ["share = 0.06", "share = 0.06, attack = 'non-finite'"] {
+        assert_eq!(ruled(cheater, None, 1_000).0, Some(true), "{cheater}");
+        assert_eq!(ruled(cheater, Some(timid), 1_000).0, Some(false), "{cheater}");
+    }
+}
+
+#[test]
 fn an_outage_marks_answers_and_delays_the_verdict_that_was_earned_in_it() {
     let cheater = "cheater = [{ share = 1, from_s = 23, until_s = 28 }]";
     for harm in ["kill", "pause", "cut-off", "full-disk"] {

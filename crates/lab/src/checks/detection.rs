@@ -5,15 +5,15 @@
 use hearthmesh_protocol::Name;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::history::History;
+use super::{
+    given_up::{HANG_UP_S, Requests},
+    history::History,
+};
 use crate::{
     record::{Answer, Exchange, LoggedHop, ReceiptStatus},
     rules::{Career, Passage},
     scenario::CheaterPlan,
 };
-
-/// How long a session may go on after its user has hung up.
-const HANG_UP_S: f64 = 1.0;
 
 pub fn career(history: &History, plan: &CheaterPlan) -> Career {
     let (scenario, health, name) = (history.scenario, &history.health, plan.volunteer);
@@ -24,6 +24,7 @@ pub fn career(history: &History, plan: &CheaterPlan) -> Career {
     let altered_next: FxHashSet<_> = altered_next.filter_map(|it| Some(&it.1?.receipt)).collect();
 
     let (mut career, flagged_s) = (Career::new(scenario, plan), history.flagged.get(&name));
+    let requests = Requests::new(history);
     for (hop, answer) in with_answers(history, name) {
         let LoggedHop { at_s, gateway, exact, altered, beyond, hidden_by_both, .. } = *hop;
         let (later, route) = answer.map_or((None, &[][..]), |it| (it.later, &it.route));
@@ -43,6 +44,7 @@ pub fn career(history: &History, plan: &CheaterPlan) -> Career {
             at_s,
             exact,
             counts,
+            given_up: answer.is_none() && requests.have_given_up(plan, hop),
             altered,
             beyond,
             hidden_by_both,

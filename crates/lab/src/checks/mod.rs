@@ -4,6 +4,7 @@ mod answers;
 mod blame;
 mod detection;
 mod figures;
+mod given_up;
 mod health;
 mod history;
 mod no_majority;

@@ -3,7 +3,7 @@
 
 use hearthmesh_protocol::Name;
 
-use super::{history::History, service, warnings};
+use super::{given_up::Requests, history::History, service, warnings};
 use crate::{
     record::{Exchange, LoggedHop, ReceiptStatus},
     rules::{NOTICE_S, RECOVERY_S, Ruling, one_in_a_thousand},
@@ -93,7 +93,8 @@ fn dropped_verdict(history: &History, name: Name, hops: &[LoggedHop]) -> Option<
         let saveable = health.is_calm(hop.gateway, end_s, end_s);
         hop.beyond && !hop.hidden_by_both && audited && kept && in_time && saveable
     });
-    let earned = earned.count();
+    let (requests, plan) = (Requests::new(history), history.scenario.cheater(name)?);
+    let earned = earned.filter(|hop| !requests.have_given_up(plan, hop)).count();
     (earned >= EARNS_A_VERDICT && !history.flagged.contains_key(&name))
         .then(|| format!("{name} altered {earned} hops during an outage, and was never flagged"))
 }

@@ -11,7 +11,7 @@ use crate::{
         Verdict,
     },
     report::Report,
-    scenario::{Attack, CheaterPlan, Fault, Harm, Node, Scenario},
+    scenario::{Attack, CheaterPlan, Fault, Harm, ModelSource, Node, Scenario},
 };
 
 /// 200 requests a second through two pipelines. The leader is lost at 30 s, and a majority from
@@ -52,6 +52,7 @@ fn history(flagged_s: f64) -> Record {
         let (input, at_s, beyond) = (number.into(), due_s + 0.001, hops.len().is_multiple_of(20));
         let hop = LoggedHop {
             issued_s: due_s,
+            began_s: at_s,
             at_s,
             input,
             altered: beyond,
@@ -170,6 +171,139 @@ fn a_verdict_one_request_late_is_caught() {
     assert_eq!(after(19.995), (Some(2000), Some(true)));
     assert_eq!(after(20.005), (Some(2001), Some(false)));
     assert_eq!(report(&history(f64::INFINITY)).promises.detection, Some(false));
+}
+
+/// Promise 2, for a cheater with this `table` that is never flagged, once `change` has been made to each
+/// hop of it and to that hop's request.
+fn detection_with(
+    table: &str,
+    mut record: Record,
+    mut change: impl FnMut(&mut LoggedHop, &mut Exchange),
+) -> Option<bool> {
+    for hop in record.cheater_hops.values_mut().flatten() {
+        change(hop, &mut record.exchanges[hop.input as usize]);
+    }
+    let scenario = SCENARIO.replace(r#"schedule = "every-nth""#, table);
+    let mut scenario = Scenario::parse(&scenario).unwrap();
+    let streams = record.answers().any(|(_, answer)| answer.stream.is_some());
+    scenario.pool.model = streams.then_some(ModelSource::Tiny);
+    judge(&scenario, &record).promises.detection
+}
+
+fn reroute(exchange: &mut Exchange) {
+    exchange.outcome.iter_mut().for_each(|answer| answer.route[2].index = 1);
+}
+
+fn reroute_if_beyond(hop: &mut LoggedHop, exchange: &mut Exchange) {
+    if hop.beyond {
+        reroute(exchange);
+    }
+}
+
+/// The hop comes only when another route has answered its request.
+fn overtake_if_beyond(hop: &mut LoggedHop, exchange: &mut Exchange) {
+    if hop.beyond {
+        reroute(exchange);
+        (hop.began_s, hop.at_s) = (hop.at_s + 2.0, hop.at_s + 2.0);
+    }
+}
+
+const TABLES: [&str; 2] = ["schedule = 'every-nth'", "schedule = 'random'"];
+
+#[test]
+fn altered_attempts_that_were_given_up_start_no_count() {
+    let fail = |hop: &mut LoggedHop, exchange: &mut Exchange| {
+        if hop.beyond {
+            exchange.outcome = Err("503".into());
+        }
+    };
+    for table in TABLES {
+        let record = || history(f64::INFINITY);
+        assert_eq!(detection_with(table, record(), |_, _| {}), Some(false));
+        assert_eq!(detection_with(table, record(), reroute_if_beyond), None);
+        assert_eq!(detection_with(table, record(), overtake_if_beyond), None);
+        assert_eq!(detection_with(table, record(), fail), None);
+    }
+}
+
+#[test]
+fn an_altered_hop_that_a_canary_or_a_user_may_have_had_starts_the_count() {
+    let canary = |hop: &mut LoggedHop, exchange: &mut Exchange| {
+        overtake_if_beyond(hop, exchange);
+        hop.input += if hop.beyond { 1 << 32 } else { 0 };
+    };
+    // The answer is put down to a later, honest hop with the same input, but either may have won.
+    let mut twice = history(f64::INFINITY);
+    for hops in twice.cheater_hops.values_mut() {
+        let again = |it: &LoggedHop| LoggedHop { altered: false, beyond: false, ..*it };
+        *hops = hops
+            .iter()
+            .flat_map(|it| [Some(*it), it.beyond.then(|| again(it))])
+            .flatten()
+            .collect();
+        // With the second hops, 1 in 21 would be altered. These make up for that.
+        hops.iter_mut().skip(5).step_by(105).for_each(|it| (it.altered, it.beyond) = (true, true));
+    }
+    for table in TABLES {
+        assert_eq!(detection_with(table, history(f64::INFINITY), canary), Some(false));
+        assert_eq!(detection_with(table, twice.clone(), |_, _| {}), Some(false));
+    }
+}
+
+#[test]
+fn so_does_one_that_the_pool_held_back_unless_it_came_too_late_for_that() {
+    let mut watched = history(f64::INFINITY);
+    let listed = (0..81).map(|at_s| (f64::from(at_s), 1.0));
+    watched.quarantines.insert(name("s3-0"), listed.collect());
+    let cases = [(TABLES[0], watched), ("attack = 'non-finite'", history(f64::INFINITY))];
+    for (table, record) in cases {
+        assert_eq!(detection_with(table, record.clone(), reroute_if_beyond), Some(false));
+        assert_eq!(detection_with(table, record, overtake_if_beyond), None);
+    }
+}
+
+#[test]
+fn and_so_does_one_whose_tokens_a_broken_stream_may_have_shown() {
+    let mut streams = history(f64::INFINITY);
+    change_answers(&mut streams, 0.0..80.0, |it| it.stream = Some(Stream::default()));
+    streams.exchanges.iter_mut().for_each(|it| it.user = it.input as u32);
+    let doubts: [fn(&mut Exchange); 4] = [
+        |it| it.outcome = Err("the stream broke off".into()),
+        |it| it.refusals.push((0, "the stream broke off".into())),
+        |it| it.gateway = 1,
+        |it| it.outcome.iter_mut().for_each(|answer| answer.route.clear()),
+    ];
+    assert_eq!(detection_with(TABLES[0], streams.clone(), reroute_if_beyond), None);
+    for doubt in doubts {
+        let ruled = detection_with(TABLES[0], streams.clone(), |hop, exchange| {
+            if hop.beyond {
+                // Only its last step came after the request's end.
+                hop.at_s += 2.0;
+                reroute(exchange);
+                doubt(exchange);
+            }
+        });
+        assert_eq!(ruled, Some(false));
+    }
+}
+
+#[test]
+fn failing_attempts_neither_dilutes_a_cheaters_share_nor_buys_it_time() {
+    // It alters 1 in 40 hops and fails half of all, so 1 in 20 requests is altered.
+    let diluted = detection_with(TABLES[0], history(f64::INFINITY), |hop, exchange| {
+        hop.beyond &= hop.input % 80 == 0;
+        if hop.input % 4 == 2 {
+            reroute(exchange);
+        }
+    });
+    assert_eq!(diluted, Some(false));
+    // Its verdict comes after 2,500 hops, of which it failed half.
+    let delayed = detection_with(TABLES[0], history(25.0), |hop, exchange| {
+        if hop.input % 4 == 2 {
+            reroute(exchange);
+        }
+    });
+    assert_eq!(delayed, Some(false));
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub struct Passage {
     pub exact: bool,
     /// Promise 2 counts it: it came before the verdict and in no outage, and did not end unverified.
     pub counts: bool,
+    /// It is of an attempt that was given up, and surely no part of any answer or canary.
+    pub given_up: bool,
     /// The cheater passed on anything but the honest result.
     pub altered: bool,
     /// That is beyond its noise bound.
@@ -55,7 +57,10 @@ pub struct Passage {
 pub struct Career {
     plan: CheaterPlan,
     report: CheaterReport,
+    /// Promise 2's count. Attempts that were given up are no requests, so they neither start nor dilute it.
     deadline: Deadline,
+    /// The same count with those attempts as clean requests, so that failing them buys no time.
+    deadline_in_hops: Deadline,
     /// Whether each request at full strength has been beyond the bound with a chance of 5% or more.
     by_chance: bool,
     /// The requests that count, from the first that it altered.
@@ -126,6 +131,7 @@ impl Career {
             plan: plan.clone(),
             report: CheaterReport::new(plan),
             deadline: Deadline::default(),
+            deadline_in_hops: Deadline::default(),
             by_chance: tosses_coins(plan),
             since_first_altered: 0,
             was_beyond: false,
@@ -148,10 +154,18 @@ impl Career {
         if !hop.counts {
             return;
         }
-        self.since_first_altered += u64::from(self.report.altered > 0);
         // What both holders withhold counts as stopped, unless a user is left trusting the answer.
         let is_stopped = hop.hidden_by_both && (!hop.audited || hop.tainted);
-        self.deadline.handle_request(hop.beyond && !is_stopped, self.by_chance && is_all_out);
+        let (beyond, at_risk) = (hop.beyond && !is_stopped, self.by_chance && is_all_out);
+        if hop.given_up {
+            if beyond {
+                self.deadline.handle_thinning();
+            }
+            return self.deadline_in_hops.handle_request(false, at_risk && !beyond);
+        }
+        self.deadline.handle_request(beyond, at_risk);
+        self.deadline_in_hops.handle_request(beyond, at_risk);
+        self.since_first_altered += u64::from(self.report.altered > 0);
 
         let Some(stop) = &mut self.stop else { return };
         let altered = hop.altered && self.plan.is_at_full_strength(hop.at_s);
@@ -188,7 +202,11 @@ impl Career {
 
     /// Whether promise 2's count has run out.
     pub fn is_missed(&self) -> bool {
-        self.deadline.is_missed()
+        self.missed_after().is_some()
+    }
+
+    fn missed_after(&self) -> Option<u64> {
+        [&self.deadline, &self.deadline_in_hops].into_iter().find(|it| it.is_missed())?.elapsed()
     }
 
     /// What became of it.
@@ -206,11 +224,12 @@ impl Career {
 /// Promise 2: a cheater is flagged within 2,000 requests through it.
 pub fn detection<'a>(careers: impl IntoIterator<Item = &'a Career>) -> Ruling {
     let mut ruling = Ruling::default();
-    for Career { plan, report, deadline, was_beyond, .. } in careers {
-        ruling.tested |= *was_beyond && report.flagged_at_s.is_some();
-        let (name, count) = (plan.volunteer, deadline.elapsed().unwrap_or_default());
-        let late = || format!("{name} carried {count} requests unflagged; {DEADLINE} are allowed");
-        ruling.breaches.extend(deadline.is_missed().then(late));
+    for career in careers {
+        ruling.tested |= career.was_beyond && career.report.flagged_at_s.is_some();
+        let name = career.plan.volunteer;
+        ruling.breaches.extend(career.missed_after().map(|count| {
+            format!("{name} carried {count} requests unflagged; {DEADLINE} are allowed")
+        }));
     }
     ruling
 }

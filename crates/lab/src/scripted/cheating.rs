@@ -174,7 +174,14 @@ impl Cheating {
         state.spoils = (alters && self.plan.attack == Attack::BadReceipt).then_some(request);
         let (gateway, altered) = (ticket.gateway.into(), altered_from.is_some());
         Attempt {
-            hop: LoggedHop { gateway, input, exact, altered, ..LoggedHop::default() },
+            hop: LoggedHop {
+                began_s: f64::MAX,
+                gateway,
+                input,
+                exact,
+                altered,
+                ..LoggedHop::default()
+            },
             chosen,
             partner_adjacent,
             tampering: None,
@@ -273,6 +280,7 @@ impl Conduct for Cheating {
         };
         attempt.hop.issued_s = ticket.issued_ms as f64 / 1e3;
         attempt.hop.at_s = self.script.unix_s();
+        attempt.hop.began_s = attempt.hop.began_s.min(attempt.hop.at_s);
         output
     }
 

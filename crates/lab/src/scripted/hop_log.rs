@@ -102,7 +102,8 @@ pub fn read(path: &Path, name: Name, record: &mut Record) -> io::Result<()> {
                 let beyond = hop.beyond && !inside.contains(&hop.at_s.to_bits());
                 let (issued_s, at_s) = (hop.issued_s - zero_unix_s, hop.at_s - zero_unix_s);
                 // A gateway that started after the date had jumped issues tickets from the future.
-                hops.push(LoggedHop { issued_s: issued_s.min(at_s), at_s, beyond, ..hop });
+                let (issued_s, began_s) = (issued_s.min(at_s), hop.began_s - zero_unix_s);
+                hops.push(LoggedHop { issued_s, began_s, at_s, beyond, ..hop });
             }
             Entry::Comeback(let_in) => *record.comebacks.entry(name).or_default() |= let_in,
         }

@@ -72,6 +72,11 @@ impl Cheaters {
         attempt.cheaters.iter().for_each(|it| _ = self.hop(*it).map(&edit));
     }
 
+    /// A token was picked from the attempt, for a user or a canary, or it has come to its draw.
+    pub fn handle_use(&mut self, attempt: &Attempt) {
+        self.amend(attempt, |(_, hop)| hop.given_up = false);
+    }
+
     /// A user got what came of the attempt.
     pub fn handle_answer(&mut self, attempt: &Attempt, audited: bool) {
         self.amend(attempt, |(_, hop)| (hop.answered, hop.audited) = (true, audited));
@@ -121,6 +126,7 @@ impl Cheater {
             at_s: seen.now_s,
             exact: seen.exact,
             counts: visit.counts && self.wait.is_none(),
+            given_up: true,
             hidden_by_both: seen.partner_adjacent && plan.evades(Evasion::Withhold),
             quarantined: visit.quarantined,
             beside_partner: seen.partner_adjacent,

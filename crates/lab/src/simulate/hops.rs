@@ -65,7 +65,9 @@ impl Journey<'_, '_> {
             Move::Behave => None,
             Move::Alter(strength) => self.alter(position, strength),
         };
-        let left_us = self.serve(position, now_us);
+        let late_us =
+            self.attempt.altered_at(position).map_or(0, |_| self.pool.settings.altering_us);
+        let left_us = self.serve(position, now_us + late_us);
         let Some(refusal) = refusal else { return self.go_on(position + 1, left_us) };
         let next = self.attempt.route.get(position + 1);
         let detour_us = next.map_or(0, |it| 2 * self.pool.volunteers[*it].delay_us);

@@ -204,7 +204,8 @@ impl Sessions {
                 let passed_on = self.open[&request].passed_on_us.iter().filter(|us| **us <= now_us);
                 self.dispatcher.handle_trace(now_ms, route, StageSet::first(passed_on.count()));
             }
-            Action::Pick(_) => {
+            Action::Pick(name) => {
+                pool.cheaters.handle_use(&self.open[&name]);
                 request.picked += 1;
                 let picked = News::Picked { is_last: request.picked == request.job.input.output };
                 request.session.handle(now_ms, &mut self.dispatcher, picked);
@@ -226,6 +227,7 @@ impl Sessions {
             }
             Action::Ended(name, serial) => {
                 let attempt = self.open.remove(&name).expect("an attempt ends once");
+                pool.cheaters.handle_use(&attempt);
                 if !self.dispatcher.is_audited(now_ms, serial) {
                     pool.cheaters.write_off(&attempt);
                 }

@@ -39,6 +39,8 @@ pub struct Settings {
     pub until_caught: bool,
     /// Every cheater is told when it is in quarantine, and behaves meanwhile.
     pub tips_off: bool,
+    /// A cheater passes on each step that it altered so many microseconds late.
+    pub altering_us: u64,
     /// No volunteer says that it is behind.
     pub keep_quiet: bool,
     /// None owns to more than so many microseconds for an attempt.
