@@ -275,6 +275,8 @@ def test_markdown_is_drawn_and_can_neither_run_nor_fetch_anything(chat: Chat, pa
     expect(page.locator(".question").last).to_have_text(MARKUP[1])
     expect(chat.ask("Show me", f"![a picture]({pool.url}/planted)").locator(".said a")).to_have_text("a picture")
     expect(page.locator(".thread :is(img, script)")).to_have_count(0)
+    deep = chat.ask("Deeper", "**a *" * 500 + "b" + "* c**" * 500).locator(".said")
+    assert deep.inner_text().count("a") == 500 and 0 < deep.locator("*").count() < 40
     assert page.title() != "run" and not any("planted" in url for url in fetched)
 
 

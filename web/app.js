@@ -19,7 +19,7 @@ const ARGUMENTS = {
 };
 let leaving = new AbortController();
 let hasChat;
-// A chat that is shown for the first time opens at its end.
+// A chat that is shown for the first time opens at its last question.
 let chatScroll;
 
 async function show() {
@@ -44,7 +44,7 @@ async function show() {
   document.querySelector("main").replaceChildren(...content);
   document.title = `${document.querySelector("nav [aria-current]")?.textContent ?? "Pool"} · Hearthmesh`;
   scrollTo(0, name === "chat" ? (chatScroll ?? 0) : 0);
-  if (name === "chat" && chatScroll === undefined) document.querySelector(".thread > :last-child")?.scrollIntoView({ block: "nearest" });
+  if (name === "chat" && chatScroll === undefined) [...document.querySelectorAll(".question")].at(-1)?.scrollIntoView();
 }
 
 watch(["status"], undefined, () => {
@@ -57,6 +57,10 @@ watch(["status"], undefined, () => {
   document.querySelector('nav [href="#/chat"]').hidden = !hasChat;
   if (hasChat !== hadChat) show();
 });
-addEventListener("hashchange", show);
+addEventListener("hashchange", async () => {
+  await show();
+  // If the link that was followed has gone with its page, the keyboard goes on from the top of the new one.
+  if (document.activeElement === document.body) document.querySelector("main").focus({ preventScroll: true });
+});
 connect();
 recordTraffic();

@@ -97,7 +97,7 @@ function equip(reply, turn) {
     if (reply !== turn.replies.at(-1) || reply.state === "live") return [];
     if (reply.state !== "whole") return [{ label: "Try again", title: "Asks the same question.", onclick: again(turn.isExact) }];
     const why = "Slower, but every machine gets the same bits, so a check leaves no room at all to sway a word.";
-    return !turn.isExact || reply.status === "tainted" ? [{ label: "Ask again in exact", title: why, onclick: again(true) }] : [];
+    return !(turn.isExact || reply.isExact) || reply.status === "tainted" ? [{ label: "Ask again in exact", title: why, onclick: again(true) }] : [];
   };
   reply.show();
 }

@@ -3,6 +3,9 @@
 import { h } from "./dom.js";
 import markdownIt from "./vendor/markdown-it.js";
 
+// The parser does not limit how deep emphasis goes, and some thousand levels freeze a browser.
+const DEPTH_MAX = 32;
+
 // Drawing an image would fetch it, which can give the chat away. Without that rule it is a link.
 const parser = markdownIt({ html: false }).disable("image");
 parser.validateLink = (url) => /^https?:\/\//i.test(url) && URL.canParse(url);
@@ -32,7 +35,8 @@ function leaf({ type, content, children }) {
 function nodesOf(tokens) {
   const open = [h("div")];
   // The paragraphs of a tight list are hidden.
-  for (const token of tokens.filter(({ hidden }) => !hidden)) {
+  const isDrawn = ({ hidden, nesting, level }) => !hidden && (nesting === 0 || level < DEPTH_MAX);
+  for (const token of tokens.filter(isDrawn)) {
     if (token.nesting > 0) {
       open.push(opened(token));
     } else {

@@ -21,7 +21,7 @@ export async function* chunks(request, signal, path = "v1/chat/completions") {
       for (const data of lines.filter((line) => line.startsWith("data:")).map((line) => line.slice(5).trim())) {
         if (data === "[DONE]") return;
         const chunk = JSON.parse(data);
-        if (chunk.error) throw new Refusal(chunk.error.message);
+        if (chunk.error) throw new Refusal(chunk.error.message, chunk.error);
         yield chunk;
       }
     }
@@ -86,6 +86,10 @@ export class Reply {
 
   get status() {
     return this.#receipt?.status;
+  }
+
+  get isExact() {
+    return Boolean(this.#receipt?.known?.exact);
   }
 
   check() {

@@ -1,6 +1,6 @@
 // One volunteer: its standing and uptime for anyone, and its work and drift for an operator.
 import { banner, card, h, note, number, p, tile, trouble, update } from "./dom.js";
-import { call, repeat, stageOf, stateOf, tokenOf, verdictOn, watch } from "./gateway.js";
+import { call, pool, repeat, stageOf, stateOf, tokenOf, verdictOn, watch } from "./gateway.js";
 import { plot } from "./plot.js";
 import { tokenField } from "./token.js";
 
@@ -33,7 +33,7 @@ function tiles(known, state, work) {
     work && tile(number(work.hops), "requests worked on"),
     work && tile(number(work.clean_hops), "recomputed, and passed"),
     work && tile(number(work.hits), "recomputed, and failed", work.hits ? "bad" : ""),
-  ].filter(Boolean);
+  ];
 }
 
 function drift({ history, baseline, quarantined }) {
@@ -60,7 +60,7 @@ export function volunteer(signal, name) {
 
   const draw = () => {
     const state = verdictOn(name) ? "flagged" : known ? stateOf(known) : "unknown";
-    if (known || knownError) update(top, headline(name, state, knownError));
+    if (known || knownError || pool.status === null) update(top, headline(name, state, knownError));
     update(figures, known && tiles(known, state, work));
     update(key, known && ["Its public key: ", h("code", {}, known.key)]);
     [locked.hidden, details.hidden] = [Boolean(work), !known || state === "flagged"];
