@@ -65,6 +65,41 @@ impl Pool {
         seats
     }
 
+    /// Four repeat an election that they have forgotten, so their log seems to have the entry of verdict 2.
+    /// Gives its one holder, which is down, and then the rest.
+    async fn lose_and_repeat_an_election(self: &Arc<Self>) -> [Seat; 5] {
+        let [a, b, holder, c, d] = self.settle::<5>().await;
+        sleep(Duration::from_millis(100)).await;
+        let old = [a, b].map(|seat| (seat, self.copy_disk(seat), self.drives[seat].lock().pin));
+        [c, d].into_iter().for_each(|seat| self.kill(seat));
+        self.cut_off(&[a]);
+        sleep(A_WHILE).await;
+        self.save_and_stop(&[a, b, holder], 2).await;
+        for (seat, disk, pin) in old {
+            self.drives[seat].lock().pin = pin;
+            self.restart_on(seat, disk);
+        }
+        [c, d].into_iter().for_each(|seat| self.start(seat));
+        self.history.lock().clear();
+        self.save(1).await;
+        [holder, a, b, c, d]
+    }
+
+    /// Shows every running replica a `sighting` for a while, as a gateway does.
+    async fn witness(&self, (head, date_ms): (Head, u64)) {
+        for _ in 0..20 {
+            for (ledger, _) in ALL.into_iter().filter_map(|seat| self.running(seat)) {
+                _ = ledger.hear_witness(head, date_ms).await;
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+
+    /// What a reader of the replica at `seat` saw last, with the date.
+    fn sighting(&self, seat: Seat) -> (Head, u64) {
+        (self.drives[seat].lock().pin.expect("it has a pin").head, self.date_ms())
+    }
+
     /// Saves verdict `index` of a chain that has another writer from its second on.
     async fn saves_anew(&self, index: u32) -> bool {
         let command = history::Command { writer: 1, number: index - 1 };
@@ -231,13 +266,62 @@ fn one_pin_alone_stops_a_restore_that_has_lost_a_verdict_until_it_is_deleted() {
     });
 }
 
-/// Bug 16. The four see just what four sound ones would, and those have to serve.
+/// Without a witness the four see just what four sound ones would, and those have to serve.
 #[test]
-#[should_panic(expected = "Lost")]
-fn known_issue_two_machines_that_went_back_whole_lose_a_verdict_while_its_third_holder_is_down() {
-    for_each(0..1, async |pool| {
-        let [_, others @ ..] = pool.lose_unseen().await;
-        pool.any_answers(&others).await;
+fn two_machines_that_went_back_whole_lose_no_verdict_that_a_witness_has_seen() {
+    for_each(SEEDS, async |pool| {
+        let [holder, others @ ..] = pool.lose_unseen().await;
+        pool.witness(pool.sighting(holder)).await;
+        assert!(!pool.any_answers(&others).await);
+        assert!(!pool.write_anywhere(command(3)).await);
+    });
+}
+
+#[test]
+fn a_witness_stops_four_that_have_saved_another_verdict_in_its_place() {
+    for_each(SEEDS, async |pool| {
+        let [holder, others @ ..] = pool.lose_unseen().await;
+        pool.history.lock().clear();
+        assert!(pool.saves_anew(2).await && pool.saves_anew(3).await);
+        pool.witness(pool.sighting(holder)).await;
+        assert!(!pool.any_answers(&others).await);
+    });
+}
+
+#[test]
+fn a_witness_stops_nobody_who_only_lags_or_has_lost_one_disk() {
+    for_each(SEEDS, async |pool| {
+        let [holder, a, b, ..] = pool.settle::<5>().await;
+        let old = pool.copy_disk(a);
+        pool.save_and_stop(&[holder, a, b], 2).await;
+        let sighting = pool.sighting(holder);
+        pool.drives[a].lock().pin = Some(Pin::default());
+        pool.swap_disk(a, old);
+        pool.start_all();
+        pool.witness(sighting).await;
+        pool.expect_everywhere(ALL, 2).await;
+    });
+}
+
+#[test]
+fn a_witness_of_what_a_restore_gave_up_stops_nobody_and_a_later_one_counts_again() {
+    for_each(SEEDS, async |pool| {
+        let [first, ..] = pool.settle::<5>().await;
+        let backup = pool.backup(first).await;
+        pool.save_and_stop(&ALL, 2).await;
+        let given_up = pool.sighting(first);
+        for seat in ALL {
+            pool.swap_disk(seat, backup.clone());
+            pool.drives[seat].lock().pin = Some(Pin::default());
+        }
+        pool.history.lock().clear();
+        pool.start_all();
+        pool.witness(given_up).await;
+        pool.expect_everywhere(ALL, 1).await;
+
+        let [holder, others @ ..] = pool.lose_unseen().await;
+        pool.witness(pool.sighting(holder)).await;
+        assert!(!pool.any_answers(&others).await);
     });
 }
 
@@ -288,28 +372,22 @@ fn four_that_have_compacted_their_logs_stop_once_the_third_holder_is_back() {
     });
 }
 
-/// Bug 16. The four repeat an election that they have forgotten, so their log seems to have the pinned entry.
+/// The four cannot tell the holder from one whose machine has computed a wrong verdict, and one such must
+/// not stop the pool. A witness shows that readers were given that verdict.
 #[test]
-#[should_panic(expected = "they go on")]
-fn known_issue_four_that_elect_the_same_leader_in_the_same_term_go_on_though_the_holder_is_back() {
-    for_each(0..200, async |pool| {
-        let [a, b, holder, c, d] = pool.settle::<5>().await;
-        sleep(Duration::from_millis(100)).await;
-        let old = [a, b].map(|seat| (seat, pool.copy_disk(seat), pool.drives[seat].lock().pin));
-        [c, d].into_iter().for_each(|seat| pool.kill(seat));
-        pool.cut_off(&[a]);
-        sleep(A_WHILE).await;
-        pool.save_and_stop(&[a, b, holder], 2).await;
-        for (seat, disk, pin) in old {
-            pool.drives[seat].lock().pin = pin;
-            pool.restart_on(seat, disk);
-        }
-        [c, d].into_iter().for_each(|seat| pool.start(seat));
-        pool.history.lock().clear();
-        pool.save(1).await;
-        pool.start(holder);
-        assert!(!pool.any_answers(&[a, b, c, d]).await, "they go on");
-    });
+fn four_that_repeat_an_election_never_overwrite_the_holder_and_stop_for_a_witness() {
+    let run = |seed| {
+        for_each(seed..seed + 1, async |pool| {
+            let [holder, others @ ..] = pool.lose_and_repeat_an_election().await;
+            let sighting = pool.sighting(holder);
+            pool.start(holder);
+            assert!(!pool.any_answers(&[holder]).await);
+            assert_eq!(pool.sighting(holder).0, sighting.0);
+            pool.witness(sighting).await;
+            assert!(!pool.any_answers(&others).await, "they go on");
+        });
+    };
+    (0..200).into_par_iter().for_each(run);
 }
 
 #[test]

@@ -122,6 +122,10 @@ impl Pool {
         self.rng.lock()
     }
 
+    pub fn date_ms(&self) -> u64 {
+        self.began.get_or_init(Instant::now).elapsed().as_millis() as u64
+    }
+
     /// Starts the replica at `seat`, unless it is running.
     pub fn start(self: &Arc<Self>, seat: Seat) {
         if self.running(seat).is_some() {
@@ -134,7 +138,7 @@ impl Pool {
         let settings = Settings {
             compact_after_bytes: 3000,
             lagging_entries: 4,
-            date_ms: self.began.get_or_init(Instant::now).elapsed().as_millis() as u64,
+            date_ms: self.date_ms(),
             ..Settings::new(seat, self.seats, self.rng().random())
         };
         let (ballast_bytes, bug) = (self.ballast_bytes + 4 * self.bulk_bytes, self.bug);
