@@ -210,30 +210,30 @@ def restore(pool, backup):
     pool.restart("verifier:0", "gateway:0")
 
 
-def test_a_volunteers_past_follows_it_when_a_restore_gives_its_name_to_another(tmp_path):
+def test_a_clone_of_the_operators_disk_issues_the_same_invitation_and_its_two_holders_share_no_past(tmp_path):
     with Pool.up(tmp_path, small(1)) as pool:
         gateway, invitations = pool.gateways[0], two_invitations_for_one_name(pool)
+        assert len({it.split()[1] for it in pool.command("list").splitlines() if it.startswith("invitation")}) == 1
         pool.command("backup", tmp_path / "backup")
-        names, answers = {}, {}
-        for who, invitation in invitations.items():
-            volunteer = pool.volunteer(who, invitation, "--class", "exact")
-            names[who] = volunteer.says(r"Joined as (s2-\d+)")
-            answers[who] = eventually(lambda: names[who] in (it := gateway.answer())["route"].split(",") and it, "it serves")
-            volunteer.stop(signal.SIGTERM)
+        served = lambda: eventually(lambda: name in (it := gateway.answer())["route"].split(",") and it, "it serves")
+        honest = pool.volunteer("honest", invitations["honest"], "--class", "exact")
+        name = honest.says(r"Joined as (s2-\d+)")
+        answers = dict(honest=served())
+        pool.volunteer("second", invitations["cheater"], "--class", "exact").says("the invitation was used with another key")
+        honest.stop(signal.SIGTERM)
 
+        # Nothing is left to show that the invitation was used.
         restore(pool, tmp_path / "backup")
-        skips = pool.backend(lambda x, **_: x)
-        pool.volunteer("cheater", invitations["cheater"], "--backend", skips, "--class", "fp32", "--skip-self-test")
-        eventually(lambda: [gateway.answer() for _ in range(10)] and pool.blamed() == {names["honest"]}, "it is flagged under the other's name", 90)
+        cheater = pool.volunteer("cheater", invitations["cheater"], "--backend", pool.backend(lambda x, **_: x), "--class", "fp32", "--skip-self-test")
+        assert cheater.says(r"Joined as (s2-\d+)") == name
+        answers["cheater"] = served()
+        eventually(lambda: [gateway.answer() for _ in range(10)] and pool.blamed() == {name}, "it is flagged", 90)
         said = {who: gateway.get(f"/v1/receipts/{answer['receipt']}") for who, answer in answers.items()}
-        assert (said["cheater"]["status"], said["cheater"]["flagged"]) == ("tainted", [names["cheater"]])
+        assert (said["cheater"]["status"], said["cheater"]["flagged"]) == ("tainted", [name])
         assert said["honest"]["status"] != "tainted" and said["honest"]["flagged"] == []
 
 
-@pytest.mark.parametrize("invite_two", [
-    from_two_folders, with_the_count_put_back, from_a_snapshot_of_a_pool_that_is_no_longer_new,
-    pytest.param(two_invitations_for_one_name, marks=pytest.mark.xfail(reason="bug 9: a snapshot in a pool's first hour", strict=False)),
-])
+@pytest.mark.parametrize("invite_two", [from_two_folders, with_the_count_put_back, from_a_snapshot_of_a_pool_that_is_no_longer_new])
 def test_a_restore_gives_nobody_the_name_of_another(tmp_path, invite_two):
     with Pool.up(tmp_path, small(1)) as pool:
         invitations = invite_two(pool)

@@ -54,7 +54,15 @@ fn verdicts() -> Decoder {
 /// What comes in headers and paths.
 fn words() -> Decoder {
     let rights = Rights::User;
-    let grant = Grant { user: "ada", serial: 1, requests_per_s: 2, tokens_per_min: 3, rights };
+    let grant = Grant {
+        user: "ada",
+        serial: 1,
+        requests_per_s: 2,
+        tokens_per_min: 3,
+        budget: Some(4),
+        expires_s: Some(5),
+        rights,
+    };
     let token = grant.sign(&SECRET.signer()).expect("the name is plain");
     let pass = Pass::new(invitation(), &SECRET.signer()).to_string();
     raw("words", &[token, pass, invitation().to_string(), "s3-14".into()], |bytes| {

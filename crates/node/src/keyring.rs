@@ -239,7 +239,7 @@ impl Keyring {
             }
             tokens.insert(hash);
         }
-        if Grant::expiry_of(token).is_some_and(|expires_s| expires_s <= date_ms() / 1000) {
+        if grant.expires_s.is_some_and(|expires_s| expires_s <= date_ms() / 1000) {
             return Err(BadToken::Expired);
         }
         let is_revoked = self.revocations.contains(Serial::Token(grant.serial));
@@ -265,13 +265,7 @@ mod tests {
     use super::*;
     use crate::operator::Rights;
 
-    const ADA: Grant = Grant {
-        user: "ada",
-        serial: 7,
-        requests_per_s: 0,
-        tokens_per_min: 0,
-        rights: Rights::Operator,
-    };
+    const ADA: Grant = Grant { rights: Rights::Operator, ..Grant::unlimited("ada", 7) };
 
     fn pool_of(issuer: &Identity) -> Arc<Pool> {
         Arc::new(Pool { issuer: issuer.public_key(), ..Pool::default() })
@@ -281,8 +275,9 @@ mod tests {
     fn a_commands_token_expires() {
         let (issuer, now_s) = (Identity::generate(), date_ms() / 1000);
         let keyring = Keyring::new(pool_of(&issuer), None);
-        let until = |expires_s| ADA.sign_until(&issuer, Some(expires_s)).unwrap();
-        assert_eq!(keyring.grant(&until(now_s + 600)), Ok(ADA));
+        let until = |expires_s| Grant { expires_s: Some(expires_s), ..ADA }.sign(&issuer).unwrap();
+        let grant = Grant { expires_s: Some(now_s + 600), ..ADA };
+        assert_eq!(keyring.grant(&until(now_s + 600)), Ok(grant));
         assert_eq!(keyring.grant(&until(now_s)), Err(BadToken::Expired));
     }
 

@@ -54,10 +54,29 @@ pub struct Member {
     pub orders: Orders,
 }
 
+/// The high bits that mark a [counted serial](Name::counted_serial). Below them are its stage and index.
+const COUNTED: u64 = 1 << 40;
+const COUNTED_MASK: u64 = u64::MAX << 36;
+
+impl Name {
+    /// The serial of the invitation for which this name was counted out.
+    pub fn counted_serial(self) -> u64 {
+        COUNTED | (self.stage.position() as u64) << 32 | u64::from(self.index)
+    }
+}
+
 impl Member {
     /// Who it is to receipts, flags and stops.
     pub fn holder(&self) -> Holder {
-        Holder { name: self.name, invitation: self.invitation as u32 }
+        let mut invitation = self.invitation as u32;
+        if self.invitation & COUNTED_MASK == COUNTED {
+            // Two clones of the operator's disk give one such invitation to two people, and a restore can
+            // let the second use it. The key tells their pasts apart. The index keeps a key that was
+            // chosen for its bits from passing for the holder of another invitation.
+            invitation =
+                invitation << 16 | u32::from(u16::from_le_bytes([self.key.0[0], self.key.0[1]]));
+        }
+        Holder { name: self.name, invitation }
     }
 
     /// Whether `flag` is about it.

@@ -1,10 +1,9 @@
 //! `hearthmesh invite`: leave for one volunteer to join.
 
 use anyhow::{Context, Result, ensure};
-use hearthmesh_node::date_ms;
-use hearthmesh_protocol::{Invitation, Name, Serial, Stage, Terms};
+use hearthmesh_protocol::{Invitation, Name, Serial, Stage};
 
-use super::Outcome;
+use super::{Outcome, token::expiry_s};
 use crate::settings::OperatorArgs;
 
 #[derive(clap::Args)]
@@ -30,11 +29,9 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (pool, issuer) = args.operator.load()?;
     let stage = args.stage.or(args.back.map(|name| name.stage)).context("name a stage")?;
     ensure!(stage.position() < pool.stages, "this pool has {} stages", pool.stages);
-    ensure!(args.days > 0.0, "--days must be above 0");
-    let expires_s = (date_ms() / 1000).saturating_add((args.days * 86_400.0).ceil() as u64);
-    let serial = rand::random();
-    let index = Some(issuer.take_indices(stage, 1)?);
-    let terms = Terms { serial, stage, index, formerly: args.back.map(|name| name.index) };
+    let expires_s = expiry_s(args.days)?;
+    let terms = issuer.next_terms(stage, args.back.map(|name| name.index))?;
+    let serial = terms.serial;
     issuer.note(
         Serial::Invitation(serial),
         &args.name,

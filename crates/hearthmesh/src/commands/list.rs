@@ -25,6 +25,9 @@ pub fn run(args: OperatorArgs) -> Result<Outcome> {
             _ if !pool.issuer.to_string().starts_with(&issuer) => "of an old issuer".into(),
             (.., None) => "good".into(),
             (.., Some(None | Some(0))) => "expired".into(),
+            (.., Some(Some(left_s))) if kind == "token" => {
+                format!("good, {} hours left", left_s / 3600)
+            }
             (.., Some(Some(left_s))) => format!("unused, {} hours left", left_s / 3600),
         };
         println!("{kind:<10}  {number:>20}  {name:<20}  {terms:<8}  {state}");

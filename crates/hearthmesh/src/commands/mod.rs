@@ -14,6 +14,7 @@ mod self_test;
 mod standing;
 mod token;
 mod trusted;
+mod usage;
 mod verdicts;
 mod volunteer;
 
@@ -63,6 +64,8 @@ pub enum Command {
     Token(token::Args),
     /// List the tokens and invitations that were made, and what became of them
     List(OperatorArgs),
+    /// Show what each user has used
+    Usage(usage::Args),
     /// Withdraw a token or an invitation
     Revoke(revoke::Args),
     /// Give a node or the issuer a new key, and revoke its old one; takes the root key
@@ -123,6 +126,7 @@ impl Command {
             Self::Invite(args) => invite::run(args),
             Self::Token(args) => token::run(args),
             Self::List(args) => list::run(args),
+            Self::Usage(args) => usage::run(args),
             Self::Revoke(args) => revoke::run(args),
             Self::Rotate(args) => keys::rotate(args),
             Self::Publish(args) => keys::publish(args),

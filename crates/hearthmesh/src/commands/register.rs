@@ -84,6 +84,6 @@ fn give(node: &Peer, notice: &Notice) -> Result<String> {
     Ok(put(&url(node, path), &body)?.read_to_string()?)
 }
 
-fn url(node: &Peer, path: &str) -> String {
+pub fn url(node: &Peer, path: &str) -> String {
     format!("{}/v1/{path}", node.url.trim_end_matches('/'))
 }

@@ -1,7 +1,10 @@
 //! `hearthmesh token`: a bearer token.
 
-use anyhow::Result;
-use hearthmesh_node::operator::{Grant, Rights};
+use anyhow::{Result, ensure};
+use hearthmesh_node::{
+    date_ms,
+    operator::{Grant, Rights},
+};
 use hearthmesh_protocol::Serial;
 
 use super::Outcome;
@@ -9,7 +12,7 @@ use crate::settings::OperatorArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Whose it is; tokens of one name share their receipts and their limits
+    /// Whose it is; tokens of one name share their receipts and their rates
     user: String,
     /// Requests a second at each gateway; 0 for no limit
     #[arg(long, default_value_t = 20)]
@@ -18,7 +21,13 @@ pub struct Args {
     /// limit [default: 3,000 times the rate]
     #[arg(long)]
     tokens_per_min: Option<u32>,
-    /// Let it see open cases, metrics, evidence and backups
+    /// All the tokens that it may ever use, over all gateways; on the stand-in, requests [default: no limit]
+    #[arg(long, value_name = "TOKENS", value_parser = clap::value_parser!(u64).range(1..))]
+    budget: Option<u64>,
+    /// It expires after so many days [default: never]
+    #[arg(long)]
+    days: Option<f64>,
+    /// Let it see open cases, metrics, usage, evidence and backups
     // Off, since evidence can show users' conversations, and open cases would warn a cheater. Turn
     // it on only for the operator's own tools. There is no gain to measure, and no journal entry;
     // journal/keys.md says why it cannot revoke.
@@ -28,15 +37,34 @@ pub struct Args {
     pool: OperatorArgs,
 }
 
+/// The date so many `days` from now, in seconds since 1970.
+pub fn expiry_s(days: f64) -> Result<u64> {
+    ensure!(days > 0.0, "--days must be above 0");
+    Ok((date_ms() / 1000).saturating_add((days * 86_400.0).ceil() as u64))
+}
+
 pub fn run(args: Args) -> Result<Outcome> {
     let (_, issuer) = args.pool.load()?;
     let serial = rand::random();
     let rights = if args.operator { Rights::Operator } else { Rights::User };
     let tokens_per_min = args.tokens_per_min.unwrap_or(args.rate.saturating_mul(3000));
-    let grant =
-        Grant { user: &args.user, serial, requests_per_s: args.rate, tokens_per_min, rights };
+    let expires_s = args.days.map(expiry_s).transpose()?;
+    let grant = Grant {
+        user: &args.user,
+        serial,
+        requests_per_s: args.rate,
+        tokens_per_min,
+        budget: args.budget,
+        expires_s,
+        rights,
+    };
     let token = grant.sign(&issuer.key)?;
-    issuer.note(Serial::Token(serial), &args.user, format!("{rights:?}").to_lowercase(), None)?;
+    issuer.note(
+        Serial::Token(serial),
+        &args.user,
+        format!("{rights:?}").to_lowercase(),
+        expires_s,
+    )?;
     println!("{token}");
     eprintln!("To withdraw it: hearthmesh revoke token {serial}");
     Ok(Outcome::Fine)

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_node::operator::{Grant, PoolDir, Rights};
+use hearthmesh_node::operator::{Grant, PoolDir};
 use hearthmesh_protocol::{Address, Identity, Peer, Pool};
 use hearthmesh_transport::{Config, Endpoint, Listen};
 use serde_json::{Value, json};
@@ -152,11 +152,7 @@ fn withstand(floods: impl FnOnce(&Pool, &str) -> Vec<Flood<'static>>) {
     rlimit::increase_nofile_limit(2 * CONNECTIONS as u64).unwrap();
     let _pool = up(dir.path(), SCENARIO);
     let (pool, issuer) = PoolDir(dir.path().join("pool")).open().unwrap();
-    let token = |user| {
-        let grant =
-            Grant { user, serial: 0, requests_per_s: 0, tokens_per_min: 0, rights: Rights::User };
-        grant.sign(&issuer.key).unwrap()
-    };
+    let token = |user| Grant::unlimited(user, 0).sign(&issuer.key).unwrap();
     let mut harm = bystanders(&pool, &token("ada"), "no flood");
     for (name, addresses, manner) in floods(&pool, &token("eve")) {
         let flooder = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();

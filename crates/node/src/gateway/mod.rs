@@ -67,7 +67,7 @@ pub async fn run(
     let peers = api.peers.clone();
     gateway.start(Box::new(move |question| peers.clone().reply(question).boxed()))?;
     tokio::spawn(book.keep());
-    tokio::spawn(api.peers.clone().keep());
+    tokio::spawn(api.peers.clone().keep(node.data_dir.clone()));
     tokio::spawn(api.feed.clone().keep());
     scopeguard::defer!(gateway.ledger.flush());
 

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use hearthmesh_model::STAGES_MAX;
-use hearthmesh_protocol::{Identity, Pool, Serial, Stage};
+use hearthmesh_protocol::{Identity, Name, Pool, Serial, Stage, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::{Grant, Rights, read_secret};
@@ -61,7 +61,7 @@ pub struct Issued {
     pub name: String,
     /// What it allows, in words.
     pub terms: String,
-    /// When an invitation expires unused, in seconds since 1970.
+    /// When a token expires, or an invitation that is unused, in seconds since 1970.
     pub expires_s: Option<u64>,
     /// The start of the key that signed it.
     pub issuer: String,
@@ -80,6 +80,17 @@ impl Issuer {
         let key_stamp = stamp(&File::open(key_file)?)?;
         let count = Count { next: [0; STAGES_MAX], began_ms: date_ms(), key_stamp };
         disk::replace(&key_file.with_file_name(COUNT_FILE), &[&serde_json::to_vec(&count)?])
+    }
+
+    /// The terms of the next invitation to `stage`. A counted name settles the serial, so a clone of this
+    /// very disk issues the same invitation again, which serves one key, and no second one for that name.
+    pub fn next_terms(&self, stage: Stage, formerly: Option<u32>) -> Result<Terms> {
+        let index = self.take_indices(stage, 1)?;
+        let serial = match UNCOUNTED.contains(&index) {
+            true => rand::random(),
+            false => Name { stage, index }.counted_serial(),
+        };
+        Ok(Terms { serial, stage, index: Some(index), formerly })
     }
 
     /// Gives out the next `wanted` indices for names at `stage`, and returns the first. An invitation
@@ -109,9 +120,13 @@ impl Issuer {
 
     /// An operator's token for one command, which it names in logs. No list has it, so it expires.
     pub fn token_for(&self, command: &str) -> Result<String> {
-        let (serial, rights) = (rand::random(), Rights::Operator);
-        let grant = Grant { user: command, serial, requests_per_s: 0, tokens_per_min: 0, rights };
-        Ok(grant.sign_until(&self.key, Some(date_ms() / 1000 + COMMAND_LASTS_S))?)
+        let expires_s = Some(date_ms() / 1000 + COMMAND_LASTS_S);
+        let grant = Grant {
+            rights: Rights::Operator,
+            expires_s,
+            ..Grant::unlimited(command, rand::random())
+        };
+        Ok(grant.sign(&self.key)?)
     }
 
     /// Adds to the list. Comes before anything is handed out, so that all of it can be revoked.

@@ -26,6 +26,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
+use super::usage::{Tab, Usage};
 use crate::{
     http::{KEPT_OPEN_MAX, Problem, keep_open},
     operator::{Grant, UserId},
@@ -188,9 +189,28 @@ impl Rate {
             burst,
         }
     }
+
+    /// Two seconds' worth may come at once.
+    fn of_calls(meter: Meter, per_s: u32) -> Self {
+        Self::of(meter, per_s.saturating_mul(2), 2)
+    }
+
+    fn of_tokens(per_min: u32) -> Self {
+        Self::of(Meter::Tokens, per_min, 60)
+    }
+}
+
+/// What is left of a [`Rate`] just now.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Allowance {
+    pub limit: u32,
+    pub remaining: u32,
+    /// When it will be at its limit again, if nothing is spent.
+    pub full_in: Duration,
 }
 
 pub struct Admission {
+    pub usage: Arc<Usage>,
     has_sessions: bool,
     look_up: Box<dyn Fn() -> Room + Send + Sync>,
     state: Mutex<State>,
@@ -224,6 +244,7 @@ pub struct Slot {
     pub user: UserId,
     admission: Arc<Admission>,
     tokens: Rate,
+    tab: Mutex<Tab>,
     queue: Arc<Queue>,
     held: Mutex<Amounts>,
 }
@@ -253,7 +274,8 @@ impl State {
 impl Admission {
     /// For a language model's pool if it `has_sessions`, and else for the stand-in's.
     pub fn new(has_sessions: bool, room: impl Fn() -> Room + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { has_sessions, look_up: Box::new(room), state: Mutex::default() })
+        let (usage, state) = Default::default();
+        Arc::new(Self { usage, has_sessions, look_up: Box::new(room), state })
     }
 
     /// Opens a request for an answer.
@@ -261,9 +283,36 @@ impl Admission {
         let user = grant.user_id();
         self.pace(Meter::Requests, user, grant.requests_per_s)?;
         let queue = self.state.lock().account(user).queue.clone();
-        let tokens = Rate::of(Meter::Tokens, grant.tokens_per_min, 60);
-        let slot = Slot { user, admission: self.clone(), tokens, queue, held: Mutex::default() };
-        slot.take(&[(Resource::Requests, 1)]).map(|()| slot)
+        let (tokens, tab) =
+            (Rate::of_tokens(grant.tokens_per_min), Mutex::new(self.usage.open(grant)));
+        let slot =
+            Slot { user, admission: self.clone(), tokens, tab, queue, held: Mutex::default() };
+        slot.take(&[(Resource::Requests, 1)])?;
+        if !self.has_sessions {
+            // The stand-in has no tokens to count.
+            let mut tab = slot.tab.lock();
+            tab.reserve(1)?;
+            tab.charge(1);
+        }
+        Ok(slot)
+    }
+
+    /// What is left of a user's requests and tokens, where `grant` limits those.
+    pub fn allowances(&self, grant: &Grant<'_>) -> [Option<Allowance>; 2] {
+        let tokens_per_min = if self.has_sessions { grant.tokens_per_min } else { 0 };
+        let rates = [
+            Rate::of_calls(Meter::Requests, grant.requests_per_s),
+            Rate::of_tokens(tokens_per_min),
+        ];
+        let (user, now) = (grant.user_id(), Instant::now());
+        let paid_until =
+            self.state.lock().users.get(&user).map(|it| it.paid_until).unwrap_or_default();
+        rates.map(|Rate { meter, every, burst }| {
+            let full_in = paid_until[meter as usize].map_or(Duration::ZERO, |until| until - now);
+            let owed = (!every.is_zero()).then(|| full_in.as_nanos().div_ceil(every.as_nanos()))?;
+            let remaining = burst.saturating_sub(owed.try_into().unwrap_or(u32::MAX));
+            Some(Allowance { limit: burst, remaining, full_in })
+        })
     }
 
     /// Spends `count` units, or says how long the user has to wait for them. More than a burst is
@@ -282,9 +331,9 @@ impl Admission {
         _ = self.change_debt(user, rate, |owed| Ok((owed + used).saturating_sub(spent)));
     }
 
-    /// Holds a user to the `per_s` calls in their token. Two seconds' worth may come at once.
+    /// Holds a user to the `per_s` calls in their token.
     pub fn pace(&self, meter: Meter, user: UserId, per_s: u32) -> Result<(), Problem> {
-        self.spend(user, Rate::of(meter, per_s.saturating_mul(2), 2), 1).map_err(|_| {
+        self.spend(user, Rate::of_calls(meter, per_s), 1).map_err(|_| {
             Problem::too_many(format!("this token allows {per_s} requests a second; slow down"))
         })
     }
@@ -313,7 +362,7 @@ impl Admission {
 impl Slot {
     /// Takes all that is `wanted`, or nothing.
     pub fn take(&self, wanted: &[(Resource, usize)]) -> Result<(), Problem> {
-        let Admission { has_sessions, look_up, state } = &*self.admission;
+        let Admission { has_sessions, look_up, state, .. } = &*self.admission;
         let (mut held, now) = (self.held.lock(), Instant::now());
         let State { room, used, users } = &mut *state.lock();
         // A pool that was down has no limits, and that must not outlast its return.
@@ -426,6 +475,7 @@ impl Slot {
 
     /// Pays for so many of the model's `tokens` ahead.
     pub fn prepay(&self, tokens: usize) -> Result<(), Problem> {
+        self.tab.lock().reserve(tokens)?;
         self.admission.spend(self.user, self.tokens, tokens).map_err(|wait| {
             let (rate, wait_s) = (self.tokens.burst, wait.as_secs() + 1);
             let why = format!("this key allows {rate} tokens a minute; try again in {wait_s} s");
@@ -436,6 +486,7 @@ impl Slot {
     /// Corrects the tokens that were `prepaid` to those that were `used`.
     pub fn settle(&self, prepaid: usize, used: usize) {
         self.admission.correct(self.user, self.tokens, prepaid, used);
+        self.tab.lock().charge(used);
     }
 }
 
@@ -476,8 +527,7 @@ mod tests {
     }
 
     fn open(admission: &Arc<Admission>, user: u64, tokens_per_min: u32) -> Result<Slot, Problem> {
-        let (user, rights) = (&user.to_string(), crate::operator::Rights::User);
-        admission.open(&Grant { user, serial: 0, requests_per_s: 0, tokens_per_min, rights })
+        admission.open(&Grant { tokens_per_min, ..Grant::unlimited(&user.to_string(), 0) })
     }
 
     /// A request for `choices` sessions of so many `rows`, and how many of them run at once.
@@ -523,6 +573,23 @@ mod tests {
             advance(Duration::from_millis(1)).await;
         }
         assert!(admission.state.lock().users.len() < 5_000, "users who went quiet are forgotten");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn allowances_tell_just_how_much_would_pass_and_when_all_is_back() {
+        let grant = Grant { requests_per_s: 5, tokens_per_min: 600, ..Grant::unlimited("ada", 1) };
+        let admission = admission();
+        admission.open(&grant).unwrap().prepay(100).unwrap();
+        let [requests, tokens] = admission.allowances(&grant).map(Option::unwrap);
+        assert_eq!(
+            tokens,
+            Allowance { limit: 600, remaining: 500, full_in: Duration::from_secs(10) }
+        );
+        assert_eq!((requests.limit, requests.remaining), (10, 9));
+        assert_eq!(from_fn(|| admission.open(&grant).ok()).count(), 9);
+        advance(tokens.full_in).await;
+        assert_eq!(admission.allowances(&grant).map(|it| it.unwrap().remaining), [10, 600]);
+        assert_eq!(admission.allowances(&Grant::unlimited("ada", 2)), [None; 2]);
     }
 
     #[tokio::test]

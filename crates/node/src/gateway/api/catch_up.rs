@@ -7,7 +7,7 @@
 //! A peer's word is taken for no flag and no revocation, and for the rest of its roster only until the
 //! ledger is heard. From then on it takes from peers only what the verifiers have signed.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{future::pending, path::PathBuf, sync::Arc, time::Duration};
 
 use axum::{
     extract::Request,
@@ -60,8 +60,8 @@ pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
 }
 
 impl Peers {
-    /// Catches up, and keeps the book's copies, for ever.
-    pub async fn keep(self: Arc<Self>) {
+    /// Catches up, and keeps the copies of the book and of users' usage, for ever.
+    pub async fn keep(self: Arc<Self>, data_dir: PathBuf) {
         let this = &self;
         let keepers = (0..self.book.keepers()).map(async |keeper| {
             let is_ledger = keeper == this.book.gateway;
@@ -107,7 +107,15 @@ impl Peers {
             }
             join_all(self.others().map(|peer| self.follow_updates(peer))).await;
         };
-        tokio::join!(catch_up, join_all(keepers), self.share_bars(), self.witness.keep(&self.core));
+        let ask_usage = |peer, after| self.ask(peer, Question::Usage(after));
+        let usage = self.admission.usage.keep(&data_dir, self.others().collect(), ask_usage);
+        tokio::join!(
+            usage,
+            catch_up,
+            join_all(keepers),
+            self.share_bars(),
+            self.witness.keep(&self.core)
+        );
     }
 
     /// The other gateways' seats.

@@ -11,6 +11,7 @@ mod dashboard;
 mod feed;
 mod files;
 mod inference;
+mod limits;
 mod metrics;
 mod openai;
 mod operators;
@@ -18,6 +19,7 @@ mod peers;
 mod pool;
 mod receipts;
 mod state;
+mod usage;
 mod verdicts;
 mod witness;
 
@@ -32,6 +34,7 @@ pub use self::{
     inference::request as inference_request,
     openai::request as openai_request,
     peers::{Briefing, CheckRefusal, Question, View},
+    usage::{Page as UsagePage, Report as UsageReport, UserUsage},
 };
 use super::language::Completions;
 use crate::http::{monitoring, no_such_method};
@@ -43,6 +46,7 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
     // Any page may call: there are no cookies, so it can do only what its own token allows.
     // Headers are mirrored, since browsers do not take `*` to cover `Authorization`.
     let cors = CorsLayer::permissive().allow_headers(AllowHeaders::mirror_request());
+    let exposed = Vec::from_iter(limits::header_names().chain([state::RECEIPT, RETRY_AFTER]));
     let files = Files::new(&api.node);
     let hold_back = from_fn_with_state(api.clone(), catch_up::hold_back);
     Router::new()
@@ -53,10 +57,11 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
         .with_state(api.clone())
         .merge(verdicts::routes(api.clone(), files.clone()))
         .merge(openai::routes(api.clone(), completions))
+        .route_layer(from_fn_with_state(api.clone(), limits::tell))
         .route_layer(hold_back.clone())
         // Set before the layer, which has to see the browser's `OPTIONS`.
         .method_not_allowed_fallback(no_such_method)
-        .layer(cors.expose_headers([state::RECEIPT, RETRY_AFTER]).max_age(PREFLIGHT_LASTS))
+        .layer(cors.expose_headers(exposed).max_age(PREFLIGHT_LASTS))
         .merge(dashboard::routes())
         .merge(files.for_joiners().route_layer(hold_back.clone()))
         .merge(monitoring(&api.node.keyring, api.clone()).route_layer(hold_back))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Router,
+    Json, Router,
     extract::DefaultBodyLimit,
     http::HeaderMap,
     response::Response,
@@ -14,6 +14,7 @@ use hearthmesh_protocol::{Bar, Name};
 
 use super::{
     state::{Api, Shared},
+    usage::Report,
     verdicts::relay,
 };
 use crate::http::{Path, Problem, operator_only};
@@ -24,6 +25,7 @@ pub fn routes() -> Router<Arc<Api>> {
     Router::new()
         .route("/v1/cases", get(cases))
         .route("/v1/cases/{name}", get(profile))
+        .route("/v1/usage", get(usage))
         .route("/v1/register", put(revoke).layer(DefaultBodyLimit::max(REVOCATION_BYTES_MAX)))
 }
 
@@ -37,6 +39,12 @@ async fn revoke(api: Shared, body: Bytes) -> Result<String, Problem> {
     let copied = api.peers.offer_bar(Bar::Revocation(signed.0, signed.1));
     tokio::join!(api.node.keyring.revocations.are_saved(), copied);
     Ok(api.peers.run.to_string())
+}
+
+async fn usage(api: Shared, headers: HeaderMap) -> Result<Json<Report>, Problem> {
+    operator_only(api.caller(&headers)?)?;
+    api.admission.usage.loaded().await;
+    Ok(Json(api.admission.usage.report()))
 }
 
 async fn cases(api: Shared, headers: HeaderMap) -> Result<Response, Problem> {

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use super::{
     admission::{Admission, FULL_CHECKS},
     feed::Feed,
+    usage::Cursor,
     witness::Witness,
 };
 use crate::{
@@ -58,6 +59,8 @@ pub enum Question {
     /// The same from one that has lost the ledger. The reply is a list of
     /// [`SignedUpdate`](hearthmesh_protocol::SignedUpdate)s.
     Updates(u64),
+    /// The reply is a [`UsagePage`](super::UsagePage) of what has changed since this cursor.
+    Usage(Cursor),
 }
 
 impl Question {
@@ -72,6 +75,7 @@ impl Question {
             | Self::Check(_)
             | Self::News(_)
             | Self::Roster(_)
+            | Self::Usage(_)
             | Self::Updates(_) => Duration::from_secs(8),
         }
     }
@@ -150,6 +154,7 @@ impl Peers {
                 Question::Keep(news) => encode(&book.keep_copies(news).await),
                 Question::News(after) => encode(&book.news_page(after).await?),
                 Question::Run(gateway, caught_up) => encode(&book.run_for(gateway, caught_up)),
+                Question::Usage(after) => encode(&self.admission.usage.page(after)),
                 Question::Roster(version) => encode(&self.brief(version)),
                 // While the roster goes on changing, this would keep undoing the asker's way back to the ledger.
                 Question::Updates(_) if self.core.has_lease() => return None,
