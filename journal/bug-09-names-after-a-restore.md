@@ -24,10 +24,28 @@ The former known-issue test asked that names stay. Its successor asks only that 
 A copy, a backup and an old `names.json` all fail that, and draw each name at random from 2^29. So does every invitation after the pool's first hour, which covers images of a disk.
 `test_a_restore_gives_nobody_the_name_of_another` in `tests/test_saved.py` tries each. The cost is that only founders have short names.
 
-**Still open.** A snapshot that is taken in the first hour, and invites within it, cannot be told from the original: the last case of that test. Two equal machines differ only in what they draw at random, so only random names from the first invitation on would close it.
+**What that left open.** A snapshot that is taken in the first hour, and invites within it, cannot be told from the original; a last case of that test showed it. Two equal machines differ only in what they draw at random, so only random names from the first invitation on would close it.
 Founders are to be `s1-0` and so on, and sit by those names, so that was not done.
 
-**No fix is left that keeps those names.** Invitations are made offline, so the original and its snapshot read the same bits. If one must say `s2-1`, so must the other.
+**No fix gives the two different names.** Invitations are made offline, so the original and its snapshot read the same bits. If one must say `s2-1`, so must the other.
 A shorter hour, or a count that ends at a reboot, only narrows the case: a snapshot of a running machine passes both. Nor can the ledger choose between the two, since the restore has erased that the first ever came.
 
 **Checked independently, again.** The changed helper in `tests/test_saved.py` still gives two invitations one name. Long names were read against seating, receipts, the API's patterns and the documents, and tried on the dashboard: [bug 602](bug-602-long-names-ran-together.md).
+
+## Closed: the clone issues the same invitation
+
+The wrong guess was that the two had to differ. A counted invitation's serial now follows from its name, so the original and its clone issue one invitation twice. The ledger binds it to its first key, and whoever comes second is told to ask for a new one.
+No name has two invitations, so none swaps in a restore.
+
+**That alone would have made labels worse.** Receipts and flags knew a volunteer by its serial. If a restore lost the binding and the second holder then joined and cheated, the first one's answers would have turned `tainted`.
+
+| what stands for a volunteer of a counted invitation | why not |
+| --- | --- |
+| the serial's bits, as before | the wrong taint above |
+| 32 bits of its key | a cheater can try 2^32 keys until it passes for any victim |
+| a whole hash of its key | old receipts and signed flags have room for 32 bits only |
+| **16 bits of the index, and 16 of its key** | taken: by choosing its key, one can pass only for the other holder of its own invitation, or for one random serial in 65,536 |
+
+A random serial of format 1 looks counted once in 2^28. The test is `test_a_clone_of_the_operators_disk_…` in `tests/test_saved.py`. It takes the place of `test_a_volunteers_past_follows_it_…`, whose two invitations for one name can no longer be made.
+
+**What no rule changes.** If a restore loses every copy of a binding, the invitation is unused again, and its name goes to whoever holds it and comes first. The receipts stay right.

@@ -20,12 +20,12 @@ It costs this: if verdicts were given up without a restore, a disk from before c
 **Also once they have compacted their logs.** The four then could not tell whether they had ever had the pinned entry, and went on. Now a snapshot lists the last entry of each past leader (`crates/ledger/src/storage/lineage.rs`), which tells who wrote every entry.
 `four_that_have_compacted_their_logs_stop_…` was a known issue until then, and passed on 1,000 seeds. Snapshots and backups have a new format.
 
-**What is left.**
+**What verifiers alone cannot see.**
 
-- While the third holder is down, the four see just what four sound ones see, and promise 3 has those serve; so no rule can close that. `known_issue_two_machines_that_went_back_whole_…` shows it. Each leader also serves for the round trips that it takes to ask.
+- While the third holder is down, the four see just what four sound ones see, and promise 3 has those serve; so no rule can close that. Each leader also serves for the round trips that it takes to ask.
 - A pin without its database stops only its own verifier. A signature would not help: the checksum already rules out damage, and a pin from before a restore was signed too ([bug 22](bug-22-leader-that-cannot-serve.md)).
 - If the holders had an election that the other two missed, the four can elect the same leader in the same term. Their log then seems to have the pinned entry, as if one verifier had computed a wrong verdict, and that must not stop the pool.
-  `known_issue_four_that_elect_the_same_leader_…` shows it. To tell the two apart, a pin would have to name a hash of all commands so far, and the four would have to keep that hash for every entry, for ever.
+  To tell the two apart, a pin would have to name a hash of all commands so far, and the four would have to keep that hash for every entry, for ever.
 - A snapshot forgets all but the last 65,536 leaders.
 
 **Checked independently.** The rules for pins were read against restarts, snapshots and one lost disk, and no fault was found. A second check found that a restore could do better, as above.
@@ -36,3 +36,21 @@ A third check ran the stop and both of the runbook's ways out on real processes,
 In simulation it found [680](bug-680-one-pin-stopped-the-leaders.md) and [682](bug-682-a-disk-from-before-a-restore.md).
 
 **Checked independently.** After four verifiers had gone back and held six elections, the holder's return stopped the ledger. Compacted logs ran only in simulation.
+
+## Gateways as witnesses
+
+Both cases above are ones where the verifiers lack a fact that somebody else has: that a reader was shown the verdict. So each gateway keeps a verifier's signed and dated head, and shows it each second. A replica that lacks it after a linearizable read stops.
+That needs no entry of the log, so a repeated election does not hide the loss. It also tells a lost verdict from one that a single machine miscomputed and showed to nobody.
+
+| option | why not |
+| --- | --- |
+| The gateway refuses, and the verifiers go on | They would save other verdicts in the place of the lost one, and show those to their own readers. |
+| An unsigned head | A thief of one gateway's key could stop the ledger. |
+| The public checkpoint, which has no date | After a restore that gave verdicts up, any gateway's old disk would stop the pool again, as in [bug 682](bug-682-a-disk-from-before-a-restore.md). A restore counts terms on from its date, so a dated head shows whether one came since. |
+| A random leap of the term at each start, so that no election repeats | Not built. It would unseat a sound leader at each restart of a follower, and leaves the first case as it is. |
+
+**Cost.** One more linearizable read a second for each gateway, and one small write for each verdict.
+
+**What is left** is a limit of the fault model, in `docs/limits.md`: every machine that knew of the verdict, gateways included, is down or has gone back. A gateway learns of a verdict up to a second late, and the verifiers answer their own readers until the first witness is heard.
+
+**Tests.** The five with `witness` in their names in `crates/ledger/tests/schedules/pins.rs`; two of them are the former known issues, on 20 and 200 seeds. `test_verifiers_that_all_went_back_whole_…` in `tests/test_starts.py` has real processes, and the restore that ends the stop.
