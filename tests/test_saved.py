@@ -99,7 +99,8 @@ def test_the_runbooks_restore_loses_nothing_unseen_with_lagging_survivors_a_revo
         eventually(lambda: {status(pool, leaked, name) for name in [*verifiers, "auditor:0"]} == {401}, "every node refuses the token")
 
         cheater.start()
-        assert joined(cheater) == cheater_name
+        # Its hits may still have been in the gateway's spool, and then they have flagged it again by now.
+        assert cheater.says(r"(?:Joined|was flagged) as (s2-\d+)") == cheater_name
         honest.start()
         assert joined(honest) == honest_name
         pool.await_audits()
