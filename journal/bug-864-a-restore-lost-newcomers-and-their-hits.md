@@ -18,13 +18,13 @@ Keeping only the hits, by key, was rejected: without the counts of hops a run lo
   Leaving it in the restored snapshot would have made that differ from a survivor's.
 - The lost member may itself be back first, and then has a new id. So a gateway keeps the older binding until the ledger has it, and the ledger reads the old id as the new in later reports: in the counts of hops as in the hits.
 
-**What is left.** The runbook still says to start a gateway that has its disk first, since one with none knows no lost binding.
+**What those two fixes left,** until [volunteers were named by key](naming-by-key.md). The runbook said to start a gateway that has its disk first, since one with none knows no lost binding.
 
 - It gets its own waiting hits back from their copies, and may report them before the binding is back. Those are dropped. Holding them until every other gateway has spoken would hold up all its later reports, perhaps for good.
 - It cannot tell a volunteer of bug 862 from a thief of the former issuer's key, and refuses it. Started again later, that volunteer is let in.
 - An id can still be given out twice if over 4,096 joined since the backup, or if that backup is from before an earlier restore. No test shows that. The hits are then dropped as before, and fall on nobody else.
 
-**Tests.** `test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone` in `tests/test_restore.py` fails without the fix. So do the two cases with a stranger of `test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_first`. Two tests there are expected to fail, and show what is left. The last four tests in `crates/judge/tests/judge/vetting.rs` are of what the ledger takes back.
+**Tests.** `test_hits_that_waited_flag_a_cheater_that_joined_since_the_backup_and_has_gone` in `tests/test_restore.py` fails without the fix. So do the two cases with a stranger of `test_hits_that_waited_count_though_a_gateway_with_no_disk_enrols_somebody_first`. Two more there, of a gateway with no disk that starts first, pass only with names by key. The last four tests in `crates/judge/tests/judge/vetting.rs` are of what the ledger took back under version 1, and `restores.rs` there is of today's rule.
 
 **Checked independently.** With honest newcomers back first, only the cheater was flagged, in 4 of 4 runs. Replicas' backups were the same to the byte, through elections and a wiped replica. A pool that was never restored took back and flagged a forgotten member. The changed tests are as strict.
 Bugs 1001, 1050 and 1051 were found so, and a second restore of one backup dropped hits in 2 of 2 runs where a gateway that had been down started first.

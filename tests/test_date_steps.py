@@ -135,10 +135,16 @@ def test_a_date_that_leaps_two_days_does_not_cut_off_a_leaver(tmp_path):
         assert is_away(), "the pool has not forgotten it"
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1060: the ledger goes by that gateway's date")
 def test_a_gateway_whose_date_is_behind_lets_no_expired_invitation_in(tmp_path):
     with pool_with_a_date(tmp_path, POOL) as (pool, step):
         late = pool.command("invite", "--stage", 1, "--days", 2 / 86400)
         time.sleep(5)
         step(-90)
         assert pool.volunteer("late", late).says('(Joined|the invitation has expired; ask the operator for a new one"})') != "Joined"
+
+
+def test_a_gateway_whose_date_is_ahead_turns_no_good_invitation_away(tmp_path):
+    with pool_with_a_date(tmp_path, POOL) as (pool, step):
+        good = pool.command("invite", "--stage", 1, "--days", 1 / 24)
+        step(OFF_S)
+        assert pool.volunteer("good", good).says("(Joined|has expired)") == "Joined"

@@ -308,9 +308,8 @@ def test_the_secret_of_a_replaced_key_opens_copies_for_a_week(tmp_path, days_lat
         assert (is_refused(), pool.blamed()) == ((False, {CHEATER}) if days_later < 7 else (True, set()))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 582: a thief's copies look like those that a keeper was away with")
-def test_nothing_that_a_replaced_key_has_sealed_is_reported_once_the_new_one_serves(tmp_path):
-    """The copies stand for a thief's, which are sealed alike."""
+def test_nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_sealed(tmp_path):
+    """The copies stand for a thief's, which are sealed alike. Forged ones are played in crates/lab/tests/pools/thieves.rs."""
     with Pool.up(tmp_path, ALWAYS_CHEATS) as pool:
         earn_a_verdict_without_a_majority(pool)
         eventually(lambda: has_copied(pool, "auditor:0"), "the copies are on disk")
@@ -326,7 +325,11 @@ def test_nothing_that_a_replaced_key_has_sealed_is_reported_once_the_new_one_ser
         kept_back.rename(copies)
         pool.restart("auditor:0", "gateway:0")
         eventually(lambda: "a copy of the spool is forged" in pool.log("gateway:0").read_text() or pool.blamed(), "the copies come back")
-        assert not pool.blamed(), "the old key's word was taken"
+        assert pool.blamed() == {CHEATER}
+        steps = pool.gateways[0].get("/v1/verdicts/1", pool.operator)["steps"]
+        # The copies also give each hit's route and cause, which nobody can recompute.
+        told = {(step["is_canary"], *(hop["volunteer"] for hop in step["route"])) for step in steps}
+        assert told == {(False, CHEATER)}, "the old key's word was taken"
 
 
 def test_a_key_file_of_two_lines_will_do_but_a_folder_from_before_the_first_release_is_left_alone(tmp_path):

@@ -27,7 +27,6 @@ def restore(pool, backup, first="gateway:0", emptied=False):
         shutil.rmtree(pool.nodes[name]["data_dir"])
         hearthmesh("restore", backup, "--data-dir", pool.nodes[name]["data_dir"])
     pool.restart(*verifiers)
-    (Path(pool.nodes["gateway:0"]["data_dir"]) / "roster").unlink(missing_ok=True)
     if emptied:
         shutil.rmtree(pool.nodes[first]["data_dir"])
     pool.start(first)
@@ -138,7 +137,6 @@ def test_hits_count_that_wait_at_a_gateway_which_started_in_the_outage(tmp_path)
         second.session.close()
         pool.signal("gateway:1", signal.SIGTERM)
         assert pool.has_ended("gateway:1", 60)
-        (Path(pool.nodes["gateway:1"]["data_dir"]) / "roster").unlink(missing_ok=True)
         restore(pool, tmp_path / "backup", "gateway:1")
         eventually(lambda: get(second.url + "/v1/status").get("majority"), "it has the ledger", 60)
         time.sleep(2)
@@ -146,7 +144,6 @@ def test_hits_count_that_wait_at_a_gateway_which_started_in_the_outage(tmp_path)
         assert eventually(pool.blamed, "the verdict is saved") == {cheater.name}
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1051: its invitation is bound to the new key before the ledger hears of the old")
 def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         cheater, scale = miss_a_joining(pool, tmp_path / "backup")
@@ -155,12 +152,14 @@ def test_hits_that_waited_count_though_the_cheater_is_back_first_with_a_new_key(
         cheater.stop()
         restore(pool, tmp_path / "backup", "gateway:1")
         options = ("--pool", pool.cluster["pool"], "--invitation", cheater.invitation, "--listen", f"{pool.nodes['gateway:1']['host']}:0")
-        pool.run("new-key", BINARY, "volunteer", *options).says("Joined")
+        new_key = pool.run("new-key", BINARY, "volunteer", *options)
+        new_key.says("Joined")
         pool.start("gateway:0")
         assert eventually(pool.blamed, "the verdict is saved", 15) == {cheater.name}
+        new_key.says("used with two keys")
+        assert "used by two keys" in pool.command("list")
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1070: it keeps only the cheater's older binding, and its hits name the newer")
 def test_hits_that_waited_count_after_a_second_restore_of_one_backup(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         second, weights, scale = pool.gateways[1], stand_in.load(pool.model, "f4"), [1]
@@ -171,7 +170,6 @@ def test_hits_that_waited_count_after_a_second_restore_of_one_backup(tmp_path):
         pool.await_audits()
         time.sleep(2)
         pool.kill("gateway:1")
-        (Path(pool.nodes["gateway:1"]["data_dir"]) / "roster").unlink(missing_ok=True)
         restore(pool, tmp_path / "backup", emptied=True)
         eventually(lambda: pool.get("/v1/status").get("reachable") == [1, 1], "the cheater is back, with a new id", 60)
         pool.await_audits()
@@ -185,7 +183,6 @@ def test_hits_that_waited_count_after_a_second_restore_of_one_backup(tmp_path):
         second.session.close()
         pool.signal("gateway:1", signal.SIGTERM)
         assert pool.has_ended("gateway:1", 60)
-        (Path(pool.nodes["gateway:1"]["data_dir"]) / "roster").unlink(missing_ok=True)
         restore(pool, tmp_path / "backup", "gateway:1")
         eventually(lambda: get(second.url + "/v1/status").get("majority"), "it has the ledger", 60)
         time.sleep(2)
@@ -193,7 +190,6 @@ def test_hits_that_waited_count_after_a_second_restore_of_one_backup(tmp_path):
         assert eventually(pool.blamed, "the verdict is saved", 15) == {name}
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1001: it cannot tell that volunteer from a thief of the former issuer's key")
 def test_a_gateway_that_missed_a_joining_puts_nobody_out_after_a_restore_from_before_a_new_issuer(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         join(pool, "first", 1)
@@ -206,7 +202,6 @@ def test_a_gateway_that_missed_a_joining_puts_nobody_out_after_a_restore_from_be
             late.child.wait(15)
 
 
-@pytest.mark.xfail(strict=False, reason="bug 864: it reports the hits from their copies before anybody has told the ledger whose they are")
 def test_hits_that_waited_count_though_their_own_gateway_has_no_disk_and_starts_first(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         name, _ = catch_a_newcomer_in_an_outage(pool, tmp_path / "backup")
@@ -217,7 +212,6 @@ def test_hits_that_waited_count_though_their_own_gateway_has_no_disk_and_starts_
         assert eventually(pool.blamed, "the verdict is saved", 15) == {name}
 
 
-@pytest.mark.xfail(strict=False, reason="bug 864: a gateway with no disk cannot tell that volunteer from a thief of the former issuer's key")
 def test_a_gateway_with_no_disk_puts_no_volunteer_out_after_a_restore_from_before_a_new_issuer(tmp_path):
     with Pool.by_hand(tmp_path, options=["--stages", 2], gateways=2) as pool:
         join(pool, "first", 1)
@@ -228,6 +222,19 @@ def test_a_gateway_with_no_disk_puts_no_volunteer_out_after_a_restore_from_befor
         restore(pool, tmp_path / "backup", emptied=True)
         with pytest.raises(subprocess.TimeoutExpired):
             late.child.wait(15)
+
+
+def test_a_volunteer_that_was_off_during_a_restore_brings_its_own_binding_back(tmp_path):
+    with Pool.by_hand(tmp_path, options=["--stages", 2]) as pool:
+        join(pool, "first", 1)
+        pool.command("backup", tmp_path / "backup")
+        late, name = join(pool, "late", 2)
+        late.stop()
+        pool.command("rotate", "issuer")
+        restore(pool, tmp_path / "backup", emptied=True)
+        late.start()
+        eventually(lambda: get(pool.gateways[0].url + "/v1/status").get("reachable") == [1, 1], f"{name} is back")
+        assert f"used by {name}" in pool.command("list")
 
 
 def test_a_restore_from_before_a_new_issuer_puts_no_volunteer_out_and_lets_no_other_in(tmp_path):

@@ -83,6 +83,7 @@ fn vet_batches(call: ToVerifier) {
     });
     let (ToVerifier::Submit(batches), mut judge) = (call, JUDGE.clone()) else { return };
     for mut batch in batches {
+        judge.resolve(&mut batch);
         vet(key(), judge.roster(), &mut batch);
         judge.apply(&batch);
     }
@@ -119,6 +120,7 @@ fn to_volunteer() -> Decoder {
 
 fn to_gateway() -> Decoder {
     let hello = ToGateway::Hello(Hello {
+        binding: None,
         sessions_max: 8,
         exact_speed: 1.0,
         link: 1,

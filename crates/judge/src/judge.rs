@@ -35,7 +35,7 @@ const HITS_KEPT_MS: u64 = 30 * DAY_MS;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Judge {
     pub(crate) budget: Budget,
-    membership: Membership,
+    pub(crate) membership: Membership,
     applied: Applied,
     clock: Clock,
     pub(crate) records: Records,
@@ -111,7 +111,7 @@ impl Judge {
                     verdicts.extend(self.note_enrolled(enrolled, (enrolment.key, enrolment.class)));
                 }
                 Report::Bound(lost) => {
-                    let (enrolled, older) = self.membership.take_back(lost);
+                    let (enrolled, older) = self.membership.take_back_v1(lost);
                     older.into_iter().for_each(|id| self.records.forget(id));
                     verdicts.extend(self.note_enrolled(enrolled, (lost.key, lost.class)));
                 }
@@ -126,6 +126,10 @@ impl Judge {
                 | Report::Absent(_)
                 | Report::AnswerUpdates(..)
                 | Report::Edition(_)
+                | Report::Bindings(_)
+                | Report::Legend(_)
+                | Report::LegendDigest(_)
+                | Report::Dated(_)
                 | Report::EndedAfter(_)
                 | Report::Follows(..) => {}
                 Report::Audit(audit) if !audit.is_well_formed() => {}
@@ -163,15 +167,6 @@ impl Judge {
     /// The ledger was restored from a backup, and may have given out more ids than it knows of.
     pub fn handle_loss(&mut self) {
         self.membership.reserve_ids();
-    }
-
-    /// Makes `batch` use the present ids of lost members that came back before their bindings. Call it before `vet`.
-    pub fn update_ids(&self, batch: &mut Batch) {
-        let new_ids = self.membership.new_ids();
-        if !new_ids.is_empty() {
-            let present = |id| new_ids.get(&id).copied().unwrap_or(id);
-            batch.reports.iter_mut().for_each(|it| it.map_ids(present));
-        }
     }
 
     /// Puts new bindings, and the flags among `verdicts`, on the roster, signed with the pool's `evidence` key.
@@ -229,7 +224,7 @@ impl Judge {
         arrival
     }
 
-    fn note_enrolled(
+    pub(crate) fn note_enrolled(
         &mut self,
         enrolled: Enrolled,
         (key, class): (PublicKey, Class),

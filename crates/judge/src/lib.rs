@@ -16,6 +16,7 @@ mod evidence;
 mod hits;
 mod judge;
 mod membership;
+mod naming;
 mod places;
 mod profile;
 mod quarantine;

@@ -10,16 +10,27 @@ use hearthmesh_protocol::{
     Roster,
 };
 
-/// Whether `batch` has hits whose signers its gateway looked up in another pool file than the ledger's.
-/// It is then not to be applied yet: [`vet`] would take out what a present auditor can sign again.
+/// Whether `batch` is not to be applied until its gateway has sent it anew. So it is if the signers of its hits
+/// were looked up in another pool file than the ledger's, since [`vet`] would take out what a present auditor
+/// can sign again. So too if its ids stand for other keys than here, and it lacks its legend.
 pub fn must_wait(roster: &Roster, batch: &Batch) -> bool {
-    let differs = |edition| roster.register.pool.as_ref().is_some_and(|it| it.edition != edition);
-    batch.reports.iter().any(|it| matches!(*it, Report::Edition(edition) if differs(edition)))
+    batch.reports.iter().any(|report| match *report {
+        Report::Edition(edition) => {
+            roster.register.pool.as_ref().is_some_and(|it| it.edition != edition)
+        }
+        Report::LegendDigest(digest) => !digest.agrees_with(roster, batch.ids()),
+        _ => false,
+    })
 }
 
 /// Takes out of `batch` all that lacks its signatures, in the pool that has this `root`.
 pub fn vet(root: PublicKey, roster: &Roster, batch: &mut Batch) {
-    let (register, batch_id, date_ms) = (&roster.register, batch.id, batch.time_ms);
+    let (register, batch_id) = (&roster.register, batch.id);
+    // The log of version 1 has only the gateway's date.
+    let date_ms = batch.reports.iter().fold(batch.time_ms, |date_ms, report| match report {
+        Report::Dated(median_ms) => *median_ms,
+        _ => date_ms,
+    });
     batch.reports.retain_mut(|report| match (report, &register.pool) {
         (Report::Notice(Notice::Pool(next)), _) => next.root == root,
         (Report::Notice(_), _) if batch_id.gateway == BatchId::VERIFIER => true,
@@ -44,7 +55,6 @@ pub fn vet(root: PublicKey, roster: &Roster, batch: &mut Batch) {
 }
 
 /// Whether a finding is no hit, or one that enough auditors signed against that very member's key.
-/// A restored ledger may give an id out again before it is told whose that was, so an honest gateway's can fail this too.
 fn stands(pool: &Pool, roster: &Roster, audit: &Audit, hop: &Finding) -> bool {
     let needed = match hop.outcome {
         Outcome::Within(_) | Outcome::Unseen => return true,

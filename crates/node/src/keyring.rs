@@ -14,7 +14,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use hearthmesh_protocol::{
@@ -48,6 +48,8 @@ pub struct Keyring {
     pub(crate) revocations: Revocations,
     /// The tokens whose signatures held. Each would otherwise cost 30 µs on every request.
     tokens: Mutex<HashSet<blake3::Hash>>,
+    /// The verifiers' date, and when it was heard. Only a gateway asks for it.
+    ledgers_date: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Keyring {
@@ -70,6 +72,7 @@ impl Keyring {
             register,
             revocations,
             tokens,
+            ledgers_date: Mutex::default(),
         })
     }
 
@@ -211,10 +214,17 @@ impl Keyring {
         }
     }
 
+    /// Takes the verifiers' date. Invitations then expire by that, whatever this machine's says.
+    pub(crate) fn follow_date(&self, date_ms: u64) {
+        *self.ledgers_date.lock() = Some((date_ms, Instant::now()));
+    }
+
     /// Whether the holder of `key` may use `invitation`.
     pub fn admit(&self, invitation: &Invitation, key: Option<PublicKey>) -> Result<Terms, Refusal> {
         let (pool, register) = (self.pool(), self.register());
-        match register.admit(&pool, (invitation, key), date_ms()) {
+        let now = |(ms, at): (u64, Instant)| ms.saturating_add(at.elapsed().as_millis() as u64);
+        let date_ms = self.ledgers_date.lock().map_or_else(date_ms, now);
+        match register.admit(&pool, (invitation, key), date_ms) {
             Ok(_) | Err(Refusal::Expired)
                 if self.revocations.contains(Serial::Invitation(invitation.terms.serial)) =>
             {

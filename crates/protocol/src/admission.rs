@@ -13,7 +13,9 @@ impl Register {
     ) -> Result<Terms, Refusal> {
         let (terms, binding) = (invitation.terms, self.bound.get(&invitation.terms.serial));
         let is_own = binding.is_some_and(|it| (it.terms, Some(it.key)) == (terms, key));
-        if !is_own && !invitation.is_from(pool) {
+        if binding.is_some_and(|it| it.terms == terms && it.is_contested()) {
+            Err(Refusal::Contested)
+        } else if !is_own && !invitation.is_from(pool) {
             Err(Refusal::ForeignInvitation)
         } else if self.revoked.contains_key(&Serial::Invitation(terms.serial)) {
             Err(Refusal::Revoked)

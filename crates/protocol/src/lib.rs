@@ -11,6 +11,7 @@ mod bar;
 mod flag;
 mod identity;
 mod invitation;
+mod legend;
 pub mod message;
 mod names;
 mod pool;
@@ -29,9 +30,10 @@ pub use bar::Bar;
 pub use flag::Flag;
 pub use identity::{Address, BadSignature, Identity, PublicKey, Signature};
 pub use invitation::{Garbled, Invitation, Pass, Terms};
+pub use legend::{Legend, LegendDigest};
 pub use names::{Holder, Name, PerStage, RequestId, Route, Stage, StageSet, VolunteerId};
 pub use pool::{GATEWAYS_MAX, Peer, Pool, PoolError, Relay, RoleSecret, SignedPool};
-pub use register::{Binding, Notice, Register, Serial};
+pub use register::{Binding, BindingState, Notice, Register, Serial};
 pub use report::{
     AnswerUpdate, AnswerUpdates, Batch, BatchId, Enrolment, Hops, PassedCheck, Report,
 };

@@ -1,15 +1,16 @@
 //! Everything that crosses a link, but for the verifiers' traffic among themselves. Each enum is
 //! named for its receiver; a variant that is a call names its reply.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use hearthmesh_model::{Class, Rewinds, STAGES_MAX, Tensor};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, AnswerUpdate, Bar, Batch, BatchId, Finding, Findings, Invitation, MacKey, MacTicket,
-    Name, Progress, PublicKey, RequestId, SignedHop, StageSet, Standing, Trail, at_most,
+    Address, AnswerUpdate, Bar, Batch, BatchId, Binding, Finding, Findings, Invitation,
+    LegendDigest, MacKey, MacTicket, Name, Progress, PublicKey, RequestId, SignedHop, StageSet,
+    Standing, Trail, VolunteerId, at_most,
 };
 
 /// To a volunteer.
@@ -116,6 +117,8 @@ pub enum ToGateway {
 pub struct Hello {
     /// Its leave to join.
     pub invitation: Invitation,
+    /// From an earlier welcome, for a ledger that has lost it in a restore.
+    pub binding: Option<Box<Binding>>,
     /// The class that it declares.
     pub class: Class,
     /// Where other volunteers can dial it.
@@ -139,6 +142,8 @@ pub struct Welcome {
     pub name: Name,
     /// Its public standing.
     pub standing: Standing,
+    /// To keep, and to show in each later hello.
+    pub binding: Option<Binding>,
 }
 
 /// Why a volunteer gets no work.
@@ -175,6 +180,11 @@ pub enum Refusal {
     /// Learnt from a handshake, since the two have no message in common.
     #[error("the pool no longer speaks this program's version; update the program")]
     Outdated,
+    /// A restored ledger bound the invitation to a second key, and has since heard of the first.
+    #[error(
+        "the invitation was used with two keys, so it is good for neither, which is no blame; ask the operator for a new one"
+    )]
+    Contested,
 }
 
 /// A step that has come back.
@@ -356,6 +366,11 @@ pub enum ToVerifier {
     Pool(String),
     /// For any replica, with or without a majority. Its reply is no `Result`.
     Keeper(ToKeeper),
+    /// For the leader, before batches are sent again: the ids of each, and the digest of its legend. Gives
+    /// a `bool`: whether the ledger has the same keys for all of them.
+    Agrees(Vec<(BTreeSet<VolunteerId>, LegendDigest)>),
+    /// For the leader. Gives the median of the verifiers' dates, a `u64` of milliseconds since 1970.
+    Date,
 }
 
 /// An answer of a verifier's HTTP API.

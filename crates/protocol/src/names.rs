@@ -140,6 +140,11 @@ impl FromIterator<Stage> for StageSet {
 )]
 pub struct VolunteerId(pub u32);
 
+impl VolunteerId {
+    /// Stands where a report has no member to name.
+    pub const NOBODY: Self = Self(u32::MAX);
+}
+
 /// One value for each stage of the pool, held inline. Derefs to a slice; the default is empty.
 pub type PerStage<T> = tinyvec::ArrayVec<[T; STAGES_MAX]>;
 

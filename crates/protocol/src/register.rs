@@ -40,28 +40,40 @@ pub struct Binding {
     pub name: Name,
     /// The class that it joined in.
     pub class: Class,
-    /// The verifiers' on all that. With it, a gateway can give the binding back to a ledger that has lost it.
-    pub signature: Option<Signature>,
+    /// Whether it holds.
+    pub state: BindingState,
+}
+
+/// How a [`Binding`] stands. Format 1 stored the first two as an `Option`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BindingState {
+    /// It has only just been made.
+    Unsigned,
+    /// By the verifiers. With this, anybody can give the binding back to a ledger that has lost it.
+    Signed(Signature),
+    /// The invitation was bound to another key too, across a restore. It is good for neither.
+    Contested,
 }
 
 impl Binding {
     /// Signs with the pool's `evidence` key.
     pub fn signed(self, evidence: &Identity) -> Self {
-        Self { signature: Some(evidence.sign(&self.digest())), ..self }
+        Self { state: BindingState::Signed(evidence.sign(&self.digest())), ..self }
     }
 
     /// Whether that key signed it.
     pub fn is_from(&self, evidence: PublicKey) -> bool {
-        self.signature.is_some_and(|it| evidence.verify(&self.digest(), &it).is_ok())
+        let BindingState::Signed(signature) = &self.state else { return false };
+        evidence.verify(&self.digest(), signature).is_ok()
     }
 
-    /// Whether it was made after `other`, of the same invitation, for one that was forgotten and came back.
-    pub fn succeeds(&self, other: &Self) -> bool {
-        self.key == other.key && self.member > other.member
+    /// Whether its invitation is good for nobody.
+    pub fn is_contested(&self) -> bool {
+        self.state == BindingState::Contested
     }
 
     fn digest(&self) -> [u8; 32] {
-        digest_of("hearthmesh binding", &Self { signature: None, ..*self })
+        digest_of("hearthmesh binding", &Self { state: BindingState::Unsigned, ..*self })
     }
 }
 

@@ -1,14 +1,14 @@
 //! What gateways tell the ledger. A [`Batch`] is the only thing that its state machine takes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use derive_more::AddAssign;
 use hearthmesh_model::Class;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Audit, Binding, Holder, Invitation, Notice, Outcome, PublicKey, RequestId, RowProof,
-    VolunteerId,
+    Address, Audit, Binding, Holder, Invitation, Legend, LegendDigest, Notice, Outcome, PublicKey,
+    RequestId, RowProof, VolunteerId,
 };
 
 /// Names a batch, so that one sent twice counts once.
@@ -45,6 +45,45 @@ impl Batch {
     pub fn row_proofs_mut(&mut self) -> impl Iterator<Item = &mut RowProof> {
         self.reports.iter_mut().flat_map(Report::row_proofs_mut)
     }
+
+    /// For each of its hits, the id that it comes under and the key that signed its hop.
+    pub fn hits(&self) -> impl Iterator<Item = (VolunteerId, PublicKey)> {
+        let audits = self.reports.iter().filter_map(|report| match report {
+            Report::Audit(audit) => Some(audit),
+            _ => None,
+        });
+        audits.flat_map(|audit| {
+            audit.findings.hops.iter().filter_map(|hop| match &hop.outcome {
+                Outcome::Beyond { row_proof, .. } => {
+                    Some((*audit.route.get(hop.stage.position())?, row_proof.hop.volunteer))
+                }
+                _ => None,
+            })
+        })
+    }
+
+    /// All that it names.
+    pub fn ids(&self) -> BTreeSet<VolunteerId> {
+        let mut ids = BTreeSet::new();
+        self.reports.iter().for_each(|report| report.add_ids_to(&mut ids));
+        ids
+    }
+
+    /// Whom those stand for, if it says.
+    pub fn legend(&self) -> Option<&Legend> {
+        match self.reports.last()? {
+            Report::Legend(legend) => Some(legend),
+            _ => None,
+        }
+    }
+
+    /// Takes that out of it.
+    pub fn take_legend(&mut self) -> Option<Legend> {
+        match self.reports.pop_if(|it| matches!(it, Report::Legend(_)))? {
+            Report::Legend(legend) => Some(legend),
+            _ => None,
+        }
+    }
 }
 
 /// One thing that a gateway saw.
@@ -77,11 +116,19 @@ pub enum Report {
     Follows(u64, BTreeMap<VolunteerId, u64>),
     /// The requests that the batch counts as [ended](Hops::ended) all did so after the judge's time was this.
     EndedAfter(u64),
-    /// The ledger once made this binding, and has lost it since.
+    /// What version 1 sent in place of [`Bindings`](Self::Bindings). Only its log has any.
     Bound(Binding),
     /// It was reported for not showing a hop, and has been out of reach for too long to wait for.
     /// That casts doubt on its past as [`Withheld`](Self::Withheld) does, but publishes nothing.
     Absent(VolunteerId),
+    /// The ledger once made these, and may have lost them since.
+    Bindings(Vec<Binding>),
+    /// Whom the batch's ids stand for. It is the last report of a batch that waits.
+    Legend(Legend),
+    /// Is sent in place of that. The ledger takes the batch only if it has the same keys for its ids.
+    LegendDigest(LegendDigest),
+    /// The median of the verifiers' dates, by which the batch's invitations expire. Only the leader adds it.
+    Dated(u64),
 }
 
 /// Counts of one volunteer's hops.
@@ -222,7 +269,30 @@ impl Report {
         })
     }
 
-    /// Replaces the ids in what it says of past hops.
+    fn add_ids_to(&self, ids: &mut BTreeSet<VolunteerId>) {
+        match self {
+            Self::Begun(counts) => ids.extend(counts.keys()),
+            Self::Follows(_, counts) => ids.extend(counts.keys()),
+            Self::Audit(audit) => ids.extend(audit.route),
+            Self::Leave(id)
+            | Self::Shown(id, _)
+            | Self::Withheld(id)
+            | Self::Erased(id)
+            | Self::Absent(id) => _ = ids.insert(*id),
+            Self::Enrol(_)
+            | Self::Notice(_)
+            | Self::AnswerUpdates(..)
+            | Self::Edition(_)
+            | Self::EndedAfter(_)
+            | Self::Bound(_)
+            | Self::Bindings(_)
+            | Self::Legend(_)
+            | Self::LegendDigest(_)
+            | Self::Dated(_) => {}
+        }
+    }
+
+    /// Replaces its ids.
     pub fn map_ids(&mut self, new: impl Fn(VolunteerId) -> VolunteerId) {
         match self {
             Self::Begun(counts) => std::mem::take(counts)
@@ -232,17 +302,21 @@ impl Report {
                 .into_iter()
                 .for_each(|(id, hops)| *counts.entry(new(id)).or_default() += hops),
             Self::Audit(audit) => audit.route = audit.route.iter().map(|id| new(*id)).collect(),
-            Self::Shown(id, _) | Self::Withheld(id) | Self::Erased(id) | Self::Absent(id) => {
-                *id = new(*id)
-            }
-            // One that has a new id has come back since it left.
-            Self::Leave(_)
-            | Self::Enrol(_)
+            Self::Leave(id)
+            | Self::Shown(id, _)
+            | Self::Withheld(id)
+            | Self::Erased(id)
+            | Self::Absent(id) => *id = new(*id),
+            Self::Enrol(_)
             | Self::Notice(_)
             | Self::AnswerUpdates(..)
             | Self::Edition(_)
             | Self::EndedAfter(_)
-            | Self::Bound(_) => {}
+            | Self::Bound(_)
+            | Self::Bindings(_)
+            | Self::Legend(_)
+            | Self::LegendDigest(_)
+            | Self::Dated(_) => {}
         }
     }
 
@@ -253,7 +327,7 @@ impl Report {
             Self::Audit(Audit { findings, .. }) => {
                 findings.taints() || !findings.unopened.is_empty()
             }
-            Self::Begun(_) | Self::Follows(..) | Self::EndedAfter(_) => false,
+            Self::Begun(_) | Self::Follows(..) | Self::EndedAfter(_) | Self::Legend(_) => false,
             _ => true,
         }
     }

@@ -21,6 +21,7 @@ pub fn run(args: OperatorArgs) -> Result<Outcome> {
         {
             (None, ..) => "unknown".into(),
             (Some(register), ..) if register.revoked.contains_key(&serial) => "revoked".into(),
+            (_, Some(binding), _) if binding.is_contested() => "used by two keys".into(),
             (_, Some(binding), _) => format!("used by {}", binding.name),
             _ if !pool.issuer.to_string().starts_with(&issuer) => "of an old issuer".into(),
             (.., None) => "good".into(),

@@ -17,7 +17,10 @@ pub fn run(args: Args) -> Result<Outcome> {
     let (words, outcome) = match standing {
         Standing::Serving => ("serving", Outcome::Fine),
         Standing::Away => ("away; start it again and it gets work again", Outcome::Fine),
-        Standing::Revoked => ("revoked by the operator, which is no blame", Outcome::Failed),
+        Standing::Revoked => (
+            "revoked by the operator, or for an invitation with two keys, which is no blame",
+            Outcome::Failed,
+        ),
         Standing::Flagged => ("flagged; the dashboard shows the evidence", Outcome::Failed),
     };
     println!("{name} is {words}");

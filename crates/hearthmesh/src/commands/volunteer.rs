@@ -134,6 +134,7 @@ pub fn run(mut args: Args) -> Result<Outcome> {
             advertise: args.advertise.clone().map(Address::Tcp),
             upload_bytes_per_s: args.upload_kbit.map(|kbit| f64::from(kbit.get()) * 125.0),
             hops_dir: Some(home.hops_dir()),
+            binding_file: Some(home.binding_file()),
             pool_file: Some(args.pool.pool.clone()),
             exact_speed,
             slow_row_time: model.slow_row_time(),

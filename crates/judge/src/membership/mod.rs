@@ -1,7 +1,8 @@
 //! Who is in the pool and where each sits: the only writer of the [`Roster`].
 //!
 //! Invariants:
-//! - An invitation is bound for good to the first key that uses it, and that key to it.
+//! - An invitation is bound for good to the first key that uses it, and that key to it. If a restore
+//!   gives it a second key, it is good for neither.
 //! - A name belongs to its invitation for good. Unless two invitations ask for one, it does not depend
 //!   on who enrolled first, so a ledger that was restored gives it out alike.
 //! - Ids are never reused, and the flagged and the revoked never serve again.
@@ -9,6 +10,7 @@
 //! - A member has a seat exactly when it is serving.
 //! - Time and randomness come only from [`Membership::advance`], so replicas agree bit for bit.
 
+mod lost;
 mod names;
 mod seating;
 #[cfg(test)]
@@ -18,8 +20,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hearthmesh_model::{Class, STAGES_MAX};
 use hearthmesh_protocol::{
-    Address, Binding, Change, Enrolment, Flag, Identity, Member, Name, Notice, Orders, PublicKey,
-    Roster, RosterUpdate, Serial, Signature, Standing, Terms, VolunteerId,
+    Address, Binding, BindingState, Change, Enrolment, Flag, Identity, Member, Name, Notice,
+    Orders, PublicKey, Roster, RosterUpdate, Serial, Signature, Standing, Terms, VolunteerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,10 +37,6 @@ const FORGET_AFTER_MS: u64 = 24 * 3_600_000;
 const STEP_MS_MAX: u64 = 3_600_000;
 /// Under heavy churn the roster keeps no more of the gone than this, or than there are seated.
 const GONE_KEPT: usize = 1024;
-/// The most ids that are left out to give a lost member its own. Each takes room for good.
-const IDS_SKIPPED_MAX: u32 = 1 << 16;
-/// So many ids are left out after a restore, for those who joined since the backup.
-const IDS_RESERVED: u32 = 1 << 12;
 
 /// The roster, and all that is needed to keep it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,7 +51,7 @@ pub struct Membership {
     signed: u32,
     /// The ids that were left out after a restore, and that no lost member has claimed yet.
     reserved: BTreeSet<VolunteerId>,
-    /// By their lost ids, the members that enrolled again before their bindings came back.
+    /// By their lost ids, the members that enrolled again before their bindings came back, under version 1.
     new_ids: BTreeMap<VolunteerId, VolunteerId>,
     indices: [Indices; STAGES_MAX],
     bound_keys: BTreeSet<PublicKey>,
@@ -77,6 +75,19 @@ pub enum Enrolled {
     Reclassed(VolunteerId),
     /// The invitation is spent or withdrawn, or its holder is flagged; or it does not allow this return.
     Refused,
+}
+
+impl Enrolled {
+    /// The member's, unless it was refused.
+    pub(crate) fn id(self) -> Option<VolunteerId> {
+        match self {
+            Self::Newcomer(id)
+            | Self::Readmitted(id, _)
+            | Self::Known(id)
+            | Self::Reclassed(id) => Some(id),
+            Self::Refused => None,
+        }
+    }
 }
 
 impl Membership {
@@ -123,7 +134,8 @@ impl Membership {
         let Enrolment { invitation, key, class, address } = enrolment;
         let (terms, register) = (invitation.terms, &self.roster.register);
         let binding = register.bound.get(&terms.serial).copied();
-        let bound_elsewhere = binding.map_or(self.bound_keys.contains(key), |b| b.key != *key);
+        let bound_elsewhere =
+            binding.map_or(self.bound_keys.contains(key), |b| b.key != *key || b.is_contested());
         if bound_elsewhere || register.revoked.contains_key(&Serial::Invitation(terms.serial)) {
             return Enrolled::Refused;
         }
@@ -150,58 +162,6 @@ impl Membership {
             member.standing = Standing::Serving;
         });
         outcome(id)
-    }
-
-    /// Keeps newcomers off the ids that may have been given out since a backup.
-    pub(crate) fn reserve_ids(&mut self) {
-        self.reserved.extend((self.enrolled..self.enrolled + IDS_RESERVED).map(VolunteerId));
-        self.enrolled += IDS_RESERVED;
-    }
-
-    pub(crate) fn new_ids(&self) -> &BTreeMap<VolunteerId, VolunteerId> {
-        &self.new_ids
-    }
-
-    /// Takes back, as away, a member that was lost in a restore. It gets its id again unless that is given
-    /// out, so that what gateways have yet to report of it counts. Also gives an older id of it, now forgotten.
-    pub fn take_back(&mut self, lost: &Binding) -> (Enrolled, Option<VolunteerId>) {
-        let Binding { terms, key, member: id, name, class, .. } = *lost;
-        let is_reserved = self.reserved.remove(&id);
-        let is_free =
-            is_reserved || id.0.checked_sub(self.enrolled).is_some_and(|it| it <= IDS_SKIPPED_MAX);
-        let earlier = self.roster.register.bound.get(&terms.serial).copied();
-        let older = earlier.map(|it| it.member).filter(|it| self.member(*it).is_some());
-        let is_away = |id| self.member(id).is_some_and(|it| it.standing == Standing::Away);
-        let is_lost = match earlier {
-            Some(earlier) => is_free && lost.succeeds(&earlier) && older.is_none_or(is_away),
-            None => !self.bound_keys.contains(&key),
-        };
-        if !is_lost {
-            if let Some(present) = earlier.filter(|it| is_reserved && it.key == key) {
-                self.new_ids.insert(id, present.member);
-            }
-            return (Enrolled::Refused, None);
-        }
-        if let Some(older) = older {
-            self.gone.retain(|(_, gone)| *gone != older);
-            self.change(Change::Forget(older));
-        }
-        let id = if is_free { id } else { VolunteerId(self.enrolled) };
-        let name = earlier.map(|it| it.name).unwrap_or_else(|| {
-            let wanted = Terms { index: Some(name.index), ..terms };
-            Name { index: self.indices[terms.stage.position()].take(&wanted), ..name }
-        });
-        let is_revoked =
-            self.roster.register.revoked.contains_key(&Serial::Invitation(terms.serial));
-        let standing = if is_revoked { Standing::Revoked } else { Standing::Away };
-        // It gives its address when it is back.
-        self.add(id, terms, name, (key, class, Address::Tcp(String::new())), standing);
-        self.gone.push_back((self.now_ms, id));
-        let former = terms.formerly.map(|index| Name { stage: terms.stage, index });
-        match former.filter(|it| self.may_return.remove(it)) {
-            Some(former) => (Enrolled::Readmitted(id, former), older),
-            None => (Enrolled::Newcomer(id), older),
-        }
     }
 
     /// A serving member is away from now on. Its orders wait for it.
@@ -263,7 +223,7 @@ impl Membership {
         let from = VolunteerId(std::mem::replace(&mut self.signed, self.enrolled));
         let Roster { members, register, .. } = &self.roster;
         let new = members.range(from..).filter_map(|(_, it)| register.bound.get(&it.invitation));
-        let new = new.filter(|it| it.signature.is_none());
+        let new = new.filter(|it| it.state == BindingState::Unsigned);
         for binding in Vec::from_iter(new.map(|it| it.signed(evidence))) {
             self.change(Change::Bind(binding));
         }
@@ -301,7 +261,8 @@ impl Membership {
         let (invitation, orders) = (terms.serial, Orders::default());
         (self.enrolled, self.signed) = (self.enrolled.max(id.0 + 1), self.signed.min(id.0));
         self.bound_keys.insert(key);
-        self.change(Change::Bind(Binding { terms, key, member: id, name, class, signature: None }));
+        let state = BindingState::Unsigned;
+        self.change(Change::Bind(Binding { terms, key, member: id, name, class, state }));
         let member = Member { name, key, invitation, class, address, standing, orders };
         self.change(Change::Member(id, member));
     }

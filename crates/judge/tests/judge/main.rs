@@ -15,6 +15,7 @@ mod hits;
 mod quarantine;
 mod readmission;
 mod replicas;
+mod restores;
 mod signs;
 mod signs_on_sessions;
 mod silence;

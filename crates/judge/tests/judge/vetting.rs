@@ -10,13 +10,13 @@ use crate::{
     quarantine::raise_sign,
 };
 
-const ROOT: u8 = 1;
-const ISSUER: u8 = 2;
-const GATEWAY: u8 = 3;
-const AUDITORS: [u8; 2] = [4, 5];
-const VERIFIER: u8 = 6;
+pub const ROOT: u8 = 1;
+pub const ISSUER: u8 = 2;
+pub const GATEWAY: u8 = 3;
+pub const AUDITORS: [u8; 2] = [4, 5];
+pub const VERIFIER: u8 = 6;
 
-fn key(number: u8) -> Identity {
+pub fn key(number: u8) -> Identity {
     Identity::from_seed([number; 32])
 }
 
@@ -37,9 +37,14 @@ fn pool(root: u8, edit: impl FnOnce(&mut Pool)) -> Report {
     Report::Notice(Notice::Pool(pool.sign(&key(root)).unwrap()))
 }
 
+/// The first pool file.
+pub fn founding(edit: impl FnOnce(&mut Pool)) -> Report {
+    pool(ROOT, edit)
+}
+
 fn founded(edit: impl FnOnce(&mut Pool)) -> Bench {
     let mut bench = Bench::new(Class::Bf16);
-    bench.submit(vec![pool(ROOT, edit)]);
+    bench.submit(vec![founding(edit)]);
     bench
 }
 
@@ -50,7 +55,7 @@ fn vetted(bench: &Bench, report: Report) -> Option<Report> {
 }
 
 /// A hit of `s3-0` and a clean hop after it.
-fn signed(bench: &mut Bench, hit: Outcome, signers: &[u8]) -> Audit {
+pub fn signed(bench: &mut Bench, hit: Outcome, signers: &[u8]) -> Audit {
     let outcomes = vec![hit, bench.clean()];
     let mut audit = bench.audit(THIRD, Cause::Drawn, outcomes);
     name_first(&mut audit);
@@ -276,6 +281,14 @@ fn no_nodes_key_invites_revokes_or_replaces_the_pool_file() {
         assert_eq!(taken.map(|it| vetted(&bench, it).is_some()), expected, "key {signer}");
     }
     assert!(vetted(&bench, enrol(ISSUER, 5)).is_none(), "it has expired");
+
+    let is_taken = |gateways_ms, verifiers_ms| {
+        let reports = vec![enrol(ISSUER, 5), Report::Dated(verifiers_ms)];
+        let mut batch = Batch { reports, time_ms: gateways_ms, ..bench.batch.clone() };
+        vet(key(ROOT).public_key(), bench.judge.roster(), &mut batch);
+        matches!(batch.reports[0], Report::Enrol(_))
+    };
+    assert_eq!([is_taken(0, 5_000), is_taken(9_000, 4_999)], [false, true]);
 }
 
 #[test]
@@ -351,7 +364,7 @@ fn a_lost_binding_is_taken_back_only_as_the_verifiers_signed_it() {
     assert!(is_taken(late[0]));
     assert!(!is_taken(Binding { key: key(GATEWAY).public_key(), ..late[0] }));
     assert!(!is_taken(Binding { member: late[1].member, ..late[0] }));
-    assert!(!is_taken(Binding { signature: None, ..late[0] }));
+    assert!(!is_taken(Binding { state: BindingState::Unsigned, ..late[0] }));
     assert!([ISSUER, GATEWAY].iter().all(|it| !is_taken(late[0].signed(&key(*it)))));
 }
 
@@ -401,7 +414,7 @@ fn after_a_loss_no_newcomer_takes_a_lost_id_and_reports_follow_one_that_was_back
     }
     let bound = |at: usize| bench.judge.roster().register.bound[&late[at].terms.serial];
     assert_eq!([bound(0), bound(2)], [late[0], late[2]]);
-    assert!(bound(1).succeeds(&late[1]));
+    assert!(bound(1).key == late[1].key && bound(1).member > late[1].member);
 
     let begun = |counts: &[(VolunteerId, u64)]| {
         Report::Begun(counts.iter().map(|&(id, begun)| (id, Hops { begun, ended: 0 })).collect())
@@ -410,6 +423,6 @@ fn after_a_loss_no_newcomer_takes_a_lost_id_and_reports_follow_one_that_was_back
     let reports = vec![begun(&[(other, 1), (old, 2), (new, 4)]), Report::Erased(old)];
     let id = BatchId { gateway: 0, incarnation: 0, sequence: 1 };
     let mut batch = Batch { id, time_ms: 0, entropy: [0; 32], reports };
-    bench.judge.update_ids(&mut batch);
+    bench.judge.resolve(&mut batch);
     assert_eq!(batch.reports, [begun(&[(other, 1), (new, 6)]), Report::Erased(new)]);
 }

@@ -141,6 +141,7 @@ impl Peer {
         let mut name = None;
         for (gateway, slot) in pool.gateways.iter().zip(&self.gateways) {
             let hello = encode(&ToGateway::Hello(Hello {
+                binding: None,
                 invitation,
                 class: Class::Exact,
                 address: self.endpoint.address().context("it does not listen")?,

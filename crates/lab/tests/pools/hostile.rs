@@ -232,6 +232,7 @@ fn hello(
     let (class, model, mac_key) =
         (Class::Fp32, pool.model, MacKey::of(identity, pool.gateways[0].key));
     Hello {
+        binding: None,
         invitation,
         class,
         address,

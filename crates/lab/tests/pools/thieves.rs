@@ -65,7 +65,11 @@ impl Handler for Impostor {
             (Role::Gateway, Ok(ToGateway::Hello(hello)), _) => {
                 let name = Name { stage: hello.invitation.terms.stage, index: 0 };
                 loot.hellos.lock().insert(link.peer(), (link.clone(), hello));
-                encode(&Ok::<_, Refusal>(Welcome { name, standing: Standing::Serving }))
+                encode(&Ok::<_, Refusal>(Welcome {
+                    name,
+                    standing: Standing::Serving,
+                    binding: None,
+                }))
             }
             (Role::Gateway, Ok(ToGateway::Return(back)), _) => {
                 return loot.returns.lock().push(back);
@@ -643,8 +647,37 @@ fn a_replaced_gateway_key_and_an_auditors_flag_nobody_through_copies_of_the_spoo
         let findings = invent(thief.pool.model, &job.trail, &tensors, job.scope.hops, &auditor);
         Report::Audit(Audit::new(job.trail.ticket.request, route, Cause::Drawn, findings))
     };
-    let id = BatchId { gateway: 1, incarnation: rand::random(), sequence: 1 };
     let reports = (0..TRIES).map(invented).collect();
+    let _gateway = replace_after_leaving_a_copy(&mut thief, reports);
+    assert_eq!(thief.flagged(), [""; 0]);
+}
+
+#[test]
+fn a_replaced_gateway_key_quarantines_nobody_through_copies_of_the_spool() {
+    let (_turn, dir) = (turn(), tempfile::tempdir().unwrap());
+    let mut thief = Thief::of(Role::Gateway, dir.path(), POOL);
+    let before = thief.roster();
+    let first_of = |stage| before.members.iter().find(|(_, it)| it.name.stage == stage).unwrap();
+    let route: Route = Stage::all(2).map(|stage| *first_of(stage).0).collect();
+    let mut silence = Findings::default();
+    silence.doubt_pair(Stage::FIRST, 2);
+    let audit = Audit::new(RequestId(rand::random()), route, Cause::Drawn, silence);
+    let reports = vec![Report::Audit(audit), Report::Withheld(route[0]), Report::Erased(route[1])];
+    drop(replace_after_leaving_a_copy(&mut thief, reports));
+
+    // Only a present gateway may read the roster.
+    let [seed, _] = read_secrets(&thief.files.key_file(Role::Gateway, 1)).unwrap();
+    let present = Config::new(Identity::from_seed(seed), Listen::Tcp(([127, 0, 0, 1], 0).into()));
+    thief.endpoint = thief.runtime.block_on(Endpoint::bind(present)).unwrap();
+    let after = thief.roster();
+    assert!(after.members.values().all(|it| it.orders == Orders::default()));
+    assert!(after.separated.is_empty() && after.stops.is_empty());
+}
+
+/// Leaves `reports` at a keeper under the stolen key, and starts its gateway with a new one. Returns once that has
+/// saved whatever it takes from them.
+fn replace_after_leaving_a_copy(thief: &mut Thief, reports: Vec<Report>) -> Running {
+    let id = BatchId { gateway: 1, incarnation: rand::random(), sequence: 1 };
     let secret = CopySecrets::read(&thief.files.key_file(Role::Gateway, 1)).unwrap().own;
     let (id, piece) = seal(secret, &Batch { id, time_ms: date_ms(), entropy: [0; 32], reports });
     let (to_hold, keeper) = (0u8, &thief.pool.auditors[0]);
@@ -659,9 +692,9 @@ fn a_replaced_gateway_key_and_an_auditors_flag_nobody_through_copies_of_the_spoo
     let (gateway, address) = (process("gateway:1"), &thief.pool.gateways[1].address);
     drop(std::mem::replace(&mut thief.runtime, Runtime::new().unwrap()));
     eventually("its port is free", || std::net::TcpListener::bind(address).is_ok());
-    let _gateway = again(&gateway);
+    let gateway = again(&gateway);
     eventually("it is saved, or left out", || !is_kept());
-    assert_eq!(thief.flagged(), [""; 0]);
+    gateway
 }
 
 #[test]

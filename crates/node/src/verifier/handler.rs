@@ -27,7 +27,7 @@ use super::{
     network::{ToPeer, Verifiers},
     proposer::Proposer,
 };
-use crate::{Keyring, Trusted, keeper::Keeper, operator::Role};
+use crate::{Keyring, Trusted, date_ms, keeper::Keeper, operator::Role};
 
 /// Above any batch, verdict or piece of a snapshot, and within what a link will queue.
 const FRAME_BYTES_MAX: usize = 32 << 20;
@@ -113,6 +113,16 @@ impl LinkHandler {
                     batches.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
                 });
                 reply.send(told(self.leading().and(version.ok())));
+            }
+            (Ok(ToVerifier::Agrees(legends)), _) => {
+                let agrees = self.ledger.peek(|StateMachine { judge, .. }, _| {
+                    legends.into_iter().all(|(ids, it)| it.agrees_with(judge.roster(), ids))
+                });
+                reply.send(told(self.leading().and(agrees.ok())));
+            }
+            (Ok(ToVerifier::Date), _) => {
+                let (peers, seat) = (self.peers.clone(), self.seat);
+                answer_later(&self.reads, reply, async move { told(peers.date_ms(seat).await) });
             }
             (Ok(ToVerifier::Pool(theirs)), _) => {
                 let own = self.keyring.swap_pool(theirs);
@@ -211,6 +221,7 @@ impl Handler for LinkHandler {
                     told(proposer.submit(notices, Vec::new()).await.ok().flatten())
                 });
             }
+            Ok(ToPeer::Date) => reply.send(encode(&date_ms())),
             Ok(ToPeer::PoolAfter(edition)) => {
                 let pool = self.keyring.pool();
                 reply.send(encode(&(pool.edition > edition).then_some(&pool.text)));

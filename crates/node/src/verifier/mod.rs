@@ -3,6 +3,7 @@
 //! Its links carry the ledger's own calls (`network`) and the gateways' (`handler`). Its HTTP API shows
 //! the verdicts to anyone, and a [`Reader`] checks that they never change.
 
+mod dates;
 mod handler;
 mod http;
 mod monitor;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::dates::Dates;
 use crate::{Keyring, Trusted, operator::Role};
 
 /// A link that has answered nothing for this much longer than its calls could take is replaced.
@@ -32,6 +33,8 @@ pub enum ToPeer {
     Notices(Vec<Notice>),
     /// Asks for the pool file, if it is later than this edition.
     PoolAfter(u64),
+    /// Asks for its date, in milliseconds since 1970.
+    Date,
 }
 
 pub struct Verifiers {
@@ -39,12 +42,19 @@ pub struct Verifiers {
     keyring: Arc<Keyring>,
     /// When each verifier's link counts as stalled unless something is answered first.
     stalls_at: Vec<Mutex<Option<Instant>>>,
+    dates: Dates,
 }
 
 impl Verifiers {
     pub fn new(endpoint: Endpoint, node: &Trusted) -> Self {
         let stalls_at = node.pool.verifiers.iter().map(|_| Mutex::new(None)).collect();
-        Self { endpoint, keyring: node.keyring.clone(), stalls_at }
+        let dates = Dates::new(node.pool.verifiers.len());
+        Self { endpoint, keyring: node.keyring.clone(), stalls_at, dates }
+    }
+
+    /// The median of all their dates, if the one at `seat` has heard a majority's.
+    pub async fn date_ms(&self, seat: Seat) -> Option<u64> {
+        self.dates.median_ms(self, seat).await
     }
 
     /// Calls `seat`, if there is a link to it, and gives its reply.

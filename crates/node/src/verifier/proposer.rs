@@ -66,6 +66,9 @@ impl Proposer {
         mut notices: Vec<Notice>,
         mut batches: Vec<Batch>,
     ) -> Result<Option<u64>, Refusal> {
+        if self.date_enrolments(&mut batches).await.is_none() {
+            return Ok(None);
+        }
         let (ledger, own) = (&self.ledger, self.keyring.pool());
         if self.keyring.register().pool.as_ref().is_none_or(|saved| own.succeeds(saved)) {
             notices.splice(..0, SignedPool::try_from(own.text.clone()).map(Notice::Pool));
@@ -88,5 +91,22 @@ impl Proposer {
             ids.iter().all(|id| judge.has_applied(*id)).then(|| judge.roster().version)
         };
         ledger.propose(command, outcome).await
+    }
+
+    /// Gives the verifiers' date to each batch in which an invitation is first used, so that no gateway's
+    /// decides whether that has expired. None if too few verifiers have told theirs.
+    async fn date_enrolments(&self, batches: &mut [Batch]) -> Option<()> {
+        let register = self.keyring.register();
+        let is_first_use = |report: &Report| match report {
+            Report::Enrol(it) => !register.bound.contains_key(&it.invitation.terms.serial),
+            _ => false,
+        };
+        for batch in batches {
+            batch.reports.retain(|it| !matches!(it, Report::Dated(_)));
+            if batch.reports.iter().any(is_first_use) {
+                batch.reports.push(Report::Dated(self.peers.date_ms(self.seat).await?));
+            }
+        }
+        Some(())
     }
 }

@@ -64,7 +64,7 @@ impl Machine for StateMachine {
                 break;
             }
             self.keep_updates(&batch);
-            self.judge.update_ids(&mut batch);
+            verdicts.extend(self.judge.resolve(&mut batch));
             vet(self.keyring.pool().root, self.judge.roster(), &mut batch);
             verdicts.extend(self.judge.apply(&batch));
         }

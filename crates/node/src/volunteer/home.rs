@@ -40,6 +40,11 @@ impl Home {
         self.0.join("hops")
     }
 
+    /// Where its binding is kept.
+    pub fn binding_file(&self) -> PathBuf {
+        self.0.join("binding")
+    }
+
     /// Brings the pool file and the model up to date from the gateway at `url`, and gives the
     /// path of the former. If that fails, earlier copies will do.
     pub fn fetch(&self, url: &str, pass: &Pass) -> Result<PathBuf> {

@@ -1,11 +1,14 @@
 //! Keeps a volunteer's links to the gateways and auditors, which it dials because they cannot dial
 //! into its home.
 //!
-//! Invariant: once it has asked to leave, it introduces itself to no gateway again.
+//! Invariants:
+//! - Once it has asked to leave, it introduces itself to no gateway again.
+//! - It shows its signed binding in each hello, so a ledger that has lost it in a restore takes it back.
 
 use std::{
+    fs,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,7 +17,7 @@ use std::{
 use futures::future::join_all;
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
-    MacKey, Peer, Pool, RequestId, SignedHop, Stage, Ticket, decode, encode,
+    Binding, MacKey, Peer, Pool, RequestId, SignedHop, Stage, Ticket, decode, encode,
     message::{Failure, Hello, Refusal, Return, ToAuditor, ToGateway, Welcome},
 };
 use hearthmesh_transport::{DialError, Link, LinkError};
@@ -27,10 +30,10 @@ use tokio::{
 };
 
 use super::{
-    Node,
+    Config, Node,
     tickets::{Count, SeenAttempts, Unwanted},
 };
-use crate::operator::Role;
+use crate::{disk, operator::Role};
 
 const FIRST_RETRY: Duration = Duration::from_millis(40);
 /// Results must be audited again within 5 s of a trusted node's return, and that needs this link.
@@ -49,6 +52,7 @@ type Answer = Result<Welcome, Refusal>;
 
 pub struct Membership {
     hello: Hello,
+    binding: OnceLock<Binding>,
     /// In the order of the pool file.
     gateways: Vec<Mutex<Gateway>>,
     answer: watch::Sender<Option<Answer>>,
@@ -82,6 +86,7 @@ impl Membership {
     pub fn new(hello: Hello, pool: &Pool, slack: Duration) -> Self {
         let unlinked = |_| Gateway { seen: SeenAttempts::new(slack), ..Gateway::default() }.into();
         Self {
+            binding: hello.binding.as_deref().copied().map_or_else(OnceLock::new, OnceLock::from),
             hello,
             gateways: pool.gateways.iter().map(unlinked).collect(),
             answer: watch::Sender::new(None),
@@ -223,6 +228,32 @@ async fn take_leave(link: &Link) -> Result<(), LinkError> {
     }
 }
 
+/// The binding that an earlier start kept. Blocks.
+pub fn saved_binding(config: &Config) -> Option<Binding> {
+    let binding = decode(&fs::read(config.binding_file.as_ref()?).ok()?).ok();
+    binding.filter(|it| is_own(config, it))
+}
+
+/// Keeps the first true `binding` that it is given. Any of its own will do for a restored ledger.
+fn keep_binding(node: &Node, binding: Binding) {
+    let kept = &node.membership.binding;
+    if kept.get().is_none()
+        && is_own(&node.config, &binding)
+        && kept.set(binding).is_ok()
+        && let Some(path) = node.config.binding_file.clone()
+    {
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = disk::replace(&path, &[&encode(&binding)]) {
+                tracing::warn!("cannot save this volunteer's binding: {error}");
+            }
+        });
+    }
+}
+
+fn is_own(config: &Config, binding: &Binding) -> bool {
+    binding.key == config.identity.public_key() && binding.is_from(config.pool.evidence)
+}
+
 /// Starts one task for each gateway and each auditor.
 pub fn keep_links(node: &Arc<Node>) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
@@ -256,9 +287,14 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
         }
         let name = membership.gateways[index].lock().relink(link.clone());
         let mac_key = MacKey::of(&node.config.identity, link.peer());
-        let hello = ToGateway::Hello(Hello { mac_key, link: name, ..membership.hello.clone() });
-        match introduce::<Welcome>(&link, &hello, membership).await {
+        // Another gateway's welcome may bring the binding between two tries.
+        let hello = || {
+            let binding = membership.binding.get().copied().map(Box::new);
+            ToGateway::Hello(Hello { mac_key, link: name, binding, ..membership.hello.clone() })
+        };
+        match introduce::<Welcome, _>(&link, hello, membership).await {
             Some(Ok(welcome)) => {
+                welcome.binding.inspect(|it| keep_binding(&node, *it));
                 tracing::debug!(gateway = index, "joined as {}", welcome.name);
                 // The first welcome stands, and never hides a final refusal.
                 membership.answer.send_modify(|answer| _ = answer.get_or_insert(Ok(welcome)));
@@ -280,9 +316,14 @@ async fn keep_auditor(node: Arc<Node>, index: usize) {
     let mut retry = Retry::new();
     loop {
         let link = dial(&node, (Role::Auditor, index), &mut retry).await;
-        let hello = ToAuditor::Hello(node.config.invitation);
-        match introduce::<()>(&link, &hello, &node.membership).await {
+        let hello = || ToAuditor::Hello(node.config.invitation);
+        match introduce::<(), _>(&link, hello, &node.membership).await {
             Some(Ok(())) => retry.hold(&link).await,
+            // The auditor will soon hear of its binding, and until then it would seem to withhold its hops.
+            Some(Err(Refusal::ForeignInvitation | Refusal::Expired)) => {
+                link.close();
+                _ = timeout(RETRY_AFTER_REFUSAL, node.membership.answer(Result::is_ok)).await;
+            }
             Some(Err(refusal)) => {
                 tracing::warn!("auditor {index} says: {refusal}");
                 link.close();
@@ -331,14 +372,14 @@ async fn dial_once(
 }
 
 /// Says hello until the answer is final. None if the link fails first.
-async fn introduce<T: DeserializeOwned>(
+async fn introduce<T: DeserializeOwned, H: Serialize>(
     link: &Link,
-    hello: &impl Serialize,
+    hello: impl Fn() -> H,
     membership: &Membership,
 ) -> Option<Result<T, Refusal>> {
     let mut retry = Retry::new();
     loop {
-        match decode(&link.call(encode(hello), HELLO_TIMEOUT).await.ok()?).ok()? {
+        match decode(&link.call(encode(&hello()), HELLO_TIMEOUT).await.ok()?).ok()? {
             Err(Refusal::NotYet) => retry.pause().await,
             answer => return Some(answer),
         }

@@ -60,6 +60,8 @@ pub struct Config {
     pub pool: Arc<Pool>,
     /// Where later editions of the pool file are kept, if anywhere.
     pub pool_file: Option<PathBuf>,
+    /// Where the verifiers' signed word that it has joined is kept, if anywhere.
+    pub binding_file: Option<PathBuf>,
     /// Its leave to join, which names its stage.
     pub invitation: Invitation,
     /// The class that it declares.
@@ -113,6 +115,7 @@ impl Config {
             identity,
             pool,
             pool_file: None,
+            binding_file: None,
             invitation,
             class,
             backend,
@@ -208,6 +211,7 @@ impl Volunteer {
         let address = config.advertise.clone().or_else(|| endpoint.address());
         let hello = Hello {
             invitation,
+            binding: membership::saved_binding(&config).map(Box::new),
             class: config.class,
             address: address.ok_or_else(|| io::Error::other("a volunteer must listen"))?,
             link: 0,

@@ -173,9 +173,11 @@ impl Rig {
         let Ok(ToGateway::Hello(hello)) = decode(&body) else { panic!("not a hello") };
         self.mac_keys.insert(link.peer(), hello.mac_key);
         let name = Name { stage: hello.invitation.terms.stage, index: 0 };
-        reply
-            .unwrap()
-            .send(encode(&answer.map(|()| Welcome { name, standing: Standing::Serving })));
+        reply.unwrap().send(encode(&answer.map(|()| Welcome {
+            name,
+            standing: Standing::Serving,
+            binding: None,
+        })));
         let waypoint = Waypoint {
             key: link.peer(),
             class: hello.class,

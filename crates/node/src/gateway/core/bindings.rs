@@ -1,21 +1,22 @@
 //! Whom the ledger has admitted, kept here since a restore makes it forget who joined after the backup.
+//! It comes from registers, from volunteers' hellos and from copies of the spool.
 //!
 //! Invariants:
 //! - Only what the verifiers signed is kept, so no issuer's key, present or former, adds to it.
-//! - What the ledger lacks goes to it before any other report, lowest id first. So each member gets its id
-//!   back before a newcomer can take it, and before the hits that name it.
-//! - A binding that has a successor is kept until the ledger has been given it, since waiting hits may name its id.
+//! - No report waits for any of it: each batch carries its own [`Legend`].
 //! - What the ledger will not take back holds nothing up: it is offered once for each change of the register.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use hearthmesh_protocol::{Binding, PublicKey, Register, Terms};
+use hearthmesh_protocol::{
+    Batch, Binding, Legend, PublicKey, Register, Report, Terms, VolunteerId,
+};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::spawn_blocking, time::sleep};
 
@@ -26,6 +27,9 @@ const FILE: &str = "bindings";
 const CALL_MAX: usize = 256;
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// The file's contents: each binding behind its invitation's serial.
+type Saved = Vec<(u64, Binding)>;
+
 pub(super) struct Bindings {
     path: PathBuf,
     /// The verifiers' key.
@@ -34,88 +38,123 @@ pub(super) struct Bindings {
     /// How many changes the disk has. Held while writing.
     written: Mutex<u64>,
     save_due: Notify,
+    report_due: Notify,
 }
 
 #[derive(Default)]
 struct Known {
-    /// By their invitations' serials.
-    kept: BTreeMap<u64, Binding>,
+    /// The first that was seen of each key.
+    kept: BTreeMap<PublicKey, Binding>,
+    /// Whom each id last stood for.
+    keys: BTreeMap<VolunteerId, PublicKey>,
     changes: u64,
-    /// The last that was followed, if it is the ledger's, and what it lacks that the ledger has not been given since.
-    register: Option<Arc<Register>>,
+    /// The last that was followed, and whether it is the ledger's.
+    register: Option<(Arc<Register>, bool)>,
+    /// What the ledger's register lacks, and the ledger has not been given since.
     lost: Vec<Binding>,
 }
 
 impl Bindings {
     /// Picks up what an earlier start left in `data_dir`. Blocks.
-    pub(super) fn open(data_dir: &Path, evidence: PublicKey, register: &Arc<Register>) -> Self {
+    pub(super) fn open(data_dir: &Path, evidence: PublicKey) -> Self {
         let path = data_dir.join(FILE);
-        let known = Known { kept: read_checked(&path).unwrap_or_default(), ..Known::default() };
-        let bindings = Self {
-            path,
-            evidence,
-            known: Mutex::new(known),
-            written: Mutex::new(0),
-            save_due: Notify::new(),
-        };
-        bindings.follow(register, false);
-        bindings
+        let mut known = Known::default();
+        for (_, binding) in read_checked::<Saved>(&path).unwrap_or_default() {
+            known.kept.insert(binding.key, binding);
+            known.keys.insert(binding.member, binding.key);
+        }
+        let (written, save_due, report_due) = Default::default();
+        Self { path, evidence, known: Mutex::new(known), written, save_due, report_due }
     }
 
-    /// Takes a register, and says whether that lacks any. Unless it `is_ledgers`, a thief may have made it up,
-    /// so only what is new and signed is kept of it.
-    pub(super) fn follow(&self, register: &Arc<Register>, is_ledgers: bool) -> bool {
-        let Known { kept, changes, register: before, lost } = &mut *self.known.lock();
-        let before = std::mem::replace(before, is_ledgers.then(|| register.clone()));
-        if before.is_some_and(|it| Arc::ptr_eq(&it, register)) {
-            return false;
+    /// Takes a register. Unless it `is_ledgers`, a thief may have made it up, so only what is signed is kept of it.
+    pub(super) fn follow(&self, register: &Arc<Register>, is_ledgers: bool) {
+        let known = &mut *self.known.lock();
+        let before = known.register.replace((register.clone(), is_ledgers));
+        if before.is_some_and(|(it, was)| Arc::ptr_eq(&it, register) && was == is_ledgers) {
+            return;
         }
-        for (serial, theirs) in &register.bound {
-            let replaces = |own| is_ledgers && own != theirs && !differ_in_id(own, theirs);
-            if kept.get(serial).is_none_or(replaces) {
-                // One forgery ends it, so that many cost no more.
-                if !(is_ledgers || *serial == theirs.terms.serial && theirs.is_from(self.evidence))
-                {
-                    break;
-                }
-                kept.insert(*serial, *theirs);
-                *changes += 1;
-                self.save_due.notify_one();
+        for binding in register.bound.values().filter(|it| !it.is_contested()) {
+            if known.keys.get(&binding.member) == Some(&binding.key) {
+                continue;
             }
+            // One forgery ends it, so that many cost no more.
+            if !(is_ledgers || binding.is_from(self.evidence)) {
+                break;
+            }
+            known.keys.insert(binding.member, binding.key);
+            self.keep(known, binding);
         }
-        let is_lost = |own: &&Binding| {
-            register.bound.get(&own.terms.serial).is_none_or(|it| differ_in_id(own, it))
-        };
-        *lost = kept.values().filter(is_lost).copied().collect();
-        lost.sort_by_key(|it| it.member);
-        !lost.is_empty()
+        known.lost = known.kept.values().filter(|it| known.is_lost(it)).copied().collect();
+        known.lost.sort_by_key(|it| it.member);
+        self.report_due.notify_one();
+    }
+
+    /// Takes a binding from anybody, if the verifiers signed it.
+    pub(super) fn learn(&self, binding: &Binding) {
+        if self.known.lock().kept.contains_key(&binding.key) || !binding.is_from(self.evidence) {
+            return;
+        }
+        let known = &mut *self.known.lock();
+        self.keep(known, binding);
+        if known.is_lost(binding) {
+            known.lost.push(*binding);
+            self.report_due.notify_one();
+        }
+    }
+
+    fn keep(&self, known: &mut Known, binding: &Binding) {
+        if let Entry::Vacant(place) = known.kept.entry(binding.key) {
+            place.insert(*binding);
+            known.changes += 1;
+            self.save_due.notify_one();
+        }
     }
 
     /// Whether the ledger ever bound an invitation on these `terms` to this `key`.
     pub(super) fn has(&self, terms: Terms, key: PublicKey) -> bool {
-        self.known
-            .lock()
-            .kept
-            .get(&terms.serial)
-            .is_some_and(|it| (it.terms, it.key) == (terms, key))
+        self.known.lock().kept.get(&key).is_some_and(|it| it.terms == terms)
     }
 
-    /// The next that the ledger is to be given.
-    pub(super) fn lost(&self) -> Vec<Binding> {
+    /// Whether no id of `legend` has changed hands since it was made.
+    pub(super) fn agree_with(&self, legend: &Legend) -> bool {
+        let keys = &self.known.lock().keys;
+        legend.keys.iter().all(|(id, key)| keys.get(id) == Some(key))
+    }
+
+    /// Adds to `batch` whom it names. The legend goes last.
+    pub(super) fn explain(&self, batch: &mut Batch) {
+        let Known { kept, keys, .. } = &*self.known.lock();
+        let keys: BTreeMap<_, _> =
+            batch.ids().into_iter().filter_map(|id| Some((id, *keys.get(&id)?))).collect();
+        // The signer of a hit that came with another id or with none. Its binding goes along in any case.
+        let unnamed = batch.hits().filter(|(id, signer)| keys.get(id) != Some(signer));
+        let unnamed = Vec::from_iter(unnamed.map(|(_, signer)| signer));
+        if !unnamed.is_empty() {
+            let bindings = unnamed.iter().filter_map(|key| kept.get(key));
+            batch.reports.push(Report::Bindings(bindings.copied().collect()));
+        }
+        if !keys.is_empty() {
+            let bindings = keys.values().filter_map(|key| kept.get(key)).copied().collect();
+            batch.reports.push(Report::Legend(Legend { keys, bindings }));
+        }
+    }
+
+    /// Whether the ledger has yet to be given some.
+    pub(super) fn are_owed(&self) -> bool {
+        !self.known.lock().lost.is_empty()
+    }
+
+    /// Waits until it has, and gives the next.
+    pub(super) async fn lost(&self) -> Vec<Binding> {
+        while !self.are_owed() {
+            self.report_due.notified().await;
+        }
         self.known.lock().lost.iter().take(CALL_MAX).copied().collect()
     }
 
     pub(super) fn handle_told(&self, told: &[Binding]) {
-        let Known { kept, changes, register, lost } = &mut *self.known.lock();
-        lost.retain(|it| !told.contains(it));
-        for own in told {
-            let theirs = register.as_ref().and_then(|it| it.bound.get(&own.terms.serial));
-            if let Some(theirs) = theirs.filter(|it| it.succeeds(own)) {
-                kept.insert(own.terms.serial, *theirs);
-                *changes += 1;
-                self.save_due.notify_one();
-            }
-        }
+        self.known.lock().lost.retain(|it| !told.contains(it));
     }
 
     /// Writes them, unless the disk has them all. Blocks.
@@ -125,9 +164,10 @@ impl Bindings {
         if known.changes == *written {
             return Ok(());
         }
-        let (changes, kept) = (known.changes, known.kept.clone());
+        let saved: Saved = known.kept.values().map(|it| (it.terms.serial, *it)).collect();
+        let changes = known.changes;
         drop(known);
-        write_now(&self.path, &kept).map(|()| *written = changes)
+        write_now(&self.path, &saved).map(|()| *written = changes)
     }
 
     /// Does that whenever they change, for ever.
@@ -149,7 +189,10 @@ impl Bindings {
     }
 }
 
-/// Whether they give one key two ids.
-fn differ_in_id(one: &Binding, other: &Binding) -> bool {
-    one.succeeds(other) || other.succeeds(one)
+impl Known {
+    fn is_lost(&self, own: &Binding) -> bool {
+        let Some((register, true)) = &self.register else { return false };
+        let present = register.bound.get(&own.terms.serial);
+        present.is_none_or(|it| it.key != own.key && !it.is_contested())
+    }
 }

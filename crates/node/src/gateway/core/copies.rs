@@ -4,7 +4,8 @@
 //! - Each batch comes back by itself, from whichever keeper has it, at whatever time.
 //! - An owner changes nothing at a keeper before it has taken back what its earlier starts left there.
 //! - A copy is encrypted and bears its owner's MAC, so no keeper can read it or put words in its mouth.
-//!   Those of a replaced node key still open for some days, if this gateway finds their hits true.
+//! - Those of a replaced node key still open for some days, but say nothing except hits that this gateway
+//!   recomputes. It reports those as its own.
 //! - Copies go in small calls, one at a time, since they share a link with audits and pings.
 
 use std::{
@@ -17,7 +18,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hearthmesh_ledger::call_timeout;
 use hearthmesh_protocol::{
-    BatchId, Outcome, decode, encode,
+    Audit, BatchId, Cause, Finding, Findings, Outcome, Report, RequestId, Stage, VolunteerId,
+    decode, encode,
     message::{ToAuditor, ToGateway},
 };
 use parking_lot::Mutex;
@@ -27,7 +29,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{
     client::Client,
     confirm::recheck,
-    spool::{Spool, hits_in},
+    ledger::gather,
+    spool::{Spool, whole_batch},
     state::Core,
 };
 use crate::spool_copies::{BYTES_MAX, Errand, PIECES_MAX, PieceId, Pieces, ids_of, with_id};
@@ -48,6 +51,8 @@ type Keeper<'a> = (&'a Client, fn(Bytes) -> Bytes);
 pub(super) struct Copies {
     core: Arc<Core>,
     spool: Arc<Spool>,
+    /// The hops whose hits have been taken from a replaced key's copies, which every keeper may have.
+    salvaged: Mutex<HashSet<(RequestId, Stage)>>,
     /// Each batch is sealed once for all keepers.
     sealed: Mutex<BTreeMap<BatchId, Pieces>>,
 }
@@ -60,7 +65,7 @@ struct Seal {
 
 impl Copies {
     pub(super) fn new(core: Arc<Core>, spool: Arc<Spool>) -> Self {
-        Self { core, spool, sealed: Mutex::default() }
+        Self { core, spool, salvaged: Mutex::default(), sealed: Mutex::default() }
     }
 
     /// Keeps the copies for ever.
@@ -176,30 +181,69 @@ impl Copies {
     async fn open(&self, sealed: Vec<u8>) {
         let (core, secrets) = (&self.core, &self.core.node.copy_secrets);
         let unseal = |secret| Some((secret, Seal::new(secret).unseal(sealed.clone())?));
-        let opened = secrets.that_open().find_map(unseal);
-        let copy = match opened {
-            Some((secret, copy)) if secret == secrets.own || self.has_true_hits(&copy).await => {
-                Some(copy)
+        let taken = match secrets.that_open().find_map(unseal) {
+            Some((secret, copy)) if secret == secrets.own => {
+                self.spool.take_back(&copy, core.index, &core.node.pool)
             }
-            _ => None,
+            Some((_, copy)) => self.salvage(&copy).await,
+            None => None,
         };
-        if copy.and_then(|it| self.spool.take_back(&it, core.index, &core.node.pool)).is_some() {
-            core.write_due.notify_one();
-            core.batch_due.notify_one();
-        } else {
+        if taken.is_none() {
             tracing::warn!("a copy of the spool is forged, and is left out");
         }
+        core.write_due.notify_one();
+        core.batch_due.notify_one();
     }
 
-    /// The thief of a replaced key may have an auditor's too, so no signature will do.
-    async fn has_true_hits(&self, copy: &[u8]) -> bool {
-        let Some(hits) = hits_in(copy, &self.core.node.pool) else { return false };
-        for hit in hits {
-            if !matches!(recheck(&self.core.node, hit).await, Some(Outcome::Beyond { .. })) {
-                return false;
+    /// Reports the true hits of a `copy` that a replaced key sealed, up to the first false one. Its thief may have
+    /// an auditor's key too, so no signature will do. Bindings prove themselves, and all else is left out.
+    async fn salvage(&self, copy: &[u8]) -> Option<()> {
+        let mut batch = whole_batch(copy, &self.core.node.pool)?;
+        let signers = HashSet::<_>::from_iter(batch.hits().map(|(_, signer)| signer));
+        let mut bindings = batch.take_legend().unwrap_or_default().bindings;
+        let mut audits = Vec::new();
+        for report in batch.reports {
+            match report {
+                Report::Bindings(more) => bindings.extend(more),
+                Report::Audit(audit) => audits.push(audit.findings),
+                _ => {}
             }
         }
-        true
+        bindings.retain(|it| signers.contains(&it.key));
+        bindings.iter().for_each(|it| self.spool.bindings.learn(it));
+        for findings in &audits {
+            for hop in &findings.hops {
+                self.salvage_hit(hop, findings).await?;
+            }
+        }
+        Some(())
+    }
+
+    /// None if `hop` is a false hit. Its report holds only what the volunteer and the auditors signed.
+    async fn salvage_hit(&self, hop: &Finding, among: &Findings) -> Option<()> {
+        let Outcome::Beyond { row_proof, .. } = &hop.outcome else { return Some(()) };
+        let (core, signed) = (&self.core, &row_proof.hop);
+        if self.salvaged.lock().contains(&(signed.request, signed.stage)) {
+            return Some(());
+        }
+        let outcome = recheck(&core.node, hop.outcome.clone()).await;
+        let outcome = outcome.filter(|it| matches!(it, Outcome::Beyond { .. }))?;
+        let attestations = among.attestations.iter().filter(|it| it.stage == signed.stage);
+        let findings = Findings {
+            hops: vec![Finding { stage: signed.stage, outcome }],
+            attestations: attestations.copied().collect(),
+            ..Findings::default()
+        };
+        // The ledger finds the signer by its key.
+        let route = Stage::all(core.node.pool.stages).map(|_| VolunteerId::NOBODY).collect();
+        let audit = Audit::new(signed.request, route, Cause::Drawn, findings);
+        let report = Report::Audit(Audit { first: signed.first, is_whole: false, ..audit });
+        if self.salvaged.lock().insert((signed.request, signed.stage)) {
+            core.decide(|state, now_ms| state.dispatcher.report(now_ms, report));
+        }
+        // It is in the spool before the keeper is told to drop the old copy.
+        gather(core, &self.spool);
+        Some(())
     }
 }
 

@@ -139,15 +139,20 @@ impl GatewayHandler {
             // Catching up may have shown it to be a member.
             let is_new = is_new && is_newcomer(&core.lock(), &enrolment);
             let is_saved = is_new && ledger.submit(Report::Enrol(enrolment.clone())).await.is_ok();
+            let is_turned_down = is_saved && core.lock().presences.id_of(&enrolment.key).is_none();
+            if is_turned_down {
+                // The invitation may have expired by a date that this gateway had not heard.
+                ledger.hear_date().await;
+            }
             let state = &mut *core.lock();
             let State { dispatcher, presences, .. } = state;
             // Under the lock, so a revocation is either seen here or finds it present.
             let serial = Serial::Invitation(enrolment.invitation.terms.serial);
             let answer = match presences.answer(dispatcher.roster(), &enrolment) {
                 Ok(_) if core.node.keyring.revocations.contains(serial) => Err(Refusal::Revoked),
-                // The ledger took the report and made no member of it.
-                Err(Refusal::NotYet) if is_saved && presences.id_of(&enrolment.key).is_none() => {
-                    Err(Refusal::SpentInvitation)
+                Err(Refusal::NotYet) if is_turned_down => {
+                    let why = core.node.keyring.admit(&enrolment.invitation, Some(enrolment.key));
+                    why.and(Err(Refusal::SpentInvitation))
                 }
                 answer => answer,
             };
@@ -171,14 +176,18 @@ impl GatewayHandler {
         let (pool, class) = (&self.core.node.pool, hello.class);
         let invitation = hello.invitation;
         let has_lease = self.core.lock().dispatcher.has_lease(self.core.now_ms());
+        let bindings = &self.ledger.bindings;
+        hello.binding.as_ref().filter(|it| it.key == link.peer()).inspect(|it| bindings.learn(it));
+        let is_bound = bindings.has(invitation.terms, link.peer());
         let terms = match self.core.node.keyring.admit(&invitation, Some(link.peer())) {
             // It may be bound to this key by now, or soon be so again, and a refusal is final.
             Err(Refusal::Expired | Refusal::ForeignInvitation)
-                if invitation.root == pool.root
-                    && (!has_lease || self.ledger.bindings.has(invitation.terms, link.peer())) =>
+                if invitation.root == pool.root && (!has_lease || is_bound) =>
             {
                 Err(Refusal::NotYet)
             }
+            // The ledger is about to hear of the second key.
+            Err(Refusal::SpentInvitation) if is_bound => Err(Refusal::NotYet),
             terms => terms,
         }?;
         if hello.model != pool.model || terms.stage.position() >= pool.stages {
@@ -191,6 +200,10 @@ impl GatewayHandler {
         let enrolment =
             Enrolment { invitation, key: link.peer(), class, address: hello.address.clone() };
         let is_new = is_newcomer(&self.core.lock(), &enrolment);
+        if is_new && bindings.are_owed() {
+            // Lost members go first, so that nobody takes their invitations or names.
+            return Err(Refusal::NotYet);
+        }
         if is_new {
             let (mut next_enrolment, now) = (self.next_enrolment.lock(), Instant::now());
             let next = next_enrolment.entry(terms.serial).or_insert(now);

@@ -11,7 +11,7 @@ use std::{
 
 use hearthmesh_dispatch::QUICKEST_PACE_MS;
 use hearthmesh_protocol::{
-    Batch, BatchId, Peer, PublicKey, Report, Roster, encode,
+    PublicKey, Report, Roster, encode,
     message::{Page, ToVerifier, Unavailable},
 };
 use hearthmesh_transport::Endpoint;
@@ -44,6 +44,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 const SAVE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A crowd that joins at once is enrolled in few batches.
 const BATCH_GAP: Duration = Duration::from_millis(5);
+const HEAR_DATE_EVERY: Duration = Duration::from_secs(5);
 const SIGN_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// A disk that takes longer to write what waits is said to be failing, and holds up no exit.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -74,10 +75,8 @@ impl Ledger {
     pub(super) fn new(core: Arc<Core>, endpoint: &Endpoint) -> Arc<Self> {
         let leader = LeaderClient::new(Client::all(endpoint, &core.node, Role::Verifier));
         let (roster_due, saved, roster_version, is_stuck, is_disk_failing) = Default::default();
-        let spool = Arc::new(Spool::open(core.node.data_dir.join("spool")));
-        let register = core.lock().dispatcher.roster().register.clone();
-        let bindings =
-            Arc::new(Bindings::open(&core.node.data_dir, core.node.pool.evidence, &register));
+        let bindings = Arc::new(Bindings::open(&core.node.data_dir, core.node.pool.evidence));
+        let spool = Arc::new(Spool::open(core.node.data_dir.join("spool"), bindings.clone()));
         Arc::new(Self {
             core,
             leader,
@@ -100,6 +99,8 @@ impl Ledger {
             self.report_progress(),
             self.leader.keep(),
             self.report_revocations(),
+            self.report_bindings(),
+            self.follow_date(),
             self.core.auditors.adopt_orphans(|key| self.report_erased(key)),
             self.ask_for_vouchers(),
             self.save_batches(),
@@ -183,6 +184,32 @@ impl Ledger {
         }
     }
 
+    /// Gives the ledger the bindings that it has lost.
+    async fn report_bindings(&self) {
+        loop {
+            let lost = self.bindings.lost().await;
+            match self.submit(Report::Bindings(lost.clone())).await {
+                Ok(()) => self.bindings.handle_told(&lost),
+                Err(Unavailable) => sleep(READ_AGAIN_AFTER).await,
+            }
+        }
+    }
+
+    /// Learns the date by which the ledger lets invitations expire, if a leader answers.
+    pub(super) async fn hear_date(&self) {
+        if let Some(date_ms) = self.leader.call(encode(&ToVerifier::Date), SUBMIT_TIMEOUT).await {
+            self.core.node.keyring.follow_date(date_ms);
+        }
+    }
+
+    async fn follow_date(&self) {
+        _ = self.was_heard.subscribe().wait_for(|it| *it).await;
+        loop {
+            self.hear_date().await;
+            sleep(HEAR_DATE_EVERY).await;
+        }
+    }
+
     /// Whether the ledger now knows that a finding against `volunteer` may be lost, or has no use for that.
     async fn report_erased(&self, volunteer: PublicKey) -> bool {
         let roster = self.core.lock().dispatcher.roster().clone();
@@ -250,9 +277,7 @@ impl Ledger {
                     *has_ledgers_roster |= is_replaced;
                     if is_replaced || version != *self.roster_version.borrow() {
                         core.node.keyring.follow(register);
-                        if self.bindings.follow(register, *has_ledgers_roster) {
-                            core.batch_due.notify_one();
-                        }
+                        self.bindings.follow(register, *has_ledgers_roster);
                         core.book.add_flags(flags);
                         self.roster_version.send_replace(version);
                     }
@@ -282,10 +307,8 @@ impl Ledger {
         }
     }
 
-    /// Moves the batch that is due, if one is, to the spool.
     fn gather(&self) {
-        let core = &self.core;
-        self.spool.extend(|| core.lock().dispatcher.poll_batch(core.now_ms(), date_ms()));
+        gather(&self.core, &self.spool);
     }
 
     fn gather_urgent(&self) {
@@ -344,31 +367,10 @@ impl Ledger {
     /// Hands batches to the ledger in order, whatever the disk is doing.
     async fn save_batches(&self) {
         let (core, mut failing_since, mut first_refusal) = (&self.core, None, None);
-        // Lost bindings go ahead of this start's batches, so they are numbered as if they were another's.
-        let seat = Peer::index_in(&core.node.pool.gateways, core.node.identity.public_key());
-        let gateway = seat.expect("it has started as one") as u16;
-        let mut told = BatchId { gateway, incarnation: rand::random(), sequence: 0 };
         loop {
             self.gather();
-            let lost = self.bindings.lost();
-            if !lost.is_empty() {
-                told.sequence += 1;
-                let reports = lost.iter().copied().map(Report::Bound).collect();
-                let batch =
-                    Batch { id: told, time_ms: date_ms(), entropy: rand::random(), reports };
-                let sending =
-                    self.leader.upload(encode(&ToVerifier::Submit(vec![batch])), SUBMIT_TIMEOUT);
-                if self.try_saving(sending, &mut failing_since).await.is_some() {
-                    self.bindings.handle_told(&lost);
-                    self.roster_due.notify_one();
-                }
-                continue;
-            }
             let pool = core.node.keyring.pool();
             let Some(call) = self.spool.next_call(pool.edition) else {
-                // A roster may have shown that the bindings which it failed to save were never lost.
-                failing_since = None;
-                self.is_stuck.store(false, Relaxed);
                 let due_ms = core.lock().dispatcher.next_batch_ms();
                 match due_ms {
                     Some(due_ms) => {
@@ -428,13 +430,21 @@ impl Ledger {
 
     /// Gives the roster's version once `call` is saved. If only its reply was lost, it does not go again:
     /// a link that is too slow for it would be so every time.
-    async fn send(&self, Call { message, attachments, repeats, has_edition }: Call) -> Option<u64> {
+    async fn send(&self, call: Call) -> Option<u64> {
+        let Call { message, attachments, repeats, has_edition, digests } = call;
         let is_repeat = repeats.is_some();
         if let Some(ids) = repeats
             && let saved @ Some(_) =
                 self.leader.call(encode(&ToVerifier::HasSaved(ids)), SUBMIT_TIMEOUT).await?
         {
             return saved;
+        }
+        if is_repeat && !digests.is_empty() {
+            let agrees = encode(&ToVerifier::Agrees(digests));
+            if !self.leader.upload::<bool>(agrees, SUBMIT_TIMEOUT).await? {
+                self.spool.send_legends();
+                return None;
+            }
         }
         // The ledger takes hits only from a gateway that has the same pool file.
         if is_repeat && has_edition {
@@ -460,4 +470,15 @@ impl Ledger {
         }
         Some(())
     }
+}
+
+/// Moves the batch that is due, if one is, to the `spool`.
+pub(super) fn gather(core: &Core, spool: &Spool) {
+    spool.extend(|| {
+        let State { dispatcher, has_ledgers_roster, .. } = &mut *core.lock();
+        let batch = dispatcher.poll_batch(core.now_ms(), date_ms())?;
+        // A peer's roster may have come since the last progress report.
+        spool.bindings.follow(&dispatcher.roster().register, *has_ledgers_roster);
+        Some(batch)
+    });
 }

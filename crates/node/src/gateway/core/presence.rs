@@ -134,7 +134,8 @@ impl Presences {
             }
             Some(it) if it.invitation != terms.serial => Err(Refusal::SpentInvitation),
             Some(it) if it.standing == Standing::Serving && it.class == *class => {
-                Ok(Welcome { name: it.name, standing: it.standing })
+                let binding = roster.register.bound.get(&terms.serial).copied();
+                Ok(Welcome { name: it.name, standing: it.standing, binding })
             }
             _ => Err(Refusal::NotYet),
         }

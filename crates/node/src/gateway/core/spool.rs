@@ -7,24 +7,30 @@
 //! - A batch names the last before it that must not be lost, so the ledger takes them in any order.
 //! - A batch is cut into parts that a slow link carries in time. Each is a batch to the ledger.
 //! - A batch with a hit or a silence says which pool file its signers were looked up in, and is saved under no other.
+//! - A batch keeps its legend while it waits, on disk and in copies too. Only a digest of that is sent, unless the
+//!   ledger reads the ids otherwise.
 //! - The spool is bounded. Batches of clean findings are given up first: they only teach baselines.
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     fs, io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 use hearthmesh_protocol::{
-    Attestation, Audit, Batch, BatchId, Finding, Findings, Outcome, Pool, Report, decode, encode,
-    message::ToVerifier,
+    Attestation, Audit, Batch, BatchId, Finding, Findings, LegendDigest, Outcome, Pool, Report,
+    RowProof, VolunteerId, decode, encode, message::ToVerifier,
 };
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use super::confirm::{Unsigned, that_count};
+use super::{
+    bindings::Bindings,
+    confirm::{Unsigned, that_count},
+};
 use crate::disk;
 
 /// Clean batches are kept only for a short outage, so that catching up takes a few calls.
@@ -40,6 +46,7 @@ const BYTES_MAX: usize = 2 << 30;
 
 pub(super) struct Spool {
     dir: PathBuf,
+    pub(super) bindings: Arc<Bindings>,
     queue: Mutex<Queue>,
     /// Held while adding, and while writing.
     adding: Mutex<()>,
@@ -53,6 +60,8 @@ struct Queue {
     waiting: VecDeque<Waiting>,
     /// How many of the oldest have been sent. The ledger may have them, so they stay as they are.
     sent: usize,
+    /// Whether those go with their whole legends.
+    sends_legends: bool,
     /// That of the latest part.
     sequence: u64,
     /// Of all that wait, with their attachments.
@@ -71,6 +80,8 @@ pub(super) struct Call {
     /// Their names, if they have been sent before.
     pub(super) repeats: Option<Vec<BatchId>>,
     pub(super) has_edition: bool,
+    /// Those that go in place of legends, each with its batch's ids.
+    pub(super) digests: Vec<(BTreeSet<VolunteerId>, LegendDigest)>,
 }
 
 struct Waiting {
@@ -88,7 +99,7 @@ struct Waiting {
 
 impl Spool {
     /// Picks up what an earlier start left in `dir`, even if that was killed before it had synced it. Blocks.
-    pub(super) fn open(dir: PathBuf) -> Self {
+    pub(super) fn open(dir: PathBuf, bindings: Arc<Bindings>) -> Self {
         let paths = fs::read_dir(&dir).into_iter().flatten().flatten().map(|file| file.path());
         let number = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
         let mut files: Vec<(u64, _)> = paths.filter(|it| it.is_file()).filter_map(number).collect();
@@ -100,10 +111,10 @@ impl Spool {
                 queue.stale.push(path);
                 continue;
             };
-            queue.take_back(batch, attachments, Some((number, path)));
+            queue.take_back(batch, attachments, Some((number, path)), &bindings);
         }
         let (adding, disk, hits) = Default::default();
-        Self { dir, queue: Mutex::new(queue), adding, disk, hits }
+        Self { dir, bindings, queue: Mutex::new(queue), adding, disk, hits }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -134,7 +145,7 @@ impl Spool {
     pub(super) fn take_back(&self, copy: &[u8], gateway: u16, pool: &Pool) -> Option<()> {
         let (batch, attachments): (Batch, Vec<_>) = decode(copy).ok()?;
         (batch.id.gateway == gateway && can_be_saved(&batch, &attachments, pool)).then_some(())?;
-        self.queue.lock().take_back(batch, attachments, None);
+        self.queue.lock().take_back(batch, attachments, None, &self.bindings);
         Some(())
     }
 
@@ -143,14 +154,14 @@ impl Spool {
         let _adding = self.adding.lock();
         let Some(mut batch) = poll() else { return };
         let has_hit = batch.row_proofs_mut().next().is_some();
-        self.queue.lock().extend(batch);
+        self.queue.lock().extend(batch, &self.bindings);
         self.hits.send_if_modified(|()| has_hit);
     }
 
     /// The same as before, until that is saved. Not to be sent while it has an
     /// [`unsigned_hit`](Self::unsigned_hit) in the pool file of this `edition`.
     pub(super) fn next_call(&self, edition: u64) -> Option<Call> {
-        let Queue { waiting, sent, .. } = &mut *self.queue.lock();
+        let Queue { waiting, sent, sends_legends, .. } = &mut *self.queue.lock();
         let repeats = (*sent > 0).then(|| waiting.range(..*sent).map(|it| it.batch.id).collect());
         if repeats.is_none() {
             let mut bytes = waiting.front()?.bytes;
@@ -162,8 +173,13 @@ impl Spool {
             *sent = 1 + others.count();
         }
         let mut batches = Vec::from_iter(waiting.range(..*sent).map(|it| it.batch.clone()));
-        let mut has_edition = false;
+        let (mut has_edition, mut digests) = (false, Vec::new());
         for batch in &mut batches {
+            if !*sends_legends && let Some(legend) = batch.take_legend() {
+                let digest = legend.digest();
+                digests.push((batch.ids(), digest));
+                batch.reports.push(Report::LegendDigest(digest));
+            }
             if batch.row_proofs_mut().next().is_some() || batch.reports.iter().any(has_silence) {
                 batch.reports.push(Report::Edition(edition));
                 has_edition = true;
@@ -175,7 +191,13 @@ impl Spool {
             attachments,
             repeats,
             has_edition,
+            digests,
         })
+    }
+
+    /// The ledger has other keys for some ids of that call, so it goes with its legends from now on.
+    pub(super) fn send_legends(&self) {
+        self.queue.lock().sends_legends = true;
     }
 
     /// The first hit of that call that has too few good signatures in `pool`.
@@ -202,6 +224,7 @@ impl Spool {
     /// The ledger has saved the last call. Gives the dispatcher's batches that are now saved whole.
     pub(super) fn take_saved(&self) -> Vec<BatchId> {
         let mut queue = self.queue.lock();
+        queue.sends_legends = false;
         (0..std::mem::take(&mut queue.sent)).filter_map(|_| queue.remove(0)?.completes).collect()
     }
 
@@ -236,17 +259,18 @@ impl Spool {
 }
 
 impl Queue {
-    fn extend(&mut self, mut batch: Batch) {
+    fn extend(&mut self, mut batch: Batch, bindings: &Bindings) {
         if self.bytes > BYTES_MAX {
             tracing::error!("the spool is full; findings are lost until a majority is back");
             batch.reports.retain(is_count);
         }
-        self.move_counts_to(&mut batch);
+        self.move_counts_to(&mut batch, bindings);
         let is_urgent = batch.reports.iter().any(Report::is_urgent);
         for mut part in cut(batch) {
             self.sequence += 1;
             part.batch.id.sequence = self.sequence;
             part.batch.reports.extend(self.precedes(&part.batch));
+            bindings.explain(&mut part.batch);
             self.push(part);
         }
         if is_urgent {
@@ -277,11 +301,13 @@ impl Queue {
         Some(Report::Follows(last?, begun))
     }
 
-    /// Takes them out of the batches that may yet be given up.
-    fn move_counts_to(&mut self, batch: &mut Batch) {
-        let clean = self.waiting.range_mut(self.sent..).filter(|old| !old.urgent);
+    /// Takes them out of the batches that may yet be given up, unless an id has changed hands since.
+    fn move_counts_to(&mut self, batch: &mut Batch, bindings: &Bindings) {
+        let agrees = |old: &Waiting| old.batch.legend().is_none_or(|it| bindings.agree_with(it));
+        let clean = self.waiting.range_mut(self.sent..);
+        let clean = clean.filter(|old| !old.urgent && old.has_counts() && agrees(old));
         let (mut begun, mut times_ms) = (BTreeMap::new(), Vec::new());
-        for batch in clean.map(|old| &mut old.batch).chain([&mut *batch]) {
+        let mut take_counts = |batch: &mut Batch| {
             for report in batch.reports.extract_if(.., |it| is_count(it)) {
                 if let Report::EndedAfter(ms) = report {
                     times_ms.push(ms);
@@ -289,7 +315,13 @@ impl Queue {
                 let Report::Begun(counts) = report else { continue };
                 counts.into_iter().for_each(|(id, hops)| *begun.entry(id).or_default() += hops);
             }
+        };
+        for Waiting { batch: old, .. } in clean {
+            take_counts(old);
+            old.take_legend();
+            bindings.explain(old);
         }
+        take_counts(batch);
         batch.reports.splice(..0, times_ms.into_iter().min().map(Report::EndedAfter));
         batch.reports.splice(..0, (!begun.is_empty()).then_some(Report::Begun(begun)));
     }
@@ -313,11 +345,18 @@ impl Queue {
     /// Puts an earlier start's batch ahead of that start's later ones, if it can still go first.
     fn take_back(
         &mut self,
-        batch: Batch,
+        mut batch: Batch,
         attachments: Vec<Attached>,
         file: Option<(u64, PathBuf)>,
+        bindings: &Bindings,
     ) {
+        let legend = batch.take_legend();
         let (id, bytes) = (batch.id, encode(&batch.reports).len());
+        match legend {
+            Some(legend) => batch.reports.push(Report::Legend(legend)),
+            // Format 1 had none. Its ids are those of the bindings that were saved beside it.
+            None => bindings.explain(&mut batch),
+        }
         if self.waiting.iter().any(|it| it.batch.id == id) {
             return self.stale.extend(file.map(|(_, path)| path));
         }
@@ -360,23 +399,23 @@ impl Waiting {
 /// A finding with its attachments put back.
 fn made_whole(mut finding: Finding, attached: &[Attached]) -> Finding {
     if let Outcome::Beyond { row_proof, .. } = &mut finding.outcome {
-        let attached: BTreeMap<_, _> = attached.iter().cloned().collect();
-        let pieces = row_proof.attachments.iter().filter_map(|it| attached.get(&it.hash).cloned());
-        row_proof.attach(&mut &Vec::from_iter(pieces).concat()[..]);
+        attach(row_proof, &attached.iter().cloned().collect());
     }
     finding
 }
 
-/// The hits of a [`copy`](Spool::copy), each whole. None if it could never be saved.
-pub(super) fn hits_in(copy: &[u8], pool: &Pool) -> Option<impl Iterator<Item = Outcome> + use<>> {
-    let (batch, attached): (Batch, Vec<_>) = decode(copy).ok()?;
+fn attach(row_proof: &mut RowProof, attached: &BTreeMap<[u8; 32], Bytes>) {
+    let pieces = row_proof.attachments.iter().filter_map(|it| attached.get(&it.hash).cloned());
+    row_proof.attach(&mut &Vec::from_iter(pieces).concat()[..]);
+}
+
+/// The batch in a [`copy`](Spool::copy), with its hits whole. None if it could never be saved.
+pub(super) fn whole_batch(copy: &[u8], pool: &Pool) -> Option<Batch> {
+    let (mut batch, attached): (Batch, Vec<_>) = decode(copy).ok()?;
     can_be_saved(&batch, &attached, pool).then_some(())?;
-    let hops = batch.reports.into_iter().flat_map(|report| match report {
-        Report::Audit(audit) => Vec::from_iter(audit.findings.hops),
-        _ => Vec::new(),
-    });
-    let hits = hops.filter(|it| matches!(it.outcome, Outcome::Beyond { .. }));
-    Some(hits.map(move |it| made_whole(it, &attached).outcome))
+    let attached = BTreeMap::from_iter(attached);
+    batch.row_proofs_mut().for_each(|it| attach(it, &attached));
+    Some(batch)
 }
 
 fn is_count(report: &Report) -> bool {
@@ -404,7 +443,7 @@ fn can_be_saved(batch: &Batch, attached: &[Attached], pool: &Pool) -> bool {
         && attached.iter().all(|(hash, piece)| is_small(piece) && blake3::hash(piece) == *hash)
         && batch.reports.iter().all(|report| match report {
             Report::Audit(audit) => audit.findings.hops.iter().all(is_fit),
-            report => !matches!(report, Report::Edition(_)),
+            report => !matches!(report, Report::Edition(_) | Report::LegendDigest(_)),
         })
 }
 
@@ -451,12 +490,17 @@ pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
 mod tests {
     use hearthmesh_model::{Class, Matrix, Tensor};
     use hearthmesh_protocol::{
-        Cause, Digest, Hop, Hops, Identity, RequestId, RowProof, Stage, VolunteerId,
+        Binding, BindingState, Cause, Digest, Hop, Hops, Identity, Legend, Name, Register,
+        RequestId, Stage, Terms,
     };
 
     use super::*;
 
     const LEAVE: Report = Report::Leave(VolunteerId(u32::MAX));
+
+    fn open(dir: PathBuf) -> Spool {
+        Spool::open(dir, Bindings::open(Path::new(""), Default::default()).into())
+    }
 
     fn add(spool: &Spool, sequence: u64, reports: Vec<Report>) {
         let id = BatchId { gateway: 0, incarnation: 7, sequence };
@@ -484,30 +528,30 @@ mod tests {
     /// What the dispatcher had put in them.
     fn told(batches: impl IntoIterator<Item = Batch>) -> impl Iterator<Item = Report> {
         let all = batches.into_iter().flat_map(|it| it.reports);
-        all.filter(|it| !matches!(it, Report::Follows(..)))
+        all.filter(|it| !matches!(it, Report::Follows(..) | Report::Bindings(_)))
     }
 
     #[test]
     fn a_backlog_outlives_a_restart_and_goes_in_order_in_a_few_calls() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Spool::open(dir.path().into());
+        let spool = open(dir.path().into());
         (1..=100).for_each(|sequence| add(&spool, sequence, vec![LEAVE; 180]));
         spool.keep_on_disk().unwrap();
         // As if it had been killed in the last sync.
         fs::rename(dir.path().join("99"), dir.path().join("99.partial")).unwrap();
 
-        let spool = Spool::open(dir.path().into());
+        let spool = open(dir.path().into());
         let calls = drain(&spool);
         assert_eq!(calls.len(), 2);
         assert!(calls.iter().flat_map(|it| &it.0).map(|batch| batch.id.sequence).eq(1..=100));
         spool.keep_on_disk().unwrap();
-        assert_eq!(Spool::open(dir.path().into()).len(), 0);
+        assert_eq!(open(dir.path().into()).len(), 0);
     }
 
     #[test]
     fn counts_that_are_merged_keep_the_earliest_of_their_times() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Spool::open(dir.path().into());
+        let spool = open(dir.path().into());
         (1..=3).for_each(|at| add(&spool, at, vec![begun(3), Report::EndedAfter(at)]));
         assert_eq!(reports(&spool), [begun(9), Report::EndedAfter(1)]);
     }
@@ -515,17 +559,17 @@ mod tests {
     #[test]
     fn counts_of_attempts_outlive_the_clean_batches_that_held_them_and_a_crash() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Spool::open(dir.path().into());
+        let spool = open(dir.path().into());
         (1..100).for_each(|sequence| add(&spool, sequence, vec![begun(3)]));
         add(&spool, 100, vec![begun(3), LEAVE]);
         spool.keep_on_disk().unwrap();
-        assert_eq!(reports(&Spool::open(dir.path().into())), [begun(300), LEAVE]);
+        assert_eq!(reports(&open(dir.path().into())), [begun(300), LEAVE]);
     }
 
     #[test]
     fn counts_that_the_ledger_may_have_are_kept_under_the_name_that_it_knows() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Spool::open(dir.path().into());
+        let spool = open(dir.path().into());
         add(&spool, 1, vec![begun(3)]);
         let first = spool.next_call(1).unwrap();
         (2..100).for_each(|sequence| add(&spool, sequence, vec![begun(1)]));
@@ -534,21 +578,21 @@ mod tests {
         assert!(first.repeats.is_none() && again.repeats.is_some());
         assert_eq!(first.message, again.message);
         spool.keep_on_disk().unwrap();
-        assert_eq!(reports(&Spool::open(dir.path().into())), [begun(3), begun(98), LEAVE]);
+        assert_eq!(reports(&open(dir.path().into())), [begun(3), begun(98), LEAVE]);
     }
 
     #[test]
     fn copies_come_back_once_and_in_order_and_share_no_call_with_another_start() {
-        let (lost, dir) = (Spool::open(PathBuf::new()), tempfile::tempdir().unwrap());
+        let (lost, dir) = (open(PathBuf::new()), tempfile::tempdir().unwrap());
         (1..=3).for_each(|sequence| add(&lost, sequence, vec![LEAVE]));
-        let spool = Spool::open(dir.path().into());
+        let spool = open(dir.path().into());
         let id = BatchId { gateway: 0, incarnation: 8, sequence: 1 };
         spool.extend(|| Some(Batch { id, time_ms: 0, entropy: [0; 32], reports: vec![LEAVE] }));
         for at in [2, 0, 2, 1] {
             spool.take_back(&lost.copy(lost.urgent()[at].0).unwrap(), 0, &Pool::default()).unwrap();
             spool.keep_on_disk().unwrap();
         }
-        for spool in [Spool::open(dir.path().into()), spool] {
+        for spool in [open(dir.path().into()), spool] {
             let id = |it: &Batch| (it.id.incarnation, it.id.sequence);
             let calls = drain(&spool).into_iter().map(|it| Vec::from_iter(it.0.iter().map(id)));
             assert_eq!(Vec::from_iter(calls), [vec![(8, 1)], vec![(7, 1), (7, 2), (7, 3)]]);
@@ -583,7 +627,7 @@ mod tests {
 
     #[test]
     fn a_batch_names_the_last_that_must_not_be_lost_and_a_hit_the_hops_before_it() {
-        let spool = Spool::open(PathBuf::new());
+        let spool = open(PathBuf::new());
         add(&spool, 1, vec![begun(3)]);
         spool.next_call(1);
         add(&spool, 2, vec![begun(20)]);
@@ -603,15 +647,77 @@ mod tests {
         assert_eq!(Vec::from_iter(follows), expected);
     }
 
+    /// A register in which a fresh key has the id 0.
+    fn register() -> (Arc<Register>, Binding) {
+        let (stage, key) = (Stage::FIRST, Identity::generate().public_key());
+        let binding = Binding {
+            terms: Terms { serial: rand::random(), stage, index: None, formerly: None },
+            key,
+            member: VolunteerId(0),
+            name: Name { stage, index: 0 },
+            class: Class::Exact,
+            state: BindingState::Unsigned,
+        };
+        let bound = [(binding.terms.serial, binding)].into();
+        (Register { bound, ..Register::default() }.into(), binding)
+    }
+
+    fn legend_of(binding: Binding) -> Legend {
+        Legend { keys: [(binding.member, binding.key)].into(), bindings: vec![binding] }
+    }
+
+    #[test]
+    fn a_legend_is_kept_with_its_batch_and_sent_only_when_its_digest_will_not_do() {
+        let (dir, (register, binding)) = (tempfile::tempdir().unwrap(), register());
+        let spool = open(dir.path().into());
+        spool.bindings.follow(&register, true);
+        add(&spool, 1, vec![begun(3), LEAVE]);
+        spool.keep_on_disk().unwrap();
+        let (copied, legend) = (open(PathBuf::new()), legend_of(binding));
+        copied.take_back(&spool.copy(spool.urgent()[0].0).unwrap(), 0, &Pool::default()).unwrap();
+        assert_eq!(reports(&spool), [begun(3), LEAVE, Report::LegendDigest(legend.digest())]);
+        for spool in [open(dir.path().into()), copied] {
+            spool.send_legends();
+            assert_eq!(reports(&spool), [begun(3), LEAVE, Report::Legend(legend.clone())]);
+        }
+    }
+
+    #[test]
+    fn counts_are_not_merged_once_their_id_has_changed_hands() {
+        let (spool, holders) = (open(PathBuf::new()), [register(), register()]);
+        for (register, _) in &holders {
+            spool.bindings.follow(register, true);
+            (0..2).for_each(|_| add(&spool, 1, vec![begun(3)]));
+        }
+        let told = |(_, binding)| [begun(6), Report::Legend(legend_of(binding))];
+        spool.send_legends();
+        assert_eq!(reports(&spool), holders.map(told).concat());
+    }
+
+    #[test]
+    fn a_batch_of_format_1_gets_its_legend_from_the_bindings_beside_it() {
+        let (dir, (_, binding)) = (tempfile::tempdir().unwrap(), register());
+        let unnamed = open(dir.path().join("spool"));
+        add(&unnamed, 1, vec![begun(3), LEAVE]);
+        unnamed.keep_on_disk().unwrap();
+        let saved = BTreeMap::from([(binding.terms.serial, binding)]);
+        write_now(&dir.path().join("bindings"), &saved).unwrap();
+
+        let bindings = Bindings::open(dir.path(), Default::default());
+        let spool = Spool::open(dir.path().join("spool"), bindings.into());
+        spool.send_legends();
+        assert_eq!(reports(&spool), [begun(3), LEAVE, Report::Legend(legend_of(binding))]);
+    }
+
     #[test]
     fn a_copy_that_could_never_be_saved_is_not_taken_back() {
         let pool = Pool { stages: 2, max_rows: 64, width: 256, ..Pool::default() };
         let is_taken = |report, edit: fn(&mut Batch, &mut Vec<Attached>)| {
-            let lost = Spool::open(PathBuf::new());
+            let lost = open(PathBuf::new());
             add(&lost, 1, vec![report]);
             let mut copy: (_, _) = decode(&lost.copy(lost.urgent()[0].0).unwrap()).unwrap();
             edit(&mut copy.0, &mut copy.1);
-            Spool::open(PathBuf::new()).take_back(&encode(&copy), 0, &pool).is_some()
+            open(PathBuf::new()).take_back(&encode(&copy), 0, &pool).is_some()
         };
         assert!(is_taken(hit(1, 3 << 16), |_, _| {}));
         assert!(!is_taken(hit(2, 9), |_, _| {}) && !is_taken(hit(1, 1 << 20), |_, _| {}));
@@ -623,7 +729,7 @@ mod tests {
 
     #[test]
     fn a_silence_waits_for_the_ledger_to_know_its_auditor() {
-        let (spool, mut silence) = (Spool::open(PathBuf::new()), hit(0, 9));
+        let (spool, mut silence) = (open(PathBuf::new()), hit(0, 9));
         let Report::Audit(Audit { findings, .. }) = &mut silence else { unreachable!() };
         findings.unopened = findings.hits();
         findings.hops[0].outcome = Outcome::Unseen;
@@ -633,7 +739,7 @@ mod tests {
 
     #[test]
     fn a_large_batch_goes_in_small_calls_and_is_saved_only_with_the_last() {
-        let spool = Spool::open(PathBuf::new());
+        let spool = open(PathBuf::new());
         let all: Vec<_> = (0..200_000).map(|id| Report::Leave(VolunteerId(id))).collect();
         add(&spool, 1, all.clone());
         add(&spool, 2, vec![LEAVE]);

@@ -1,0 +1,95 @@
+//! Members that the ledger lost in a restore, and that come back by their signed bindings.
+
+use hearthmesh_protocol::{
+    Address, Binding, BindingState, Change, Name, Serial, Standing, Terms, VolunteerId,
+};
+
+use super::{Enrolled, Membership};
+
+/// The most ids that are left out to give a lost member its own. Each takes room for good.
+const IDS_SKIPPED_MAX: u32 = 1 << 16;
+/// So many ids are left out after a restore. No report depends on this, since a legend gives its keys. It spares
+/// a gateway that runs through the restore from seeing an id change hands.
+const IDS_RESERVED: u32 = 1 << 12;
+
+impl Membership {
+    /// Keeps newcomers off the ids that may have been given out since a backup.
+    pub(crate) fn reserve_ids(&mut self) {
+        self.reserved.extend((self.enrolled..self.enrolled + IDS_RESERVED).map(VolunteerId));
+        self.enrolled += IDS_RESERVED;
+    }
+
+    /// Makes a member, which is away, of the key of a `lost` binding. The caller has seen that it is none.
+    /// If the invitation is bound to another key, nothing shows which is the rightful one, so both are put out.
+    pub(crate) fn take_back(&mut self, lost: &Binding) -> Enrolled {
+        let present = self.roster.register.bound.get(&lost.terms.serial).copied();
+        if present.is_none() && self.bound_keys.contains(&lost.key) {
+            return Enrolled::Refused;
+        }
+        let id = self.free_id(lost.member).unwrap_or(VolunteerId(self.enrolled));
+        let enrolled = self.add_lost(id, lost);
+        if let Some(present) = present.filter(|it| it.key != lost.key || it.is_contested()) {
+            self.change(Change::Bind(Binding { state: BindingState::Contested, ..present }));
+            self.expel(present.member, Standing::Revoked);
+            self.expel(id, Standing::Revoked);
+        }
+        enrolled
+    }
+
+    /// The rule for `Report::Bound`, which only the log of version 1 has. Also gives an older id of that member, now forgotten.
+    pub(crate) fn take_back_v1(&mut self, lost: &Binding) -> (Enrolled, Option<VolunteerId>) {
+        let is_reserved = self.reserved.contains(&lost.member);
+        let free = self.free_id(lost.member);
+        let earlier = self.roster.register.bound.get(&lost.terms.serial).copied();
+        let older = earlier.map(|it| it.member).filter(|it| self.member(*it).is_some());
+        let is_away = |id| self.member(id).is_some_and(|it| it.standing == Standing::Away);
+        let is_lost = match earlier {
+            Some(earlier) => {
+                let is_later = lost.key == earlier.key && lost.member > earlier.member;
+                free.is_some() && is_later && older.is_none_or(is_away) && !earlier.is_contested()
+            }
+            None => !self.bound_keys.contains(&lost.key),
+        };
+        if !is_lost {
+            if let Some(present) = earlier.filter(|it| is_reserved && it.key == lost.key) {
+                self.new_ids.insert(lost.member, present.member);
+            }
+            return (Enrolled::Refused, None);
+        }
+        if let Some(older) = older {
+            self.gone.retain(|(_, gone)| *gone != older);
+            self.change(Change::Forget(older));
+        }
+        (self.add_lost(free.unwrap_or(VolunteerId(self.enrolled)), lost), older)
+    }
+
+    /// The id that version 1 read a lost one as.
+    pub(crate) fn new_id_v1(&self, id: VolunteerId) -> VolunteerId {
+        self.new_ids.get(&id).copied().unwrap_or(id)
+    }
+
+    /// Gives the `wanted` id, unless it has been given out.
+    fn free_id(&mut self, wanted: VolunteerId) -> Option<VolunteerId> {
+        let is_ahead = wanted.0.checked_sub(self.enrolled).is_some_and(|it| it <= IDS_SKIPPED_MAX);
+        (self.reserved.remove(&wanted) || is_ahead).then_some(wanted)
+    }
+
+    fn add_lost(&mut self, id: VolunteerId, lost: &Binding) -> Enrolled {
+        let Binding { terms, key, name, class, .. } = *lost;
+        let register = &self.roster.register;
+        let is_revoked = register.revoked.contains_key(&Serial::Invitation(terms.serial));
+        let standing = if is_revoked { Standing::Revoked } else { Standing::Away };
+        let name = register.bound.get(&terms.serial).map(|it| it.name).unwrap_or_else(|| {
+            let wanted = Terms { index: Some(name.index), ..terms };
+            Name { index: self.indices[terms.stage.position()].take(&wanted), ..name }
+        });
+        // It gives its address when it is back.
+        self.add(id, terms, name, (key, class, Address::Tcp(String::new())), standing);
+        self.gone.push_back((self.now_ms, id));
+        let former = terms.formerly.map(|index| Name { stage: terms.stage, index });
+        match former.filter(|it| self.may_return.remove(it)) {
+            Some(former) => Enrolled::Readmitted(id, former),
+            None => Enrolled::Newcomer(id),
+        }
+    }
+}
