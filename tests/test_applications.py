@@ -183,6 +183,18 @@ def test_langchain_calls_tools_reads_their_results_and_gets_structures(pool):
         assert isinstance(langchain(pool).with_structured_output(Trip, method=method).invoke("Plan a trip."), Trip)
 
 
+def test_the_label_and_the_receipt_survive_langchains_invoke_and_stream(pool):
+    asked = {"max_tokens": 5, "extra_body": {"hearthmesh": {"check": True}}}
+    chats = langchain(pool, **asked)
+    responses = ChatOpenAI(model="tiny", base_url=pool.gateway.url + "/v1", api_key=pool.gateway.token, use_responses_api=True,
+                           http_client=openai.DefaultHttpxClient(trust_env=False), **asked)
+    for ask in (lambda it: it.invoke("Hello"), lambda it: functools.reduce(lambda a, b: a + b, it.stream("Hello"))):
+        integrity, receipt = ask(chats).response_metadata["system_fingerprint"].split(":")
+        assert integrity == pool.gateway.status({"receipt": receipt}) == "checked"
+        known = ask(responses).response_metadata
+        assert known["metadata"]["hearthmesh_integrity"] == pool.gateway.status({"receipt": known["id"]}) == "checked"
+
+
 def test_the_messages_that_openai_makes_can_be_sent_back_as_they_are(pool):
     completions = pool.client.chat.completions
     for more in {"response_format": Trip}, {"tools": [openai.pydantic_function_tool(Trip)], "tool_choice": "required", "parallel_tool_calls": False}:
@@ -209,6 +221,8 @@ def test_each_way_of_sampling_has_its_effect(pool):
     assert set(ids(pool, logit_bias={"70": 100})) == {70} and greedy[0] not in ids(pool, logit_bias={str(greedy[0]): -100})
     variety = lambda **penalty: len(set(ids(pool, max_tokens=150, **penalty)))
     assert variety(frequency_penalty=-2) < variety() < min(variety(frequency_penalty=2), variety(presence_penalty=2))
+    repeats = lambda **penalty: 150 - len(set(ids(pool, penalty, max_tokens=150)))
+    assert repeats(repetition_penalty=2) == repeats(repeat_penalty=2) < repeats() == repeats(repeat_penalty=2, repeat_last_n=0)
     prompt = lambda **variables: chat(pool, max_tokens=1, extra_body=ENDLESS | {"chat_template_kwargs": variables}).prompt_token_ids
     assert len(prompt(add_generation_prompt=False)) < len(prompt(enable_thinking=False)) == len(prompt())
 

@@ -170,8 +170,7 @@ def test_users_who_book_all_the_references_room_shut_nobody_else_out(tmp_path):
         await_volunteers(pool)
         [gateway], users = pool.gateways, [pool.new_token(f"user-{number}") for number in range(18)]
         for token in users[1:] * 2:
-            stream = streams.enter_context(contextlib.closing(begin(pool, tokens(9), 4000, token))).getresponse()
-            assert stream.status == 200 and stream.readline()
+            assert first_news(streams.enter_context(contextlib.closing(begin(pool, tokens(9), 4000, token)))) == 200
         complete(Gateway(gateway.url, users[0]), prompt=tokens(9), max_tokens=2)
 
 
@@ -183,11 +182,26 @@ def test_users_who_keep_displaced_answers_open_suspend_no_canary(tmp_path):
         await_volunteers(pool)
         [gateway], users = pool.gateways, [pool.new_token(f"user-{number}") for number in range(41)]
         for token in users[1:] * 2:
-            stream = streams.enter_context(contextlib.closing(begin(pool, tokens(9), 4000, token))).getresponse()
-            assert stream.status == 200 and stream.readline()
+            assert first_news(streams.enter_context(contextlib.closing(begin(pool, tokens(9), 4000, token)))) == 200
         last = Gateway(gateway.url, users[0])
         assert_displaced(last, complete(last, prompt=tokens(9), max_tokens=2)["hearthmesh"])
         assert metric(pool, gateway, "canaries") == 81
+
+
+def first_news(connection, by=None):
+    """200 once a stream has a token, or else its refusal's status. A head that comes early says neither."""
+    link = connection.sock
+    until = by or time.monotonic() + (link.gettimeout() or 600)
+    hurry = lambda: link.settimeout(max(until - time.monotonic(), 0.1))
+    hurry()
+    response = connection.getresponse()
+    while line := response.readline():
+        if response.status != 200:
+            return response.status
+        if line.startswith(b"data:"):
+            return json.loads(line[5:]).get("error", {}).get("status", 200)
+        hurry()
+    pytest.fail("it ended with no news")
 
 
 class Steps:
@@ -336,7 +350,7 @@ def test_users_who_hang_up_before_or_after_their_first_token_leave_the_reference
 
     def hang_up(number):
         with contextlib.closing(begin(pool, tokens(600 if number % 2 else 9), 3000)) as connection:
-            number % 2 or connection.getresponse().readline()
+            number % 2 or first_news(connection)
 
     with ThreadPoolExecutor(8) as users:
         list(users.map(hang_up, range(200)))
@@ -359,8 +373,7 @@ def test_an_overloaded_pace_answers_or_refuses_within_thirty_seconds(tmp_path):
         users = [pool.new_token(f"user-{number}") for number in range(100)]
         asked = [(streams.enter_context(contextlib.closing(begin(pool, tokens(4000), 2, it))), time.monotonic()) for it in users]
         for connection, began in asked:
-            connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
-            assert connection.getresponse().readline()
+            assert first_news(connection, by=began + 30)
 
 
 def overload_slow_volunteers(tmp_path):
@@ -382,10 +395,8 @@ def overload_slow_volunteers(tmp_path):
         asked += [(streams.enter_context(contextlib.closing(begin(pool, tokens(1000), 2, it))), time.monotonic()) for it in users]
         statuses = []
         for connection, began in asked:
-            connection.sock.settimeout(max(began + 30 - time.monotonic(), 0.1))
-            response = connection.getresponse()
-            assert response.status in (200, 503) and response.readline()
-            statuses.append(response.status)
+            statuses.append(first_news(connection, by=began + 30))
+            assert statuses[-1] in (200, 503)
         assert not pool.blamed()
         return statuses
 

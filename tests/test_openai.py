@@ -42,7 +42,7 @@ def pool(tmp_path_factory):
 
 
 def client(pool, token):
-    return openai.OpenAI(base_url=pool.gateway.url + "/v1", api_key=token, max_retries=0, timeout=60,
+    return openai.OpenAI(base_url=pool.gateways[0].url + "/v1", api_key=token, max_retries=0, timeout=60,
                          http_client=openai.DefaultHttpxClient(trust_env=False))
 
 
@@ -158,14 +158,14 @@ def test_parameters_that_do_nothing_are_taken(pool):
     (complete, {"model": "gpt-4"}, 404, "model_not_found", "model"),
     (complete, {"prompt": "x " * 200_000}, 400, "context_length_exceeded", "prompt"),
     (complete, {"prompt": "x " * 3_000_000}, 413, "context_length_exceeded", None),
-    (chat, {"max_completion_tokens": 4090}, 400, "context_length_exceeded", "messages"),
+    (chat, {"messages": [{"role": "user", "content": "x " * 4090}]}, 400, "context_length_exceeded", "messages"),
     (complete, {"prompt": [1, 10**6]}, 400, "invalid_value", "prompt"),
     (complete, {"prompt": [-1]}, 400, "invalid_value", "prompt"),
     (complete, {"prompt": ""}, 400, "invalid_value", "prompt"),
-    (complete, {"prompt": ["a", "b"]}, 400, "unsupported_value", "prompt"),
+    (complete, {"prompt": ["a", 5]}, 400, "invalid_value", "prompt"),
     (complete, {"max_tokens": 0}, 400, "invalid_value", "max_tokens"),
     (complete, {"temperature": 2.5}, 400, "invalid_value", "temperature"),
-    (complete, {"echo": True}, 400, "unsupported_parameter", "echo"),
+    (chat, {"extra_body": {"echo": True}}, 400, "unsupported_parameter", "echo"),
     (chat, {"n": 17}, 400, "invalid_value", "n"),
     (chat, {"extra_body": {"best_of": 2}}, 400, "unsupported_parameter", "best_of"),
     (chat, {"extra_body": {"min_tokens": 41}}, 400, "invalid_value", "min_tokens"),
@@ -257,6 +257,9 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
         gateway.call("GET", "/v1/models", token), gateway.call("GET", "/v1/models/tiny", token)
         gateway.call("POST", "/v1/completions", token, json={"prompt": "Hi", "logprobs": 1} | ENDLESS)
         gateway.call("POST", "/v1/chat/completions", token, json={"messages": HELLO, "max_tokens": 3, "logprobs": True})
+        gateway.call("POST", "/v1/responses", token, json={"input": "Hi", "max_output_tokens": 3})
+        for path in ("/v1/messages", "/v1/messages/count_tokens"):
+            gateway.call("POST", path, token, json={"messages": HELLO, "max_tokens": 3})
         gateway.call("POST", "/v1/comparisons", token, json={"prompt": "Hi", "seed": 1, "answer": {"token_ids": [5]}})
         gateway.call("POST", "/v1/chat/comparisons", token, json={"messages": HELLO, "seed": 1, "answer": {"token_ids": [5]}})
     assert gateway.called >= {(method, path) for path, calls in SPEC["paths"].items() for method in calls if "tags" in calls[method]}
@@ -268,10 +271,14 @@ def test_the_openapi_document_and_the_guide_are_true(pool):
 def test_a_stream_that_cannot_go_on_ends_in_an_error_and_later_requests_are_refused(pool):
     stream = complete(pool, max_tokens=4000, stream=True)
     next(stream)
+    response = pool.client.responses.create(model="tiny", input="Hello", stream=True, extra_body={"ignore_eos": True})
+    message = pool.gateway.call("POST", "/v1/messages", json={"messages": HELLO, "ignore_eos": True, "stream": True}, stream=True)
     for name in ("s2-0", "s2-1"):
         os.kill(pool.nodes[name]["pid"], 9)
-    with pytest.raises(openai.APIError, match="the answer broke off"):
-        list(stream)
+    for each in (stream, response):
+        with pytest.raises(openai.APIError, match="the answer broke off"):
+            list(each)
+    assert message.text.split("\n\n")[-2].startswith('event: error\ndata: {"type":"error","error":{"type":"overloaded_error"')
     with pytest.raises(openai.InternalServerError) as refusal:
         complete(pool, stream=True)
     assert (refusal.value.status_code, refusal.value.type) == (503, "server_error")

@@ -152,6 +152,9 @@ async def take_stream(note, response, cancel_after):
 def take(note, chunk):
     if "error" in chunk:
         note.update(end="error", error=json.dumps(chunk))
+        if not note["ids"]:
+            # A refusal that came after the stream's head.
+            note["status"] = chunk["error"]["status"]
         return
     if chunk["id"] not in note["ids"]:
         note["ids"].append(chunk["id"])

@@ -13,7 +13,7 @@ use hearthmesh_model::{
 use hearthmesh_node::{
     gateway::{
         answers::ReceiptKey,
-        api::{inference_request, openai_request},
+        api::{Endpoint, inference_request},
     },
     operator::{Grant, Rights},
     verifier::{Checkpoint, Listing, Reader},
@@ -91,7 +91,6 @@ fn request() -> Decoder {
 
 /// As far as the prompt's tokens, so that the template and the tokenizer see it too.
 fn completion() -> Decoder {
-    use openai_request::{Endpoint, Request};
     static TEXT: LazyLock<Text> =
         LazyLock::new(|| Text::new(&tiny().metadata).expect("it is sound"));
     let chat = r#"{"messages":[{"role":"system","content":"Be 🦙\n"},{"role":"user","content":[{"type":
@@ -102,14 +101,32 @@ fn completion() -> Decoder {
         "name":"f","parameters":{"properties":{}}}}],"tool_choice":{"function":{"name":"f"}},"n":2,
         "response_format":{"type":"json_schema","json_schema":{"schema":{}}},"logit_bias":{"7":-1},
         "chat_template_kwargs":{"a":1},"top_k":3,"hearthmesh":{"check":true}}"#;
-    raw("a completion request", &[chat, text, tools], |bytes| {
-        let fit = |endpoint| Request::decode(endpoint, bytes).and_then(|it| it.fit(&TEXT, 512));
-        [Endpoint::Chat, Endpoint::Text].into_iter().flat_map(fit).any(|(prompt, settings)| {
-            assert!(!prompt.is_empty() && (1..=512 - prompt.len()).contains(&settings.max_tokens));
+    let list = r#"{"prompt":["a",[5]],"echo":true,"logprobs":1,"max_tokens":0,"repeat_last_n":-1}"#;
+    let response = r#"{"instructions":"a","previous_response_id":"r","input":[{"id":"r"},{"type":
+        "reasoning","summary":[{"type":"summary_text","text":"b"}]},{"type":"function_call",
+        "call_id":"c","namespace":"n","name":"f","arguments":"{\"a\":-0}"},{"type":
+        "function_call_output","call_id":"c","output":[{"type":"input_text","text":"d"}]}],"tools":[{
+        "type":"namespace","name":"n","tools":[{"type":"function","name":"f","strict":true}]}],
+        "tool_choice":{"type":"allowed_tools","mode":"auto","tools":[{"name":"n.f"}]},"text":{
+        "format":{"type":"json_object"}},"reasoning":{"effort":"low"},"max_output_tokens":1e9}"#;
+    let message = r#"{"system":[{"type":"text","text":"a"}],"messages":[{"role":"assistant",
+        "content":[{"type":"thinking","thinking":"b"},{"type":"tool_use","id":"c","name":"f","input":
+        {"a":1}}]},{"role":"user","content":[{"type":"tool_result","tool_use_id":"c","is_error":true
+        }]},{"role":"assistant","content":"So"}],"tools":[{"name":"f","input_schema":{}}],"thinking":
+        {"type":"adaptive"},"tool_choice":{"type":"auto"},"output_config":{"effort":"max"},
+        "stop_sequences":["d"],"max_tokens":9}"#;
+    raw("a completion request", &[chat, text, tools, list, response, message], |bytes| {
+        let recall = |id: &str| (id == "r").then(|| r#"[{"role":"user","content":"Hi"}]"#.into());
+        let fit = |it: Endpoint| it.read(bytes, &recall).and_then(|it| it.fit(&TEXT, 2048));
+        let endpoints = [Endpoint::Chat, Endpoint::Text, Endpoint::Responses, Endpoint::Messages];
+        let fitted = endpoints.into_iter().flat_map(fit).flat_map(|it| it.settings);
+        let checked = fitted.inspect(|settings| {
+            let prompt = &settings.prompt;
+            assert!(!prompt.is_empty() && (1..=2048 - prompt.len()).contains(&settings.max_tokens));
             assert!(prompt.iter().all(|token| (*token as usize) < TEXT.vocabulary()));
             TEXT.calls().grammar(&settings.allowed);
-            true
-        })
+        });
+        checked.count() > 0
     })
 }
 

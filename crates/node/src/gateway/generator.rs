@@ -31,6 +31,9 @@ pub trait Generator: Send + Sync {
     /// Hears its prompt's tokens, before its first pick.
     fn begin(&mut self, _prompt: &[u32]) {}
 
+    /// Hears all that the last stage has given so far, step by step, before each pick.
+    fn hear_outputs(&mut self, _outputs: &[Tensor]) {}
+
     /// Rows that are likely to follow the last one that it gave, if they are worth sending on a
     /// `trip` that long. They have no bearing on what it picks.
     fn guess(&self, _trip: Duration) -> Option<Tensor> {

@@ -46,6 +46,11 @@ impl LazyJson {
         }))
     }
 
+    /// All of it at once.
+    pub fn into_string(self) -> String {
+        self.0.collect()
+    }
+
     fn between(
         open: &str,
         items: impl Iterator<Item = (String, Self)> + Send + 'static,

@@ -1,5 +1,5 @@
 //! Refusals. They take the form `{"error": "..."}`, which is the Open Inference Protocol's, unless
-//! a handler gives them OpenAI's.
+//! a handler gives them OpenAI's or Anthropic's.
 
 use std::{fmt::Display, time::Duration};
 
@@ -69,6 +69,11 @@ impl Problem {
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
     }
+
+    /// In how many seconds to try again, if that may help.
+    pub fn retry_after_s(&self) -> Option<u64> {
+        matches!(self.status.as_u16(), 429 | 503).then(|| self.wait.as_secs() + 1)
+    }
 }
 
 impl From<Unavailable> for Problem {
@@ -87,11 +92,10 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let mut response = (self.status, Json(json!({ "error": self.message }))).into_response();
         let headers = response.headers_mut();
-        match self.status.as_u16() {
-            401 => headers.insert(header::WWW_AUTHENTICATE, "Bearer".parse().expect("it is ASCII")),
-            429 | 503 => headers.insert(header::RETRY_AFTER, (self.wait.as_secs() + 1).into()),
-            _ => None,
-        };
+        if self.status == StatusCode::UNAUTHORIZED {
+            headers.insert(header::WWW_AUTHENTICATE, "Bearer".parse().expect("it is ASCII"));
+        }
+        headers.extend(self.retry_after_s().map(|wait_s| (header::RETRY_AFTER, wait_s.into())));
         response
     }
 }
@@ -137,10 +141,13 @@ pub fn invited(
 }
 
 fn word(headers: &HeaderMap) -> Result<&str, Problem> {
-    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let (_, word) = value
+    let value = |name: &str| headers.get(name)?.to_str().ok();
+    let word = value("authorization")
         .and_then(|value| value.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, word)| word)
+        // Anthropic's clients send this instead.
+        .or(value("x-api-key"))
         .ok_or_else(|| {
             unauthorized("send your token in a header: `Authorization: Bearer <token>`")
         })?;

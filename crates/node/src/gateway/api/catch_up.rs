@@ -13,7 +13,7 @@ use axum::{
     extract::Request,
     http::{StatusCode, header::AUTHORIZATION},
     middleware::Next,
-    response::{IntoResponse, Response},
+    response::Response,
 };
 use futures::future::join_all;
 use hearthmesh_protocol::{
@@ -22,7 +22,7 @@ use hearthmesh_protocol::{
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
-    openai::Refusal,
+    language::refuse,
     peers::{BEHIND, Briefing, Peers, Question},
     state::Shared,
 };
@@ -52,9 +52,7 @@ pub async fn hold_back(api: Shared, request: Request, next: Next) -> Response {
     if is_held && !api.core.ledger.is_believed_within(CATCH_UP_WAIT).await {
         let problem = Problem::unavailable(BEHIND);
         api.tally.refused(&problem);
-        let is_openai =
-            ["completions", "comparisons", "/v1/models"].iter().any(|it| path.contains(it));
-        return if is_openai { Refusal(problem).into_response() } else { problem.into_response() };
+        return refuse(path, problem);
     }
     next.run(request).await
 }

@@ -11,9 +11,9 @@ mod dashboard;
 mod feed;
 mod files;
 mod inference;
+mod language;
 mod limits;
 mod metrics;
-mod openai;
 mod operators;
 mod peers;
 mod pool;
@@ -25,14 +25,18 @@ mod witness;
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Router, http::header::RETRY_AFTER, middleware::from_fn_with_state};
+use axum::{
+    Router,
+    http::header::RETRY_AFTER,
+    middleware::{from_fn_with_state, map_request},
+};
 use tower_http::cors::{AllowHeaders, CorsLayer};
 
 pub(super) use self::state::Api;
 pub use self::{
     files::Files,
     inference::request as inference_request,
-    openai::request as openai_request,
+    language::Endpoint,
     peers::{Briefing, CheckRefusal, Question, View},
     usage::{Page as UsagePage, Report as UsageReport, UserUsage},
 };
@@ -56,9 +60,10 @@ pub(super) fn router(api: Arc<Api>, completions: Option<Arc<Completions>>) -> Ro
         .merge(operators::routes())
         .with_state(api.clone())
         .merge(verdicts::routes(api.clone(), files.clone()))
-        .merge(openai::routes(api.clone(), completions))
+        .merge(language::routes(api.clone(), completions))
         .route_layer(from_fn_with_state(api.clone(), limits::tell))
         .route_layer(hold_back.clone())
+        .route_layer(map_request(language::note_arrival))
         // Set before the layer, which has to see the browser's `OPTIONS`.
         .method_not_allowed_fallback(no_such_method)
         .layer(cors.expose_headers(exposed).max_age(PREFLIGHT_LASTS))

@@ -109,7 +109,11 @@ pub(super) async fn carry(
                     drop(turn.take());
                     driver.exchange(request).resume(&earlier.exchange, prompt).await;
                 }
-                Action::Pick(request) => output = driver.exchange(request).pick(),
+                Action::Pick(request) => {
+                    let exchange = driver.exchange(request);
+                    generator.hear_outputs(exchange.outputs());
+                    output = exchange.pick();
+                }
                 Action::Send(request, rows) => driver.send(request, rows, generator),
                 Action::Release(_, count) => {
                     let parts = draft.parts.lock();

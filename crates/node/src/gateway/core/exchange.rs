@@ -157,6 +157,11 @@ impl Exchange {
         Transcript { input, ..self.transcript.clone() }
     }
 
+    /// What the last stage has given, step by step.
+    pub(super) fn outputs(&self) -> &[Tensor] {
+        &self.transcript.output
+    }
+
     /// The output of the row that the session asked for last, for a token to be picked from.
     pub(super) fn pick(&mut self) -> Option<Tensor> {
         self.transcript.answer_from.get_or_insert(self.rows - 1);

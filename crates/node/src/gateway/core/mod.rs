@@ -159,12 +159,13 @@ impl Gateway {
         Err(SessionError::Failed)
     }
 
-    /// Runs a session for each of `generators`, `at_once` at a time. They make one answer. One that
-    /// nobody reads until it is whole waits for its hops in quarantine, and is made again if it fails.
+    /// Runs a session for each of `generators`, with its own of the `prompts`, `at_once` at a time.
+    /// They make one answer. One that nobody reads until it is whole waits for its hops in
+    /// quarantine, and is made again if it fails.
     pub(super) async fn generate(
         &self,
         caller: Caller,
-        prompt: (Tensor, &[u32]),
+        prompts: &[(Tensor, Arc<[u32]>)],
         generators: &mut [Completion],
         at_once: usize,
     ) -> Result<Served, SessionError> {
@@ -175,7 +176,7 @@ impl Gateway {
         for making in 0..MAKINGS_MAX {
             let mut draft = Draft::new(caller.user, book);
             draft.asked = caller.asked.filter(|_| making == 0);
-            let ended = self.make(caller, &prompt, &draft, generators, at_once).await;
+            let ended = self.make(caller, prompts, &draft, generators, at_once).await;
             let is_held = !caller.streams && !caller.check && ended.iter().all(Result::is_ok);
             let is_fit = !is_held || self.await_fitness(&draft, &generators[0]).await;
             let mut served = self.close(&draft, ended)?;
@@ -193,7 +194,7 @@ impl Gateway {
     async fn make(
         &self,
         caller: Caller,
-        (prompt, tokens): &(Tensor, &[u32]),
+        prompts: &[(Tensor, Arc<[u32]>)],
         draft: &Draft<'_>,
         generators: &mut [Completion],
         at_once: usize,
@@ -201,24 +202,25 @@ impl Gateway {
         let user = (caller.user.0, caller.cache_key);
         // One failure fails the whole answer, so no session begins after it.
         let failure = &OnceLock::new();
-        let sessions = generators.iter_mut().map(|generator| async move {
-            failure.get().copied().map_or(Ok(()), Err)?;
-            let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, *tokens));
-            let request = Request {
-                payload,
-                prompt,
-                turn,
-                earlier: None,
-                draft,
-                is_hurried: true,
-                refused_at: None,
-            };
-            self.canaries.generate(request, generator).await.inspect_err(|why| {
-                if *why != SessionError::Cancelled {
-                    failure.get_or_init(|| *why);
-                }
-            })
-        });
+        let sessions =
+            generators.iter_mut().zip(prompts).map(|(generator, (prompt, tokens))| async move {
+                failure.get().copied().map_or(Ok(()), Err)?;
+                let (payload, prompt, turn) = (caller.into(), prompt.clone(), (user, &tokens[..]));
+                let request = Request {
+                    payload,
+                    prompt,
+                    turn,
+                    earlier: None,
+                    draft,
+                    is_hurried: true,
+                    refused_at: None,
+                };
+                self.canaries.generate(request, generator).await.inspect_err(|why| {
+                    if *why != SessionError::Cancelled {
+                        failure.get_or_init(|| *why);
+                    }
+                })
+            });
         stream::iter(Vec::from_iter(sessions)).buffer_unordered(at_once).collect().await
     }
 

@@ -252,6 +252,12 @@ impl Generator for Paced<'_> {
         self.answer.begin(prompt);
     }
 
+    fn hear_outputs(&mut self, outputs: &[Tensor]) {
+        if self.canary.is_none() {
+            self.answer.hear_outputs(outputs);
+        }
+    }
+
     fn guess(&self, trip: Duration) -> Option<Tensor> {
         let Some(canary) = &self.canary else { return self.answer.guess(trip) };
         let (first, guessed) = (self.answer.picked(), self.answer.guess_tokens(trip)?);
@@ -280,12 +286,13 @@ async fn write(
     let mut input = Some(prompt);
     while let Some(rows) = input.take() {
         let asked = Instant::now();
-        let output = tokio::select! {
+        let mut outputs = tokio::select! {
             biased;
-            () = reader.closed() => None,
-            mut chunks = seat.forward(rows) => chunks.pop(),
+            () = reader.closed() => break,
+            outputs = seat.forward(rows) => outputs,
         };
-        let Some(output) = output else { break };
+        answer.hear_outputs(&outputs);
+        let Some(output) = outputs.pop() else { break };
         let (before, mut waited) = (grammar_cpu(&answer), Duration::ZERO);
         let steering = {
             let mut steering = pin!(answer.steering());

@@ -8,12 +8,13 @@ use hearthmesh_model::{
 };
 use serde::Deserialize;
 
-use super::Completion;
+use super::{
+    Completion,
+    scores::{BATCH, score},
+};
 
 /// Honest coarse volunteers move a token's logit by less than this, in nats.
 const COARSE_TOLERANCE: f32 = 1.0;
-/// Rows that go through the head at once. Others' prompts get their turn between these.
-const BATCH: usize = 16;
 /// Volunteers' noise can take a token out of `top_p` and the like, and so out of the draw. So many
 /// tokens that beat the answer's are tried that way.
 const RIVALS: usize = 3;
@@ -64,7 +65,7 @@ impl Completion {
             let compared = self.shared.aside(move |model| {
                 let logits = model.language().logits(&batch);
                 let compare = |(row, (token, given, steering)): (_, (_, Option<f32>, _))| {
-                    let own = logprob(logits.row(row), token);
+                    let own = score(logits.row(row), token, 0).logprob.expect("it was asked for");
                     let is_close = given.is_none_or(|it| (it - own).abs() <= tolerance);
                     let could_win =
                         || could_win(sampling, logits.row(row), steering, token, tolerance);
@@ -76,13 +77,6 @@ impl Completion {
         }
         found
     }
-}
-
-/// By the sampler itself, so that it has the bits that an answer's has.
-fn logprob(logits: &[f32], token: u32) -> f32 {
-    let greedy = Sampling { temperature: 0.0, logprobs: Some(0), ..Sampling::default() };
-    let forced = Steering { biases: vec![(token, f32::INFINITY)], ..Steering::default() };
-    greedy.pick(&mut logits.to_vec(), &forced).logprob.expect("it was asked for")
 }
 
 /// Whether `token` is picked once it has gained half of `tolerance` and its rivals have lost as much.

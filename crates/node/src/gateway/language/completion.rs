@@ -43,6 +43,8 @@ pub struct Settings {
     pub biases: Vec<(u32, f32)>,
     /// How many answers its user asked for with this prompt.
     pub choices: usize,
+    /// Its first piece brings what the last stage made of its prompt.
+    pub scores_prompt: bool,
     /// What its grammar is made from.
     pub allowed: Allowed,
 }
@@ -69,6 +71,9 @@ pub struct Piece {
     pub text: String,
     /// On the last one.
     pub finish: Option<Finish>,
+    /// On the first one, if its prompt is to be scored. They come of the same attempt as the token,
+    /// so the answer's label covers them.
+    pub prompt_outputs: Vec<Tensor>,
 }
 
 /// The user's end. To drop it is to hang up.
@@ -84,7 +89,10 @@ pub struct Completion {
     pub(super) shared: Arc<Completions>,
     _counted: Arc<()>,
     pub(super) settings: Arc<Settings>,
+    /// Among all of its request's.
     choice: usize,
+    /// For its first piece.
+    prompt_outputs: Vec<Tensor>,
     /// Only what this allows is picked.
     pub grammar: Option<Grammar>,
     /// Every token picked, released or not.
@@ -105,22 +113,19 @@ pub struct Completion {
 impl Completion {
     /// Both ends of an answer.
     pub fn new(shared: Arc<Completions>, settings: Settings) -> (Self, Reader) {
-        let (mut one, reader) = Self::several(shared, settings, 1);
+        let (mut one, reader) = Self::several(shared, vec![Settings { choices: 1, ..settings }]);
         (one.remove(0), reader)
     }
 
-    /// So many `choices` for one reader.
-    pub fn several(
-        shared: Arc<Completions>,
-        settings: Settings,
-        choices: usize,
-    ) -> (Vec<Self>, Reader) {
+    /// All the choices for each prompt's `settings` in turn, for one reader.
+    pub fn several(shared: Arc<Completions>, settings: Vec<Settings>) -> (Vec<Self>, Reader) {
         let ((reader, pieces), receipt) = (unbounded_channel(), Arc::new(OnceLock::new()));
-        let settings = Arc::new(settings);
-        let each = (0..choices).map(|choice| Self {
+        let settings =
+            settings.into_iter().map(Arc::new).flat_map(|it| vec![it.clone(); it.choices]);
+        let each = settings.enumerate().map(|(choice, settings)| Self {
             _counted: shared.head.sessions.clone(),
             receipt: receipt.clone(),
-            ..Self::blank(shared.clone(), settings.clone(), choice, reader.clone())
+            ..Self::blank(shared.clone(), settings, choice, reader.clone())
         });
         (each.collect(), Reader { pieces, receipt })
     }
@@ -145,6 +150,7 @@ impl Completion {
             shared,
             settings,
             choice,
+            prompt_outputs: Vec::new(),
             grammar: None,
             tokens: Vec::new(),
             look_up: None,
@@ -195,7 +201,8 @@ impl Completion {
     }
 
     pub(super) fn sampling(&self) -> Sampling {
-        self.settings.sampling.of_choice(self.choice)
+        // So a prompt in a list gets the answers that it would get alone.
+        self.settings.sampling.of_choice(self.choice % self.settings.choices)
     }
 
     /// A token from the last row of `output`, and its row for the first stage.
@@ -229,7 +236,14 @@ impl Completion {
             shown += &rest;
             finish = if stopped { Some(Finish::Stop) } else { finish };
         }
-        let piece = Piece { choice: self.choice, is_first: place == 0, pick, text: shown, finish };
+        let piece = Piece {
+            choice: self.choice,
+            is_first: place == 0,
+            pick,
+            text: shown,
+            finish,
+            prompt_outputs: std::mem::take(&mut self.prompt_outputs),
+        };
         self.push(piece.clone(), decoder);
         if let (Some(grammar), None) = (&mut self.grammar, finish) {
             grammar.ask(&self.tokens).await;
@@ -296,6 +310,12 @@ impl Generator for Completion {
 
     fn begin(&mut self, prompt: &[u32]) {
         self.look_up = self.shared.guess_above.get().map(|_| LookUp::new(prompt));
+    }
+
+    fn hear_outputs(&mut self, outputs: &[Tensor]) {
+        if self.settings.scores_prompt && self.tokens.is_empty() {
+            self.prompt_outputs = outputs.to_vec();
+        }
     }
 
     fn guess(&self, trip: Duration) -> Option<Tensor> {

@@ -11,6 +11,7 @@ mod head;
 mod look_up;
 mod loosening;
 mod patterns;
+mod scores;
 mod short_prompts;
 mod template;
 mod validation;

@@ -14,9 +14,9 @@ const CONTAINER_BYTES: usize = 512;
 const VALUE_BYTES: usize = 256;
 
 /// That of one text, or of several together.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Extent {
-    bytes: usize,
+    pub bytes: usize,
     depth: usize,
     containers: usize,
     values: usize,
@@ -62,7 +62,7 @@ mod tests {
     use serde_json::json;
 
     use super::*;
-    use crate::gateway::api::openai::request::{Endpoint, Request};
+    use crate::gateway::api::language::Endpoint;
 
     fn check(json: &str, tokens: usize) -> Result<usize, Problem> {
         Extent::default().and(json.as_bytes()).check("it", tokens)
@@ -85,7 +85,7 @@ mod tests {
             let arguments = json!(vec![[0]; 1_000]).to_string();
             let call = json!({ "function": { "name": "f", "arguments": arguments } });
             let messages = vec![json!({ "role": "assistant", "tool_calls": [call] }); calls];
-            Request::decode(Endpoint::Chat, json!({ "messages": messages }).to_string().as_bytes())
+            Endpoint::Chat.read(json!({ "messages": messages }).to_string().as_bytes(), &|_| None)
         };
         assert!(decode(30).is_ok());
         assert!(decode(40).unwrap_err().message.contains("32768 lists and objects"));

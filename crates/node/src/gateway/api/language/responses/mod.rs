@@ -1,0 +1,32 @@
+//! OpenAI's `/v1/responses`. No I/O.
+
+mod read;
+mod store;
+mod write;
+
+use std::{collections::HashMap, sync::Arc};
+
+use serde_json::Value;
+
+pub(super) use self::{
+    read::read,
+    store::{Shelf, Store},
+    write::Items,
+};
+
+/// Gives the JSON list of items that an id stands for, if the user's is still kept: one item, or a
+/// response's input and output.
+pub type Recall<'a> = &'a dyn Fn(&str) -> Option<Arc<str>>;
+
+/// How an answer is to be written.
+#[derive(Debug)]
+pub(super) struct Form {
+    /// The parameters that a response repeats.
+    repeated: Value,
+    /// The request's items as a JSON list, if later requests may refer to it.
+    pub input: Option<String>,
+    /// Thinking is given as a summary, since some clients show nothing else.
+    summarises: bool,
+    /// For a tool in a namespace, that and its own name, by the name that the model knows.
+    namespaces: HashMap<String, (String, String)>,
+}
