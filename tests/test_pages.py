@@ -179,13 +179,15 @@ def test_a_chat_that_no_longer_fits_says_what_the_model_was_not_shown(chat: Chat
 @pytest.mark.parametrize("size", SIZES)
 def test_a_double_click_on_ask_asks_once_and_stops_nothing(chat: Chat, page: Page, size: str) -> None:
     held: list[Route] = []
-    page.route(COMPLETIONS, lambda route: held.append(route))
     page.set_viewport_size(SIZES[size])
+    # Once the chat fills the screen, the box stays where it is.
+    chat.ask("Count", "many\n" * 40)
+    page.route(COMPLETIONS, lambda route: held.append(route))
     chat.box.fill("Hello")
     button(page, "Ask").dblclick(delay=60)
-    expect(chat.replies).to_have_class(["reply live"])
+    expect(chat.replies).to_have_class(["reply", "reply live"])
     held[0].fallback()
-    shows(chat.ended(0), GOOD)
+    shows(chat.ended(1), GOOD)
     assert len(held) == 1
 
 
@@ -329,6 +331,21 @@ def test_a_volunteers_page_says_what_is_wrong_with_a_token(page: Page, pool: Poo
     page.get_by_label("An operator's token").fill(pool.operator)
     expect(page.get_by_text("requests worked on")).to_be_visible()
     expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_an_operator_sees_each_users_usage_grow(page: Page, pool: Pool) -> None:
+    token = pool.command("token", "grace", "--budget", 5000)
+    page.goto(pool.url + "/#/cases")
+    page.get_by_label("An operator's token").fill(pool.operator)
+    page.keyboard.press("Enter")
+    cells, tokens = page.get_by_role("row").filter(has_text="grace").get_by_role("cell"), 0
+    for requests in 1, 2:
+        answer = pool.gateways[0].call("POST", "/v1/completions", token, json={"prompt": "Hi", "max_tokens": 4})
+        tokens += answer.json()["usage"]["total_tokens"]
+        expect(cells).to_have_text(
+            ["grace", str(requests), str(tokens), re.compile(":"), re.compile(f"{tokens} of 5,000")]
+        )
+    look(page, "usage")
 
 
 def test_a_dead_volunteer_is_soon_not_green(page: Page, pool: Pool) -> None:

@@ -1,10 +1,11 @@
-// Open cases and the watch list, for operators only: a volunteer must not learn that it is watched.
-import { badge, card, h, note, number, p, table, trouble, update } from "./dom.js";
+// What only operators may see: open cases, since a volunteer must not learn that it is watched, and users' usage.
+import { badge, card, h, note, number, p, table, trouble, update, when } from "./dom.js";
 import { call, pool, repeat, successive, tokenOf, watch } from "./gateway.js";
 import { tokenField } from "./token.js";
 
 const REFRESH_MS = 2000;
 const HEADS = ["Volunteer", "Signs (e-value)", "Rows beyond the bound", "Requests left in quarantine", "In exact", "Baseline"];
+const USAGE_HEADS = ["User", "Requests", "Model's tokens", "Last asked", "Their tokens, by serial"];
 
 const row = (one) => [
   h("a", { href: `#/volunteers/${one.volunteer}` }, one.volunteer),
@@ -16,6 +17,23 @@ const row = (one) => [
 ];
 
 const caseTable = ({ cases }) => (cases.length ? table(HEADS, cases.map(row), cases.map((one) => one.volunteer)) : p("No case is open."));
+
+function limits({ serial, tokens, budget, expires_s }) {
+  const isSpent = budget !== null && tokens >= budget;
+  const isExpired = expires_s !== null && expires_s * 1e3 <= Date.now();
+  return h("div", {}, h("code", {}, serial),
+    budget !== null && [" ", badge(isSpent ? "warn" : "plain", `${number(tokens)} of ${number(budget)}`)],
+    expires_s !== null && [" ", badge(isExpired ? "warn" : "plain", `${isExpired ? "expired" : "expires"} ${when(expires_s * 1e3)}`)],
+  );
+}
+
+function usageTable({ users, complete }) {
+  const row = (one) => [one.user, number(one.requests), number(one.tokens), when(one.last_used_ms), one.keys.map(limits)];
+  return [
+    !complete && note("Some gateway has not been heard lately, so these may be too low."),
+    users.length ? table(USAGE_HEADS, users.map(row), users.map((one) => one.user)) : p("Nobody has asked anything yet."),
+  ];
+}
 
 // A node that shows `path`, as `draw` draws it, until `signal` ends.
 function live(path, draw, signal) {
@@ -31,11 +49,12 @@ function live(path, draw, signal) {
 }
 
 export function cases(leaving) {
-  const open = h("div");
+  const [open, usage] = [h("div"), h("div")];
   const nextSignal = successive(leaving);
   const start = () => {
     const signal = nextSignal();
     open.replaceChildren(live("v1/cases", caseTable, signal));
+    usage.replaceChildren(live("v1/usage", usageTable, signal));
   };
   const onsubmit = (event) => {
     event.preventDefault();
@@ -47,5 +66,6 @@ export function cases(leaving) {
       note("A case is a reason to look closer, never blame: honest volunteers appear here too. Do not tell a volunteer that it is listed. The box is for an operator's token."),
       h("form", { onsubmit }, tokenField("operator", "An operator's token", leaving), h("button", {}, "Show")),
       open),
+    card("Usage", note("Each user's totals, over all gateways and all time."), usage),
   ];
 }
