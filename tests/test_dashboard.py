@@ -106,7 +106,8 @@ def test_open_cases_take_an_operators_token(pool, page):
     for token, words in [(pool.cluster["token"], "this is for operators"), (pool.operator, "No case is open")]:
         page.get_by_label("An operator's token").fill(token)
         page.get_by_role("button", name="Show").click()
-        expect(page.get_by_text(words).or_(page.locator("tbody"))).to_be_visible()
+        cases = page.locator(".card", has_text="Open cases")
+        expect(cases.get_by_text(words).or_(cases.locator("tbody"))).to_be_visible()
         assert token == pool.operator or not page.locator("tbody").count()
     look(page, "cases")
 
