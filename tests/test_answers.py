@@ -149,14 +149,23 @@ def test_a_crash_keeps_what_was_settled_and_a_lost_disk_keeps_taints(pool):
     assert other.get(f"/v1/tainted?from_ms={whole_ms}", pool.ada)["complete"]
 
 
-def test_without_a_majority_taints_stand_and_new_answers_are_unverified(pool):
+def test_without_a_majority_look_ups_are_refused_with_a_warning_of_each_taint_and_new_answers_are_unverified(pool):
+    checked = pool.gateways[0].answer()
+    look = lambda gateway, answer: gateway.call("GET", f"/v1/receipts/{answer['receipt']}", pool.operator)
+    assert pool.gateways[0].call("POST", f"/v1/receipts/{checked['receipt']}/check").ok
+    eventually(lambda: pool.gateways[0].status(checked) == "checked", "it is checked")
     pool.kill("verifier:0", "verifier:1")
     for gateway in pool.gateways:
         eventually(lambda: not gateway.get("/v1/status")["majority"], "the loss is seen", within_s=5)
     for gateway in pool.gateways:
         assert gateway.call("GET", "/v1/verdicts").status_code == 503
-        assert gateway.status(pool.bad[-1], pool.ada) == "tainted"
         answer = gateway.answer()
-        receipt = pool.gateways[0].get(f"/v1/receipts/{answer['receipt']}")
-        assert (answer["integrity"], receipt["current"]) == ("unverified", False)
-        assert receipt["status"] in ("unverified", "checked")
+        assert answer["integrity"] == "unverified"
+        for asked in pool.gateways:
+            assert [look(asked, it).status_code for it in (pool.bad[-1], answer, checked)] == [503] * 3
+            assert [asked.warns_of(it, pool.operator) for it in (pool.bad[-1], answer, checked)] == [True, False, False]
+    listed = pool.gateways[1].get("/v1/tainted", pool.ada)
+    assert not listed["complete"] and {it["current"] for it in listed["answers"]} == {False}
+    pool.restart("verifier:0", "verifier:1")
+    said = [eventually(lambda: look(pool.gateways[0], it), "it resumes unaided").json()["status"] for it in (pool.bad[-1], answer, checked)]
+    assert said == ["tainted", "unverified", "checked"]

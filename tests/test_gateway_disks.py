@@ -67,9 +67,13 @@ def preload(pool, source, **variables):
     eventually(lambda: (it := pool.get("/v1/status"))["auditing"] and sum(it["reachable"]) == len(pool.named("volunteer")), "all is back")
 
 
+def look_up(gateway, answer):
+    return gateway.call("GET", f"/v1/receipts/{answer['receipt']}")
+
+
 def first_word(gateway, answer):
     """The first thing that it says of an answer, but for refusals."""
-    return eventually(lambda: gateway.call("GET", f"/v1/receipts/{answer['receipt']}") or None, "it says something").json()
+    return eventually(lambda: look_up(gateway, answer) or None, "it says something").json()
 
 
 def lose_majority(pool):
@@ -95,8 +99,15 @@ def taint_in_an_outage(pool, *also_down):
     lose_majority(pool)
     pool.kill("s3-0", "s4-0", *also_down)
     assert owner.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
-    eventually(lambda: owner.status(spoilt) == "tainted", "nobody shows a tensor of it", 60)
+    eventually(lambda: owner.warns_of(spoilt), "nobody shows a tensor of it", 60)
+    eventually(lambda: has_a_copy(pool, "auditor:0") and has_a_copy(pool, "verifier:2"), "those in reach are told")
     return spoilt, other
+
+
+def has_a_copy(pool, keeper):
+    """Whether that auditor or verifier keeps any news, which here is only a taint."""
+    copies = Path(pool.nodes[keeper]["data_dir"], "answer-updates")
+    return copies.exists() and copies.read_text().split()
 
 
 def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
@@ -104,14 +115,30 @@ def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
         spoilt, other = taint_in_an_outage(pool)
         for how in "old", "empty", "damaged":
             come_back(pool, how)
-            assert [first_word(it, spoilt)["status"] for it in pool.gateways] == ["tainted"] * 2, how
-            assert first_word(pool.gateways[0], other)["status"] == "unverified", how
+            eventually(lambda: pool.gateways[0].call("GET", "/v1/models").status_code != 503, "it has caught up")
+            assert [it.warns_of(spoilt) for it in pool.gateways] == [True] * 2, how
+            assert {look_up(pool.gateways[0], it).status_code for it in (spoilt, other)} == {503}, how
         listed = pool.gateways[0].get("/v1/tainted")
         assert spoilt["receipt"] in [it["receipt"] for it in listed["answers"]] and not listed["complete"]
 
         pool.restart(*MAJORITY)
         come_back(pool, "empty", PEER)
         assert first_word(pool.gateways[1], spoilt)["status"] == "tainted"
+        assert first_word(pool.gateways[0], other)["status"] == "unverified"
+
+
+def test_a_machine_that_goes_back_whole_takes_back_no_taint_that_was_shown_whoever_is_away(tmp_path):
+    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+        spoilt, _ = taint_in_an_outage(pool, PEER)
+        pool.kill("auditor:0")
+        pool.restart(*MAJORITY)
+        assert first_word(pool.gateways[0], spoilt)["status"] == "tainted"
+        go_back_whole(pool, None)
+        assert look_up(pool.gateways[0], spoilt).status_code == 503
+        for name in MAJORITY:
+            Path(pool.nodes[name]["data_dir"], "answer-updates").unlink(missing_ok=True)
+        pool.restart(*MAJORITY)
+        assert first_word(pool.gateways[0], spoilt)["status"] == "tainted"
 
 
 def test_a_machine_that_goes_back_whole_does_not_vouch_while_those_who_took_a_taint_are_away(tmp_path):
@@ -168,22 +195,22 @@ def lone_loss(tmp_path_factory):
             for holder, file in (copies | {"pin": pool.files / "keys/gateway-0.pin"}).items():
                 if holder != left:
                     file.unlink(missing_ok=True)
-            come_back(pool, how)
             for name in set(trusted) - {OWNER, *away}:
                 pool.start(name)
+                eventually(lambda: fetch(pool.nodes[name]["url"] + "/healthz"), f"{name} listens")
+            come_back(pool, how)
             return [first_word(pool.gateways[0], it) for it in answers], pool.gateways[0].get("/v1/tainted")
         yield replay
 
 
-def test_a_taint_that_is_lost_with_its_only_disk_leaves_nothing_vouched_for(lone_loss):
-    (said, _), listed = lone_loss(None, "old")
-    assert said["status"] in ("tainted", "unverified") and not said["route_complete"] and not listed["complete"]
+def test_a_taint_whose_every_copy_is_destroyed_before_it_is_saved_leaves_nothing_vouched_for(lone_loss):
+    """What is left is the same as if there had been no taint, so both answers must read alike."""
+    said, listed = lone_loss(None, "old")
+    assert [(it["status"], it["route_complete"]) for it in said] == [("unverified", False)] * 2
+    assert not listed["complete"]
 
 
-NOWHERE = pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="bug 5: no other trusted node has a copy, and the pin is lost too"))
-
-
-@pytest.mark.parametrize("holder", ["pin", "auditor:0", "verifier:2", NOWHERE])
+@pytest.mark.parametrize("holder", ["pin", "auditor:0", "verifier:2"])
 def test_a_taint_outlives_its_disk_in_any_one_other_place(lone_loss, holder):
     (said, _), _ = lone_loss(holder, "old")
     assert said["status"] == "tainted"
@@ -219,9 +246,8 @@ def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start
         pool.kill(OWNER, *keepers)
         hang(False)
         come_back(pool, "same")
-        eventually(lambda: owner.call("GET", "/v1/tainted"), "it has caught up")
-        assert look(spoilt) in (None, "tainted")
-        pool.start("auditor:0"), pool.start("verifier:2")
+        assert look_up(owner, spoilt).status_code == 503
+        pool.restart(*MAJORITY)
         assert first_word(owner, spoilt)["status"] == "tainted"
         assert first_word(owner, other)["status"] in ("audited", "unverified")
 
@@ -468,65 +494,45 @@ def test_a_flag_outlives_its_disk_in_the_pin_alone(tmp_path):
         eventually(lambda: bars.exists() and key in bars.read_text(), "it passes the flag on")
 
 
-def test_what_a_check_found_outlives_a_disk_that_is_lost_after_a_start_with_a_new_key(tmp_path):
-    with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
-        asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
-        ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
-        answer = eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
-        pool.command("rotate", "gateway-0")
-        for how in "same", "empty":
-            come_back(pool, how)
-            assert first_word(pool.gateways[0], answer)["status"] == "checked", how
-
-
 def checked_answer(pool):
     asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
     ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
     return eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
 
 
-UNSEEN_LOSS = pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a start that sees no loss saves no check for a later key")
-
-
-@pytest.mark.parametrize("how, with_pin", [("empty", False), ("old", False), pytest.param("old", True, marks=UNSEEN_LOSS)])
-def test_what_a_check_found_outlives_the_disk_and_a_later_key_of_a_lone_gateway(tmp_path, how, with_pin):
+def test_what_a_check_found_outlives_the_disks_and_keys_of_a_lone_gateway_unless_its_own_key_was_stolen(tmp_path):
     with Pool.up(tmp_path, POOL.replace("gateways = 2", "gateways = 1") + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
         copy_disk(pool)
-        unseen, last = checked_answer(pool), checked_answer(pool)
-        if with_pin:
-            pool.kill(OWNER)
-            shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
-        come_back(pool, how)
-        # Copies are made in order, so by then the other's has come back too.
-        assert first_word(pool.gateways[0], last)["status"] == "checked"
+        answers = []
+        for how, with_pin in ("empty", False), ("old", False), ("old", True), ("same", False), ("empty", False):
+            answers.append(checked_answer(pool))
+            pool.command("rotate", "gateway-0", "--routine")
+            if with_pin:
+                pool.kill(OWNER)
+                shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
+            come_back(pool, how)
+            assert {first_word(pool.gateways[0], it)["status"] for it in answers} == {"checked"}, how
+
+        doubtful = checked_answer(pool)
         pool.command("rotate", "gateway-0")
-        come_back(pool, "same")
-        assert first_word(pool.gateways[0], unseen)["status"] == "checked"
+        for how in "same", "empty":
+            come_back(pool, how)
+            assert first_word(pool.gateways[0], doubtful)["status"] == "unverified", how
+            assert {first_word(pool.gateways[0], it)["status"] for it in answers} == {"checked"}, how
 
 
-def test_what_a_check_found_outlives_a_disk_that_is_lost_under_a_fifth_key(tmp_path):
+def test_a_check_that_ends_without_a_majority_is_called_checked_only_once_there_is_one(tmp_path):
     with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
-        answer = checked_answer(pool)
-        for _ in range(4):
-            pool.command("rotate", "gateway-0")
-            come_back(pool, "same")
-            assert first_word(pool.gateways[0], answer)["status"] == "checked"
-        come_back(pool, "empty")
-        assert first_word(pool.gateways[0], answer)["status"] == "checked"
+        owner, asked = pool.gateways[0], {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
+        lose_majority(pool)
+        about = owner.call("POST", "/v1/completions", json=asked).json()["hearthmesh"]
+        assert (about["integrity"], about["check"]["state"]) == ("unverified", "failed")
+        assert look_up(owner, about).status_code == 503
+        pool.restart(*MAJORITY)
+        assert first_word(owner, about)["status"] == "checked"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="bug 560: a new key believes no copy of a passed check that the old one made")
-def test_what_a_check_found_outlives_the_disk_and_the_key_of_its_gateway(tmp_path):
-    with Pool.up(tmp_path, POOL + 'pipelines = 1\nmodel = "tiny"\nstages = 2') as pool:
-        asked = {"prompt": "Hello", "max_tokens": 4, "hearthmesh": {"check": True}}
-        ask = lambda: pool.gateways[0].call("POST", "/v1/completions", json=asked).json().get("hearthmesh", {})
-        answer = eventually(lambda: (it := ask()).get("integrity") == "checked" and it, "an answer is checked")
-        pool.command("rotate", "gateway-0")
-        come_back(pool, "empty")
-        assert first_word(pool.gateways[0], answer)["status"] == "checked"
-
-
-def test_a_gateway_that_is_cut_off_from_the_ledger_is_current_only_of_a_whole_route(tmp_path):
+def test_a_gateway_that_is_cut_off_from_the_ledger_shows_no_label_and_warns_of_what_its_peer_knows(tmp_path):
     cheater = '[[cheater]]\nvolunteer = "s2-0"\nshare = 0.1\nstrength = 4\n'
     with Pool.up(tmp_path, POOL + 'pipelines = 2\nmodel = "tiny"\nstages = 2\n' + cheater) as pool:
         preload(pool, "pool/no_dial.c", NO_DIAL=tmp_path / "cut")
@@ -539,9 +545,9 @@ def test_a_gateway_that_is_cut_off_from_the_ledger_is_current_only_of_a_whole_ro
         eventually(lambda: not owner.get("/v1/status")["majority"], "its lease has run out")
         eventually(lambda: [ask(peer, 1) for _ in range(20)] and peer.call("GET", "/v1/verdicts").json().get("verdicts"), "it is flagged", 90)
         assert not owner.get("/v1/status")["majority"]
-        said = first_word(owner, answer)
-        assert said["status"] == "tainted" or not said["current"]
-        eventually(lambda: owner.status(answer) == "tainted", "its peer tells it")
+        assert look_up(owner, answer).status_code == 503
+        assert peer.status(answer) == "tainted"
+        eventually(lambda: owner.warns_of(answer), "its peer tells it")
 
 
 def test_look_ups_on_a_hung_disk_stop_no_completion(tmp_path):

@@ -92,11 +92,9 @@ def test_the_stand_in_makes_an_answer_again_if_a_verdict_comes_while_it_is_being
         labels = []
         flag_some = lambda: labels.extend(it.get("parameters", {}).get("integrity") for it in users.map(ask, range(200)))
         eventually(lambda: flag_some() or len(pool.blamed()) == 4, "all four are flagged", 180)
-        # A verdict can still come between an answer's end and its response.
-        assert labels.count("tainted") <= 2
+        assert "tainted" not in labels
 
 
-@pytest.mark.xfail(strict=False, reason="bug 1080: its label waits for the disk after it was found fit")
 def test_an_answer_is_made_again_if_a_verdict_comes_while_its_gateways_disk_hangs(tmp_path):
     scenario = "pool = { stages = 2, pipelines = 5, spares = 0, verifiers = 1, gateways = 2, auditors = 1 }\n"
     scenario += "".join(f'[[cheater]]\nvolunteer = "s2-{at}"\nattack = "skip"\nshare = 0.2\n' for at in range(4))

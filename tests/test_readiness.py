@@ -70,4 +70,5 @@ def test_an_answer_that_ended_before_an_outage_is_not_handed_over_as_audited_in_
         eventually(lambda: sip() and not gateway.get("/v1/status")["auditing"], "the outage begins")
         assert [*chunks][-1]["hearthmesh"]["integrity"] == "unverified"
         pool.restart("verifier:0")
-        assert gateway.status(answer) == "unverified"
+        said = eventually(lambda: gateway.call("GET", f"/v1/receipts/{answer['receipt']}"), "the outage ends")
+        assert said.json()["status"] == "unverified"

@@ -22,6 +22,7 @@ EVERYWHERE = [
     ledger.streams_agree,
     outages.marked_in_time,
     outages.never_guessed,
+    outages.no_label_is_guessed,
     outages.inference_goes_on,
     outages.audited_again,
     outages.every_reader_recovers,

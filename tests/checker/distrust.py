@@ -33,18 +33,24 @@ def every_answer_has_a_receipt(record):
 
 
 def receipts_move_as_allowed(record):
-    """By the table in docs/using.md. A gateway that crashed or could not be asked may fall back to `unverified`, and no further."""
+    """By the table in docs/using.md. A taint that a look-up has shown stays. After a crash, one that was only in a response or a warning may fall back to `unverified`, and no further."""
     timeline, broken, looks = Timeline(record), defaultdict(list), []
     dark = {gateway: timeline.dark(gateway) + timeline.without_auditor(gateway) for gateway in timeline.gateways}
+    refusals = defaultdict(list)
+    for look in record["looks"]:
+        refusals[look["receipt"]] += [look] * (look["code"] == 503)
     for request, said, _ in histories(record):
         for look in said:
             status, before = look["status"], {other["status"] for other in said if other["done"] < look["sent"]}
+            shown = set(before)
+            before |= {it.get("warning") for it in refusals[look["receipt"]] if it["done"] < look["sent"]}
             before |= {request.get("integrity")} if request["done"] < look["sent"] else set()
             is_whole = look["route_complete"] and not disturbed(record, [request["gateway"]], request["sent"], look["done"], ("kill", "wipe"))
             faults = {
                 "expired early": status not in (*VOUCHING, "unverified", "tainted"),
-                "no longer tainted": "tainted" in before and (status in VOUCHING or status != "tainted" and is_whole and look["current"]),
-                "no longer checked": "checked" in before and status not in ("checked", "tainted") and is_whole and look["current"],
+                "no longer tainted": status != "tainted" and ("tainted" in shown or "tainted" in before and (status in VOUCHING or is_whole)),
+                "no longer checked": "checked" in before and status not in ("checked", "tainted") and is_whole,
+                "not current": not look["current"],
                 "vouches for part of a route": status in VOUCHING and not look["route_complete"],
                 "vouches for an open stream": status in VOUCHING and request["times"] and look["done"] + IN_FLIGHT_S < request["times"][-1],
                 "audited in an outage": status == "audited" and within(dark[request["gateway"]], request["sent"], request["done"], 2),
@@ -82,7 +88,7 @@ def tainted_after_verdict(record):
     for request, said, _ in histories(record):
         for look in said:
             route = look["route"] + request.get("route", [])[: None if look["route_complete"] else in_its_id(record, request)]
-            if look["current"] and any(seen.get(name, look["sent"]) < look["sent"] for name in route):
+            if any(seen.get(name, look["sent"]) < look["sent"] for name in route):
                 due.append(look)
     yield from count(record, "+ tainted once the verdict is seen", [look for look in due if look["status"] != "tainted"], due)
 

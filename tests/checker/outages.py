@@ -42,6 +42,17 @@ def never_guessed(record):
         yield Finding("4 no read succeeds without a majority", f"{len(guessed)} of {len(during)}{when(record, guessed)}", not guessed)
 
 
+def no_label_is_guessed(record):
+    timeline = Timeline(record)
+    dark = {gateway: timeline.dark(gateway) for gateway in timeline.gateways}
+    during = [look for look in record["looks"] if within(dark[look["asked"]], look["sent"], look["done"])]
+    guessed = [look["sent"] for look in during if look["code"] == 200]
+    handed_over = [a for a in answers(record) if wants(a, "check") and within(dark[a["gateway"]], a["done"] - MARKED_WITHIN_S, a["done"])]
+    guessed += [answer["done"] for answer in handed_over if answer["integrity"] == "checked"]
+    if total := len(during) + len(handed_over):
+        yield Finding("4 no label is shown without a majority", f"{len(guessed)} of {total}{when(record, guessed)}", not guessed)
+
+
 def inference_goes_on(record):
     timeline = Timeline(record)
     dark = {gateway: timeline.dark(gateway) for gateway in timeline.gateways}

@@ -60,3 +60,11 @@ class Gateway:
 
     def status(self, answer, token=...):
         return self.get(f"/v1/receipts/{answer['receipt']}", token)["status"]
+
+    def warns_of(self, answer, token=...):
+        """Whether a look-up tells of a taint: in the label, or without a majority in the refusal."""
+        response = self.call("GET", f"/v1/receipts/{answer['receipt']}", token)
+        said = response.json()
+        assert response.status_code in (200, 503), response.text
+        assert ("warning" in said) == said.get("error", "").startswith("Do not trust this answer"), said
+        return said.get("status", said.get("warning")) == "tainted"

@@ -55,6 +55,10 @@ class History:
         for lookup in sorted(self.lookups, key=lambda it: it["ended"]):
             if "status" in lookup:
                 self.said[lookup["request"]].append(lookup)
+        self.refused = defaultdict(list)
+        for lookup in self.lookups:
+            if lookup["code"] == 503 and lookup["method"] == "GET":
+                self.refused[lookup["request"]].append(lookup)
         self.listed = defaultdict(list)
         for listed in self.lists:
             for number in listed["requests"]:
@@ -130,14 +134,17 @@ class History:
                 return True
         return False
 
-    def lacks_a_keeper(self, gateway, began, ended):
-        """Whether it had lost its pin too, and some other trusted node may have been out of its reach ever since, for all but 5 s at a time."""
-        others = [it for it in VERIFIERS + GATEWAYS + AUDITORS if it != gateway]
-        for loss in self.hurt([gateway], 0, ended, ("bare",)):
-            moments = [loss["undone"] + START_S + at / 2 for at in range(1, int(2 * (began - 5 - loss["undone"] - START_S)))]
-            if not all(any(self.is_calm(at, at + 5, [gateway, other]) for at in moments) for other in others):
-                return True
-        return False
+    def may_lack_a_majority(self, began, ended):
+        """Three verifiers may have been failing or catching up, or cut off in any way, or two beside one that lost its disk."""
+        faults = self.hurt(VERIFIERS, began, ended)
+        count = len({name for it in faults for name in it["targets"]} & set(VERIFIERS))
+        return count >= 3 or count == 2 and any(it["do"] in (*LOSSES, "cut") for it in faults)
+
+    def was_stolen(self, request, ended):
+        """Whether the key that gave it had been replaced by then, and not as a routine."""
+        later = [it for it in self.faults if it["do"] == "stolen" and request["gateway"] in it["targets"] and request["began"] < it["undone"] + START_S]
+        its_own = [it for it in later if all(other is it or other["began"] > it["began"] or other["undone"] < request["ended"] for other in later)]
+        return any(it["began"] < ended and not it.get("routine") for it in its_own)
 
     def may_refuse(self, gateway, began, ended):
         """A gateway that has lost its state, and may have reached neither a majority nor a running peer since."""
@@ -356,27 +363,40 @@ def no_wrong_answer_is_ever_checked(h):
 
 
 def taints(h):
-    """Each answer that was called tainted, with each later look at its receipt."""
+    """Each answer that was called tainted, in a warning too, with each later look at its receipt."""
     for it in h.answers:
         times = [said["ended"] for said in h.said[it["id"]] if said["status"] == "tainted"] + [it["ended"]] * (it["integrity"] == "tainted")
-        times += [listed["ended"] for listed in h.listed[it["id"]]]
+        times += [listed["ended"] for listed in h.listed[it["id"]]] + [said["ended"] for said in h.refused[it["id"]] if said.get("warning")]
         yield from ((it, min(times), said) for said in h.said[it["id"]] if times and said["began"] > min(times))
 
 
 @check("F3 R4")
 def a_taint_is_never_taken_back_by_a_current_receipt(h):
     for it, since, said in taints(h):
-        if said["current"]:
-            yield said["status"] != "tainted" and f"{h.tell(it)} was tainted at {since:.2f} s, and {look(said)}"
+        yield said["status"] != "tainted" and f"{h.tell(it)} was tainted at {since:.2f} s, and {look(said)}"
 
 
 @check("F2 R4")
 def a_taint_is_never_taken_back_while_the_ledger_is_away(h):
-    """A gateway that is cut off may lack a recent verdict, so it counts only if it had said so itself, or a disk was lost."""
-    for it, since, said in taints(h):
-        knew = (other["gateway"] == said["gateway"] and other["status"] == "tainted" and other["ended"] < said["began"] for other in h.said[it["id"]])
-        if not said["current"] and (any(knew) or h.hurt([it["gateway"]], since, said["ended"], LOSSES)):
-            yield said["status"] != "tainted" and f"{h.tell(it)} was tainted at {since:.2f} s, and {look(said)}"
+    """A gateway that has told of a taint goes on warning of it, unless it has restarted or failed since. Nor does any warn in other words."""
+    for it in h.answers:
+        told = [said for said in h.said[it["id"]] + h.refused[it["id"]] if "tainted" in (said.get("status"), said.get("warning"))]
+        for said in h.refused[it["id"]]:
+            knew = [other for other in told if other["gateway"] == said["gateway"] and other["ended"] < said["began"]]
+            is_due = any(not h.hurt({said["gateway"], it["gateway"]}, other["began"], said["ended"]) for other in knew)
+            if is_due or said.get("warning") or said.get("is_blunt"):
+                yield (said.get("warning"), said.get("is_blunt")) != ("tainted", True) and f"{h.tell(it)} is known to be tainted, and {look(said)} with no clear warning"
+
+
+@check("F3 R11")
+def no_label_is_shown_without_a_majority(h):
+    """A response has the 2 s that promise 4 gives it, and a look-up none."""
+    for it in h.lookups:
+        if h.surely_lacks(it["gateway"], "majority", it["began"], it["ended"]) and it["code"] > 0:
+            yield "status" in it and f"request {it['request']}: {look(it)}, faults {h.around(it['began'], it['ended'])}"
+    for it in h.finished:
+        if it["check"] and h.surely_lacks(it["gateway"], "majority", it["ended"] - 2 - SLACK_S, it["ended"]) and not h.hurt([it["gateway"]], it["began"], it["ended"], ("pause",)):
+            yield it["integrity"] == "checked" and h.tell(it)
 
 
 @check("F3 R3")
@@ -384,7 +404,7 @@ def answers_through_the_flagged_say_tainted_from_the_verdict_on(h):
     for it in h.answers:
         since = min((h.flagged[name] for name in it["route"] if name in h.flagged), default=math.inf)
         for said in h.said[it["id"]]:
-            if said["current"] and said["began"] > max(since, it["ended"] + SLACK_S * (not it["about"])):
+            if said["began"] > max(since, it["ended"] + SLACK_S * (not it["about"])):
                 yield said["status"] != "tainted" and f"{h.tell(it)} has a volunteer that was flagged at {since:.2f} s, and {look(said)}"
 
 
@@ -455,16 +475,16 @@ def a_checked_answer_stays_checked_or_turns_tainted(h):
     for it in h.answers:
         since = min([said["ended"] for said in h.said[it["id"]] if said["status"] == "checked"] + [it["ended"]] * (it["integrity"] == "checked"), default=math.inf)
         for said in h.said[it["id"]]:
-            if said["began"] > since and said["gateway"] == it["gateway"] and not h.hurt([it["gateway"]], it["began"], said["ended"], LOSSES):
+            if said["began"] > since and said["gateway"] == it["gateway"] and not h.hurt([it["gateway"]], it["began"], said["ended"], LOSSES) and not h.was_stolen(it, said["ended"]):
                 yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
 
 
 def checked_after_a_loss(h, with_key):
-    """In a current receipt, if the gateway's links were whole when it was shown."""
+    """At any gateway, unless the key that gave it was stolen."""
     for it in h.answers:
         since = min([said["ended"] for said in h.said[it["id"]] if said["status"] == "checked"] + [it["ended"]] * (it["integrity"] == "checked"), default=math.inf)
         for said in h.said[it["id"]]:
-            if said["began"] > since and said["current"] and h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.hurt([it["gateway"]], since - 2, since, ("cut",)):
+            if said["began"] > since and h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.was_stolen(it, said["ended"]):
                 if bool(h.hurt([it["gateway"]], since, said["ended"], ("stolen",))) == with_key:
                     yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
 
@@ -477,6 +497,18 @@ def a_checked_answer_outlives_its_gateways_disk(h):
 @check("F3 F14")
 def a_checked_answer_outlives_its_gateways_disk_and_key(h):
     return checked_after_a_loss(h, True)
+
+
+@check("F14")
+def nothing_vouches_for_an_answer_of_a_stolen_key(h):
+    """From when its gateway has a new key."""
+    for theft in (it for it in h.faults if it["do"] == "stolen" and it.get("routine") is False):
+        earlier = max((it["undone"] + 15 for it in h.faults if it["do"] == "stolen" and it["targets"] == theft["targets"] and it["began"] < theft["began"]), default=0)
+        for it in h.answers:
+            if it["gateway"] in theft["targets"] and earlier < it["began"] < theft["began"]:
+                for said in h.said[it["id"]]:
+                    if said["began"] > theft["undone"] + START_S and said["gateway"] == it["gateway"]:
+                        yield said["status"] in ("audited", "checked") and f"{h.tell(it)}: {look(said)}"
 
 
 @check("R8")
@@ -520,7 +552,7 @@ def any_gateway_looks_up_a_receipt_for_its_user_alone(h):
             owner = h.requests[it["request"]]["gateway"]
             is_excused = it["code"] in (0, 503) and h.hurt({owner, it["gateway"]}, it["began"] - 5, it["ended"])
             is_excused = is_excused or it["code"] == 503 and any(h.is_unsure(name, it["began"], it["ended"]) for name in (owner, it["gateway"]))
-            is_excused = is_excused or it["code"] == 503 and h.lacks_a_keeper(owner, it["began"], it["ended"])
+            is_excused = is_excused or it["code"] == 503 and h.may_lack_a_majority(it["began"] - 5, it["ended"])
             yield (it["code"] != 200 and not is_excused or it.get("status") == "expired") and f"request {it['request']} of {owner}: {look(it)}, faults {h.around(it['began'], it['ended'])}"
     for it in h.strangers:
         yield it["code"] not in (0, 404) and not (it["code"] == 503 and h.is_unsure(it["gateway"], it["began"], it["ended"])) and f"another user got {it}"

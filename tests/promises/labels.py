@@ -19,6 +19,7 @@ MAY_FOLLOW = {"tainted": {"tainted"}, "checked": {"checked", "tainted"}, "unveri
 class Hunt:
     def __init__(self, rig, dice):
         self.rig, self.dice, self.said, self.lies, self.counts = rig, dice, {}, [], Counter()
+        self.warned = set()
         self.trusted = rig.role("gateway") + rig.role("auditor") + rig.role("verifier")
 
     def call(self, *words, **how):
@@ -36,7 +37,7 @@ class Hunt:
     def note(self, receipt, status, where):
         before = self.said.get(receipt)
         self.counts[status] += 1
-        if status not in MAY_FOLLOW.get(before, {status}):
+        if status not in MAY_FOLLOW.get(before, {status}) or receipt in self.warned and status in ("audited", "checked"):
             self.lies.append(f"{before} became {status} at {where}")
             print("LIE:", self.lies[-1], flush=True)
         self.said[receipt] = status
@@ -47,6 +48,9 @@ class Hunt:
             self.note(receipt, status, gateway)
             return status
         self.counts["refused"] += 1
+        if view.get("warning") == "tainted":
+            self.warned.add(receipt)
+            return "tainted"
 
     def some(self, names, share):
         return [it for it in names if self.dice.random() < share]

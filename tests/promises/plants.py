@@ -15,6 +15,7 @@ def plants(h):
         at = at or h.closing + 100
         r["lookups"].append(dict(request=it["id"], gateway=it["gateway"], began=at, ended=at, code=200, method="GET", status=status, current=True,
                                  route=it["about"]["route"].split(","), route_complete=True, check=None) | more)
+    def refuse(r, it): r["lookups"].append(dict(request=it["id"], gateway=it["gateway"], began=h.closing + 100, ended=h.closing + 100, code=503, method="GET"))
     def tainted(r): return pick(r, lambda it: it["last"] == "tainted" and it["route"] & set(h.flagged))
     def calm(it): return it["began"] > h.start + 5 and h.is_calm(it["began"] - 5, it["ended"], h.everybody)
     def lacking(what): return lambda it: h.surely_lacks(it["gateway"], what, it["ended"] - 3, it["ended"]) and not h.hurt([it["gateway"]], it["began"], it["ended"])
@@ -92,7 +93,8 @@ def plants(h):
         no_node_ends_unasked: lambda r: r["crashes"].append([1, "gateway:0"]),
         no_wrong_answer_is_ever_checked: lambda r: alter(first(pick(r, lambda it: it["exact"] and "checked" in (it["integrity"], it["last"])))),
         a_taint_is_never_taken_back_by_a_current_receipt: lambda r: say(r, tainted(r), "unverified"),
-        a_taint_is_never_taken_back_while_the_ledger_is_away: lambda r: [say(r, tainted(r), "tainted", h.closing + 90), say(r, tainted(r), "audited", current=False)],
+        a_taint_is_never_taken_back_while_the_ledger_is_away: lambda r: [say(r, tainted(r), "tainted", h.closing + 90), refuse(r, tainted(r))],
+        no_label_is_shown_without_a_majority: lambda r: say(r, it := pick(r, lacking("majority")), "unverified", it["ended"] - 1),
         answers_through_the_flagged_say_tainted_from_the_verdict_on: lambda r: say(r, tainted(r), "audited"),
         no_response_says_audited_after_a_verdict_on_its_route: lambda r: work_on(r, next(iter(h.flagged)), 1, h.closing + 50),
         wrong_answers_of_the_flagged_end_tainted: lambda r: say(r, pick(r, lambda it: it["wrong"] and it["last"] == "tainted" and set(it["cheaters"]) & set(h.flagged)), "audited"),

@@ -1,5 +1,5 @@
 """The clients, the faults, and what the clients saw. It judges nothing."""
-import asyncio, contextlib, hashlib, json, math, os, random, shutil, sys, time
+import asyncio, itertools, contextlib, hashlib, json, math, os, random, shutil, sys, time
 from collections import Counter
 from pathlib import Path
 
@@ -33,6 +33,8 @@ class Recorder:
         self.operator = rig.new_token("watcher", "--operator")
         self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS + MISHAP_KEYS}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
+        # Every other key of a gateway is replaced as a routine. No dice are thrown, so a seed keeps its faults.
+        self.routines = itertools.cycle([True, False])
         self.tasks, self.suspects, self.by_receipt, self.busy = set(), [], {}, Counter()
         self.hurt, self.dead, self.cuts, self.cutting, self.stateless = set(), set(), {"cut": [], "slow": []}, asyncio.Lock(), None
         self.verdicts, self.is_over, self.operating, self.ailments = [], False, asyncio.Lock(), 0
@@ -149,9 +151,11 @@ class Recorder:
         path = f"/v1/receipts/{request['receipt']}" + ("/check" if method == "POST" else "")
         began, ended, code, body = await self.call(method, gateway, path, self.tokens[request["user"]][1])
         self.busy[gateway] -= 1
-        said = {key: body[key] for key in ("status", "current", "route", "route_complete", "check")} if code in (200, 202) else {}
+        said = {key: body[key] for key in ("status", "current", "route", "route_complete", "check") if key in body} if code in (200, 202) else {}
+        if code == 503 and isinstance(body, dict):
+            said = dict(warning=body.get("warning"), is_blunt=str(body.get("error")).startswith("Do not trust this answer"))
         self.record["lookups"].append(dict(request=request["id"], gateway=gateway, began=began, ended=ended, code=code, method=method, **said))
-        if said.get("status") == "tainted":
+        if "tainted" in (said.get("status"), said.get("warning")):
             self.suspect(request)
 
     def suspect(self, request):
@@ -378,7 +382,8 @@ class Recorder:
             return
         self.hurt.update(targets)
         note = dict(do="stolen", targets=targets, began=self.now(), leader=False)
-        is_saved = await asyncio.to_thread(self.rig.operate, "rotate", targets[0].replace(":", "-"))
+        note["routine"] = targets[0] in GATEWAYS and next(self.routines)
+        is_saved = await asyncio.to_thread(self.rig.operate, "rotate", targets[0].replace(":", "-"), *["--routine"] * note["routine"])
         while not is_saved:
             if self.now() > note["began"] + 120:
                 self.record["stuck"].append(dict(what=f"the new key of {targets[0]} could not be published", began=note["began"], ended=self.now()))

@@ -81,7 +81,8 @@ class Clients:
         if code == 401 and self.pool.old_token:
             return {}
         said = json.loads(body) if code == 200 else {}
-        self.looks.append(said | dict(receipt=request["ids"][0], asked=gateway, code=code, sent=sent, done=now()))
+        warning = json.loads(body).get("warning") if code == 503 else None
+        self.looks.append(said | dict(warning=warning, receipt=request["ids"][0], asked=gateway, code=code, sent=sent, done=now()))
         return said
 
     async def look_finally(self, request):

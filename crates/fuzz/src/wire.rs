@@ -7,8 +7,8 @@ use hearthmesh_ledger::wire::{Reply, Request, Stamped};
 use hearthmesh_model::{Class, Element, Matrix, Tensor};
 use hearthmesh_node::{
     gateway::{
-        answers::{Known, NewsPage, Status, Stub},
-        api::{Briefing, CheckRefusal, Question, View},
+        answers::{Known, NewsPage, Status, Unsure},
+        api::{Briefing, CheckRefusal, List, Question},
     },
     operator::UserId,
     verifier::ToPeer,
@@ -57,8 +57,8 @@ pub fn decoders() -> Vec<Decoder> {
         message(&[Question::Tainted(UserId(1), 2)], drop),
         message::<NewsPage>(&[], drop),
         message::<Briefing>(&[], drop),
-        message(&[View { value: known, current: true }], drop),
-        message::<View<Vec<(Stub, Known)>>>(&[], drop),
+        message(&[Ok::<_, Unsure>(known)], drop),
+        message::<List>(&[], drop),
         message::<Result<(), CheckRefusal>>(&[], drop),
         message(&[Opening { input, output }], |it| {
             it.input.iter().chain(&it.output).for_each(use_tensor)

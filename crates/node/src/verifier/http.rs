@@ -19,7 +19,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearthmesh_judge::{Evidence, Profile, Watched};
 use hearthmesh_ledger::{Hash, Ledger, Phase, Record, Refusal};
-use hearthmesh_protocol::{Flag, Identity, Notice, Pool, PublicKey, SignedPool, encode};
+use hearthmesh_protocol::{Flag, Identity, Notice, Pool, PublicKey, SignedPool, decode, encode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -100,6 +100,15 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
         let own = move |state: &StateMachine| (state.updates.page(after), state.founded_ms);
         Ok::<_, Problem>(encode(&keeper.read(move |state, _| own(state)).await?))
     };
+    let book = ledger.clone();
+    let answers = async move |Path(keys): Path<String>| {
+        let keys = hex::decode(keys).map_err(Problem::bad_request)?;
+        let keys: Vec<(u64, u64)> = decode(&keys).map_err(Problem::bad_request)?;
+        let rows = book.read(move |state, _| {
+            encode(&Vec::from_iter(keys.iter().filter_map(|key| state.updates.get(*key))))
+        });
+        Ok::<_, Problem>(rows.await?)
+    };
     let attachment = async move |Path(hash): Path<String>| {
         let hash = hex::FromHex::from_hex(hash).map_err(Problem::bad_request)?;
         Ok::<_, Problem>(holder.attachment(hash).await?)
@@ -129,6 +138,7 @@ pub fn secret_router(ledger: Ledger<StateMachine>) -> Router {
         .route("/v1/cases/{name}", get(profile))
         .route("/v1/feed/{after}", get(feed))
         .route("/v1/attachments/{hash}", get(attachment))
+        .route("/v1/answers/{keys}", get(answers))
         .route("/v1/answer-updates/{serial}/{incarnation}", get(updates))
 }
 

@@ -13,7 +13,7 @@ use hearthmesh_protocol::{
 };
 
 use super::Decision;
-use crate::Keyring;
+use crate::{Keyring, gateway::answers::is_by_replaced_key};
 
 /// What every verifier replicates.
 pub struct StateMachine {
@@ -46,7 +46,13 @@ impl StateMachine {
             match report {
                 Report::Enrol(_) => _ = self.founded_ms.get_or_insert(batch.time_ms),
                 Report::AnswerUpdates(updates, recent_from) => {
-                    self.updates.add(updates, *recent_from)
+                    let mut updates = updates.clone();
+                    if let Some(pool) = &self.judge.roster().register.pool {
+                        for update in &mut updates {
+                            update.passed.retain(|it| !is_by_replaced_key(it, pool));
+                        }
+                    }
+                    self.updates.add(&updates, *recent_from)
                 }
                 _ => {}
             }

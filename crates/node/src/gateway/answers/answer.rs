@@ -25,7 +25,7 @@ pub enum Trust {
     Tainted,
 }
 
-/// What a receipt says. Of two gateways' views, the later in this list is the better informed.
+/// What a receipt says. Those from `Checked` on need no word from the answer's own gateway.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Status {
@@ -60,18 +60,18 @@ pub struct Answer {
     pub later: Vec<Holder>,
     /// The stops that its volunteers had behind them as they joined it.
     pub after_stops: Vec<Stop>,
-    /// Once it has been shown as `checked`, one for each of its gateway's latest keys. By themselves they vouch for nothing.
+    /// Once it has been shown as `checked`, its gateway's signature on that. Only the ledger's copy counts.
     pub passed: Vec<PassedCheck>,
     /// Once this is known, so are all who served it.
     pub ended_ms: Option<u64>,
     /// What audits say of it.
     pub trust: Trust,
-    /// Whether it has been good enough for a copy of the disk to vouch for it.
-    pub was_vouched_for: bool,
-    /// It has turned `unverified` since, and that is news.
+    /// Only format 1 used this byte.
+    pub unused_flag: bool,
+    /// It has turned `unverified` since a disk could vouch for it, and that is news.
     pub is_doubted: bool,
-    /// The worst of it that a quorum of keepers is known to have.
-    pub witnessed: Trust,
+    /// Only format 1 used this byte.
+    pub unused_trust: Trust,
     /// Whether every hop of it was in `exact`.
     pub is_exact: bool,
     /// Whether the gateway computed some or all of it.
@@ -88,9 +88,7 @@ impl Answer {
         self.stub = self.stub.or(other.stub);
         self.ended_ms = self.ended_ms.or(other.ended_ms);
         self.trust = self.trust.max(other.trust);
-        self.was_vouched_for |= other.was_vouched_for;
         self.is_doubted |= other.is_doubted;
-        self.witnessed = self.witnessed.max(other.witnessed);
         self.is_exact |= other.is_exact;
         self.by_gateway |= other.by_gateway;
         self.check = other.check.or(self.check);

@@ -1,81 +1,87 @@
-//! How `checked` outlives a disk, although no other node's word vouches for an answer. No I/O.
+//! How `checked` outlives a gateway's disk and its key. No I/O.
 //!
-//! Invariant: only a copy that the present key made counts, since a thief may have any other. So a new key makes
-//! new copies of what its disk has, and a disk takes back from the copies what their key can still check.
+//! The gateway signs each passed check, and the ledger keeps that. It takes none from a key that has been replaced.
+//! So a check counts if the ledger has it from the gateway's present key, or from one that was replaced as a routine.
+//! One from a stolen key does not, since the thief could sign for any answer.
 
 use aes_siv::{KeyInit, siv::Aes128Siv};
-use hearthmesh_protocol::{Identity, PassedCheck, decode, encode};
+use hearthmesh_protocol::{
+    Identity, PassedCheck, Pool, PublicKey, Signature, decode, digest_of, encode,
+};
 
 use super::{
     answer::{Answer, Trust},
-    database::Key,
     receipt_id::Stub,
 };
 
-/// Comes of the gateway's own node key, since all gateways share its role's secret.
-pub struct CheckKey([u8; 32]);
+/// A gateway's own node key, since all gateways share its role's secret.
+pub struct CheckKey(pub Identity);
 
 impl CheckKey {
-    pub fn new(identity: &Identity) -> Self {
-        Self(blake3::derive_key("hearthmesh passed checks", &identity.seed()))
-    }
-
-    /// The news that a whole `answer` is `checked`, unless it is not, or this key has told that.
-    pub fn news_of(&self, stub: &Stub, answer: &Answer) -> Option<Answer> {
-        let is_due = answer.trust == Trust::Checked && self.own_of(stub, answer).is_none();
-        let (ended_ms, &Answer { is_exact, by_gateway, .. }) = (answer.ended_ms?, answer);
+    /// Adds this key's word to a whole `answer` that has passed a check.
+    pub fn sign(&self, stub: &Stub, answer: &mut Answer) {
+        let (Trust::Checked, Some(ended_ms)) = (answer.trust, answer.ended_ms) else { return };
         let number = answer.passed.iter().max().map_or(0, |it| it.number.saturating_add(1));
-        let mut passed = is_due.then_some(PassedCheck {
-            number,
-            ended_ms,
-            is_exact,
-            by_gateway,
-            stub: vec![],
-        })?;
-        passed.stub = self.cipher().encrypt([header(answer, &passed)], &encode(stub)).ok()?;
-        let later = answer.later.clone();
-        Some(Answer { later, passed: vec![passed], ..Answer::default() })
+        let Answer { is_exact, by_gateway, .. } = *answer;
+        let mut passed = PassedCheck { number, ended_ms, is_exact, by_gateway, stub: Vec::new() };
+        let signature = self.0.sign(&digest(stub, answer, &passed));
+        passed.stub = encode(&(self.0.public_key(), signature)).into();
+        PassedCheck::unite(&mut answer.passed, &[passed]);
     }
 
-    /// Makes `answer` `checked` again, if it has such news from this gateway, and the route that was checked.
-    /// Says whether that raised it.
-    pub fn restore(&self, stub: &Stub, answer: &mut Answer) -> bool {
-        let before = answer.trust;
-        if let Some(&PassedCheck { ended_ms, is_exact, by_gateway, .. }) = self.own_of(stub, answer)
-        {
-            let (stub, ended_ms, trust) = (Some(*stub), Some(ended_ms), Trust::Checked);
-            answer.merge(&Answer {
-                stub,
-                ended_ms,
-                trust,
-                is_exact,
-                by_gateway,
-                ..Answer::default()
-            });
+    /// Makes `answer` `checked` again, if this very key made one of those `copies`.
+    pub fn restore(&self, stub: &Stub, answer: &mut Answer, copies: &[PassedCheck]) {
+        let is_own = |passed: &&PassedCheck| {
+            signer(stub, answer, passed) == Some(self.0.public_key())
+                || self.open_v1(answer, passed) == Some(*stub)
+        };
+        if let Some(passed) = copies.iter().find(is_own) {
+            answer.merge(&as_checked(stub, passed));
         }
-        answer.trust > before
     }
 
-    /// The stub of the `answer` at `key`, if it has such news.
-    pub fn stub_of(&self, key: Key, answer: &Answer) -> Option<Stub> {
-        answer.passed.iter().filter_map(|it| self.open(answer, it)).find(|it| it.key() == key)
-    }
-
-    fn own_of<'a>(&self, stub: &Stub, answer: &'a Answer) -> Option<&'a PassedCheck> {
-        answer.passed.iter().find(|it| self.open(answer, it) == Some(*stub))
-    }
-
-    fn open(&self, answer: &Answer, passed: &PassedCheck) -> Option<Stub> {
-        decode(&self.cipher().decrypt([header(answer, passed)], &passed.stub).ok()?).ok()
-    }
-
-    fn cipher(&self) -> Aes128Siv {
-        Aes128Siv::new(&self.0.into())
+    /// Format 1 had the stub under a MAC in the signature's place.
+    fn open_v1(&self, answer: &Answer, passed: &PassedCheck) -> Option<Stub> {
+        let key = blake3::derive_key("hearthmesh passed checks", &self.0.seed());
+        let stub = Aes128Siv::new(&key.into()).decrypt([findings(answer, passed)], &passed.stub);
+        decode(&stub.ok()?).ok()
     }
 }
 
-/// What the MAC covers beside the stub.
-fn header(answer: &Answer, passed: &PassedCheck) -> impl AsRef<[u8]> {
+/// Makes `answer` `checked` if one of its checks counts, all of which must be from the ledger. Says whether one does.
+pub fn believe(stub: &Stub, answer: &mut Answer, pool: &Pool) -> bool {
+    let present = pool.gateways.get(usize::from(stub.gateway)).map(|it| it.key);
+    let counts = |key| Some(key) == present || pool.routine_keys.contains(&key);
+    let passed = answer.passed.iter().find(|it| signer(stub, answer, it).is_some_and(counts));
+    passed.map(|it| as_checked(stub, it)).inspect(|it| answer.merge(it)).is_some()
+}
+
+/// Whether the ledger is to leave out this check, since a replaced key says nothing more.
+pub fn is_by_replaced_key(passed: &PassedCheck, pool: &Pool) -> bool {
+    seal(passed).is_some_and(|(key, _)| pool.former_keys.contains(&key))
+}
+
+fn as_checked(stub: &Stub, passed: &PassedCheck) -> Answer {
+    let PassedCheck { ended_ms, is_exact, by_gateway, .. } = *passed;
+    let (stub, ended_ms, trust) = (Some(*stub), Some(ended_ms), Trust::Checked);
+    Answer { stub, ended_ms, trust, is_exact, by_gateway, ..Answer::default() }
+}
+
+/// Who signed that the answer passed, with just these routes.
+fn signer(stub: &Stub, answer: &Answer, passed: &PassedCheck) -> Option<PublicKey> {
+    let (key, signature) = seal(passed)?;
+    key.verify(&digest(stub, answer, passed), &signature).ok().map(|()| key)
+}
+
+fn seal(passed: &PassedCheck) -> Option<(PublicKey, Signature)> {
+    decode(&passed.stub).ok()
+}
+
+fn digest(stub: &Stub, answer: &Answer, passed: &PassedCheck) -> [u8; 32] {
+    digest_of("hearthmesh passed check", &(stub, findings(answer, passed).as_ref()))
+}
+
+fn findings(answer: &Answer, passed: &PassedCheck) -> impl AsRef<[u8]> {
     let mut later = answer.later.clone();
     later.sort();
     encode(&(later, passed.number, passed.ended_ms, passed.is_exact, passed.by_gateway))

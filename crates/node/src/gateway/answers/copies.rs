@@ -6,9 +6,9 @@
 //! Invariants:
 //! - News goes to every keeper, again and again until it is taken. The pin holds what the ledger lacks.
 //! - After a start or a loss, the book and each keeper give each other what they lack.
-//! - Until enough of them have, of an earlier answer nothing is said but a taint.
-//! - A [quorum](Copies::is_quorum) has what takes an `audited` back before that is shown, and a start says
-//!   `audited` only if those whom it has not heard are no quorum. So it need not trust disk or pin for that.
+//! - Only the ledger's copy is shown. The others bring it what an outage or a restore has kept from it.
+//! - Disk and pin may go back together, to before a taint that the ledger never got. So a start says `audited`
+//!   only if those whom it has not heard are no [quorum](Copies::is_quorum).
 //! - A keeper's own start may be on an old disk too. Unless all are heard, it counts as unheard until a start
 //!   of this gateway that had met every quorum has [caught it up](AnswerBook::keep_caught_up).
 //! - No keeper's word makes an answer better, and none is waited for while another has to wait.
@@ -65,8 +65,6 @@ pub struct NewsPage {
     pub news: News,
     /// The key to ask after next, if there is more.
     pub next: Option<Key>,
-    /// Whether it has had what the ledger keeps, from there or from a gateway that has.
-    pub is_informed: bool,
 }
 
 impl From<Vec<AnswerUpdate>> for NewsPage {
@@ -80,7 +78,7 @@ impl From<Vec<AnswerUpdate>> for NewsPage {
                 )
             },
         );
-        Self { news: news.collect(), next, is_informed: true }
+        Self { news: news.collect(), next }
     }
 }
 
@@ -98,16 +96,13 @@ enum Heard {
     #[default]
     NotAsked,
     Silent,
-    /// It has given all that it has, but may lack what only the ledger was told.
-    Uninformed,
-    /// It has no more to give. Of a lone keeper that says nothing about the ledger.
-    Informed,
+    /// It has no more to give.
+    InFull,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Keeper {
-    /// So much of the news it has been offered, and so much it has saved.
-    tried: u64,
+    /// So much of the news it has saved.
     taken: u64,
     /// It was so far behind that it may lack any of this much.
     skipped: u64,
@@ -131,14 +126,8 @@ struct State {
 pub struct Copies {
     state: watch::Sender<State>,
     ledger: usize,
-    /// Where the lone keepers begin.
-    lone: usize,
-    /// Where the verifiers begin, among those.
+    /// Where the lone verifiers begin.
     verifiers: usize,
-    /// Whether the ledger and the pin had all of earlier incarnations' news between them.
-    was_told: bool,
-    /// The same, of each other gateway.
-    were_peers_told: bool,
     /// When it started, and how long the answers from before then last.
     earlier: (Instant, Duration),
     /// From when on it does without those that it has not heard.
@@ -153,19 +142,14 @@ impl Copies {
     pub fn new(
         gateway: u16,
         (gateways, auditors, verifiers): (u16, u16, u16),
-        pinned: &Pinned,
         retention: Duration,
     ) -> Self {
-        let (was_told, were_peers_told) = (pinned.untold.is_some(), pinned.covers_peers);
         let keepers = vec![Keeper::default(); (gateways + auditors + verifiers).into()];
         let (state, exchange) = (watch::Sender::new(State { keepers, losses: 0 }), Mutex::new(()));
         Self {
             state,
             ledger: gateway.into(),
-            lone: gateways.into(),
             verifiers: (gateways + auditors).into(),
-            was_told,
-            were_peers_told,
             earlier: (Instant::now(), retention),
             give_up_at: OnceLock::new(),
             exchange,
@@ -188,52 +172,26 @@ impl Copies {
         });
     }
 
-    /// How much of this incarnation's news the ledger has, and each other gateway too if `with_peers`.
-    /// None if they may lack earlier news that is not among the rest.
-    fn told(&self, State { keepers, .. }: &State, with_peers: bool) -> Option<u64> {
-        let (those, were_told) = match with_peers {
-            true => (&keepers[..self.lone], self.were_peers_told),
-            false => (&keepers[self.ledger..=self.ledger], self.was_told),
-        };
-        let has_heard_all = keepers.iter().all(|it| it.heard > Heard::Silent);
-        let is_known = (were_told || has_heard_all || self.have_expired())
-            && those.iter().all(|it| it.skipped == 0);
-        those.iter().map(|it| it.taken).min().filter(|_| is_known)
-    }
-
     /// Of the answers from before its start.
     fn have_expired(&self) -> bool {
         self.earlier.0.elapsed() > self.earlier.1
     }
 
-    /// Returns once every keeper has saved the news with this `count`.
-    pub async fn all_have(&self, count: u64) {
-        _ = self.state.subscribe().wait_for(|it| it.keepers.iter().all(|it| it.has(count))).await;
+    /// Returns once a majority has committed the news with this `count`.
+    pub async fn ledger_has(&self, count: u64) {
+        _ = self.state.subscribe().wait_for(|it| it.keepers[self.ledger].has(count)).await;
     }
 
-    /// Whether `those` are a quorum of the keepers of the gateway `owner`: the ledger, or any two that are
-    /// not both lone verifiers. Where the verifiers have only one other beside them, that one will do.
-    /// So a gateway needs no ledger for it, and a start can do without any one node, or a minority of verifiers.
-    fn is_quorum(&self, owner: usize, keepers: usize, those: impl Fn(usize) -> bool) -> bool {
-        let others = (0..self.verifiers).filter(|it| *it != owner && those(*it)).count();
+    /// Whether `those` are a quorum of so many `keepers`: the ledger, or any two that are not both lone verifiers.
+    /// Where the verifiers have only one other beside them, that one will do.
+    /// So a start can do without any one node, or a minority of verifiers.
+    fn is_quorum(&self, keepers: usize, those: impl Fn(usize) -> bool) -> bool {
+        let others = (0..self.verifiers).filter(|it| *it != self.ledger && those(*it)).count();
         let has_verifier = (self.verifiers..keepers).any(&those);
-        those(owner) || others >= 2 || others == 1 && (has_verifier || self.verifiers == 2)
+        those(self.ledger) || others >= 2 || others == 1 && (has_verifier || self.verifiers == 2)
     }
 
-    /// Returns once a quorum of the keepers of the gateway `owner` has saved the news with this `count`.
-    /// If that is another gateway, this one is among them.
-    pub async fn quorum_has(&self, owner: u16, count: u64) {
-        let owner = usize::from(owner);
-        let is_quorum = |State { keepers, .. }: &State| {
-            self.is_quorum(owner, keepers.len(), |at| match at == owner {
-                true => keepers[self.ledger].has(count),
-                false => at == self.ledger || keepers[at].has(count),
-            })
-        };
-        _ = self.state.subscribe().wait_for(is_quorum).await;
-    }
-
-    /// Whether it has all that [any quorum had](Self::quorum_has), unless every one of that has lost it: it has
+    /// Whether it has all that any quorum had, unless every one of that has lost it: it has
     /// heard all keepers, or in every quorum one that has lost nothing.
     pub fn have_met_every_quorum(&self) -> bool {
         self.has_met_every_quorum(&self.state.borrow())
@@ -241,22 +199,15 @@ impl Copies {
 
     fn has_met_every_quorum(&self, State { keepers, .. }: &State) -> bool {
         keepers.iter().all(|it| it.heard > Heard::Silent)
-            || !self.is_quorum(self.ledger, keepers.len(), |at| !keepers[at].is_whole)
+            || !self.is_quorum(keepers.len(), |at| !keepers[at].is_whole)
     }
 
-    /// Whether those that it has not heard have had their time. That runs from the first call.
-    pub fn gives_up(&self) -> bool {
+    /// Waits for that, until those that it has not heard have had their time. That runs from the first call.
+    pub async fn await_the_rest(&self) {
         let at = || (Instant::now() + WAIT_MAX).max(self.earlier.0 + START_WAIT);
-        *self.give_up_at.get_or_init(at) <= Instant::now()
-    }
-
-    /// Waits for them, and says so, if their time was still running `since` then.
-    pub async fn await_the_rest(&self, since: Instant) -> bool {
-        let Some(at) = self.give_up_at.get().filter(|at| **at > since) else { return false };
-        let (left, mut state) =
-            (at.saturating_duration_since(Instant::now()), self.state.subscribe());
-        _ = timeout(left, state.wait_for(|it| self.has_met_every_quorum(it))).await;
-        true
+        let left = self.give_up_at.get_or_init(at).saturating_duration_since(Instant::now());
+        _ = timeout(left, self.state.subscribe().wait_for(|it| self.has_met_every_quorum(it)))
+            .await;
     }
 
     #[cfg(test)]
@@ -264,71 +215,28 @@ impl Copies {
         self.give_up_at.get_or_init(Instant::now);
     }
 
-    /// Whether what [all had](Self::all_have) before the start is back, even if one has lost its disk.
-    pub fn have_witnessed(&self) -> bool {
-        let heard =
-            self.state.borrow().keepers.iter().filter(|it| it.heard > Heard::Silent).count();
-        heard >= 2 || self.is_informed()
-    }
-
-    /// Returns once some keeper has saved so much of the news, or none could be reached.
-    pub async fn await_copy(&self, count: u64) {
-        let is_over = |State { keepers, .. }: &State| {
-            keepers.iter().any(|it| it.taken >= count) || keepers.iter().all(|it| it.tried >= count)
-        };
-        _ = timeout(WAIT_MAX, self.state.subscribe().wait_for(is_over)).await;
-    }
-
-    /// Whether every keeper has been asked for its news, or is within a moment.
-    pub async fn have_been_asked(&self) -> bool {
+    /// Waits a moment until every keeper has been asked for its news.
+    pub async fn have_been_asked(&self) {
         let have = |state: &State| state.keepers.iter().all(|it| it.heard > Heard::NotAsked);
-        timeout(WAIT_MAX, self.state.subscribe().wait_for(have)).await.is_ok()
-    }
-
-    fn is_informed(&self) -> bool {
-        self.state.borrow().keepers[..self.lone].iter().any(|it| it.heard == Heard::Informed)
+        _ = timeout(WAIT_MAX, self.state.subscribe().wait_for(have)).await;
     }
 }
 
 impl AnswerBook {
-    /// Whether the news that a disk has lost is back, as far as anybody has it.
-    pub(super) fn has_recovered(&self) -> bool {
-        let (has_shed, is_informed) = (self.memory.lock().has_shed, self.copies.is_informed());
-        let (copies, state) = (&self.copies, self.copies.state.borrow());
-        let State { keepers, losses } = &*state;
-        let is_heard = |at: usize| at == copies.ledger || keepers[at].heard > Heard::Silent;
-        let has_heard_enough = (0..keepers.len()).all(is_heard)
-            || keepers[copies.ledger].heard == Heard::Informed
-                && copies.told(&state, false).is_some()
-            || (0..copies.lone).all(is_heard) && copies.told(&state, true).is_some();
-        !has_shed
-            && *losses == self.database.losses.load(Relaxed)
-            && is_informed
-            && has_heard_enough
-    }
-
-    /// Puts into `pin` all the news that the ledger may lack, and if there is room what other gateways may.
-    /// Failing that, the taints that nobody else has.
+    /// Puts into `pin` all the news that the ledger lacks. If that is too much, the earliest taints that nobody
+    /// else has: those came of audits, and later ones only of verdicts.
     pub(super) fn pin_untold(&self, pin: &mut Pinned) {
-        let untold = |with_peers| {
-            let told = self.copies.told(&self.copies.state.borrow(), with_peers)?;
-            let memory = self.memory.lock();
-            let count = (memory.news_count - told) as usize;
-            let untold = memory.news.range(memory.news.len().saturating_sub(count)..);
-            (count <= UNTOLD_MAX).then(|| as_updates(untold))
-        };
-        let widest = untold(true);
-        (pin.covers_peers, pin.untold) = (widest.is_some(), widest.or_else(|| untold(false)));
-        pin.unshared = if pin.untold.is_none() { self.unshared_taints() } else { Vec::new() };
-    }
-
-    /// The earliest first: those came of audits, and later ones only of verdicts, which the ledger has.
-    fn unshared_taints(&self) -> Vec<AnswerUpdate> {
-        let taken = self.copies.state.borrow().keepers.iter().map(|it| it.taken).max();
+        let taken = Vec::from_iter(self.copies.state.borrow().keepers.iter().map(|it| it.taken));
         let memory = self.memory.lock();
-        let count = (memory.news_count - taken.unwrap_or(0)) as usize;
-        let news = memory.news.range(memory.news.len().saturating_sub(count)..);
-        as_updates(news.filter(|(_, it)| it.trust == Trust::Tainted).take(UNTOLD_MAX))
+        let after = |taken: u64| {
+            let count = (memory.news_count - taken) as usize;
+            memory.news.range(memory.news.len().saturating_sub(count)..)
+        };
+        let untold = after(taken[self.copies.ledger]);
+        pin.untold = (untold.len() <= UNTOLD_MAX).then(|| as_updates(untold));
+        let unshared = after(taken.into_iter().max().unwrap_or(0));
+        let taints = unshared.filter(|(_, it)| pin.untold.is_none() && it.trust == Trust::Tainted);
+        pin.unshared = as_updates(taints.take(UNTOLD_MAX));
     }
 
     /// As a lone keeper holds it: each piece under its MAC, so that it is merged with no other.
@@ -367,13 +275,13 @@ impl AnswerBook {
         let (keeper, mut state) = (usize::from(keeper), self.copies.state.subscribe());
         loop {
             let taken = state.borrow_and_update().keepers[keeper].taken;
-            let (news, first, end, count) = {
+            let (news, first, end) = {
                 let memory = self.memory.lock();
                 let first = memory.news_count - memory.news.len() as u64;
                 let rest = memory.news.range(taken.saturating_sub(first) as usize..);
                 let news: News = rest.take(PAGE_ROWS).cloned().collect();
                 let end = taken.max(first) + news.len() as u64;
-                (news, first, end, memory.news_count)
+                (news, first, end)
             };
             if news.is_empty() {
                 _ = state.changed().await;
@@ -382,7 +290,7 @@ impl AnswerBook {
             let is_taken = send(news).await;
             self.copies.state.send_modify(|State { keepers, .. }| {
                 let it = &mut keepers[keeper];
-                (it.tried, it.taken) = if is_taken { (end, end) } else { (count, taken) };
+                it.taken = if is_taken { end } else { taken };
                 it.skipped = if first > taken { first } else { it.skipped };
             });
             self.drop_taken_news();
@@ -414,7 +322,7 @@ impl AnswerBook {
         let is_ledger = keeper == self.gateway;
         let (keeper, mut state) = (usize::from(keeper), self.copies.state.subscribe());
         loop {
-            let is_due = |it: &State| it.keepers[keeper].heard < Heard::Informed;
+            let is_due = |it: &State| it.keepers[keeper].heard < Heard::InFull;
             let losses = tokio::select! {
                 biased;
                 losses = async { state.wait_for(is_due).await.map(|it| it.losses).ok() } => losses,
@@ -442,7 +350,7 @@ impl AnswerBook {
             let is_whole = heard > Heard::Silent
                 && (is_ledger || run(None).await.is_some_and(|it| it.has_caught_up));
             note(heard, is_whole);
-            if heard < Heard::Informed {
+            if heard < Heard::InFull {
                 sleep(ASK_AGAIN_AFTER).await;
             }
         }
@@ -489,7 +397,7 @@ impl AnswerBook {
         self: &Arc<Self>,
         fetch: &impl Fn(Key) -> F,
     ) -> Heard {
-        let (mut next, mut heard) = (Some((0, 0)), Heard::Informed);
+        let (mut next, mut heard) = (Some((0, 0)), Heard::InFull);
         while let Some(after) = next {
             let goes_on = |page: &NewsPage| page.next.is_none_or(|next| next > after);
             let Some(page) = fetch(after).await.filter(goes_on) else { return Heard::Silent };
@@ -499,7 +407,6 @@ impl AnswerBook {
                 && let Some(own) = self.read_news(span(after, next), usize::MAX).await
             {
                 self.even_out(own.news, self.as_copies(page.news));
-                heard = if page.is_informed { heard } else { Heard::Uninformed };
             } else {
                 self.apply_copies(page.news);
                 heard = Heard::Silent;
@@ -514,8 +421,7 @@ impl AnswerBook {
         for (side, news) in [own, theirs].into_iter().enumerate() {
             news.iter().for_each(|(key, it)| both.entry(*key).or_default()[side].merge(it));
         }
-        let has_lost = self.database.losses.load(Relaxed) > 0;
-        let (mut memory, mut regained) = (self.memory.lock(), Vec::new());
+        let mut memory = self.memory.lock();
         for (key, [mut own, theirs]) in both {
             let (is_lacking, is_unshared) = (!own.has_news_of(&theirs), !theirs.has_news_of(&own));
             // Only gateways keep that, and no list can have the answer without it.
@@ -527,23 +433,8 @@ impl AnswerBook {
                 // It may only seem old, and nobody is asked twice.
                 memory.apply(key, &own);
             }
-            // A thief may have the present key too, so a check with no stub beside it is saved only after a loss.
-            let is_lost = has_lost
-                && !self.database.is_whole_for(key.1)
-                && memory.rows.get(&key).is_none_or(|it| !it.is_whole && !it.has_passed);
-            let is_new = (is_lacking || lacks_stub) && key.1 != self.incarnation;
-            if !own.passed.is_empty() && (is_lost || is_new && own.stub.is_some()) {
-                regained.push((key, own));
-            }
         }
         drop(memory);
-        for (key, mut answer) in regained {
-            if let Some(stub) = self.check_key.stub_of(key, &answer)
-                && self.check_key.restore(&stub, &mut answer)
-            {
-                self.save_restored(key, &answer);
-            }
-        }
         self.wake_for_news();
     }
 
@@ -553,9 +444,6 @@ impl AnswerBook {
     }
 
     async fn read_news(self: &Arc<Self>, span: Span, limit: usize) -> Option<NewsPage> {
-        // In this order, so that a loss between the two is seen below.
-        let losses = self.copies.state.borrow().losses;
-        let is_informed = self.copies.is_informed();
         let mut news: News = {
             let memory = self.memory.lock();
             let keys = memory.unsaved.iter().filter(|key| span.contains(*key));
@@ -563,22 +451,10 @@ impl AnswerBook {
             rows.filter(|(_, it)| it.has_news()).map(|(key, it)| (key, it.to_copy())).collect()
         };
         let saved = self.read_disk(SCAN_WAIT_MAX, move |it| it.database.news(span, limit)).await?;
-        saved.iter().for_each(|(_, it)| self.renew_check(it));
         let next = saved.last().filter(|_| saved.len() == limit).map(|(key, _)| *key);
         news.retain(|(key, _)| next.is_none_or(|last| *key <= last));
         news.extend(saved.iter().map(|(key, it)| (*key, it.to_copy())));
-        // This very read may have found the disk lost.
-        let is_informed = is_informed && losses == self.database.losses.load(Relaxed);
-        Some(NewsPage { news, next, is_informed })
-    }
-
-    /// Has a new key tell of the passed check in a `saved` row, whether or not anybody looks it up.
-    fn renew_check(&self, saved: &Answer) {
-        if let Some(stub) = saved.stub.filter(|it| self.is_recent(it.key()))
-            && let Some(news) = self.check_key.news_of(&stub, saved)
-        {
-            self.tell(stub.key(), &news);
-        }
+        Some(NewsPage { news, next })
     }
 
     /// Takes another gateway's `news`, and says whether it is saved.

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::Result;
-use hearthmesh_protocol::Flag;
+use hearthmesh_protocol::{Flag, PublicKey};
 use parking_lot::Mutex;
 use redb::{
     Builder, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition,
@@ -40,6 +40,10 @@ pub(super) const ANSWERS: TableDefinition<Key, &[u8]> = TableDefinition::new("an
 const NEWS: TableDefinition<Key, ()> = TableDefinition::new("news");
 const TAINTS: TableDefinition<&[u8], ()> = TableDefinition::new("taints");
 const HEAD: TableDefinition<(), &[u8]> = TableDefinition::new("head");
+/// The gateway's key at each start.
+const KEYS: TableDefinition<u64, &[u8]> = TableDefinition::new("keys");
+/// Stands there for the starts of format 1, which have the key of the first start after them.
+const EARLIER_STARTS: u64 = 0;
 const CACHE_BYTES: usize = 4 << 20;
 /// The answers of still earlier starts are not vouched for.
 const INCARNATIONS_KEPT: usize = 256;
@@ -60,6 +64,7 @@ pub struct Database {
     path: PathBuf,
     pin: Arc<Pin>,
     incarnation: u64,
+    key: PublicKey,
     /// None until it is first used, and after a fault, when redb has to be opened again.
     open: Mutex<Option<Arc<redb::Database>>>,
     /// As it was last written. None until the file is first opened.
@@ -73,12 +78,13 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn new(dir: &Path, pin: Arc<Pin>, incarnation: u64) -> Self {
+    pub fn new(dir: &Path, pin: Arc<Pin>, (incarnation, key): (u64, PublicKey)) -> Self {
         let (open, head, opened_ms, losses, is_disowned) = Default::default();
         Self {
             path: dir.join("book.redb"),
             pin,
             incarnation,
+            key,
             open,
             head,
             opened_ms,
@@ -163,6 +169,15 @@ impl Database {
         })
     }
 
+    /// The key that the gateway had in that incarnation.
+    pub fn key_of(&self, incarnation: u64) -> Result<Option<PublicKey>> {
+        self.with(|database| {
+            let table = database.begin_read()?.open_table(KEYS)?;
+            let key = table.get(incarnation)?.or(table.get(EARLIER_STARTS)?);
+            key.map(|it| checked(it.value())).transpose()
+        })
+    }
+
     pub fn taints(&self) -> Result<Vec<Flag>> {
         self.with(|database| {
             let table = database.begin_read()?.open_table(TAINTS)?;
@@ -218,6 +233,12 @@ impl Database {
         let database = opened?;
         let transaction = database.begin_write()?;
         insert(&transaction, &[], &[])?;
+        let mut keys = transaction.open_table(KEYS)?;
+        if keys.get(EARLIER_STARTS)?.is_none() {
+            keys.insert(EARLIER_STARTS, &*pack(&self.key))?;
+        }
+        keys.insert(self.incarnation, &*pack(&self.key))?;
+        drop(keys);
         let mut table = transaction.open_table(HEAD)?;
         let saved = table.get(())?.and_then(|it| unpack::<Head>(it.value()));
         let (head, is_behind) = self.next_head(saved.unwrap_or_default());

@@ -25,15 +25,14 @@ pub struct Memory {
     /// The latest news that some other node has yet to take, and how much there has been in all.
     pub news: VecDeque<(Key, Answer)>,
     pub news_count: u64,
+    /// How many rows have turned tainted here.
+    pub taint_count: u64,
     /// No answer is older than this, as far as is known.
     pub founded_ms: u64,
     /// When a row was last dropped unsaved.
     pub dropped_ms: u64,
     /// Whether news has been dropped unsaved since the disk last worked.
     pub has_shed: bool,
-    /// How often a label that the disk may have has been taken back, and that count as of the latest flag.
-    pub retractions: u64,
-    pub flagged_at: u64,
 }
 
 #[derive(Default)]
@@ -41,18 +40,10 @@ pub struct Row {
     pub answer: Answer,
     /// It has been here since its answer began, so the disk knows no more.
     pub is_whole: bool,
-    /// It has passed a full check, which counts once it is saved.
-    pub has_passed: bool,
+    /// The ledger has its passed check, so a response may tell of that.
+    pub is_check_committed: bool,
     /// It has bad news that the disk lacks, so it stays until it is saved.
     pub is_urgent: bool,
-    /// The count of all news, as of its own latest.
-    pub news_count: u64,
-    /// The same, as of its taint, if this incarnation has spread that.
-    pub taint_count: Option<u64>,
-    /// The same, as of its doubt.
-    pub doubt_count: Option<u64>,
-    /// The count of all retractions, as of its own latest.
-    pub retracted_at: u64,
 }
 
 impl Row {
@@ -64,21 +55,6 @@ impl Row {
     pub fn check(&self) -> Option<Check> {
         self.answer.check.filter(|_| self.answer.trust < Trust::Checked)
     }
-
-    /// Whether it has anything that is to be saved before it is shown.
-    pub fn awaits_disk(&self) -> bool {
-        self.is_urgent || self.has_passed && self.answer.trust < Trust::Checked
-    }
-
-    /// The count of all news, as of its taint, or else of its doubt.
-    pub fn count_of(&self, is_tainted: bool) -> Option<u64> {
-        if is_tainted { self.taint_count } else { self.doubt_count }
-    }
-
-    pub fn to_save(&self) -> Answer {
-        let least = if self.has_passed { Trust::Checked } else { Trust::Unsettled };
-        Answer { trust: self.answer.trust.max(least), ..self.answer.clone() }
-    }
 }
 
 impl Memory {
@@ -89,27 +65,26 @@ impl Memory {
 
     /// Adds bad news to a row.
     pub fn apply(&mut self, key: Key, news: &Answer) -> &mut Row {
-        let is_bad = matches!(news.trust, Trust::Unverified | Trust::Tainted);
-        let retracts = is_bad && self.change(key).answer.trust < news.trust;
-        self.retractions += u64::from(retracts);
-        let (count, row) = (self.retractions, self.change(key));
+        let was = self.change(key).answer.trust;
+        self.taint_count += u64::from(news.trust == Trust::Tainted && was != Trust::Tainted);
+        let row = self.change(key);
         row.answer.merge(news);
         row.is_urgent = true;
-        row.retracted_at = if retracts { count } else { row.retracted_at };
         row
     }
 
-    /// The same, for news that other nodes are to have too.
-    pub fn spread(&mut self, key: Key, news: &Answer) {
-        self.news_count += 1;
-        let (count, row) = (self.news_count, self.apply(key, news));
-        row.news_count = count;
-        row.taint_count = row.taint_count.or((row.answer.trust == Trust::Tainted).then_some(count));
-        row.doubt_count = row.doubt_count.or(row.answer.is_doubted.then_some(count));
-        let copy = row.answer.to_copy();
+    /// The same, for news that other nodes are to have too. Gives the count of all news, this included.
+    pub fn spread(&mut self, key: Key, news: &Answer) -> u64 {
+        let copy = self.apply(key, news).answer.to_copy();
         // A node that is so far behind asks for all of it when it starts.
         self.news.drain(..self.news.len().saturating_sub(4 * ANSWERS_IN_MEMORY));
         self.news.push_back((key, copy));
+        self.news_count += 1;
+        self.news_count
+    }
+
+    pub fn note_committed_check(&mut self, key: Key) {
+        self.rows.entry(key).and_modify(|row| row.is_check_committed = true);
     }
 
     /// Whether it has bad news of an answer that the disk lacks.
@@ -124,8 +99,7 @@ impl Memory {
 
     pub fn note_saved(&mut self, key: Key, saved: &Answer) {
         let Some(row) = self.rows.get_mut(&key) else { return };
-        row.answer.trust = row.answer.trust.max(saved.trust);
-        if row.to_save() == *saved {
+        if row.answer == *saved {
             row.is_urgent = false;
             self.unsaved.remove(&key);
         }

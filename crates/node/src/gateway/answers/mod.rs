@@ -2,27 +2,22 @@
 //!
 //! An answer is opened with its first token, may move to other routes, and is closed with its last.
 //! Audits then move its [`Trust`]. The newest answers are in memory, and the retention window is on disk.
-//! Every label comes from [`AnswerBook::describe`]: a response's, a receipt's and a list's.
+//! Every label comes from [`AnswerBook::describe`]: a response's, a receipt's and a list's. A response says what
+//! memory has, and a [look-up](look_up) only what a majority has committed.
 //!
 //! Invariants:
-//! - Opening, marking and closing touch memory only. A disk that is slow or full stops no inference.
-//! - `checked` is said only once it is synced. It, a taint and a later route are shown only once they
-//!   are synced and another trusted node has a copy, or trying that has failed.
-//! - A label is taken back only once the next start is bound to know: the disk has that, or the pin is
-//!   ahead of the disk, or every keeper has it. Until then nothing is said. A start, for its part, says
-//!   nothing from its disk before it has heard some keepers.
-//! - Disk and pin may go back together. So what any copy of them could vouch for is taken back only once a
-//!   quorum of keepers has that, or the ledger has a verdict behind it. A start that has not heard enough
-//!   of them to be sure gives up the `audited` of each earlier answer that it is asked about.
+//! - Opening, marking, closing and labelling a response touch memory only. A disk that is slow or full stops no inference.
+//! - `checked` is said only once the ledger has it.
+//! - Bad news goes to the disk, the ledger and the other [keepers](copies) at once.
 //! - A disk that may have lost such news vouches for no answer by sampling.
 //! - Only what this incarnation has seen saved is known to be on disk, and a list says since when.
-//! - Of an answer that is only on a disk which cannot be read, nothing is said.
 
 mod answer;
 mod calendar;
 mod checked;
 mod copies;
 mod database;
+mod look_up;
 mod memory;
 mod receipt_id;
 mod saving;
@@ -37,15 +32,15 @@ use std::{
 };
 
 pub use answer::{Answer, Check, Status, Trust};
+pub use checked::is_by_replaced_key;
 pub use copies::{News, NewsPage, as_updates};
 pub use database::Key;
-use futures::future::join_all;
 use hearthmesh_dispatch::CheckError;
 use hearthmesh_protocol::{Flag, Holder, Identity, RoleSecret};
+pub use look_up::{Committed, Listed, Obstacle, Unsure};
 use parking_lot::Mutex;
 pub use receipt_id::{ReceiptKey, Stub};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use self::{
     calendar::{Calendars, Dates},
@@ -61,7 +56,9 @@ use crate::operator::UserId;
 
 /// A look-up waits so long for a disk, or for other nodes.
 const WAIT_MAX: Duration = Duration::from_secs(2);
-/// A list or the result of a check is worth a longer wait.
+/// Long enough for the verifiers to elect a new leader meanwhile.
+const COMMIT_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A list is worth a longer wait.
 const SCAN_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Two gateways' dates that differ by more are not both right.
 const SKEW_MAX_MS: u64 = 10_000;
@@ -73,6 +70,8 @@ pub struct Entry {
     pub stub: Stub,
     /// The id for the user.
     pub receipt: String,
+    /// The label with which it was found fit, if it was held back until then.
+    pub label: Option<Status>,
 }
 
 /// What one gateway knows of an answer, beside what its [`Stub`] says.
@@ -136,7 +135,7 @@ impl AnswerBook {
         keepers: (u16, u16, u16),
         retention: Duration,
     ) -> Arc<Self> {
-        let database = Database::new(dir, pin.clone(), incarnation);
+        let database = Database::new(dir, pin.clone(), (incarnation, identity.public_key()));
         let (started_ms, pinned_ms) = (date_ms(), pin.at_start.date_ms);
         let calendars = Calendars::new((started_ms, Instant::now()), pinned_ms, retention);
         // If the date has gone back, answers may have been lost that are later than this start.
@@ -145,19 +144,19 @@ impl AnswerBook {
         let mut memory = Memory { dropped_ms, ..Memory::default() };
         let untold =
             NewsPage::from(pin.at_start.untold.as_ref().unwrap_or(&pin.at_start.unshared).clone());
-        untold.news.iter().for_each(|(key, news)| memory.spread(*key, news));
+        untold.news.iter().for_each(|(key, news)| _ = memory.spread(*key, news));
         Arc::new(Self {
             gateway,
             retention,
             key: ReceiptKey::new(secret),
             stops: Default::default(),
-            check_key: CheckKey::new(identity),
+            check_key: CheckKey(identity.clone()),
             copies_key: secret.derive("hearthmesh lone copies"),
             incarnation,
             started_ms,
             calendars: Mutex::new(calendars),
             saving: Saving::new(),
-            copies: Copies::new(gateway, keepers, &pin.at_start, retention),
+            copies: Copies::new(gateway, keepers, retention),
             memory: Mutex::new(memory),
             database,
             pin,
@@ -177,7 +176,7 @@ impl AnswerBook {
         (row.answer.stub, row.is_whole) = (Some(stub), true);
         row.answer.after_stops = self.stops.of(route);
         drop(memory);
-        Entry { receipt: self.key.encrypt(&stub), stub }
+        Entry { receipt: self.key.encrypt(&stub), stub, label: None }
     }
 
     /// An open answer goes on through `route`. Call it before anything from there is released.
@@ -213,26 +212,25 @@ impl AnswerBook {
     /// Notes what audits found. Good news counts only of an answer that has ended.
     pub fn mark(&self, serial: u64, trust: Trust) {
         let key = (serial, self.incarnation);
-        if trust == Trust::Tainted {
-            return self.tell(key, &Answer { trust, ..Answer::default() });
-        }
         let mut memory = self.memory.lock();
         let row = memory.change(key);
-        // The disk vouches for one that was saved as it ended, once it has left memory.
-        let may_be_vouched_for =
-            row.answer.trust < Trust::Unverified && !(row.is_whole && row.answer.is_open());
-        row.is_urgent |= trust == Trust::Unverified && may_be_vouched_for;
-        row.answer.was_vouched_for |=
-            may_be_vouched_for && trust == Trust::Settled || trust == Trust::Checked;
-        match trust {
+        let is_open = row.is_whole && row.answer.is_open();
+        let news = match trust {
+            Trust::Tainted => Answer::bad_news(true, false),
+            // Some copy of the disk may vouch for it.
             Trust::Unverified if !row.is_whole || row.answer.trust == Trust::Settled => {
-                memory.apply(key, &Answer { trust, ..Answer::default() });
+                Answer::bad_news(false, true)
             }
-            Trust::Unsettled | Trust::Settled | Trust::Checked
-                if row.is_whole && row.answer.is_open() => {}
-            Trust::Checked => row.has_passed = true,
-            _ => row.answer.trust = row.answer.trust.max(trust),
-        }
+            Trust::Unsettled | Trust::Settled | Trust::Checked if is_open => return,
+            _ => {
+                // The disk may have it as it ended, and a later `Settled` would vouch for that.
+                row.is_urgent |= trust == Trust::Unverified && row.answer.trust < trust && !is_open;
+                row.answer.trust = row.answer.trust.max(trust);
+                return;
+            }
+        };
+        drop(memory);
+        self.tell(key, &news);
     }
 
     /// Its user gets another answer in its place, so no list is to have it.
@@ -261,18 +259,7 @@ impl AnswerBook {
 
     /// Notes how a full check stands. A mark of `Checked` or `Tainted` hides that.
     pub fn note_check(&self, serial: u64, check: Check) {
-        let mut memory = self.memory.lock();
-        let row = memory.change((serial, self.incarnation));
-        row.answer.check = Some(check);
-        row.is_urgent |= matches!(row.check(), Some(Check::Failed(_)));
-    }
-
-    /// A full check is over. Unless it has left a mark, it failed for this reason.
-    pub async fn end_check(&self, serial: u64, why: CheckError) {
-        let key = (serial, self.incarnation);
-        let has_passed = self.memory.lock().rows.get(&key).is_some_and(|row| row.has_passed);
-        let is_unsaved = has_passed && !self.flush(SCAN_WAIT_MAX).await;
-        self.note_check(serial, Check::Failed(if is_unsaved { CheckError::Unsaved } else { why }));
+        self.memory.lock().change((serial, self.incarnation)).answer.check = Some(check);
     }
 
     /// Notes `flags` that came from the ledger, or whose signatures have been checked.
@@ -281,8 +268,6 @@ impl AnswerBook {
         let before = memory.taints.len();
         memory.taints.extend(flags);
         if memory.taints.len() > before {
-            memory.retractions += 1;
-            memory.flagged_at = memory.retractions;
             self.saving.urgent.notify_one();
         }
     }
@@ -295,6 +280,12 @@ impl AnswerBook {
         self.memory.lock().taints.iter().copied().collect()
     }
 
+    /// A number that changes with each start, each flag and each answer that an audit taints.
+    pub fn taint_count(&self) -> u64 {
+        let memory = self.memory.lock();
+        self.incarnation.wrapping_add(memory.taints.len() as u64 + memory.taint_count)
+    }
+
     /// Those against any of `holders`, under whatever name.
     pub fn flags_of(&self, holders: &[Holder]) -> Vec<Flag> {
         let is_against =
@@ -302,207 +293,16 @@ impl AnswerBook {
         self.memory.lock().taints.iter().filter(is_against).copied().collect()
     }
 
-    /// How an answer stands that is open, or has just been closed. Not for showing: that may not be saved yet.
+    /// The label of an answer that is open, or has lately been closed, for its response.
     pub fn peek(&self, stub: &Stub) -> Status {
-        let recalled = self.memory.lock().recall(stub.key());
-        self.describe(stub, recalled).status
-    }
-
-    /// The label for the response that hands an answer over: what its receipt says just now.
-    pub async fn label(self: &Arc<Self>, stub: Stub) -> Status {
-        self.look_up(&stub).await.unwrap_or_default().status
-    }
-
-    /// What this gateway knows of any gateway's answer, fit to be shown. None for one of its own of
-    /// which its disk or another node may know better, and for what a kill could take back.
-    pub async fn look_up(self: &Arc<Self>, stub: &Stub) -> Option<Known> {
-        let began = Instant::now();
-        match self.look_up_once(stub).await {
-            None if self.copies.await_the_rest(began).await => self.look_up_once(stub).await,
-            known => known,
+        let memory = self.memory.lock();
+        let is_committed = memory.rows.get(&stub.key()).is_some_and(|it| it.is_check_committed);
+        let recalled = memory.recall(stub.key());
+        drop(memory);
+        match self.describe(stub, recalled).status {
+            Status::Checked if !is_committed => Status::Unverified,
+            status => status,
         }
-    }
-
-    async fn look_up_once(self: &Arc<Self>, stub: &Stub) -> Option<Known> {
-        let (key, is_own) = (stub.key(), stub.gateway == self.gateway);
-        let has_asked = !is_own || self.gave(stub) || self.copies.have_been_asked().await;
-        let secured = self.secure(key).await;
-        let can_vouch = self.gave(stub) || self.copies.have_met_every_quorum();
-        let (answer, is_whole) = self.memory.lock().recall(key);
-        let saved = match is_whole || !is_own && self.disk_failing() {
-            true => Some(Vec::new()),
-            false => self.read_disk(WAIT_MAX, move |it| it.database.read(key..=key, Some, 1)).await,
-        };
-        let is_sure = is_whole
-            || has_asked
-                && saved.is_some()
-                && (self.gave(stub) || self.copies.have_witnessed())
-                && (self.database.is_whole_for(stub.incarnation) || self.has_recovered());
-        let mut all = saved.into_iter().flatten().next().unwrap_or_default();
-        [answer, self.memory.lock().recall(key).0].iter().for_each(|it| all.merge(it));
-        if is_own {
-            if self.check_key.restore(stub, &mut all) && !is_whole {
-                self.save_restored(key, &all);
-            }
-            self.check_key.news_of(stub, &all).inspect(|news| self.tell(key, news));
-        }
-        let (was_told, own_status) = (all.trust == Trust::Tainted, all.status(self.gave(stub)));
-        let mut known = self.describe(stub, (all.clone(), is_whole));
-        if known.status == Status::Tainted && !was_told {
-            self.tell_taint(stub, &known);
-        }
-        if known.status == Status::Audited && !can_vouch {
-            (is_sure && self.copies.gives_up()).then_some(())?;
-            known.status = Status::Unverified;
-        }
-        // That doubt goes into the row, and a stop's too, since the next start may see no cause for either.
-        let is_doubted = known.route_complete
-            && (own_status, known.status) == (Status::Audited, Status::Unverified);
-        if is_doubted {
-            all.trust = Trust::Unverified;
-            self.memory
-                .lock()
-                .apply(key, &Answer { trust: Trust::Unverified, ..Answer::default() });
-        }
-        let unwitnessed = self.call_witnesses(stub, &all, &known);
-        if is_doubted || self.awaits(key) > secured {
-            self.secure(key).await;
-        }
-        let is_known = is_sure || !is_own || known.status >= Status::Expired;
-        (is_known && self.will_last(stub, unwitnessed).await).then_some(known)
-    }
-
-    /// What is to be shown of an answer, given what is `known` elsewhere and the verdicts that are known here.
-    pub async fn judge(&self, stub: &Stub, mut known: Known) -> Option<Known> {
-        if known.status != Status::Tainted && self.is_tainted_by_verdict(stub, &known) {
-            known.status = Status::Tainted;
-            self.tell_taint(stub, &known);
-            self.secure(stub.key()).await;
-            self.will_last(stub, None).await.then_some(())?;
-        }
-        Some(known)
-    }
-
-    /// A check that came back from a copy goes onto the disk before it is shown, since a new key believes no copy.
-    fn save_restored(&self, key: Key, answer: &Answer) {
-        let mut memory = self.memory.lock();
-        let row = memory.change(key);
-        row.answer.merge(&Answer { trust: Trust::Unsettled, ..answer.clone() });
-        (row.has_passed, row.is_urgent, row.answer.was_vouched_for) = (true, true, true);
-    }
-
-    /// A verdict's taint goes into the answer's own row as it is first shown, and so stands by itself.
-    fn tell_taint(&self, stub: &Stub, known: &Known) {
-        let (later, trust) = (known.later.clone(), Trust::Tainted);
-        if stub.time_ms().max(known.until_ms) >= self.window_start_ms() {
-            self.tell(stub.key(), &Answer { stub: Some(*stub), later, trust, ..Answer::default() });
-        }
-    }
-
-    /// Sees that the keepers are offered what takes back the `audited` or `checked` of an `answer`, and gives
-    /// that if a quorum has yet to be seen to have it. A verdict needs none, since the ledger has it.
-    fn call_witnesses(&self, stub: &Stub, answer: &Answer, known: &Known) -> Option<Trust> {
-        let is_tainted = known.status == Status::Tainted;
-        let is_due = match (known.status, answer.trust) {
-            (Status::Unverified, Trust::Unverified) => answer.was_vouched_for,
-            // Another gateway's disk, or one that has lost its past, cannot tell what it was.
-            (Status::Tainted, Trust::Tainted) => {
-                let is_known = self.gave(stub) || self.database.is_whole_for(stub.incarnation);
-                (answer.was_vouched_for || !is_known) && !self.is_tainted_by_verdict(stub, known)
-            }
-            _ => false,
-        };
-        (is_due && answer.witnessed < answer.trust).then_some(())?;
-        let mut memory = self.memory.lock();
-        if memory.rows.get(&stub.key()).and_then(|it| it.count_of(is_tainted)).is_none() {
-            memory.spread(stub.key(), &Answer::bad_news(is_tainted, !is_tainted));
-            drop(memory);
-            self.wake_for_news();
-        }
-        Some(answer.trust)
-    }
-
-    /// How much news must have been copied before a row is shown, and whether it must be saved first.
-    fn awaits(&self, key: Key) -> (u64, bool) {
-        let awaits = |row: &Row| (row.news_count, row.awaits_disk());
-        self.memory.lock().rows.get(&key).map(awaits).unwrap_or_default()
-    }
-
-    /// Waits for that, as far as the disk and other nodes allow, and gives what it waited for.
-    async fn secure(&self, key: Key) -> (u64, bool) {
-        let (count, awaits_disk) = self.awaits(key);
-        if count > 0 || awaits_disk {
-            let saved = async { awaits_disk && self.flush(WAIT_MAX).await };
-            tokio::join!(saved, self.copies.await_copy(count));
-        }
-        (count, awaits_disk)
-    }
-
-    /// Whether the next start is bound to know all that has been taken back of an answer, or is within a moment.
-    /// That takes a quorum for what is `unwitnessed`.
-    async fn will_last(&self, stub: &Stub, unwitnessed: Option<Trust>) -> bool {
-        let is_flagged = !self.flags_of(&Vec::from_iter(stub.route())).is_empty();
-        let (due, taint_count, count) = {
-            let memory = self.memory.lock();
-            let Some(row) = memory.rows.get(&stub.key()) else { return unwitnessed.is_none() };
-            let flagged_at = if is_flagged { memory.flagged_at } else { u64::MAX };
-            let count = row.count_of(unwitnessed == Some(Trust::Tainted));
-            (row.retracted_at.min(flagged_at), row.taint_count, count)
-        };
-        let lasts = async {
-            tokio::select! {
-                biased;
-                () = self.saving.covers(due) => {}
-                () = self.copies.all_have(taint_count.unwrap_or(u64::MAX)) => {}
-            }
-            if let Some(trust) = unwitnessed {
-                self.copies.quorum_has(stub.gateway, count.unwrap_or(u64::MAX)).await;
-                let mut memory = self.memory.lock();
-                let witnessed = &mut memory.change(stub.key()).answer.witnessed;
-                *witnessed = trust.max(*witnessed);
-            }
-        };
-        timeout(WAIT_MAX, lasts).await.is_ok()
-    }
-
-    /// The earliest `limit` of the tainted answers that `user` began to get here from `from_ms` on, if
-    /// the disk works, and they do not end in that very millisecond: the next page would skip the rest of it.
-    /// Those that cannot be shown yet are left out. With the rest comes whether there were none such.
-    pub async fn tainted(
-        self: &Arc<Self>,
-        user: UserId,
-        from_ms: u64,
-        limit: usize,
-    ) -> Option<(Vec<(Stub, Known)>, bool)> {
-        let (is_saved, _) = tokio::join!(self.flush(SCAN_WAIT_MAX), self.copies.have_been_asked());
-        is_saved.then_some(())?;
-        let scan = move |book: &Self| {
-            let start_ms = book.window_start_ms();
-            let listed = |answer: Answer| {
-                let stub =
-                    answer.stub.filter(|it| (it.user, it.gateway) == (user, book.gateway))?;
-                let is_listed = !answer.is_withdrawn && book.is_in_window(&answer, start_ms);
-                let known = is_listed.then(|| book.describe(&stub, (answer.clone(), false)))?;
-                (known.status == Status::Tainted).then_some((stub, known, answer))
-            };
-            let keys = (from_ms.saturating_mul(SERIALS_PER_MS), 0)..=(u64::MAX, u64::MAX);
-            book.database.read(keys, listed, limit)
-        };
-        let listed = self.read_disk(SCAN_WAIT_MAX, scan).await?;
-        listed.get(limit - 1).is_none_or(|(stub, ..)| stub.time_ms() > from_ms).then_some(())?;
-        let untold = listed.iter().filter(|(.., answer)| answer.trust != Trust::Tainted);
-        untold.for_each(|(stub, known, _)| self.tell_taint(stub, known));
-        let calls = listed.iter().map(|(stub, known, it)| self.call_witnesses(stub, it, known));
-        let unwitnessed = Vec::from_iter(calls);
-        if let Some(latest) = listed.iter().map(|it| it.0.key()).max_by_key(|it| self.awaits(*it)) {
-            self.secure(latest).await;
-        }
-        let lasting = listed.into_iter().zip(unwitnessed).map(async |((stub, known, _), it)| {
-            self.will_last(&stub, it).await.then_some((stub, known))
-        });
-        let lasting = join_all(lasting).await;
-        let is_whole = lasting.iter().all(Option::is_some);
-        Some((lasting.into_iter().flatten().collect(), is_whole))
     }
 
     /// Lists that were made until now lack no answer that began at this time or later. 0 if they lack
@@ -521,10 +321,9 @@ impl AnswerBook {
     /// Decides the label of an `answer`, whose row `is_whole` if it has never left memory.
     fn describe(&self, stub: &Stub, (answer, is_whole): (Answer, bool)) -> Known {
         let (start_ms, is_live) = (self.window_start_ms(), self.gave(stub));
-        let may_lack_news = stub.gateway != self.gateway
-            || !is_whole
-                && !self.database.is_whole_for(stub.incarnation)
-                && answer.trust != Trust::Checked;
+        let is_vouched_for = stub.gateway == self.gateway
+            && (is_whole || self.database.is_whole_for(stub.incarnation));
+        let may_lack_news = !is_vouched_for && answer.trust != Trust::Checked;
         let status = match stub.time_ms() >= start_ms || self.is_in_window(&answer, start_ms) {
             true if may_lack_news && answer.trust != Trust::Tainted => Status::Unverified,
             true => answer.status(is_live),

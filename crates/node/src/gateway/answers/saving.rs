@@ -3,8 +3,7 @@
 //! Invariants:
 //! - A disk that hangs holds two threads that write and [`READERS_MAX`] that read, and no caller for
 //!   longer than its limit.
-//! - While bad news may be shown that such a disk lacks, the pin is ahead of it.
-//! - A retraction is [covered](Saving::covers) once the disk has it, or the pin is ahead of the disk.
+//! - While there is bad news that such a disk lacks, the pin is ahead of it.
 
 use std::{
     sync::{
@@ -44,7 +43,6 @@ pub const PIN_DATE_EVERY_MS: u64 = 60_000;
 pub struct Saving {
     /// Whether the flags that the disk had at the start have been read.
     is_loaded: AtomicBool,
-    covered: watch::Sender<u64>,
     /// Held while writing: how many of the verdicts' taints are on disk, and after how many losses.
     written: Mutex<(usize, u64)>,
     rounds: watch::Sender<Rounds>,
@@ -66,17 +64,8 @@ struct Rounds {
 impl Saving {
     pub fn new() -> Self {
         let readers = Semaphore::new(READERS_MAX).into();
-        let (is_loaded, covered, written, rounds, urgent, is_overdue) = Default::default();
-        Self { is_loaded, covered, written, rounds, urgent, readers, is_overdue }
-    }
-
-    /// Returns once no start can find a whole disk that lacks any of so many retractions.
-    pub async fn covers(&self, count: u64) {
-        _ = self.covered.subscribe().wait_for(|it| *it >= count).await;
-    }
-
-    fn cover(&self, count: u64) {
-        self.covered.send_if_modified(|it| std::mem::replace(it, count.max(*it)) < count);
+        let (is_loaded, written, rounds, urgent, is_overdue) = Default::default();
+        Self { is_loaded, written, rounds, urgent, readers, is_overdue }
     }
 
     fn is_hung(&self) -> bool {
@@ -121,7 +110,7 @@ impl AnswerBook {
             while timeout(SAVE_EVERY, &mut chores).await.is_err() {
                 let mut memory = self.memory.lock();
                 self.make_room(&mut memory, self.saving.is_hung());
-                // Well before a look-up would stop waiting for the disk.
+                // Well before a warning would stop waiting for the disk.
                 if owning_up.as_ref().is_none_or(JoinHandle::is_finished)
                     && began.elapsed() >= WAIT_MAX / 2
                     && (began.elapsed() >= HUNG_AFTER - WAIT_MAX || memory.has_urgent_row())
@@ -144,13 +133,11 @@ impl AnswerBook {
 
     /// Puts the pin ahead of the disk, even if the write that is under way should end. Blocks.
     fn own_up(&self) {
-        let retractions = self.memory.lock().retractions;
-        let is_pinned = self.pin.update(|pin| {
+        self.pin.update(|pin| {
             self.saving.is_overdue.store(true, Relaxed);
             pin.edition = self.database.edition().map(|it| it + LEAD);
             self.pin_untold(pin);
         });
-        self.saving.cover(if is_pinned { retractions } else { 0 });
     }
 
     /// Writes and syncs what has changed, and then the pin. Blocks.
@@ -166,17 +153,16 @@ impl AnswerBook {
         }
         self.saving.is_overdue.store(false, Relaxed);
         let rows = memory.unsaved.iter().map(|key| (*key, &memory.rows[key]));
-        let answers: Vec<_> = rows.map(|(key, row)| (key, row.to_save())).collect();
+        let answers: Vec<_> = rows.map(|(key, row)| (key, row.answer.clone())).collect();
         let is_new = memory.taints.len() != *taints_saved;
         let taints: Vec<_> = memory.taints.iter().filter(|_| is_new).cloned().collect();
         let has_bad_news = is_new || memory.has_urgent_row();
-        let retractions = memory.retractions;
         let written = MutexGuard::unlocked(&mut memory, || {
             let written = loaded.and_then(|()| match answers.is_empty() && taints.is_empty() {
                 true => Ok(()),
                 false => self.database.write(&answers, &taints, has_bad_news),
             });
-            let is_pinned = self.pin.update(|pin| {
+            self.pin.update(|pin| {
                 let is_overdue = self.saving.is_overdue.load(Relaxed);
                 let lead = if is_overdue || has_bad_news && written.is_err() { LEAD } else { 0 };
                 pin.edition = self.database.edition().map(|edition| edition + lead);
@@ -188,7 +174,6 @@ impl AnswerBook {
                     pin.date_ms = Some(date_ms);
                 }
             });
-            self.saving.cover(if is_pinned || written.is_ok() { retractions } else { 0 });
             written
         });
         if written.is_ok() {

@@ -2,7 +2,8 @@
 
 use std::{cell::RefCell, fs, thread::sleep, time::Instant};
 
-use hearthmesh_protocol::{AnswerUpdate, Identity, Name, Stage, message::KeeperRun};
+use futures::future::join_all;
+use hearthmesh_protocol::{AnswerUpdate, Identity, Name, Peer, Pool, Stage, message::KeeperRun};
 use tempfile::{TempDir, tempdir};
 use tokio::runtime::Builder;
 
@@ -36,9 +37,21 @@ fn start_with(seats: (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerB
     book
 }
 
-fn unopened((gateway, lone): (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
-    let disk = (dir, Pin::open(dir.join(PIN)));
-    let keys = (&RoleSecret([7; 32]), &Identity::from_seed([gateway as u8; 32]));
+fn key(number: u8) -> Identity {
+    Identity::from_seed([number; 32])
+}
+
+fn unopened(seats: (u16, u16), dir: &Path, retention: Duration) -> Arc<AnswerBook> {
+    unopened_with(&key(seats.0 as u8), seats, dir, retention)
+}
+
+fn unopened_with(
+    key: &Identity,
+    (gateway, lone): (u16, u16),
+    dir: &Path,
+    retention: Duration,
+) -> Arc<AnswerBook> {
+    let (disk, keys) = ((dir, Pin::open(dir.join(PIN))), (&RoleSecret([7; 32]), key));
     AnswerBook::new(
         disk,
         keys,
@@ -71,8 +84,8 @@ fn go_back(dir: &TempDir, earlier: &Path) -> Arc<AnswerBook> {
 }
 
 /// As if the pin had had no room for them.
-fn unpin_taints(dir: &Path) {
-    assert!(Pin::open(dir.join(PIN)).update(|it| it.unshared.clear()));
+fn unpin_news(dir: &Path) {
+    assert!(Pin::open(dir.join(PIN)).update(|it| (it.untold, it.unshared) = Default::default()));
 }
 
 /// What each keeps. None for one that cannot be reached.
@@ -89,6 +102,21 @@ fn news_in(kept: &RefCell<News>) -> News {
 fn run_of(kept: &RefCell<News>, caught_up: Option<u64>) -> KeeperRun {
     kept.borrow_mut().extend(caught_up.map(|_| (CAUGHT_UP, Answer::default())));
     KeeperRun { id: 1, has_caught_up: kept.borrow().iter().any(|it| it.0 == CAUGHT_UP) }
+}
+
+/// The pool file while the first gateway has the key with this `number`. It had all lower ones before, of which
+/// the `stolen` ones were stolen.
+fn pool(number: u8, stolen: &[u8]) -> Arc<Pool> {
+    let peer =
+        |key: Identity| Peer { key: key.public_key(), address: String::new(), url: String::new() };
+    let former = (0..number).filter(|it| u16::from(*it) != PEER);
+    let public = |number| key(number).public_key();
+    Arc::new(Pool {
+        gateways: vec![peer(key(number)), peer(key(PEER as u8))],
+        former_keys: former.clone().map(public).collect(),
+        routine_keys: former.filter(|it| !stolen.contains(it)).map(public).collect(),
+        ..Pool::default()
+    })
 }
 
 impl Keepers {
@@ -124,7 +152,7 @@ impl Keepers {
         let keepers = (0..book.keepers()).map(async |keeper| {
             let kept = self.0[usize::from(keeper)].as_ref();
             let send = async |news| kept.map(|it| it.borrow_mut().extend(news)).is_some();
-            let page = |news| NewsPage { news, next: None, is_informed: true };
+            let page = |news| NewsPage { news, next: None };
             let fetch = async |_| kept.map(|it| page(news_in(it)));
             let run = async |caught_up| kept.map(|it| run_of(it, caught_up));
             tokio::join!(book.copy_to(keeper, send), book.recover_from(keeper, fetch, run))
@@ -149,10 +177,39 @@ impl Keepers {
             })
     }
 
+    /// A read of the ledger.
+    async fn committed(&self, key: Key, pool: Arc<Pool>) -> Option<Committed> {
+        let kept = self.0[usize::from(LEDGER)].as_ref()?.borrow();
+        let mut answer = Answer::default();
+        let rows = NewsPage::from(as_updates(kept.iter().filter(|it| it.0 == key))).news;
+        rows.iter().for_each(|(_, it)| answer.merge(it));
+        Some(Committed { answer, pool })
+    }
+
+    async fn ask(&self, book: &Arc<AnswerBook>, stub: &Stub) -> Result<Known, Unsure> {
+        book.look_up(stub, self.committed(stub.key(), pool(0, &[]))).await
+    }
+
+    fn look_up(&self, book: &Arc<AnswerBook>, stub: &Stub) -> Result<Known, Unsure> {
+        self.run(book, self.ask(book, stub))
+    }
+
     fn status(&self, book: &Arc<AnswerBook>, stub: &Stub) -> Option<Status> {
-        self.run(book, book.look_up(stub)).map(|it| it.status)
+        self.look_up(book, stub).ok().map(|it| it.status)
+    }
+
+    /// Has the `book` warn of a taint, and offer that to these, among whom the ledger is not.
+    fn warn(&self, book: &Arc<AnswerBook>, stub: &Stub) {
+        assert_eq!(self.look_up(book, stub), Err(WARNING));
+        self.linger(book);
+    }
+
+    fn page(&self, book: &Arc<AnswerBook>, user: UserId, from_ms: u64) -> Option<Vec<Listed>> {
+        self.run(book, book.tainted(user, (from_ms, 9), |key| self.committed(key, pool(0, &[]))))
     }
 }
+
+const WARNING: Unsure = Unsure { cause: Obstacle::NoMajority, is_tainted: true };
 
 fn pipeline(index: u32) -> [Holder; 8] {
     std::array::from_fn(|position| Holder {
@@ -181,25 +238,16 @@ fn moved(book: &AnswerBook, indices: &[u32]) -> Stub {
 impl AnswerBook {
     /// With keepers that have nothing.
     fn known(self: &Arc<Self>, stub: &Stub) -> Option<Known> {
-        Keepers::up(&[LEDGER, PEER]).run(self, self.look_up(stub))
+        Keepers::up(&[LEDGER, PEER]).look_up(self, stub).ok()
     }
 
     fn status(self: &Arc<Self>, stub: &Stub) -> Status {
         self.known(stub).unwrap().status
     }
 
-    async fn whole_list(
-        self: &Arc<Self>,
-        user: UserId,
-        from_ms: u64,
-        limit: usize,
-    ) -> Option<Vec<(Stub, Known)>> {
-        let (list, is_whole) = self.tainted(user, from_ms, limit).await?;
-        is_whole.then_some(list)
-    }
-
     fn list(self: &Arc<Self>, user: UserId) -> Option<Vec<(Stub, Known)>> {
-        Keepers::up(&[LEDGER, PEER]).run(self, self.whole_list(user, 0, 9))
+        let page = Keepers::up(&[LEDGER, PEER]).page(self, user, 0)?;
+        page.into_iter().map(|it| it.is_committed.then_some((it.stub, it.known))).collect()
     }
 
     fn listed(self: &Arc<Self>, user: UserId) -> Vec<Stub> {
@@ -235,6 +283,7 @@ fn a_crash_unverifies_what_was_not_saved_as_settled_and_takes_back_no_taint() {
     book.flag(pipeline(1)[2]);
     let said = stubs.map(|stub| book.status(&stub));
     assert_eq!(said, [Audited, Checked, Unverified, Tainted, Tainted, Audited]);
+    book.save();
     let unsaved = answer(&book, 0);
     book.mark_all(&[stubs[5], unsaved], Trust::Settled);
 
@@ -255,6 +304,7 @@ fn a_disk_that_takes_nothing_stops_no_answer_and_is_caught_up_with_later() {
     let ends = [stubs[0], stubs[stubs.len() - 1]];
     book.mark_all(&ends, Trust::Tainted);
     assert_eq!(book.status(&ends[0]), Status::Tainted);
+    book.save();
     assert!(book.disk_failing());
     assert_eq!(book.memory.lock().rows.len(), ANSWERS_IN_MEMORY);
     assert_eq!((book.known(&stubs[1]), book.list(ADA)), (None, None));
@@ -279,6 +329,7 @@ fn an_answer_that_has_left_memory_still_takes_marks() {
     book.mark_all(&stubs[..3], Trust::Settled);
     let expected = [Status::Tainted, Status::Unverified, Status::Audited];
     assert_eq!([0, 1, 2].map(|at| book.status(&stubs[at])), expected);
+    book.save();
     let book = restart(&dir, HOUR);
     assert_eq!([0, 1, 2].map(|at| book.status(&stubs[at])), expected);
     assert_eq!(book.listed(ADA), stubs[..1]);
@@ -309,7 +360,7 @@ fn past_the_window_answers_are_deleted_and_only_a_verdict_still_speaks() {
 #[test]
 fn a_receipt_id_opens_only_whole_and_in_its_own_pool() {
     let dir = tempdir().unwrap();
-    let Entry { stub, receipt } = start(dir.path(), HOUR).open(ADA, &pipeline(499));
+    let Entry { stub, receipt, .. } = start(dir.path(), HOUR).open(ADA, &pipeline(499));
     let key = ReceiptKey::new(&RoleSecret([7; 32]));
     assert_eq!(key.decrypt(&receipt), Some(stub));
     for at in 0..receipt.len() {
@@ -334,6 +385,7 @@ fn an_open_answer_is_unverified_or_tainted_and_only_bad_news_outlasts_its_end() 
     book.mark_all(&stubs, Trust::Settled);
     let while_open = [Unverified, Unverified, Tainted, Unverified, Unverified, Unverified];
     assert_eq!(stubs.map(|stub| book.status(&stub)), while_open);
+    book.save();
     assert_eq!(stubs.map(|stub| restart(&dir, HOUR).status(&stub)), while_open);
 
     (0..6).for_each(|at| book.close(stubs[at].serial, at < 5));
@@ -434,7 +486,7 @@ fn a_lost_disk_takes_back_no_taint_and_forgets_no_replacement_that_any_keeper_ha
         let disk = copy(&dir, if is_old { &[FILE] } else { &[] });
         book.add_route(&stubs[1], &pipeline(2));
         book.mark(stubs[0].serial, Trust::Tainted);
-        assert_eq!(keepers.status(&book, &stubs[0]), Some(Status::Tainted));
+        keepers.linger(&book);
 
         let book = go_back(&dir, &disk);
         book.flag(pipeline(2)[2]);
@@ -443,21 +495,20 @@ fn a_lost_disk_takes_back_no_taint_and_forgets_no_replacement_that_any_keeper_ha
         drop(book);
         let book = start(&disk, HOUR);
         book.flag(pipeline(2)[2]);
-        // Where only the ledger answers, the peer may yet have more.
-        let rest = (keeper == PEER).then_some(Status::Unverified);
-        let expected = [Some(Status::Tainted), Some(Status::Tainted), rest];
-        assert_eq!(stubs.map(|it| keepers.status(&book, &it)), expected);
-        assert_eq!(book.known(&stubs[1]).unwrap().later, pipeline(2));
+        let all = keepers.with_the_rest();
+        let expected = [Status::Tainted, Status::Tainted, Status::Unverified];
+        assert_eq!(stubs.map(|it| all.status(&book, &it)), expected.map(Some));
+        assert_eq!(all.look_up(&book, &stubs[1]).unwrap().later, pipeline(2));
     }
 }
 
 #[test]
-fn the_ledger_alone_will_do_if_the_pin_says_that_it_was_told_everything() {
+fn the_ledger_alone_will_do_after_a_lost_disk() {
     let (dir, keepers) = (tempdir().unwrap(), Keepers::up(&[LEDGER, PEER]));
     let book = start(dir.path(), HOUR);
     let stubs = [answer(&book, 0), answer(&book, 0)];
     book.mark(stubs[0].serial, Trust::Tainted);
-    keepers.run(&book, book.whole_list(ADA, 0, 9));
+    keepers.page(&book, ADA, 0);
     book.save();
     let (book, ledger) = (go_back(&dir, &copy(&dir, &[])), keepers.only(LEDGER));
     let said = stubs.map(|it| ledger.status(&book, &it));
@@ -470,7 +521,8 @@ fn news_that_only_the_disk_has_is_sent_again_after_a_start() {
     let book = start(dir.path(), HOUR);
     let stub = answer(&book, 0);
     book.mark(stub.serial, Trust::Tainted);
-    assert_eq!(nobody.status(&book, &stub), Some(Status::Tainted));
+    nobody.warn(&book, &stub);
+    unpin_news(dir.path());
     assert_eq!(keepers.status(&restart(&dir, HOUR), &stub), Some(Status::Tainted));
     assert_eq!(keepers.status(&go_back(&dir, &copy(&dir, &[])), &stub), Some(Status::Tainted));
 }
@@ -486,9 +538,10 @@ fn a_disk_that_has_gone_back_never_vouches_again_though_nobody_has_its_bad_news(
         let disk = copy(&dir, &[FILE]);
         assert_eq!(restart(&dir, HOUR).status(&stub), Status::Audited);
         book.mark(stub.serial, bad_news);
-        assert_ne!(nobody.status(&book, &stub), Some(Status::Audited));
+        assert_eq!(nobody.status(&book, &stub), None);
+        book.save();
 
-        unpin_taints(dir.path());
+        unpin_news(dir.path());
         let book = go_back(&dir, &disk);
         let known = book.known(&stub).unwrap();
         assert_eq!((known.status, known.route_complete), (Status::Unverified, false));
@@ -499,16 +552,23 @@ fn a_disk_that_has_gone_back_never_vouches_again_though_nobody_has_its_bad_news(
 }
 
 #[test]
-fn the_result_of_a_check_is_on_disk_before_it_is_shown() {
+fn a_passed_check_is_committed_before_it_is_shown_even_in_a_response() {
     let dir = tempdir().unwrap();
-    let book = start(dir.path(), HOUR);
+    let (book, keepers) = (start(dir.path(), HOUR), Keepers::up(&[LEDGER, PEER]));
     let stubs = [answer(&book, 0), answer(&book, 0), answer(&book, 0)];
     book.note_check(stubs[2].serial, Check::Running);
     book.mark(stubs[0].serial, Trust::Checked);
-    assert_eq!(book.status(&stubs[0]), Status::Checked);
-    assert_eq!(restart(&dir, HOUR).status(&stubs[0]), Status::Checked);
     let failed = Some(Check::Failed(CheckError::Unable));
     book.note_check(stubs[1].serial, Check::Failed(CheckError::Unable));
+    book.save();
+    assert_eq!(keepers.only(PEER).status(&book, &stubs[0]), None);
+    assert_eq!(book.peek(&stubs[0]), Status::Unverified);
+    assert_eq!(keepers.status(&book, &stubs[0]), Some(Status::Checked));
+    assert_eq!(book.peek(&stubs[0]), Status::Checked);
+    for gateway in [0, PEER] {
+        let bare = start_as(gateway, &copy(&dir, &[]), HOUR);
+        assert_eq!(keepers.only(LEDGER).status(&bare, &stubs[0]), Some(Status::Checked));
+    }
     assert_eq!(book.known(&stubs[1]).unwrap().check, failed);
     let book = restart(&dir, HOUR);
     let cut_short = Some(Check::Failed(CheckError::TooOld));
@@ -522,36 +582,30 @@ fn settled_among_all(dir: &TempDir) -> (Arc<AnswerBook>, Stub, Keepers) {
     book.note_exact(stub.serial);
     book.close(stub.serial, true);
     book.mark(stub.serial, Trust::Settled);
-    keepers.run(&book, async { tokio::join!(book.copies.all_have(2), book.whole_list(ADA, 0, 9)) });
+    keepers.linger(&book);
     book.save();
     (book, stub, keepers)
 }
 
 #[test]
-fn what_was_shown_outlives_disk_and_pin_at_any_one_keeper_and_nothing_less_is_said_meanwhile() {
+fn what_was_shown_outlives_disk_pin_and_ledger_at_any_one_keeper() {
     for (keeper, trust) in
         ALL.into_iter().flat_map(|it| [(it, Trust::Checked), (it, Trust::Tainted)])
     {
         let dir = tempdir().unwrap();
         let (book, stub, keepers) = settled_among_all(&dir);
-        let (old, keepers) = (copy(&dir, &[FILE]), keepers.only(keeper));
+        let old = copy(&dir, &[FILE]);
         book.mark(stub.serial, trust);
-        let said = keepers.run(&book, book.look_up(&stub));
-        let row = book.memory.lock().recall(stub.key());
-        let shown = book.describe(&stub, row);
-        // One keeper is no quorum for a taint, and keeps it all the same.
-        assert_eq!(said.as_ref(), (keeper == LEDGER || trust == Trust::Checked).then_some(&shown));
+        let shown = keepers.look_up(&book, &stub).unwrap();
         assert!(shown.status >= Status::Checked);
+        keepers.linger(&book);
         for disk in [old, copy(&dir, &[])] {
-            // Whoever reaches the ledger reaches a verifier.
-            let others = Keepers::up(&ALL).those(|it| it != keeper && (keeper, it) != (LEDGER, 3));
-            assert_eq!(others.status(&start_among_all(&disk), &stub), None);
-            let book = start_among_all(&disk);
-            let said = keepers.with_the_rest().run(&book, book.look_up(&stub)).unwrap();
+            let (book, restored) = (start_among_all(&disk), keepers.only(keeper).with_the_rest());
+            let said = restored.look_up(&book, &stub).unwrap();
             assert_eq!((said.status, &said.later), (shown.status, &shown.later));
             assert!(trust == Trust::Tainted || said == shown);
             book.flag(pipeline(1)[2]);
-            assert_eq!(book.status(&stub), Status::Tainted);
+            assert_eq!(restored.status(&book, &stub), Some(Status::Tainted));
         }
     }
 }
@@ -565,7 +619,9 @@ fn no_other_node_can_make_an_answer_checked() {
     assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
     let own = book.memory.lock().recall(stub.key()).0;
     let unsigned = Answer { passed: Vec::new(), ..own.clone() };
-    let peers = start_as(1, &copy(&dir, &[]), HOUR).check_key.news_of(&stub, &unsigned).unwrap();
+    let mut peers = unsigned.clone();
+    CheckKey(key(PEER as u8)).sign(&stub, &mut peers);
+    assert!(!peers.passed.is_empty() && !own.passed.is_empty());
     let shorter = Answer { later: own.later[..1].into(), ..own.clone() };
     for (stub, copied) in [(stub, unsigned), (stub, peers), (stub, shorter), (other, own)] {
         let keepers = Keepers(ALL.map(|_| Some(vec![(stub.key(), copied.to_copy())].into())));
@@ -615,7 +671,7 @@ fn a_stolen_gateways_copies_make_no_answer_better_and_hide_none() {
             true => assert!(keepers.run(&book, book.keep_copies(news))),
             false => *keepers.0[usize::from(PEER)].as_ref().unwrap().borrow_mut() = news,
         }
-        let said = |stub| keepers.run(&book, book.look_up(stub)).map(|it| (it.status, it.exact));
+        let said = |stub| keepers.look_up(&book, stub).ok().map(|it| (it.status, it.exact));
         assert_eq!(said(&earlier), Some((Status::Unverified, false)));
         book.close(open.serial, false);
         assert_eq!(said(&open), Some((Status::Unverified, false)));
@@ -668,8 +724,8 @@ fn a_stolen_gateway_pushes_no_answer_out_of_a_list_that_is_complete() {
         };
         let keepers = Keepers::up(&[LEDGER, PEER]);
         assert!(keepers.run(&book, book.keep_copies((0..9).map(lie).collect())));
-        let page = keepers.run(&book, book.whole_list(ADA, real.time_ms(), 9));
-        assert_eq!(page.map(|it| it[0].0), (later_ms > 0).then_some(real));
+        let page = keepers.page(&book, ADA, real.time_ms());
+        assert_eq!(page.map(|it| it[0].stub), (later_ms > 0).then_some(real));
     }
 }
 
@@ -711,13 +767,13 @@ fn a_keeper_whose_pages_never_end_holds_up_no_other_and_no_look_up() {
     let fetch = async |keeper, (serial, _): Key| {
         tokio::time::sleep(Duration::from_millis(if keeper == 2 { 100 } else { 200 })).await;
         let news = keepers.0[usize::from(keeper)].as_ref()?.borrow().clone();
-        Some(NewsPage { news, next: (keeper == 2).then_some((serial + 1, 0)), is_informed: true })
+        Some(NewsPage { news, next: (keeper == 2).then_some((serial + 1, 0)) })
     };
     let said = while_hearing(&book, fetch, async {
         tokio::time::sleep(2 * SCAN_WAIT_MAX).await;
-        book.look_up(&stub).await
+        keepers.ask(&book, &stub).await
     });
-    assert_eq!(said.map(|it| it.status), Some(Status::Audited));
+    assert_eq!(said.map(|it| it.status), Ok(Status::Audited));
 }
 
 #[test]
@@ -746,23 +802,6 @@ fn over_many_pages_two_gateways_spread_just_what_one_of_them_lacks() {
 }
 
 #[test]
-fn a_gateway_that_has_just_found_its_disk_lost_does_not_stand_in_for_the_ledger() {
-    let dir = tempdir().unwrap();
-    let (book, _, keepers) = settled_among_all(&dir);
-    let is_informed = || {
-        let page = while_hearing(&book, async |_, _| None, book.news_page((0, 0)));
-        page.unwrap().is_informed
-    };
-    assert!(is_informed());
-    // What a read does that opens the file anew, and finds it empty.
-    book.database.losses.fetch_add(1, Relaxed);
-    assert!(!is_informed());
-    book.save();
-    keepers.run(&book, book.copies.have_been_asked());
-    assert!(is_informed());
-}
-
-#[test]
 fn a_write_that_reached_the_disk_unconfirmed_does_not_pass_for_a_later_one_that_failed() {
     let dir = tempdir().unwrap();
     let (earlier, stub, keepers) = settled_among_all(&dir);
@@ -781,11 +820,12 @@ fn a_write_that_reached_the_disk_unconfirmed_does_not_pass_for_a_later_one_that_
 
     fs::remove_dir(disk.join(FILE)).unwrap();
     fs::copy(dir.path().join(FILE), disk.join(FILE)).unwrap();
-    assert_eq!(keepers.those(|it| it > PEER).status(&start_among_all(&disk), &stub), None);
+    // Those who were told have lost it, too.
+    assert_eq!(keepers.status(&start_among_all(&disk), &stub), Some(Status::Unverified));
 }
 
 #[test]
-fn a_keeper_that_never_comes_is_waited_for_only_as_long_as_earlier_answers_last() {
+fn a_keeper_that_never_comes_stops_no_look_up_after_a_lost_disk() {
     let (dir, window) = (tempdir().unwrap(), Duration::from_millis(50));
     let (book, keepers) = (start_with((0, 2), dir.path(), window), Keepers::up(&[LEDGER, PEER, 3]));
     keepers.run(&book, book.copies.have_been_asked());
@@ -809,9 +849,7 @@ impl Keepers {
 
     /// As [`status`](Self::status), but a refusal takes no time.
     fn status_at_once(&self, book: &Arc<AnswerBook>, stub: &Stub) -> Option<Status> {
-        self.run_with(false, book, book.look_up(stub));
-        book.save();
-        self.run_with(false, book, book.look_up(stub)).map(|it| it.status)
+        self.run_with(false, book, self.ask(book, stub)).ok().map(|it| it.status)
     }
 }
 
@@ -825,10 +863,14 @@ fn go_back_whole(machine: &Path) -> (Arc<AnswerBook>, TempDir) {
 }
 
 #[test]
-fn a_machine_that_goes_back_whole_never_vouches_again_whoever_was_reached_before_and_after() {
-    for (trust, status) in
-        [(Trust::Tainted, Status::Tainted), (Trust::Unverified, Status::Unverified)]
-    {
+fn what_was_shown_stays_so_on_a_machine_that_goes_back_whole_and_takes_a_majority_both_times() {
+    let news = [
+        (Trust::Tainted, Status::Tainted),
+        (Trust::Unverified, Status::Unverified),
+        (Trust::Checked, Status::Checked),
+    ];
+    let has_majority = |set| set & 1 << LEDGER != 0;
+    for (trust, status) in news {
         for (before, restarts) in (0..16).flat_map(|it| [(it, false), (it, true)]) {
             let dir = tempdir().unwrap();
             let (mut book, stub, keepers) = settled_among_all(&dir);
@@ -839,13 +881,29 @@ fn a_machine_that_goes_back_whole_never_vouches_again_whoever_was_reached_before
                 book = start_among_all(&copy(&dir, &[FILE, PIN]));
             }
             let shown = reached.status_at_once(&book, &stub);
-            assert_eq!(shown, is_quorum(before).then_some(status), "{before:04b}");
+            assert_eq!(shown, has_majority(before).then_some(status), "{before:04b}");
             for after in (0..16).filter(|_| shown.is_some() && !restarts) {
                 let (book, _dir) = go_back_whole(&machine);
                 let said = reached.with_the_rest().among(after).status_at_once(&book, &stub);
-                let expected = if before & after != 0 { status } else { Status::Unverified };
-                assert_eq!(said, is_quorum(after).then_some(expected), "{before:04b} {after:04b}");
+                assert_eq!(said, has_majority(after).then_some(status), "{before:04b} {after:04b}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_goes_back_whole_does_not_vouch_against_a_warning_that_any_two_keepers_took() {
+    for before in [0b0110, 0b1010, 0b1100, 0b1110] {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        let (machine, reached) = (copy(&dir, &[FILE, PIN]), keepers.among(before));
+        book.mark(stub.serial, Trust::Tainted);
+        reached.warn(&book, &stub);
+        for after in (1..16).step_by(2) {
+            let (book, _dir) = go_back_whole(&machine);
+            let said = reached.with_the_rest().among(after).status_at_once(&book, &stub);
+            let expected = if before & after != 0 { Status::Tainted } else { Status::Unverified };
+            assert_eq!(said, Some(expected), "{before:04b} {after:04b}");
         }
     }
 }
@@ -855,7 +913,7 @@ fn a_start_vouches_without_any_one_node_and_what_it_gives_up_without_more_stays_
     let dir = tempdir().unwrap();
     let (_, stub, keepers) = settled_among_all(&dir);
     let machine = copy(&dir, &[FILE, PIN]);
-    for after in (0..16).filter(|it| is_quorum(*it)) {
+    for after in (1..16).step_by(2) {
         let (reached, is_sure) = (keepers.among(after), !is_quorum(!after & 15));
         let expected = Some(if is_sure { Status::Audited } else { Status::Unverified });
         assert_eq!(reached.status_at_once(&go_back_whole(&machine).0, &stub), expected);
@@ -871,76 +929,56 @@ fn a_look_up_just_after_a_start_waits_for_a_ledger_that_missed_the_first_call() 
     let (book, is_late) = (start_among_all(&copy(&dir, &[FILE, PIN])), RefCell::new(true));
     let fetch = async |keeper, _| {
         let news = keepers.0[usize::from(keeper)].as_ref()?.borrow().clone();
-        (keeper != LEDGER || !is_late.take()).then_some(NewsPage {
-            news,
-            next: None,
-            is_informed: true,
-        })
+        (keeper != LEDGER || !is_late.take()).then_some(NewsPage { news, next: None })
     };
-    let said = while_hearing(&book, fetch, book.look_up(&stub));
-    assert_eq!(said.map(|it| it.status), Some(Status::Audited));
+    let said = while_hearing(&book, fetch, keepers.ask(&book, &stub));
+    assert_eq!(said.map(|it| it.status), Ok(Status::Audited));
 }
 
 #[test]
-fn only_a_quorum_lets_a_list_or_another_gateway_show_the_taint_of_a_settled_answer() {
+fn without_a_majority_a_list_and_another_gateway_only_warn_of_a_taint() {
     let dir = tempdir().unwrap();
     let (book, stub, keepers) = settled_among_all(&dir);
+    let flagged = answer(&book, 4);
     book.mark(stub.serial, Trust::Tainted);
-    let listed = |set| keepers.among(set).run(&book, book.whole_list(ADA, 0, 9)).map(|it| it.len());
-    assert_eq!([0b0010, 0b0110, 0].map(listed), [None, Some(1), Some(1)]);
-    let nobody = Keepers::up(&[]);
-    book.save();
-    let restarted = start_among_all(&copy(&dir, &[FILE, PIN]));
-    assert_eq!(nobody.status_at_once(&restarted, &stub), Some(Status::Tainted));
-
-    // The first of its keepers is the answer's own gateway, which does not count.
+    book.flag(pipeline(4)[0]);
+    for (set, is_committed) in [(0, false), (0b1110, false), (0b0001, true)] {
+        let page = keepers.among(set).page(&book, ADA, 0).unwrap();
+        let listed = Vec::from_iter(page.iter().map(|it| (it.stub, it.is_committed)));
+        assert_eq!(listed, [(stub, is_committed), (flagged, is_committed)]);
+    }
     for set in 0..16 {
         let peer = start_with((PEER, 2), &copy(&dir, &[]), HOUR);
         let news = vec![(stub.key(), Answer::bad_news(true, false))];
-        assert!(nobody.run(&peer, peer.keep_copies(news)));
-        let said = Keepers::up(&ALL).among(set).status_at_once(&peer, &stub);
-        assert_eq!(said, (set > 1).then_some(Status::Tainted), "{set:04b}");
+        assert!(Keepers::up(&[]).run(&peer, peer.keep_copies(news)));
+        // For that gateway the ledger has the second place, and here it is read from the first.
+        let reached = Keepers::up(&ALL).among(if set & 1 == 1 { set | 2 } else { set & !2 });
+        let said = reached.look_up(&peer, &stub).map(|it| it.status);
+        assert_eq!(said, if set & 1 == 1 { Ok(Status::Tainted) } else { Err(WARNING) });
     }
 }
 
 #[test]
-fn a_taint_that_waits_for_a_quorum_takes_no_other_out_of_the_list() {
+fn a_ledger_that_is_read_but_saves_nothing_gives_a_warning_and_no_label() {
     let dir = tempdir().unwrap();
-    let (book, waiting, keepers) = settled_among_all(&dir);
-    let [shown, flagged] = [3, 4].map(|it| answer(&book, it));
-    book.mark_all(&[shown, flagged], Trust::Settled);
-    book.mark(shown.serial, Trust::Tainted);
-    book.flag(pipeline(4)[0]);
-    assert_eq!(keepers.status(&book, &shown), Some(Status::Tainted));
-    book.mark(waiting.serial, Trust::Tainted);
-    let said = keepers.only(2).run(&book, book.tainted(ADA, 0, 9));
-    let said = said.map(|(list, is_whole)| (Vec::from_iter(list.iter().map(|it| it.0)), is_whole));
-    assert_eq!(said, Some((vec![shown, flagged], false)));
+    let (book, stub, keepers) = settled_among_all(&dir);
+    book.mark(stub.serial, Trust::Tainted);
+    let said = keepers.among(0b1110).run_with(false, &book, keepers.ask(&book, &stub));
+    assert_eq!(said, Err(Unsure { cause: Obstacle::Unsaved, is_tainted: true }));
 }
 
 #[test]
-fn a_new_key_keeps_a_check_that_was_shown_from_a_copy_and_believes_no_other_copy() {
-    for is_shown in [true, false] {
-        let dir = tempdir().unwrap();
-        let (book, stub, keepers) = settled_among_all(&dir);
-        book.mark(stub.serial, Trust::Checked);
-        let checked = keepers.run(&book, book.look_up(&stub)).unwrap();
-        assert_eq!(checked.status, Status::Checked);
-        let emptied = tempdir().unwrap();
-        let book = start_among_all(emptied.path());
-        if is_shown {
-            assert_eq!(keepers.run(&book, book.look_up(&stub)).as_ref(), Some(&checked));
-        } else {
-            book.save();
-        }
-        let mut rotated = unopened((0, 2), &copy(&emptied, &[FILE]), HOUR);
-        Arc::get_mut(&mut rotated).unwrap().check_key = CheckKey::new(&Identity::generate());
-        let said = keepers.run(&rotated, rotated.look_up(&stub)).unwrap();
-        assert!(
-            if is_shown { said == checked } else { said.status == Status::Unverified },
-            "{said:?}"
-        );
-    }
+fn a_busy_gateway_labels_an_answer_whose_row_leaves_memory_while_it_is_looked_up() {
+    let dir = tempdir().unwrap();
+    let (book, keepers) = (start(dir.path(), HOUR), Keepers::up(&[LEDGER, PEER]));
+    let stubs = [answer(&book, 1), answer(&book, 2)];
+    book.mark_all(&stubs, Trust::Settled);
+    (0..ANSWERS_IN_MEMORY).for_each(|_| _ = answer(&book, 0));
+    book.save();
+    book.stops.follow(&[(pipeline(1)[3], 1)].into(), u64::MAX);
+    book.mark(stubs[1].serial, Trust::Tainted);
+    let said = stubs.map(|it| keepers.status(&book, &it));
+    assert_eq!(said, [Some(Status::Unverified), Some(Status::Tainted)]);
 }
 
 #[test]
@@ -952,7 +990,7 @@ fn a_taint_that_no_other_node_has_outlives_its_disk_however_much_other_news_come
         let move_some = |count| (0..count).for_each(|_| _ = moved(&book, &[1]));
         move_some(before);
         book.mark(stub.serial, Trust::Tainted);
-        assert_eq!(nobody.status(&book, &stub), Some(Status::Tainted));
+        nobody.warn(&book, &stub);
         move_some(copies::UNTOLD_MAX);
         book.save();
         let book = start_among_all(&copy(&dir, &[PIN]));
@@ -960,127 +998,77 @@ fn a_taint_that_no_other_node_has_outlives_its_disk_however_much_other_news_come
     }
 }
 
-/// A start on that `disk`, with the key that has this `number`.
-fn start_with_key(number: u8, disk: &Path) -> Arc<AnswerBook> {
-    let mut book = unopened((0, 2), disk, HOUR);
-    Arc::get_mut(&mut book).unwrap().check_key = CheckKey::new(&Identity::from_seed([number; 32]));
-    _ = book.load();
-    book
-}
-
 impl Keepers {
-    /// Lets the `book` give them all that it has, and save what it gets, though nothing is looked up.
-    fn even_out_with(&self, book: &Arc<AnswerBook>) {
-        self.linger(book);
-        book.save();
+    /// What the first gateway says after a start on that `disk` with the key that has this `number`.
+    fn status_under(
+        &self,
+        (number, stolen): (u8, &[u8]),
+        disk: &Path,
+        stub: &Stub,
+    ) -> Option<Status> {
+        let book = unopened_with(&key(number), (0, 2), disk, HOUR);
+        _ = book.load();
+        let read = self.committed(stub.key(), pool(number, stolen));
+        self.run(&book, book.look_up(stub, read)).ok().map(|it| it.status)
     }
 }
 
 #[test]
-fn a_check_outlives_a_new_key_and_a_lost_disk_in_either_order_though_nobody_looks_it_up_between() {
+fn a_check_outlives_any_disk_and_any_number_of_keys_unless_its_own_was_stolen() {
     let dir = tempdir().unwrap();
     let (book, stub, keepers) = settled_among_all(&dir);
+    let (machine, audited) = (copy(&dir, &[FILE, PIN]), answer(&book, 0));
+    book.mark(audited.serial, Trust::Settled);
     book.mark(stub.serial, Trust::Checked);
-    let checked = keepers.run(&book, book.look_up(&stub));
-    assert_eq!(checked.as_ref().map(|it| it.status), Some(Status::Checked));
-    for is_key_first in [true, false] {
-        let (keepers, other) = (keepers.those(|_| true), tempdir().unwrap());
-        let last_disk = if is_key_first {
-            keepers.even_out_with(&start_with_key(9, &copy(&dir, &[FILE, PIN])));
-            copy(&dir, &[])
-        } else {
-            keepers.even_out_with(&start_with_key(0, other.path()));
-            copy(&other, &[FILE, PIN])
-        };
-        let book = start_with_key(9, &last_disk);
-        assert_eq!(keepers.run(&book, book.look_up(&stub)), checked, "{is_key_first}");
+    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
+    keepers.linger(&book);
+    book.save();
+    let same = copy(&dir, &[FILE, PIN]);
+    for number in 2..9 {
+        for disk in [&same, &machine, &copy(&dir, &[PIN]), &copy(&dir, &[])] {
+            let said =
+                [&[][..], &[2], &[0]].map(|it| keepers.status_under((number, it), disk, &stub));
+            let kept = Some(Status::Checked);
+            assert_eq!(said[..2], [kept, kept], "{number}");
+            assert_eq!(said[2], Some(Status::Unverified), "{number}");
+        }
     }
+    let said = [&[][..], &[0]].map(|it| keepers.status_under((2, it), &same, &audited));
+    assert_eq!(said, [Some(Status::Audited), Some(Status::Unverified)]);
 }
 
 #[test]
-fn a_new_key_makes_no_copy_of_a_check_that_only_a_thief_of_the_old_one_tells_of() {
+fn a_replaced_key_says_nothing_more_even_if_that_was_a_routine() {
     let dir = tempdir().unwrap();
     let (thief, stub, keepers) = settled_among_all(&dir);
-    let lie = Answer { trust: Trust::Checked, ..thief.memory.lock().recall(stub.key()).0 };
-    let lie = Answer { stub: Some(stub), ..thief.check_key.news_of(&stub, &lie).unwrap() };
-    keepers.0.iter().flatten().for_each(|it| it.borrow_mut().push((stub.key(), lie.clone())));
-    let disk = copy(&dir, &[FILE, PIN]);
-    for disk in [&disk, &disk, &copy(&dir, &[])] {
-        let book = start_with_key(9, disk);
-        keepers.even_out_with(&book);
-        assert!(keepers.status(&book, &stub).is_some_and(|it| it < Status::Checked));
-    }
-}
-
-impl Keepers {
-    /// With their news as the ledger and lone keepers hold it.
-    fn without_stubs(&self) -> Self {
-        let all = self.those(|_| true);
-        for kept in all.0.iter().flatten() {
-            kept.replace_with(|it| NewsPage::from(as_updates(&*it)).news);
-        }
-        all
-    }
-}
-
-/// A checked answer, and a copy of the whole machine from just before its check.
-fn checked_among_all(dir: &TempDir) -> (Stub, Keepers, std::path::PathBuf) {
-    let (book, stub, keepers) = settled_among_all(dir);
-    let machine = copy(dir, &[FILE, PIN]);
-    book.mark(stub.serial, Trust::Checked);
-    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
-    keepers.even_out_with(&book);
-    (stub, keepers, machine)
-}
-
-/// What a new key says on that `disk`, after a start with the old one in which nothing was looked up.
-fn said_after_both_keys(keepers: &Keepers, disk: &Path, stub: &Stub) -> Option<Status> {
-    keepers.even_out_with(&start_with_key(0, disk));
-    keepers.status(&start_with_key(9, disk), stub)
+    let mut lie = Answer { trust: Trust::Checked, ..thief.memory.lock().recall(stub.key()).0 };
+    thief.check_key.sign(&stub, &mut lie);
+    assert!(!is_by_replaced_key(&lie.passed[0], &pool(0, &[])));
+    assert!(is_by_replaced_key(&lie.passed[0], &pool(2, &[])), "so the ledger leaves it out");
+    let book = unopened_with(&key(2), (0, 2), &copy(&dir, &[FILE, PIN]), HOUR);
+    assert!(keepers.only(PEER).run(&book, book.keep_copies(vec![(stub.key(), lie)])));
+    let committed =
+        Answer { later: thief.memory.lock().recall(stub.key()).0.later, ..Answer::default() };
+    let read = async { Some(Committed { answer: committed, pool: pool(2, &[]) }) };
+    assert_eq!(keepers.run(&book, book.look_up(&stub, read)).unwrap().status, Status::Audited);
 }
 
 #[test]
-fn a_check_outlives_a_lost_disk_and_a_later_key_though_no_other_gateway_has_it() {
+fn a_check_of_format_1_that_only_other_nodes_have_counts_under_the_key_that_made_it() {
+    use aes_siv::{KeyInit, siv::Aes128Siv};
+    use hearthmesh_protocol::{PassedCheck, encode};
     let dir = tempdir().unwrap();
-    let (stub, keepers, old) = checked_among_all(&dir);
-    fs::copy(dir.path().join(PIN), old.join(PIN)).unwrap();
-    for disk in [copy(&dir, &[]), copy(&dir, &[PIN]), old] {
-        let said = said_after_both_keys(&keepers.without_stubs(), &disk, &stub);
-        assert_eq!(said, Some(Status::Checked));
-    }
-}
-
-#[test]
-fn a_check_outlives_any_number_of_keys_and_then_its_disk() {
-    let dir = tempdir().unwrap();
-    let (stub, keepers, _) = checked_among_all(&dir);
-    let disk = copy(&dir, &[FILE, PIN]);
-    for number in 1..10 {
-        keepers.even_out_with(&start_with_key(number, &disk));
-        let emptied = start_with_key(number, &copy(&dir, &[]));
-        assert_eq!(
-            keepers.without_stubs().status(&emptied, &stub),
-            Some(Status::Checked),
-            "{number}"
-        );
-    }
-}
-
-#[test]
-fn a_lost_disk_saves_no_check_of_another_answer_route_or_key() {
-    let dir = tempdir().unwrap();
-    let (book, stub, keepers) = settled_among_all(&dir);
-    let other = answer(&book, 0);
-    book.mark(stub.serial, Trust::Checked);
-    assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
-    let own = book.memory.lock().recall(stub.key()).0;
-    let shorter = Answer { later: own.later[..1].into(), ..own.clone() };
-    let thiefs = CheckKey::new(&Identity::generate()).news_of(&stub, &own).unwrap();
-    for (stub, copied) in [(stub, thiefs), (stub, shorter), (other, own)] {
-        let keepers = Keepers(ALL.map(|_| Some(vec![(stub.key(), copied.to_copy())].into())));
-        let said = said_after_both_keys(&keepers.without_stubs(), &copy(&dir, &[]), &stub);
-        assert_eq!(said, Some(Status::Unverified));
-    }
+    let stub = answer(&start(dir.path(), HOUR), 0);
+    let ended_ms = date_ms();
+    let mac_key = blake3::derive_key("hearthmesh passed checks", &key(0).seed());
+    let header = encode(&(Vec::<Holder>::new(), 0_u32, ended_ms, true, false));
+    let sealed = Aes128Siv::new(&mac_key.into()).encrypt([header], &encode(&stub)).unwrap();
+    let passed =
+        vec![PassedCheck { number: 0, ended_ms, is_exact: true, by_gateway: false, stub: sealed }];
+    let copied = (stub.key(), Answer { passed, ..Answer::default() });
+    let keepers = Keepers(ALL.map(|_| Some(vec![copied.clone()].into())));
+    let said = [2, 0, 2].map(|key| keepers.status_under((key, &[]), &copy(&dir, &[]), &stub));
+    assert_eq!(said, [Status::Unverified, Status::Checked, Status::Checked].map(Some));
 }
 
 #[test]
@@ -1089,7 +1077,7 @@ fn a_machine_that_goes_back_whole_needs_a_keeper_that_still_has_its_taint() {
     let (book, stub, keepers) = settled_among_all(&dir);
     let machine = copy(&dir, &[FILE, PIN]);
     book.mark(stub.serial, Trust::Tainted);
-    assert_eq!(keepers.among(0b1100).status(&book, &stub), Some(Status::Tainted));
+    keepers.among(0b1100).warn(&book, &stub);
     let one_emptied_one_away = keepers.among(0b0011).with_the_rest().among(0b0111);
     let said = one_emptied_one_away.status_at_once(&go_back_whole(&machine).0, &stub);
     assert_ne!(said, Some(Status::Audited), "it is vouched for again");
@@ -1119,7 +1107,7 @@ fn no_keeper_that_goes_back_too_lets_a_machine_vouch_again_whoever_is_away() {
         let (book, stub, keepers) = settled_among_all(&dir);
         let (machine, reached) = (copy(&dir, &[FILE, PIN]), keepers.among(before));
         book.mark(stub.serial, Trust::Tainted);
-        assert_eq!(reached.status(&book, &stub), Some(Status::Tainted));
+        reached.warn(&book, &stub);
         let all =
             Keepers(std::array::from_fn(|at| reached.0[at].clone().or(keepers.0[at].clone())));
         for (lost, after) in [2, 4, 8].into_iter().flat_map(|it| (0..16).map(move |set| (it, set)))
@@ -1142,7 +1130,7 @@ fn a_running_gateway_catches_up_a_keeper_that_has_restarted_and_that_then_counts
     book.save();
     let (machine, reached) = (copy(&dir, &[FILE, PIN]), keepers.among(0b1100));
     book.mark(spoilt.serial, Trust::Tainted);
-    assert_eq!(reached.status(&book, &spoilt), Some(Status::Tainted));
+    reached.warn(&book, &spoilt);
     let emptied = keepers.among(0b0011).with_the_rest().only(2);
     emptied.linger(&book);
     let mut heard = keepers.among(0b0011);
@@ -1166,30 +1154,19 @@ fn a_gateway_that_finds_its_disk_lost_has_not_caught_up_as_a_keeper_whatever_com
 }
 
 #[test]
-#[should_panic(expected = "its taint is forgotten")]
-fn known_issue_603_a_machine_that_goes_back_whole_forgets_a_taint_while_its_keepers_are_away() {
-    let dir = tempdir().unwrap();
-    let (book, stub, keepers) = settled_among_all(&dir);
-    let machine = copy(&dir, &[FILE, PIN]);
-    book.mark(stub.serial, Trust::Tainted);
-    assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
-    let said = keepers.those(|it| it != LEDGER).status_at_once(&go_back_whole(&machine).0, &stub);
-    assert_ne!(said, Some(Status::Unverified), "its taint is forgotten");
-}
-
-#[test]
-#[should_panic(expected = "it is checked again")]
-fn known_issue_500_a_machine_that_goes_back_whole_in_an_outage_forgets_a_verdict_on_a_checked_answer()
- {
+fn a_machine_that_goes_back_whole_in_an_outage_calls_nothing_checked() {
     let dir = tempdir().unwrap();
     let (book, stub, keepers) = settled_among_all(&dir);
     book.mark(stub.serial, Trust::Checked);
     assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
+    book.save();
     let machine = copy(&dir, &[FILE, PIN]);
     book.flag(pipeline(0)[0]);
     assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
-    let said = keepers.those(|it| it != LEDGER).status(&go_back_whole(&machine).0, &stub);
-    assert_ne!(said, Some(Status::Checked), "it is checked again");
+    let (book, _dir) = go_back_whole(&machine);
+    let said = keepers.those(|it| it != LEDGER).look_up(&book, &stub);
+    assert_eq!(said, Err(Unsure { cause: Obstacle::NoMajority, is_tainted: false }));
+    assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
 }
 
 #[test]
@@ -1201,7 +1178,7 @@ fn a_start_goes_on_without_a_book_that_hangs() {
     );
     let _hang = book.database.hang();
     runtime.block_on(book.await_disk());
-    assert_eq!(runtime.block_on(book.label(answer(&book, 0))), Status::Audited);
+    assert_eq!(book.peek(&answer(&book, 0)), Status::Audited);
 }
 
 #[test]
@@ -1211,36 +1188,11 @@ fn the_pin_holds_what_the_ledger_lacks_so_that_those_two_will_do() {
         let (book, stub, keepers) = settled_among_all(&dir);
         let other = answer(&book, 0);
         book.mark(stub.serial, Trust::Tainted);
-        assert_eq!(Keepers::up(reached).status(&book, &stub), None, "they are no quorum");
+        Keepers::up(reached).warn(&book, &stub);
         let (book, ledger) = (start_among_all(&copy(&dir, &[PIN])), keepers.only(LEDGER));
         let said = [stub, other].map(|it| ledger.status(&book, &it));
         assert_eq!(said, [Some(Status::Tainted), Some(Status::Unverified)]);
     }
-}
-
-#[test]
-fn a_peer_that_missed_a_taint_does_not_stand_in_for_the_ledger() {
-    for (more, expected) in [(0, Some(Status::Tainted)), (copies::UNTOLD_MAX, None)] {
-        let dir = tempdir().unwrap();
-        let (book, stub, keepers) = settled_among_all(&dir);
-        book.mark(stub.serial, Trust::Tainted);
-        (0..more).for_each(|_| _ = moved(&book, &[1]));
-        assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
-        book.save();
-        let reached = keepers.those(|it| it == PEER || it == 2);
-        assert_eq!(reached.status(&start_among_all(&copy(&dir, &[PIN])), &stub), expected);
-    }
-}
-
-#[test]
-fn a_pin_that_cannot_hold_all_that_the_ledger_lacks_sends_a_start_to_every_keeper() {
-    let dir = tempdir().unwrap();
-    let (book, stub, keepers) = settled_among_all(&dir);
-    book.mark(stub.serial, Trust::Tainted);
-    (0..copies::UNTOLD_MAX).for_each(|_| _ = moved(&book, &[1]));
-    assert_eq!(keepers.only(3).status(&book, &stub), None, "it is no quorum");
-    let book = start_among_all(&copy(&dir, &[PIN]));
-    assert_eq!(keepers.those(|it| it != 3).status(&book, &stub), None);
 }
 
 #[test]
@@ -1262,17 +1214,15 @@ fn flags_and_stops_follow_a_volunteer_whose_name_has_gone_to_another() {
 }
 
 #[test]
-fn a_check_that_cannot_be_saved_says_so_and_counts_once_it_is() {
+fn a_check_needs_no_disk_of_its_gateway() {
     let dir = tempdir().unwrap();
     fs::create_dir(dir.path().join(FILE)).unwrap();
-    let book = start(dir.path(), HOUR);
+    let (book, keepers) = (start(dir.path(), HOUR), Keepers::up(&[LEDGER]));
     let stub = answer(&book, 0);
     book.mark(stub.serial, Trust::Checked);
-    Keepers::up(&[]).run(&book, book.end_check(stub.serial, CheckError::TooOld));
-    let Known { status, check, .. } = book.known(&stub).unwrap();
-    assert_eq!((status, check), (Status::Audited, Some(Check::Failed(CheckError::Unsaved))));
-    fs::remove_dir(dir.path().join(FILE)).unwrap();
-    assert_eq!(book.status(&stub), Status::Checked);
+    for book in [book, start(dir.path(), HOUR)] {
+        assert_eq!(keepers.status(&book, &stub), Some(Status::Checked));
+    }
 }
 
 /// redb checks its pages only as it opens the file, so here the rows go bad behind its back.
@@ -1339,11 +1289,17 @@ fn look_ups_on_a_disk_that_hangs_all_end_and_leave_threads_for_inference() {
     let (tainted, fresh) = (answer(&book, 0), answer(&book, 0));
     book.mark(tainted.serial, Trust::Tainted);
     let ends = async {
-        let said = join_all([&old, &tainted].repeat(300).into_iter().map(|it| book.look_up(it)));
-        let said: Vec<_> = said.await.into_iter().map(|it| it.map(|it| it.status)).collect();
+        let pool = pool(0, &[]);
+        let look_up = |stub: &'_ Stub| {
+            let (stub, book, pool) = (*stub, book.clone(), pool.clone());
+            let answer = Answer::bad_news(stub == tainted, false);
+            async move { book.look_up(&stub, async { Some(Committed { answer, pool }) }).await }
+        };
+        let said = join_all([&old, &tainted].repeat(300).into_iter().map(look_up)).await;
+        let said: Vec<_> = said.into_iter().map(|it| it.ok().map(|it| it.status)).collect();
         assert_eq!(said, [None, Some(Status::Tainted)].repeat(300));
         tokio::task::spawn_blocking(|| ()).await.unwrap();
-        assert_eq!(book.label(fresh).await, Status::Audited);
+        assert_eq!(book.peek(&fresh), Status::Audited);
     };
     let ended = runtime.block_on(async { tokio::time::timeout(HOUR / 60, ends).await });
     drop(hang);
@@ -1362,7 +1318,7 @@ fn bad_news_that_was_shown_while_the_disk_hung_is_not_vouched_against_after_a_ki
         let hang = book.database.hang();
         runtime.spawn(book.clone().keep());
         book.mark(stub.serial, bad_news);
-        assert_ne!(runtime.block_on(book.label(stub)), Status::Audited);
+        assert_ne!(book.peek(&stub), Status::Audited);
         // The pin's own disk may be slow.
         runtime.block_on(async {
             let is_level =
@@ -1372,7 +1328,7 @@ fn bad_news_that_was_shown_while_the_disk_hung_is_not_vouched_against_after_a_ki
             }
         });
         let disk = copy(&dir, &[FILE, PIN]);
-        unpin_taints(&disk);
+        unpin_news(&disk);
         let killed = start(&disk, HOUR);
         drop(hang);
         assert_eq!(killed.status(&stub), Status::Unverified);
@@ -1388,37 +1344,32 @@ fn bad_news_that_was_shown_while_the_disk_hung_is_not_vouched_against_after_a_ki
 
 #[test]
 fn while_disk_and_pin_hang_a_label_is_taken_back_only_if_no_start_can_miss_that() {
-    let dir = tempdir().unwrap();
-    let (book, stub, keepers) = settled_among_all(&dir);
-    let said =
-        |keepers: &Keepers| keepers.run_with(false, &book, book.look_up(&stub)).map(|it| it.status);
-    book.mark(stub.serial, Trust::Unverified);
-    assert_eq!(said(&keepers), None);
-    book.flag(pipeline(0)[0]);
-    assert_eq!(said(&Keepers::up(&[])), None);
-    let keepers = keepers.those(|it| it != 3);
-    assert_eq!(said(&keepers), None);
-    assert_eq!(keepers.run_with(false, &book, book.judge(&stub, Known::default())), None);
-    let keepers = keepers.with_the_rest();
-    assert_eq!(said(&keepers), Some(Status::Tainted));
-
-    // It is killed. Any of them may then be away, and any one may have lost its disk.
-    for (up, emptied) in (0..16).flat_map(|up| [2, 3].map(|it| (up, it))) {
-        let reached =
-            keepers.those(|it| it != emptied).with_the_rest().those(|it| up >> it & 1 == 1);
-        let said = reached.status(&start_among_all(&copy(&dir, &[FILE, PIN])), &stub);
-        assert_eq!(said, is_quorum(up).then_some(Status::Tainted), "{up:04b}");
+    for (trust, status) in
+        [(Trust::Unverified, Status::Unverified), (Trust::Tainted, Status::Tainted)]
+    {
+        let dir = tempdir().unwrap();
+        let (book, stub, keepers) = settled_among_all(&dir);
+        book.mark(stub.serial, trust);
+        assert_eq!(keepers.those(|it| it != LEDGER).status_at_once(&book, &stub), None);
+        let ledger = keepers.only(LEDGER);
+        assert_eq!(ledger.status_at_once(&book, &stub), Some(status));
+        // It is killed. Any of them may then be away, and all but the ledger have lost their disks.
+        for up in 0..16 {
+            let book = start_among_all(&copy(&dir, &[FILE, PIN]));
+            let said = ledger.with_the_rest().among(up).status_at_once(&book, &stub);
+            assert_eq!(said, (up & 1 == 1).then_some(status), "{up:04b}");
+        }
     }
 }
 
 #[test]
-fn a_flag_that_the_disk_had_before_it_hung_taints_with_no_keeper() {
+fn a_flag_that_the_disk_had_before_it_hung_warns_with_no_keeper() {
     let dir = tempdir().unwrap();
     let (book, stub, _) = settled_among_all(&dir);
     book.flag(pipeline(0)[0]);
     book.save();
-    let said = Keepers::up(&[]).run_with(false, &book, book.look_up(&stub));
-    assert_eq!(said.unwrap().status, Status::Tainted);
+    let nobody = Keepers::up(&[]);
+    assert_eq!(nobody.run_with(false, &book, nobody.ask(&book, &stub)), Err(WARNING));
 }
 
 #[test]
@@ -1448,7 +1399,7 @@ fn news_that_a_disk_never_takes_fills_no_memory_and_comes_back_from_the_keepers(
     let bad = |trust| Answer { trust, ..Answer::default() };
     book.tell(first.key(), &bad(Trust::Tainted));
     book.memory.lock().apply(unseen.key(), &bad(Trust::Unverified));
-    keepers.run_with(false, &book, book.copies.all_have(1));
+    keepers.linger(&book);
     let stubs: Vec<_> = (0..ANSWERS_IN_MEMORY + 9).map(|_| answer(&book, 0)).collect();
     stubs.iter().for_each(|it| _ = book.memory.lock().apply(it.key(), &bad(Trust::Unverified)));
     let fresh = answer(&book, 0);
@@ -1488,8 +1439,10 @@ fn what_a_stop_took_back_stays_so_after_a_start_on_a_roster_that_lacks_the_stop(
     book.save();
     book.stops.follow(&[(pipeline(0)[3], date_ms())].into(), u64::MAX);
     let expected = [Status::Unverified, Status::Audited];
-    assert_eq!(stubs.map(|it| book.status(&it)), expected);
-    assert_eq!(stubs.map(|it| restart(&dir, HOUR).status(&it)), expected);
+    let keepers = Keepers::up(&[LEDGER, PEER]);
+    for book in [book, restart(&dir, HOUR)] {
+        assert_eq!(stubs.map(|it| keepers.status(&book, &it)), expected.map(Some));
+    }
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! What a gateway reads from the ledger, and its copy of the verdicts, read afresh when somebody asks.
+//! What a gateway reads from the ledger: its copy of the verdicts and the rows of answers, read afresh
+//! when somebody asks.
 //!
 //! The roster lags the ledger by a fraction of a second, which is too long for receipts: someone
 //! who has seen a verdict must not then be told that an answer through that volunteer is fine.
@@ -7,6 +8,7 @@
 //! verdict that any reader could have seen at `since`.
 
 use std::{
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,38 +16,107 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hearthmesh_protocol::{Flag, message::Page};
+use hearthmesh_protocol::{AnswerUpdate, Flag, decode, encode, message::Page};
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
-    gateway::{answers::AnswerBook, core::Gateway},
+    Keyring,
+    gateway::{
+        answers::{Answer, AnswerBook, Committed, Key, NewsPage},
+        core::Gateway,
+    },
     http::{Problem, SharedReads},
     verifier::Verdict,
 };
 
 const MAX_READ_WAIT: Duration = Duration::from_secs(5);
-/// After this the roster has to do, and a receipt says that it is not current.
+/// After this a read counts as failed.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
 /// A response waits for no read, and has to take in a verdict within 2 s.
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
+/// A look-up tries for so long after the ledger has fallen silent, since that may be only an election.
+const ELECTION_MAX: Duration = Duration::from_secs(3);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// Their keys have to fit into a path.
+const ROWS_A_READ: usize = 1_024;
 
 pub struct Feed {
     core: Arc<Gateway>,
     book: Arc<AnswerBook>,
+    keyring: Arc<Keyring>,
     /// Verdict `n` is at `n - 1`.
     verdicts: RwLock<Vec<Verdict>>,
     /// When the last read began, and whether it succeeded.
     last_read: Mutex<Option<(Instant, bool)>>,
     /// Whether any read has succeeded.
     has_read: AtomicBool,
+    /// When the first of the reads began that have failed since the last good one.
+    failing_since: Mutex<Option<Instant>>,
     reads: SharedReads<(), bool>,
+    /// Those who wait for the next read of rows.
+    wanted: Mutex<Vec<(Key, oneshot::Sender<Answer>)>>,
+    row_reads: SharedReads<(), ()>,
 }
 
 impl Feed {
-    pub fn new(core: Arc<Gateway>, book: Arc<AnswerBook>) -> Arc<Self> {
-        let (verdicts, last_read, reads) = Default::default();
-        Arc::new(Self { core, book, verdicts, last_read, has_read: false.into(), reads })
+    pub fn new(core: Arc<Gateway>, book: Arc<AnswerBook>, keyring: Arc<Keyring>) -> Arc<Self> {
+        Arc::new(Self {
+            core,
+            book,
+            keyring,
+            verdicts: RwLock::default(),
+            last_read: Mutex::default(),
+            has_read: false.into(),
+            failing_since: Mutex::default(),
+            reads: SharedReads::default(),
+            wanted: Mutex::default(),
+            row_reads: SharedReads::default(),
+        })
+    }
+
+    /// What a majority has committed by now about an answer. None if there is no majority to ask.
+    pub async fn committed(self: &Arc<Self>, key: Key) -> Option<Committed> {
+        let asked = Instant::now();
+        loop {
+            let (reply, row) = oneshot::channel();
+            self.wanted.lock().push((key, reply));
+            let rows = self.row_reads.share((), self.clone().read_wanted());
+            if let (true, (), Ok(answer)) = tokio::join!(self.catch_up(Instant::now()), rows, row) {
+                return Some(Committed { answer, pool: self.keyring.pool() });
+            }
+            if self.failing_since.lock().unwrap_or(asked).min(asked).elapsed() > ELECTION_MAX {
+                return None;
+            }
+            sleep(TRY_AGAIN_AFTER).await;
+        }
+    }
+
+    async fn read_wanted(self: Arc<Self>) {
+        let mut wanted = std::mem::take(&mut *self.wanted.lock());
+        while !wanted.is_empty() && self.is_worth_asking() {
+            let part = wanted.split_off(wanted.len().saturating_sub(ROWS_A_READ));
+            let keys = Vec::from_iter(part.iter().map(|(key, _)| *key));
+            let Ok(Some(rows)) = timeout(MAX_WAIT, self.read_rows(&keys)).await else { return };
+            for (key, reply) in part {
+                _ = reply.send(rows.get(&key).cloned().unwrap_or_default());
+            }
+        }
+    }
+
+    async fn read_rows(&self, keys: &[Key]) -> Option<HashMap<Key, Answer>> {
+        let path = format!("/v1/answers/{}", hex::encode(encode(keys)));
+        let page = self.core.ledger.read(path).await.ok().filter(|it| it.status == 200)?;
+        let updates: Vec<AnswerUpdate> = decode(&page.body).ok()?;
+        Some(NewsPage::from(updates).news.into_iter().collect())
+    }
+
+    /// Just after a start there is no lease yet, though the verifiers may well be there.
+    fn is_worth_asking(&self) -> bool {
+        self.core.has_lease() || !self.has_read.load(Relaxed)
     }
 
     /// A verifier's answer at `path`, from a read that begins now.
@@ -86,12 +157,12 @@ impl Feed {
 
     async fn refresh(self: Arc<Self>) -> bool {
         let began = Instant::now();
-        // Just after a start there is no lease yet, though the verifiers may well be there.
-        let is_worth_asking = self.core.health().lease || !self.has_read.load(Relaxed);
-        let succeeded =
-            is_worth_asking && timeout(MAX_WAIT, self.read_new_verdicts()).await == Ok(Some(()));
+        let succeeded = self.is_worth_asking()
+            && timeout(MAX_WAIT, self.read_new_verdicts()).await == Ok(Some(()));
         self.has_read.fetch_or(succeeded, Relaxed);
         *self.last_read.lock() = Some((began, succeeded));
+        let mut failing_since = self.failing_since.lock();
+        *failing_since = failing_since.or(Some(began)).filter(|_| !succeeded);
         succeeded
     }
 

@@ -37,7 +37,7 @@ pub use self::{
     files::Files,
     inference::request as inference_request,
     language::Endpoint,
-    peers::{Briefing, CheckRefusal, Question, View},
+    peers::{Briefing, CheckRefusal, List, Question},
     usage::{Page as UsagePage, Report as UsageReport, UserUsage},
 };
 use super::language::Completions;

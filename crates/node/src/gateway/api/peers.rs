@@ -2,14 +2,19 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    future::pending,
+    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, maybe_done},
+};
 use hearthmesh_dispatch::CheckError;
-use hearthmesh_protocol::{Flag, Holder, Roster, Serial, Signature, decode, encode};
+use hearthmesh_protocol::{Flag, Roster, Serial, Signature, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
@@ -22,7 +27,7 @@ use super::{
 use crate::{
     Keyring,
     gateway::{
-        answers::{AnswerBook, Check, Key, Known, News, Status, Stub},
+        answers::{AnswerBook, Check, Key, Known, Listed, News, Obstacle, Status, Stub, Unsure},
         core::Gateway,
     },
     operator::UserId,
@@ -31,22 +36,21 @@ use crate::{
 pub const BEHIND: &str = "this gateway is catching up after a start, and needs a majority of verifiers \
                           or a running gateway for that; try another, or again shortly";
 pub const ANSWERS_PER_LIST: usize = 500;
-/// How long a taint that is already known waits for the rest of its answer's route.
-const ROUTE_WAIT: Duration = Duration::from_millis(500);
+/// How long a taint or a refusal waits for what the answer's own gateway can add.
+const DETAILS_WAIT: Duration = Duration::from_millis(500);
 const SCAN_TURN_WAIT: Duration = Duration::from_secs(20);
 
 /// What one gateway asks another.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    /// The reply is a [`View`] with what is [`Known`].
+    /// The reply is a `Result<Known, Unsure>`.
     Status(Stub),
-    /// The reply is a [`View`] with the user's earliest tainted answers from that time on: one
-    /// more than fit a list, if there are so many. With them comes the time from which none is missing.
+    /// The reply is a [`List`] of the user's tainted answers from that time on.
     Tainted(UserId, u64),
     /// For the gateway that gave the answer. The reply is a `Result<(), CheckRefusal>`.
     Check(Stub),
-    /// The reply is a [`View`] with the flags against these volunteers.
-    Flags(Vec<Holder>),
+    /// The reply is a number that changes whenever those lists may have grown.
+    TaintCount,
     /// It is to keep a copy of this. The reply is whether it has saved that.
     Keep(News),
     /// The reply is a page of the news that it keeps, after this key.
@@ -66,12 +70,13 @@ pub enum Question {
 impl Question {
     fn max_wait(&self) -> Duration {
         match self {
-            // Enough for the other gateway to wait out two reads of the ledger.
-            Self::Status(_) | Self::Flags(_) => Duration::from_secs(4),
             // A look-up may be waiting for these.
-            Self::Keep(_) | Self::News((0, 0)) | Self::Run(..) => Duration::from_millis(1_500),
-            // It may also have to scan its book, or to finish the answer's own audits.
-            Self::Tainted(..)
+            Self::Keep(_) | Self::News((0, 0)) | Self::Run(..) | Self::TaintCount => {
+                Duration::from_millis(1_500)
+            }
+            // It may have to wait out an election, to scan its book, or to finish the answer's own audits.
+            Self::Status(_)
+            | Self::Tainted(..)
             | Self::Check(_)
             | Self::News(_)
             | Self::Roster(_)
@@ -81,13 +86,13 @@ impl Question {
     }
 }
 
-/// What one gateway knows.
+/// One gateway's tainted answers.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct View<T> {
-    /// A status, or a list of answers.
-    pub value: T,
-    /// Whether it takes in every verdict that was saved when the question was asked.
-    pub current: bool,
+pub struct List {
+    /// The earliest: one more than fit a page, if there are so many.
+    pub answers: Vec<Listed>,
+    /// None that began from this time on is missing. None if there is no telling, as without a majority.
+    pub complete_from_ms: Option<u64>,
 }
 
 /// Why a gateway will not check its answer in full.
@@ -133,24 +138,19 @@ impl Peers {
         let (book, asked) = (&self.book, Instant::now());
         let reply = async {
             Some(match decode(&question).ok()? {
-                Question::Status(stub) => {
-                    let current = self.feed.catch_up(asked).await;
-                    encode(&View { value: book.look_up(&stub).await?, current })
-                }
+                Question::Status(stub) => encode(&self.look_up(&stub).await),
                 Question::Tainted(user, from_ms) => {
-                    let current = self.feed.catch_up(asked).await;
+                    let is_current = self.feed.catch_up(asked).await;
                     let _turn = timeout(SCAN_TURN_WAIT, self.scan.lock()).await.ok()?;
-                    let (value, is_whole) =
-                        book.tainted(user, from_ms, ANSWERS_PER_LIST + 1).await?;
+                    let read =
+                        async |key| if is_current { self.feed.committed(key).await } else { None };
+                    let answers = book.tainted(user, (from_ms, ANSWERS_PER_LIST + 1), read).await?;
                     let complete_from_ms =
-                        if is_whole { book.complete_from_ms() } else { u64::MAX };
-                    encode(&View { value: (value, complete_from_ms), current })
+                        Some(book.complete_from_ms()).filter(|it| is_current && *it < u64::MAX);
+                    encode(&List { answers, complete_from_ms })
                 }
+                Question::TaintCount => encode(&book.taint_count()),
                 Question::Check(stub) => encode(&self.check_own(stub).await),
-                Question::Flags(names) => {
-                    let current = self.feed.catch_up(asked).await;
-                    encode(&View { value: book.flags_of(&names), current })
-                }
                 Question::Keep(news) => encode(&book.keep_copies(news).await),
                 Question::News(after) => encode(&book.news_page(after).await?),
                 Question::Run(gateway, caught_up) => encode(&book.run_for(gateway, caught_up)),
@@ -238,46 +238,45 @@ impl Peers {
         join_all((0..self.gateways).map(|index| self.ask(index, what.clone()))).await
     }
 
-    /// What the pool knows of an answer. None if only the gateway that gave it could say, and that
-    /// one is silent or cannot yet be sure.
-    pub(super) async fn status(self: &Arc<Self>, stub: Stub) -> Option<View<Known>> {
-        let ask = |gateway| self.ask::<View<Known>>(gateway, Question::Status(stub));
-        let here = ask(self.book.gateway).await;
-        let owners = match here.as_ref().map(|it| it.value.status) {
-            _ if stub.gateway == self.book.gateway => here.clone(),
-            Some(Status::Tainted) => timeout(ROUTE_WAIT, ask(stub.gateway)).await.ok().flatten(),
-            _ => ask(stub.gateway).await,
-        };
-        let is_sure = owners.is_some();
-        let View { value: known, mut current } = combine(owners, here);
-        if !current && known.status != Status::Tainted {
-            // Without the ledger, another gateway may know of a verdict that these two missed.
-            let others =
-                (0..self.gateways).filter(|it| ![self.book.gateway, stub.gateway].contains(it));
-            let question = Question::Flags(known.route(&stub));
-            let views = others.map(|other| self.ask::<View<Vec<Flag>>>(other, question.clone()));
-            for view in join_all(views).await.into_iter().flatten() {
-                current |= self.heed(&view.value) && view.current;
-            }
+    async fn look_up(&self, stub: &Stub) -> Result<Known, Unsure> {
+        self.book.look_up(stub, self.feed.committed(stub.key())).await
+    }
+
+    /// What the pool knows of an answer.
+    pub(super) async fn status(self: &Arc<Self>, stub: Stub) -> Result<Known, Unsure> {
+        if stub.gateway == self.book.gateway {
+            return self.look_up(&stub).await;
         }
-        let value = self.book.judge(&stub, known).await?;
-        (is_sure || value.status >= Status::Expired).then_some(View { value, current })
+        let mut owners = pin!(maybe_done(self.ask(stub.gateway, Question::Status(stub))));
+        let here = tokio::select! {
+            here = self.look_up(&stub) => here,
+            never = owners.as_mut().then(|()| pending()) => never,
+        };
+        match here.as_ref().map(|it| it.status) {
+            Ok(Status::Tainted) | Err(_) => _ = timeout(DETAILS_WAIT, owners.as_mut()).await,
+            Ok(_) => owners.as_mut().await,
+        }
+        combine(owners.take_output().flatten(), here)
     }
 }
 
-/// The owner's view of an answer, with what is known `here`. It is current only if one that is
-/// current has judged its whole route, or will: this gateway is about to.
-fn combine(owners: Option<View<Known>>, here: Option<View<Known>>) -> View<Known> {
-    let here = here.unwrap_or(View { value: Known::default(), current: false });
-    let Some(View { value: mut known, current }) = owners else { return here };
-    let more: Vec<_> =
-        here.value.later.into_iter().filter(|it| !known.later.contains(it)).collect();
-    let current = here.current || current && more.is_empty();
-    known.later.extend(more);
-    if here.value.status == Status::Tainted {
-        known.status = Status::Tainted;
+/// What is known `here` of another gateway's answer, with that gateway's own word, unless it is silent.
+fn combine(
+    owners: Option<Result<Known, Unsure>>,
+    here: Result<Known, Unsure>,
+) -> Result<Known, Unsure> {
+    let warns = |it: &Result<Known, Unsure>| {
+        it.as_ref().map_or_else(|it| it.is_tainted, |it| it.status == Status::Tainted)
+    };
+    let is_tainted = warns(&here) || owners.as_ref().is_some_and(warns);
+    let here = here.map_err(|unsure| Unsure { is_tainted, ..unsure })?;
+    match owners.unwrap_or(Err(Unsure { cause: Obstacle::Silence, is_tainted })) {
+        Ok(known) if is_tainted => Ok(Known { status: Status::Tainted, ..known }),
+        Ok(known) => Ok(known),
+        Err(_) if here.status == Status::Tainted => Ok(here),
+        Err(_) if here.status >= Status::Checked && !is_tainted => Ok(here),
+        Err(unsure) => Err(unsure),
     }
-    View { value: known, current }
 }
 
 #[cfg(test)]
@@ -285,16 +284,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_view_lends_its_currency_only_if_it_has_judged_the_whole_route() {
-        let view = |later: &[&str], current| {
-            let later = later
-                .iter()
-                .map(|it| Holder { name: it.parse().unwrap(), invitation: 0 })
-                .collect();
-            Some(View { value: Known { later, ..Known::default() }, current })
-        };
-        assert!(combine(view(&["s2-0"], true), view(&[], false)).current);
-        let both = combine(view(&["s2-0"], true), view(&["s1-3"], false));
-        assert_eq!((both.current, both.value.later.len()), (false, 2));
+    fn a_label_takes_a_majority_here_and_no_taint_that_either_gateway_knows_goes_unsaid() {
+        use Status::*;
+        let labels = [Unverified, Audited, Checked, Expired, Tainted];
+        let labels = labels.map(|status| Ok(Known { status, ..Known::default() }));
+        let refusals =
+            [false, true].map(|is_tainted| Err(Unsure { cause: Obstacle::NoMajority, is_tainted }));
+        let words = Vec::from_iter(labels.into_iter().chain(refusals));
+        let warns = |it: &Result<Known, Unsure>| *it == words[4] || *it == words[6];
+        for here in &words {
+            for owners in words.iter().map(Some).chain([None]) {
+                let said = combine(owners.cloned(), here.clone());
+                let is_told =
+                    said.as_ref().map_or_else(|it| it.is_tainted, |it| it.status == Tainted);
+                assert_eq!(
+                    is_told,
+                    warns(here) || owners.is_some_and(warns),
+                    "{here:?} {owners:?}"
+                );
+                assert!(here.is_ok() || said.is_err());
+                assert!(said != words[1] || owners == Some(&words[1]));
+                assert!(said.is_ok() || here.is_err() || !owners.is_some_and(Result::is_ok));
+            }
+        }
     }
 }

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, header::RETRY_AFTER},
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use hearthmesh_dispatch::CheckError;
@@ -14,13 +15,13 @@ use tokio::time::sleep;
 
 use super::{
     admission::{FULL_CHECKS, LISTS, Meter},
-    peers::{ANSWERS_PER_LIST, CheckRefusal, Question, View},
+    peers::{ANSWERS_PER_LIST, CheckRefusal, List, Question},
     state::{Api, BY_GATEWAY, Shared},
 };
 use crate::{
-    gateway::answers::{Check, Known, Status, Stub},
+    gateway::answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure},
     http::{Path, Problem, Query},
-    operator::Rights,
+    operator::{Rights, UserId},
 };
 
 const CHECK_POLL: Duration = Duration::from_millis(25);
@@ -32,14 +33,51 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/v1/tainted", get(tainted))
 }
 
+/// Why a look-up shows no label.
+enum Refusal {
+    Plain(Problem),
+    /// A 503 that warns of a taint which it cannot show.
+    Tainted(Obstacle),
+}
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        Self::Plain(problem)
+    }
+}
+
+impl From<Unsure> for Refusal {
+    fn from(Unsure { cause, is_tainted }: Unsure) -> Self {
+        if is_tainted {
+            return Self::Tainted(cause);
+        }
+        Problem::unavailable(format!("{cause}; do not rely on the answer for now, and ask again"))
+            .into()
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Plain(problem) => problem.into_response(),
+            Self::Tainted(cause) => {
+                let error = format!(
+                    "Do not trust this answer: it is known to be tainted. Its receipt cannot be shown yet, since {cause}"
+                );
+                let body = Json(json!({ "error": error, "warning": Status::Tainted }));
+                (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, 1)], body).into_response()
+            }
+        }
+    }
+}
+
 async fn receipt(
     api: Shared,
     id: Path<String>,
     headers: HeaderMap,
-) -> Result<Json<Value>, Problem> {
+) -> Result<Json<Value>, Refusal> {
     let stub = own_stub(&api, &id.0, &headers)?;
-    let view = api.peers.status(stub).await.ok_or_else(|| silent(&stub))?;
-    Ok(Json(describe(&api, &stub, &view)))
+    Ok(Json(describe(&api, &stub, &api.peers.status(stub).await?)))
 }
 
 /// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done, or says why not.
@@ -47,26 +85,35 @@ async fn check_in_full(
     api: Shared,
     id: Path<String>,
     headers: HeaderMap,
-) -> Result<(StatusCode, Json<Value>), Problem> {
+) -> Result<(StatusCode, Json<Value>), Refusal> {
     let stub = own_stub(&api, &id.0, &headers)?;
-    let mut view = api.peers.status(stub).await.ok_or_else(|| silent(&stub))?;
-    view.value.check = Some(Check::Running);
-    let body = Json(describe(&api, &stub, &view));
-    if matches!(view.value.status, Status::Checked | Status::Tainted) {
-        return Ok((StatusCode::OK, body));
-    }
-    match api.peers.ask(stub.gateway, Question::Check(stub)).await.ok_or_else(|| silent(&stub))? {
-        Ok(()) => Ok((StatusCode::ACCEPTED, body)),
-        Err(CheckRefusal::OverQuota) => Err(Problem::too_many(format!(
+    let body = match api.peers.status(stub).await {
+        Ok(known) => {
+            let is_decided = matches!(known.status, Status::Checked | Status::Tainted);
+            let body = describe(&api, &stub, &Known { check: Some(Check::Running), ..known });
+            if is_decided {
+                return Ok((StatusCode::OK, Json(body)));
+            }
+            body
+        }
+        // Volunteers will not keep its hops until the outage ends, so the check goes ahead, with no label.
+        Err(Unsure { cause: Obstacle::NoMajority, is_tainted: false }) => {
+            json!({ "receipt": id.0, "check": { "state": "running" } })
+        }
+        Err(unsure) => return Err(unsure.into()),
+    };
+    let silence = Unsure { cause: Obstacle::Silence, is_tainted: false };
+    let refusal = match api.peers.ask(stub.gateway, Question::Check(stub)).await.ok_or(silence)? {
+        Ok(()) => return Ok((StatusCode::ACCEPTED, Json(body))),
+        Err(CheckRefusal::OverQuota) => Problem::too_many(format!(
             "your quota of full checks is spent; it grows by one every {} s, up to {}",
             FULL_CHECKS.every.as_secs(),
             FULL_CHECKS.burst,
-        ))),
-        Err(CheckRefusal::Core(why @ CheckError::TooOld)) => {
-            Err(Problem::new(StatusCode::GONE, why))
-        }
-        Err(CheckRefusal::Core(why)) => Err(Problem::unavailable(why)),
-    }
+        )),
+        Err(CheckRefusal::Core(why @ CheckError::TooOld)) => Problem::new(StatusCode::GONE, why),
+        Err(CheckRefusal::Core(why)) => Problem::unavailable(why),
+    };
+    Err(refusal.into())
 }
 
 /// Checks an answer that this gateway has just given, and gives its receipt's `check`. The
@@ -78,12 +125,15 @@ pub(super) async fn await_check(api: &Arc<Api>, stub: Stub) -> Value {
     while api.book.progress(&stub).1 == Some(Check::Running) {
         sleep(CHECK_POLL).await;
     }
-    // The ledger may hold a verdict that this gateway has yet to hear of.
-    let view = api.peers.status(stub).await;
-    view.map_or_else(
-        || failure(CheckError::Unsaved),
-        |view| describe(api, &stub, &view)["check"].take(),
-    )
+    // This commits what the check has found, and brings any verdict that this gateway has yet to hear of.
+    match api.peers.status(stub).await {
+        Ok(known) => describe(api, &stub, &known)["check"].take(),
+        Err(Unsure { is_tainted: true, .. }) => Value::Null,
+        Err(_) => match api.book.progress(&stub).1 {
+            Some(Check::Failed(why)) => failure(why),
+            _ => failure(CheckError::Unsaved),
+        },
+    }
 }
 
 #[derive(Deserialize)]
@@ -101,27 +151,12 @@ async fn tainted(
     if api.admission.spend(user, LISTS, 1).is_err() {
         return Err(Problem::too_many("ask for this list at most once a second"));
     }
-    let question = Question::Tainted(user, from_ms);
-    let lists = api.peers.ask_all::<View<(Vec<(Stub, Known)>, u64)>>(question).await;
-    let complete_from_ms = lists.iter().try_fold(0, |latest_ms: u64, list| {
-        list.as_ref()
-            .filter(|it| it.current && it.value.1 < u64::MAX)
-            .map(|it| latest_ms.max(it.value.1))
+    let Page { answers, next_from_ms, complete_from_ms } = Page::read(&api, user, from_ms).await;
+    let answers = answers.iter().map(|Listed { stub, known, is_committed }| {
+        let mut answer = describe(&api, stub, known);
+        answer["current"] = json!(is_committed);
+        answer
     });
-    // A gateway that was added since this one's start has not been asked.
-    let are_all = api.peers.keyring.pool().gateways.len() <= lists.len();
-    let complete_from_ms = complete_from_ms.filter(|_| are_all);
-    let each = |View { value: (list, _), current }: View<(Vec<_>, _)>| {
-        list.into_iter().map(move |(stub, value)| (stub, View { value, current }))
-    };
-    let mut stubs: Vec<(Stub, View<Known>)> = lists.into_iter().flatten().flat_map(each).collect();
-    stubs.sort_by_key(|(stub, _)| stub.time_ms());
-
-    // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
-    let next_from_ms =
-        stubs.get(ANSWERS_PER_LIST).map(|(stub, _)| stub.time_ms().max(from_ms.saturating_add(1)));
-    stubs.retain(|(stub, _)| next_from_ms.is_none_or(|next_ms| stub.time_ms() < next_ms));
-    let answers = stubs.iter().map(|(stub, view)| describe(&api, stub, view));
     Ok(Json(json!({
         "answers": answers.collect::<Vec<_>>(),
         "next_from_ms": next_from_ms,
@@ -129,6 +164,36 @@ async fn tainted(
         "complete_from_ms": complete_from_ms,
         "retention_s": api.book.retention.as_secs(),
     })))
+}
+
+/// Some of a user's tainted answers, from all gateways.
+pub(super) struct Page {
+    /// Oldest first.
+    pub answers: Vec<Listed>,
+    /// Where the next page begins, if there is one.
+    pub next_from_ms: Option<u64>,
+    /// None that began from this time on is missing. None if there is no telling.
+    pub complete_from_ms: Option<u64>,
+}
+
+impl Page {
+    pub async fn read(api: &Api, user: UserId, from_ms: u64) -> Self {
+        let lists = api.peers.ask_all::<List>(Question::Tainted(user, from_ms)).await;
+        let complete_from_ms = lists.iter().try_fold(0, |latest_ms: u64, list| {
+            Some(latest_ms.max(list.as_ref()?.complete_from_ms?))
+        });
+        // A gateway that was added since this one's start has not been asked.
+        let are_all = api.peers.keyring.pool().gateways.len() <= lists.len();
+        let mut answers = Vec::from_iter(lists.into_iter().flatten().flat_map(|it| it.answers));
+        answers.sort_by_key(|it| it.stub.time_ms());
+
+        // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
+        let first_left_out = answers.get(ANSWERS_PER_LIST);
+        let next_from_ms =
+            first_left_out.map(|it| it.stub.time_ms().max(from_ms.saturating_add(1)));
+        answers.retain(|it| next_from_ms.is_none_or(|next_ms| it.stub.time_ms() < next_ms));
+        Self { answers, next_from_ms, complete_from_ms: complete_from_ms.filter(|_| are_all) }
+    }
 }
 
 /// Another user's receipt gets the same refusal as one that never existed.
@@ -144,22 +209,14 @@ fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
     stub.ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
 }
 
-fn silent(stub: &Stub) -> Problem {
-    Problem::unavailable(format!(
-        "gateway {} gave this answer and cannot be reached, or cannot yet be sure of it; do not \
-         rely on the answer for now",
-        stub.gateway,
-    ))
-}
-
 fn failure(why: CheckError) -> Value {
     json!({ "state": "failed", "reason": why.to_string() })
 }
 
-fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
-    let route = view.value.route(stub);
-    let check = match view.value.check {
-        _ if matches!(view.value.status, Status::Checked | Status::Tainted) => None,
+pub(super) fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
+    let route = known.route(stub);
+    let check = match known.check {
+        _ if matches!(known.status, Status::Checked | Status::Tainted) => None,
         None => None,
         Some(Check::Running) => Some(json!({ "state": "running" })),
         Some(Check::Failed(why)) => Some(failure(why)),
@@ -168,14 +225,14 @@ fn describe(api: &Api, stub: &Stub, view: &View<Known>) -> Value {
     let flagged = Vec::from_iter(flagged.map(|it| it.name));
     json!({
         "receipt": api.book.key.encrypt(stub),
-        "status": view.value.status,
-        "exact": view.value.exact,
+        "status": known.status,
+        "exact": known.exact,
         "check": check,
-        "current": view.current,
+        "current": true,
         "time_ms": stub.time_ms(),
         "route": Vec::from_iter(route.iter().map(|it| it.name)),
-        "served_by": view.value.by_gateway.then_some(BY_GATEWAY),
-        "route_complete": view.value.route_complete,
+        "served_by": known.by_gateway.then_some(BY_GATEWAY),
+        "route_complete": known.route_complete,
         "flagged": flagged,
         "retention_s": api.book.retention.as_secs(),
     })

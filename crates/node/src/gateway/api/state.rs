@@ -75,7 +75,7 @@ impl Api {
             let sessions = health.sessions_max;
             Room { pipelines: seated, volunteers, sessions, input_bytes, machine_bytes }
         });
-        let feed = Feed::new(core.clone(), book.clone());
+        let feed = Feed::new(core.clone(), book.clone(), node.keyring.clone());
         let peers = Arc::new(Peers {
             gateways: node.pool.gateways.len() as u16,
             core: core.clone(),
@@ -148,7 +148,7 @@ pub struct About<'a> {
 impl<'a> About<'a> {
     /// To be taken just as the answer is handed over.
     pub async fn of(api: &Api, Served { entry, route, by_gateway, exact, .. }: &'a Served) -> Self {
-        let integrity = api.core.label(entry.stub).await;
+        let integrity = api.core.label(entry);
         let route = Vec::from_iter(route.iter().map(ToString::to_string)).join(",");
         let served_by = by_gateway.then_some(BY_GATEWAY);
         Self { integrity, route, served_by, receipt: &entry.receipt, exact: *exact }

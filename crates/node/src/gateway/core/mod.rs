@@ -30,7 +30,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use hearthmesh_dispatch::{CheckError, Payload, RecentInputs, SessionError};
 use hearthmesh_model::Tensor;
 use hearthmesh_protocol::{
@@ -52,7 +52,7 @@ use self::{
     state::{Core, State},
 };
 use super::{
-    answers::{AnswerBook, Check, Status, Stub, Trust},
+    answers::{AnswerBook, Check, Entry, Status, Trust},
     generator::Generator,
     language::{Completion, Completions},
     served::{Caller, Counters, Health, Served},
@@ -150,11 +150,10 @@ impl Gateway {
             };
             let ended = self.canaries.infer(request, &mut output).await;
             let is_fit = ended.is_err() || self.await_fitness(&draft, &output).await;
-            let served = self.close(&draft, [ended])?;
-            if is_fit {
+            let mut served = self.close(&draft, [ended])?;
+            if self.accept(&mut served.entry, is_fit) {
                 return Ok((output.0.ok_or(SessionError::Failed)?, served));
             }
-            self.core.book.withdraw(served.entry.stub.serial);
         }
         Err(SessionError::Failed)
     }
@@ -182,10 +181,10 @@ impl Gateway {
             let mut served = self.close(&draft, ended)?;
             // What a later making takes over from the first, the user had not sent before.
             served.cached_tokens = *cached_tokens.get_or_insert(served.cached_tokens);
-            if is_fit {
+            let is_awaited = is_held && generators[0].cancelled().now_or_never().is_none();
+            if !is_awaited || self.accept(&mut served.entry, is_fit) {
                 return Ok(served);
             }
-            book.withdraw(served.entry.stub.serial);
             generators.iter_mut().for_each(|generator| generator.restart());
         }
         Err(SessionError::Failed)
@@ -254,16 +253,29 @@ impl Gateway {
         }
     }
 
-    /// The label for the response that hands an answer over. However long ago that ended, it is not
-    /// `audited` in an outage, which nothing else may have noticed yet if the gateway has stalled.
-    pub(super) async fn label(&self, stub: Stub) -> Status {
-        let (core, book) = (&self.core, &self.core.book);
-        let label = book.label(stub).await;
-        if label != Status::Audited || core.decide(|it, now_ms| it.dispatcher.is_auditing(now_ms)) {
-            return label;
+    /// Labels a closed answer that nobody has seen, and says whether it may go out. If not, it is withdrawn.
+    /// That is one step, so no verdict can come between the two.
+    fn accept(&self, entry: &mut Entry, is_fit: bool) -> bool {
+        let label = self.core.book.peek(&entry.stub);
+        entry.label = Some(label).filter(|it| is_fit && *it != Status::Tainted);
+        if entry.label.is_none() {
+            self.core.book.withdraw(entry.stub.serial);
         }
-        book.mark(stub.serial, Trust::Unverified);
-        book.label(stub).await
+        entry.label.is_some()
+    }
+
+    /// The label for the response that hands an answer over. However long ago that ended, nothing vouches
+    /// for it in an outage, which nothing else may have noticed yet if the gateway has stalled.
+    pub(super) fn label(&self, Entry { stub, label, .. }: &Entry) -> Status {
+        let (core, book) = (&self.core, &self.core.book);
+        match label.unwrap_or_else(|| book.peek(stub)) {
+            Status::Checked if !self.has_lease() => Status::Unverified,
+            Status::Audited if !core.decide(|it, now_ms| it.dispatcher.is_auditing(now_ms)) => {
+                book.mark(stub.serial, Trust::Unverified);
+                Status::Unverified
+            }
+            label => label,
+        }
     }
 
     /// Starts to recompute every hop of an answer. The outcome goes into the answer book.
@@ -288,7 +300,8 @@ impl Gateway {
                 }
             };
             // A mark hides this. If all passed and there is none, an early attempt was forgotten meanwhile.
-            core.book.end_check(answer, endings.err().unwrap_or(CheckError::TooOld)).await;
+            core.book
+                .note_check(answer, Check::Failed(endings.err().unwrap_or(CheckError::TooOld)));
         });
         Ok(())
     }
