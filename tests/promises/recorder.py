@@ -112,6 +112,7 @@ class Recorder:
 
     async def follow(self, reply, seen, cancel_after):
         last, ends = self.now(), []
+        seen["first"] = seen["first"] if seen["receipt"] else None
         async for line in reply.content:
             if not line.startswith(b"data:"):
                 continue
@@ -119,6 +120,12 @@ class Recorder:
                 seen["pauses"].append([last, self.now(), sum(len(it["tokens"]) for it in seen["choices"].values())])
             last, data = self.now(), line[5:].strip()
             part = {} if data == b"[DONE]" else json.loads(data)
+            if not seen["receipt"]:
+                # Its head came early, so only now does it begin or is it refused.
+                seen["first"], seen["receipt"], seen["pauses"] = self.now(), part.get("id"), []
+                if error := part.get("error"):
+                    seen |= dict(status=error["status"], end="refused", error=json.dumps(part), retry_after=str(error.get("retry_after")))
+                    return
             if not part or "error" in part:
                 ends.append("broke" if part else "answer")
                 seen["error"] = json.dumps(part) if part else seen["error"]

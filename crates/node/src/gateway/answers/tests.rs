@@ -487,6 +487,7 @@ fn a_lost_disk_takes_back_no_taint_and_forgets_no_replacement_that_any_keeper_ha
         book.add_route(&stubs[1], &pipeline(2));
         book.mark(stubs[0].serial, Trust::Tainted);
         keepers.linger(&book);
+        book.save();
 
         let book = go_back(&dir, &disk);
         book.flag(pipeline(2)[2]);
@@ -1166,6 +1167,8 @@ fn a_machine_that_goes_back_whole_in_an_outage_calls_nothing_checked() {
     let (book, _dir) = go_back_whole(&machine);
     let said = keepers.those(|it| it != LEDGER).look_up(&book, &stub);
     assert_eq!(said, Err(Unsure { cause: Obstacle::NoMajority, is_tainted: false }));
+    // A read of the ledger brings its verdicts too.
+    book.flag(pipeline(0)[0]);
     assert_eq!(keepers.only(LEDGER).status(&book, &stub), Some(Status::Tainted));
 }
 
