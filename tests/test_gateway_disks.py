@@ -135,20 +135,22 @@ def test_a_machine_that_goes_back_whole_takes_back_no_taint_that_was_shown_whoev
         assert first_word(pool.gateways[0], spoilt)["status"] == "tainted"
         go_back_whole(pool, None)
         assert look_up(pool.gateways[0], spoilt).status_code == 503
-        for name in MAJORITY:
+        for name in pool.named("verifier"):
             Path(pool.nodes[name]["data_dir"], "answer-updates").unlink(missing_ok=True)
-        pool.restart(*MAJORITY)
+        pool.restart(*pool.named("verifier"))
         assert first_word(pool.gateways[0], spoilt)["status"] == "tainted"
 
 
 def test_a_machine_that_goes_back_whole_does_not_vouch_while_those_who_took_a_taint_are_away(tmp_path):
     with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
         spoilt, _ = taint_in_an_outage(pool, PEER)
-        pool.kill(OWNER, "auditor:0", "verifier:2")
+        pool.kill(OWNER, "auditor:0")
         shutil.copy(f"{pin_of(pool)}.old", pin_of(pool))
-        for name in *MAJORITY, PEER:
-            pool.start(name)
-            eventually(lambda: fetch(pool.nodes[name]["url"] + "/healthz"), f"{name} listens")
+        # Those two prove that they are caught up only with the third.
+        pool.restart(*MAJORITY)
+        pool.kill("verifier:2")
+        pool.start(PEER)
+        eventually(lambda: fetch(pool.nodes[PEER]["url"] + "/v1/verdicts"), "the ledger goes on without that one")
         come_back(pool, "old")
         assert first_word(pool.gateways[0], spoilt)["status"] == "unverified"
         pool.start("auditor:0")
@@ -247,7 +249,7 @@ def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start
         hang(False)
         come_back(pool, "same")
         assert look_up(owner, spoilt).status_code == 503
-        pool.restart(*MAJORITY)
+        pool.restart(*pool.named("verifier"))
         assert first_word(owner, spoilt)["status"] == "tainted"
         assert first_word(owner, other)["status"] in ("audited", "unverified")
 

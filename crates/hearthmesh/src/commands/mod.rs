@@ -7,6 +7,7 @@ mod init;
 mod invite;
 mod keys;
 mod list;
+mod receipt;
 mod register;
 mod relay;
 mod revoke;
@@ -38,6 +39,8 @@ pub enum Command {
     Verdicts(verdicts::Args),
     /// Recheck a verdict offline
     Evidence(evidence::Args),
+    /// Check offline what a pool has said of an answer
+    Receipt(receipt::Args),
 
     // For volunteers.
     /// Serve one stage of a pool from this machine
@@ -115,6 +118,7 @@ impl Command {
         match self {
             Self::Verdicts(args) => verdicts::run(args),
             Self::Evidence(args) => evidence::run(args),
+            Self::Receipt(args) => receipt::run(args),
             Self::Volunteer(args) => volunteer::run(*args),
             Self::SelfTest(args) => self_test::run(args),
             Self::Standing(args) => standing::run(args),

@@ -10,6 +10,7 @@ mod pace;
 pub mod pin;
 mod reference;
 mod served;
+pub mod signed_receipt;
 
 use std::time::Duration;
 

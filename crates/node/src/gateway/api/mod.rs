@@ -19,6 +19,7 @@ mod peers;
 mod pool;
 mod receipts;
 mod state;
+mod taint_stream;
 mod usage;
 mod verdicts;
 mod witness;

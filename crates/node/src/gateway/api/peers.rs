@@ -91,8 +91,10 @@ impl Question {
 pub struct List {
     /// The earliest: one more than fit a page, if there are so many.
     pub answers: Vec<Listed>,
-    /// None that began from this time on is missing. None if there is no telling, as without a majority.
-    pub complete_from_ms: Option<u64>,
+    /// None that began from this time on is missing. `u64::MAX` if there is no telling.
+    pub complete_from_ms: u64,
+    /// Whether it takes in every verdict that was saved when the question was asked.
+    pub is_current: bool,
 }
 
 /// Why a gateway will not check its answer in full.
@@ -145,9 +147,7 @@ impl Peers {
                     let read =
                         async |key| if is_current { self.feed.committed(key).await } else { None };
                     let answers = book.tainted(user, (from_ms, ANSWERS_PER_LIST + 1), read).await?;
-                    let complete_from_ms =
-                        Some(book.complete_from_ms()).filter(|it| is_current && *it < u64::MAX);
-                    encode(&List { answers, complete_from_ms })
+                    encode(&List { answers, complete_from_ms: book.complete_from_ms(), is_current })
                 }
                 Question::TaintCount => encode(&book.taint_count()),
                 Question::Check(stub) => encode(&self.check_own(stub).await),

@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
-    http::{HeaderMap, StatusCode, header::RETRY_AFTER},
+    http::{
+        HeaderMap, StatusCode,
+        header::{ACCEPT, RETRY_AFTER},
+    },
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -19,7 +22,11 @@ use super::{
     state::{Api, BY_GATEWAY, Shared},
 };
 use crate::{
-    gateway::answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure},
+    date_ms,
+    gateway::{
+        answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure},
+        signed_receipt,
+    },
     http::{Path, Problem, Query},
     operator::{Rights, UserId},
 };
@@ -77,7 +84,7 @@ async fn receipt(
     headers: HeaderMap,
 ) -> Result<Json<Value>, Refusal> {
     let stub = own_stub(&api, &id.0, &headers)?;
-    Ok(Json(describe(&api, &stub, &api.peers.status(stub).await?)))
+    Ok(Json(signed(&api, &stub, &api.peers.status(stub).await?)))
 }
 
 /// Accepts the wish; the receipt turns `checked` or `tainted` once an auditor is done, or says why not.
@@ -90,7 +97,7 @@ async fn check_in_full(
     let body = match api.peers.status(stub).await {
         Ok(known) => {
             let is_decided = matches!(known.status, Status::Checked | Status::Tainted);
-            let body = describe(&api, &stub, &Known { check: Some(Check::Running), ..known });
+            let body = signed(&api, &stub, &Known { check: Some(Check::Running), ..known });
             if is_decided {
                 return Ok((StatusCode::OK, Json(body)));
             }
@@ -146,12 +153,17 @@ async fn tainted(
     api: Shared,
     Query(Window { from_ms }): Query<Window>,
     headers: HeaderMap,
-) -> Result<Json<Value>, Problem> {
+) -> Result<Response, Problem> {
     let user = api.caller(&headers)?.user_id();
     if api.admission.spend(user, LISTS, 1).is_err() {
         return Err(Problem::too_many("ask for this list at most once a second"));
     }
-    let Page { answers, next_from_ms, complete_from_ms } = Page::read(&api, user, from_ms).await;
+    let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
+    if accepted.any(|it| it.to_ascii_lowercase().contains("text/event-stream")) {
+        return api.taint_streams.open(api.0.clone(), headers, user, from_ms);
+    }
+    let Page { answers, next_from_ms, complete_from_ms, .. } =
+        Page::read(&api, user, from_ms).await;
     let answers = answers.iter().map(|Listed { stub, known, is_committed }| {
         let mut answer = describe(&api, stub, known);
         answer["current"] = json!(is_committed);
@@ -163,7 +175,8 @@ async fn tainted(
         "complete": complete_from_ms.is_some_and(|whole_ms| whole_ms <= from_ms),
         "complete_from_ms": complete_from_ms,
         "retention_s": api.book.retention.as_secs(),
-    })))
+    }))
+    .into_response())
 }
 
 /// Some of a user's tainted answers, from all gateways.
@@ -174,16 +187,19 @@ pub(super) struct Page {
     pub next_from_ms: Option<u64>,
     /// None that began from this time on is missing. None if there is no telling.
     pub complete_from_ms: Option<u64>,
+    /// How many gave a list that takes in every verdict.
+    pub current_gateways: usize,
 }
 
 impl Page {
     pub async fn read(api: &Api, user: UserId, from_ms: u64) -> Self {
         let lists = api.peers.ask_all::<List>(Question::Tainted(user, from_ms)).await;
-        let complete_from_ms = lists.iter().try_fold(0, |latest_ms: u64, list| {
-            Some(latest_ms.max(list.as_ref()?.complete_from_ms?))
-        });
+        let current = Vec::from_iter(lists.iter().flatten().filter(|it| it.is_current));
+        let current_gateways = current.len();
         // A gateway that was added since this one's start has not been asked.
-        let are_all = api.peers.keyring.pool().gateways.len() <= lists.len();
+        let are_all = current_gateways >= api.peers.keyring.pool().gateways.len();
+        let latest_ms = current.iter().map(|it| it.complete_from_ms).max();
+        let complete_from_ms = latest_ms.filter(|it| are_all && *it < u64::MAX);
         let mut answers = Vec::from_iter(lists.into_iter().flatten().flat_map(|it| it.answers));
         answers.sort_by_key(|it| it.stub.time_ms());
 
@@ -192,7 +208,7 @@ impl Page {
         let next_from_ms =
             first_left_out.map(|it| it.stub.time_ms().max(from_ms.saturating_add(1)));
         answers.retain(|it| next_from_ms.is_none_or(|next_ms| it.stub.time_ms() < next_ms));
-        Self { answers, next_from_ms, complete_from_ms: complete_from_ms.filter(|_| are_all) }
+        Self { answers, next_from_ms, complete_from_ms, current_gateways }
     }
 }
 
@@ -213,7 +229,12 @@ fn failure(why: CheckError) -> Value {
     json!({ "state": "failed", "reason": why.to_string() })
 }
 
-pub(super) fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
+/// A receipt, as a look-up gives it.
+pub(super) fn signed(api: &Api, stub: &Stub, known: &Known) -> Value {
+    signed_receipt::sign(describe(api, stub, known), &api.node.identity, date_ms())
+}
+
+fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
     let route = known.route(stub);
     let check = match known.check {
         _ if matches!(known.status, Status::Checked | Status::Tainted) => None,

@@ -18,6 +18,7 @@ use super::{
     feed::Feed,
     metrics::{self, Tally},
     peers::{BEHIND, Peers},
+    taint_stream::TaintStreams,
     witness::Witness,
 };
 use crate::{
@@ -51,6 +52,7 @@ pub struct Api {
     pub admission: Arc<Admission>,
     pub feed: Arc<Feed>,
     pub peers: Arc<Peers>,
+    pub taint_streams: TaintStreams,
     pub tally: Tally,
 }
 
@@ -94,6 +96,7 @@ impl Api {
             admission,
             feed,
             peers,
+            taint_streams: TaintStreams::default(),
             tally: Tally::new(),
         })
     }
