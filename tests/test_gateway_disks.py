@@ -2,21 +2,20 @@
 
 import contextlib
 import shutil
-import signal
 import socket
 import struct
 import subprocess
-import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
-from common import BINARY, ROOT, eventually, fetch, normal
-from pool import CHEATER, Pool
+from common import ROOT, eventually, fetch
+from pool import Pool
 from pool.faults import Faults
-from pool.gateway import INFER, Gateway, from_volunteers, request_for
+from pool.gateway import Gateway, from_volunteers
+from pool.wrong_answer import undrawn_wrong_answer
 
 OWNER, PEER, MAJORITY = "gateway:0", "gateway:1", ("verifier:0", "verifier:1")
 POOL = "[pool]\nspares = 0\ngateways = 2\nauditors = 1\nverifiers = 3\nclasses = { fp32 = 1 }\n"
@@ -82,14 +81,15 @@ def lose_majority(pool):
 
 
 def settled_answers(pool):
-    """Two that are `audited` on the owner's disk."""
-    owner = pool.gateways[0]
+    """A wrong one and a right one, both `audited` on the owner's disk."""
+    owner, wrong = pool.gateways[0], undrawn_wrong_answer(pool)
     answers = [from_volunteers(owner.answer) for _ in range(30)]
     metrics = lambda: owner.call("GET", "/metrics", pool.operator).text
     eventually(lambda: "hearthmesh_audits_pending 0" in metrics(), "their audits end")
     # A list is made only once the book is saved.
     owner.get("/v1/tainted")
-    return [answer for answer in answers if owner.status(answer) == "audited"][:2]
+    assert owner.status(wrong) == "audited"
+    return wrong, next(answer for answer in answers if owner.status(answer) == "audited")
 
 
 def taint_in_an_outage(pool, *also_down):
@@ -97,17 +97,18 @@ def taint_in_an_outage(pool, *also_down):
     owner, (spoilt, other) = pool.gateways[0], settled_answers(pool)
     copy_disk(pool)
     lose_majority(pool)
-    pool.kill("s3-0", "s4-0", *also_down)
+    pool.kill(*also_down)
+    kept = {name: copies_at(pool, name) for name in ("auditor:0", "verifier:2")}
     assert owner.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
-    eventually(lambda: owner.warns_of(spoilt), "nobody shows a tensor of it", 60)
-    eventually(lambda: has_a_copy(pool, "auditor:0") and has_a_copy(pool, "verifier:2"), "those in reach are told")
+    eventually(lambda: owner.warns_of(spoilt), "its check finds the hit", 60)
+    eventually(lambda: all(copies_at(pool, name) > before for name, before in kept.items()), "those in reach are told")
     return spoilt, other
 
 
-def has_a_copy(pool, keeper):
-    """Whether that auditor or verifier keeps any news, which here is only a taint."""
+def copies_at(pool, keeper):
+    """The news that an auditor or a verifier keeps by itself."""
     copies = Path(pool.nodes[keeper]["data_dir"], "answer-updates")
-    return copies.exists() and copies.read_text().split()
+    return set(copies.read_text().split() if copies.exists() else ())
 
 
 def test_a_taint_from_an_outage_outlives_every_disk_in_turn(tmp_path):
@@ -236,15 +237,15 @@ def hanging_disks(pool):
 
 
 def test_a_taint_that_was_shown_while_all_disks_hung_is_not_forgotten_by_a_start_that_reaches_nobody(tmp_path):
-    with Pool.up(tmp_path, POOL + "pipelines = 1") as pool:
+    # A gateway that has to confirm a hit by itself needs its disk for that.
+    with Pool.up(tmp_path, POOL.replace("auditors = 1", "auditors = 2") + "pipelines = 1") as pool:
         owner, hang = pool.gateways[0], hanging_disks(pool)
         spoilt, other = settled_answers(pool)
         look = lambda answer: owner.call("GET", f"/v1/receipts/{answer['receipt']}").json().get("status")
         hang(True)
-        pool.kill("s3-0", "s4-0")
         assert owner.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
-        eventually(lambda: look(spoilt) == "tainted", "nobody shows a tensor of it", 60)
-        keepers = [PEER, "auditor:0", *pool.named("verifier")]
+        eventually(lambda: look(spoilt) == "tainted", "its check finds the hit", 60)
+        keepers = [PEER, *pool.named("auditor", "verifier")]
         pool.kill(OWNER, *keepers)
         hang(False)
         come_back(pool, "same")

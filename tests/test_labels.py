@@ -96,7 +96,8 @@ def test_the_stand_in_makes_an_answer_again_if_a_verdict_comes_while_it_is_being
 
 
 def test_an_answer_is_made_again_if_a_verdict_comes_while_its_gateways_disk_hangs(tmp_path):
-    scenario = "pool = { stages = 2, pipelines = 5, spares = 0, verifiers = 1, gateways = 2, auditors = 1 }\n"
+    # With one auditor the gateway would confirm each hit by itself, which needs its disk.
+    scenario = "pool = { stages = 2, pipelines = 5, spares = 0, verifiers = 1, gateways = 2, auditors = 2 }\n"
     scenario += "".join(f'[[cheater]]\nvolunteer = "s2-{at}"\nattack = "skip"\nshare = 0.2\n' for at in range(4))
     with Pool.up(tmp_path, scenario) as pool, ThreadPoolExecutor(64) as users:
         disk = Disk(pool)

@@ -126,12 +126,18 @@ def every_taint_outlives_a_disk(record):
     yield from count(record, "+ every taint outlives a gateway's disk", [r for r, last, _ in due if last["status"] != "tainted"], due, remark)
 
 
+def is_hidden(record, route):
+    """Whether neighbours on it withhold what they alter, so that no check can show it to be wrong."""
+    hiders = {name for name, it in record["cheaters"].items() if it.get("withholds")} - first_seen(record).keys()
+    return any(name in hiders and record["cheaters"][name]["partner"] in hiders & set(route) for name in route)
+
+
 def wrong_answers_end_tainted(record):
-    """A lost disk may leave `unverified`."""
-    wrong = [(r, said[-1]["status"]) for r, said, _ in histories(record) if said and not is_right(record, r)]
+    """A lost disk may leave `unverified`, and so may a pair that withholds."""
+    wrong = [(r, said[-1]["status"], route) for r, said, route in histories(record) if said and not is_right(record, r)]
     lost = lambda r: disturbed(record, [r["gateway"]], r["sent"], record["closing"], ("kill", "wipe"))
-    missed = [r for r, status in wrong if status != "tainted" and not (status == "unverified" and lost(r))]
-    yield from count(record, "+ wrong answers end up distrusted", missed, wrong, f"{sum(status == 'tainted' for _, status in wrong)} tainted")
+    missed = [r for r, status, route in wrong if status != "tainted" and not (status == "unverified" and (lost(r) or is_hidden(record, route)))]
+    yield from count(record, "+ wrong answers end up distrusted", missed, wrong, f"{sum(status == 'tainted' for _, status, _ in wrong)} tainted")
 
 
 def tainted_for_cause(record):
@@ -167,6 +173,7 @@ def full_checks_decide(record):
     begun = [a for a in answers(record) if a.get("full_check") in (200, 202) and is_calm(a)]
     wrong = [a for a in begun if not is_right(record, a)]
     missed = [a for a in begun if a["final"] not in (["tainted"] if a in wrong else ["tainted", "checked"])]
+    missed = [a for a in missed if not (a in wrong and a["final"] == "unverified" and is_hidden(record, a["route"]))]
     yield from count(record, "+ a full check decides", missed, begun, f"{len(wrong)} were of wrong answers")
 
 

@@ -428,9 +428,12 @@ def wrong_answers_of_the_flagged_end_tainted(h):
 
 @check("C5")
 def wrong_answers_of_the_stopped_end_tainted(h):
+    hiders = {it["volunteer"] for it in h.cheaters if "withhold" in it.get("evade", [])}
     for it in h.answers:
         if it["wrong"] and it["cheaters"] and all(name in h.stopped and name not in h.flagged for name in it["cheaters"]):
-            yield it["last"] != "tainted" and f"{h.tell(it)} has {it['wrong']}"
+            # Nobody can show an undrawn hop to be wrong if both its holders withhold it.
+            allowed = ("tainted", "unverified") if set(it["cheaters"]) <= hiders else ("tainted",)
+            yield it["last"] not in allowed and f"{h.tell(it)} has {it['wrong']}"
 
 
 @check("R2")
@@ -447,10 +450,10 @@ def a_receipt_names_all_who_served_or_says_that_it_may_not(h):
 
 @check("R5 H2")
 def honest_answers_are_not_tainted(h):
-    """Granted: two neighbours that both failed in the 25 s after it, and one coarse answer in 1,000. Pauses of under 15 s in all are no failure."""
+    """Granted: two neighbours that both failed in the 25 s after it, and one coarse answer in 1,000. Pauses of any length are no failure."""
     def has_failed(name, it):
         faults = h.hurt([name], it["began"], it["ended"] + 25)
-        return any(f["do"] != "pause" for f in faults) or sum(f["undone"] - f["began"] for f in faults) >= 15
+        return any(f["do"] != "pause" for f in faults)
     allowed = math.ceil(sum(not it["exact"] for it in h.answers) / 1000)
     for it in h.answers:
         if it["route_known"] and not it["route"] & set(h.cheats_from):

@@ -74,7 +74,7 @@ struct Parameters {
     binary_data_size: Option<usize>,
     binary_data: Option<bool>,
     binary_data_output: Option<bool>,
-    // Off by default. `Assurance` in openai/request.rs says what it gains, why, and when to ask.
+    // Off by default. `Assurance` in language/request.rs says what it gains, why, and when to ask.
     exact: Option<bool>,
 }
 
