@@ -1,5 +1,5 @@
-//! When requests are due, from whom, and with what input. Open loop: nothing here waits for an
-//! answer.
+//! When requests are due, from whom, and with what input. Nothing here waits for an answer, though
+//! whoever sends a later [`Turn`] does.
 
 use std::collections::BTreeMap;
 
@@ -33,6 +33,37 @@ pub struct Arrival {
     pub cancel_after: Option<usize>,
     /// Whether it asks for `exact`.
     pub exact: bool,
+    /// Its place in its conversation.
+    pub turn: Turn,
+}
+
+/// A later turn's prompt is that of the turn before, the answer that its user got, and more text. It is sent
+/// when it is due or when that answer has ended, whichever is later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Turn {
+    /// The number of the conversation's first request among all, from 0.
+    pub conversation: usize,
+    /// The further text, unless it is the first turn. The arrival's own `input` has the size that the
+    /// prompt has if every earlier answer came.
+    pub added: Option<Addition>,
+    /// Whether another turn follows.
+    pub goes_on: bool,
+}
+
+/// What a user adds to a conversation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Addition {
+    /// How many tokens.
+    pub rows: usize,
+    /// Of the text.
+    pub seed: u64,
+}
+
+impl Arrival {
+    /// The tokens of its prompt and of the answer that its user means to read.
+    fn rows_after(&self) -> usize {
+        self.input.rows + self.cancel_after.unwrap_or(self.input.output)
+    }
 }
 
 /// All that decides an input's values. Equal plans give equal inputs.
@@ -105,26 +136,32 @@ impl<'a> Arrivals<'a> {
     }
 
     /// The next turn of a conversation takes the place of a `new` request, if one is due, so the rate
-    /// stays. Its prompt is a longer start of the same text: the earlier prompts, with as many tokens
-    /// between them as their answers had. A conversation ends when its prompt reaches `rows.max`.
+    /// stays. A conversation ends before its prompt would pass `rows.max`, beside any system prompt.
     fn take_turn(&mut self, new: Arrival) -> Arrival {
         let traffic = &self.scenario.traffic;
+        let most_rows = traffic.system_prompt_tokens + traffic.rows.max;
         let due = self.conversations.first_entry().filter(|it| it.key().0 as f64 <= new.at_s * 1e6);
-        let (turn, left) = match due.map(|entry| entry.remove()) {
+        let (mut arrival, left) = match due.map(|entry| entry.remove()) {
             Some((last, left)) => {
-                let earlier = last.input.rows + last.cancel_after.unwrap_or(last.input.output);
-                let rows = (earlier + new.input.rows).min(traffic.rows.max);
+                let rows = (last.rows_after() + new.input.rows).min(most_rows);
                 let input = InputPlan { rows, seed: last.input.seed, hot: None, ..new.input };
-                (Arrival { input, user: last.user, exact: last.exact, ..new }, left - 1)
+                let added = Addition { rows: rows - last.rows_after(), seed: new.input.seed };
+                let turn = Turn { added: Some(added), ..last.turn };
+                (Arrival { input, user: last.user, exact: last.exact, turn, ..new }, left - 1)
             }
-            None => (new, size(traffic.turns, None, &mut self.wishes) - 1),
+            None => {
+                let rows = traffic.system_prompt_tokens + new.input.rows;
+                let first = Arrival { input: InputPlan { rows, ..new.input }, ..new };
+                (first, size(traffic.turns, None, &mut self.wishes) - 1)
+            }
         };
-        if left > 0 && turn.input.rows < traffic.rows.max {
+        arrival.turn.goes_on = left > 0 && arrival.rows_after() < most_rows;
+        if arrival.turn.goes_on {
             let thought_s = THINK_S * self.wishes.sample::<f64, _>(Exp1);
-            let next_s = turn.at_s + READ_S * turn.input.output as f64 + thought_s;
-            self.conversations.insert(((next_s * 1e6) as u64, self.count), (turn, left));
+            let next_s = arrival.at_s + READ_S * arrival.input.output as f64 + thought_s;
+            self.conversations.insert(((next_s * 1e6) as u64, self.count), (arrival, left));
         }
-        turn
+        arrival
     }
 
     fn hot_input(&mut self) -> InputPlan {
@@ -152,12 +189,13 @@ impl Iterator for Arrivals<'_> {
         } else {
             fresh_input(self.scenario, self.count, &mut self.rng)
         };
+        let turn = Turn { conversation: self.count, ..Turn::default() };
         self.count += 1;
         let user = self.rng.sample(self.users) as u32 - 1;
         let cancels = input.output > 1 && self.rng.random_bool(traffic.cancel_share);
         let cancel_after = cancels.then(|| self.rng.random_range(1..input.output));
         let exact = self.wishes.random_bool(traffic.exact_share);
-        Some(self.take_turn(Arrival { at_s, user, input, cancel_after, exact }))
+        Some(self.take_turn(Arrival { at_s, user, input, cancel_after, exact, turn }))
     }
 }
 

@@ -33,17 +33,32 @@ pub fn schedule(scenario: &Scenario) -> Vec<Fault> {
 
 /// Those whom `target` means while these volunteers are `present`; for the leader, all who may be it.
 pub fn nodes(target: Target, pool: &PoolPlan, present: &[Name], rng: &mut impl Rng) -> Vec<Node> {
-    let verifiers = (0..pool.verifiers).map(Node::Verifier);
+    let all = pool.trusted().chain(present.iter().copied().map(Node::Volunteer));
+    let candidates = all.filter(|node| may_hit(target, pool, *node));
     match target {
-        Target::Leader | Target::AllVerifiers => verifiers.collect(),
-        Target::VerifierMajority => verifiers.choose_multiple(rng, pool.majority()),
-        Target::AllGateways => (0..pool.gateways).map(Node::Gateway).collect(),
-        Target::AllAuditors => (0..pool.auditors).map(Node::Auditor).collect(),
         Target::One(node) => vec![node],
+        Target::VerifierMajority => {
+            (0..pool.verifiers).map(Node::Verifier).choose_multiple(rng, pool.majority())
+        }
         Target::Volunteers(percent) => {
             let count = (present.len() as f64 * percent / 100.0).round().max(1.0) as usize;
             present.iter().copied().map(Node::Volunteer).choose_multiple(rng, count)
         }
+        _ => candidates.collect(),
+    }
+}
+
+/// Whether `node` can be among those whom `target` means.
+pub fn may_hit(target: Target, pool: &PoolPlan, node: Node) -> bool {
+    match target {
+        Target::One(only) => node == only,
+        Target::Region(region) => pool.region_of(node) == region,
+        Target::Leader | Target::VerifierMajority | Target::AllVerifiers => {
+            matches!(node, Node::Verifier(_))
+        }
+        Target::AllGateways => matches!(node, Node::Gateway(_)),
+        Target::AllAuditors => matches!(node, Node::Auditor(_)),
+        Target::Volunteers(_) => matches!(node, Node::Volunteer(_)),
     }
 }
 

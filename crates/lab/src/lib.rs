@@ -14,6 +14,7 @@ pub mod drill;
 mod faults;
 mod hostile;
 pub mod inputs;
+pub mod lines;
 pub mod machines;
 pub mod progress;
 pub mod record;

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Node, Scenario, Target};
 
+/// An uplink that is drawn from a range with 0 in it still carries something.
+const SLOWEST_MBIT: f64 = 0.01;
+
 /// One volunteer's machine and line.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
@@ -20,6 +23,9 @@ pub struct Machine {
     pub arithmetic: Arithmetic,
     /// Its one-way delay.
     pub delay_ms: f64,
+    /// Its upload speed, if that has a limit.
+    #[serde(default)]
+    pub uplink_bytes_per_s: Option<f64>,
     /// Whether it takes links over QUIC, as one behind a NAT would.
     pub quic: bool,
 }
@@ -52,7 +58,11 @@ pub fn machine(scenario: &Scenario, name: Name) -> Machine {
     let drawn_ms = rng.random_range(least..=most);
     let delay_ms = scenario.pool.far_ms.get(&name).copied().unwrap_or(drawn_ms);
     let arithmetic = Arithmetic::draw(class, &mut rng);
-    Machine { name, arithmetic, delay_ms, quic: rng.random_bool(scenario.pool.quic_share) }
+    let quic = rng.random_bool(scenario.pool.quic_share);
+    let [least, most] = scenario.pool.uplink_mbit;
+    let uplink_bytes_per_s =
+        (most > 0.0).then(|| rng.random_range(least..=most).max(SLOWEST_MBIT) * 1e6 / 8.0);
+    Machine { name, arithmetic, delay_ms, uplink_bytes_per_s, quic }
 }
 
 /// For each stage, the noisiest class that served it on `route`. The ledger names newcomers itself, so

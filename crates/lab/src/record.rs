@@ -22,6 +22,9 @@ pub const FILE_NAME: &str = "record.json";
 pub struct Record {
     /// When the traffic started, in seconds since 1970.
     pub zero_unix_s: f64,
+    /// The values in a row of the model.
+    #[serde(default)]
+    pub width: usize,
     /// Every request, in the order in which they were due.
     pub exchanges: Vec<Exchange>,
     /// Every read of the verdicts.
@@ -71,6 +74,9 @@ pub struct Exchange {
     pub user: u32,
     /// The fingerprint of its input.
     pub input: u64,
+    /// The rows of that input.
+    #[serde(default)]
+    pub rows: usize,
     /// The gateways that gave an error before that, with what they said.
     pub refusals: Vec<(usize, String)>,
     /// The answer, or why there is none.

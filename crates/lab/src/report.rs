@@ -20,6 +20,13 @@ pub struct Report {
     pub requests: Requests,
     /// From when a request was due.
     pub latency_ms: Latency,
+    /// Of all requests sent, those that were answered on time and are not unverified.
+    #[serde(default)]
+    pub on_time_share: f64,
+    /// All that volunteers sent, headers and audits included, for each row that one of them passed on.
+    /// None if they ran elsewhere, or passed nothing on.
+    #[serde(default)]
+    pub wire_bytes_per_row: Option<f64>,
     /// Present with a language model.
     #[serde(flatten)]
     pub streams: Option<Streams>,

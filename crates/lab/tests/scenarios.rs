@@ -68,6 +68,12 @@ fn a_mistake_names_its_line() {
         ("[[cheater]]\nattack = \"forget\"", 2),
         ("[[cheater]]\nevade = [\"hang-up\"]", 2),
         ("[[cheater]]\nattack = \"cheaper\"\nbits = 1", 3),
+        ("[pool]\nuplink_mbit = [20, 10]", 2),
+        ("[pool]\nregions = 0", 2),
+        ("[pool]\nregion_delay_ms = -1", 2),
+        ("[pool]\nflip_rate = 2", 2),
+        ("[traffic]\nsystem_prompt_tokens = 9", 2),
+        ("pool.regions = 2\n[[fault]]\ndo = \"power-cut\"\ntarget = \"region:2\"", 4),
         ("[[fault]]\ndo = \"melt\"\ntarget = \"leader\"", 2),
     ];
     for (text, expected) in mistakes {
@@ -205,4 +211,15 @@ fn later_turns_grow_out_of_earlier_ones_and_change_no_request_s_time() {
         assert_eq!((earlier.user, earlier.exact), (later.user, later.exact));
         assert!(later.input.rows > (earlier.input.rows + earlier.input.output).min(1023));
     }
+}
+
+#[test]
+fn the_benchmark_of_home_lines_has_real_chats_sizes() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/home-chat.toml");
+    let scenario = Scenario { duration_s: 40_000.0, ..Scenario::load(&path).unwrap() };
+    let mut all: Vec<_> = Arrivals::new(&scenario).collect();
+    let turns = all.len() as f64 / all.iter().filter(|it| it.turn.added.is_none()).count() as f64;
+    all.sort_by_key(|it| it.input.rows);
+    let median_rows = all[all.len() / 2].input.rows;
+    assert!((turns - 2.5).abs() < 0.1 && median_rows.abs_diff(1020) < 60, "{turns}, {median_rows}");
 }

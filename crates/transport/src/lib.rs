@@ -22,6 +22,7 @@ mod relay;
 mod scope;
 mod screen;
 mod tcp;
+mod uplink;
 mod versions;
 mod wire;
 
@@ -35,4 +36,5 @@ pub use quic::local_ip_towards;
 pub use relay::{RelayPass, RelayServer};
 pub use scope::Scope;
 pub use tcp::listen;
+pub use uplink::Uplink;
 pub use wire::{Direction, Wire};

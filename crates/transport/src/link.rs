@@ -21,16 +21,13 @@ use bytes::Bytes;
 use hearthmesh_protocol::PublicKey;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::{
-    sync::{Notify, SetOnce, oneshot},
-    time::Instant,
-};
+use tokio::sync::{Notify, SetOnce, oneshot};
 
 use crate::{
     Closed, Direction, LinkError, PeerMisbehaved,
     carrier::Shortcut,
     frame::{Frame, Kind},
-    wire::Path,
+    wire::{Hold, Path},
 };
 
 /// What a queued frame costs beside its bytes, so that empty frames cannot pile up either.
@@ -66,8 +63,8 @@ struct Shared {
 #[derive(Default)]
 struct Outbox {
     shortcut: Option<Shortcut>,
-    /// Each with the time until which a [`Wire`](crate::Wire) holds it back.
-    frames: VecDeque<(Frame, Option<Instant>)>,
+    /// Each with how a [`Wire`](crate::Wire) holds it back.
+    frames: VecDeque<(Frame, Option<Hold>)>,
     bytes: usize,
     /// Those of the frames that answer a call.
     replies: usize,
@@ -163,8 +160,6 @@ impl Link {
 
     fn post(&self, frame: Frame) -> Result<(), LinkError> {
         let shared = &*self.0;
-        let due = shared.path.due();
-        let may_leave_now = due.is_none() && shared.path.passes(Direction::Outbound);
         let mut outbox = shared.outbox.lock();
         if self.is_closed() {
             return Err(LinkError::Closed);
@@ -180,6 +175,8 @@ impl Link {
         if outbox.bytes >= limit_bytes || u32::try_from(frame.body.len()).is_err() {
             return Err(LinkError::Full);
         }
+        let hold = shared.path.hold(&frame);
+        let may_leave_now = hold.is_none() && shared.path.passes(Direction::Outbound);
         shared.used.store(true, Relaxed);
         shared.traffic.lock().sent_bytes += frame.size_bytes() as u64;
         let is_alone = !std::mem::take(&mut outbox.expects_several);
@@ -192,7 +189,7 @@ impl Link {
             _ => {
                 outbox.bytes += frame.size_bytes() + QUEUE_ENTRY_BYTES;
                 outbox.replies += usize::from(frame.kind.answers());
-                outbox.frames.push_back((frame, due));
+                outbox.frames.push_back((frame, hold));
             }
         }
         if !std::mem::replace(&mut outbox.task_is_writing, true) {
@@ -282,7 +279,7 @@ impl Link {
 
     /// The next frame for the task. With none left, senders may write for themselves again, so
     /// the task must have flushed before it asks.
-    pub(crate) fn next_queued(&self) -> Option<(Frame, Option<Instant>)> {
+    pub(crate) fn next_queued(&self) -> Option<(Frame, Option<Hold>)> {
         let mut outbox = self.0.outbox.lock();
         let next = outbox.frames.pop_front();
         match &next {
@@ -294,12 +291,11 @@ impl Link {
 
     /// `first`, and the queued frames behind it that may leave now.
     pub(crate) fn with_those_due(&self, first: Frame) -> Vec<Frame> {
-        let (mut outbox, now) = (self.0.outbox.lock(), Some(Instant::now()));
+        let mut outbox = self.0.outbox.lock();
         let (mut bytes, mut frames) = (first.size_bytes(), vec![first]);
-        while let Some((frame, _)) = outbox
-            .frames
-            .pop_front_if(|(it, due)| *due <= now && bytes + it.size_bytes() <= TOGETHER_BYTES_MAX)
-        {
+        while let Some((frame, _)) = outbox.frames.pop_front_if(|(it, hold)| {
+            hold.as_ref().is_none_or(Hold::is_over) && bytes + it.size_bytes() <= TOGETHER_BYTES_MAX
+        }) {
             outbox.note_taken(&frame);
             bytes += frames.push_mut(frame).size_bytes();
         }

@@ -61,13 +61,14 @@ pub(crate) async fn run(
 }
 
 async fn write_out(link: &Link, sink: &mut dyn Sink) -> io::Result<()> {
+    let mut uploaded = None;
     loop {
         link.outbox_filled().await;
         // Read before draining: nothing can be queued after the close.
         let closing = link.is_closed();
         sink.write(&[]).await?;
-        while let Some((frame, due)) = link.next_queued() {
-            link.path().carry(due, Direction::Outbound).await;
+        while let Some((frame, hold)) = link.next_queued() {
+            link.path().carry_out(hold, &mut uploaded).await;
             sink.write(&link.with_those_due(frame)).await?;
         }
         if closing {

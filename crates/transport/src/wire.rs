@@ -1,4 +1,4 @@
-//! A seam for tests of distance and partition. In production there is no wire.
+//! A seam for tests of distance, slow uplinks and partition. In production there is no wire.
 //!
 //! Invariant: a wire holds frames back and never drops or reorders them, just as TCP does for a
 //! connection that outlives a partition. The end of a link is held back like a frame.
@@ -7,6 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use hearthmesh_protocol::PublicKey;
 use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{Uplink, frame::Frame};
 
 /// How often held traffic asks whether the cut has healed.
 const RECHECK: Duration = Duration::from_millis(20);
@@ -22,11 +24,41 @@ pub enum Direction {
 
 /// What lies between one node and all the others. Asked for every frame, so answers may change.
 pub trait Wire: Send + Sync + 'static {
-    /// Added once to all that the node sends, and once to all that it receives.
-    fn delay(&self) -> Duration;
+    /// Added once to all that the node sends to `peer`, and once to all that it receives from there.
+    fn delay(&self, peer: &PublicKey) -> Duration;
 
     /// Whether traffic with `peer` now gets through in `direction`.
     fn passes(&self, peer: &PublicKey, direction: Direction) -> bool;
+
+    /// The bytes that `frame` takes on the line. Asked once for each frame that the node sends.
+    fn weigh(&self, _peer: &PublicKey, frame: &Frame) -> usize {
+        frame.size_bytes()
+    }
+
+    /// What all the node's links share, if its upload is limited.
+    fn uplink(&self) -> Option<&Uplink> {
+        None
+    }
+
+    /// How many times its real size a tensor weighs on volunteers' lines.
+    fn padding(&self) -> f64 {
+        1.0
+    }
+}
+
+/// What a wire does to a frame that is sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Hold {
+    /// When its delay is over.
+    due: Instant,
+    /// What it then takes of the uplink; zero if that has no limit.
+    uplink_bytes: usize,
+}
+
+impl Hold {
+    pub fn is_over(&self) -> bool {
+        self.uplink_bytes == 0 && self.due <= Instant::now()
+    }
 }
 
 /// The wire, if any, as it applies to one peer.
@@ -38,12 +70,30 @@ pub(crate) struct Path {
 
 impl Path {
     pub fn delay(&self) -> Duration {
-        self.wire.as_ref().map_or(Duration::ZERO, |wire| wire.delay())
+        self.wire.as_ref().map_or(Duration::ZERO, |wire| wire.delay(&self.peer))
     }
 
     /// When a frame that sets out now comes off the wire; `None` if at once.
     pub fn due(&self) -> Option<Instant> {
         Some(self.delay()).filter(|delay| !delay.is_zero()).map(|delay| Instant::now() + delay)
+    }
+
+    /// For a frame that is sent now; `None` if it may leave at once.
+    pub fn hold(&self, frame: &Frame) -> Option<Hold> {
+        let wire = self.wire.as_ref()?;
+        let (delay, bytes) = (wire.delay(&self.peer), wire.weigh(&self.peer, frame));
+        let uplink_bytes = wire.uplink().map_or(0, |_| bytes);
+        (uplink_bytes > 0 || !delay.is_zero())
+            .then(|| Hold { due: Instant::now() + delay, uplink_bytes })
+    }
+
+    /// Waits until a frame may be written. `uploaded` is when the uplink had taken the link's last one.
+    pub async fn carry_out(&self, hold: Option<Hold>, uploaded: &mut Option<Instant>) {
+        self.carry(hold.map(|hold| hold.due), Direction::Outbound).await;
+        if let Some((hold, uplink)) = hold.zip(self.wire.as_ref().and_then(|wire| wire.uplink())) {
+            let ready = uploaded.map_or(hold.due, |uploaded| uploaded.max(hold.due));
+            *uploaded = Some(Box::pin(uplink.carry(hold.uplink_bytes, ready)).await);
+        }
     }
 
     pub fn passes(&self, direction: Direction) -> bool {

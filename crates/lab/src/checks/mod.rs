@@ -8,6 +8,7 @@ mod given_up;
 mod health;
 mod history;
 mod no_majority;
+mod on_time;
 mod saved_verdicts;
 mod service;
 #[cfg(test)]
@@ -31,6 +32,7 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
     let mut report = figures::report(history);
     report.cheaters = careers.iter().map(Career::report).collect();
     blame::enter(history, &mut report);
+    on_time::enter(history, &mut report);
     for (name, ruling) in [
         ("detection", rules::detection(careers)),
         ("saved_verdicts", saved_verdicts::check(record)),
@@ -60,6 +62,7 @@ pub fn judge(scenario: &Scenario, record: &Record) -> Report {
 fn signs_own_results(scenario: &Scenario, record: &Record) -> Ruling {
     let is_ordinary = scenario.pool.model.is_none()
         && scenario.cheaters.is_empty()
+        && scenario.pool.flip_rate == 0.0
         && !scenario.traffic.is_crafted();
     let replacers = record.replacers.iter().filter(|_| is_ordinary);
     Ruling::new(is_ordinary, replacers.map(|name| format!("{name} signed the reference")))

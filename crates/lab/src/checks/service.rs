@@ -17,6 +17,8 @@ const RESUME_S: f64 = 3.0;
 const RACE_S: f64 = 0.05;
 /// How long a gateway that was hit may take to be of use again.
 const RETURN_S: f64 = 5.0;
+/// How long a gateway's process may take until it first asks its peers.
+const START_S: f64 = 1.0;
 /// A request had room if the pool had, for this long before and after it was due.
 const ROOM_S: f64 = 0.5;
 /// With room for this long before a client gave up, a gateway could have ended its request.
@@ -109,12 +111,34 @@ pub fn failure<'a>(history: &History, exchange: &'a Exchange) -> Option<&'a Stri
 fn is_well(history: &History, gateway: usize, exchange: &Exchange) -> bool {
     let harmed = history.health.harmed(Node::Gateway(gateway));
     !harmed.touch(exchange.due_s - RETURN_S, exchange.done_s)
+        && !may_be_catching_up(history, gateway, exchange)
+}
+
+/// A gateway that starts while it reaches neither a majority nor a serving peer refuses until it does. A peer
+/// that no fault has hit in that outage is still serving.
+fn may_be_catching_up(history: &History, gateway: usize, exchange: &Exchange) -> bool {
+    let (health, node) = (&history.health, Node::Gateway(gateway));
+    let outages = health.doubtful_majority.iter();
+    let mut outages =
+        outages.filter(|it| it.0 <= exchange.done_s && exchange.due_s <= it.1 + RETURN_S);
+    outages.any(|(from_s, until_s)| {
+        let until_s = until_s.min(exchange.done_s);
+        let restarts = |it: &AppliedFault| {
+            it.fault.harm.kills()
+                && it.nodes.contains(&node)
+                && (from_s - START_S..=until_s).contains(&it.end_s())
+        };
+        let is_hit = |peer| health.harmed(Node::Gateway(peer)).touch(from_s - START_S, until_s);
+        history.record.faults.iter().any(restarts)
+            && (0..history.scenario.pool.gateways).all(is_hit)
+    })
 }
 
 /// Whether it [had the rest](has_rest) of the pool, and that was nine tenths of the volunteers.
 fn has_means(history: &History, exchange: &Exchange) -> bool {
     let shares = faults_around(history, exchange).map(|applied| match applied.fault.target {
         Target::Volunteers(percent) => percent,
+        Target::Region(_) => 100.0 / history.scenario.pool.regions as f64,
         _ => 0.0,
     });
     shares.sum::<f64>() <= BEARABLE_PERCENT && has_rest(history, exchange)

@@ -81,6 +81,7 @@ fn history(flagged_s: f64) -> Record {
             gateway,
             user,
             input,
+            rows: 1,
             refusals,
             outcome,
         });
@@ -304,6 +305,36 @@ fn failing_attempts_neither_dilutes_a_cheaters_share_nor_buys_it_time() {
         }
     });
     assert_eq!(delayed, Some(false));
+}
+
+#[test]
+fn a_gateway_that_restarts_in_an_outage_may_refuse_only_if_no_peer_serves() {
+    let broken = |restarted: &[Node]| {
+        broken_by(|it| {
+            apply(it, restarted, Harm::Kill, 40.5, 0.5);
+            let refuse = |it: &mut Exchange| it.refusals.push((1, "503".into()));
+            it.exchanges[9400..9500].iter_mut().for_each(refuse);
+        })
+    };
+    assert_eq!(broken(&[Node::Gateway(0), Node::Gateway(1)]), [""; 0]);
+    assert_eq!(broken(&[Node::Gateway(1)]), ["no_majority", "answers_through_faults"]);
+}
+
+#[test]
+fn only_answers_that_come_soon_and_stay_audited_are_on_time() {
+    let mut record = history(5.0);
+    let on_time = |record: &Record| (report(record).on_time_share * 16_000.0).round();
+    // Those of the outage are unverified.
+    assert_eq!(on_time(&record), 14_000.0);
+    record.exchanges[12_000].outcome = Err("503".into());
+    record.exchanges[12_001].done_s += 2.0;
+    change_answers(&mut record, 61.0..61.001, |it| it.later = Some(ReceiptStatus::Unverified));
+    for (due_s, gap_s) in [(62.0, 0.19), (63.0, 0.21)] {
+        let stream =
+            Stream { times_s: vec![due_s + 1.9, due_s + 1.9 + gap_s], ..Stream::default() };
+        change_answers(&mut record, due_s..due_s + 0.001, |it| it.stream = Some(stream.clone()));
+    }
+    assert_eq!(on_time(&record), 13_996.0);
 }
 
 #[test]

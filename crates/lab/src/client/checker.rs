@@ -136,6 +136,7 @@ mod tests {
                 gateway: 0,
                 user: 0,
                 input: 0,
+                rows: 0,
                 refusals: Vec::new(),
                 outcome: Ok(Answer::default()),
             };

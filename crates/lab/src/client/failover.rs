@@ -13,6 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use hearthmesh_model::Class;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -20,10 +21,8 @@ use super::{
     api::Client,
     question::{Kind, Question},
 };
-use crate::{clock::Clock, record::Exchange, scenario::Scenario};
+use crate::{clock::Clock, lines::Lines, record::Exchange, rules::GIVE_UP_S, scenario::Scenario};
 
-/// A request that has had no answer, or no further token, for this long has failed.
-const GIVE_UP_S: f64 = 30.0;
 /// A gateway that has answered nobody for this long, plus the lines' delay, may be frozen.
 const SILENCE_S: f64 = 1.0;
 /// What a language model may add to that: a stream may pause for a replay, and each token of a
@@ -39,6 +38,8 @@ pub struct Failover {
     client: Client,
     clock: Clock,
     silence_s: f64,
+    /// What each row of a request adds to that on the slowest uplinks.
+    row_s: f64,
     gateways: Vec<Mutex<Standing>>,
     /// For each gateway, if they are balanced. Each open request holds a copy.
     open: Vec<Arc<()>>,
@@ -51,17 +52,21 @@ struct Standing {
 }
 
 impl Failover {
-    pub fn new(client: Client, scenario: &Scenario, clock: Clock) -> Self {
+    pub fn new(client: Client, scenario: &Scenario, width: usize, clock: Clock) -> Self {
+        let (pool, stages) = (&scenario.pool, scenario.pool.stages as f64);
         // An attempt crosses each volunteer's line twice.
-        let silence_s =
-            SILENCE_S + 2.0 * scenario.pool.stages as f64 * scenario.pool.link_delay_ms[1] / 1e3;
+        let delay_ms = 2.0 * stages * pool.link_delay_ms[1] + (stages + 1.0) * pool.region_delay_ms;
+        let silence_s = SILENCE_S + delay_ms / 1e3;
+        let row_bits = 8.0 * Lines::new(pool, width).row_bytes(Class::Exact) as f64;
+        let [least_mbit, most_mbit] = pool.uplink_mbit;
+        let row_s = if most_mbit > 0.0 { stages * row_bits / (least_mbit * 1e6) } else { 0.0 };
         let gateways = client.gateways().map(|_| Mutex::default()).collect();
         let open = client
             .gateways()
             .filter(|_| scenario.traffic.balanced)
             .map(|_| Arc::default())
             .collect();
-        Self { client, clock, silence_s, gateways, open }
+        Self { client, clock, silence_s, row_s, gateways, open }
     }
 
     /// Fills in `exchange`, and gives the values that went into the stand-in and came out.
@@ -74,7 +79,7 @@ impl Failover {
             heard_ms.store((now_s * 1e3) as u64, Relaxed);
             now_s
         };
-        let mut silence_s = self.silence_s;
+        let mut silence_s = self.silence_s + self.row_s * exchange.rows as f64;
         if let Kind::Text { prompt, .. } = &question.kind {
             silence_s += STREAM_PAUSE_S + PROMPT_TOKEN_S * prompt.len() as f64;
         }

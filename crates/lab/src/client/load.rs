@@ -1,4 +1,5 @@
-//! The load generator. Open loop: a request leaves when it is due, whatever became of the others.
+//! The load generator. Open loop: a request leaves when it is due, whatever became of the others. Only a
+//! conversation's later turn waits for the one before it.
 
 use std::{
     path::Path,
@@ -10,15 +11,15 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use hearthmesh_model::{Element, Model, Tensor};
+use hearthmesh_model::{Element, Matrix, Model, Tensor};
 use hearthmesh_protocol::{Digest, STEP_ROWS_MAX};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use tokio::{
     runtime::Handle,
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, oneshot},
     time::sleep,
 };
 
@@ -26,14 +27,14 @@ use super::{
     api::{Client, RETRY},
     checker::{Checker, Ending},
     failover::Failover,
-    question::Question,
+    question::{Kind, Question},
     tokens,
 };
 use crate::{
-    arrivals::{Arrival, Arrivals, InputPlan},
+    arrivals::{Arrival, Arrivals, InputPlan, Turn},
     cheater::mix,
     clock::Clock,
-    inputs::Inputs,
+    inputs::{Inputs, Prompt},
     progress::Progress,
     record::{Exchange, fingerprint},
     redteam::Truth,
@@ -66,10 +67,24 @@ pub struct Load {
 }
 
 /// The requests to come, with their inputs made.
-pub struct Supply(crossbeam_channel::Receiver<Result<Prepared>>);
+pub struct Supply(crossbeam_channel::Receiver<Result<(Arrival, Draft)>>);
 
 /// A request as the record will have it if it is never sent, and what it asks.
 type Prepared = (Exchange, Question);
+
+/// As much of a request as can be made ahead of its time.
+enum Draft {
+    Whole(Box<Prepared>),
+    /// The tokens that a later turn adds.
+    Addition(Vec<u32>),
+}
+
+/// How a turn has ended.
+struct Said {
+    /// Its prompt, and whatever answer its user got.
+    tokens: Vec<u32>,
+    ended_s: f64,
+}
 
 impl Load {
     /// Every input is noted in `tap_dir` before it is sent.
@@ -96,8 +111,9 @@ impl Load {
                 let seed = rand::random();
                 let rows = rand::random_range(1..=most_rows).min(rows.max);
                 let input = InputPlan { kind: InputKind::Normal, rows, output: 2, seed, hot: None };
+                let turn = Turn::default();
                 let arrival =
-                    Arrival { at_s: 0.0, user: 0, input, cancel_after: None, exact: false };
+                    Arrival { at_s: 0.0, user: 0, input, cancel_after: None, exact: false, turn };
                 let question = self.prepare(arrival)?.1;
                 match question.ask(&self.client, number % pool.gateways, || 0.0).await {
                     Ok((answer, _)) if answer.audited || !pool.verification => return Ok(()),
@@ -113,16 +129,18 @@ impl Load {
         self.prepare(arrival)?.1.ask(&self.client, gateway, || 0.0).await.map(drop)
     }
 
-    /// Starts making the inputs of one request in every `step`, from the `first` on, and waits until
+    /// Starts making the inputs of one conversation in every `step`, from the `first` on, and waits until
     /// enough are made.
     pub async fn supply(self: &Arc<Self>, (first, step): (usize, usize)) -> Supply {
         let (load, (made, supply)) = (self.clone(), crossbeam_channel::bounded(MADE_AHEAD));
         let maker = thread::spawn(move || {
-            let arrivals = Arrivals::new(&load.scenario).skip(first).step_by(step);
+            let arrivals =
+                Arrivals::new(&load.scenario).filter(|it| it.turn.conversation % step == first);
             let mut arrivals = arrivals.peekable();
             while arrivals.peek().is_some() {
                 let batch: Vec<_> = arrivals.by_ref().take(BATCH).collect();
-                let batch: Vec<_> = batch.into_par_iter().map(|it| load.prepare(it)).collect();
+                let batch: Vec<_> =
+                    batch.into_par_iter().map(|it| Ok((it, load.draft(it)?))).collect();
                 if batch.into_iter().any(|prepared| made.send(prepared).is_err()) {
                     return;
                 }
@@ -178,7 +196,7 @@ impl Load {
 
     /// Sends each request when it is due, and waits until all have ended.
     pub async fn run(self: &Arc<Self>, supply: Supply, clock: Clock) -> Result<Checker> {
-        let (ended, mut endings) = mpsc::channel::<Ending>(MOST_IN_FLIGHT);
+        let (ended, mut endings) = mpsc::channel::<Result<Ending>>(MOST_IN_FLIGHT);
         let (load, runtime) = (self.clone(), Handle::current());
         // The runtime's timers tick in milliseconds, which would add to latencies and mark real
         // requests' times.
@@ -188,6 +206,7 @@ impl Load {
         let progress = Progress::new("Traffic", self.scenario.duration_s as u64);
         let (mut shown_s, mut count, mut failed) = (0, 0, 0);
         while let Some(ending) = endings.recv().await {
+            let ending = ending?;
             (count, failed) = (count + 1, failed + u64::from(ending.0.outcome.is_err()));
             while shown_s < ending.0.due_s as u64 {
                 progress.describe(format!("{count} requests, {failed} failed"));
@@ -200,25 +219,39 @@ impl Load {
     }
 
     fn pace(
-        &self,
+        self: Arc<Self>,
         supply: Supply,
         clock: Clock,
         runtime: &Handle,
-        ended: mpsc::Sender<Ending>,
+        ended: mpsc::Sender<Result<Ending>>,
     ) -> Result<()> {
-        let failover = Arc::new(Failover::new(self.client.clone(), &self.scenario, clock));
-        let room = Arc::new(Semaphore::new(MOST_IN_FLIGHT));
-        for prepared in supply.0 {
-            let (mut exchange, question) = prepared?;
-            if !self.wait_until(clock, exchange.due_s) {
+        let failover =
+            Failover::new(self.client.clone(), &self.scenario, self.model.width(), clock);
+        let (failover, room) = (Arc::new(failover), Arc::new(Semaphore::new(MOST_IN_FLIGHT)));
+        let mut conversations = FxHashMap::<usize, oneshot::Receiver<Said>>::default();
+        for drafted in supply.0 {
+            let (arrival, draft) = drafted?;
+            if !self.wait_until(clock, arrival.at_s) {
                 return Ok(());
             }
-            let (failover, ended) = (failover.clone(), ended.clone());
-            let seat = room.clone().try_acquire_owned();
+            let earlier = conversations.remove(&arrival.turn.conversation);
+            let next_turn = arrival.turn.goes_on.then(|| {
+                let (tell, told) = oneshot::channel();
+                conversations.insert(arrival.turn.conversation, told);
+                tell
+            });
+            let (load, failover, room) = (self.clone(), failover.clone(), room.clone());
+            let ended = ended.clone();
             runtime.spawn(async move {
+                let (mut exchange, question) = match load.complete(arrival, draft, earlier).await {
+                    Ok(prepared) => prepared,
+                    Err(error) => return drop(ended.send(Err(error)).await),
+                };
+                let seat = room.try_acquire();
                 let values =
                     if seat.is_ok() { failover.ask(&mut exchange, &question).await } else { None };
-                ended.send((exchange, values)).await.ok();
+                next_turn.map(|tell| tell.send(Said::of(&exchange, question)));
+                ended.send(Ok((exchange, values))).await.ok();
                 drop(seat);
             });
         }
@@ -234,43 +267,100 @@ impl Load {
         !self.stopped.load(Relaxed)
     }
 
-    fn prepare(&self, arrival: Arrival) -> Result<Prepared> {
-        let Arrival {
-            at_s, user, input: InputPlan { kind, rows, output, seed, .. }, exact, ..
-        } = arrival;
-        let (sent, question, x) = match self.model.language().zip(self.inputs.prompts()) {
-            Some((language, prompts)) => {
-                let context = language.manifest().context_length;
-                let max_tokens = output.min(context / 2);
-                let prompt = prompts.make(rows.min(context - max_tokens), seed);
-                let first_step = prompt.tokens.len().min(STEP_ROWS_MAX as usize);
-                let x = language.embed(&prompt.tokens[..first_step]);
-                let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
-                let room = context - prompt.tokens.len();
-                let lot = mix(seed) as f64 / u64::MAX as f64;
-                let ends = lot < self.scenario.traffic.ending_share && room > max_tokens;
-                let ending =
-                    ends.then(|| (prompts.ends(), room.min(ENDING_TOKENS_MAX.max(2 * max_tokens))));
-                let question =
-                    Question::text(user, exact, prompt, max_tokens, cancel_after, ending);
-                (Tensor::round(&x, Element::F32), question, x)
-            }
-            None => {
-                let x = self.inputs.make(kind, rows, seed);
-                (Tensor::pack(&x), Question::rows(user, exact, &x), x)
-            }
+    fn draft(&self, arrival: Arrival) -> Result<Draft> {
+        Ok(match arrival.turn.added.zip(self.inputs.prompts()) {
+            Some((added, prompts)) => Draft::Addition(prompts.addition(added.rows, added.seed)),
+            None => Draft::Whole(self.prepare(arrival)?.into()),
+        })
+    }
+
+    /// A later turn waits here for the `earlier` one, and is due no sooner than that has ended. It is sent as
+    /// tokens: a model with random weights answers with bytes that no text holds.
+    async fn complete(
+        &self,
+        arrival: Arrival,
+        draft: Draft,
+        earlier: Option<oneshot::Receiver<Said>>,
+    ) -> Result<Prepared> {
+        let added = match draft {
+            Draft::Whole(prepared) => return Ok(*prepared),
+            Draft::Addition(added) => added,
         };
-        self.truth.record(&x)?;
-        let exchange = Exchange {
-            due_s: at_s,
-            sent_s: at_s,
-            done_s: at_s,
+        let Said { mut tokens, ended_s } =
+            earlier.context("a later turn has no earlier one")?.await?;
+        tokens.extend(added);
+        self.prepare_text(Arrival { at_s: arrival.at_s.max(ended_s), ..arrival }, |room| {
+            // As chat programs do, it forgets the oldest of what follows the system prompt.
+            let kept = self.scenario.traffic.system_prompt_tokens.min(room);
+            let excess = tokens.len().saturating_sub(room);
+            tokens.splice(kept.min(tokens.len())..(kept + excess).min(tokens.len()), []);
+            Prompt { text: None, tokens }
+        })
+    }
+
+    /// A request that follows from its `arrival` alone.
+    fn prepare(&self, arrival: Arrival) -> Result<Prepared> {
+        let InputPlan { kind, rows, seed, .. } = arrival.input;
+        if let Some(prompts) = self.inputs.prompts() {
+            return self.prepare_text(arrival, |room| prompts.make(rows.min(room), seed));
+        }
+        let x = self.inputs.make(kind, rows, seed);
+        let exchange = self.note(arrival, rows, &x, &Tensor::pack(&x))?;
+        Ok((exchange, Question::rows(arrival.user, arrival.exact, &x)))
+    }
+
+    /// `prompt` is told how many tokens the model's context has room for.
+    fn prepare_text(
+        &self,
+        arrival: Arrival,
+        prompt: impl FnOnce(usize) -> Prompt,
+    ) -> Result<Prepared> {
+        let (language, prompts) = self
+            .model
+            .language()
+            .zip(self.inputs.prompts())
+            .context("the stand-in takes no text")?;
+        let context = language.manifest().context_length;
+        let max_tokens = arrival.input.output.min(context / 2);
+        let prompt = prompt(context - max_tokens);
+        let x = language.embed(&prompt.tokens[..prompt.tokens.len().min(STEP_ROWS_MAX as usize)]);
+        let exchange =
+            self.note(arrival, prompt.tokens.len(), &x, &Tensor::round(&x, Element::F32))?;
+        let cancel_after = arrival.cancel_after.filter(|count| *count < max_tokens);
+        let room = context - prompt.tokens.len();
+        let lot = mix(arrival.input.seed) as f64 / u64::MAX as f64;
+        let ends = lot < self.scenario.traffic.ending_share && room > max_tokens;
+        let ending =
+            ends.then(|| (prompts.ends(), room.min(ENDING_TOKENS_MAX.max(2 * max_tokens))));
+        let Arrival { user, exact, .. } = arrival;
+        Ok((exchange, Question::text(user, exact, prompt, max_tokens, cancel_after, ending)))
+    }
+
+    /// Notes that a user sends so many `rows`, of which the first step is `x`, or `sent` on the wire.
+    fn note(&self, arrival: Arrival, rows: usize, x: &Matrix, sent: &Tensor) -> Result<Exchange> {
+        self.truth.record(x)?;
+        Ok(Exchange {
+            due_s: arrival.at_s,
+            sent_s: arrival.at_s,
+            done_s: arrival.at_s,
             gateway: 0,
-            user,
-            input: fingerprint(&Digest::of(&sent).hash),
+            user: arrival.user,
+            input: fingerprint(&Digest::of(sent).hash),
+            rows,
             refusals: Vec::new(),
             outcome: Err(format!("{MOST_IN_FLIGHT} requests were already waiting")),
+        })
+    }
+}
+
+impl Said {
+    fn of(exchange: &Exchange, question: Question) -> Self {
+        let mut tokens = match question.kind {
+            Kind::Text { prompt, .. } => prompt,
+            Kind::Rows(_) => Vec::new(),
         };
-        Ok((exchange, question))
+        let stream = exchange.outcome.as_ref().ok().and_then(|answer| answer.stream.as_ref());
+        tokens.extend(stream.iter().flat_map(|stream| &stream.tokens));
+        Self { tokens, ended_s: exchange.done_s }
     }
 }

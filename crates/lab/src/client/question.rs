@@ -87,9 +87,10 @@ impl Question {
         cancel_after: Option<usize>,
         ending: Option<(&[u32], usize)>,
     ) -> Self {
+        let sent = prompt.text.map_or_else(|| json!(prompt.tokens), Value::String);
         // Only of a greedy answer can the reference say which tokens are right.
         let mut body = json!({
-            "model": "hearthmesh", "prompt": prompt.text, "max_tokens": max_tokens,
+            "model": "hearthmesh", "prompt": sent, "max_tokens": max_tokens,
             "temperature": 0, "stream": true, "ignore_eos": true, "return_token_ids": true,
             "hearthmesh": {"exact": exact},
         });

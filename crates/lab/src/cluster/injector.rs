@@ -16,7 +16,11 @@ use hearthmesh_protocol::Name;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Cluster, process::Condition};
+use super::{
+    Cluster,
+    process::{Condition, Process},
+    synced::Disk,
+};
 use crate::{
     client::readers::Readers,
     clock::Clock,
@@ -132,6 +136,9 @@ impl<'a> Injector<'a> {
         };
         self.clock.reach(fault.at_s + for_s).await;
         let back_s = self.clock.now_s();
+        if harm == Harm::PowerCut {
+            nodes.iter().try_for_each(|node| self.cluster.with(*node, Process::lose_power))?;
+        }
         self.set(id, &nodes, None)?;
         self.tell(fault, &nodes, " undone");
         let mut state = self.state.lock();
@@ -200,7 +207,7 @@ impl<'a> Injector<'a> {
             for fault in faults.values() {
                 match fault.harm {
                     Harm::Kill | Harm::Wipe | Harm::Rollback => condition.dead = true,
-                    Harm::Pause => condition.paused = true,
+                    Harm::Pause | Harm::PowerCut => condition.paused = true,
                     Harm::FullDisk => condition.disk_full = true,
                     Harm::CutOff => {
                         condition.cut.inbound |= fault.one_way != Some(OneWay::Out);
@@ -224,13 +231,14 @@ impl<'a> Injector<'a> {
     }
 
     fn swap_disk(&self, id: usize, node: Node, harm: Harm) -> io::Result<()> {
-        let data_dir =
-            self.cluster.with(node, |it| it.bury().map(|()| it.recipe.data_dir.clone()))?;
+        let recipe = self.cluster.with(node, |it| it.bury().map(|()| it.recipe.clone()))?;
+        let data_dir = recipe.data_dir;
         fs::remove_dir_all(&data_dir)?;
         match harm {
-            Harm::Rollback => fs::rename(self.old_disks(id).join(node.to_string()), data_dir),
-            _ => fs::create_dir(data_dir),
+            Harm::Rollback => fs::rename(self.old_disks(id).join(node.to_string()), &data_dir)?,
+            _ => fs::create_dir(&data_dir)?,
         }
+        if recipe.may_lose_power { Disk(data_dir).settle() } else { Ok(()) }
     }
 
     fn old_disks(&self, id: usize) -> PathBuf {

@@ -5,6 +5,7 @@
 pub(crate) mod injector;
 mod process;
 mod site;
+pub mod synced;
 
 use std::{
     collections::BTreeMap,
@@ -36,7 +37,10 @@ use crate::{
     progress::Progress,
     report::ByRole,
     scenario::{CheaterPlan, Node},
-    scripted::script::{Cheat, ORDER},
+    scripted::{
+        script::{Cheat, ORDER},
+        sent::Counts,
+    },
 };
 
 /// How long a pool may go without a step forward while it starts.
@@ -129,6 +133,7 @@ impl Cluster {
             json!({
                 "name": node.to_string(),
                 "role": node.role(),
+                "region": site.scenario.pool.region_of(*node),
                 "pid": process.pid(),
                 "url": self.client.url(*node),
                 "data_dir": process.recipe.data_dir,
@@ -170,7 +175,7 @@ impl Cluster {
         self.with(Node::Volunteer(name), |process| process.end(Signal::TERM));
     }
 
-    /// Kills a volunteer, as a power cut would.
+    /// Kills a volunteer.
     pub fn kill(&self, name: Name) {
         self.with(Node::Volunteer(name), |process| process.end(Signal::KILL));
     }
@@ -214,6 +219,18 @@ impl Cluster {
             *cpu_s.entry(node.role()).or_default() += usage.cpu_s;
         }
         (cpu_s, peak_rss_mib)
+    }
+
+    /// See [`Report::wire_bytes_per_row`](crate::report::Report::wire_bytes_per_row).
+    pub fn wire_bytes_per_row(&self) -> Option<f64> {
+        let (mut bytes, mut rows) = (0, 0);
+        for node in self.nodes() {
+            if let Node::Volunteer(name) = node {
+                let sent = Counts::read(&self.site.sent_file(name));
+                (bytes, rows) = (bytes + sent.bytes, rows + sent.rows);
+            }
+        }
+        (rows > 0).then(|| bytes as f64 / rows as f64)
     }
 
     /// Every node that it has, or has had.

@@ -19,6 +19,7 @@ use rustix::process::{
     set_parent_process_death_signal,
 };
 
+use super::synced::{self, Disk};
 use crate::scripted::control::{self, Cut};
 
 /// How to start a node.
@@ -32,6 +33,8 @@ pub struct Recipe {
     pub log: PathBuf,
     /// Whether a fault may come to cut it off.
     pub may_be_cut: bool,
+    /// Whether one may cut its power, so that what it syncs has to be known.
+    pub may_lose_power: bool,
 }
 
 /// What the faults that are in force on a node add up to.
@@ -148,6 +151,14 @@ impl Process {
         Ok(())
     }
 
+    /// Ends a process that has been silent since its power was cut, and takes from its disk what that
+    /// cut would have. Only now are its connections closed, as they are when a machine is back.
+    pub fn lose_power(&mut self) -> io::Result<()> {
+        self.end(Signal::KILL);
+        self.bury()?;
+        Disk(self.recipe.data_dir.clone()).lose_power()
+    }
+
     /// Clears the process away if it has ended, and says how if nobody had told it to.
     pub fn reap(&mut self) -> Option<ExitStatus> {
         let status = self.life.as_mut()?.child.try_wait().ok()??;
@@ -183,6 +194,7 @@ impl Recipe {
         let child = unsafe { command.pre_exec(die_with_owner) }
             .args(&self.command[1..])
             .env(control::VARIABLE, serde_json::to_string(&self.may_be_cut.then_some(cut))?)
+            .envs(self.may_lose_power.then_some((synced::VARIABLE, &self.data_dir)))
             .stdin(OwnedFd::from(far_end))
             .stdout(log.try_clone()?)
             .stderr(log)

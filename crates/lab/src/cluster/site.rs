@@ -26,9 +26,13 @@ use hearthmesh_protocol::{
 use super::process::Recipe;
 use crate::{
     cheater::shared_secret,
+    faults,
     machines::{self, Machine},
     scenario::{Attack, CheaterPlan, Harm, Node, Rows, Scenario},
-    scripted::script::{Cheat, Script},
+    scripted::{
+        line::{Map, padded_by},
+        script::{Cheat, Script},
+    },
 };
 
 /// Linux hands out ports from 32768 up.
@@ -108,7 +112,34 @@ impl Site {
         for stale in [site.cluster_file(), site.start_file()] {
             fs::remove_file(stale).ok();
         }
+        site.write_map()?;
         Ok(site)
+    }
+
+    /// Where nodes read of each other's lines, if there is anything to those.
+    fn map_file(&self) -> Option<PathBuf> {
+        let pool = &self.scenario.pool;
+        let is_far = pool.regions > 1 && pool.region_delay_ms > 0.0;
+        (is_far || pool.wire_width > self.pool.width).then(|| self.dir.0.join("map.json"))
+    }
+
+    fn write_map(&self) -> Result<()> {
+        let (Some(path), scenario) = (self.map_file(), &self.scenario) else { return Ok(()) };
+        let newcomers = machines::departures(scenario).map(|it| it.newcomer);
+        let volunteers = machines::founders(scenario).into_iter().chain(newcomers);
+        let nodes = scenario.pool.trusted().chain(volunteers.map(|it| Node::Volunteer(it.name)));
+        let key = |node: Node| match node {
+            Node::Volunteer(name) => self.identity(name).public_key(),
+            Node::Verifier(index) => self.pool.verifiers[index].key,
+            Node::Auditor(index) => self.pool.auditors[index].key,
+            Node::Gateway(index) => self.pool.gateways[index].key,
+        };
+        let map = Map {
+            region_delay_ms: scenario.pool.region_delay_ms,
+            regions: nodes.map(|node| (key(node), scenario.pool.region_of(node))).collect(),
+            padded_by: padded_by(scenario.pool.wire_width, self.pool.width),
+        };
+        Ok(fs::write(path, serde_json::to_vec(&map)?)?)
     }
 
     /// A pool that an operator has set up in `dir`, and whose nodes run elsewhere.
@@ -149,6 +180,11 @@ impl Site {
         self.dir.0.join(format!("logs/{name}.diary"))
     }
 
+    /// Where a volunteer counts what it sends.
+    pub fn sent_file(&self, name: Name) -> PathBuf {
+        self.dir.0.join(format!("logs/{name}.sent"))
+    }
+
     /// How to start a gateway, an auditor or a verifier.
     pub fn trusted(&self, node: Node) -> Result<Recipe> {
         let (role, index) = node.seat().context("a volunteer is not trusted")?;
@@ -171,6 +207,9 @@ impl Site {
         let cheat = scenario.cheater(name).map(|plan| self.cheat(plan));
         let script = Script {
             machine,
+            wire_width: scenario.pool.wire_width,
+            flip_rate: if cheat.is_some() { 0.0 } else { scenario.pool.flip_rate },
+            sent_file: Some(self.sent_file(name)),
             key: self.identity(name).seed(),
             invitation: Invitation::issue(&self.issuer.key, self.pool.root, terms, u64::MAX)
                 .to_string(),
@@ -212,10 +251,11 @@ impl Site {
         let text = |path: &Path| path.to_str().map(str::to_owned).context("a path is not UTF-8");
         let cuts = self.scenario.faults.iter().any(|fault| fault.harm == Harm::CutOff);
         let may_be_cut = cuts || self.scenario.chaos.is_some();
+        let (may_lose_power, map) = (self.may_lose_power(node), self.map_file());
         let lab = std::env::current_exe()?;
         let mut command = match node {
             Node::Volunteer(_) => vec![text(&lab)?, "scripted-volunteer".into()],
-            _ if may_be_cut => vec![text(&lab)?, node.role()],
+            _ if may_be_cut || may_lose_power || map.is_some() => vec![text(&lab)?, node.role()],
             _ => vec![text(&shipped_program(&lab))?, node.role()],
         };
         for (flag, path) in files.into_iter().chain([("--data-dir", data_dir.clone())]) {
@@ -227,8 +267,19 @@ impl Site {
                 Stage::all(stages).filter(|it| it.position() * parts / stages == index % parts);
             command.extend(own.flat_map(|stage| ["--stages".into(), stage.to_string()]));
         }
+        if let Some(map) = map {
+            let region = self.scenario.pool.region_of(node).to_string();
+            command.extend(["--lab-map".into(), text(&map)?, "--lab-region".into(), region]);
+        }
         let log = self.dir.0.join(format!("logs/{stem}.log"));
-        Ok(Recipe { command, data_dir, log, may_be_cut })
+        Ok(Recipe { command, data_dir, log, may_be_cut, may_lose_power })
+    }
+
+    fn may_lose_power(&self, node: Node) -> bool {
+        let mut faults = self.scenario.faults.iter();
+        faults.any(|it| {
+            it.harm == Harm::PowerCut && faults::may_hit(it.target, &self.scenario.pool, node)
+        })
     }
 
     /// The founders of the stage after that of `name`.

@@ -14,7 +14,10 @@ mod up;
 use anyhow::Result;
 use hearthmesh::{Outcome, stop_signal};
 
-use crate::{campaign::Campaign, scripted::control};
+use crate::{
+    campaign::Campaign,
+    scripted::line::{Line, Place},
+};
 
 /// What the program is asked to do.
 #[derive(clap::Subcommand)]
@@ -49,8 +52,8 @@ pub enum Command {
 }
 
 impl Command {
-    /// Runs it to its end.
-    pub fn run(self) -> Result<Outcome> {
+    /// Runs it to its end. If it starts a node, that is in this `place`.
+    pub fn run(self, place: Place) -> Result<Outcome> {
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Up(args) => up::run(args),
@@ -60,11 +63,11 @@ impl Command {
             Self::Campaign(campaign) => campaign.run().map(Outcome::of),
             Self::RedTeam(args) => red_team::run(args),
             Self::Score(args) => score::run(args),
-            Self::ScriptedVolunteer(args) => scripted::run(args),
+            Self::ScriptedVolunteer(args) => scripted::run(args, place),
             Self::HostileVolunteer(args) => hostile::run(args),
             Self::Shipped(mut command) => {
                 if let Some(wire) = command.wire() {
-                    *wire = control::wire(None)?;
+                    *wire = Line::of_trusted(&place)?;
                 }
                 command.run()
             }

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 use anyhow::{Context, Result};
 use hearthmesh::{Outcome, PoolArgs};
 
-use crate::scripted;
+use crate::scripted::{self, line::Place};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,11 +19,11 @@ pub struct Args {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { pool: files, script, data_dir }: Args) -> Result<Outcome> {
+pub async fn run(Args { pool: files, script, data_dir }: Args, place: Place) -> Result<Outcome> {
     let pool = files.load()?;
     let model = files.model(&pool, None)?;
     let text = fs::read(&script).with_context(|| format!("cannot read {}", script.display()))?;
     let script = serde_json::from_slice(&text)?;
-    scripted::volunteer::run(script, Arc::new(pool), model, data_dir).await?;
+    scripted::volunteer::run(script, Arc::new(pool), model, data_dir, place).await?;
     Ok(Outcome::Fine)
 }

@@ -65,6 +65,7 @@ pub async fn run(cluster: &Cluster, stop: impl Future) -> Result<(Report, Record
     read_cheaters_logs(site, &mut record)?;
     let mut report = checks::judge(&Scenario { duration_s, ..Scenario::clone(scenario) }, &record);
     session.counters.enter(&mut report);
+    report.wire_bytes_per_row = cluster.wire_bytes_per_row();
     enter_usage(&mut report, &cpu_before_s, usage);
     let figures = [
         ("start_s", Some(&start_s)),

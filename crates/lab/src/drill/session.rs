@@ -81,7 +81,7 @@ impl Session {
         reading.abort();
         (record.reads, record.end_s) = (self.readers.reads(), self.clock.now_s());
         record.quarantines = self.counters.quarantines.lock().clone();
-        record.zero_unix_s = self.clock.zero_unix_s;
+        (record.zero_unix_s, record.width) = (self.clock.zero_unix_s, site.pool.width);
         record.exchanges = tokio::task::spawn_blocking(|| checker.finish()).await?;
 
         let live = |node: &Node| self.readers.has_read_since(*node, record.end_s - SPREAD_S);

@@ -37,6 +37,12 @@ pub fn summarise(report: &Report) -> String {
             figure("answers_checked"),
         )
     }));
+    let bytes = report.wire_bytes_per_row.map(|it| format!("; a hop sent {it:.0} bytes for a row"));
+    lines.push(format!(
+        "{:.1}% on time{}",
+        100.0 * report.on_time_share,
+        bytes.unwrap_or_default()
+    ));
     let cpu = report.cpu_s.iter().flatten().map(|(role, used_s)| format!("{role}s {used_s:.2} s"));
     lines.extend(cpu.reduce(|all, one| format!("{all}, {one}")).map(|all| format!("CPU: {all}")));
     let cost = ["audited_request", "answer"].into_iter().find_map(|unit| {

@@ -21,6 +21,8 @@ pub const NOTICE_S: f64 = 2.0;
 pub const RECOVERY_S: f64 = 5.0;
 /// How long a volunteer that was hit by a fault may take to get its work back.
 pub const RETURN_S: f64 = 10.0;
+/// A request that has had no answer, or no further token, for this long has failed.
+pub const GIVE_UP_S: f64 = 30.0;
 /// From this many requests on, half of a volunteer's due is five standard deviations short of it.
 pub const ENOUGH_DUE: f64 = 100.0;
 /// In a long run, a share of work is also weighed over each stretch of about this length.

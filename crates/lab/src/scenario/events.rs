@@ -254,6 +254,8 @@ pub enum Harm {
     Rollback,
     /// Its writes fail.
     FullDisk,
+    /// Silent, with no connection closed. Back without what it had not synced to a disk.
+    PowerCut,
 }
 
 impl fmt::Display for Harm {
@@ -265,6 +267,11 @@ impl fmt::Display for Harm {
 impl Harm {
     /// Whether the process ends.
     pub fn kills(self) -> bool {
+        self == Self::PowerCut || self.closes_links()
+    }
+
+    /// Whether its peers learn of it at once.
+    pub fn closes_links(self) -> bool {
         self == Self::Kill || self.loses_state()
     }
 

@@ -94,6 +94,18 @@ pub struct PoolPlan {
     // measure. They are off so that a plain scenario is quick and steady. Set them to drill
     // volunteers in their homes. See journal/links.md for what QUIC costs.
     pub link_delay_ms: [f64; 2],
+    /// The range of a volunteer's upload speed; 0 is unlimited.
+    // This and the next four describe homes too. See journal/real-homes.md.
+    pub uplink_mbit: [f64; 2],
+    /// On volunteers' lines a row weighs what it would in a model this wide, if that is wider.
+    pub wire_width: usize,
+    /// The nodes of each role and of each stage are dealt over so many in turn.
+    #[default(1)]
+    pub regions: usize,
+    /// Added one way between two regions.
+    pub region_delay_ms: f64,
+    /// The chance that one pass of an honest volunteer's hop has a flipped bit.
+    pub flip_rate: f64,
     /// Volunteers whose delay is given, and not drawn.
     pub far_ms: BTreeMap<Name, f64>,
     /// The share of volunteers that take links over QUIC; the others have an open TCP port.
@@ -135,6 +147,8 @@ pub struct Traffic {
     pub user_skew: f64,
     /// The size of a request; with a language model, its prompt's tokens.
     pub rows: Rows,
+    /// The tokens of a text with which every prompt begins, on top of its `rows`.
+    pub system_prompt_tokens: usize,
     /// The length of a language model's answer.
     #[default(language::OUTPUT_TOKENS)]
     pub output_tokens: Rows,
@@ -350,6 +364,16 @@ impl PoolPlan {
         verifiers
             .chain((0..self.auditors).map(Node::Auditor))
             .chain((0..self.gateways).map(Node::Gateway))
+    }
+
+    /// Where `node` is. Each stage begins one region further on, so no pipeline is near by construction.
+    pub fn region_of(&self, node: Node) -> usize {
+        match node {
+            Node::Volunteer(name) => (name.stage.position() + name.index as usize) % self.regions,
+            Node::Verifier(index) | Node::Auditor(index) | Node::Gateway(index) => {
+                index % self.regions
+            }
+        }
     }
 
     /// The arithmetic of one row, as a multiple of that at the default width of 256.

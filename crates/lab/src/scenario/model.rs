@@ -28,7 +28,16 @@ impl Scenario {
         let flaw = |why| self.flaw("pool.model", format!("cannot use {}: {why}", path.display()));
         let model = Model::open_or_split(&path, self.pool.stages);
         let model = model.map_err(|error| flaw(error.to_string()))?;
-        ensure!(model.language().is_some(), flaw("it is no language model".into()));
+        let language = model.language().ok_or_else(|| flaw("it is no language model".into()))?;
+        // An answer may take half of the context.
+        let context = language.manifest().context_length;
+        let most = context - 1 - self.traffic.output_tokens.max.min(context / 2);
+        let reason =
+            format!("`system_prompt_tokens` must be at most {most}, to fit this model's context");
+        ensure!(
+            self.traffic.system_prompt_tokens <= most,
+            self.flaw("traffic.system_prompt_tokens", reason)
+        );
         Ok(model)
     }
 }

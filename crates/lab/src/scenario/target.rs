@@ -38,6 +38,8 @@ pub enum Target {
     AllAuditors,
     /// This percentage of the volunteers, at least one.
     Volunteers(f64),
+    /// Every node in the region with this index.
+    Region(usize),
 }
 
 impl Node {
@@ -78,6 +80,7 @@ impl fmt::Display for Target {
             Self::AllGateways => write!(f, "gateways:all"),
             Self::AllAuditors => write!(f, "auditors:all"),
             Self::Volunteers(percent) => write!(f, "volunteers:{percent}%"),
+            Self::Region(index) => write!(f, "region:{index}"),
         }
     }
 }
@@ -98,10 +101,11 @@ impl TryFrom<String> for Target {
             Self::AllVerifiers,
             Self::AllGateways,
             Self::AllAuditors,
+            Self::Region(index),
         ];
         some.or(nodes.chain(groups).find(|target| target.to_string() == text)).ok_or(format!(
             "`{text}` is no target; use one like leader, verifier:2, verifiers:majority, \
-             verifiers:all, gateway:0, auditor:0, auditors:all, volunteers:10% or s3-0"
+             verifiers:all, gateway:0, auditor:0, auditors:all, volunteers:10%, region:0 or s3-0"
         ))
     }
 }

@@ -126,6 +126,8 @@ pub(super) fn scenario(scenario: &Scenario) -> Checked {
         let is_given = Flaw::new(path, "").is_given(&scenario.source);
         require(scenario.pool.model.is_some() || !is_given, path, NEEDS_LANGUAGE)?;
     }
+    let has_prompts = scenario.pool.model.is_some() || scenario.traffic.system_prompt_tokens == 0;
+    require(has_prompts, "traffic.system_prompt_tokens", NEEDS_LANGUAGE)?;
     for (index, plan) in scenario.cheaters.iter().enumerate() {
         cheater(scenario, index, plan)?;
     }
@@ -168,6 +170,13 @@ fn pool(pool: &PoolPlan) -> Checked {
         member(pool, *name, "pool.far_ms")?;
         not_negative(*delay_ms, "pool.far_ms")?;
     }
+    let [least, most] = pool.uplink_mbit;
+    not_negative(least, "pool.uplink_mbit")?;
+    within(most, least..MAX_S, "pool.uplink_mbit", "must be [least, most]")?;
+    require(pool.wire_width <= 1 << 20, "pool.wire_width", "must be at most 1048576")?;
+    count(pool.regions, 1_000, "pool.regions")?;
+    not_negative(pool.region_delay_ms, "pool.region_delay_ms")?;
+    share(pool.flip_rate, "pool.flip_rate")?;
     share(pool.quic_share, "pool.quic_share")?;
     within(pool.exact_speed, 0.01..=1.0, "pool.exact_speed", "must be from 0.01 to 1")?;
     not_negative(pool.churn_per_hour, "pool.churn_per_hour")
@@ -189,6 +198,8 @@ fn traffic(traffic: &Traffic) -> Checked {
     require(traffic.users > 0, "traffic.users", "must be at least 1")?;
     not_negative(traffic.user_skew, "traffic.user_skew")?;
     sizes(traffic.rows, "traffic.rows")?;
+    let is_short = traffic.system_prompt_tokens <= 65_536;
+    require(is_short, "traffic.system_prompt_tokens", "must be at most 65536")?;
     sizes(traffic.output_tokens, "traffic.output_tokens")?;
     share(traffic.cancel_share, "traffic.cancel_share")?;
     share(traffic.ending_share, "traffic.ending_share")?;
@@ -238,6 +249,10 @@ fn fault(pool: &PoolPlan, index: usize, fault: &Fault) -> Checked {
         Target::One(node) => {
             let rule = format!("is {node}, which the pool lacks; indices count from 0");
             require(pool.trusted().any(|it| it == node), &path("target"), &rule)
+        }
+        Target::Region(index) => {
+            let rule = format!("is region:{index}, but the regions end at {}", pool.regions - 1);
+            require(index < pool.regions, &path("target"), &rule)
         }
         _ => Ok(()),
     }

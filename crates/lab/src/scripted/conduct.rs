@@ -15,7 +15,7 @@ use hearthmesh_protocol::{
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashSet;
 
-use super::{cheating::Cheating, script::Script};
+use super::{cheating::Cheating, script::Script, sent::Sent};
 use crate::{redteam::Tap, scenario::QuirkChange};
 
 /// More hops than a volunteer keeps.
@@ -24,6 +24,8 @@ const TURNOVER_HOPS: usize = 4096;
 pub struct Scripted {
     /// Set at the start, or when the demo's visitor asks.
     pub cheating: OnceLock<Cheating>,
+    /// What has left it.
+    pub sent: Arc<Sent>,
     script: Arc<Script>,
     tap: Option<Tap>,
     hops_dir: PathBuf,
@@ -42,7 +44,14 @@ impl Scripted {
         let tap =
             script.tapped.then(|| Tap::open(&script.tap_dir, script.machine.name)).transpose()?;
         let losses = Losses { so_far: script.begun(QuirkChange::LoseDisk).count(), since: None };
-        Ok(Self { cheating: OnceLock::new(), script, tap, hops_dir, losses: losses.into() })
+        Ok(Self {
+            cheating: OnceLock::new(),
+            sent: Arc::default(),
+            script,
+            tap,
+            hops_dir,
+            losses: losses.into(),
+        })
     }
 
     fn conduct(&self) -> &dyn Conduct {
@@ -68,7 +77,7 @@ impl Conduct for Scripted {
         if let Some(since) = self.losses().since.as_mut().filter(|_| ticket.position == 0) {
             since.insert(ticket.request);
         }
-        self.conduct().output(arrival, computed)
+        self.conduct().output(arrival, computed).inspect(|output| self.sent.add_rows(output.rows()))
     }
 
     fn resumed(&self, resume: &Resume, tensors: [&Tensor; 2]) {

@@ -21,6 +21,14 @@ pub const ORDER: &str = "cheat.json";
 pub struct Script {
     /// Its arithmetic and its line.
     pub machine: Machine,
+    /// As in the scenario's pool.
+    #[serde(default)]
+    pub wire_width: usize,
+    /// Likewise; zero for a cheater.
+    #[serde(default)]
+    pub flip_rate: f64,
+    /// Where it counts what it sends.
+    pub sent_file: Option<PathBuf>,
     /// Its secret key.
     #[serde(with = "hex")]
     pub key: [u8; 32],

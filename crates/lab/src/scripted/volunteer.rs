@@ -20,6 +20,8 @@ use super::{
     conduct::Scripted,
     control,
     emulated::Emulated,
+    flips::Flipping,
+    line::{Line, Place},
     quirks::Quirky,
     script::{Cheat, ORDER, Script},
 };
@@ -34,6 +36,7 @@ pub async fn run(
     pool: Arc<Pool>,
     model: Model,
     data_dir: PathBuf,
+    place: Place,
 ) -> Result<()> {
     let Machine { name, arithmetic, .. } = &mut script.machine;
     if script.cheat.is_some() && !model.admits(name.stage.position(), arithmetic.class) {
@@ -50,15 +53,19 @@ pub async fn run(
         }
     };
     script.cheat.clone().map(begin.clone()).transpose()?;
-    let (identity, wire) =
-        (Identity::from_seed(script.key), control::wire(Some((&script, &pool)))?);
+    let identity = Identity::from_seed(script.key);
+    let wire =
+        Some(Line::of_volunteer(&place, script.clone(), pool.clone(), conduct.sent.clone())?);
+    tokio::spawn(conduct.sent.clone().keep_saving(script.clone()));
     let position = name.stage.position();
     pool.reference.check(&model, position)?;
     let coarse = (arithmetic.class != Class::Exact).then(|| backends(&model, &script.machine));
     let coarse = coarse.transpose()?;
     let sessions = coarse.as_ref().map_or(0, |[usual, _]| usual.sessions_max());
     let exact = hearthmesh_engine::open_exact(&model, position, &Options::default(), sessions)?;
+    let exact = Flipping::around(exact, script.flip_rate);
     let checked = |coarse| {
+        let coarse = Flipping::around(coarse, script.flip_rate);
         Arc::new(Checked::new(coarse, exact.clone(), model.block(position), arithmetic.class)) as _
     };
     let coarse = coarse.map(|backends| backends.map(checked));

@@ -3,6 +3,7 @@
 mod drills;
 mod evidence;
 mod floods;
+mod homes;
 mod hostile;
 mod language;
 mod secrets;

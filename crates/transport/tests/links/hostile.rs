@@ -135,7 +135,7 @@ async fn one_key_cannot_pile_up_links() {
 struct Deaf(AtomicBool);
 
 impl Wire for Deaf {
-    fn delay(&self) -> Duration {
+    fn delay(&self, _: &PublicKey) -> Duration {
         Duration::ZERO
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use hearthmesh_transport::{Direction, LinkError, Wire};
+use hearthmesh_transport::{Direction, LinkError, Uplink, Wire};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -14,15 +14,20 @@ const MOMENT: Duration = Duration::from_millis(300);
 struct Line {
     delay: Duration,
     cut: Mutex<Vec<Direction>>,
+    uplink: Option<Uplink>,
 }
 
 impl Wire for Line {
-    fn delay(&self) -> Duration {
+    fn delay(&self, _: &PublicKey) -> Duration {
         self.delay
     }
 
     fn passes(&self, _: &PublicKey, direction: Direction) -> bool {
         !self.cut.lock().contains(&direction)
+    }
+
+    fn uplink(&self) -> Option<&Uplink> {
+        self.uplink.as_ref()
     }
 }
 
@@ -39,6 +44,19 @@ async fn a_delay_applies_each_way_and_does_not_add_up_over_messages() {
     let calls = (0..50).map(|_| link.call("ping".into(), LONG));
     futures::future::try_join_all(calls).await.unwrap();
     assert!((2 * MOMENT..25 * MOMENT).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn an_uplink_holds_each_frame_for_its_bytes_on_top_of_the_delay_and_keeps_the_order() {
+    let uplink = Some(Uplink::new(1e6));
+    let (a, mut b) = pair(&Arc::new(Line { delay: MOMENT / 3, uplink, ..Line::default() })).await;
+    let link = a.dial(&b).await;
+    let began = Instant::now();
+    (0..100).for_each(|number| link.send(vec![number; 2_991].into()).unwrap());
+    for number in 0..100 {
+        assert_eq!(b.hear().await.1[0], number);
+        assert!(began.elapsed() >= MOMENT / 3 + Duration::from_millis(3) * (u32::from(number) + 1));
+    }
 }
 
 #[tokio::test]
