@@ -188,7 +188,7 @@ def find_one_more_hit(pool):
     while hits_found(pool) == before:
         if CHEATER in (answer := gateway.answer())["route"].split(","):
             gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check")
-            eventually(lambda: hits_found(pool) > before and gateway.status(answer) == "tainted", "its hop is a hit")
+            eventually(lambda: hits_found(pool) > before and gateway.warns_of(answer), "its hop is a hit")
     assert hits_found(pool) == before + 1
 
 

@@ -45,7 +45,7 @@ def catch_often(gateway):
         for _ in range(20):
             reply = gateway.call("POST", INFER, json=request_for(normal(1)))
             outcomes.append(reply.json()["parameters"]["receipt"] if reply.ok else None)
-        return sum(it is None or gateway.get(f"/v1/receipts/{it}")["status"] == "tainted" for it in outcomes) >= 6
+        return sum(it is None or gateway.warns_of({"receipt": it}) for it in outcomes) >= 6
 
     eventually(is_caught_often, "auditors catch it", 120)
 

@@ -8,7 +8,7 @@ use hearthmesh_model::{Class, Element, Matrix, Tensor};
 use hearthmesh_node::{
     gateway::{
         answers::{Known, NewsPage, Status, Unsure},
-        api::{Briefing, CheckRefusal, List, Question},
+        api::{Briefing, CheckRefusal, List, Question, UsagePage},
     },
     operator::UserId,
     verifier::ToPeer,
@@ -57,6 +57,7 @@ pub fn decoders() -> Vec<Decoder> {
         message(&[Question::Tainted(UserId(1), 2)], drop),
         message::<NewsPage>(&[], drop),
         message::<Briefing>(&[], drop),
+        message::<UsagePage>(&[], drop),
         message(&[Ok::<_, Unsure>(known)], drop),
         message::<List>(&[], drop),
         message::<Result<(), CheckRefusal>>(&[], drop),

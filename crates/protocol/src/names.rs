@@ -197,7 +197,8 @@ impl From<Name> for String {
 pub struct Holder {
     /// Its name at the time, for showing.
     pub name: Name,
-    /// The low bits of its invitation's serial, which is random and not its own choice.
+    /// The low bits of its invitation's serial; for a counted one, its index and bits of its key.
+    /// See [`Member::holder`](crate::Member::holder).
     pub invitation: u32,
 }
 

@@ -151,7 +151,7 @@ pub struct AnswerUpdate {
     pub is_tainted: bool,
     /// Whether its `audited` has been taken back.
     pub is_doubted: bool,
-    /// If it was shown as `checked`, one for each of its gateway's latest keys.
+    /// If it was shown as `checked`, its gateway's signed word on that.
     pub passed: Vec<PassedCheck>,
     /// At an auditor or a lone verifier the gateway's start is here, and a MAC has its place in `answer`.
     pub incarnation: Option<u64>,
@@ -167,7 +167,7 @@ impl AnswerUpdate {
     }
 }
 
-/// A gateway's note to itself that an answer has passed a full check. Nobody else can make one.
+/// A gateway's signed word that an answer has passed a full check.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PassedCheck {
     /// Higher than those of the answer's earlier ones, which other keys made.
@@ -178,7 +178,8 @@ pub struct PassedCheck {
     pub is_exact: bool,
     /// Whether the gateway computed some of it.
     pub by_gateway: bool,
-    /// What its receipt id holds, encrypted, with a MAC that also covers these and its later routes.
+    /// Its gateway's key, and that key's signature on these, the answer's stub and its later routes.
+    /// In format 1: the stub under a MAC.
     pub stub: Vec<u8>,
 }
 

@@ -313,21 +313,29 @@ async fn keep_gateway(node: Arc<Node>, index: usize) {
 }
 
 async fn keep_auditor(node: Arc<Node>, index: usize) {
-    let mut retry = Retry::new();
+    let (mut retry, mut said) = (Retry::new(), None);
     loop {
         let link = dial(&node, (Role::Auditor, index), &mut retry).await;
         let hello = || ToAuditor::Hello(node.config.invitation);
         match introduce::<(), _>(&link, hello, &node.membership).await {
-            Some(Ok(())) => retry.hold(&link).await,
-            // The auditor will soon hear of its binding, and until then it would seem to withhold its hops.
-            Some(Err(Refusal::ForeignInvitation | Refusal::Expired)) => {
-                link.close();
-                _ = timeout(RETRY_AFTER_REFUSAL, node.membership.answer(Result::is_ok)).await;
+            Some(Ok(())) => {
+                said = None;
+                retry.hold(&link).await;
             }
             Some(Err(refusal)) => {
-                tracing::warn!("auditor {index} says: {refusal}");
+                if said.replace(refusal) != Some(refusal) {
+                    tracing::warn!("auditor {index} says: {refusal}");
+                }
                 link.close();
-                sleep(RETRY_AFTER_REFUSAL).await;
+                match refusal {
+                    // Once a gateway has welcomed it, the auditor will soon hear of its binding.
+                    // Until it is let in there, it would seem to withhold its hops.
+                    Refusal::ForeignInvitation | Refusal::Expired => {
+                        let welcomed = node.membership.answer(Result::is_ok);
+                        _ = timeout(RETRY_AFTER_REFUSAL, welcomed).await;
+                    }
+                    _ => sleep(RETRY_AFTER_REFUSAL).await,
+                }
             }
             None => link.close(),
         }
