@@ -338,7 +338,7 @@ def test_a_key_file_of_two_lines_will_do_but_a_folder_from_before_the_first_rele
             pool.kill(name)
             key, folder = pool.files / f"keys/{name.replace(':', '-')}.key", Path(pool.nodes[name]["data_dir"])
             key.write_text("\n".join(key.read_text().split()[:2]))
-            [mark] = folder.glob("*-1")
+            [mark] = folder.glob("format-*")
             old = mark.rename(folder / "version-1")
             before = (contents := lambda: {it: it.is_file() and it.read_bytes() for it in folder.rglob("*")})()
             pool.start(name)
