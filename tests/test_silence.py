@@ -52,7 +52,6 @@ def test_a_check_says_that_a_volunteer_has_gone_and_taints_nothing(tmp_path, kin
         assert checked(gateway, answers) == {"checked"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="bug 820: it looks like a cheater that shows nothing")
 def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path):
     with Pool.up(tmp_path, POOL % (1, 1, "fp32")) as pool:
         gateway, answers = pool.gateways[0], [pool.infer(normal(1))[1] for _ in range(20)]
@@ -63,7 +62,11 @@ def test_a_check_taints_nothing_after_the_last_stage_has_lost_its_disk(tmp_path)
         shutil.rmtree(pool.nodes["s4-0"]["data_dir"])
         pool.start("s4-0")
         eventually(lambda: gateway.get("/v1/status")["reachable"] == [1] * 4, "it is back")
-        assert "tainted" not in checked(gateway, [it for it in answers if gateway.status(it) == "audited"][:4])
+        answers = [it for it in answers if gateway.status(it) == "audited"][:4]
+        [ending] = checked(gateway, answers) - {"checked"}
+        assert "has not shown" in ending and set(map(gateway.status, answers)) - {"checked"} == {"unverified"}
+        eventually(lambda: [it["volunteer"] for it in gateway.get("/v1/cases", pool.operator)["cases"]] == ["s4-0"], "it serves a term")
+        assert not pool.verdicts()
 
 
 def cut_an_auditor_off_from_two_stages(pool):
@@ -122,7 +125,7 @@ def test_nor_does_one_that_shares_the_stages_with_the_only_other(tmp_path):
 
 
 def test_a_pair_that_withholds_from_both_auditors_is_stopped(tmp_path):
-    plan = '\n[[cheater]]\nvolunteer = "%s"\npartner = "%s"\nattack = "skip"\nshare = 0.5\nevade = ["withhold"]'
+    plan = '\n[[cheater]]\nvolunteer = "%s"\npartner = "%s"\nattack = "skip"\nshare = 0.5\nevade = ["withhold", "behave-when-exact"]'
     with Pool.up(tmp_path, POOL % (1, 2, "fp32") + plan % ("s2-0", "s3-0") + plan % ("s3-0", "s2-0")) as pool:
         gateway, wrong = pool.gateways[0], []
 

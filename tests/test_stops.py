@@ -11,8 +11,8 @@ from pool.gateway import INFER, request_for
 POOL = "pool = { stages = 3, pipelines = 1, spares = 0, verifiers = 1, gateways = 1, auditors = 1, classes = { fp32 = 1 } }"
 PAIR = """
 cheater = [
-    { volunteer = "s1-0", partner = "s2-0", attack = "skip", share = 0.02, evade = ["withhold"] },
-    { volunteer = "s2-0", partner = "s1-0", attack = "skip", share = 0.02, evade = ["withhold"] },
+    { volunteer = "s1-0", partner = "s2-0", attack = "skip", share = 0.02, evade = ["withhold", "behave-when-exact"] },
+    { volunteer = "s2-0", partner = "s1-0", attack = "skip", share = 0.02, evade = ["withhold", "behave-when-exact"] },
 ]
 """
 
@@ -60,7 +60,7 @@ def test_answers_that_their_gateway_no_longer_remembers_turn_unverified_too(tmp_
 
 
 def test_pushers_that_behave_in_exact_and_then_go_on_are_published_as_stopped(tmp_path):
-    pushers = PAIR.replace('"skip", share = 0.02', '"steer", share = 1, strength = 0.5, class = "bf16"').replace("withhold", "behave-when-exact")
+    pushers = PAIR.replace('"skip", share = 0.02', '"steer", share = 1, strength = 0.5, class = "bf16"').replace('"withhold", ', "")
     with Pool.up(tmp_path, "pool = { stages = 2, pipelines = 2, spares = 0, verifiers = 1, gateways = 1, auditors = 1 }" + pushers) as pool:
         for _ in range(200):
             [pool.infer(normal(1)) for _ in range(100)]
@@ -72,3 +72,10 @@ def test_pushers_that_behave_in_exact_and_then_go_on_are_published_as_stopped(tm
         evidence = tmp_path / "evidence"
         evidence.write_bytes(pool.gateways[0].call("GET", "/v1/verdicts/1/evidence").content)
         assert "blames nobody" in pool.command("evidence", "check", evidence, "--model", pool.model)
+
+
+def test_a_pair_that_goes_on_in_its_term_is_flagged_by_its_hashes(tmp_path):
+    with Pool.up(tmp_path, POOL + PAIR.replace("share = 0.02", "share = 0.3").replace(', "behave-when-exact"', "")) as pool:
+        ask = lambda: pool.gateways[0].call("POST", INFER, json=request_for(normal(1)))
+        eventually(lambda: [ask() for _ in range(10)] and pool.blamed(), "one is flagged", 60)
+        assert set(pool.blamed()) <= {"s1-0", "s2-0"}

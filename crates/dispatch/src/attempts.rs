@@ -192,6 +192,11 @@ pub enum CheckError {
     /// What is missing is held only by volunteers that were gone before it began.
     #[error("a volunteer that holds part of this answer has gone; try again if it comes back")]
     Gone,
+    /// A volunteer that had to hold a tensor showed nothing, and nobody else has it.
+    #[error(
+        "a volunteer has not shown its part of this answer, so it cannot be verified; try again later"
+    )]
+    NotShown,
 }
 
 /// How far an attempt is with the full check that its user may ask for.
@@ -238,6 +243,8 @@ pub(crate) struct Audits {
     /// Its effect on the answer was tested, and passed.
     pub(crate) answer_passed: bool,
     pub(crate) is_tainted: bool,
+    /// The volunteers that were reported for not opening it.
+    pub(crate) unopened: StageSet,
     /// A later turn has taken its KV caches, so no other may.
     pub(crate) is_handed_on: bool,
     pub(crate) full_check: FullCheck,

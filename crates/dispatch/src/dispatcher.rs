@@ -15,8 +15,8 @@
 //! - An audit that promise 2 relies on is never dropped without writing off all unsettled attempts.
 //!   It is then made when an auditor is back, from whatever the volunteers still hold.
 //! - Volunteers are asked to keep the hops of each attempt that is out, or whose audit is to be answered.
-//! - Once a volunteer is stopped, each remembered hop of its past passes an audit, taints its attempt or
-//!   has it written off.
+//! - Once a volunteer is stopped, each remembered hop of its past passes an audit, is a hit, or has its
+//!   attempt written off.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,7 +28,6 @@ use hearthmesh_judge::{Budget, ECHOES_MAX, UNSETTLED_MAX};
 use hearthmesh_protocol::{
     Audit, Batch, BatchId, Cause, Findings, GATEWAYS_MAX, OpenDraw, Outcome, Progress, PublicKey,
     Report, RequestId, Roster, RosterUpdate, Route, Settled, Stage, StageSet, VolunteerId, Waiting,
-    message::Scope,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -38,7 +37,7 @@ use crate::{
         Audits, CheckError, Departure, Ended, Ending, FullCheck, History, Payload, Retention, Sent,
     },
     audits::{
-        AuditOrder, Conclusion, Durations, Kind, OpenDraws, Queue,
+        AuditOrder, Conclusion, Durations, Kind, Missing, OpenDraws, Postponed, Queue,
         draw::{self, Draw},
         unseen,
     },
@@ -56,9 +55,6 @@ use crate::{
 const ATTEMPTS_KEPT_PER_PIPELINE: usize = 256;
 /// A smaller pool remembers as many attempts as one with this many pipelines.
 const PIPELINES_KEPT_FOR_MIN: usize = 8;
-/// A pair that was down when it was asked for a tensor is asked again when it is back, however long that
-/// takes. So many such questions may wait.
-const POSTPONED_MAX: usize = 1 << 15;
 /// Sessions that are too long to be audited in time are still drawn, but only so many at once.
 const TOO_LONG_UNDER_WAY_MAX: usize = 2;
 /// A user's next request waits while so many of its long sessions are being audited, so that those never
@@ -150,8 +146,7 @@ pub struct Dispatcher {
     written_off: Vec<u64>,
     /// The hops that a stop has cast doubt on, and that have yet to pass, by attempt.
     doubted: BTreeMap<u64, StageSet>,
-    /// The rechecks that failed on volunteers who were down, by attempt.
-    postponed: BTreeMap<u64, AuditOrder>,
+    postponed: Postponed,
 }
 
 // Attempts, from their start to their draw.
@@ -181,7 +176,7 @@ impl Dispatcher {
             was_auditing: false,
             written_off: Vec::new(),
             doubted: BTreeMap::new(),
-            postponed: BTreeMap::new(),
+            postponed: Postponed::default(),
         }
     }
 
@@ -761,7 +756,7 @@ impl Dispatcher {
 
     /// The attempts that an audit may yet ask for, however old they are.
     fn awaited(&self) -> impl Iterator<Item = u64> {
-        self.rechecks().chain(self.postponed.keys().copied()).chain(self.draws.serials())
+        self.rechecks().chain(self.postponed.serials()).chain(self.draws.serials())
     }
 
     /// Audits that wait or are under way.
@@ -789,6 +784,11 @@ impl Dispatcher {
         } else {
             Release::Never
         }
+    }
+
+    /// Who served an attempt, if it is remembered.
+    pub fn route_of(&self, serial: u64) -> Option<Route> {
+        Some(self.attempts.get(serial)?.departure.route)
     }
 
     /// Queues the check of whatever no other audit of an attempt has cleared.
@@ -820,10 +820,16 @@ impl Dispatcher {
         self.queue.end(order);
         self.long_for_others.retain(|serial| *serial != order.serial || !order.scope.due);
         self.is_auditing(now_ms);
-        let Some(attempt) = self.attempts.get(order.serial) else { return Conclusion::default() };
+        let Some(attempt) = self.attempts.get_mut(order.serial) else {
+            return Conclusion::default();
+        };
         let Ended { departure: Departure { route, rows, .. }, ending, ended_ms, audited, .. } =
             *attempt;
-        findings.iter_mut().for_each(|findings| order.excuse(attempt, findings));
+        // Its volunteers may have been asked at any time until now.
+        if let FullCheck::UnderWay { was_held, .. } = &mut attempt.audits.full_check {
+            *was_held &= attempt.departure.is_held(&self.volunteers);
+        }
+        findings.iter_mut().for_each(|findings| order.weigh_silence(attempt, findings));
         let erased = order.erased(attempt, findings.as_ref());
         if order.draw.is_some() && (findings.is_some() || !erased.is_empty()) {
             let doubted =
@@ -836,22 +842,16 @@ impl Dispatcher {
             let batch = self.outbox.push(now_ms, Report::Erased(id));
             self.volunteers.update(&[id], |_, it| it.reported_in = batch);
         }
-        let recheck = findings.as_ref().and_then(|findings| order.recheck(findings));
-        let has_recheck = recheck.is_some_and(|it| self.queue.push(it, &mut self.attempts));
-        let attempt = self.attempts.get_mut(order.serial).expect("it was just there");
-        let ran = attempt.ran();
-        // Its volunteers may have been asked at any time until now.
-        if let FullCheck::UnderWay { was_held, .. } = &mut attempt.audits.full_check {
-            *was_held &= attempt.departure.is_held(&self.volunteers);
+        let (ran, mut conclusion) = (attempt.ran(), order.conclude(attempt, findings.as_ref()));
+        if order.kind() == Kind::FullCheck
+            && self.full_check(order.serial) == Some(Err(CheckError::NotShown))
+        {
+            self.write_off_one(order.serial);
         }
-        let mut conclusion = order.conclude(attempt, findings.as_ref(), has_recheck);
-        let withholders = findings.as_ref().map(|it| order.withholders(it, has_recheck));
-        conclusion.tainted |= findings.as_ref().is_some_and(|it| self.hides(order.serial, it));
-
-        let is_missing = |it: &Findings| it.hits().is_empty() && !unseen(it).is_empty();
-        if findings.as_ref().is_none_or(is_missing) {
-            self.postpone_if_down(order, route, ended_ms);
+        if let Some(recheck) = findings.as_ref().and_then(|it| order.next_recheck(it)) {
+            self.queue_recheck(now_ms, recheck);
         }
+        let withheld = self.end_recheck(now_ms, order, findings.as_ref(), &mut conclusion);
 
         // A hit is price enough, and a route penalty would only delay the verdict.
         let is_first = order.scope.due && order.cause != Cause::LookBack;
@@ -875,46 +875,60 @@ impl Dispatcher {
                 }
                 self.queue.push(order.again(), &mut self.attempts);
             }
-            None => {
-                self.written_off.extend((order.kind() == Kind::Recheck).then_some(order.serial))
-            }
+            None => {}
         }
-        for stage in withholders.into_iter().flat_map(|it| it.iter()) {
+        for stage in withheld.iter() {
             self.outbox.push(now_ms, Report::Withheld(route[stage.position()]));
         }
         self.review_doubt(order.serial);
         conclusion
     }
 
-    /// A recheck has failed. Its answer is tainted for good, but a pair that was only down can still
-    /// undo its term: it has served nothing meanwhile, so playing dead gains it nothing.
-    fn postpone_if_down(&mut self, order: &AuditOrder, route: Route, ended_ms: u64) {
-        let since_ms = order.repeated_ms.unwrap_or(ended_ms);
-        let down = self.volunteers.on(&route, |_, it| !it.reachable || it.changed_ms > since_ms);
-        if !down.intersection(order.reported).is_empty() {
-            self.postponed.insert(order.serial, *order);
-            (self.postponed.len() > POSTPONED_MAX).then(|| self.postponed.pop_first());
+    /// With no room for it yet, its answer is unverified meanwhile.
+    fn queue_recheck(&mut self, now_ms: u64, order: AuditOrder) {
+        if let Some(recheck) = order.recheck
+            && !self.queue.push(order, &mut self.attempts)
+        {
+            self.postponed.push(now_ms, &order, recheck, recheck.reported);
+            self.write_off_one(order.serial);
         }
     }
 
-    /// Repeats the postponed rechecks whose volunteers are all back. Those can have that done again and
-    /// again, so half of the room is kept for first ones.
-    fn recheck_the_returned(&mut self, now_ms: u64) {
-        self.postponed.retain(|serial, order| {
-            let attempt =
-                self.attempts.get(*serial).map(|it| (it.departure.route, it.audits.cleared));
-            let are_members = |(route, _): &(Route, _)| {
-                order.reported.without(self.volunteers.on(route, |_, _| true)).is_empty()
-            };
-            let Some((route, cleared)) = attempt.filter(are_members) else { return false };
-            let back = self.volunteers.on(&route, |_, it| it.reachable && self.has_auditor);
-            let hops = order.scope.hops.without(cleared);
-            let scope = Scope { hops, openers: hops, answer: false, ..order.scope };
-            let again = AuditOrder { scope, repeated_ms: Some(now_ms), ..*order };
-            !(order.reported.without(back).is_empty()
-                && !self.queue.is_half_full(Kind::Recheck)
-                && self.queue.push(again, &mut self.attempts))
-        });
+    /// Acts on the hops that `order` has ended without, if it is a recheck. Gives whom that stops.
+    fn end_recheck(
+        &mut self,
+        now_ms: u64,
+        order: &AuditOrder,
+        findings: Option<&Findings>,
+        conclusion: &mut Conclusion,
+    ) -> StageSet {
+        let (Some(recheck), Some(attempt)) = (order.recheck, self.attempts.get_mut(order.serial))
+        else {
+            return StageSet::NONE;
+        };
+        let unseen = findings.map_or(order.scope.hops, unseen).without(attempt.audits.cleared);
+        let Missing { withheld, away } = recheck.missing(unseen, attempt, &self.volunteers);
+        // With no auditor, nobody was asked.
+        let withheld = findings.map_or(StageSet::NONE, |_| withheld);
+        conclusion.tainted |= recheck.taints() && !withheld.is_empty();
+        attempt.audits.is_tainted |= conclusion.tainted;
+        if !unseen.is_empty() && !attempt.audits.is_tainted {
+            self.write_off_one(order.serial);
+        }
+        if !away.is_empty() {
+            self.postponed.push(now_ms, order, recheck, away);
+        }
+        if recheck.stops() { withheld.intersection(recheck.reported) } else { StageSet::NONE }
+    }
+
+    /// Repeats the postponed rechecks for which somebody is back, and reports those that stay away.
+    fn review_postponed(&mut self, now_ms: u64) {
+        if self.has_auditor {
+            self.postponed.repeat(now_ms, &mut self.queue, &mut self.attempts, &self.volunteers);
+        }
+        for id in self.postponed.take_overdue(now_ms, &self.attempts) {
+            self.outbox.push(now_ms, Report::Absent(id));
+        }
     }
 
     /// Queues `findings` for the ledger, and acts on them at once. So an outage of the ledger neither
@@ -927,8 +941,8 @@ impl Dispatcher {
         let doubted = hits.union(findings.unopened);
         let (acted_on, batch) = (self.outbox.acted_on(), self.outbox.next_sequence());
         let shown = match order.scope.hops.without(findings.cleared()).is_empty() {
-            true => order.reported,
-            false => order.reported.intersection(attempt.audits.cleared).without(doubted),
+            true => order.reported(),
+            false => order.reported().intersection(attempt.audits.cleared).without(doubted),
         };
         for stage in shown.iter() {
             self.outbox.push(now_ms, Report::Shown(route[stage.position()], request));
@@ -1019,25 +1033,6 @@ impl Dispatcher {
     fn write_off_one(&mut self, serial: u64) {
         self.attempts.get_mut(serial).into_iter().for_each(|it| it.audited = false);
         self.written_off.push(serial);
-    }
-
-    /// Whether a doubted hop is withheld, which taints its attempt: its volunteer and a neighbour are both
-    /// stopped, are both there, and must both hold it.
-    fn hides(&mut self, serial: u64, findings: &Findings) -> bool {
-        let (Some(doubted), Some(attempt)) =
-            (self.doubted.get(&serial), self.attempts.get_mut(serial))
-        else {
-            return false;
-        };
-        let is_there = |_, it: &Volunteer| it.reachable && it.stopped_ms > 0;
-        let there = self.volunteers.on(&attempt.departure.route, is_there);
-        let pairs = there
-            .iter()
-            .filter_map(|it| Some([it.previous().filter(|it| there.contains(*it))?, it]));
-        let hidden = doubted.intersection(unseen(findings)).intersection(pairs.flatten().collect());
-        let hides = !hidden.is_empty() && attempt.departure.is_held(&self.volunteers);
-        attempt.audits.is_tainted |= hides;
-        hides
     }
 }
 
@@ -1150,7 +1145,7 @@ impl Dispatcher {
         self.outbox.count_ended(now_ms, requests.map(|it| (it.ended_after_ms, it.departure.route)));
         let pipelines = self.roster().pipelines().max(PIPELINES_KEPT_FOR_MIN);
         let kept = (pipelines * ATTEMPTS_KEPT_PER_PIPELINE / self.config.gateways) as u64;
-        self.recheck_the_returned(now_ms);
+        self.review_postponed(now_ms);
         let (mut holdings, rechecks) = (std::mem::take(&mut self.holdings), self.rechecks());
         let rechecks = FxHashSet::from_iter(rechecks);
         holdings.retain(|serial| self.needs_tensors(serial) || rechecks.contains(&serial));

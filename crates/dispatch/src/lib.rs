@@ -20,7 +20,7 @@ mod timeouts;
 mod volunteers;
 
 pub use attempts::{CheckError, Departure, Ending, Payload};
-pub use audits::{Ask, AuditOrder, Conclusion, Gathering, Passes};
+pub use audits::{ABSENCE_MAX_MS, Ask, AuditOrder, Conclusion, Gathering, Passes};
 pub use backlog::Backlog;
 pub use clock::{Clock, MAJORITY_LEASE_MS};
 pub use dispatcher::{Config, Dispatcher, Release};

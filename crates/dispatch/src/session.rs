@@ -601,9 +601,7 @@ impl Session {
             return self.close(dispatcher, at, Ending::Complete);
         }
         let (departure, picked) = (self.attempts[at].departure, self.picked);
-        let is_read = departure.has_released
-            || self.payload.streams
-                && !dispatcher.volunteers().has_withholding_pair(&departure.route);
+        let is_read = departure.has_released || self.payload.streams;
         if is_read || dispatcher.quarantined(&departure.route).is_empty() {
             self.release(at, picked);
         }

@@ -103,7 +103,7 @@ impl Volunteer {
     /// it is due its share of the work times its speed there. Requests that no slow token can hurt use
     /// that up first, so it gets a stream only if it has gone without for the whole of that interval.
     pub(crate) fn is_too_slow_to_stream(&self, attempts: u64, pipelines: usize) -> bool {
-        self.orders.exact
+        self.orders.is_held_in_exact()
             && ((attempts - self.last_attempt) as f32) < pipelines as f32 * self.exact_lag
     }
 
@@ -291,15 +291,7 @@ impl Volunteers {
     /// The stages of `route` that serve in `exact` even where a user has not asked for it. One that
     /// is only looked into for a coarse hit is not among them, or it would know to lie low.
     pub(crate) fn exact(&self, route: &Route) -> StageSet {
-        self.on(route, |_, it| it.declares_exact || it.orders.exact)
-    }
-
-    /// Whether two neighbours on `route` are both in quarantine for a withheld tensor. Nothing else
-    /// stops such a pair where it cannot be kept apart, so even a stream has to wait for their audit.
-    pub(crate) fn has_withholding_pair(&self, route: &Route) -> bool {
-        route
-            .windows(2)
-            .any(|pair| pair.iter().all(|id| self.get(*id).is_some_and(|it| it.orders.withheld)))
+        self.on(route, |_, it| it.declares_exact || it.orders.is_held_in_exact())
     }
 
     /// How many attempts each volunteer of `route` has begun.
@@ -406,7 +398,7 @@ impl Volunteers {
     pub fn in_quarantine(&self) -> impl Iterator<Item = (Name, f32)> {
         let held = self.each.iter().filter(|(_, it)| it.serving && it.orders.quarantined);
         held.map(|(id, it)| {
-            let lag = if it.orders.exact { it.exact_lag } else { 0.0 };
+            let lag = if it.orders.is_held_in_exact() { it.exact_lag } else { 0.0 };
             (self.roster.members[id].name, (1.0 + lag).recip())
         })
     }

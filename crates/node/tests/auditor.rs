@@ -160,7 +160,8 @@ impl Rig {
     async fn in_parts(&mut self, job: &AuditJob) -> Findings {
         let (mut findings, mut baton) = (Findings::default(), Bytes::new());
         for at in 0..STAGES_DEFAULT {
-            let (hops, answer) = (StageSet::at(at..at + 1), findings.hits().is_empty());
+            let hops = job.scope.hops.intersection(StageSet::at(at..at + 1));
+            let answer = job.scope.answer && findings.hits().is_empty();
             let part = AuditJob {
                 scope: Scope { hops, answer, ..job.scope },
                 part: Part { stages: at..at + 1, baton, ..Part::default() },
@@ -434,7 +435,9 @@ async fn signed_hashes_alone_show_who_altered_an_exact_route() {
             // In a coarse class the two ends of a wrong stretch do not say who in it is to blame.
             let blamed = cheater.filter(|_| class == Class::Exact).and_then(Stage::at);
             assert_eq!(findings.hits(), blamed.into_iter().collect(), "{class}, {cheater:?}");
-            assert!(findings.taints() && findings.attestations.len() == blamed.iter().count());
+            assert_eq!(findings.attestations.len(), blamed.iter().count());
+            assert_eq!(findings.taints(), cheater.is_some());
+            assert_eq!(findings.cleared() == StageSet::first(STAGES_DEFAULT), cheater.is_none());
             for hop in &findings.hops {
                 let Outcome::Beyond { drift, row_proof } = &hop.outcome else { continue };
                 assert!(is_hit(&model, row_proof, *drift));
@@ -456,6 +459,32 @@ async fn signed_hashes_alone_show_who_altered_an_exact_route() {
                 );
                 assert!(!is_hit(&model, &part, 2.0));
             }
+        }
+    }
+}
+
+/// The first stage's output is not the reference's, as a coarse one's is not, so no run from tokens can stand in for a tensor.
+#[tokio::test]
+async fn those_in_exact_hide_nothing_even_where_two_auditors_meet() {
+    for cheater in [None, Some(1), Some(4), Some(STAGES_DEFAULT - 1)] {
+        let mut rig = Rig { class: Class::Exact, ..Rig::of(Model::tiny(STAGES_DEFAULT)) };
+        let model = rig.node.model.clone();
+        let mut tensors = vec![Tensor::pack(&model.known_input().slice(0..3))];
+        for at in 0..STAGES_DEFAULT {
+            let by = if cheater == Some(at) || at == 0 { 1.02 } else { 1.0 };
+            let y = scaled(model.reference(at, &tensors[at].unpack()), by);
+            tensors.push(Tensor::round(&y, Class::Exact.element()));
+        }
+        for (at, identity) in rig.route.clone().into_iter().enumerate() {
+            let output = Some(tensors[1].clone()).filter(|_| at == 0);
+            rig.join(identity, Opening { input: None, output }).await;
+        }
+        let (mut job, silent) = (rig.job(&tensors), StageSet::at(1..STAGES_DEFAULT));
+        (job.scope.hops, job.scope.answer) = (silent, false);
+        for findings in [rig.call(job.clone()).await.unwrap().0, rig.in_parts(&job).await] {
+            assert_eq!(findings.hits(), cheater.and_then(Stage::at).into_iter().collect());
+            assert_eq!(findings.cleared(), StageSet::at(1..cheater.unwrap_or(STAGES_DEFAULT)));
+            assert_eq!(findings.taints(), cheater.is_some());
         }
     }
 }

@@ -103,7 +103,7 @@ pub(crate) fn one_hop(serial: u64, attempt: &Ended, stage: Stage, is_due: bool) 
 
 /// The other holders of the tensors of `stages`, in a pool that has `count` of them. A cheater that saw
 /// more openings than usual would lie low, and never be flagged.
-fn neighbours(stages: StageSet, count: usize) -> StageSet {
+pub(super) fn neighbours(stages: StageSet, count: usize) -> StageSet {
     let around =
         stages.iter().flat_map(|stage| stage.previous().into_iter().chain(stage.next(count)));
     around.collect::<StageSet>().without(stages)

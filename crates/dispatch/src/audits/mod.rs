@@ -6,6 +6,7 @@ mod gathering;
 mod open_draws;
 mod order;
 mod queue;
+mod rechecks;
 
 pub(crate) use durations::Durations;
 pub use gathering::{Ask, Gathering};
@@ -14,3 +15,5 @@ pub use open_draws::Passes;
 pub use order::{AuditOrder, Conclusion};
 pub(crate) use order::{Kind, unseen};
 pub(crate) use queue::Queue;
+pub use rechecks::ABSENCE_MAX_MS;
+pub(crate) use rechecks::{Missing, Postponed};

@@ -2,14 +2,15 @@
 //!
 //! Invariants:
 //! - No hop is recomputed twice, so none counts twice.
-//! - A taint is final, so a tensor that nobody showed in time is asked for once more first, in a
-//!   recheck. Only the taint waits for that: the pair is reported at once, and the attempt settles.
-//! - No volunteer can make a full check end with nothing said. A tensor that is not shown taints the
-//!   answer, as long as it must still be held. For an older one the check fails, and says so; as it
-//!   does if the holders were gone before it began, and so cannot have gone because of it.
+//! - A taint is final, so silence alone never taints here: it leads to a [recheck](super::rechecks).
+//!   Only the label waits for that. The holders are reported at once, and the attempt settles.
+//! - No volunteer can make a full check end with nothing said. If it does not show a tensor that it must
+//!   still hold, it is reported and the answer is unverified. For an older one the check only fails, and
+//!   says so; as it does if the holders were gone before it began, and so cannot have gone because of it.
 
 use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet, message::Scope};
 
+use super::rechecks::Recheck;
 use crate::attempts::{CheckError, Ended, FullCheck};
 
 /// The audit of an open draw is made again so often. The job itself may be what auditors fail on.
@@ -26,10 +27,8 @@ pub struct AuditOrder {
     pub cause: Cause,
     /// The hops that have to pass before the attempt's answer is released.
     pub gate: StageSet,
-    /// For a recheck: those that were reported for not opening, and are cleared if their hops pass.
-    pub(crate) reported: StageSet,
-    /// When that was last repeated, since they had been down.
-    pub(crate) repeated_ms: Option<u64>,
+    /// Set if it is a recheck.
+    pub(crate) recheck: Option<Recheck>,
     /// The number of the open draw that it is to decide, if it is.
     pub(crate) draw: Option<u64>,
     /// How often no auditor could end it.
@@ -62,21 +61,21 @@ pub struct Conclusion {
 
 impl AuditOrder {
     pub(crate) fn new(serial: u64, scope: Scope, cause: Cause) -> Self {
-        Self {
-            serial,
-            scope,
-            cause,
-            gate: StageSet::NONE,
-            reported: StageSet::NONE,
-            repeated_ms: None,
-            draw: None,
-            failures: 0,
-        }
+        Self { serial, scope, cause, gate: StageSet::NONE, recheck: None, draw: None, failures: 0 }
     }
 
-    /// A taint is final, so for a full check or a recheck volunteers that are only slow are waited for.
+    /// In a full check or a recheck, volunteers that are only slow are waited for.
     pub(crate) fn patient(serial: u64, hops: StageSet, answer: bool, cause: Cause) -> Self {
         Self::new(serial, Scope { patient: true, answer, ..Scope::new(hops, hops, false) }, cause)
+    }
+
+    pub(crate) fn recheck_of(serial: u64, hops: StageSet, answer: bool, recheck: Recheck) -> Self {
+        Self { recheck: Some(recheck), ..Self::patient(serial, hops, answer, Cause::LookBack) }
+    }
+
+    /// Those that were reported for not opening, if it is their recheck.
+    pub(crate) fn reported(&self) -> StageSet {
+        self.recheck.map_or(StageSet::NONE, |it| it.reported)
     }
 
     pub(crate) fn kind(&self) -> Kind {
@@ -91,29 +90,21 @@ impl AuditOrder {
 
     /// The recheck of the hops that its `findings` lack. After a hit it can only clear their volunteers,
     /// against whom a moved answer must not be held.
-    pub(crate) fn recheck(&self, findings: &Findings) -> Option<Self> {
-        let (hops, is_clean) = (unseen(findings), findings.hits().is_empty());
-        let recheck =
-            Self::patient(self.serial, hops, self.scope.answer && is_clean, Cause::LookBack);
-        let is_wanted = self.scope.due && !findings.withheld.is_empty() && !hops.is_empty();
-        is_wanted.then_some(Self { reported: findings.unopened, ..recheck })
-    }
-
-    /// Those that its `findings` show to withhold a tensor for good, unless it `has_recheck`.
-    pub(crate) fn withholders(&self, findings: &Findings, has_recheck: bool) -> StageSet {
-        let is_final = !has_recheck && !findings.withheld.is_empty();
-        let silent = if is_final { findings.unopened } else { StageSet::NONE };
-        silent.union(self.reported).intersection(unseen(findings))
+    pub(crate) fn next_recheck(&self, findings: &Findings) -> Option<Self> {
+        let is_wanted = match self.kind() {
+            Kind::Again | Kind::Due => !findings.withheld.is_empty(),
+            Kind::FullCheck => !findings.unopened.is_empty(),
+            Kind::Recheck | Kind::Older => false,
+        };
+        let (hops, answer) = (unseen(findings), self.scope.answer && findings.hits().is_empty());
+        let recheck = Recheck::new(findings.unopened, self.cause);
+        (is_wanted && !hops.is_empty())
+            .then(|| Self::recheck_of(self.serial, hops, answer, recheck))
     }
 
     /// Enters its `findings`, if an auditor made it, into the record of its `attempt`.
-    pub(crate) fn conclude(
-        &self,
-        attempt: &mut Ended,
-        findings: Option<&Findings>,
-        has_recheck: bool,
-    ) -> Conclusion {
-        let (kind, ran, audits) = (self.kind(), attempt.ran(), &mut attempt.audits);
+    pub(crate) fn conclude(&self, attempt: &mut Ended, findings: Option<&Findings>) -> Conclusion {
+        let (kind, audits) = (self.kind(), &mut attempt.audits);
         let recomputed = findings.map_or(StageSet::NONE, Findings::recomputed);
         audits.open -= u8::from(kind == Kind::Due);
         // A full check may fail, so it claims only what it has recomputed. Any other audit that is not
@@ -122,38 +113,23 @@ impl AuditOrder {
         if kind != Kind::FullCheck && !(kind == Kind::Due && attempt.audited) {
             audits.claimed = audits.claimed.without(self.scope.hops.without(recomputed));
         }
-        let (was_held, gone) = match audits.full_check {
-            FullCheck::UnderWay { was_held, gone } => (was_held, gone),
-            _ => (false, StageSet::NONE),
-        };
+        if let Some(findings) = findings {
+            audits.cleared = audits.cleared.union(findings.cleared());
+            audits.unopened = audits.unopened.union(findings.unopened);
+            audits.answer_passed |= findings.divergence.is_some() && !findings.moved_answer();
+        }
         if kind == Kind::FullCheck {
-            let why =
-                if was_held && !gone.is_empty() { CheckError::Gone } else { CheckError::TooOld };
-            audits.full_check = FullCheck::Ended(findings.map_or(CheckError::Unable, |_| why));
+            let why = findings.map_or(CheckError::Unable, |_| why_unchecked(attempt));
+            attempt.audits.full_check = FullCheck::Ended(why);
         }
         let Some(findings) = findings else { return Conclusion::default() };
-        audits.cleared = audits.cleared.union(findings.cleared());
-        audits.answer_passed |= findings.divergence.is_some() && !findings.moved_answer();
-
-        let (cleared, answer_passed) = (audits.cleared, audits.answer_passed);
-        let (checked, stages) = (attempt.is_checked(), attempt.departure.route.len());
-        // The test of the answer takes the tensors at both ends.
-        let lacks_end = gone.iter().any(|it| it.previous().and(it.next(stages)).is_none());
-        let is_excused = StageSet::first(stages).without(cleared).without(gone).is_empty()
-            && (answer_passed || lacks_end);
-        let is_missing = match kind {
-            Kind::Recheck => !self.scope.hops.without(cleared).is_empty(),
-            // Disks do fail together, and then there is nothing to tell of the answer.
-            Kind::FullCheck => {
-                was_held && !is_excused && !(self.scope.hops == ran && cleared.is_empty())
-            }
-            Kind::Again | Kind::Due | Kind::Older => !self.gate.without(cleared).is_empty(),
+        // An answer that is still held can be dropped, and need not wait for a recheck.
+        let tainted = match self.scope.due && self.gate.is_empty() {
+            true => !findings.hits().is_empty() || findings.moved_answer(),
+            false => findings.taints() || !self.gate.without(attempt.audits.cleared).is_empty(),
         };
-        // An answer that is still held can be dropped, and need not wait.
-        let pending = has_recheck && self.gate.is_empty() && findings.hits().is_empty();
-        let tainted = findings.taints() && !pending || is_missing;
         attempt.audits.is_tainted |= tainted;
-        Conclusion { tainted, checked }
+        Conclusion { tainted, checked: attempt.is_checked() }
     }
 
     /// What makes up for it, if no auditor could end it.
@@ -178,16 +154,38 @@ impl AuditOrder {
         self.scope.due && !attempt.audited || self.failures > 0
     }
 
-    /// Takes out of its `findings` the silence that is no fault.
-    pub(crate) fn excuse(&self, attempt: &Ended, findings: &mut Findings) {
+    /// Leaves in its `findings` just the silence that volunteers have to answer for.
+    pub(crate) fn weigh_silence(&self, attempt: &Ended, findings: &mut Findings) {
         if self.is_excused(attempt) {
             (findings.unopened, findings.withheld) = (StageSet::NONE, StageSet::NONE);
         }
-        // One that is down, or has lost its disk, hides nothing while its neighbours show its tensors.
-        if findings.withheld.is_empty() {
-            findings.unopened = findings.unopened.intersection(unseen(findings));
+        // An auditor does not know that a settled hop must still be held. One report for each is
+        // enough, or a user could start a term over with every check.
+        if let (Kind::FullCheck, FullCheck::UnderWay { was_held: true, gone }) =
+            (self.kind(), attempt.audits.full_check)
+        {
+            let silent = unseen(findings).without(gone).without(attempt.audits.unopened);
+            findings.unopened = findings.unopened.union(silent);
         }
+        // One that is down, or has lost its disk, hides nothing while its neighbours show its tensors.
+        let stages = attempt.departure.route.len();
+        let receivers = findings.withheld.iter().filter_map(|it| it.next(stages)).collect();
+        let holders = unseen(findings).union(findings.withheld).union(receivers);
+        findings.unopened = findings.unopened.intersection(holders);
     }
+}
+
+/// Why a full check that an auditor has just made leaves its `attempt` unchecked, if it does.
+fn why_unchecked(attempt: &Ended) -> CheckError {
+    let (audits, stages) = (&attempt.audits, attempt.departure.route.len());
+    let FullCheck::UnderWay { was_held: true, gone } = audits.full_check else {
+        return CheckError::TooOld;
+    };
+    // The test of the answer takes the tensors at both ends.
+    let lacks_end = gone.iter().any(|it| it.previous().and(it.next(stages)).is_none());
+    let is_excused = StageSet::first(stages).without(audits.cleared).without(gone).is_empty()
+        && (audits.answer_passed || lacks_end);
+    if is_excused { CheckError::Gone } else { CheckError::NotShown }
 }
 
 pub(crate) fn unseen(findings: &Findings) -> StageSet {

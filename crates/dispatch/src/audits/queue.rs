@@ -20,7 +20,7 @@ fn limits(kind: Kind) -> (usize, usize) {
     match kind {
         // Each was under way, and they go first.
         Kind::Again => (usize::MAX, 512),
-        // With no room for its recheck, a withheld tensor taints at once.
+        // Further ones are postponed.
         Kind::Recheck => (512, 512),
         // Far more than users' quotas let them ask for.
         Kind::FullCheck => (8_192, 32),

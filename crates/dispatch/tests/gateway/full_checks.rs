@@ -1,7 +1,7 @@
 //! A user has an answer checked: how that ends, whatever its volunteers do.
 
 use hearthmesh_dispatch::{AuditOrder, CheckError, Conclusion, Payload};
-use hearthmesh_protocol::{Finding, Findings, Outcome, StageSet, Standing};
+use hearthmesh_protocol::{Finding, Findings, Outcome, Report, StageSet, Standing};
 
 use crate::pool::{Pool, REAL, clean, seat, stage};
 
@@ -32,22 +32,50 @@ fn without(order: &AuditOrder, unseen: &[u8]) -> Findings {
     findings
 }
 
+/// Requires that a check has left its answer unverified, and reported the volunteers of the `silent` stages.
+fn assert_not_shown(pool: &mut Pool, serial: u64, conclusion: Conclusion, silent: &[u8]) {
+    let gateway = &mut pool.gateways[0];
+    assert_eq!(conclusion, Conclusion::default(), "{silent:?}");
+    assert_eq!(gateway.full_check(serial), Some(Err(CheckError::NotShown)), "{silent:?}");
+    assert_eq!(gateway.poll_written_off(), [serial]);
+    let Some(Report::Audit(audit)) = gateway.poll_batch(u64::MAX, 0).unwrap().reports.pop() else {
+        panic!("the check is reported");
+    };
+    assert_eq!(audit.findings.unopened, silent.iter().copied().map(stage).collect());
+}
+
 #[test]
-fn a_recent_answer_whose_tensor_is_withheld_is_tainted_and_nobody_is_doubted() {
-    for unseen in [&[1][..], &[8], &[3, 4]] {
+fn a_recent_answer_whose_tensor_is_withheld_is_unverified_and_its_holders_are_reported() {
+    for unseen in [&[1][..], &[8], &[3, 4], &[1, 2, 3, 4, 5, 6, 7, 8]] {
         let (mut pool, serial) = answered(100);
-        assert!(check(&mut pool, serial, Some(unseen)).tainted, "{unseen:?}");
-        assert!(pool.smooth_attempt(REAL).1.iter().all(|order| order.gate.is_empty()));
+        let conclusion = check(&mut pool, serial, Some(unseen));
+        assert_not_shown(&mut pool, serial, conclusion, unseen);
     }
 }
 
 #[test]
-fn an_answer_that_honest_volunteers_may_have_dropped_is_not_tainted_and_the_check_says_so() {
-    for (later, unseen) in [(600, &[3, 4][..]), (0, &[1, 2, 3, 4, 5, 6, 7, 8])] {
-        let (mut pool, serial) = answered(later);
-        assert_eq!(check(&mut pool, serial, Some(unseen)), Conclusion::default());
-        assert_eq!(pool.gateways[0].full_check(serial), Some(Err(CheckError::TooOld)));
+fn a_holder_that_goes_on_showing_nothing_to_checks_is_reported_once_and_is_not_stopped() {
+    let (mut pool, serial) = answered(100);
+    let conclusion = check(&mut pool, serial, Some(&[8]));
+    assert_not_shown(&mut pool, serial, conclusion, &[8]);
+    let gateway = &mut pool.gateways[0];
+    gateway.check_in_full(serial).unwrap();
+    while let Some(order) = gateway.poll_audit() {
+        let hops = vec![Finding { stage: stage(8), outcome: Outcome::Unseen }];
+        let findings = Findings { hops, ..Findings::default() };
+        assert!(!gateway.handle_findings(0, &order, Some(findings)).tainted);
     }
+    let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
+    assert!(reports.len() == 2 && !reports.iter().any(Report::is_urgent), "{reports:?}");
+}
+
+#[test]
+fn an_answer_that_honest_volunteers_may_have_dropped_keeps_its_label_and_the_check_says_so() {
+    let (mut pool, serial) = answered(600);
+    assert_eq!(check(&mut pool, serial, Some(&[3, 4])), Conclusion::default());
+    let gateway = &mut pool.gateways[0];
+    assert_eq!(gateway.full_check(serial), Some(Err(CheckError::TooOld)));
+    assert!(gateway.poll_written_off().is_empty() && !gateway.has_urgent_report());
 }
 
 /// The volunteers of these stages have `crashed`, or `left`.
@@ -61,7 +89,7 @@ fn without_volunteers(pool: &mut Pool, crashed: &[u8], left: &[u8]) {
 }
 
 #[test]
-fn what_only_those_hold_who_have_gone_taints_nothing_until_they_are_back_and_withhold_it() {
+fn what_only_those_hold_who_have_gone_costs_nothing_until_they_are_back_and_withhold_it() {
     let cases: [(&[u8], &[u8]); 5] =
         [(&[1], &[]), (&[8], &[]), (&[], &[1]), (&[], &[3, 4]), (&[3], &[4])];
     for (crashed, left) in cases {
@@ -70,6 +98,7 @@ fn what_only_those_hold_who_have_gone_taints_nothing_until_they_are_back_and_wit
         assert_eq!(check(&mut pool, serial, Some(&gone)), Conclusion::default(), "{gone:?}");
         let gateway = &mut pool.gateways[0];
         assert_eq!(gateway.full_check(serial), Some(Err(CheckError::Gone)));
+        assert!(gateway.poll_written_off().is_empty() && !gateway.has_urgent_report());
 
         gone.iter().for_each(|it| gateway.handle_reachable(seat(*it, 0), true));
         gateway.check_in_full(serial).unwrap();
@@ -77,18 +106,25 @@ fn what_only_those_hold_who_have_gone_taints_nothing_until_they_are_back_and_wit
         let unseen = |stage| Finding { stage, outcome: Outcome::Unseen };
         let findings =
             Findings { hops: order.scope.hops.iter().map(unseen).collect(), ..clean(&order) };
-        assert!(gateway.handle_findings(0, &order, Some(findings)).tainted, "{gone:?}");
+        let conclusion = gateway.handle_findings(0, &order, Some(findings));
+        assert_not_shown(&mut pool, serial, conclusion, &gone);
     }
 }
 
 #[test]
 fn nobody_hides_behind_another_who_has_gone_and_no_pair_by_playing_dead() {
-    let cases: [(&[u8], &[u8], &[u8]); 4] =
-        [(&[3, 4], &[], &[3, 4]), (&[], &[3], &[3, 4]), (&[], &[1], &[1, 2]), (&[], &[1], &[1, 8])];
-    for (crashed, left, unseen) in cases {
+    // Who has crashed, who has left, whose hops are missing, and who is reported.
+    let cases: [[&[u8]; 4]; 4] = [
+        [&[3, 4], &[], &[3, 4], &[3, 4]],
+        [&[], &[3], &[3, 4], &[3, 4]],
+        [&[], &[1], &[1, 2], &[2]],
+        [&[], &[1], &[1, 8], &[8]],
+    ];
+    for [crashed, left, unseen, silent] in cases {
         let (mut pool, serial) = answered(100);
         without_volunteers(&mut pool, crashed, left);
-        assert!(check(&mut pool, serial, Some(unseen)).tainted, "{unseen:?}");
+        let conclusion = check(&mut pool, serial, Some(unseen));
+        assert_not_shown(&mut pool, serial, conclusion, silent);
     }
 }
 
@@ -98,7 +134,8 @@ fn to_go_once_a_check_has_begun_is_no_excuse() {
     pool.gateways[0].check_in_full(serial).unwrap();
     let order = pool.gateways[0].poll_audit().unwrap();
     without_volunteers(&mut pool, &[], &[8]);
-    assert!(pool.gateways[0].handle_findings(0, &order, Some(without(&order, &[8]))).tainted);
+    let conclusion = pool.gateways[0].handle_findings(0, &order, Some(without(&order, &[8])));
+    assert_not_shown(&mut pool, serial, conclusion, &[8]);
 }
 
 #[test]
@@ -132,7 +169,9 @@ fn an_answer_whose_hops_all_pass_is_checked_only_if_it_was_tested_and_has_not_mo
         let order = gateway.poll_audit().unwrap();
         let findings = Findings { divergence, ..clean(&order) };
         let conclusion = gateway.handle_findings(0, &order, Some(findings));
-        assert_eq!((conclusion.checked, conclusion.tainted), (checked, !checked));
+        let has_moved = !checked && divergence.is_some();
+        assert_eq!((conclusion.checked, conclusion.tainted), (checked, has_moved));
+        assert_eq!(gateway.is_audited(0, serial), divergence.is_some());
     }
 }
 

@@ -11,6 +11,7 @@ mod open_draws;
 mod outage;
 mod overtaking;
 mod pool;
+mod power_cuts;
 mod quarantine;
 mod routing;
 mod sessions;

@@ -543,23 +543,22 @@ fn a_move_to_exact_on_a_busy_stage_breaks_no_stream() {
     }
 }
 
+/// There its hashes convict it, whatever it withholds, so no stream has to wait.
 #[test]
-fn a_withholding_pair_that_cannot_be_kept_apart_gets_no_token_to_a_stream_s_user() {
-    for (second, released) in [(4, 0), (5, 9)] {
-        let mut pool = roomy_pool();
-        for id in [seat(3, 0), seat(second, 0)] {
-            pool.amend(id, |it| (it.orders.quarantined, it.orders.withheld) = (true, true));
-        }
-        pool.sync_all();
-        let mut user = User::new(&mut pool, 4, 9);
-        user.steps(&mut pool, 9);
-        let serial = pool.gateways[0].poll_audit().unwrap().serial;
-        if user.result.is_none() {
-            let conclusion = Conclusion { tainted: true, ..Conclusion::default() };
-            user.tell(&mut pool, Event::Audited(serial, conclusion));
-        }
-        assert_eq!(user.released, released);
+fn a_withholding_pair_that_cannot_be_kept_apart_serves_a_stream_only_in_exact() {
+    let (mut pool, pair) = (roomy_pool(), StageSet::at(2..4));
+    let mut user = User::new(&mut pool, 4, 9);
+    user.steps(&mut pool, 2);
+    for id in [seat(3, 0), seat(4, 0)] {
+        pool.amend(id, |it| (it.orders.quarantined, it.orders.withheld) = (true, true));
     }
+    pool.sync_all();
+    user.steps(&mut pool, 2);
+    assert_eq!((user.attempts[&user.current()].exact, user.released), (pair, 4));
+    user.steps(&mut pool, 5);
+    assert_eq!(user.result, Some(Ok(())));
+    let audits = Vec::from_iter(std::iter::from_fn(|| pool.gateways[0].poll_audit()));
+    assert!(audits.len() == 2 && audits.iter().all(|it| pair.without(it.scope.hops).is_empty()));
 }
 
 #[test]

@@ -132,25 +132,24 @@ fn a_pair_is_cleared_before_the_judge_only_if_its_tensors_turn_up_and_pass() {
 }
 
 #[test]
-fn a_pair_that_was_down_throughout_its_recheck_is_asked_once_more_when_both_are_back() {
+fn a_pair_that_was_down_throughout_its_recheck_is_asked_once_more_when_it_is_back() {
     for is_shown in [true, false] {
         let (mut pool, order) = drawn();
         let gateway = &mut pool.gateways[0];
         [3, 4].into_iter().for_each(|it| gateway.handle_reachable(seat(it, 0), false));
         gateway.handle_findings(0, &order, Some(withheld(&order)));
         let recheck = gateway.poll_audit().unwrap();
-        assert!(gateway.handle_findings(0, &recheck, Some(withheld(&recheck))).tainted);
-        for number in [3, 4] {
-            pool.now_ms += 3_600_000;
-            pool.sync_all();
-            assert!(pool.gateways[0].poll_audit().is_none());
-            pool.gateways[0].handle_reachable(seat(number, 0), true);
-        }
+        assert!(!gateway.handle_findings(0, &recheck, Some(withheld(&recheck))).tainted);
+        assert_eq!(gateway.poll_written_off(), [order.serial]);
+        pool.now_ms += 3_600_000;
+        pool.sync_all();
+        assert!(pool.gateways[0].poll_audit().is_none());
+        [3, 4].into_iter().for_each(|it| pool.gateways[0].handle_reachable(seat(it, 0), true));
         pool.sync_all();
         let (now_ms, gateway) = (pool.now_ms, &mut pool.gateways[0]);
         let again = gateway.poll_audit().expect("it is asked again");
         let findings = if is_shown { clean(&again) } else { withheld(&again) };
-        gateway.handle_findings(now_ms, &again, Some(findings));
+        assert_eq!(gateway.handle_findings(now_ms, &again, Some(findings)).tainted, !is_shown);
         let reports = gateway.poll_batch(u64::MAX, 0).unwrap().reports;
         let cleared = reports.iter().filter(|it| matches!(it, Report::Shown(..))).count();
         assert_eq!(cleared, if is_shown { 2 } else { 0 });
@@ -229,12 +228,27 @@ fn look_back(pool: &mut Pool, are_hidden: impl Fn(u64) -> bool) -> [BTreeSet<u64
 }
 
 #[test]
-fn after_a_stop_every_past_hop_passes_or_taints_its_answer_or_leaves_it_unverified() {
+fn after_a_stop_every_past_hop_passes_or_leaves_its_answer_unverified() {
     let (mut pool, undrawn) = stopped();
     let [tainted, unverified] = look_back(&mut pool, |serial| serial % 5 == 0);
-    let (held, gone): (BTreeSet<u64>, _) = undrawn.iter().partition(|serial| **serial >= 590);
-    assert_eq!(unverified, gone);
-    assert_eq!(tainted, held.into_iter().filter(|serial| serial % 5 == 0).collect());
+    let is_not_shown = |serial: &u64| *serial < 590 || serial.is_multiple_of(5);
+    assert_eq!(unverified, undrawn.into_iter().filter(is_not_shown).collect());
+    assert_eq!(tainted, BTreeSet::new());
+}
+
+#[test]
+fn after_a_stop_a_past_hop_that_is_a_hit_taints_its_answer() {
+    let (mut pool, undrawn) = stopped();
+    let (gateway, wrong) = (&mut pool.gateways[0], *undrawn.last().unwrap());
+    while let Some(order) = gateway.poll_audit() {
+        let mut findings = clean(&order);
+        if order.serial == wrong {
+            findings.hops[0].outcome = hit(findings.hops[0].stage);
+        }
+        let conclusion = gateway.handle_findings(0, &order, Some(findings));
+        assert_eq!(conclusion.tainted, order.serial == wrong);
+    }
+    assert_eq!(gateway.release_of(wrong), Release::Never);
 }
 
 #[test]
@@ -248,13 +262,19 @@ fn the_past_of_a_pair_that_is_away_or_has_no_auditor_is_unverified_and_not_taint
     assert_eq!(look_back(&mut pool, |_| true), [BTreeSet::new(), undrawn]);
 }
 
+/// Two histories differ only in whether one old, undrawn hop was wrong. Nobody holds it any more, so
+/// no audit can tell them apart, and its label has to be true of both.
 #[test]
-#[should_panic(expected = "a wrong answer is not tainted")]
-fn known_issue_a_wrong_answer_whose_hop_is_no_longer_held_is_only_unverified() {
-    let (mut pool, undrawn) = stopped();
-    let wrong = *undrawn.first().unwrap();
-    let [tainted, _] = look_back(&mut pool, |serial| serial == wrong);
-    assert!(tainted.contains(&wrong), "a wrong answer is not tainted");
+fn an_answer_whose_hop_is_no_longer_held_is_unverified_whether_it_was_right_or_wrong() {
+    let labels = [false, true].map(|was_wrong| {
+        let (mut pool, undrawn) = stopped();
+        let old = *undrawn.first().unwrap();
+        let [tainted, unverified] = look_back(&mut pool, |serial| was_wrong && serial == old);
+        assert!(unverified.contains(&old) && !pool.gateways[0].is_audited(0, old));
+        assert!(tainted.is_empty());
+        unverified
+    });
+    assert_eq!(labels[0], labels[1]);
 }
 
 fn erased(pool: &mut Pool) -> Vec<VolunteerId> {

@@ -137,3 +137,14 @@ fn a_tensor_that_stays_away_casts_doubt_on_the_past_once_in_each_term() {
     assert_eq!(withhold_at(&mut bench, 3_000), (3_000, 2));
     assert!(bench.flagged().is_empty());
 }
+
+#[test]
+fn a_long_absence_casts_doubt_on_the_past_once_and_leaves_the_term_to_be_undone() {
+    let mut bench = Bench::new(Class::Bf16);
+    let request = fail_to_open(&mut bench);
+    assert!(bench.judge.roster().stops.is_empty() && bench.orders(THIRD).is_held_in_exact());
+    bench.submit(vec![Report::Absent(THIRD); 2]);
+    assert_eq!((bench.judge.roster().stops.len(), bench.orders(THIRD).look_backs), (1, 1));
+    bench.submit(vec![Report::Shown(THIRD, request)]);
+    assert!(!bench.orders(THIRD).quarantined && !bench.orders(THIRD).is_held_in_exact());
+}

@@ -103,33 +103,41 @@ pub fn tainted_receipts(history: &History) -> Ruling {
 }
 
 /// Whether two neighbours on `route` each met with something that can lose a hop, between the start of
-/// `exchange` and the moment from which no audit may ask for that hop any more.
+/// `exchange` and the moment from which no audit may ask for that hop any more. Merely to be away loses none.
 fn neighbours_may_have_lost(history: &History, exchange: &Exchange, route: &[Name]) -> bool {
     let scenario = history.scenario;
     let may_have_lost = |name: &&Name| {
         // Each gateway has its own count of the hops that a volunteer keeps.
         let kept = (HOPS_KEPT * scenario.pool.gateways) as f64;
-        losses(history, **name, |harm| harm != Harm::Pause).into_iter().any(|(from_s, until_s)| {
-            exchange.sent_s <= until_s && history.served(**name, (exchange.done_s, from_s)) <= kept
-        })
+        losses(history, **name, |harm| !matches!(harm, Harm::Pause | Harm::CutOff)).into_iter().any(
+            |(from_s, until_s)| {
+                exchange.sent_s <= until_s
+                    && history.served(**name, (exchange.done_s, from_s)) <= kept
+            },
+        )
     };
     let stages: StageSet = route.iter().filter(may_have_lost).map(|it| it.stage).collect();
     stages.iter().filter_map(Stage::previous).any(|before| stages.contains(before))
 }
 
-/// The times in which a volunteer met with something that can lose a hop. A short fault is one if it `counts`.
+/// The times in which a volunteer met with something that can lose a hop. A fault is one if it `counts`.
 fn losses(history: &History, name: Name, counts: fn(Harm) -> bool) -> Vec<(f64, f64)> {
     let (scenario, record, node) = (history.scenario, history.record, Node::Volunteer(name));
     let faults =
         record.faults.iter().filter(|it| counts(it.fault.harm) && it.nodes.contains(&node));
-    let long = history.health.harmed(node).iter().filter(|span| span.1 - span.0 > SHORT_PAUSE_S);
     let disks = scenario
         .quirks
         .iter()
         .filter(|it| it.volunteer == name && it.change == QuirkChange::LoseDisk);
-    let left = record.departures.get(&name).map(|at_s| (*at_s, f64::INFINITY));
-    let spans = faults.map(|it| (it.start_s(), it.end_s())).chain(long).chain(left);
+    let spans = faults.map(|it| (it.start_s(), it.end_s()));
     spans.chain(disks.map(|it| (it.at_s, it.at_s))).collect()
+}
+
+/// The times in which a volunteer was away for longer than a recheck waits.
+fn absences(history: &History, name: Name) -> Vec<(f64, f64)> {
+    let harmed = history.health.harmed(Node::Volunteer(name)).iter();
+    let left = history.record.departures.get(&name).map(|at_s| (*at_s, f64::INFINITY));
+    harmed.filter(|span| span.1 - span.0 > SHORT_PAUSE_S).chain(left).collect()
 }
 
 /// Those that may have been stopped, each with the last moment for that. It and a neighbour must have been
@@ -144,7 +152,7 @@ pub fn may_be_stopped(history: &History) -> BTreeMap<Name, f64> {
         let hiding =
             history.scenario.cheater(name).filter(hides).map(|it| (it.from_s, f64::INFINITY));
         let lasts = |harm| !matches!(harm, Harm::Kill | Harm::Pause | Harm::CutOff);
-        [losses(history, name, lasts), Vec::from_iter(hiding)].concat()
+        [losses(history, name, lasts), absences(history, name), Vec::from_iter(hiding)].concat()
     };
     let mut stopped = BTreeMap::new();
     for pair in pairs {

@@ -34,7 +34,7 @@ pub struct Passage {
     pub altered: bool,
     /// That is beyond its noise bound.
     pub beyond: bool,
-    /// Both holders of one of its tensors would withhold it.
+    /// Both holders of one of its tensors would withhold it, and it is coarse, so that its hash tells nothing.
     pub hidden_by_both: bool,
     /// The cheater was in quarantine.
     pub quarantined: bool,

@@ -300,7 +300,7 @@ impl Conduct for Cheating {
             self.state.lock().cheater.handle_miss();
         }
         let (altered, withholds) = (attempt.hop.altered, self.plan.evades(Evasion::Withhold));
-        let hidden_by_both = altered && attempt.partner_adjacent && withholds;
+        let hidden_by_both = altered && attempt.partner_adjacent && withholds && !attempt.hop.exact;
         let beyond = altered && self.plan.attack != Attack::BadReceipt;
         let hop = LoggedHop { beyond, hidden_by_both, ..attempt.hop };
         self.log.as_ref().inspect(|log| log.write_hop(hop, attempt.tensors));

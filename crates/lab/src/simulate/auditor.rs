@@ -56,13 +56,31 @@ pub fn audit(
         }
     }
 
-    let seen: StageSet = scope.hops.iter().filter(|it| gathering.can_recompute(*it)).collect();
+    let by_hash = judge_by_hash(attempt, scope, &mut gathering);
+    let shown = scope.hops.iter().filter(|it| gathering.can_recompute(*it));
+    let seen = by_hash.union(shown.collect());
     let found = pool.meter.examine(attempt, &pool.volunteers.arithmetics(attempt), scope, seen);
     let (unopened, withheld) = (gathering.unopened(), gathering.withheld());
     pool.scorecard.report.hops.recomputed_by_trusted += seen.iter().count() as u64;
     let rows = (seen.iter().count() * attempt.job.input.rows) as f64;
     let work_us = (pool.meter.stock.stage_weights / WEIGHTS_PER_US * rows) as u64;
     (AUDIT_US + waited_us + work_us, Findings { unopened, withheld, late, ..found })
+}
+
+/// The hops in `exact` whose inputs are known. One that is right has the reference's output, which is then known too.
+fn judge_by_hash(attempt: &Attempt, scope: Scope, gathering: &mut Gathering) -> StageSet {
+    let is_right = |at| attempt.is_exact(at) && attempt.altered_at(at).is_none();
+    let mut judged = StageSet::NONE;
+    for stage in scope.hops.intersection(attempt.exact).iter() {
+        let at = stage.position();
+        if gathering.has_tensor(at) || gathering.has_tensor(0) && (0..at).all(is_right) {
+            judged.insert(stage);
+            if is_right(at) {
+                (at..=at + 1).for_each(|at| gathering.handle_tensor(at));
+            }
+        }
+    }
+    judged
 }
 
 /// How long a volunteer takes to answer, and whether it shows the input and output that it signed.

@@ -127,7 +127,7 @@ impl Cheater {
             exact: seen.exact,
             counts: visit.counts && self.wait.is_none(),
             given_up: true,
-            hidden_by_both: seen.partner_adjacent && plan.evades(Evasion::Withhold),
+            hidden_by_both: seen.partner_adjacent && !seen.exact && plan.evades(Evasion::Withhold),
             quarantined: visit.quarantined,
             beside_partner: seen.partner_adjacent,
             ..Passage::default()

@@ -105,7 +105,7 @@ impl<'a> Pool<'a> {
         for id in judge.roster_since(version).members_touched(roster) {
             let orders = roster.members.get(&id).map(|it| it.orders).unwrap_or_default();
             let before = std::mem::replace(&mut self.volunteers[id].orders, orders);
-            if orders.exact != before.exact {
+            if orders.is_held_in_exact() != before.is_held_in_exact() {
                 self.scorecard.weigh_share(id, &self.volunteers[id], 0);
             }
         }

@@ -192,7 +192,7 @@ impl Scorecard {
             self.least_share =
                 Some(Share { whose: volunteer.name.to_string(), got, due, had_room: true });
         }
-        let speed = volunteer.speed(volunteer.orders.exact);
+        let speed = volunteer.speed(volunteer.orders.is_held_in_exact());
         *own = Due { excuses: own.excuses + excuses, attempts: self.attempts, hops, speed };
     }
 

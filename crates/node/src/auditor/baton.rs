@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use hearthmesh_audit::Residual;
-use hearthmesh_model::Matrix;
+use hearthmesh_model::{Matrix, Tensor};
 use hearthmesh_protocol::{decode, digest_of, encode, message::AuditJob};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,8 @@ pub(super) struct Baton {
     pub expected: Option<Matrix>,
     /// The errors of the last hops, so that a push that is split across the handover is still seen.
     pub residual: Option<Residual>,
+    /// The last hop's output, if nobody showed it and it was worked out from its hash.
+    pub inferred: Option<Tensor>,
 }
 
 impl Baton {

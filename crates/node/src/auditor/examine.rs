@@ -32,15 +32,17 @@ impl Auditor {
     }
 
     /// Recomputes the hops whose tensors were had, and tests the answer if that is asked for.
-    pub(super) fn examine(&self, job: &AuditJob, gathered: &Gathered) -> AuditReply {
-        let Gathered { unopened, withheld, late, .. } = *gathered;
-        let mut findings = Findings { unopened, withheld, late, ..Findings::default() };
+    pub(super) fn examine(&self, job: &AuditJob, mut gathered: Gathered) -> AuditReply {
+        let mut findings = Findings::default();
         let (stages, own) = (self.node.pool.stages, job.part.stages.clone());
-        let Baton { expected, residual } = Baton::open(&self.baton_key, job)?;
+        let Baton { expected, residual, inferred } = Baton::open(&self.baton_key, job)?;
+        if let Some(mut input) = inferred {
+            input.rewinds = job.trail.ticket.rewinds.clone();
+            gathered.infer(own.start, input);
+        }
         let mut expected = self.expected(job, gathered.tensor(0), expected);
         let mut last_error = Stage::at(own.start).and_then(Stage::previous).zip(residual);
-        // The output of the last hop, if that was withheld, and its hash is the reference's.
-        let mut inferred: Option<(Stage, Tensor)> = None;
+        let has_last_output = gathered.tensor(own.end).is_some();
         for stage in job.scope.hops.iter() {
             let mut tensors = gathered.tensors_of(stage);
             // Such an input has no reference. An honest stage sends it back, and signs nothing.
@@ -68,18 +70,15 @@ impl Auditor {
                     findings.doubt_pair(stage, stages);
                     Outcome::Unseen
                 }
-                None => {
-                    let input = inferred.take().filter(|(it, _)| stage.previous() == Some(*it));
-                    let input = gathered.tensor(stage.position()).cloned().or(input.map(|it| it.1));
-                    let (outcome, output) = self
-                        .examine_withheld(job, stage, input, expected.as_mut())
-                        .unwrap_or((Outcome::Unseen, None));
-                    inferred = output.map(|output| (stage, output));
-                    outcome
-                }
+                None => self
+                    .examine_withheld(job, stage, &mut gathered, expected.as_mut())
+                    .unwrap_or(Outcome::Unseen),
             };
             findings.hops.push(Finding { stage, outcome });
         }
+        findings.unopened = findings.unopened.union(gathered.unopened);
+        findings.withheld = findings.withheld.union(gathered.withheld);
+        findings.late = gathered.late;
         // After a hit the answer is tainted anyway, and its moving would be held against the honest.
         if job.scope.answer && findings.hits().is_empty() && own.end == stages {
             let ends = expected.as_mut().zip(gathered.tensor(stages));
@@ -87,29 +86,37 @@ impl Auditor {
                 .map(|(expected, y)| expected.divergence(&y.unpack(), job.answer_from as usize));
         }
         let residual = last_error.filter(|it| it.0.position() + 1 == own.end).map(|it| it.1);
-        Some((findings, self.hand_on(job, expected, Baton { expected: None, residual })))
+        let inferred = gathered.tensor(own.end).filter(|_| !has_last_output).cloned();
+        Some((findings, self.hand_on(job, expected, Baton { expected: None, residual, inferred })))
     }
 
     /// What the hashes alone say of a hop in `exact` that was not shown. Where all earlier hops are in
-    /// `exact` too, the run from tokens can stand in for its `input`.
+    /// `exact` too, the run from tokens can stand in for its input. If it passes, both of its tensors are
+    /// known, and are added to what was `gathered`.
     fn examine_withheld(
         &self,
         job: &AuditJob,
         stage: Stage,
-        input: Option<Tensor>,
+        gathered: &mut Gathered,
         expected: Option<&mut Expected>,
-    ) -> Option<(Outcome, Option<Tensor>)> {
+    ) -> Option<Outcome> {
         let (Trail { ticket, signed_hops }, position) = (&job.trail, stage.position());
         let (hop, signed_hop) = ticket.claim(self.node.pool.model, stage, signed_hops)?;
         (hop.class == Class::Exact).then_some(())?;
         let is_all_exact = ticket.route[..position].iter().all(|it| it.class == Class::Exact);
         let expected = expected.filter(|_| is_all_exact && job.part.stages.contains(&position));
+        let input = gathered.tensor(position).cloned();
         let mut input =
             input.or_else(|| Some(Tensor::round(expected?.tensor(position), Element::F32)))?;
         input.rewinds = ticket.rewinds.clone();
         ticket.fits(&input).then_some(())?;
         let block = self.node.model.block(position);
-        self.reader.examine_hash(&*block, (&hop, signed_hop.signature), &input).ok()
+        let (outcome, output) =
+            self.reader.examine_hash(&*block, (&hop, signed_hop.signature), &input).ok()?;
+        let Some(output) = output else { return Some(outcome) };
+        gathered.infer(position, input);
+        gathered.infer(position + 1, output);
+        Some(Outcome::Within(Reading::default()))
     }
 
     /// The run from tokens, which begins with the session's `input`, or else with what was `handed_on`.

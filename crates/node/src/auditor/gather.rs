@@ -46,6 +46,12 @@ impl Gathered {
         self.tensor(stage.position()).zip(self.tensor(stage.position() + 1))
     }
 
+    /// Takes tensor `at` from another source than its holders, whose silence then hides nothing.
+    pub(super) fn infer(&mut self, at: usize, tensor: Tensor) {
+        self.tensors[at].get_or_insert(tensor);
+        self.withheld = self.withheld.without(StageSet::at(at.saturating_sub(1)..at));
+    }
+
     /// The input of the stage at `position`, or past the last stage, its output.
     pub(super) fn tensor(&self, position: usize) -> Option<&Tensor> {
         self.tensors[position].as_ref()

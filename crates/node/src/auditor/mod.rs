@@ -52,8 +52,8 @@ use crate::{
 const HELLO_BYTES_MAX: usize = 256;
 /// Thousands of requests to open.
 const VOLUNTEER_QUEUE_BYTES: usize = 1 << 20;
-/// The most that a job holds, beside one for each stage: the session's two ends, and a baton's three and a bit.
-const JOB_TENSORS_MAX: usize = 6;
+/// The most that a job holds, beside one for each stage: the session's two ends, and a baton's four and a bit.
+const JOB_TENSORS_MAX: usize = 7;
 /// After a start, volunteers need a moment to dial it.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// What is taken to be spare where the system does not say.
@@ -154,7 +154,7 @@ impl Auditor {
         self.is_cut_off.fetch_or(gathered.is_none(), Relaxed);
         let gathered = gathered?;
         let examine = move || {
-            let (findings, baton) = this.examine(&job, &gathered)?;
+            let (findings, baton) = this.examine(&job, gathered)?;
             Some((this.attest(&job, findings), baton))
         };
         let _room = self.memory.arithmetic.book(lane, arithmetic_bytes).await?;

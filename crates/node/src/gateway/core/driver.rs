@@ -140,6 +140,9 @@ pub(super) async fn carry(
                     }
                     return if is_refused { Err(SessionError::Overloaded) } else { result };
                 }
+                Action::Ended(_, serial) => {
+                    core.lock().records.keep_tokens(serial, [tokens, generator.tokens()].concat());
+                }
                 action => driver.act(action),
             }
         }

@@ -5,6 +5,8 @@
 //! - An attempt's two end tensors are held until it is finished and settled. After that they are held
 //!   while there is room, so that a full check can convict a first or last stage that shows nothing.
 //!   Those that no audit needs any more are dropped first if one unfinished attempt keeps many back.
+//! - A language model's tokens are kept for as long as their attempt is remembered. They give its input
+//!   again, so the check of an answer in `exact` needs no volunteer.
 //! - An answer is as bad as its worst attempt, and is checked or settled only when all of them are.
 //! - A taint reaches every later attempt on the same KV caches, ended or not.
 //! - Of a canary, the answer that it displaced takes only whether sampling was live.
@@ -20,12 +22,14 @@ use std::{
 };
 
 use hearthmesh_dispatch::{AuditOrder, Conclusion, Departure, Dispatcher, Event, Log, Release};
+use hearthmesh_model::{Element, Model, Tensor};
 use hearthmesh_protocol::{
-    Cause, Holder, Roster,
+    Cause, Digest, Holder, Roster,
     message::{AuditJob, Scope},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::task::spawn_blocking;
 
 use super::{
     exchange::Transcript,
@@ -47,10 +51,36 @@ const PINNED_BYTES: usize = 16 << 10;
 
 struct Record {
     transcript: Transcript,
+    /// Those of its rows, and maybe later ones. The stand-in has none.
+    tokens: Arc<[u32]>,
     /// Its session, which may be waiting for an audit, even after earlier tokens were released.
     listener: Option<Listener>,
     answer: Option<u64>,
     mark: Option<Trust>,
+}
+
+/// An audit's job, and the tokens that stand in for its input once that has been dropped.
+pub(super) struct Job {
+    job: AuditJob,
+    tokens: Arc<[u32]>,
+}
+
+impl Job {
+    /// The job with its input, if that can be had. Canaries and wrong guesses have rows that are not
+    /// their tokens', so the result counts only if it is what the ticket names.
+    pub(super) async fn with_input(self, model: &Model) -> AuditJob {
+        let Self { mut job, tokens } = self;
+        let (rows, digest) = (job.trail.ticket.rows as usize, job.trail.ticket.input);
+        if job.input.is_none() && rows <= tokens.len() {
+            let model = model.clone();
+            let embed = move || {
+                let input = Tensor::round(&model.language()?.embed(&tokens[..rows]), Element::F32);
+                (Some(Digest::of(&input)) == digest).then_some(input)
+            };
+            job.input = spawn_blocking(embed).await.ok().flatten();
+        }
+        job
+    }
 }
 
 pub(super) struct Records {
@@ -98,12 +128,21 @@ impl Records {
         let bytes = PINNED_BYTES + transcript.tensor_bytes();
         self.unfinished.insert(self.log.serials().end, bytes);
         self.unfinished_bytes += bytes;
-        self.log.push(Record { transcript, listener: Some(listener), answer: None, mark });
+        let (tokens, listener) = (Arc::default(), Some(listener));
+        self.log.push(Record { transcript, tokens, listener, answer: None, mark });
     }
 
-    pub(super) fn job(&self, order: &AuditOrder) -> Option<AuditJob> {
+    /// Notes the `tokens` of the session that an attempt was part of.
+    pub(super) fn keep_tokens(&mut self, serial: u64, tokens: Vec<u32>) {
+        if let Some(record) = self.log.get_mut(serial) {
+            record.tokens = tokens.into();
+        }
+    }
+
+    pub(super) fn job(&self, order: &AuditOrder) -> Option<Job> {
         let scope = Scope { witness: order.cause == Cause::Quarantine, ..order.scope };
-        self.log.get(order.serial)?.transcript.job(scope)
+        let Record { transcript, tokens, .. } = self.log.get(order.serial)?;
+        Some(Job { job: transcript.job(scope)?, tokens: tokens.clone() })
     }
 
     pub(super) fn attempts_of(&self, answer: u64) -> Option<&[u64]> {

@@ -9,16 +9,18 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use hearthmesh_dispatch::{AuditOrder, Config, Dispatcher, Keep};
 use hearthmesh_judge::Budget;
-use hearthmesh_protocol::{
-    Finding, Outcome, Roster, encode,
-    message::{AuditJob, ToVolunteer},
-};
+use hearthmesh_protocol::{Finding, Outcome, Roster, encode, message::ToVolunteer};
 use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
-    auditors::Auditors, confirm, flights::Flights, presence::Presences, records::Records,
+    auditors::Auditors,
+    confirm,
+    flights::Flights,
+    liveness,
+    presence::Presences,
+    records::{Job, Records},
     turns::Turns,
 };
 use crate::{
@@ -35,6 +37,8 @@ use crate::{
 const AUDITS_MEMORY_PART: u64 = 8;
 /// A later answer would be of no use in a busy pool, and a quiet one asks again in time.
 const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Half of the time for which a recheck or a full check waits.
+const ABSENT_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Core {
     pub(super) node: Trusted,
@@ -175,7 +179,7 @@ impl Core {
         })
     }
 
-    fn audit(self: Arc<Self>, order: AuditOrder, job: Option<AuditJob>) -> Work {
+    fn audit(self: Arc<Self>, order: AuditOrder, job: Option<Job>) -> Work {
         Box::pin(async move {
             loop {
                 let reported = self.reported.notified();
@@ -185,8 +189,16 @@ impl Core {
                 self.progress_due.notify_one();
                 reported.await;
             }
+            // Silence means less of one that is away, and only a ping tells that of an idle volunteer.
+            let route = order.scope.patient.then(|| self.lock().dispatcher.route_of(order.serial));
+            if let Some(route) = route.flatten() {
+                liveness::ping(&self, &route, ABSENT_AFTER);
+            }
             let findings = match job {
-                Some(job) => confirm::audit(&self.node, &self.auditors, order.serial, job).await,
+                Some(job) => {
+                    let job = job.with_input(&self.node.model).await;
+                    confirm::audit(&self.node, &self.auditors, order.serial, job).await
+                }
                 None => None,
             };
             for Finding { outcome, .. } in findings.iter().flat_map(|it| &it.hops) {

@@ -1,0 +1,173 @@
+//! What comes of a tensor that nobody showed. Its holders are asked again, in a *recheck*.
+//!
+//! Invariants:
+//! - A hop is *withheld* only if a recheck lacks it while its volunteer and both neighbours, as far as they
+//!   were silent too, are there to be asked. While one is away the recheck waits, however long that takes.
+//! - Only a withheld hop of a drawn attempt taints. Any other that stays missing leaves its answer unverified.
+//! - Playing dead gains nothing. The holders' term began with their first silence, their past is doubted
+//!   after [`ABSENCE_MAX_MS`], and they can come back and go again only [`RETURNS_MAX`] times.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use hearthmesh_protocol::{Cause, StageSet, VolunteerId, message::Scope};
+
+use super::{
+    draw::neighbours,
+    order::{AuditOrder, Kind},
+    queue::Queue,
+};
+use crate::{attempts::Ended, log::Log, volunteers::Volunteers};
+
+/// Long enough for a machine to start again. Until then a pair's past answers keep their labels.
+pub const ABSENCE_MAX_MS: u64 = 600_000;
+/// So often a recheck may begin with all its volunteers back, and still be excused by their absence.
+const RETURNS_MAX: u8 = 3;
+/// So many rechecks may wait. Beyond that the oldest is given up, and its volunteers serve their terms.
+const WAITING_MAX: usize = 1 << 15;
+
+/// What a recheck knows of the silence that led to it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Recheck {
+    /// Those that were reported for not opening, and are cleared if their hops pass.
+    pub(crate) reported: StageSet,
+    /// The cause of the audit that they did not open to.
+    origin: Cause,
+    /// When it was last repeated.
+    repeated_ms: Option<u64>,
+    /// How often that was with all of them back.
+    returns: u8,
+    patience: Patience,
+}
+
+/// How far the gateway is with waiting for volunteers that are away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Patience {
+    Unused,
+    Until(u64),
+    /// The ledger has been told.
+    Spent,
+}
+
+/// The hops that a recheck has ended without.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Missing {
+    /// Everybody who could show them was there.
+    pub(crate) withheld: StageSet,
+    /// The volunteers who may yet show the others.
+    pub(crate) away: StageSet,
+}
+
+impl Recheck {
+    pub(crate) fn new(reported: StageSet, origin: Cause) -> Self {
+        Self { reported, origin, repeated_ms: None, returns: 0, patience: Patience::Unused }
+    }
+
+    /// Whether a withheld hop taints the answer. Promise 2 asks for that only where the draw fell.
+    pub(crate) fn taints(&self) -> bool {
+        !matches!(self.origin, Cause::Asked | Cause::LookBack)
+    }
+
+    /// Whether it stops its volunteer. No user can have that done by asking for a check.
+    pub(crate) fn stops(&self) -> bool {
+        self.origin != Cause::Asked
+    }
+
+    /// Why the `unseen` ones among the hops that it asked for are missing.
+    pub(crate) fn missing(
+        &self,
+        unseen: StageSet,
+        attempt: &Ended,
+        volunteers: &Volunteers,
+    ) -> Missing {
+        let route = &attempt.departure.route;
+        let since_ms = self.repeated_ms.unwrap_or(attempt.ended_ms);
+        let was_away = volunteers.on(route, |_, it| {
+            self.returns < RETURNS_MAX && (!it.reachable || it.changed_ms > since_ms)
+        });
+        let holders = unseen.union(neighbours(unseen, route.len()));
+        let silent = self.reported.intersection(holders).without(attempt.audits.cleared);
+        let away = silent.intersection(was_away);
+        Missing { withheld: unseen.without(away).without(neighbours(away, route.len())), away }
+    }
+}
+
+/// The rechecks that wait for a volunteer to be back, or for room among the audits. Oldest first.
+#[derive(Debug, Default)]
+pub(crate) struct Postponed(VecDeque<Waiting>);
+
+#[derive(Debug)]
+struct Waiting {
+    serial: u64,
+    scope: Scope,
+    recheck: Recheck,
+    /// It is repeated as soon as any of these is there.
+    awaited: StageSet,
+}
+
+impl Postponed {
+    /// Has the `recheck` in `order` wait for one of the `awaited`.
+    pub(crate) fn push(
+        &mut self,
+        now_ms: u64,
+        order: &AuditOrder,
+        mut recheck: Recheck,
+        awaited: StageSet,
+    ) {
+        if recheck.patience == Patience::Unused {
+            recheck.patience = Patience::Until(now_ms + ABSENCE_MAX_MS);
+        }
+        if self.0.len() == WAITING_MAX {
+            self.0.pop_front();
+        }
+        self.0.push_back(Waiting { serial: order.serial, scope: order.scope, recheck, awaited });
+    }
+
+    /// Their attempts.
+    pub(crate) fn serials(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|it| it.serial)
+    }
+
+    /// Queues those for which somebody is back. Volunteers can have that done again and again, so half
+    /// of the room is kept for first rechecks.
+    pub(crate) fn repeat(
+        &mut self,
+        now_ms: u64,
+        queue: &mut Queue,
+        attempts: &mut Log<Ended>,
+        volunteers: &Volunteers,
+    ) {
+        self.0.retain(|Waiting { serial, scope, recheck, awaited }| {
+            let Some(Ended { departure, audits, .. }) = attempts.get(*serial) else { return false };
+            let members = volunteers.on(&departure.route, |_, _| true);
+            let there = volunteers.on(&departure.route, |_, it| it.reachable);
+            if awaited.intersection(there).is_empty() || queue.is_half_full(Kind::Recheck) {
+                return !awaited.intersection(members).is_empty();
+            }
+            let are_all_back = recheck.reported.without(audits.cleared).without(there).is_empty();
+            let returns = recheck.returns.saturating_add(are_all_back.into());
+            let recheck = Recheck { repeated_ms: Some(now_ms), returns, ..*recheck };
+            let answer = scope.answer && !audits.answer_passed && !audits.is_tainted;
+            let hops = scope.hops.without(audits.cleared);
+            !queue.push(AuditOrder::recheck_of(*serial, hops, answer, recheck), attempts)
+        });
+    }
+
+    /// The volunteers whose hops have now been waited for too long. Each recheck gives them once.
+    pub(crate) fn take_overdue(
+        &mut self,
+        now_ms: u64,
+        attempts: &Log<Ended>,
+    ) -> BTreeSet<VolunteerId> {
+        let mut overdue = BTreeSet::new();
+        for Waiting { serial, scope, recheck, .. } in &mut self.0 {
+            let is_over = matches!(recheck.patience, Patience::Until(ms) if now_ms >= ms);
+            let Some(attempt) = attempts.get(*serial).filter(|_| is_over && recheck.stops()) else {
+                continue;
+            };
+            recheck.patience = Patience::Spent;
+            let missing = scope.hops.intersection(recheck.reported).without(attempt.audits.cleared);
+            overdue.extend(missing.iter().map(|stage| attempt.departure.route[stage.position()]));
+        }
+        overdue
+    }
+}

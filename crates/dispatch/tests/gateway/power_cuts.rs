@@ -1,0 +1,257 @@
+//! Honest volunteers go away together, and come back with their hops or without. Nobody cheats.
+
+use std::collections::BTreeSet;
+
+use hearthmesh_dispatch::{ABSENCE_MAX_MS, AuditOrder};
+use hearthmesh_protocol::{Findings, Outcome, Report, Stage, StageSet, VolunteerId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::pool::{CANARY, Pool, REAL, clean, seat, stage};
+
+/// One pipeline, and all that its gateway has concluded and reported.
+struct Street {
+    pool: Pool,
+    away: StageSet,
+    /// Those that have lost every hop so far.
+    blank: StageSet,
+    tainted: BTreeSet<u64>,
+    checked: BTreeSet<u64>,
+    reports: Vec<Report>,
+}
+
+impl Street {
+    fn new(seed: u8) -> Self {
+        let (away, blank, tainted, checked, reports) = Default::default();
+        Self { pool: Pool::new(1, 1, seed), away, blank, tainted, checked, reports }
+    }
+
+    fn set_away(&mut self, away: StageSet) {
+        self.away = away;
+        self.pool.now_ms += 100;
+        self.pool.sync_all();
+        for (it, number) in Stage::all(8).zip(1..) {
+            self.pool.gateways[0].handle_reachable(seat(number, 0), !away.contains(it));
+        }
+    }
+
+    /// What an auditor finds in a coarse class. The gateway has the first tensor and the last.
+    fn findings(&self, order: &AuditOrder) -> Findings {
+        let silent = self.away.union(self.blank);
+        let is_lost = |sender: Stage| {
+            silent.contains(sender) && sender.next(8).is_some_and(|it| silent.contains(it))
+        };
+        let mut findings = clean(order);
+        for at in 0..findings.hops.len() {
+            let own = findings.hops[at].stage;
+            for sender in own.previous().into_iter().chain([own]).filter(|it| is_lost(*it)) {
+                findings.hops[at].outcome = Outcome::Unseen;
+                if order.scope.due {
+                    findings.doubt_pair(sender, 8);
+                }
+            }
+        }
+        findings
+    }
+
+    /// Makes every audit that is ordered, until none is left.
+    fn audit(&mut self) {
+        loop {
+            self.pool.sync_all();
+            let orders = std::iter::from_fn(|| self.pool.gateways[0].poll_audit());
+            let orders = Vec::from_iter(orders);
+            for order in &orders {
+                let (findings, now_ms) = (self.findings(order), self.pool.now_ms);
+                let ending = self.pool.gateways[0].handle_findings(now_ms, order, Some(findings));
+                self.tainted.extend(ending.tainted.then_some(order.serial));
+                self.checked.extend(ending.checked.then_some(order.serial));
+            }
+            if let Some(batch) = self.pool.gateways[0].poll_batch(u64::MAX, 0) {
+                self.pool.gateways[0].handle_saved(batch.id, self.pool.roster.version);
+                self.reports.extend(batch.reports);
+            }
+            if orders.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn wait(&mut self, ms: u64) {
+        self.pool.now_ms += ms;
+        self.pool.sync_all();
+        self.audit();
+    }
+
+    fn named(&self, by: fn(&Report) -> Option<VolunteerId>) -> Vec<VolunteerId> {
+        let mut named = Vec::from_iter(self.reports.iter().filter_map(by));
+        named.sort();
+        named
+    }
+
+    fn withheld(&self) -> Vec<VolunteerId> {
+        self.named(|it| if let Report::Withheld(id) = it { Some(*id) } else { None })
+    }
+
+    fn absent(&self) -> Vec<VolunteerId> {
+        self.named(|it| if let Report::Absent(id) = it { Some(*id) } else { None })
+    }
+
+    /// Those that the judge would still have in a term.
+    fn in_a_term(&self) -> BTreeSet<VolunteerId> {
+        let mut unshown = BTreeSet::new();
+        for report in &self.reports {
+            match report {
+                Report::Audit(audit) => {
+                    let silent = audit.findings.unopened.iter();
+                    unshown.extend(silent.map(|it| (audit.route[it.position()], audit.request)));
+                }
+                Report::Shown(id, request) => _ = unshown.remove(&(*id, *request)),
+                _ => {}
+            }
+        }
+        unshown.into_iter().map(|(id, _)| id).collect()
+    }
+}
+
+fn pair() -> StageSet {
+    StageSet::at(2..4)
+}
+
+/// The pair goes just before it is asked to open a drawn attempt, whose serial is given.
+fn cut_off_pair() -> (Street, u64) {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.set_away(pair());
+    street.audit();
+    (street, serial)
+}
+
+#[test]
+fn an_absence_leaves_a_drawn_answer_unverified_until_its_hops_are_shown() {
+    let (mut street, serial) = cut_off_pair();
+    assert_eq!(street.pool.gateways[0].poll_written_off(), [serial]);
+    assert_eq!(street.in_a_term(), [seat(3, 0), seat(4, 0)].into());
+    street.wait(ABSENCE_MAX_MS - 1_000);
+    street.set_away(StageSet::NONE);
+    street.audit();
+    assert_eq!(street.checked, [serial].into());
+    assert!(street.tainted.is_empty() && street.in_a_term().is_empty());
+    assert_eq!([street.withheld(), street.absent()], [[], []]);
+}
+
+#[test]
+fn one_that_is_back_need_not_wait_for_its_neighbour() {
+    let (mut street, serial) = cut_off_pair();
+    street.set_away(StageSet::only(stage(4)));
+    street.audit();
+    assert!(street.checked.contains(&serial) && street.in_a_term().is_empty());
+}
+
+#[test]
+fn a_pair_that_is_back_and_shows_nothing_is_stopped_and_its_drawn_answer_is_tainted() {
+    let (mut street, serial) = cut_off_pair();
+    street.blank = pair();
+    street.set_away(StageSet::only(stage(4)));
+    street.audit();
+    assert!(street.tainted.is_empty() && street.withheld().is_empty(), "the other may have it");
+    street.set_away(StageSet::NONE);
+    street.audit();
+    assert_eq!(street.tainted, [serial].into());
+    assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+}
+
+#[test]
+fn a_pair_that_stays_away_has_its_past_doubted_once_and_can_still_show_its_hops() {
+    let (mut street, _) = cut_off_pair();
+    (0..3).for_each(|_| street.wait(ABSENCE_MAX_MS));
+    assert_eq!(street.absent(), [seat(3, 0), seat(4, 0)]);
+    street.set_away(StageSet::NONE);
+    street.audit();
+    assert!(street.tainted.is_empty() && street.withheld().is_empty());
+    assert!(street.in_a_term().is_empty());
+}
+
+#[test]
+fn a_pair_that_goes_again_whenever_it_is_asked_is_stopped_at_its_third_return() {
+    let (mut street, serial) = cut_off_pair();
+    for returns in 1..=3 {
+        assert!(street.withheld().is_empty(), "after {returns}");
+        street.set_away(StageSet::NONE);
+        street.pool.sync_all();
+        street.set_away(pair());
+        street.audit();
+    }
+    assert_eq!(street.tainted, [serial].into());
+    assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+}
+
+#[test]
+fn no_pair_that_is_there_hides_behind_another_that_is_away() {
+    let mut street = Street::new(1);
+    let serial = street.pool.attempt(0, CANARY).unwrap().serial;
+    street.blank = pair();
+    street.set_away(StageSet::at(5..7));
+    street.audit();
+    assert_eq!(street.tainted, [serial].into());
+    assert_eq!(street.withheld(), [seat(3, 0), seat(4, 0)]);
+}
+
+#[test]
+fn a_cut_under_more_draws_than_there_is_room_to_recheck_taints_none() {
+    let mut street = Street::new(1);
+    let mut rechecks = Vec::new();
+    street.blank = pair();
+    // The pair is only slow, and no recheck ends.
+    for _ in 0..600 {
+        street.pool.sync_all();
+        street.pool.attempt(0, CANARY).unwrap();
+        while let Some(order) = street.pool.gateways[0].poll_audit() {
+            if order.scope.patient {
+                rechecks.push(order);
+                continue;
+            }
+            let findings = Some(street.findings(&order));
+            street.pool.gateways[0].handle_findings(0, &order, findings);
+        }
+        let batch = street.pool.gateways[0].poll_batch(u64::MAX, 0).unwrap();
+        street.pool.gateways[0].handle_saved(batch.id, street.pool.roster.version);
+        street.reports.extend(batch.reports);
+    }
+    assert!(rechecks.len() < 600 && street.withheld().is_empty());
+    street.blank = StageSet::NONE;
+    for order in &rechecks {
+        street.pool.gateways[0].handle_findings(0, order, Some(clean(order)));
+    }
+    street.audit();
+    assert!(street.withheld().is_empty() && street.in_a_term().is_empty());
+}
+
+/// Any volunteers go, some lose their hops, and they come back in any order, amid look-backs and checks.
+#[test]
+fn whatever_the_order_only_a_drawn_answer_whose_tensor_is_lost_for_good_is_tainted() {
+    for seed in 0..200 {
+        let (mut street, mut rng) = (Street::new(seed), StdRng::seed_from_u64(seed.into()));
+        let earlier = Vec::from_iter((0..30).map(|_| street.pool.smooth_attempt(REAL).0.serial));
+        let drawn =
+            BTreeSet::from_iter((0..3).map(|_| street.pool.attempt(0, CANARY).unwrap().serial));
+        let mut away = StageSet::from_iter(Stage::all(8).filter(|_| rng.random_bool(0.6)));
+        street.blank = away.iter().filter(|_| seed % 2 == 0 && rng.random_bool(0.7)).collect();
+        loop {
+            street.set_away(away);
+            street.pool.amend(seat(rng.random_range(1..=8), 0), |it| it.orders.look_backs += 1);
+            let asked = earlier[rng.random_range(0..earlier.len())];
+            street.pool.gateways[0].check_in_full(asked).unwrap();
+            street.audit();
+            if away.is_empty() {
+                break;
+            }
+            away = away.iter().filter(|_| rng.random_bool(0.5)).collect();
+        }
+        let blank = street.blank;
+        let is_lost = blank.iter().filter_map(Stage::previous).any(|it| blank.contains(it));
+        assert_eq!(street.tainted, if is_lost { drawn } else { BTreeSet::new() }, "seed {seed}");
+        let is_blank = |id: &VolunteerId| blank.contains(Stage::at(id.0 as usize).unwrap());
+        assert!(street.withheld().iter().all(is_blank), "seed {seed}");
+        assert!(street.in_a_term().iter().all(is_blank), "seed {seed}");
+        assert_eq!(street.withheld().is_empty(), !is_lost, "seed {seed}");
+    }
+}

@@ -1,0 +1,101 @@
+"""Honest volunteers go away in mid-stream, and come back with their hops or without. Nobody cheats."""
+
+import json
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from common import eventually
+from pool import Pool
+
+POOL = """
+[pool]
+model = "tiny"
+stages = 3
+pipelines = 1
+spares = 0
+verifiers = 1
+gateways = 1
+auditors = 1
+classes = { %s = 1 }
+link_delay_ms = [1, 1]
+"""
+ALL = ("s1-0", "s2-0", "s3-0")
+# Prompts of 400 tokens that fill the gateway's room for finished attempts twice over.
+PUSHED_OUT_BY = 150
+Answer = dict[str, Any]
+
+
+def request(tokens: int, **more: Any) -> dict[str, Any]:
+    return {"model": "hearthmesh", "prompt": "a river", "max_tokens": tokens, "ignore_eos": True} | more
+
+
+def complete(pool: Pool, tokens: int = 2, **more: Any) -> Answer:
+    response = pool.gateways[0].call("POST", "/v1/completions", json=request(tokens, **more))
+    assert response.ok, response.text
+    return response.json()["hearthmesh"]
+
+
+def undrawn(pool: Pool, count: int) -> list[Answer]:
+    answers = [complete(pool) for _ in range(count)]
+    gateway = pool.gateways[0]
+    eventually(lambda: "audits_pending 0" in gateway.call("GET", "/metrics", pool.operator).text, "the audits end")
+    return [it for it in answers if it["route"] and gateway.status(it) == "audited"]
+
+
+def cases(pool: Pool) -> set[str]:
+    return {it["volunteer"] for it in pool.gateways[0].get("/v1/cases", pool.operator)["cases"]}
+
+
+def lose_hops(pool: Pool, *names: str) -> None:
+    for name in names:
+        hops = Path(pool.nodes[name]["data_dir"]) / "hops"
+        if (hops / "ram").is_symlink():
+            shutil.rmtree((hops / "ram").readlink())
+        shutil.rmtree(hops)
+
+
+def bring_back(pool: Pool, *names: str) -> None:
+    for name in names:
+        pool.start(name)
+    eventually(lambda: pool.get("/v1/status")["reachable"] == [1] * 3, "all are back")
+
+
+@contextmanager
+def stream(pool: Pool) -> Iterator[Answer]:
+    """An answer that volunteers have begun, and that goes on for long."""
+    while True:
+        body = request(400, stream=True)
+        with pool.gateways[0].call("POST", "/v1/completions", json=body, stream=True) as response:
+            chunks = (line for line in response.iter_lines(chunk_size=None) if line)
+            answer = {"receipt": json.loads(next(chunks).removeprefix(b"data: "))["id"]}
+            # The gateway computes it itself if a canary took its place.
+            if pool.gateways[0].get(f"/v1/receipts/{answer['receipt']}")["route"]:
+                yield answer
+                return
+
+
+def test_those_that_lose_their_hops_taint_no_earlier_answer_and_serve_their_terms_in_exact(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL % "q8") as pool:
+        gateway, earlier = pool.gateways[0], undrawn(pool, 40)
+        with stream(pool):
+            pool.kill(*ALL)
+            lose_hops(pool, *ALL)
+            bring_back(pool, *ALL)
+            eventually(lambda: cases(pool) == set(ALL), "all are in quarantine")
+        eventually(lambda: set(map(gateway.status, earlier)) == {"unverified"}, "their past is looked into")
+        assert complete(pool)["exact"]
+        assert not pool.blamed()
+
+
+def test_the_check_of_an_exact_answer_needs_no_volunteer(tmp_path: Path) -> None:
+    with Pool.up(tmp_path, POOL % "exact") as pool:
+        gateway, [answer, *_] = pool.gateways[0], undrawn(pool, 10)
+        # The gateway drops its own tensors to make room for these, and remembers the attempt.
+        for number in range(PUSHED_OUT_BY):
+            complete(pool, 1, prompt=[5 + number % 200] + [5] * 400)
+        pool.kill(*ALL)
+        assert gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check").ok
+        eventually(lambda: gateway.status(answer) == "checked", "it is checked", 10)
