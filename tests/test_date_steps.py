@@ -12,6 +12,7 @@ import pytest
 from common import ROOT, eventually, hearthmesh
 from pool import Pool
 from pool.gateway import from_volunteers
+from pool.wrong_answer import undrawn_wrong_answer
 
 CHEATER = "s2-0"
 POOL = "pool = { stages = 2, pipelines = 2, gateways = 1, verifiers = 3, auditors = 1 }\n"
@@ -80,16 +81,12 @@ def test_a_tainted_answer_of_a_time_when_the_date_was_behind_is_listed(tmp_path)
 def test_a_start_with_a_date_that_is_ahead_expires_nothing_and_takes_back_no_taint(tmp_path):
     with pool_with_a_date(tmp_path, POOL.replace("stages = 2, pipelines = 2", "pipelines = 1, spares = 0")) as (pool, step):
         [gateway] = pool.gateways
-        checked, *others = [from_volunteers(gateway.answer) for _ in range(30)]
+        checked = from_volunteers(gateway.answer)
         gateway.call("POST", f"/v1/receipts/{checked['receipt']}/check")
         eventually(lambda: gateway.status(checked) == "checked", "the answer is checked")
-        eventually(lambda: "hearthmesh_audits_pending 0" in gateway.call("GET", "/metrics", pool.operator).text, "the audits end")
-        spoilt = next(it for it in others if gateway.status(it) == "audited")
-        pool.kill("s3-0", "s4-0")
+        spoilt = undrawn_wrong_answer(pool)
         assert gateway.call("POST", f"/v1/receipts/{spoilt['receipt']}/check").status_code == 202
-        eventually(lambda: gateway.status(spoilt) == "tainted", "nobody shows a tensor of it", 60)
-        pool.start("s3-0")
-        pool.start("s4-0")
+        eventually(lambda: gateway.status(spoilt) == "tainted", "its check finds the hit", 60)
         said = lambda it: eventually(lambda: gateway.call("GET", f"/v1/receipts/{it['receipt']}") or None, "it says something").json()["status"]
 
         step(2 * OFF_S)
