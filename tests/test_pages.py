@@ -428,9 +428,14 @@ def test_without_a_majority_no_label_is_good_and_a_known_taint_is_shown(page: Pa
     shows(label, "unknown")
     expect(label).to_contain_text("Do not rely on it for now")
     look(page, "answers-unknown")
-    tainted = look_up(page.context.new_page(), pool, pool.tainted["receipt"])
+    other = page.context.new_page()
+    with other.expect_response("**/v1/receipts/*") as refusal:
+        tainted = look_up(other, pool, pool.tainted["receipt"])
+    assert (refusal.value.status, refusal.value.json()["warning"]) == (503, "tainted")
     shows(tainted, "tainted")
     expect(tainted).to_contain_text("Do not trust it")
+    shows(label, "unknown")
+    expect(label).to_contain_text("majority")
     pool.restart("verifier:0", "verifier:1")
     shows(label, "checked")
 

@@ -14,8 +14,8 @@ export const setup = {
   model: undefined,
   about: [],
   suggestions: ["Why is the sky blue?", "Write a short poem about the sea."],
-  // The gateway's own limit, which it fits to the room that the chat leaves.
-  maxTokens: undefined,
+  // Room for a model to think first. With no limit, volunteers would set four times as much aside for each answer.
+  maxTokens: 2048,
   asksForToken: true,
   aside: () => [],
 };

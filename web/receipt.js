@@ -10,7 +10,7 @@ const MARKS = {
   audited: ["calm", "Sampled, not recomputed", "Trusted machines recompute a secret sample of every volunteer's work, and have caught nobody on this route. This answer itself may not have been in the sample."],
   checked: ["good", "Recomputed, and it passed", "Trusted machines redid every volunteer's part of this answer. Outside exact arithmetic, a close choice of words may still have been swayed."],
   tainted: ["bad", "Do not trust it", "A part of it was found wrong, or it went through a volunteer that was later caught."],
-  unverified: ["warn", "Nobody can vouch for it", "Sampling was down or was cut short, or a volunteer has yet to show its work."],
+  unverified: ["warn", "Nobody can vouch for it", "It never ended, or sampling was down or was cut short, or a volunteer has yet to show its work."],
   expired: ["plain", "Too old to say", "The pool no longer has its details. Nobody on its route has been caught."],
   // The last two are the page's own.
   unknown: ["warn", "Do not rely on it for now", "The pool cannot say just now whether it is still to be trusted."],
@@ -78,7 +78,7 @@ export class Receipt {
     if (this.error) return this.error.message;
     if (!GOOD.includes(this.known?.status)) return undefined;
     if (pool.status === null) return "the gateway does not answer";
-    if (pool.status?.majority === false || this.known.current === false) return "no majority of verifiers can be reached";
+    if (pool.status?.majority === false) return "no majority of verifiers can be reached";
   }
 
   get canBeChecked() {
@@ -108,7 +108,6 @@ export class Receipt {
       return [`It went through ${caught.join(" and ")}, since caught cheating. That taints all its answers, even earlier ones. `, link];
     }
     if (status === "unknown") return `${MARKS.unknown[2]} Its receipt cannot be looked up: ${this.#doubt}.`;
-    if (status === "unverified" && known.ended === false) return "The pool has no record yet that this answer has ended.";
     if (!GOOD.includes(status)) return undefined;
     if (known.served_by && !this.route.length) return "The gateway computed this answer itself, while volunteers worked on a secret test in its place.";
     if (status === "checked" && known.exact) return "Trusted machines redid all of it in exact arithmetic, and got the same bits. No volunteer can have swayed a word.";
@@ -128,7 +127,9 @@ export class Receipt {
     this.tell();
     const askedAt = Date.now();
     try {
-      this.#hear(await call(`${pathOf(this.id)}/check`, { as: "user", method: "POST" }), askedAt);
+      const known = await call(`${pathOf(this.id)}/check`, { as: "user", method: "POST" });
+      // Without a majority the check goes ahead, but the reply has no status.
+      if (known.status) this.#hear(known, askedAt);
     } catch (error) {
       this.#isTainted ||= error.warning === "tainted";
       this.#checkRefusal = error.message;
