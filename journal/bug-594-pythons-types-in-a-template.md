@@ -27,4 +27,11 @@ by [bug 770](bug-770-a-second-try-with-other-variables.md). Both are mended.
 **Still open.** Jinja runs templates that we refuse, and promise A18 wants their prompt. The fix of [bug 661](bug-661-scopes-and-attributes-in-a-template.md) refuses more, since a refusal is better than a wrong prompt.
 Only running Jinja itself would end that, and a gateway has no Python. `test_a_template_can_use_all_of_jinja` is expected to fail.
 
-**Checked independently again.** 103 templates that were written by hand, and 11,855 random ones that both sides rendered, gave no other prompt than Jinja's. The changed test is stricter.
+**Later, three refusals went.** A namespace was kept from holding itself by a search of the template's words, which refused any template that used one name for a namespace and for something else.
+Now the value is looked at as it is read, and that search is gone. `raw` and `%` on a text run too. `manual/random_templates.py`, with 60,000 draws and the seed 7, gave 17,864 texts that were Jinja's and none that was not;
+a draft that only stopped refusing `raw` had 93 differences in 20,000. Of 4,400 chats on `trl`'s 220 templates, we alone refused one, before this change. Qwen3-Omni's template was not at hand to try.
+
+**The cause is still there.** Jinja itself could run in RustPython, inside the templates' process. That was not tried: Jinja's source would have to be kept here, and an interpreter built for every volunteer's program,
+for constructs that none of those templates for serving has shown.
+
+**Checked independently again,** before that change. 103 templates that were written by hand, and 11,855 random ones that both sides rendered, gave no other prompt than Jinja's. The changed test is stricter.

@@ -57,13 +57,13 @@ def expression(depth):
 
 def statements(depth, is_in_loop=False):
     name, body = lambda: pick("aabn"), lambda inner=is_in_loop: statements(depth - 1, inner)
-    value = lambda: pick([name(), name(), f"{name()} ~ 1", f"({name()} ~ 2)[1:]", str(rng.randrange(9)), "ns.k", "m()", f"m({name()})", "g | first", "g | select | first", "g | list"]
+    value = lambda: pick([name(), name(), f"{name()} ~ 1", f"({name()} ~ 2)[1:]", str(rng.randrange(9)), "ns.k", "ns", "m()", f"m({name()})", "g | first", "g | select | first", "g | list"]
                          + ["loop.index", "loop.last", "loop.nextitem", "loop.previtem", "loop.length"] * is_in_loop)
     plain = [lambda: f"{{{{ {value()} }}}},"] * 3 + [lambda: f"{{% set {pick([name(), name(), 'ns.k'])} = {value()} %}}"] * 2
     plain += [lambda: f"{{% if {value()} %}}{{% {pick(['break', 'continue'])} %}}{{% endif %}}"] * is_in_loop
     nested = [
         lambda: f"{{% if {value()} %}}{body()}{pick(['', '{% else %}' + body(), '{% elif b %}' + body()])}{{% endif %}}",
-        lambda: f"{{% for {pick('abi')} in {pick(['l', 'l', '[]', 'g', 'd'])}{pick(['', '', ' if ' + value()])} %}}{body(True)}{{% endfor %}}",
+        lambda: f"{{% for {pick(['a', 'b', 'i', 'ns'])} in {pick(['l', 'l', '[]', 'g', 'd'])}{pick(['', '', ' if ' + value()])} %}}{body(True)}{{% endfor %}}",
         lambda: f"{{% for i in l %}}{body(True)}{pick([''] * 5 + ['{% else %}E'])}{{% endfor %}}",
         lambda: f"{{% set {name()} %}}{body()}{{% endset %}}",
         lambda: pick(["{%% generation %%}%s{%% endgeneration %%}", "{%% with %%}%s{%% endwith %%}"]) % body(),

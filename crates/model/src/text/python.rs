@@ -277,15 +277,19 @@ fn guard_operators(jinja: &mut Environment) {
     // Jinja takes a constant's sign after its power.
     for (name, least) in [("/", -EXACT_MAX), ("**", 0)] {
         jinja.add_function(name, move |left: Value, right: Value| {
-            let is_small = |it: &Value| {
-                it.is_integer() && it.as_i64().is_some_and(|it| (least..=EXACT_MAX).contains(&it))
-            };
-            match is_small(&left) && is_small(&right) {
-                true => Ok(vec![right, left]),
-                false => Err(unsupported("`/`, `//`, `%` or `**` of other than plain integers")),
-            }
+            plain_integer(&left, least).and(plain_integer(&right, least)).map(|_| vec![right, left])
         });
     }
+    jinja.add_function("%", |left: Value, right: Value| -> Result<Value, Error> {
+        if left.as_str().is_some() {
+            let args = if right.is_tuple() { right.try_iter()?.collect() } else { vec![right] };
+            return format_percents(&left, Rest(args)).map(Value::from);
+        }
+        let (left, right) = (plain_integer(&left, -EXACT_MAX)?, plain_integer(&right, -EXACT_MAX)?);
+        let rest = left.checked_rem(right).ok_or(ErrorKind::InvalidOperation)?;
+        // Python's has the sign of the divisor.
+        Ok(((rest + right) % right).into())
+    });
     jinja.add_function("{}", |Rest(mut all): Rest<Value>| {
         all.iter().step_by(2).try_for_each(|key| refuse_unlisted("has as a key", key))?;
         all.reverse();
@@ -334,6 +338,10 @@ fn guard_operators(jinja: &mut Environment) {
         let marked = map_arguments(&args.into_values(), |it| Ok(mark(it)))?;
         Ok(Vec::from_iter(marked.into_iter().rev()))
     });
+    jinja.add_function("% value", |it: Value| match is_namespace(&it) {
+        true => Err(unsupported("a namespace as a value")),
+        false => Ok(it),
+    });
     jinja.add_function("% parameter", |it: Value| {
         vec![if it.downcast_object_ref::<Given>().is_some() { Value::UNDEFINED } else { it }]
     });
@@ -368,7 +376,11 @@ fn guard_operators(jinja: &mut Environment) {
 
 /// Sends each operator by way of its [guard](guard_operators), which [`imitate`] has set up. The detours
 /// lie after the last instruction, so that no jump has to be moved.
-pub(super) fn mend(instructions: &mut Instructions, barred_values: &BTreeSet<&str>) {
+pub(super) fn mend(
+    instructions: &mut Instructions,
+    barred_values: &BTreeSet<&str>,
+    namespaces: &BTreeSet<&str>,
+) {
     use Instruction::*;
     let end = instructions.add(Jump(u32::MAX));
     let (mut macros, mut parameters) = (BTreeSet::new(), BTreeSet::new());
@@ -407,10 +419,15 @@ pub(super) fn mend(instructions: &mut Instructions, barred_values: &BTreeSet<&st
             Lookup(name) if barred_values.contains(name) => {
                 refused(format!("the macro `{name}` as a value"))
             }
+            Lookup(name) if namespaces.contains(name) => match instructions.get(at + 1) {
+                Some(GetAttr(_) | SetAttr(_)) => Vec::new(),
+                _ => vec![instruction.clone(), CallFunction("% value", Some(1))],
+            },
             CallObject(_) => refused("a call of something other than a name or a method".into()),
             PushAutoEscape => refused("`autoescape`".into()),
             StringConcat => vec![CallFunction("~", Some(2))],
-            Div | IntDiv | Rem => guarded("/", 2),
+            Div | IntDiv => guarded("/", 2),
+            Rem => vec![CallFunction("%", Some(2))],
             Pow => guarded("**", 2),
             BuildMap(pairs) => match u16::try_from(2 * pairs) {
                 Ok(count) => guarded("{}", count),
@@ -455,9 +472,18 @@ fn unsupported(what: &str) -> Error {
     refusal(format!("{what} is not supported"))
 }
 
+/// An operand of `/`, `//`, `%` or `**`, which is not below `least`.
+fn plain_integer(value: &Value, least: i64) -> Result<i64, Error> {
+    let plain = value.as_i64().filter(|it| value.is_integer() && (least..=EXACT_MAX).contains(it));
+    plain.ok_or_else(|| unsupported("`/`, `//`, `%` or `**` of other than plain integers"))
+}
+
+fn is_namespace(value: &Value) -> bool {
+    value.as_object().is_some_and(|it| it.type_name().ends_with("Namespace"))
+}
+
 fn is_dict(value: &Value) -> bool {
-    let is_namespace = value.as_object().is_some_and(|it| it.type_name().ends_with("Namespace"));
-    value.kind() == ValueKind::Map && !is_namespace
+    value.kind() == ValueKind::Map && !is_namespace(value)
 }
 
 /// Whether some value has it in Python, other than as a key.
@@ -815,7 +841,7 @@ fn map_arguments(
     args.iter().map(|it| if it.is_kwargs() { change_named(it) } else { change(it) }).collect()
 }
 
-/// The filter `format`, for `%s`, and `%d` with an integer.
+/// The filter `format` and the operator `%`, for `%s`, and `%d` with an integer.
 fn format_percents(pattern: &Value, args: Rest<Value>) -> Result<String, Error> {
     let (pattern, mut args, mut out) = (text(pattern)?, args.iter(), String::new());
     let mut letters = pattern.chars();

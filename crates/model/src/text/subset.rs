@@ -50,6 +50,7 @@ struct Walk<'a> {
     scopes: Vec<Scope<'a>>,
     hidden: Names<'a>,
     macros: Names<'a>,
+    namespaces: Names<'a>,
     /// What is read from the outermost scope, and not called.
     values: Names<'a>,
     /// The attributes that the latest loop's `if` reads, those that any does, and those that macros change.
@@ -65,13 +66,20 @@ pub(super) struct Barred<'a> {
     pub hidden: Names<'a>,
     /// Macros that it must not come to use as values.
     pub macros: Names<'a>,
+    /// Names that may hold a namespace, which it must not come to use as a value. A namespace is the
+    /// only thing that a template can change, so then none can come to hold itself.
+    pub namespaces: Names<'a>,
 }
 
 pub(super) fn check<'a>(template: &Stmt<'a>) -> Result<Barred<'a>, TextError> {
     let mut walk = Walk::default();
     walk.statement(template)?;
     refuse_late_test(&walk.ever_tested, &walk.changed_by_macros)?;
-    Ok(Barred { hidden: walk.hidden, macros: &walk.macros & &walk.values })
+    Ok(Barred {
+        hidden: walk.hidden,
+        macros: &walk.macros & &walk.values,
+        namespaces: walk.namespaces,
+    })
 }
 
 pub(super) fn unsupported<T>(what: &str) -> Result<T, TextError> {
@@ -153,11 +161,12 @@ impl<'a> Walk<'a> {
             Stmt::Break(_) | Stmt::Continue(_) if kind == Some(Kind::Loop) => Ok(()),
             Stmt::Break(_) | Stmt::Continue(_) => unsupported("`break` or `continue` in a block"),
             Stmt::Set(it) => {
-                match &it.expr {
-                    Expr::Call(call) if is_name(&call.expr, "namespace") => {
+                match (&it.target, &it.expr) {
+                    (Expr::Var(name), Expr::Call(call)) if is_name(&call.expr, "namespace") => {
+                        self.namespaces.insert(name.id);
                         self.arguments(&call.args)?;
                     }
-                    value => self.expression(value)?,
+                    (_, value) => self.expression(value)?,
                 }
                 self.assign(&it.target)
             }
@@ -306,7 +315,9 @@ impl<'a> Walk<'a> {
 
     fn call(&mut self, call: &Call<'a>) -> Checked {
         match &call.expr {
-            Expr::Var(it) if it.id == "namespace" => unsupported("`namespace` outside a `set`")?,
+            Expr::Var(it) if it.id == "namespace" => {
+                unsupported("`namespace` outside the `set` of a name")?
+            }
             Expr::Var(it) if self.scope().kind == Kind::Condition => {
                 unsupported(&format!("a call of `{}` in a loop's `if`", it.id))?;
             }

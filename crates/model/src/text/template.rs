@@ -114,7 +114,7 @@ impl TemplateJob {
     pub fn run(&self) -> Result<String, TextError> {
         let Self(Template { source, bos_token, eos_token }, input) = self;
         // Jinja reads every end of a line so.
-        let source = mend(&source.replace("\r\n", "\n").replace('\r', "\n"))?;
+        let source = mend(&mend_raw(&source.replace("\r\n", "\n").replace('\r', "\n"))?)?;
         let compiled = Compiled::new(&source, bos_token, eos_token)?;
         input.as_ref().map_or(Ok(String::new()), |(all, time_s)| compiled.render(all, *time_s))
     }
@@ -128,11 +128,6 @@ impl<'a> Compiled<'a> {
     fn new(source: &'a str, bos_token: &str, eos_token: &str) -> Result<Self, TextError> {
         let mut jinja = Environment::new();
         let syntax = SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?;
-        if source.contains("namespace(") {
-            refuse_cycles(source)?;
-        } else {
-            jinja.remove_global("namespace");
-        }
         jinja.remove_global("debug");
         jinja.set_fuel(Some(FUEL));
         python::imitate(&mut jinja);
@@ -151,13 +146,13 @@ impl<'a> Compiled<'a> {
         jinja.add_global("bos_token", bos_token);
         jinja.add_global("eos_token", eos_token);
         let tree = parse(source, NAME, syntax)?;
-        let Barred { hidden, macros } = subset::check(&tree)?;
+        let Barred { hidden, macros, namespaces } = subset::check(&tree)?;
         let mut code = CodeGenerator::new(NAME, source);
         // From here on macros see all that is set. MiniJinja overlooks some of what they read.
         code.add(Instruction::Enclose(NOW));
         code.compile_stmt(&tree);
         let (mut instructions, _) = code.finish();
-        python::mend(&mut instructions, &macros);
+        python::mend(&mut instructions, &macros, &namespaces);
         Ok(Self { jinja, instructions, hidden })
     }
 
@@ -226,10 +221,6 @@ fn mend(source: &str) -> Result<String, TextError> {
     if source.contains(|it| ('\x1c'..='\x1f').contains(&it)) {
         return unsupported("a control character that only Python takes for a space");
     }
-    let mut tags = source.split("{%").skip(1).map(|it| it.trim_start_matches(['-', '+']));
-    if tags.any(|it| it.trim_start().starts_with("raw")) {
-        return unsupported("`raw`");
-    }
     let tokens = tokenize(source, false, SyntaxConfig::default());
     let tokens = tokens.collect::<Result<Vec<_>, Error>>()?;
     let constants = ["none", "None", "true", "True", "false", "False"];
@@ -262,6 +253,26 @@ fn mend(source: &str) -> Result<String, TextError> {
     Ok(mended + &source[done..])
 }
 
+/// Keeps the blanks that a `raw` block begins with, as Jinja does.
+fn mend_raw(source: &str) -> Result<String, TextError> {
+    let (mut mended, mut done) = (String::new(), 0);
+    for token in tokenize(source, false, SyntaxConfig::default()) {
+        let (Token::TemplateData(text), span) = token? else { continue };
+        let before = &source[..span.start_offset as usize];
+        let Some(tag) = before.strip_suffix("%}") else { continue };
+        let opening = tag.trim_end().strip_suffix("raw").map(str::trim_end);
+        if !opening.is_some_and(|it| it.trim_end_matches(['-', '+']).ends_with("{%")) {
+            continue;
+        }
+        if !text.is_empty() && text.trim().is_empty() && !text.contains('\n') {
+            return unsupported("a `raw` block of nothing but spaces");
+        }
+        mended = mended + &source[done..tag.len()] + "+";
+        done = tag.len();
+    }
+    Ok(mended + &source[done..])
+}
+
 fn has_rare_escape(literal: &str) -> bool {
     literal.replace("\\\\", "").split('\\').skip(1).any(|rest| {
         let is_surrogate = rest.starts_with("ud") || rest.starts_with("uD");
@@ -270,33 +281,6 @@ fn has_rare_escape(literal: &str) -> bool {
             || is_signed
             || rest.starts_with(|it: char| !it.is_ascii() || "/avNU\n".contains(it))
     })
-}
-
-/// A namespace is the only thing that a template can change, so only one that is used as a value can
-/// come to hold itself. Printing or comparing that would never end.
-fn refuse_cycles(source: &str) -> Result<(), TextError> {
-    use Token::{Assign, Dot, Ident, ParenOpen};
-    let tokens = tokenize(source, false, SyntaxConfig::default()).map(|it| Ok(it?.0));
-    let tokens = tokens.collect::<Result<Vec<_>, Error>>()?;
-    let mut names = vec!["namespace"];
-    for window in tokens.windows(4) {
-        if let [Ident("set"), Ident(name), Assign, Ident("namespace")] = window {
-            names.push(name);
-        }
-    }
-    for (at, token) in tokens.iter().enumerate() {
-        let Ident(name) = token else { continue };
-        let is_value = match (&tokens[..at], &tokens[at + 1..]) {
-            ([.., Ident("set"), Ident(_), Assign], [ParenOpen, ..]) => *name != "namespace",
-            ([.., Dot], _) | (_, [Assign, ..]) => false,
-            (_, [Dot, Ident(_), next, ..]) => matches!(next, ParenOpen),
-            _ => true,
-        };
-        if is_value && names.contains(name) {
-            return Err(TextError::Template(format!("it uses the namespace `{name}` as a value")));
-        }
-    }
-    Ok(())
 }
 
 impl From<Error> for TextError {

@@ -220,6 +220,12 @@ fn a_template_has_jinjas_scopes_and_attributes() {
         ),
         ("{% set key = 'items' %}{{ {}[key] is defined }}{{ {'pop': 1}.pop }}", "True"),
         ("{{ l | join(none) }}{{ debug is defined }}", "3None1None2False"),
+        ("{% raw %}\n{{ a }}{% endraw %}{{ '{% raw %}' }}", "\n{{ a }}{% raw %}"),
+        (
+            "{{ '%s-%d' % (a, 1) }}{{ '%s' % l }}{{ l[0] % -2 }}{{ -l[0] % 2 }}",
+            "Given-1[3, 1, 2]-11",
+        ),
+        ("{% set n = namespace(k=1) %}{% for n in l %}{{ n }}{% endfor %}{{ n.k }}", "3121"),
         ("{{ dict({'a': 1}, **{a: 2}) }}", "{'a': 1, 'Given': 2}"),
     ];
     let wrong = cases.iter().filter(|it| rendered(it.0).as_deref() != Ok(it.1));
@@ -248,7 +254,8 @@ fn what_is_not_known_to_agree_with_jinja_is_refused_by_name() {
         ("{{ (2.5).real }}", "`real`"),
         ("{{ l[:1] < [4] }}", "order of a slice"),
         ("{{ 9007199254740993 / 3 }}", "quotient"),
-        ("{% raw %}\n{% endraw %}", "`raw`"),
+        ("{% raw %} {% endraw %}", "`raw`"),
+        ("{% set n = namespace() %}{{ n is mapping }}", "a namespace as a value"),
         ("{{ [strftime_now][0](*['%Y']) }}", "a call of something other"),
         (r"{{ '\é' }}", "escape"),
         (r"{{ '\ud83e\udd99' }}", "escape"),
@@ -270,7 +277,7 @@ fn a_list_of_macros_that_is_never_filled_is_no_reason_to_refuse() {
 
 #[test]
 fn what_only_we_refuse_is_not_tried_again_with_an_empty_list_of_tools() {
-    for odd in ["a | center", "a | pprint", "a.zfill(9)", "range(2)[1:]", "'%s' % tools"] {
+    for odd in ["a | center", "a | pprint", "a.zfill(9)", "range(2)[1:]", "'%5s' % tools"] {
         let source =
             format!("{{% if tools is none %}}{{{{ {odd} }}}}{{% else %}}Tools{{% endif %}}");
         assert!(rendered(&source).is_err(), "{odd}");
