@@ -211,3 +211,22 @@ def test_random_schemas_are_kept_or_refused(pool):
         seen = sum(users.map(one, range(count)), collections.Counter())
     print(seen)
     assert seen[200] > 0.6 * count and seen["whole"] > count / 2, seen
+
+
+def test_no_schema_fails_a_tool_that_is_not_strict(pool):
+    def one(seed):
+        rng = random.Random(seed)
+        value, favoured = KNOWN[seed] if seed < len(KNOWN) else (draw(rng), rng.choice(PUSHES))
+        # The body's own limit on integers is not what is tried here.
+        schema = json.loads(json.dumps(wrap(value)), parse_int=lambda it: min(int(it), 2**63 - 1))
+        asked = {"messages": [{"role": "user", "content": "Hi"}], "tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}], "tool_choice": "required"}
+        biases = {ord(it): 6 for it in '"]}'} | favour(favoured)
+        reply = Gateway(pool.url, pool.token).call("POST", "/v1/chat/completions", json=asked | {"max_tokens": 120, "temperature": 2, "seed": seed, "logit_bias": biases})
+        assert reply.ok, f"{schema}: {reply.text}"
+        [choice] = reply.json()["choices"]
+        return [json.loads(it["function"]["arguments"]) for it in choice["message"]["tool_calls"]] if choice["finish_reason"] == "tool_calls" else []
+
+    count = int(os.environ.get("SCHEMAS", 100))
+    with ThreadPoolExecutor(4) as users:
+        made = sum(users.map(one, range(count)), [])
+    assert len(made) > count / 3 and all(isinstance(it, dict) for it in made)

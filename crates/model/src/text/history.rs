@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 
 /// Mistral's templates take no other length.
 const ID_LENGTH: usize = 9;
+/// What is said in a turn that is only there to be taken. Some templates refuse an empty one, or drop it.
+const FILLER: &str = "...";
 /// What templates other than those that read `reasoning_content` call an earlier turn's thinking.
 const THINKING_KEYS: [&str; 3] = ["reasoning", "thinking", "thought"];
 const REASONING: &str = "reasoning_content";
@@ -25,20 +27,23 @@ pub(super) enum Fit {
     OneSystemMessage,
     /// All system messages become the user's words.
     NoSystemMessage,
-    /// The user speaks before the assistant, if only to say nothing.
+    /// The user speaks before the assistant.
     UserFirst,
     /// Neither side has two turns in a row, and the assistant has one between a result and the user's.
     TakeTurns,
+    /// No turn of the user or the assistant is empty, as one that was cut short may be.
+    NoEmptyTurn,
 }
 
 impl Fit {
     /// In the order in which they are applied, since one may call for a later one.
-    pub(super) const ALL: [Self; 6] = [
+    pub(super) const ALL: [Self; 7] = [
         Self::ShortIds,
         Self::OneSystemMessage,
         Self::NoSystemMessage,
         Self::UserFirst,
         Self::TakeTurns,
+        Self::NoEmptyTurn,
         Self::OneCallATurn,
     ];
 
@@ -61,7 +66,10 @@ impl Fit {
                 vec![each(&[&system, &system, &user]), each(&[&user, &assistant, &system, &user])]
             }
             Self::NoSystemMessage => vec![each(&[&system, &user])],
-            Self::UserFirst => vec![each(&[&assistant, &user]), each(&[&system])],
+            Self::UserFirst => {
+                vec![each(&[&assistant, &user]), each(&[&assistant]), each(&[&system])]
+            }
+            Self::NoEmptyTurn => vec![each(&[&user, &turn("assistant", ""), &user])],
             Self::TakeTurns => vec![
                 each(&[&user, &user]),
                 each(&[&user, &assistant, &assistant, &user]),
@@ -83,11 +91,34 @@ impl Fit {
             }
             Self::NoSystemMessage => give_to_the_user(&mut messages),
             Self::UserFirst if messages.get(systems).is_some_and(|it| it["role"] == "user") => {}
-            Self::UserFirst => messages.insert(systems, turn("user", "")),
+            Self::UserFirst => messages.insert(systems, turn("user", FILLER)),
             Self::TakeTurns => return take_turns(messages),
+            Self::NoEmptyTurn => {
+                let is_empty =
+                    |it: &Value| speaks(it) && it["content"] == "" && calls_of(it).is_empty();
+                messages
+                    .iter_mut()
+                    .filter(|it| is_empty(it))
+                    .for_each(|it| it["content"] = FILLER.into());
+            }
         }
         messages
     }
+}
+
+/// Whether a template that writes whole conversations, as `render` does, silently keeps only one of
+/// several system messages.
+pub(super) fn drops_system_messages(render: impl Fn(Vec<Value>) -> Option<String>) -> bool {
+    let keeps_all = |roles: &[&str]| {
+        let words = (0..roles.len()).map(|at| format!("probe_{at}"));
+        let prompt =
+            render(roles.iter().zip(words.clone()).map(|(role, it)| turn(role, &it)).collect())?;
+        Some(words.into_iter().all(|it| prompt.contains(&it)))
+    };
+    let several =
+        [&["system", "system", "user"][..], &["system", "user", "assistant", "system", "user"]];
+    keeps_all(&["system", "user", "assistant", "user"]) == Some(true)
+        && several.into_iter().any(|roles| keeps_all(roles) == Some(false))
 }
 
 /// The key under which the template with this `source` looks for an earlier turn's thinking.
@@ -114,6 +145,10 @@ pub(super) fn move_thinking(messages: &mut [Value], key: &str) {
 
 fn turn(role: &str, content: &str) -> Value {
     json!({ "role": role, "content": content })
+}
+
+fn speaks(message: &Value) -> bool {
+    message["role"] == "user" || message["role"] == "assistant"
 }
 
 fn calls_of(message: &Value) -> &[Value] {
@@ -166,7 +201,7 @@ fn take_turns(messages: Vec<Value>) -> Vec<Value> {
     let mut turns: Vec<Value> = Vec::new();
     for message in messages {
         let is_user = message["role"] == "user";
-        let speaks = is_user || message["role"] == "assistant";
+        let speaks = speaks(&message);
         if let Some(last) = turns.pop_if(|last| speaks && last["role"] == message["role"]) {
             turns.push(join(last, message));
             continue;
@@ -176,9 +211,9 @@ fn take_turns(messages: Vec<Value>) -> Vec<Value> {
             Some(last)
                 if is_user && (last["role"] != "assistant" || !calls_of(last).is_empty()) =>
             {
-                turns.push(turn("assistant", ""));
+                turns.push(turn("assistant", FILLER));
             }
-            Some(last) if last["role"] == message["role"] => turns.push(turn("user", "")),
+            Some(last) if last["role"] == message["role"] => turns.push(turn("user", FILLER)),
             _ => {}
         }
         turns.push(message);

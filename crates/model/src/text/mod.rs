@@ -65,6 +65,7 @@ pub struct Text {
     calls: CallFormat,
     /// What is done to a history that the template refuses.
     fits: Vec<Fit>,
+    drops_system_messages: bool,
     /// None if the model does not think.
     marks: Option<Marks>,
     thinking_key: &'static str,
@@ -115,6 +116,7 @@ impl Text {
             tool_template,
             calls,
             fits: Vec::new(),
+            drops_system_messages: false,
             marks,
             chat_stops,
         };
@@ -147,7 +149,7 @@ impl Text {
 
     /// The text of that prompt, for `messages` and `tools` as OpenAI writes them, except that a call's
     /// arguments are an object. The template also gets the `variables`, and `time_s` since 1970.
-    /// Only a conversation that the template refuses is rewritten to suit it.
+    /// Only a conversation that the template refuses, or would drop a system message of, is rewritten to suit it.
     pub fn conversation(
         &self,
         messages: Vec<Value>,
@@ -169,6 +171,9 @@ impl Text {
         };
         let render_or_fit = |mut messages: Vec<Value>, tools: &[Value]| {
             history::move_thinking(&mut messages, self.thinking_key);
+            if self.drops_system_messages {
+                messages = Fit::OneSystemMessage.apply(messages);
+            }
             let refusal = match render(messages.clone(), tools) {
                 Err(refusal @ TextError::Refused(_)) => refusal,
                 done => return done,
@@ -189,14 +194,16 @@ impl Text {
 
     /// Notes each way of fitting a history that the template turns out to need.
     fn learn_fits(&mut self) {
+        let given = |messages: Vec<Value>| Map::from_iter([("messages".into(), messages.into())]);
+        self.drops_system_messages =
+            history::drops_system_messages(|it| self.template.render_with(&given(it)).ok());
         for fit in Fit::ALL {
             let is_refused = |messages: Vec<Value>| {
                 let messages = self.fits.iter().fold(messages, |so_far, fit| fit.apply(so_far));
                 let has_calls = messages.iter().any(|it| it["tool_calls"].is_array());
                 let template = self.tool_template.as_ref().filter(|_| has_calls);
-                let variables = Map::from_iter([("messages".into(), messages.into())]);
                 (self.calls.is_native || !has_calls)
-                    && template.unwrap_or(&self.template).render_with(&variables).is_err()
+                    && template.unwrap_or(&self.template).render_with(&given(messages)).is_err()
             };
             if fit.probes().into_iter().any(is_refused) {
                 self.fits.push(fit);

@@ -20,7 +20,7 @@ use super::{
 const NAME: &str = "probe_name";
 const ARGUMENTS: &str = r#"{"probe_key": 1}"#;
 const SAID: &str = "probe_text";
-/// The blanks around thinking where the answer has a form. With more, a model could fill it with them.
+/// The blanks after thinking where the answer has a form. With more, a model could fill it with them.
 const GAP_RULE: &str = r"/[ \n]{1,4}/";
 
 /// Calls are written `open` name `middle` arguments, then `between` name `middle` arguments for each
@@ -214,7 +214,8 @@ impl CallFormat {
                 return Some(format!("start: {}\n{}", first.join(" | "), rules.join("\n")));
             }
             Thinking::Optional(marks) => {
-                let blanks = if is_free { "BLANKS" } else { "GAP?" };
+                // Where the answer has a form, a blank would leave the model no way but to think.
+                let blanks = if is_free { "BLANKS" } else { "" };
                 (first, format!("{blanks} {}", quote(marks.open())), marks)
             }
             // Where any text will do, the model may end in its thinking.

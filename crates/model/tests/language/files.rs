@@ -152,7 +152,9 @@ fn keys_that_do_nothing_pass_and_an_older_name_is_read() {
     let idle = [
         ("llama.attention.causal", 1.0),
         ("llama.attention.sliding_window", 4096.0),
+        ("llama.attention.layer_norm_epsilon", 1e-5),
         ("llama.expert_count", 0.0),
+        ("llama.expert_group_count", 1.0),
         ("llama.expert_used_count", 0.0),
         ("quantize.imatrix.chunks_count", 9.0),
     ];
@@ -160,6 +162,19 @@ fn keys_that_do_nothing_pass_and_an_older_name_is_read() {
     let older = frequencies(&[("llama.rope.scale_linear", 4.0)]);
     assert_eq!(older, frequencies(&[("llama.rope.scaling.factor", 4.0)]));
     assert_ne!(older, frequencies(&[]));
+}
+
+#[test]
+fn gemmas_windows_may_be_listed_layer_by_layer() {
+    let key = "gemma3.attention.sliding_window_pattern";
+    let mut file = Gguf::open(&data("gemma3.gguf")).unwrap();
+    let listed = [1, 1, 0, 1, 1, 0, 1];
+    file.metadata.set_integers(key, &listed);
+    let model = Architecture::of(&file).unwrap();
+    assert!((0..7).all(|at| model.attention(at).window.is_some() == (listed[at] == 1)));
+    assert_eq!(refusal(bytes_of(&file)), None, "each stage reads the whole model's list");
+    file.metadata.set_integers(key, &[1, 1, 0, 1, 0, 1, 1]);
+    assert!(refusal(bytes_of(&file)).expect("it does not repeat").contains(key));
 }
 
 #[test]

@@ -7,13 +7,14 @@ use serde_json::{Map, Value, json};
 use crate::with_template;
 
 /// For each rule, when a message `m` breaks it. `n.turns` counts the earlier turns that are words.
-const RULES: [&str; 6] = [
+const RULES: [&str; 7] = [
     "m.tool_calls and m.tool_calls[-1].id | length != 9 or m.role == 'tool' and m.tool_call_id | length != 9",
     "m.tool_calls and m.tool_calls | length > 1",
     "m.role == 'system' and not loop.first",
     "m.role == 'system'",
     "m.role == 'assistant' and not messages[:loop.index] | selectattr('role', 'eq', 'user') | list",
     "m.role in ['user', 'assistant'] and not m.tool_calls and (m.role == 'user') != (n.turns % 2 == 0)",
+    "m.role == 'assistant' and not m.content and not m.tool_calls",
 ];
 
 fn choosy(rules: &[&str]) -> Text {
@@ -53,10 +54,11 @@ fn any_history_is_served_under_any_rules_and_keeps_its_words_in_order() {
         let rules = RULES.iter().enumerate().filter(|(at, _)| chosen >> at & 1 == 1);
         let rules: Vec<_> = rules.map(|(_, rule)| *rule).collect();
         let text = choosy(&rules);
-        for _ in 0..20 {
+        for _ in 0..10 {
             let mut messages = Vec::new();
             for turn in 0..rng.random_range(1..7) {
                 match ["system", "user", "assistant"].get(rng.random_range(0..4)) {
+                    Some(role) if rng.random_ratio(1, 8) => messages.push(said(role, "")),
                     Some(role) => messages.push(said(role, &format!("words-{turn}"))),
                     None => messages.extend(called(
                         &[format!("a{turn}"), format!("b{turn}")][rng.random_range(0..2)..],
@@ -88,6 +90,16 @@ fn a_history_is_changed_only_in_the_ways_that_its_template_needs() {
     ] {
         assert_eq!(prompt(&choosy(&[rule]), &messages).unwrap(), wanted);
     }
+}
+
+#[test]
+fn no_system_message_is_lost_to_a_template_that_keeps_only_the_first() {
+    let text = with_template(
+        "{% for m in messages %}{% if loop.first or m.role != 'system' %}({{ m.role }} {{ m.content }}){% endif %}{% endfor %}",
+    );
+    let messages =
+        [said("system", "a"), said("system", "b"), said("user", "c"), said("system", "d")];
+    assert_eq!(prompt(&text, &messages).unwrap(), "(system a\n\nb)(user c)(user d)");
 }
 
 #[test]

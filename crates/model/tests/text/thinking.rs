@@ -1,6 +1,7 @@
 //! What a model thinks, apart from what it answers.
 
 use hearthmesh_model::text::{Allowed, CallReader, Part, Text, Thinking, Tool};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Map, json};
 
 use crate::with_template;
@@ -61,6 +62,21 @@ fn thinking_is_told_from_the_answer_however_the_text_is_cut() {
         for size in 1..=said.len() {
             assert_eq!(read(&text, text.thinking(prompt), said, size), wanted, "{said} by {size}");
         }
+    }
+}
+
+#[test]
+fn any_text_is_split_alike_however_it_is_cut() {
+    let (text, mut rng) = (with_template("<think>"), StdRng::seed_from_u64(0));
+    let pieces =
+        ["<think>", "</think>", "<", "</", "think", ">", " ", "\n", "é", "STOP", "ST", CALL];
+    for _ in 0..3000 {
+        let count = rng.random_range(1..8);
+        let said: String = (0..count).map(|_| *pieces.choose(&mut rng).unwrap()).collect();
+        let thinking = text.thinking(["<think>", ""].choose(&mut rng).unwrap());
+        let whole = read(&text, thinking, &said, said.len());
+        assert_eq!(read(&text, thinking, &said, rng.random_range(1..4)), whole, "{said:?}");
+        assert!(said.contains(&whole[0]) && !whole[0].contains("</think>"), "{said:?}");
     }
 }
 

@@ -18,6 +18,7 @@ const LAYER: Chain = &[
 
 /// The 27B model, known by its depth, scales attention by another size than that of its heads.
 const LAYERS_OF_27B: u64 = 62;
+const PATTERN: &str = "attention.sliding_window_pattern";
 
 pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelError> {
     model.layer = LAYER;
@@ -30,7 +31,21 @@ pub(super) fn depart(model: &mut Architecture, keys: &Keys) -> Result<(), ModelE
     if keys.number(WINDOW) > Some(0.0) {
         let (window, base) = (keys.size(WINDOW)?, keys.positive_or("rope.freq_base_swa", 1e4)?);
         let local = Attention::new(Some(window), base, model.head_size);
-        model.local = Some((keys.size_or("attention.sliding_window_pattern", 6)?, local));
+        model.local = Some((period(keys, layers as usize)?, local));
     }
     Ok(())
+}
+
+/// The last of every so many layers sees all. A file gives that number, or says of each of the model's
+/// `layers` whether it has a window.
+fn period(keys: &Keys, layers: usize) -> Result<usize, ModelError> {
+    let Some(has_window) = keys.get(PATTERN, |key| keys.metadata.numbers(key)) else {
+        return keys.size_or(PATTERN, 6);
+    };
+    let period = 1 + has_window.iter().take_while(|it| **it != 0.0).count();
+    let repeated = (1..=layers).map(|layer| !layer.is_multiple_of(period));
+    if repeated.eq(has_window.iter().map(|it| *it != 0.0)) {
+        return Ok(period);
+    }
+    Err(ModelError::Unsupported(format!("its `{}` does not repeat", keys.full(PATTERN))))
 }

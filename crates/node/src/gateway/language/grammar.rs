@@ -584,6 +584,7 @@ mod tests {
             (&json, begun, "7".into(), None),
             (&json, begun, "a</think>b".into(), None),
             (&json, optional, "<think>a</think>7".into(), Some("(a)7".into())),
+            (&json, optional, "\n<think>a</think>7".into(), None),
             (&json, optional, "7".into(), Some("7".into())),
             (&must, begun, format!("a</think>\n\n{go}"), Some("(a)|go{}".into())),
             (&must, begun, "a</think>b".into(), None),
@@ -597,6 +598,27 @@ mod tests {
         ] {
             let allowed = Allowed { thinking, ..allowed.clone() };
             assert_eq!(read(&text, &allowed, &said).await, wanted, "{said}");
+        }
+    }
+
+    #[tokio::test]
+    async fn thinking_is_told_from_a_list_and_from_a_call_that_has_no_mark() {
+        let template = "{{ tools | tojson }}{# [THINK] #}{% for m in messages %}({{ m.content }}\
+            {% if m.tool_calls %}{{ m.tool_calls[0].function | tojson }}{% endif %}){% endfor %}";
+        let mut metadata = tiny().metadata;
+        metadata.set_text("tokenizer.chat_template", template);
+        let text = Text::new(&metadata).unwrap();
+        let thinks = Allowed { thinking: text.thinking(""), ..Allowed::default() };
+        let list = Allowed { schema: Some(json!({ "type": "array" })), ..thinks.clone() };
+        let may = Allowed { tools: vec![Tool::new("go", &Value::Null, true).unwrap()], ..thinks };
+        for (allowed, said, wanted) in [
+            (&list, "[1]", Some("[1]")),
+            (&list, "[THINK]a[/THINK][1]", Some("(a)[1]")),
+            (&may, "[THINK]a[/THINK]\n\n{\"name\": \"go\", \"arguments\": {}}", Some("(a)|go{}")),
+            (&may, "[THINK]a[/THINK]\n\n{\"name\": \"stay\", \"arguments\": {}}", None),
+            (&may, "[THINK]a[/THINK]b", Some("(a)b")),
+        ] {
+            assert_eq!(read(&text, allowed, said).await.as_deref(), wanted, "{said}");
         }
     }
 
