@@ -15,4 +15,7 @@ The other tools lose nothing, and a strict one that fails is named.
 Some schemas end the grammar's process, by time or by an overflow, and others fail only in the middle of an answer. Then a new process takes over, in which all tools that are not strict take any object.
 Whatever fitted before fits that too, so the answer goes on. Both processes' time is charged. Here the culprit is not known, so an error lists the strict tools.
 
+1,000 random schemas of `tests/test_schemas.py`, as tools that are not strict, failed no request. With the grammar's process killed by hand after 30 characters of a call, the answer went on to its 3,000 tokens,
+and with `strict` it ended with an error that named the tool.
+
 **The cost.** A call to such a tool is no longer validated by the second library, since the only thing to do about a failure was to fail the request. So it may hold 29 February of a common year. `strict: true` gives all that there was.

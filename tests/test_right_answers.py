@@ -169,7 +169,7 @@ def test_the_model_is_shown_the_json_that_was_sent_or_the_request_is_refused(sho
     call = {"id": "a", "type": "function", "function": {"name": "now", "arguments": f'{{"amount": {raw}}}'}}
     texts = [
         shown(messages=[{"role": "user", "content": "Hi"}, {"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "Done"}], tools=TOOLS),
-        shown(raw, tools=[{"type": "function", "function": {"name": "now", "parameters": {"default": "RAW"}}}]),
+        shown(raw, tools=[{"type": "function", "function": {"name": "now", "parameters": {"default": "RAW"}, "strict": True}}]),
         shown(raw, chat_template_kwargs={"spelling": list(SPELLINGS).index("it | tojson"), "all": ["RAW"]}),
     ]
     assert texts == [None] * 3 if due is None else all(due in text.replace(" ", "") for text in texts), texts
@@ -182,10 +182,11 @@ def test_no_part_of_a_conversation_is_dropped_or_replaced(shown):
 
 def test_no_field_of_a_message_or_of_a_format_is_passed_over(shown):
     said, call = {"role": "assistant", "content": "Yes"}, {"name": "now", "arguments": "{}"}
-    for more in {"function_call": call}, {"tool_calls": {"function": call}}, {"refusal": "No"}, {"reasoning": "Hm."}, {"images": ["AA=="]}, {"prefix": True}, {"name": 7}:
+    for more in {"function_call": call}, {"tool_calls": {"function": call}}, {"refusal": "No"}, {"reasoning": ["Hm."]}, {"images": ["AA=="]}, {"prefix": True}, {"name": 7}:
         assert shown(messages=[said | more]) is None, more
     assert shown(messages=[said | {"function_call": None, "refusal": None, "audio": None, "annotations": [], "tool_calls": None, "parsed": {"a": 1}}]) == "Yes"
     assert shown(messages=[said | {"reasoning_content": "Hm."}], tools=TOOLS).startswith("Hm.")
+    assert shown(messages=[said | {"reasoning": "Hm."}]) == "Hm.Yes"
     schema = {"schema": {"required": ["a"]}}
     for asked in {"type": "json_object"} | schema, {"type": "json_object", "json_schema": schema}, {"type": "text", "json_schema": schema}:
         assert shown(response_format=asked) is None, asked

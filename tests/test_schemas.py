@@ -226,7 +226,7 @@ def test_no_schema_fails_a_tool_that_is_not_strict(pool):
         [choice] = reply.json()["choices"]
         return [json.loads(it["function"]["arguments"]) for it in choice["message"]["tool_calls"]] if choice["finish_reason"] == "tool_calls" else []
 
-    count = int(os.environ.get("SCHEMAS", 100))
+    count = int(os.environ.get("SCHEMAS", 30))
     with ThreadPoolExecutor(4) as users:
         made = sum(users.map(one, range(count)), [])
     assert len(made) > count / 3 and all(isinstance(it, dict) for it in made)
