@@ -243,12 +243,13 @@ def test_hits_count_that_come_back_after_later_ones_are_saved(tmp_path, keeper):
         pool.kill(*pool.named("verifier"))
         eventually(lambda: not (it := pool.get("/v1/status"))["majority"] and it["auditors"] and it["reachable"][2] > 1, "only the ledger is away")
         spool, copies = Path(pool.nodes["gateway:0"]["data_dir"], "spool"), Path(pool.nodes["gateway:1"]["data_dir"], "spool-copies/0")
-        # Only a batch with a hit is so large.
-        with_hits = lambda folder: sum(it.stat().st_size > 1_000 for it in folder.glob("*") if not it.suffix)
+        requests = lambda: re.findall(r"a hit is confirmed.*request\W+(\w{32})", pool.log("gateway:0").read_text())
+        batches = lambda: [it.read_bytes() for it in spool.glob("*") if not it.suffix]
+        on_disk = lambda: sum(any(bytes.fromhex(it) in batch for batch in batches()) for it in requests())
         for hits in range(1, 6):
             earlier = [*spool.glob("*"), *copies.glob("*")]
             find_one_more_hit(pool)
-            eventually(lambda: with_hits(spool) == with_hits(copies) == hits and has_copied(pool, "auditor:0"), "the copies are on disk")
+            eventually(lambda: on_disk() == hits and has_copied(pool, "gateway:1") and has_copied(pool, "auditor:0"), "the copies are on disk")
         pool.kill(CHEATER, "gateway:0", "gateway:1", "auditor:0")
         if keeper == "is away":
             [file.unlink(missing_ok=True) for file in earlier if file.parent == spool]
