@@ -211,8 +211,8 @@ def test_verifiers_that_all_went_back_whole_stop_on_a_gateways_word_until_they_a
 
     story.come_back(PEER, "same")
     replicas = [pool.nodes[name]["url"] for name in VERIFIERS]
-    faults = lambda: [fetch(url + "/v1/replica") or b"" for url in replicas]
-    eventually(lambda: sum(b"a gateway has seen a verdict" in it for it in faults()) >= 2, "no majority is left")
+    said = b"a gateway has seen a verdict"
+    eventually(lambda: sum(said in (fetch(url + "/v1/replica") or b"") for url in replicas) >= 2, "no majority is left")
     assert not any(fetch(url + "/v1/verdicts", 5) for url in replicas)
     assert pool.gateways[1].call("POST", INFER, json=request_for(normal(1))).status_code == 503
 
