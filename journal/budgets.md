@@ -22,3 +22,5 @@ The last request may be larger than what is left. To refuse it would leave a rem
 **What it costs.** Rows are never deleted, and a gateway copies no more than 2^20 of them. Counts are not signed, so a thief of a gateway's key can use up any budget; it could already reuse the tokens that it saw.
 
 **Tests.** `each_charge_counts_once_…` in `crates/node/src/gateway/api/usage/table.rs` copies and restarts at random, on 200 seeds. `tests/test_budgets.py` uses the `openai` client on two real gateways.
+
+**A mistake.** The file's handle first lived in an async task. Closing redb writes, so a gateway whose disk hung no longer ended on SIGTERM. `test_a_node_serves_and_ends_…` in `tests/test_hangs.py` showed it, and one thread now owns the file.

@@ -186,7 +186,6 @@ impl Peers {
         let (updates, founded_ms): (Vec<AnswerUpdate>, Option<u64>) = decode(&page.body).ok()?;
         // A pool that has had no volunteer yet has given no answer yet.
         self.book.note_founding(founded_ms.unwrap_or(asked_ms));
-        // A taint may have been shown on a verdict alone.
-        self.feed.has_caught_up().await.then(|| updates.into())
+        Some(updates.into())
     }
 }

@@ -139,11 +139,6 @@ impl Feed {
         }
     }
 
-    /// Whether the book has, or now gets, every verdict that was saved before this start.
-    pub async fn has_caught_up(self: &Arc<Self>) -> bool {
-        self.has_read.load(Relaxed) || self.catch_up(Instant::now()).await
-    }
-
     /// Keeps the book abreast of verdicts that no roster shows, for ever.
     pub async fn keep(self: Arc<Self>) {
         loop {

@@ -1,11 +1,6 @@
 //! Keeps the usage on the gateway's disk, and takes in the other gateways'.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, fs, path::Path, sync::Arc, thread, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -13,10 +8,7 @@ use redb::{
     Builder, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError,
     TableDefinition,
 };
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::{Cursor, Page, Usage, table::Row};
 use crate::checksum::{pack, unpack};
@@ -47,7 +39,10 @@ impl Usage {
             _ = timeout(LOAD_WAIT, loading.recv()).await;
             self.is_loaded.send_replace(true);
         };
-        tokio::join!(self.save(data_dir.join(FILE), is_loading), following, loaded);
+        // No task may own the database: closing it writes, so a disk that hangs would hold up the exit.
+        let (usage, path) = (self.clone(), data_dir.join(FILE));
+        thread::spawn(move || usage.save(&path, is_loading));
+        tokio::join!(following, loaded);
     }
 
     async fn follow<F: Future<Output = Option<Page>>>(
@@ -75,25 +70,25 @@ impl Usage {
         rows.iter().for_each(|row| self.state.lock().table.merge(row));
     }
 
-    /// After a fault the file is opened and read again, and all is written anew.
-    async fn save(self: &Arc<Self>, path: PathBuf, is_loading: impl Sized) {
+    /// After a fault the file is opened and read again, and all is written anew. Blocks for ever.
+    fn save(&self, path: &Path, is_loading: impl Sized) {
         let (mut is_loading, mut has_warned) = (Some(is_loading), false);
-        let mut file: Option<(Database, Cursor)> = None;
         loop {
-            let (usage, path, before) = (self.clone(), path.clone(), file.take());
-            let step = move || match before {
-                Some((database, cursor)) => usage.write(&database, cursor).map(|it| (database, it)),
-                None => usage.read(&path).map(|database| (database, Cursor::default())),
-            };
-            match spawn_blocking(step).await {
-                Ok(Ok(after)) => file = Some(after),
-                Ok(Err(error)) if !std::mem::replace(&mut has_warned, true) => {
-                    tracing::warn!(%error, "cannot save users' usage");
-                }
-                _ => {}
-            }
+            let opened = self.read(path);
             drop(is_loading.take());
-            sleep(COPY_EVERY).await;
+            let Err(error) = opened.and_then(|database| self.keep_writing(&database));
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!(%error, "cannot save users' usage");
+            }
+            thread::sleep(COPY_EVERY);
+        }
+    }
+
+    fn keep_writing(&self, database: &Database) -> Result<Infallible> {
+        let mut cursor = Cursor::default();
+        loop {
+            thread::sleep(COPY_EVERY);
+            cursor = self.write(database, cursor)?;
         }
     }
 
