@@ -1,0 +1,138 @@
+//! Holds a device to the definition, bit for bit.
+
+use rand::{Rng, seq::SliceRandom};
+
+use crate::{
+    Chunk, Device, DeviceError, Head, PAGE_ROWS, Rows, Stage, StageKernel, definition,
+    samples::{Samples, Storage},
+};
+
+/// The device does not give the definition's bits.
+#[derive(Debug, thiserror::Error)]
+pub enum Mismatch {
+    /// It gave none.
+    #[error(transparent)]
+    Device(#[from] DeviceError),
+    /// A stage's output differs.
+    #[error(
+        "the chunk of {rows} rows at position {position} differs, in a batch of {batch} chunks"
+    )]
+    Stage {
+        /// That of the chunk's first row.
+        position: usize,
+        /// How many it has.
+        rows: usize,
+        /// How many chunks were run together.
+        batch: usize,
+    },
+    /// The head's output differs.
+    #[error("the logits differ")]
+    Logits,
+}
+
+/// A session on its way through the kernel.
+struct Session {
+    input: Rows,
+    expected: Rows,
+    pages: Vec<u32>,
+    position: usize,
+}
+
+/// Tries a small stage and head of any family on hostile rows. All of it follows from `seed`.
+pub fn check(device: &dyn Device, seed: u64) -> Result<(), Mismatch> {
+    let mut samples = Samples::new(seed);
+    let shape = samples.shape();
+    let width = shape.width;
+    let stage = samples.varied_stage(shape, 2);
+    let longest = [3, 40, 150][seed as usize % 3];
+    let sessions = (0..samples.0.random_range(1..=360 / longest).min(40)).map(|_| {
+        let count = samples.0.random_range(1..=longest);
+        samples.hostile_rows(width, count)
+    });
+    let inputs: Vec<_> = sessions.collect();
+    check_stage(device, &stage, &inputs, seed)?;
+
+    let tokens = samples.0.random_range(1..700);
+    let head =
+        samples.head(width, tokens, if seed.is_multiple_of(4) { Storage::W4 } else { Storage::W8 });
+    check_head(device, &head, &inputs[0])
+}
+
+/// Runs whole sessions through `stage` twice over, in chunks, batches and pages that follow from `seed`.
+/// The second time, each page holds what another session has left there.
+pub fn check_stage(
+    device: &dyn Device,
+    stage: &Stage,
+    inputs: &[Rows],
+    seed: u64,
+) -> Result<(), Mismatch> {
+    let mut samples = Samples::new(seed);
+    let pages_of = |input: &Rows| input.count().div_ceil(PAGE_ROWS);
+    let mut pages = Vec::from_iter(0..inputs.iter().map(pages_of).sum::<usize>() as u32);
+    let mut kernel = device.load_stage(stage, pages.len())?;
+    let expected: Vec<_> = inputs.iter().map(|input| definition::run_stage(stage, input)).collect();
+    for _ in 0..2 {
+        pages.shuffle(&mut samples.0);
+        let mut free = pages.iter().copied();
+        let sessions = inputs.iter().zip(&expected).map(|(input, expected)| Session {
+            input: input.clone(),
+            expected: expected.clone(),
+            pages: free.by_ref().take(pages_of(input)).collect(),
+            position: 0,
+        });
+        let mut sessions: Vec<_> = sessions.collect();
+        while !sessions.is_empty() {
+            sessions.shuffle(&mut samples.0);
+            let batch = samples.0.random_range(1..=sessions.len());
+            run_batch(kernel.as_mut(), &mut sessions[..batch], &mut samples)?;
+            sessions.retain(|session| session.position < session.input.count());
+        }
+    }
+    Ok(())
+}
+
+/// Compares all logits for `rows`.
+pub fn check_head(device: &dyn Device, head: &Head, rows: &Rows) -> Result<(), Mismatch> {
+    let bits = |logits: Vec<f32>| logits.into_iter().map(f32::to_bits);
+    let given = device.load_head(head)?.logits(rows)?;
+    bits(given).eq(bits(definition::logits(head, rows))).then_some(()).ok_or(Mismatch::Logits)
+}
+
+/// Gives each session its next rows, or now and then wrong guesses, which are then rewound.
+fn run_batch(
+    kernel: &mut dyn StageKernel,
+    sessions: &mut [Session],
+    samples: &mut Samples,
+) -> Result<(), Mismatch> {
+    let (width, batch) = (sessions[0].input.width, sessions.len());
+    let (mut input, mut chunks, mut are_guesses) = (Rows::new(width), Vec::new(), Vec::new());
+    for Session { input: own, pages, position, .. } in sessions.iter() {
+        let left = own.count() - position;
+        let rows = [1, 1, samples.0.random_range(1..=left), left][samples.0.random_range(0..4)];
+        let is_guess = samples.0.random_ratio(1, 8);
+        input.append(&if is_guess {
+            samples.hostile_rows(width, rows)
+        } else {
+            own.slice(*position..position + rows)
+        });
+        chunks.push(Chunk { pages, position: *position, rows });
+        are_guesses.push(is_guess);
+    }
+    let output = kernel.run(&chunks, &input)?;
+
+    let counts: Vec<_> = chunks.iter().map(|chunk| chunk.rows).collect();
+    let mut first = 0;
+    for ((session, rows), is_guess) in sessions.iter_mut().zip(counts).zip(are_guesses) {
+        let position = session.position;
+        if !is_guess {
+            if output.slice(first..first + rows)
+                != session.expected.slice(position..position + rows)
+            {
+                return Err(Mismatch::Stage { position, rows, batch });
+            }
+            session.position += rows;
+        }
+        first += rows;
+    }
+    Ok(())
+}

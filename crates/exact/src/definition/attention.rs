@@ -1,0 +1,68 @@
+//! One head's attention. It takes two passes over the keys, since a running softmax would depend on their order.
+
+use super::{
+    scalar::{exp2, exponent, power_of_two, reciprocal, round, tame},
+    vector::{Rounded, dot, mix, normalise, to_integers},
+};
+use crate::{Precision, Shape};
+
+/// The softmax's total is counted in these parts of the largest term.
+const TOTAL_UNITS: f32 = power_of_two(22);
+/// The weights of values are integers up to this.
+const WEIGHT_TOP: f32 = Precision::TwoBytes.top();
+
+/// What the cache holds of one head at one position.
+pub struct KeyAndValue {
+    /// From [`query_or_key`].
+    pub key: Rounded,
+    /// Rounded to bytes as the projection gave it.
+    pub value: Rounded,
+}
+
+/// One head of a query or a key as the projection gave it: normalised if there are `gains`, rotated, mixed
+/// and rounded to bytes.
+pub fn query_or_key(
+    head: &[f32],
+    gains: Option<&[f32]>,
+    turns: &[(f32, f32)],
+    epsilon: f32,
+) -> Rounded {
+    let mut head = head.to_vec();
+    if let Some(gains) = gains {
+        normalise(&mut head, gains, epsilon);
+    }
+    let (low, high) = head.split_at_mut(turns.len());
+    for ((a, b), (cosine, sine)) in low.iter_mut().zip(high).zip(turns) {
+        (*a, *b) = (tame(*a * cosine - *b * sine), tame(*a * sine + *b * cosine));
+    }
+    mix(&mut head);
+    to_integers(&head, Precision::OneByte)
+}
+
+/// The mean of the values in `seen`, weighted by the softmax of their keys' products with `query`.
+pub fn attend(shape: &Shape, query: &Rounded, seen: &[KeyAndValue]) -> Vec<f32> {
+    let query_scale = query.scale * shape.score_scale;
+    let score =
+        |it: &KeyAndValue| dot(&query.integers, &it.key.integers) * it.key.scale * query_scale;
+    let scores: Vec<f32> = seen.iter().map(score).collect();
+
+    // A value's own scale goes into its weight. So the heaviest weight is not that of the best score,
+    // but is bounded by the best sum of a score and that scale's logarithm, rounded up.
+    let best = scores.iter().copied().fold(f32::MIN, f32::max);
+    let bounds =
+        scores.iter().zip(seen).map(|(score, it)| score + (exponent(it.value.scale) + 1) as f32);
+    let headroom = (bounds.fold(f32::MIN, f32::max) - best).clamp(-50.0, 50.0).ceil() as i32;
+    let to_weight = WEIGHT_TOP * power_of_two(-headroom);
+
+    let (mut total, mut sums) = (0_i64, vec![0_i64; shape.head_size]);
+    for (score, KeyAndValue { value, .. }) in scores.iter().zip(seen) {
+        let term = exp2(score - best);
+        total += i64::from(round(term * TOTAL_UNITS));
+        let weight = round((term * value.scale * to_weight).min(WEIGHT_TOP));
+        for (sum, integer) in sums.iter_mut().zip(&value.integers) {
+            *sum += i64::from(weight * integer);
+        }
+    }
+    let to_mean = reciprocal(to_weight * total as f32) * TOTAL_UNITS;
+    sums.iter().map(|sum| tame(*sum as f32 * to_mean)).collect()
+}

@@ -1,0 +1,85 @@
+//! All that is done to single floats.
+//!
+//! Only these operations occur, since every device can do them alike: `f32` addition, subtraction and
+//! multiplication, each rounded to nearest even and **never fused**; minimum, maximum and ceiling; and
+//! conversions. Division, roots and powers are fixed sequences of them.
+//!
+//! Some devices flush denormals to zero. That changes no result: wherever one can arise, it is next
+//! tamed, rounded to an integer, or added to something far larger.
+
+use std::f32::consts::LOG2_E;
+
+use crate::Activation;
+
+/// No tame value is larger in size.
+pub const LARGEST: f32 = power_of_two(40);
+/// No tame value but 0 is smaller in size.
+pub const SMALLEST: f32 = power_of_two(-60);
+/// The least that [`largest`] gives, so that a row of zeros has a scale.
+pub const SIZE_FLOOR: f32 = power_of_two(-40);
+
+/// For exponents from -126 to 127.
+pub const fn power_of_two(exponent: i32) -> f32 {
+    f32::from_bits(((exponent + 127) as u32) << 23)
+}
+
+/// The floor of a positive number's base-2 logarithm.
+#[inline]
+pub fn exponent(x: f32) -> i32 {
+    (x.to_bits() >> 23) as i32 - 127
+}
+
+/// Brings a result back to where the next step can neither overflow nor meet a denormal. Zero is always +0.
+#[inline]
+pub fn tame(x: f32) -> f32 {
+    if x.abs() < SMALLEST { 0.0 } else { x.clamp(-LARGEST, LARGEST) }
+}
+
+/// The largest size among `values`, and at least [`SIZE_FLOOR`].
+#[inline]
+pub fn largest(values: &[f32]) -> f32 {
+    values.iter().fold(SIZE_FLOOR, |most, value| most.max(value.abs()))
+}
+
+/// The nearest integer, and of two the even one. Sizes are at most 2^22.
+#[inline]
+pub fn round(x: f32) -> i32 {
+    // Floats of this size are whole numbers, so the addition does the rounding.
+    const SHIFT: f32 = 1.5 * power_of_two(23);
+    (x + SHIFT).to_bits() as i32 - SHIFT.to_bits() as i32
+}
+
+/// About `1 / x`, for a positive `x`: a guess from its bits, and three of Newton's steps.
+#[inline]
+pub fn reciprocal(x: f32) -> f32 {
+    let guess = f32::from_bits(0x7EF3_11C7 - x.to_bits());
+    (0..3).fold(guess, |r, _| r * (2.0 - x * r))
+}
+
+/// About `1 / sqrt(x)`, in the same way.
+#[inline]
+pub fn reciprocal_root(x: f32) -> f32 {
+    let (guess, half) = (f32::from_bits(0x5F37_5A86 - (x.to_bits() >> 1)), 0.5 * x);
+    (0..3).fold(guess, |r, _| r * (1.5 - half * r * r))
+}
+
+/// About `2^x`, to one part in 5,000, with `x` held to 60 in size. It is exactly 1 at 0.
+#[inline]
+pub fn exp2(x: f32) -> f32 {
+    let x = x.clamp(-60.0, 60.0);
+    let whole = round(x);
+    let part = x - whole as f32;
+    let power = ((0.055_008_93 * part + 0.242_210_96) * part + 0.693_282_9) * part + 1.0;
+    f32::from_bits(power.to_bits().wrapping_add_signed(whole << 23))
+}
+
+/// The feed-forward block's value for a `gate` and what it multiplies. Both functions are the gate times a sigmoid.
+#[inline]
+pub fn gated(activation: Activation, gate: f32, up: f32) -> f32 {
+    let slope = match activation {
+        Activation::Silu => -LOG2_E,
+        // -2 sqrt(2 / pi) log2(e) (1 + 0.044715 gate^2)
+        Activation::Gelu => gate * gate * -0.102_943_24 - 2.302_208_2,
+    };
+    tame(gate * reciprocal(1.0 + exp2(gate * slope)) * up)
+}

@@ -1,0 +1,23 @@
+//! A transformer in integers, whose bits are the same on every device.
+//!
+//! Every long sum is of integers, so a kernel may add in any order, on any number of threads, and on
+//! tensor cores. [`definition`] says what the bits are. A [`Device`] computes them fast, and
+//! [`conformance`] holds it to the definition.
+
+pub mod conformance;
+pub mod definition;
+mod device;
+mod matrix;
+mod rows;
+pub mod samples;
+mod stage;
+
+pub use self::{
+    device::{Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
+    matrix::{GROUP, Group, Matrix, Values},
+    rows::{BLOCK, Rows},
+    stage::{
+        Activation, Head, HeadNorms, InvalidWeights, Layer, Precision, Projection, Rotary, Shape,
+        Stage,
+    },
+};

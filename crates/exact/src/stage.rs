@@ -1,0 +1,240 @@
+//! The weights of a stage and of the head, as conversion leaves them.
+//!
+//! Invariant: with weights that pass `check`, and any rows, no step of the definition overflows or
+//! meets a NaN, and no denormal decides a bit. Devices are given no others.
+
+use rayon::prelude::*;
+
+use crate::{
+    GROUP, Matrix,
+    definition::scalar::{power_of_two, tame},
+};
+
+/// No scale, gain, multiplier or bias is larger.
+const STORED_MAX: f32 = power_of_two(20);
+/// With longer rows, a sum of products of two bytes could overflow an `i32`.
+const COLUMNS_MAX: usize = 1 << 16;
+const HEAD_SIZE_MAX: usize = 256;
+
+/// The sizes and constants that a model's layers share.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Shape {
+    /// The values in a row.
+    pub width: usize,
+    /// The values inside the feed-forward block.
+    pub hidden: usize,
+    /// Heads of queries.
+    pub heads: usize,
+    /// Heads of keys and values. Each serves a run of neighbouring heads of queries.
+    pub kv_heads: usize,
+    /// The values in a head, which is a multiple of 16.
+    pub head_size: usize,
+    /// Added to the mean square in every norm.
+    pub epsilon: f32,
+    /// Turns the product of a query and a key into a base-2 logarithm. See [`Self::score_scale_for`].
+    pub score_scale: f32,
+    /// Applied to the feed-forward block's gate.
+    pub activation: Activation,
+}
+
+/// The function of the feed-forward block's gate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activation {
+    /// `x / (1 + exp(-x))`.
+    Silu,
+    /// GELU, in its approximation by `tanh`.
+    Gelu,
+}
+
+/// How finely a product's input is rounded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precision {
+    /// To at most 127 in size.
+    OneByte,
+    /// To at most 127 * 256 + 127, which is two signed bytes. For the few matrices whose inputs have huge rows.
+    TwoBytes,
+}
+
+/// A product with a matrix. The input is multiplied, mixed and rounded first, and conversion has
+/// put the inverse of the first two into the matrix.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Projection {
+    /// For each input value: a preceding norm's gain, a random sign and a calibrated smoothing, in one.
+    pub multipliers: Vec<f32>,
+    /// How the input is rounded.
+    pub precision: Precision,
+    /// A row for each result.
+    pub matrix: Matrix,
+    /// Added to each result.
+    pub biases: Option<Vec<f32>>,
+}
+
+/// How positions turn queries and keys. Value `i` of a head is paired with `i + head_size / 2`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rotary {
+    /// For each pair, the angle by which one position turns it.
+    pub frequencies: Vec<f64>,
+}
+
+/// The gains of norms on each head.
+#[derive(Clone, Debug, PartialEq)]
+pub struct HeadNorms {
+    /// For queries.
+    pub query: Vec<f32>,
+    /// For keys.
+    pub key: Vec<f32>,
+}
+
+/// One layer. The optional parts are how the model families differ.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Layer {
+    /// Follows a norm. Gives all heads of queries, then of keys, then of values.
+    pub query_key_value: Projection,
+    /// Applied before the rotation.
+    pub head_norms: Option<HeadNorms>,
+    /// Neighbouring layers often have equal ones.
+    pub rotary: Rotary,
+    /// How many rows a row sees, itself included; all earlier ones if `None`.
+    pub window: Option<usize>,
+    /// From the heads back to a row.
+    pub attention_output: Projection,
+    /// The gains of a norm on that.
+    pub attention_norm: Option<Vec<f32>>,
+    /// Follows a norm. Gives all gates, then all that they multiply.
+    pub gate_up: Projection,
+    /// From the feed-forward block back to a row.
+    pub down: Projection,
+    /// The gains of a norm on that.
+    pub down_norm: Option<Vec<f32>>,
+}
+
+/// Consecutive layers of a model.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stage {
+    /// What they share.
+    pub shape: Shape,
+    /// In order.
+    pub layers: Vec<Layer>,
+}
+
+/// What turns the last stage's rows into logits.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Head {
+    /// Of the final norm.
+    pub epsilon: f32,
+    /// Follows that norm. Gives a logit for each token.
+    pub projection: Projection,
+}
+
+/// Weights on which the definition promises nothing.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("these weights cannot be computed exactly: {0}")]
+pub struct InvalidWeights(pub &'static str);
+
+impl Shape {
+    /// The [`Self::score_scale`] of a model that multiplies its attention scores by `attention_scale`.
+    /// Mixing lengthens both queries and keys, which this undoes.
+    pub fn score_scale_for(attention_scale: f32, head_size: usize) -> f32 {
+        std::f32::consts::LOG2_E * attention_scale
+            / crate::definition::mixing_block(head_size) as f32
+    }
+
+    /// The values in all heads of queries.
+    pub fn query_width(&self) -> usize {
+        self.heads * self.head_size
+    }
+
+    /// The values in all heads of keys, or of values.
+    pub fn kv_width(&self) -> usize {
+        self.kv_heads * self.head_size
+    }
+
+    fn check(&self) -> Result<(), InvalidWeights> {
+        let fits = |count: usize| (1..=COLUMNS_MAX).contains(&count);
+        require(
+            [self.width, self.hidden, self.heads, self.kv_heads].into_iter().all(fits),
+            "a size is 0 or huge",
+        )?;
+        require(self.heads.is_multiple_of(self.kv_heads), "heads of keys serve unequal runs")?;
+        let is_usual =
+            self.head_size.is_multiple_of(16) && (1..=HEAD_SIZE_MAX).contains(&self.head_size);
+        require(is_usual, "a head's size is not a multiple of 16 up to 256")?;
+        require(
+            (power_of_two(-20)..=1.0).contains(&self.score_scale),
+            "the scale of scores is odd",
+        )?;
+        check_epsilon(self.epsilon)
+    }
+}
+
+impl Rotary {
+    /// The cosine and sine for each pair at `position`. Every device takes them from here, since they
+    /// come from a library of plain arithmetic and not from the system's.
+    pub fn turns(&self, position: usize) -> impl Iterator<Item = (f32, f32)> {
+        self.frequencies.iter().map(move |frequency| {
+            let (sine, cosine) = libm::sincos(position as f64 * frequency);
+            (tame(cosine as f32), tame(sine as f32))
+        })
+    }
+}
+
+impl Stage {
+    /// Call it on weights from a file, before a device is given them.
+    pub fn check(&self) -> Result<(), InvalidWeights> {
+        let shape = &self.shape;
+        shape.check()?;
+        for layer in &self.layers {
+            layer.query_key_value.check(shape.width, shape.query_width() + 2 * shape.kv_width())?;
+            layer.attention_output.check(shape.query_width(), shape.width)?;
+            layer.gate_up.check(shape.width, 2 * shape.hidden)?;
+            layer.down.check(shape.hidden, shape.width)?;
+            for gains in layer.head_norms.iter().flat_map(|it| [&it.query, &it.key]) {
+                check_stored(gains, shape.head_size)?;
+            }
+            for gains in layer.attention_norm.iter().chain(&layer.down_norm) {
+                check_stored(gains, shape.width)?;
+            }
+            let frequencies = &layer.rotary.frequencies;
+            require(frequencies.len() * 2 == shape.head_size, "a rotation has the wrong length")?;
+            require(frequencies.iter().all(|it| it.abs() < 1e6), "a rotation's frequency is huge")?;
+            require(layer.window != Some(0), "a window is empty")?;
+        }
+        Ok(())
+    }
+}
+
+impl Head {
+    /// Call it on weights from a file, before a device is given them.
+    pub fn check(&self) -> Result<(), InvalidWeights> {
+        check_epsilon(self.epsilon)?;
+        self.projection.check(self.projection.matrix.columns, self.projection.matrix.rows())
+    }
+}
+
+impl Projection {
+    fn check(&self, inputs: usize, results: usize) -> Result<(), InvalidWeights> {
+        let matrix = &self.matrix;
+        let is_usual = inputs.is_multiple_of(GROUP) && (1..=COLUMNS_MAX).contains(&inputs);
+        require(is_usual, "a matrix's row is not a multiple of 32 up to 65,536")?;
+        require(matrix.columns == inputs && matrix.is_whole(), "a matrix has the wrong shape")?;
+        check_stored(&matrix.scales, results)?;
+        check_stored(&self.multipliers, inputs)?;
+        self.biases.iter().try_for_each(|biases| check_stored(biases, results))?;
+        let is_in_range = |row| matrix.row(row).iter().all(|it| it.abs() <= 127);
+        require((0..results).into_par_iter().all(is_in_range), "a weight is beyond 127")
+    }
+}
+
+fn check_stored(values: &[f32], length: usize) -> Result<(), InvalidWeights> {
+    require(values.len() == length, "a vector has the wrong length")?;
+    let is_usual = |value: &f32| value.abs() <= STORED_MAX && tame(*value) == *value;
+    require(values.iter().all(is_usual), "a stored number is huge, tiny or not a number")
+}
+
+fn check_epsilon(epsilon: f32) -> Result<(), InvalidWeights> {
+    require((power_of_two(-40)..=1.0).contains(&epsilon), "a norm's epsilon is odd")
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), InvalidWeights> {
+    holds.then_some(()).ok_or(InvalidWeights(otherwise))
+}
