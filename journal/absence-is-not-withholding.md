@@ -50,9 +50,15 @@ The same cut on real processes, one run each, on three busy cores.
 | before, hops lost (the outside test's run) | 41% | | 8 | a third |
 | now, hops lost | 0 of 261 | 98 | 8 | 0 of 324 |
 | now, only away | 0 of 276 | 0 | 0 | 0 of 324 |
+| now, hops lost, all in `exact` | 0 of 269 | 0 | 0 | 0 of 328 |
+| now, hops lost, `exact` and `q8` mixed | 0 of 271 | 57 | 2 | 0 of 325 |
 
 The price shows in the simulator: one pipeline of the tiny model in `q8`, 14,893 streams, and a pair that alters and withholds one in five but behaves in `exact`. In two runs each,
 users got 2 and 2 altered answers while streams were held, and 28 and 14 now. But the pair then spoilt some 3,800 attempts, which were made again, and now spoils none in its terms.
+
+In a drill on real processes (the tiny model, 1,010 streams), a pair that withheld and went on in its term was flagged after 12 and 9 requests. One that behaved there was stopped, and altered 2 of 447 hops.
+
+**A wrong turn.** The look-back after a stop asked again for the drawn hop, and wrote its attempt off although it was tainted. No label changed, but the simulator then counted none of the pair's bad hops, which is how we saw it.
 
 ## What is left
 
