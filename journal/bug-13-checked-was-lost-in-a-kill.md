@@ -11,3 +11,5 @@
 **Cost.** A check takes a sync longer, and none ends in `checked` while the disk is full.
 
 **Checked independently.** By reading. It holds through a kill. No other node keeps `checked`, so it does not outlive the disk ([bug 214](bug-214-checked-is-lost-with-the-disk.md)).
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

@@ -16,3 +16,5 @@
 **Cost.** A kill during such a save counts as a lost disk. With all disks hung and any keeper away, a new taint reads as 503. A gateway that restarts and reaches fewer than two other trusted nodes serves, but refuses look-ups of earlier answers.
 
 **Checked independently.** By reading, and with `tests/promises/labels.py`. A failed write could leave the pin level: bug [382](bug-382-a-pin-that-was-not-far-enough-ahead.md).
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

@@ -16,3 +16,5 @@
 So it failed now and then. It now wants `checked` of such an answer, and `unverified` of any other as before. Both ways were seen to pass.
 
 That change was checked independently, by reading and with one run. It is as strict: each earlier label still allows exactly one later one, and an `audited` answer must still turn `unverified`.
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

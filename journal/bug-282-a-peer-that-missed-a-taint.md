@@ -7,3 +7,5 @@
 **Test.** `a_peer_that_missed_a_taint_does_not_stand_in_for_the_ledger` in `crates/node/src/gateway/answers/tests.rs`.
 
 **Checked independently.** By reading, which found bug [384](bug-384-a-peer-with-a-lost-disk-stood-in-for-the-ledger.md).
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

@@ -28,3 +28,5 @@ And see [bug 500](bug-500-checked-again-after-a-verdict.md).
 **Checked independently.** Read against receipts, lists, responses and other gateways. That found [bug 601](bug-601-one-waiting-taint-emptied-a-list.md), and the second loss above is now [bug 600](bug-600-a-keeper-that-lost-its-disk-too.md), with a test.
 In 15 rounds with real processes, cuts and whole machines put back, no taint turned `audited`, and one turned `unverified`: [bug 603](bug-603-a-taint-is-unverified-while-its-keepers-are-away.md).
 The five changed tests still ask for exact results, and differ only by the new refusals. A response whose settled answer has a taint with no quorum says `unverified`, while its receipt gets 503.
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

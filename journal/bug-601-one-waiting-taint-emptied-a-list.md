@@ -10,3 +10,5 @@ So answers that had been listed before, and those that a verdict taints, were go
 **Cost.** None.
 
 **Checked independently.** By reading only: no break was found.
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

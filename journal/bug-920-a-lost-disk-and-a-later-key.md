@@ -16,3 +16,5 @@ The case `with_pin` of the test below shows that, and is expected to fail. A sta
 In `crates/node/src/gateway/answers/tests.rs` are `a_check_outlives_a_lost_disk_and_a_later_key_…` and `a_lost_disk_saves_no_check_of_another_answer_route_or_key`.
 
 **Checked independently.** The first 13 cases pass. Through four more sequences of empty, old or damaged disks and new keys, 80 of 80 answers stayed `checked`, and none of 40 others became so.
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

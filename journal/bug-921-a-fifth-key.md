@@ -10,3 +10,5 @@ A stolen gateway can push true copies out with high numbers. That raises no labe
 **Tests.** `test_what_a_check_found_outlives_a_disk_that_is_lost_under_a_fifth_key` in `tests/test_gateway_disks.py` fails without the fix. `a_check_outlives_any_number_of_keys_and_then_its_disk` goes on to the tenth.
 
 **Checked independently.** With up to six replaced keys, and lost disks between them, 40 of 40 answers stayed `checked`.
+
+**Since then** [the rule for look-ups](committed-labels.md) has taken the place of this fix, or of the part of it that decides what is shown. That entry says which tests took over.

@@ -3,6 +3,8 @@
 A user may ask any gateway about any answer, after any crash, and must not hear "audited" once anyone has seen the verdict that taints it.
 That has to cost next to nothing for each request.
 
+What a look-up may show has since changed: see [the rule for look-ups](committed-labels.md).
+
 ## Where an answer is remembered
 
 | option | for each request | after a lost disk |

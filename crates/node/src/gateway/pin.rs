@@ -2,7 +2,7 @@
 //!
 //! Invariant: the pin moves after the disk has been written, or has failed to be in time. So a crash
 //! leaves a sound disk level with it or ahead, and a disk that is behind it may lack something. With
-//! no pin, no disk is believed. Its flags and revocations only grow, and each start takes them all.
+//! no pin, no disk is believed.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -25,17 +25,17 @@ use crate::{
 pub struct Pinned {
     /// The answer book's edition, which grows whenever it takes bad news.
     pub edition: Option<u64>,
-    /// All of the book's news that the ledger may lack. None if that is too much, or there is no telling.
+    /// All of the book's news that the ledger may lack. None if that is too much.
     pub untold: Option<Vec<AnswerUpdate>>,
-    /// Whether that is all that the other gateways may lack, too.
+    /// Only format 1 used this.
     pub covers_peers: bool,
     /// Where `untold` is None, the earliest taints that no other node has.
     pub unshared: Vec<AnswerUpdate>,
-    /// The version of the roster that was last saved.
+    /// Only format 1 used this.
     pub roster: Option<u64>,
-    /// All that it has known of.
+    /// Those that format 1 pinned.
     pub flags: HashSet<Flag>,
-    /// All that it has known of, which may be more than the ledger does.
+    /// Those that format 1 pinned, which may be more than the ledger has.
     pub revocations: BTreeMap<Serial, Signature>,
     /// About when the book was last written, by the calendar that is slowest to believe a step.
     pub date_ms: Option<u64>,
