@@ -24,7 +24,12 @@ pub struct LazyJson(Box<dyn Iterator<Item = String> + Send>);
 impl LazyJson {
     /// A value that is written now.
     pub fn of(value: impl Serialize) -> Self {
-        Self(Box::new(once(serde_json::to_string(&value).expect("its keys are text"))))
+        Self::written(serde_json::to_string(&value).expect("its keys are text"))
+    }
+
+    /// A value that has been written already.
+    pub fn written(json: String) -> Self {
+        Self(Box::new(once(json)))
     }
 
     /// A list, each of whose `items` is made when it is due.

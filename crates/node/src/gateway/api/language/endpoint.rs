@@ -69,8 +69,10 @@ pub(super) trait Writer: Send {
     /// The response to a request that is not streamed, from all of each of its `choices`.
     fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson;
 
-    /// Whether the work of that grows with the request.
-    fn repeats_prompt(&self) -> bool;
+    /// Whether that writes out each token of the prompt.
+    fn repeats_prompt(&self) -> bool {
+        false
+    }
 }
 
 impl Endpoint {
@@ -144,7 +146,7 @@ impl Form {
     pub(super) fn bytes(&self, tree_bytes: usize) -> usize {
         match self {
             Self::Completions(form) if form.echo.is_some() => tree_bytes,
-            Self::Responses(form) => tree_bytes + form.input.as_ref().map_or(0, String::len),
+            Self::Responses(form) => form.bytes(),
             _ => 0,
         }
     }

@@ -12,7 +12,7 @@ use crate::{gateway::literals, http::Problem};
 
 /// These say who asks, or how a server might cache, schedule or bill. Any answer that is right
 /// without them is right with them.
-const HINTS: [&str; 26] = [
+const HINTS: [&str; 27] = [
     "access_programs",
     "cache_control",
     "cache_prompt",
@@ -27,6 +27,7 @@ const HINTS: [&str; 26] = [
     "prediction",
     "prompt_cache_options",
     "prompt_cache_retention",
+    "request_country",
     "request_id",
     "safety_identifier",
     "server_timeout_minutes",

@@ -77,7 +77,7 @@ fn conversations() -> [(Endpoint, Value); 3] {
     });
     let message = json!({
         "tools": [{ "name": "go", "description": "Goes.", "input_schema": schema }],
-        "system": [{ "type": "text", "text": "Be brief.", "cache_control": { "type": "ephemeral" } }],
+        "system": [{ "type": "text", "text": "x-anthropic-billing-header: a\nBe brief.", "cache_control": { "type": "ephemeral" } }],
         "thinking": { "type": "enabled", "budget_tokens": 1024 },
         "messages": [
             { "role": "user", "content": "Go." },
@@ -243,7 +243,8 @@ fn hints_and_defaults_change_neither_the_prompt_nor_the_settings() {
     let message = json!({
         "metadata": { "user_id": "ada" }, "thinking": { "type": "adaptive" }, "max_tokens": 64_000,
         "context_management": { "edits": [{ "type": "clear_thinking_20251015", "keep": "all" }] },
-        "output_config": { "effort": "max" }, "tools": [], "system": [],
+        "output_config": { "effort": "max" }, "tools": [],
+        "system": [{ "type": "text", "text": "x-anthropic-billing-header: cch=1;" }],
     });
     let settings = |endpoint, more| {
         let mut body = greeting(endpoint, more);
@@ -296,6 +297,7 @@ fn what_cannot_be_done_is_refused_by_name() {
         (Responses, json!({ "background": true }), "background"),
         (Responses, json!({ "conversation": "a" }), "conversation"),
         (Responses, json!({ "previous_response_id": "a" }), "previous_response_id"),
+        (Responses, json!({ "metadata": { "a": "b".repeat(20_000) } }), "metadata"),
         (Responses, json!({ "top_logprobs": 2 }), "top_logprobs"),
         (Responses, json!({ "tools": [{ "type": "web_search" }] }), "web_search"),
         (Responses, json!({ "input": said(json!({ "type": "input_image" })) }), "input_image"),

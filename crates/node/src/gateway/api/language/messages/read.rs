@@ -13,12 +13,20 @@ use crate::{
     http::Problem,
 };
 
+/// Claude Code begins its prompt with such a line for the server. It changes with each request, so
+/// no turn could reuse the one before.
+const BILLING_NOTE: &str = "x-anthropic-billing-header:";
+
 pub fn read(fields: &mut Fields) -> Result<Request, Problem> {
     let mut chat = Conversation::default();
     if let Some(system) = fields.take("system")? {
         let words = words_of(&system, &["text"]).map_err(|why| Problem::invalid("system", why))?;
+        let words = match words.strip_prefix(BILLING_NOTE) {
+            Some(rest) => rest.split_once('\n').unwrap_or_default().1,
+            None => &words,
+        };
         if !words.is_empty() {
-            chat.say("system", &words).expect("it is a role");
+            chat.say("system", words).expect("it is a role");
         }
     }
     fields.keep_integers("messages")?;

@@ -95,10 +95,6 @@ impl Writer for Blocks {
         message["hearthmesh"] = about.clone();
         LazyJson::within(&message, "content", LazyJson::list(blocks))
     }
-
-    fn repeats_prompt(&self) -> bool {
-        false
-    }
 }
 
 /// With no blocks and no end.

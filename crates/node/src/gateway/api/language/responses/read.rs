@@ -17,10 +17,18 @@ use crate::{
     http::Problem,
 };
 
+/// More than OpenAI takes.
+const METADATA_BYTES_MAX: usize = 16 << 10;
 const TEXT_PARTS: [&str; 3] = ["input_text", "output_text", "text"];
 
 pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
-    let repeated = repeated(fields)?;
+    let repeated = repeated(fields);
+    if fields.peek("metadata").to_string().len() > METADATA_BYTES_MAX {
+        return Err(Problem::invalid(
+            "metadata",
+            format_args!("give at most {METADATA_BYTES_MAX} bytes"),
+        ));
+    }
     let mut chat = Conversation::default();
     if let Some(words) = fields.take::<String>("instructions")?.filter(|it| !it.is_empty()) {
         chat.say("system", &words).expect("it is a role");
@@ -46,6 +54,7 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
     let stores = fields.take("store")?.unwrap_or(true);
     let form = endpoint::Form::Responses(Form {
         repeated,
+        metadata: fields.take("metadata")?.unwrap_or_default(),
         input: stores.then(|| Value::from(items).to_string()),
         summarises: reasoning["summary"].as_str().is_some_and(|it| it != "none"),
         namespaces,
@@ -57,11 +66,10 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
 }
 
 /// Each as it was given, or else its default.
-fn repeated(fields: &Fields) -> Result<Value, Problem> {
+fn repeated(fields: &Fields) -> String {
     let mut repeated = json!({
         "instructions": null,
         "max_output_tokens": null,
-        "metadata": {},
         "parallel_tool_calls": true,
         "previous_response_id": null,
         "reasoning": null,
@@ -77,10 +85,8 @@ fn repeated(fields: &Fields) -> Result<Value, Problem> {
             *value = fields.peek(name).clone();
         }
     }
-    if !repeated["metadata"].is_object() {
-        return Err(Problem::invalid("metadata", "it must be an object"));
-    }
-    Ok(repeated)
+    let object = repeated.to_string();
+    object[1..object.len() - 1].to_owned()
 }
 
 /// Earlier items. All that one request recalls is held to the limits of a body.

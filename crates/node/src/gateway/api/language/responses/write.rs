@@ -91,9 +91,9 @@ impl Items {
         item
     }
 
-    /// With no output and no end.
+    /// With no output and no end, and without what it repeats of its request.
     fn response(&self, answer: &Answer, status: &str) -> Value {
-        let mut response = json!({
+        json!({
             "id": answer.receipt,
             "object": "response",
             "created_at": answer.created,
@@ -103,11 +103,8 @@ impl Items {
             "error": null,
             "incomplete_details": null,
             "usage": null,
-        });
-        for (name, value) in self.form.repeated.as_object().into_iter().flatten() {
-            response[name] = value.clone();
-        }
-        response
+            "metadata": self.form.metadata,
+        })
     }
 
     /// The whole response. From now on, later requests can refer to it and to its items.
@@ -136,6 +133,13 @@ impl Items {
         response["metadata"]["hearthmesh_integrity"] = about["integrity"].clone();
         response["hearthmesh"] = about.clone();
         response
+    }
+
+    /// An event with these `fields`, and all of the `response`.
+    fn response_event(&mut self, name: &str, response: &Value, fields: Value) -> Event {
+        let response = with_fields(response.to_string(), &self.form.repeated);
+        let event = self.event(name, fields);
+        Event { data: with_fields(event.data, &format!("\"response\":{response}")), ..event }
     }
 
     fn event(&mut self, name: &str, mut fields: Value) -> Event {
@@ -204,7 +208,7 @@ impl Writer for Items {
         if self.sequence_number == 0 {
             for name in ["created", "in_progress"] {
                 let response = self.response(answer, "in_progress");
-                events.push(self.event(name, json!({ "response": response })));
+                events.push(self.response_event(name, &response, json!({})));
             }
         }
         stretch.said.into_iter().for_each(|said| self.say(answer, said, &mut events));
@@ -218,7 +222,7 @@ impl Writer for Items {
         }
         self.close(answer, status, &mut events);
         let response = self.finish(answer, about);
-        events.push(self.event(status, json!({ "response": response, "hearthmesh": about })));
+        events.push(self.response_event(status, &response, json!({ "hearthmesh": about })));
         events
     }
 
@@ -228,7 +232,7 @@ impl Writer for Items {
         self.sequence_number += 1;
         let mut response = self.response(answer, "failed");
         response["error"] = json!({ "code": "server_error", "message": problem.message });
-        vec![error, self.event("failed", json!({ "response": response }))]
+        vec![error, self.response_event("failed", &response, json!({}))]
     }
 
     fn whole(&mut self, answer: &Answer, choices: Vec<Stretch>, about: &Value) -> LazyJson {
@@ -236,12 +240,14 @@ impl Writer for Items {
         if self.items.is_empty() {
             self.items.push(Said::NOTHING);
         }
-        LazyJson::of(self.finish(answer, about))
+        LazyJson::written(with_fields(self.finish(answer, about).to_string(), &self.form.repeated))
     }
+}
 
-    fn repeats_prompt(&self) -> bool {
-        true
-    }
+/// The text of an `object` that is not empty, with more `fields`.
+fn with_fields(mut object: String, fields: &str) -> String {
+    object.pop();
+    object + "," + fields + "}"
 }
 
 /// That of the response, and of its last item.
