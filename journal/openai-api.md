@@ -6,7 +6,7 @@ vLLM's fields, and an error should name its parameter. What matters is that real
 **Unknown parameters.** vLLM ignores them, which hides a mistake: a user who sends `tools` gets an answer that used none. Refusing all would break clients that send
 `n: 1` or `frequency_penalty: 0`. So a table lists the values that do nothing, and anything else is a 400.
 
-**When a stream starts.** Headers wait for the first token. Otherwise "overloaded" would come as a 200 with an error inside, which clients do not retry.
+**When a stream starts.** Headers wait for the first token. Otherwise "overloaded" would come as a 200 with an error inside, which clients do not retry. They now wait for [14 s at most](one-request-four-apis.md#silence).
 
 **Slow readers.** Making the session wait for its reader would hold KV caches at every stage, and would give a session a rhythm that no canary has. So the session runs on,
 and its tokens queue at the gateway. A request keeps its slot until they are read, and a connection that takes nothing for 20 s is closed.
