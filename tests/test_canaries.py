@@ -160,7 +160,14 @@ def test_a_displaced_answer_is_right_and_its_receipt_true_whatever_becomes_of_th
 
         pool.kill(*pool.named("verifier"))
         eventually(lambda: not is_up(gateway, "majority"), "the outage is noticed")
-        assert ask(1)["integrity"] == "unverified"
+        y, about = pool.infer(x := normal(1))
+        assert_right(pool, x, y)
+        look_up = lambda: gateway.call("GET", f"/v1/receipts/{about['receipt']}").status_code
+        assert (about["integrity"], look_up()) == ("unverified", 503)
+        for name in pool.named("verifier"):
+            pool.start(name)
+        eventually(lambda: look_up() == 200, "the majority is back")
+        assert_displaced(gateway, about)
 
 
 def test_users_who_book_all_the_references_room_shut_nobody_else_out(tmp_path):
