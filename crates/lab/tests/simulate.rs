@@ -447,3 +447,68 @@ fn neighbours_that_are_both_down_for_long_serve_no_term_once_they_are_back() {
     let hops = report.figures["honest_hops_in_quarantine"] * report.hops.served as f64;
     assert!(hops < 1_000.0, "{hops} hops in quarantine");
 }
+
+/// Two stages at 8 Mbit/s, with 5 ms on each line and 30 between regions. A row takes 34 ms on each uplink.
+fn run_homes(traffic: &str) -> Run {
+    let text = format!(
+        "duration_s = 4000
+        traffic = {{ {traffic}, repeat_share = 0, rows = {{ median = 100, p99 = 100, max = 400 }} }}
+        [pool]
+        model = 'tiny'
+        stages = 2
+        pipelines = 1
+        spares = 0
+        gateways = 1
+        classes = {{ exact = 1 }}
+        link_delay_ms = [5, 5]
+        uplink_mbit = [8, 8]
+        wire_width = 8192
+        regions = 2
+        region_delay_ms = 30"
+    );
+    let scenario = Scenario::parse(&text).unwrap();
+    simulate::run(&scenario, &Stock::of(&scenario).unwrap(), Settings::new(1, Scores::Pooled))
+}
+
+#[test]
+fn idle_lines_take_what_arithmetic_says_and_full_ones_carry_no_more_than_their_speed() {
+    let idle = run_homes("rate = 0.01, system_prompt_tokens = 20").report;
+    let streams = idle.streams.unwrap();
+    assert_eq!(streams.tokens.prompt, 120 * idle.requests.answered);
+    assert!((148.0..152.0).contains(&streams.token_gap_ms.p50), "{streams:?}");
+    // The prompt is one step, which each stage sends whole: twice what the lines alone need, and so late.
+    assert!((8230.0..8300.0).contains(&streams.first_token_ms.p50), "{streams:?}");
+    assert_eq!(idle.on_time_share, 0.0);
+    assert!((34_008.0..55_000.0).contains(&idle.wire_bytes_per_row.unwrap()));
+
+    let full = run_homes("rate = 0.5").report;
+    let tokens = full.streams.unwrap().tokens;
+    assert!((tokens.prompt + tokens.output) * 34_008 < 4100 * 1_000_000, "{tokens:?}");
+    assert_eq!(
+        full.figures["requests_failed"],
+        (full.requests.sent - full.requests.answered) as f64
+    );
+    assert_eq!(
+        (full.latency_ms.p99, full.also_promised["one_answer_or_error"]),
+        (f64::MAX, Some(true))
+    );
+}
+
+#[test]
+fn a_region_that_loses_power_is_noticed_later_than_one_that_is_killed() {
+    let [calm, killed, cut] = ["", &fault("kill", "region:1"), &fault("power-cut", "region:1")]
+        .map(|fault| run(&format!("duration_s = 35\npool.regions = 2\n{fault}")).report);
+    assert_eq!(calm.on_time_share, 1.0);
+    assert_eq!(cut.requests.answered, cut.requests.sent);
+    // Gateways go on sending attempts to volunteers whose links are still open.
+    assert!(cut.figures["attempts"] > killed.figures["attempts"] + 10.0, "{:?}", cut.figures);
+}
+
+#[test]
+fn flipped_bits_are_hits_in_exact_unless_a_volunteer_checks_its_hops() {
+    let hits = |class| {
+        let text = format!("pool = {{ flip_rate = 0.001, classes = {{ {class} = 1 }} }}");
+        run_with(&text, Settings::new(1, Scores::Pooled)).judge.hits
+    };
+    assert!(hits("exact") >= 3 && hits("fp32") == 0);
+}

@@ -75,10 +75,11 @@ fn describe(Run { report, secret_seed, .. }: &Run) -> String {
     waits.sort_unstable();
     let slowest = waits.last().map(|most| format!(" within {most} requests")).unwrap_or_default();
     format!(
-        "secret seed {secret_seed}: {} of {} answered, {} unverified; {} of {} cheaters flagged{slowest}; {} honest flagged",
+        "secret seed {secret_seed}: {} of {} answered, {} unverified, {:.1}% on time; {} of {} cheaters flagged{slowest}; {} honest flagged",
         report.requests.answered,
         report.requests.sent,
         report.requests.unverified,
+        100.0 * report.on_time_share,
         waits.len(),
         report.cheaters.len(),
         report.honest_flagged.len(),

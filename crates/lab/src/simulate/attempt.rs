@@ -4,7 +4,10 @@ use hearthmesh_dispatch::Payload;
 use hearthmesh_model::{Matrix, STAGES_MAX};
 use hearthmesh_protocol::{RequestId, Route, Stage, StageSet};
 
-use crate::{arrivals::InputPlan, scenario::Attack};
+use crate::{
+    arrivals::{InputPlan, Turn},
+    scenario::Attack,
+};
 
 /// A user's request.
 #[derive(Clone, Copy, Default)]
@@ -14,6 +17,14 @@ pub struct Job {
     /// The tokens after which its user hangs up.
     pub cancel_after: Option<usize>,
     pub payload: Payload,
+    pub turn: Turn,
+}
+
+impl Job {
+    /// Whether it has an earlier turn, or a later one.
+    pub fn is_in_conversation(&self) -> bool {
+        self.turn.added.is_some() || self.turn.goes_on
+    }
 }
 
 #[derive(Default)]
@@ -46,6 +57,8 @@ pub struct Attempt {
     pub is_out: bool,
     /// Whether a user has its answer, and would be told that it is audited.
     pub is_vouched_for: bool,
+    /// Whether that answer counts as on time for as long as it stays audited.
+    pub is_on_time: bool,
     /// The cheaters that it has reached, each with the hops that it had carried by then.
     pub cheaters: Vec<(usize, u64)>,
     /// In order of stage.

@@ -3,19 +3,23 @@
 use std::cmp::Reverse;
 
 use hearthmesh_dispatch::{Ask, Gathering};
+use hearthmesh_model::Class;
 use hearthmesh_protocol::{Findings, StageSet, message::Scope};
 
 use super::{
     attempt::Attempt,
     events::{MS, SECOND},
     pool::Pool,
+    uplink::Upload,
 };
-use crate::cheater::Reply;
+use crate::{cheater::Reply, lines::with_headers, scenario::Node};
 
 /// How long an auditor waits for a volunteer that says nothing.
 pub const OPENING_DEADLINE_US: u64 = 2 * SECOND;
-/// And how long before it asks the neighbours too.
-const HEDGE_US: u64 = OPENING_DEADLINE_US / 4;
+/// Where uplinks are limited, it adds the time of two tensors on one of so many bytes a microsecond.
+const SLOW_UPLINK_BYTES_PER_US: u64 = 1;
+/// After this part of that time, it asks the neighbours too.
+const HEDGE_PART: u64 = 4;
 /// The time of an audit, beside its arithmetic.
 const AUDIT_US: u64 = MS;
 /// The weights that an auditor applies to a row in a microsecond.
@@ -30,13 +34,19 @@ pub fn audit(
 ) -> (u64, Findings) {
     let mut gathering = Gathering::new(scope, attempt.ran, holds_ends, holds_ends);
     let (mut asks, mut answers) = (gathering.first_asks(), Vec::new());
-    let (mut waited_us, mut hedge_us, mut late) = (0, Some(HEDGE_US), StageSet::NONE);
+    let is_limited = pool.volunteers[attempt.route[0]].uplink.is_some();
+    let bytes = 2 * u64::from(attempt.sent_rows) * pool.lines.row_bytes(Class::Exact) as u64;
+    let deadline_us =
+        OPENING_DEADLINE_US + if is_limited { bytes / SLOW_UPLINK_BYTES_PER_US } else { 0 };
+    let (mut waited_us, mut hedge_us, mut late) =
+        (0, Some(deadline_us / HEDGE_PART), StageSet::NONE);
     while !gathering.is_complete() {
         for ask in asks.drain(..) {
-            let (wait_us, input, output) = open(pool, attempt, gateway, ask);
-            answers.push(match wait_us <= OPENING_DEADLINE_US || scope.patient {
+            let (wait_us, input, output) =
+                open(pool, attempt, gateway, ask).unwrap_or((deadline_us, false, false));
+            answers.push(match wait_us <= deadline_us || scope.patient {
                 true => (waited_us + wait_us, ask, input, output),
-                false => (waited_us + OPENING_DEADLINE_US, ask, false, false),
+                false => (waited_us + deadline_us, ask, false, false),
             });
         }
         answers.sort_by_key(|(at_us, ..)| Reverse(*at_us));
@@ -48,7 +58,7 @@ pub fn audit(
         }
         answers.pop();
         waited_us = at_us;
-        if waited_us > 2 * HEDGE_US {
+        if waited_us > 2 * deadline_us / HEDGE_PART {
             late = late.union(gathering.awaited());
         }
         if !gathering.handle_opening(ask, input, output) {
@@ -83,15 +93,27 @@ fn judge_by_hash(attempt: &Attempt, scope: Scope, gathering: &mut Gathering) -> 
     judged
 }
 
-/// How long a volunteer takes to answer, and whether it shows the input and output that it signed.
-fn open(pool: &mut Pool, attempt: &Attempt, gateway: usize, ask: Ask) -> (u64, bool, bool) {
-    let volunteer = &pool.volunteers[attempt.route[ask.stage.position()]];
+/// How long a volunteer takes to answer, and whether it shows the input and output that it signed. None if it
+/// is silent.
+fn open(pool: &mut Pool, attempt: &Attempt, gateway: usize, ask: Ask) -> Option<(u64, bool, bool)> {
+    let (at, id) = (ask.stage.position(), attempt.route[ask.stage.position()]);
+    let volunteer = &pool.volunteers[id];
     if !volunteer.answers() {
-        return (if volunteer.is_dead() { 0 } else { OPENING_DEADLINE_US }, false, false);
+        return volunteer.is_dead().then_some((0, false, false));
     }
     let cheater = volunteer.cheater.map(|index| &mut pool.cheaters.0[index]);
     let reply = cheater.map_or(Reply::Show, |it| it.handle_open(attempt.request));
     let shows = volunteer.holds(attempt, gateway) && reply != Reply::Withhold;
-    let wait_us = 2 * volunteer.delay_us + volunteer.health.opening_us;
-    (wait_us, shows && ask.input, shows && ask.output && reply != Reply::Lie)
+
+    let auditor = Node::Auditor(usize::from(attempt.request.0[1]) % pool.auditors.len());
+    let delay_us = volunteer.delay_us + pool.apart_us(Node::Volunteer(volunteer.name), auditor);
+    let tensors = usize::from(shows && ask.input) + usize::from(shows && ask.output);
+    let bytes = with_headers(
+        tensors * attempt.sent_rows as usize * pool.row_bytes(id, attempt.is_exact(at)),
+    );
+    let upload_us = volunteer.uplink.as_ref().map_or(0, |it| it.forecast_us(auditor, bytes as f64));
+    let wait_us = 2 * delay_us + volunteer.health.opening_us + upload_us;
+    pool.scorecard.handle_sent(bytes, 0);
+    pool.handle_upload(id, Upload { to: auditor, bytes: bytes as f64, arrival: None });
+    Some((wait_us, shows && ask.input, shows && ask.output && reply != Reply::Lie))
 }

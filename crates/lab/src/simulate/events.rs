@@ -8,7 +8,7 @@ use hearthmesh_dispatch::{AuditOrder, Event as News};
 use hearthmesh_protocol::{Findings, Name, RequestId, VolunteerId};
 use slab::Slab;
 
-use super::attempt::Job;
+use super::{attempt::Job, uplink::Upload};
 use crate::{
     machines::{Departure, Machine},
     scenario::{Fault, Harm, Node, Quirk},
@@ -26,6 +26,12 @@ pub enum Event {
     Gateway(GatewayId, Task),
     /// A user tries another gateway.
     Resend(Box<Job>),
+    /// A turn of a conversation has ended, with an answer of so many tokens or with none.
+    TurnEnded(Box<Job>, usize),
+    /// A volunteer hands a frame to its uplink.
+    Upload(VolunteerId, Box<Upload>),
+    /// A frame may have left that uplink.
+    Uploaded(VolunteerId),
     /// A volunteer asks to be enrolled, or to be taken back; if true, under a new key.
     Apply(Box<Machine>, bool),
     /// Gateways find out whether a volunteer answers, or any auditor.

@@ -153,6 +153,9 @@ impl Gateway {
         let id = GatewayId { life: id.life.wrapping_add(1), ..*id };
         ended.since(dispatcher.finished_below()).for_each(|(_, it)| pool.cheaters.write_off(it));
         open.values().for_each(|it| pool.cheaters.write_off(it));
+        // One that lives on writes those off by itself, if it has to.
+        let unsettled = ended.since(dispatcher.finished_below()).filter(|_| harm.kills());
+        pool.scorecard.on_time -= unsettled.filter(|(_, it)| it.is_on_time).count() as u64;
         for job in self.sessions.abandon() {
             pool.events.after(notice_us, Event::Resend(job.into()));
         }
@@ -254,6 +257,7 @@ impl Gateway {
         for serial in dispatcher.poll_written_off() {
             let Some(attempt) = ended.get_mut(serial) else { continue };
             pool.cheaters.write_off(attempt);
+            pool.scorecard.on_time -= u64::from(std::mem::take(&mut attempt.is_on_time));
             let Roster { members, stops, .. } = &**dispatcher.roster();
             let stopped_ms = |id| stops.get(&members.get(id)?.holder()).copied();
             if *calm_from_us <= attempt.job.due_us

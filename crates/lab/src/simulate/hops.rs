@@ -1,6 +1,7 @@
 //! A step of an attempt, on its way through the volunteers.
 //!
-//! Honest volunteers that no fault can hit are passed at once, so most steps cost one event.
+//! Honest volunteers that no fault can hit are passed at once, so most steps cost one event. With limited
+//! uplinks every hop is an event.
 
 use hearthmesh_dispatch::{Dispatcher, Event as News};
 use hearthmesh_protocol::Stage;
@@ -8,10 +9,22 @@ use hearthmesh_protocol::Stage;
 use super::{
     attempt::Attempt,
     cheaters::Visit,
-    events::{GatewayId, Step, Task},
+    events::{Event, GatewayId, Step, Task},
     pool::Pool,
+    uplink::Upload,
 };
-use crate::{attack::ROWS_KEPT, cheater::Move, scenario::Attack};
+use crate::{
+    attack::ROWS_KEPT,
+    cheater::Move,
+    lines::with_headers,
+    scenario::{Attack, Node},
+};
+
+/// About what a step's frame holds beside its rows: the ticket's own fields, its entry for each stage, and
+/// each signed hop so far.
+const TICKET_BYTES: usize = 130;
+const WAYPOINT_BYTES: usize = 50;
+const SIGNED_HOP_BYTES: usize = 130;
 
 pub struct Journey<'a, 'b> {
     pub pool: &'a mut Pool<'b>,
@@ -67,28 +80,62 @@ impl Journey<'_, '_> {
         };
         let late_us =
             self.attempt.altered_at(position).map_or(0, |_| self.pool.settings.altering_us);
-        let left_us = self.serve(position, now_us + late_us);
-        let Some(refusal) = refusal else { return self.go_on(position + 1, left_us) };
+        let (done_us, bytes) = self.serve(position, now_us + late_us);
+        let Some(refusal) = refusal else { return self.pass_on(position, done_us, bytes) };
         let next = self.attempt.route.get(position + 1);
-        let detour_us = next.map_or(0, |it| 2 * self.pool.volunteers[*it].delay_us);
-        self.tell(left_us + detour_us, refusal);
+        let detour_us = next.map_or(0, |it| self.pool.volunteers[*it].delay_us);
+        self.tell(done_us + self.delay_us(position + 1) + detour_us, refusal);
     }
 
-    /// Takes the step to the stage at `from`, and past all who need no event of their own.
+    /// Takes a step that sets out at `at_us` to the stage at `from`, and past all who need no event of
+    /// their own.
     pub fn go_on(&mut self, from: usize, mut at_us: u64) {
         for position in from..self.attempt.route.len() {
             let volunteer = &self.pool.volunteers[self.attempt.route[position]];
-            at_us += volunteer.delay_us;
-            if self.pool.hop_by_hop || volunteer.cheater.is_some() {
+            at_us += self.delay_us(position);
+            if self.pool.hop_by_hop || volunteer.cheater.is_some() || volunteer.uplink.is_some() {
                 return self.pool.events.plan(self.gateway, at_us, Task::Hop(self.step, position));
             }
-            at_us = self.serve(position, at_us);
+            at_us = self.serve(position, at_us).0;
         }
-        self.tell(at_us, News::Returned(self.step.request));
+        self.tell(
+            at_us + self.delay_us(self.attempt.route.len()),
+            News::Returned(self.step.request),
+        );
     }
 
-    /// Gives the time at which the output has left the volunteer's own link.
-    fn serve(&mut self, position: usize, at_us: u64) -> u64 {
+    /// The stage at `position` sends its output, a frame of so many `bytes`.
+    fn pass_on(&mut self, position: usize, at_us: u64, bytes: usize) {
+        let (id, next, request) = (self.attempt.route[position], position + 1, self.step.request);
+        if self.pool.volunteers[id].uplink.is_none() {
+            return self.go_on(next, at_us);
+        }
+        let task = match next < self.attempt.route.len() {
+            true => Task::Hop(self.step, next),
+            false => Task::Hear(request, News::Returned(request)),
+        };
+        let arrival = Some((self.delay_us(next), Event::Gateway(self.gateway, task)));
+        let upload = Upload { to: self.end(Some(next)).0, bytes: bytes as f64, arrival };
+        self.pool.events.at(at_us, Event::Upload(id, upload.into()));
+    }
+
+    /// One way, from whoever comes before to the stage at `position`, or past the last to the gateway.
+    fn delay_us(&self, position: usize) -> u64 {
+        let [(from, out_us), (to, in_us)] =
+            [position.checked_sub(1), Some(position)].map(|it| self.end(it));
+        out_us + self.pool.apart_us(from, to) + in_us
+    }
+
+    /// The volunteer at `position`, or else the gateway, with the delay of its own line.
+    fn end(&self, position: Option<usize>) -> (Node, u64) {
+        let volunteer =
+            position.and_then(|at| self.attempt.route.get(at)).map(|id| &self.pool.volunteers[*id]);
+        let gateway = (Node::Gateway(self.gateway.index.into()), 0);
+        volunteer.map_or(gateway, |it| (Node::Volunteer(it.name), it.delay_us))
+    }
+
+    /// Gives the time at which the output is ready, and what it takes on the line.
+    fn serve(&mut self, position: usize, at_us: u64) -> (u64, usize) {
         let (Step { first_row, rows, .. }, id) = (self.step, self.attempt.route[position]);
         let first = (first_row == 0).then_some(self.pool.steps());
         let volunteer = &mut self.pool.volunteers[id];
@@ -103,7 +150,13 @@ impl Journey<'_, '_> {
         if first_row + rows == self.attempt.sent_rows {
             self.attempt.passed_on_us.push(done_us);
         }
-        done_us + volunteer.delay_us
+        let rows_bytes = rows as usize * self.pool.row_bytes(id, self.attempt.is_exact(position));
+        let stages = self.attempt.route.len();
+        let ticket_bytes =
+            if position + 1 < stages { TICKET_BYTES + stages * WAYPOINT_BYTES } else { 0 };
+        let bytes = with_headers(ticket_bytes + (position + 1) * SIGNED_HOP_BYTES + rows_bytes);
+        self.pool.scorecard.handle_sent(bytes, rows);
+        (done_us, bytes)
     }
 
     /// The next stage refuses a bad signed hop, and sends back what is not finite.

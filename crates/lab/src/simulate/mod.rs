@@ -9,6 +9,7 @@
 mod attempt;
 mod auditor;
 mod cheaters;
+mod conversations;
 mod events;
 mod gateway;
 mod hops;
@@ -17,6 +18,7 @@ mod scorecard;
 mod scores;
 mod sessions;
 mod settings;
+mod uplink;
 mod verifiers;
 mod volunteers;
 mod world;

@@ -9,17 +9,20 @@ use hearthmesh_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::{
+    attempt::Job,
     cheaters::Cheaters,
     events::{Event, Events, MS, SECOND},
     scorecard::Scorecard,
     scores::{Meter, Stock},
     settings::Settings,
+    uplink::{Uplink, Upload},
     verifiers::Verifiers,
     volunteers::{Volunteer, Volunteers},
 };
 use crate::{
+    lines::Lines,
     machines::{self, Machine, number_of},
-    scenario::{Evasion, Scenario},
+    scenario::{Evasion, Node, Scenario},
 };
 
 /// The weights that a volunteer applies to a row in a microsecond: with the stand-in's kernels, and
@@ -41,6 +44,7 @@ pub struct Pool<'a> {
     pub passes: Passes,
     pub meter: Meter<'a>,
     pub scorecard: Scorecard,
+    pub lines: Lines<'a>,
     /// If a fault may hit a volunteer, every hop is an event; otherwise only a cheater's are.
     pub hop_by_hop: bool,
     /// Those that have yet to be enrolled, each with whether it was flagged under another key.
@@ -59,7 +63,8 @@ impl<'a> Pool<'a> {
             verifiers: Verifiers::new(&scenario.pool, settings),
             auditors: vec![0; scenario.pool.auditors],
             passes: Passes::default(),
-            meter: Meter::new(stock, &secret, settings),
+            meter: Meter::new(stock, &secret, settings).with_flips(scenario.pool.flip_rate),
+            lines: Lines::new(&scenario.pool, stock.model().width()),
             scorecard: Scorecard::new(&scenario.pool),
             hop_by_hop: false,
             applicants: FxHashMap::default(),
@@ -73,6 +78,49 @@ impl<'a> Pool<'a> {
 
     pub fn has_auditor(&self) -> bool {
         self.auditors.contains(&0)
+    }
+
+    /// The bytes of a row that a volunteer passes on, in its own class or in `exact`.
+    pub fn row_bytes(&self, id: VolunteerId, exact: bool) -> usize {
+        self.lines.row_bytes(if exact {
+            Class::Exact
+        } else {
+            self.volunteers[id].arithmetic.class
+        })
+    }
+
+    /// What distance adds one way between two nodes.
+    pub fn apart_us(&self, from: Node, to: Node) -> u64 {
+        (self.lines.apart_ms(from, to) * MS as f64) as u64
+    }
+
+    pub fn handle_upload(&mut self, id: VolunteerId, upload: Upload) {
+        let Some(uplink) = &mut self.volunteers[id].uplink else { return };
+        uplink.handle_upload(self.events.now_us, upload);
+        uplink.next_us().inspect(|at_us| self.events.at(*at_us, Event::Uploaded(id)));
+    }
+
+    pub fn handle_uploaded(&mut self, id: VolunteerId) {
+        let (now_us, uplink) = (self.events.now_us, self.volunteers[id].uplink.as_mut());
+        // A frame that was queued since has had its own event planned.
+        let Some(uplink) = uplink.filter(|it| it.next_us().is_some_and(|at_us| at_us <= now_us))
+        else {
+            return;
+        };
+        for (wait_us, event) in uplink.poll_left(now_us).into_iter().filter_map(|it| it.arrival) {
+            self.events.after(wait_us, event);
+        }
+        uplink.next_us().inspect(|at_us| self.events.at(*at_us, Event::Uploaded(id)));
+    }
+
+    /// A user's request is over, with an answer of so many `tokens` or with none.
+    pub fn end_request(&mut self, job: &Job, tokens: Option<usize>) {
+        if tokens.is_none() {
+            self.scorecard.handle_failure(job);
+        }
+        if job.is_in_conversation() {
+            self.events.after(0, Event::TurnEnded(Box::new(*job), tokens.unwrap_or(0)));
+        }
     }
 
     /// What `machine` asks of the ledger, again and again until the roster has it as serving.
@@ -123,6 +171,8 @@ impl<'a> Pool<'a> {
             let volunteer = Volunteer {
                 name: machine.name,
                 arithmetic: self.meter.arithmetic_of(machine, plan),
+                machine,
+                uplink: machine.uplink_bytes_per_s.map(Uplink::new),
                 delay_us: (machine.delay_ms * MS as f64) as u64,
                 row_ns: (1e3 * self.meter.stock.stage_weights / weights_per_us) as u64,
                 exact_speed: if member.class == Class::Exact { 1.0 } else { plan.exact_speed },

@@ -51,6 +51,13 @@ pub struct Scorecard {
     pub report: Report,
     pub attempts: u64,
     pub faults: u64,
+    /// The answers that were on time, and are not unverified.
+    pub on_time: u64,
+    /// The requests that have ended without an answer.
+    failed: u64,
+    /// All that volunteers have sent, and the rows that they have passed on.
+    sent_bytes: u64,
+    sent_rows: u64,
     pub flagged: Vec<Name>,
     /// Each who applied under a new key, and again with `true` if that was let in.
     pub comebacks: Vec<(Name, bool)>,
@@ -168,7 +175,20 @@ impl Scorecard {
         }
     }
 
+    /// A volunteer has sent so many `bytes`, and with them passed on so many `rows`.
+    pub fn handle_sent(&mut self, bytes: usize, rows: u32) {
+        self.sent_bytes += bytes as u64;
+        self.sent_rows += u64::from(rows);
+    }
+
+    /// The requests that have had neither an answer nor an error so far.
+    pub fn open_requests(&self) -> u64 {
+        let requests = self.report.requests;
+        requests.sent.saturating_sub(requests.answered + self.failed)
+    }
+
     pub fn handle_failure(&mut self, job: &Job) {
+        self.failed += 1;
         let in_outage =
             self.outage.is_some_and(|(since_us, alone)| alone && since_us <= job.due_us);
         if in_outage {
@@ -213,10 +233,14 @@ impl Scorecard {
         meter: &Meter,
     ) -> Run {
         self.weigh_shares(volunteers, 0.0);
+        let hung = self.open_requests();
         self.report.cheaters = cheaters.iter_mut().map(|it| it.conclude()).collect();
         let (accounts, report) = (cheaters.iter().map(|it| &it.account), &mut self.report);
         let (judge, replays) = (verifiers.judge.tally(), &verifiers.replays);
-        let failures = report.requests.sent - report.requests.answered;
+        let failures = report.requests.sent.saturating_sub(report.requests.answered);
+        report.on_time_share = self.on_time as f64 / report.requests.sent.max(1) as f64;
+        report.wire_bytes_per_row =
+            (self.sent_rows > 0).then(|| self.sent_bytes as f64 / self.sent_rows as f64);
         report.requests.wrong = meter.answers_wrong;
         report.latency_ms = self.latencies.percentiles(failures);
         report.streams = self.token_waits.map(|[first, later]| Streams {
@@ -227,6 +251,7 @@ impl Scorecard {
         report.hops.served = volunteers.all.iter().map(|it| u64::from(it.work.hops)).sum();
         let figures = [
             ("answers_checked", meter.answers_checked as f64),
+            ("requests_failed", failures as f64),
             ("faults_carried_out", self.faults as f64),
             ("attempts", self.attempts as f64),
             ("volunteers_enrolled", volunteers.all.len() as f64),
@@ -256,12 +281,14 @@ impl Scorecard {
                 .and(self.outage_failures.rule("requests failed during an outage"))
                 .and(stays_audited());
         let wrong = Rate { some: meter.answers_wrong, all: meter.answers_checked };
+        let hung = Rate { some: hung, all: report.requests.sent };
         let mut differed = Rate::default();
         replays.iter().for_each(|is_same| differed.count(!is_same));
         for (name, ruling) in [
             ("detection", rules::detection(accounts.clone().filter(|it| it.has_begun()))),
             ("no_majority", if_verified(no_majority)),
             ("right_answers", never(wrong, "answers were wrong")),
+            ("one_answer_or_error", never(hung, "requests were left hanging")),
             ("colluders", rules::colluders(scenario, accounts.clone(), &self.flagged)),
             ("stays_audited", if_verified(stays_audited())),
             ("flagged_stay_out", rules::flagged_stay_out(self.comebacks.into_iter())),

@@ -12,11 +12,17 @@ use rustc_hash::FxHashMap;
 
 use super::{
     attempt::{Attempt, Job},
-    events::{Event, GatewayId, MS, Step, Task},
+    events::{Event, GatewayId, MS, SECOND, Step, Task},
     hops::Journey,
     pool::Pool,
 };
-use crate::arrivals::InputPlan;
+use crate::{
+    arrivals::InputPlan,
+    lines::{Trip, Waits},
+    rules::GIVE_UP_S,
+};
+
+const PATIENCE_US: u64 = GIVE_UP_S as u64 * SECOND;
 
 pub struct Sessions {
     pub id: GatewayId,
@@ -46,6 +52,11 @@ struct Request {
     released: usize,
     /// When a token was last released, or else when it was due.
     heard_us: u64,
+    /// How long its user has waited for those.
+    waits: Waits,
+    /// When that user gives up, unless a token comes first.
+    given_up_us: u64,
+    is_answered: bool,
     /// When a tick is planned.
     alarm_ms: Option<u64>,
 }
@@ -86,6 +97,9 @@ impl Sessions {
             picked: 0,
             released: 0,
             heard_us: job.due_us,
+            waits: Waits::default(),
+            given_up_us: pool.events.now_us + PATIENCE_US,
+            is_answered: false,
             alarm_ms: None,
         };
         self.started += 1;
@@ -211,8 +225,18 @@ impl Sessions {
                 request.session.handle(now_ms, &mut self.dispatcher, picked);
             }
             Action::Rewind(count) => request.picked = count as usize,
+            Action::Release(..) if now_us > request.given_up_us => {
+                request.session.handle(now_ms, &mut self.dispatcher, News::Cancelled);
+            }
             Action::Release(name, count) => {
                 let (job, count) = (&request.job, count as usize);
+                let (waits, waited_ms) =
+                    (&mut request.waits, (now_us - request.heard_us) as f64 / MS as f64);
+                match request.released {
+                    0 => waits.first_token_ms = waited_ms,
+                    _ => waits.gap_ms = waits.gap_ms.max(waited_ms),
+                }
+                request.given_up_us = now_us + PATIENCE_US;
                 pool.scorecard.handle_tokens(request.released..count, now_us - request.heard_us);
                 (request.released, request.heard_us) = (count, now_us);
                 request.attempts.iter_mut().for_each(|it| it.has_released |= it.name == name);
@@ -236,11 +260,13 @@ impl Sessions {
                 self.ended.push(Attempt { passed_on_us: Vec::new(), ..attempt });
             }
             Action::Done(result) => {
-                match result {
-                    Ok(()) => {}
-                    Err(SessionError::Cancelled) => self.answer(pool, number),
-                    Err(_) => pool.scorecard.handle_failure(&request.job),
+                let has_enough =
+                    request.job.cancel_after.is_some_and(|after| request.released >= after);
+                if result == Err(SessionError::Cancelled) && has_enough {
+                    self.answer(pool, number);
                 }
+                let Request { job, is_answered, released, .. } = &self.requests[&number];
+                pool.end_request(job, is_answered.then_some(*released));
                 self.forget(number);
             }
         }
@@ -248,12 +274,22 @@ impl Sessions {
 
     /// A user has all of an answer, or all that it wanted.
     fn answer(&mut self, pool: &mut Pool, number: u64) {
-        let Request { job, session, attempts, released, .. } = &self.requests[&number];
+        let request = self.requests.get_mut(&number).expect("it is under way");
+        request.is_answered = true;
+        let Request { job, session, attempts, released, waits, .. } = &*request;
         let serials = attempts.iter().filter(|it| it.has_released).filter_map(|it| it.serial);
         let is_audited = |serial| self.dispatcher.is_audited(pool.events.now_ms(), serial);
         let audited = session.is_covered() && serials.clone().all(is_audited);
         let calm = self.calm_from_us <= job.due_us;
         pool.scorecard.handle_answer(pool.events.now_us, job, *released, audited, calm);
+        if let Some(attempt) = serials.clone().next().and_then(|serial| self.ended.get_mut(serial))
+        {
+            let route = attempt.route.iter().map(|id| pool.volunteers[*id].machine);
+            let (gateway, rows, exact) = (self.id.index.into(), job.input.rows, job.payload.exact);
+            let alone = pool.lines.alone(Trip { gateway, route, rows, exact });
+            attempt.is_on_time = audited && waits.are_on_time(alone);
+            pool.scorecard.on_time += u64::from(attempt.is_on_time);
+        }
         // The gateway computed the answer whose place a canary took.
         for serial in serials.filter(|_| !job.payload.canary) {
             let Some(attempt) = self.ended.get_mut(serial) else { continue };

@@ -11,8 +11,11 @@ use hearthmesh_emulator::Arithmetic;
 use hearthmesh_protocol::{HOPS_KEPT, Name, Orders, RequestId, VolunteerId};
 use rustc_hash::FxHashMap;
 
-use super::{attempt::Attempt, events::MS, scores::ordinary};
-use crate::scenario::{Harm, Quirk, QuirkChange};
+use super::{attempt::Attempt, events::MS, scores::ordinary, uplink::Uplink};
+use crate::{
+    machines::Machine,
+    scenario::{Harm, Quirk, QuirkChange},
+};
 
 /// About how many of the hops on its disk a volunteer has in memory too.
 const HOPS_IN_MEMORY: u32 = 48;
@@ -24,7 +27,11 @@ pub struct Volunteer {
     /// As it asked to be called.
     pub name: Name,
     pub arithmetic: Arithmetic,
+    /// As the scenario has it.
+    pub machine: Machine,
     pub delay_us: u64,
+    /// None if it has no limit.
+    pub uplink: Option<Uplink>,
     pub row_ns: u64,
     /// In `exact`, as a share of its speed in its own class.
     pub exact_speed: f64,
@@ -74,7 +81,7 @@ pub struct Volunteers {
 
 impl Volunteer {
     pub fn is_dead(&self) -> bool {
-        self.health.harms.iter().any(|harm| harm.kills())
+        self.health.harms.iter().any(|harm| harm.closes_links())
     }
 
     pub fn answers(&self) -> bool {
@@ -153,8 +160,8 @@ impl Volunteer {
     pub fn heal(&mut self, harm: Harm) {
         let harms = &mut self.health.harms;
         harms.remove(harms.iter().position(|it| *it == harm).expect("it is in force"));
-        // An old disk has only hops that are too old to be asked for.
-        if harm.loses_state() {
+        // An old disk has only hops that are too old to be asked for. No hop is synced.
+        if harm.loses_state() || harm == Harm::PowerCut {
             self.health.lost_hops = self.work.hops;
         }
     }

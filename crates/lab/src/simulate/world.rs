@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{
     attempt::Job,
+    conversations::Conversations,
     events::{Event, GatewayId, MS, SECOND, moment},
     gateway::Gateway,
     pool::Pool,
@@ -23,6 +24,8 @@ use crate::{
 
 /// After the traffic, the pool runs on for the last answers, audits and verdicts.
 const DRAIN_US: u64 = 35 * SECOND;
+/// Before that, requests that are still open get so long to end.
+const LAST_ANSWERS_US: u64 = 3_600 * SECOND;
 /// How long it takes to notice that a peer is silent. A closed link is noticed at once.
 const SILENCE_US: u64 = 1_500 * MS;
 /// From losing a leader, or regaining a majority, until there is a leader.
@@ -35,6 +38,7 @@ const AWAY_US: u64 = 60 * SECOND;
 pub struct World<'a> {
     gateways: Vec<Gateway>,
     pool: Pool<'a>,
+    conversations: Conversations,
     /// For the scenario's own choices: users' gateways, and whom a fault hits.
     rng: ChaCha8Rng,
 }
@@ -52,11 +56,14 @@ impl<'a> World<'a> {
             pool.events.at(moment(quirk.at_s), Event::Quirk(Box::new(*quirk)));
         }
         for fault in faults::schedule(scenario) {
-            pool.hop_by_hop |=
-                matches!(fault.target, Target::One(Node::Volunteer(_)) | Target::Volunteers(_));
+            pool.hop_by_hop |= matches!(
+                fault.target,
+                Target::One(Node::Volunteer(_)) | Target::Volunteers(_) | Target::Region(_)
+            );
             pool.events.at(moment(fault.at_s), Event::Fault(fault.into()));
         }
-        Self { gateways, pool, rng: ChaCha8Rng::from_rng(&mut scenario.rng("simulator", 0)) }
+        let rng = ChaCha8Rng::from_rng(&mut scenario.rng("simulator", 0));
+        Self { gateways, pool, conversations: Conversations::default(), rng }
     }
 
     pub fn run(mut self) -> Run {
@@ -69,7 +76,7 @@ impl<'a> World<'a> {
             }
             world.run_until(moment(until_s));
         };
-        for Arrival { at_s, input, cancel_after, user, exact, .. } in Arrivals::new(scenario) {
+        for Arrival { at_s, input, cancel_after, user, exact, turn } in Arrivals::new(scenario) {
             run_until(&mut self, at_s);
             let Pool { scorecard, volunteers, events, .. } = &mut self.pool;
             if settings.until_caught && scorecard.flagged.len() >= active.max(1) {
@@ -77,11 +84,15 @@ impl<'a> World<'a> {
             }
             scorecard.handle_request(at_s, volunteers);
             let payload = Payload { user: Some(user.into()), exact, ..Payload::default() };
-            let job = Job { due_us: events.now_us, input, cancel_after, payload };
-            self.send(job);
+            let job = Job { due_us: events.now_us, input, cancel_after, payload, turn };
+            self.conversations.handle_due(job).into_iter().for_each(|job| self.send(job));
         }
         if !settings.until_caught {
             run_until(&mut self, scenario.duration_s);
+        }
+        let last_us = self.pool.events.now_us + LAST_ANSWERS_US;
+        while self.pool.scorecard.open_requests() > 0 && self.pool.events.now_us < last_us {
+            self.run_until(self.pool.events.now_us + SECOND);
         }
         self.run_until(self.pool.events.now_us + DRAIN_US);
         self.conclude()
@@ -109,6 +120,12 @@ impl<'a> World<'a> {
                 }
             }
             Event::Resend(job) => self.send(*job),
+            Event::TurnEnded(job, tokens) => {
+                let next = self.conversations.handle_end(pool.events.now_us, &job, tokens);
+                next.into_iter().for_each(|job| self.send(job));
+            }
+            Event::Upload(id, upload) => pool.handle_upload(id, *upload),
+            Event::Uploaded(id) => pool.handle_uploaded(id),
             Event::Apply(machine, has_new_key) => {
                 if let Some(enrolment) = pool.apply(*machine, has_new_key) {
                     self.report(Report::Enrol(enrolment));
@@ -155,7 +172,7 @@ impl<'a> World<'a> {
         let (before, from_first) = self.gateways.split_at_mut(first);
         match from_first.iter_mut().chain(before).find(|it| it.faults == 0) {
             Some(gateway) => gateway.handle_request(&mut self.pool, job),
-            None => self.pool.scorecard.handle_failure(&job),
+            None => self.pool.end_request(&job, None),
         }
     }
 
@@ -197,7 +214,7 @@ impl<'a> World<'a> {
 
     /// False if there is nothing to heal afterwards.
     fn harm(&mut self, node: Node, harm: Harm) -> bool {
-        let (pool, notice_us) = (&mut self.pool, if harm.kills() { 0 } else { SILENCE_US });
+        let (pool, notice_us) = (&mut self.pool, if harm.closes_links() { 0 } else { SILENCE_US });
         match node {
             // As in a drill, drawn faults keep within promise 3.
             Node::Verifier(index) => {
@@ -299,6 +316,7 @@ mod tests {
                     .pool
                     .scorecard
                     .handle_request(f64::from(minute) * PART_S, &world.pool.volunteers);
+                world.pool.end_request(&Job::default(), None);
             }
         };
         assert_eq!(broken_by("", |world| minutes(world, 0)), [""; 0]);
@@ -349,6 +367,15 @@ mod tests {
             })
         });
         assert_eq!(broken, [&[][..], &["judge_replays_alike"]]);
+    }
+
+    #[test]
+    fn a_request_that_never_ends_is_caught() {
+        let hanging =
+            broken_by("", |World { pool: Pool { scorecard, volunteers, .. }, .. }| {
+                scorecard.handle_request(0.0, volunteers);
+            });
+        assert_eq!(hanging, ["one_answer_or_error"]);
     }
 
     #[test]

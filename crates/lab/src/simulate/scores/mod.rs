@@ -32,6 +32,7 @@ use crate::{
     attack::{Tamperer, Target},
     cheater::mix,
     machines::Machine,
+    record::fingerprint,
     scenario::{Attack, CheaterPlan, InputKind, PoolPlan},
 };
 
@@ -50,6 +51,8 @@ pub struct Meter<'a> {
     reader: Reader,
     rng: ChaCha8Rng,
     secret: u64,
+    /// As in the scenario's pool.
+    flip_rate: f64,
     /// Saves taking the stock's lock.
     samples: FxHashMap<Situation, Arc<Samples>>,
     /// Honest routes' answers that were compared with the reference, and the wrong ones among them.
@@ -66,10 +69,26 @@ impl<'a> Meter<'a> {
             reader: Reader::new(secret, stock.model()),
             secret: rng.random(),
             rng,
+            flip_rate: 0.0,
             samples: FxHashMap::default(),
             answers_checked: 0,
             answers_wrong: 0,
         }
+    }
+
+    /// The same, where honest machines flip bits.
+    pub fn with_flips(self, flip_rate: f64) -> Self {
+        Self { flip_rate, ..self }
+    }
+
+    /// Whether the hop was signed with a flipped bit that an audit finds. On the stand-in a coarse volunteer
+    /// audits its own hop first. On a language model it signs the reference if the two differ much, and each
+    /// flip in that pass is taken to be so large.
+    fn is_flipped(&self, attempt: &Attempt, at: usize) -> bool {
+        let lot = || mix(fingerprint(&attempt.request.0) ^ mix(self.secret ^ at as u64));
+        self.flip_rate > 0.0
+            && (attempt.is_exact(at) || self.stock.model().language().is_some())
+            && (lot() as f64) < self.flip_rate * u64::MAX as f64
     }
 
     pub fn secret_number(&mut self) -> u64 {
@@ -181,6 +200,9 @@ impl<'a> Meter<'a> {
     fn outcome(&mut self, attempt: &Attempt, stage: Stage, sample: Sample) -> Outcome {
         let (at, Sample { reading, drift, beyond, .. }) = (stage.position(), sample);
         let hit = |class, drift| hit(attempt.request, stage, class, drift);
+        if self.is_flipped(attempt, at) {
+            return hit(if attempt.is_exact(at) { Class::Exact } else { Class::Fp32 }, f32::MAX);
+        }
         // An honest hop in `exact` has no error at all, and any alteration is a hit.
         if attempt.is_exact(at) {
             let clean = Outcome::Within(Reading::default());
