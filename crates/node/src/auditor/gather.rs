@@ -16,6 +16,7 @@ use hearthmesh_protocol::{
     Digest, Stage, StageSet, Ticket, Trail, decode, encode,
     message::{AuditJob, Open, Opening, Scope, ToVolunteer},
 };
+use hearthmesh_transport::Wire;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::volunteers::Volunteers;
@@ -58,8 +59,12 @@ impl Gathered {
     }
 }
 
-/// None if this auditor seems to be the one that is cut off.
-pub(super) async fn gather(volunteers: &Volunteers, job: &AuditJob) -> Option<Gathered> {
+/// None if this auditor seems to be the one that is cut off. A test's `wire` may pad the tensors.
+pub(super) async fn gather(
+    volunteers: &Volunteers,
+    job: &AuditJob,
+    wire: Option<&dyn Wire>,
+) -> Option<Gathered> {
     let AuditJob { trail, scope, part, input, output, .. } = job;
     let (ticket, ran) = (&trail.ticket, trail.signed_hops.len().min(trail.ticket.route.len()));
     let mut tensors: Vec<_> = vec![None; ticket.route.len() + 1];
@@ -74,7 +79,7 @@ pub(super) async fn gather(volunteers: &Volunteers, job: &AuditJob) -> Option<Ga
         }
     }
 
-    let limit = time_to_open(ticket);
+    let limit = time_to_open(ticket, wire.map_or(1.0, Wire::padding));
     let hedge = limit / HEDGE_PART;
     let (mut hedge_at, mut late_at, mut late) =
         (Some(Instant::now() + hedge), None, StageSet::NONE);
@@ -123,9 +128,9 @@ pub(super) async fn gather(volunteers: &Volunteers, job: &AuditJob) -> Option<Ga
     Some(Gathered { tensors, unopened: gathering.unopened(), withheld: gathering.withheld(), late })
 }
 
-fn time_to_open(ticket: &Ticket) -> Duration {
+fn time_to_open(ticket: &Ticket, padding: f64) -> Duration {
     let bytes = 2.0 * f64::from(ticket.rows) * f64::from(ticket.width) * size_of::<f32>() as f64;
-    OPEN_TIMEOUT + Duration::from_secs_f64(bytes / SLOW_UPLINK_BYTES_PER_S)
+    OPEN_TIMEOUT + Duration::from_secs_f64(padding * bytes / SLOW_UPLINK_BYTES_PER_S)
 }
 
 /// A timeout in [`STEPS`] parts, each of which starts only when this auditor runs.

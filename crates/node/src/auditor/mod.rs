@@ -150,7 +150,8 @@ impl Auditor {
         }
         let _tensors =
             self.memory.tensors.book(lane, tensor_bytes(model, own.len() + 1, rows)).await?;
-        let (gathered, this) = (gather::gather(&self.volunteers, &job).await, self.clone());
+        let (gathered, this) =
+            (gather::gather(&self.volunteers, &job, self.node.wire.as_deref()).await, self.clone());
         self.is_cut_off.fetch_or(gathered.is_none(), Relaxed);
         let gathered = gathered?;
         let examine = move || {
@@ -166,7 +167,9 @@ impl Auditor {
         let (model, rows) = (&self.node.model, job.trail.ticket.rows as usize);
         let bytes = tensor_bytes(model, self.node.pool.stages + 1, rows);
         let _room = self.memory.tensors.book(Lane::Of(job.scope.user), bytes).await?;
-        Some(Shown(gather::gather(&self.volunteers, &job).await?.tensors))
+        Some(Shown(
+            gather::gather(&self.volunteers, &job, self.node.wire.as_deref()).await?.tensors,
+        ))
     }
 
     /// What is no `hit` books nothing: that is how a gateway probes the threads.
