@@ -54,6 +54,9 @@ pub enum DeviceError {
     /// The weights or the cache do not fit.
     #[error("the device has too little memory: {0}")]
     OutOfMemory(String),
+    /// Weights or cached rows are not as they were stored, so the kernel is of no further use.
+    #[error("this machine's memory is faulty: {0} changed after being stored")]
+    Damaged(String),
     /// Its driver reported something else.
     #[error("the device failed: {0}")]
     Failed(String),

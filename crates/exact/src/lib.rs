@@ -4,7 +4,9 @@
 //! tensor cores. [`definition`] says what the bits are. A [`Device`] computes them fast, and
 //! [`conformance`] holds it to the definition.
 
+pub mod benchmark;
 pub mod conformance;
+pub mod cpu;
 pub mod definition;
 mod device;
 mod matrix;

@@ -35,11 +35,13 @@ pub struct Group(pub u8);
 
 impl Group {
     /// The distance between neighbouring codes, from 1 to 16.
+    #[inline]
     pub fn step(self) -> i32 {
         i32::from(self.0 & 15) + 1
     }
 
     /// Minus the integer of code 0. Zero lies between 4.6 and 10.3 steps above that code.
+    #[inline]
     pub fn offset(self) -> i32 {
         (self.step() * (37 + 3 * i32::from(self.0 >> 4))) >> 3
     }

@@ -29,15 +29,14 @@ impl Rows {
 
     /// Rounds `values`, which are [tame], and whole rows of `width`.
     pub fn encode(width: usize, values: &[f32]) -> Self {
-        let mut rows = Self::new(width);
-        for block in values.chunks_exact(BLOCK) {
-            // The scale is rounded up, so that no value is above 127 of it.
-            let bits = (largest(block) * (1.0 / 127.0)).to_bits().div_ceil(1 << 16) as u16;
-            let inverse = reciprocal(Self::scale(bits));
-            rows.scales.push(bits);
-            rows.values.extend(block.iter().map(|value| round(value * inverse) as i8));
-        }
+        let mut rows = Self::zeros(width, values.len() / width);
+        encode_blocks(values, &mut rows.values, &mut rows.scales);
         rows
+    }
+
+    /// So many rows of zeros.
+    pub(crate) fn zeros(width: usize, count: usize) -> Self {
+        Self { width, values: vec![0; count * width], scales: vec![0; count * width / BLOCK] }
     }
 
     /// What the bits in [`Self::scales`] stand for. Negative, huge and non-finite ones all give [`LARGEST`].
@@ -47,12 +46,9 @@ impl Rows {
 
     /// All values, row by row.
     pub fn decode(&self) -> Vec<f32> {
-        let blocks = self.values.chunks_exact(BLOCK).zip(&self.scales);
-        blocks
-            .flat_map(|(block, bits)| {
-                block.iter().map(|it| tame(f32::from(*it) * Self::scale(*bits)))
-            })
-            .collect()
+        let mut values = vec![0.0; self.values.len()];
+        decode_blocks(&self.values, &self.scales, &mut values);
+        values
     }
 
     /// How many there are.
@@ -75,5 +71,30 @@ impl Rows {
         assert_eq!(self.width, more.width, "rows of two widths");
         self.values.extend(&more.values);
         self.scales.extend(&more.scales);
+    }
+}
+
+/// Rounds each block of `values` to `bytes` and one of `scales`.
+#[inline(always)]
+pub(crate) fn encode_blocks(values: &[f32], bytes: &mut [i8], scales: &mut [u16]) {
+    let blocks = values.as_chunks::<BLOCK>().0.iter().zip(bytes.as_chunks_mut::<BLOCK>().0);
+    for ((block, bytes), bits) in blocks.zip(scales) {
+        // The scale is rounded up, so that no value is above 127 of it.
+        *bits = (largest(block) * (1.0 / 127.0)).to_bits().div_ceil(1 << 16) as u16;
+        let inverse = reciprocal(Rows::scale(*bits));
+        for (byte, value) in bytes.iter_mut().zip(block) {
+            *byte = round(value * inverse) as i8;
+        }
+    }
+}
+
+/// Sets `values` to what `bytes` and `scales` stand for.
+#[inline(always)]
+pub(crate) fn decode_blocks(bytes: &[i8], scales: &[u16], values: &mut [f32]) {
+    let blocks = values.as_chunks_mut::<BLOCK>().0.iter_mut().zip(bytes.as_chunks::<BLOCK>().0);
+    for ((block, bytes), bits) in blocks.zip(scales) {
+        for (value, byte) in block.iter_mut().zip(bytes) {
+            *value = tame(f32::from(*byte) * Rows::scale(*bits));
+        }
     }
 }

@@ -14,7 +14,7 @@ use crate::{
 const STORED_MAX: f32 = power_of_two(20);
 /// With longer rows, a sum of products of two bytes could overflow an `i32`.
 const COLUMNS_MAX: usize = 1 << 16;
-const HEAD_SIZE_MAX: usize = 256;
+pub(crate) const HEAD_SIZE_MAX: usize = 256;
 
 /// The sizes and constants that a model's layers share.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,7 +38,7 @@ pub struct Shape {
 }
 
 /// The function of the feed-forward block's gate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Activation {
     /// `x / (1 + exp(-x))`.
     Silu,
@@ -47,7 +47,7 @@ pub enum Activation {
 }
 
 /// How finely a product's input is rounded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Precision {
     /// To at most 127 in size.
     OneByte,

@@ -7,9 +7,9 @@ use super::{
 use crate::{Precision, Shape};
 
 /// The softmax's total is counted in these parts of the largest term.
-const TOTAL_UNITS: f32 = power_of_two(22);
+pub const TOTAL_UNITS: f32 = power_of_two(22);
 /// The weights of values are integers up to this.
-const WEIGHT_TOP: f32 = Precision::TwoBytes.top();
+pub const WEIGHT_TOP: f32 = Precision::TwoBytes.top();
 
 /// What the cache holds of one head at one position.
 pub struct KeyAndValue {

@@ -24,25 +24,30 @@ pub const fn power_of_two(exponent: i32) -> f32 {
 }
 
 /// The floor of a positive number's base-2 logarithm.
-#[inline]
+#[inline(always)]
 pub fn exponent(x: f32) -> i32 {
     (x.to_bits() >> 23) as i32 - 127
 }
 
 /// Brings a result back to where the next step can neither overflow nor meet a denormal. Zero is always +0.
-#[inline]
+#[inline(always)]
 pub fn tame(x: f32) -> f32 {
     if x.abs() < SMALLEST { 0.0 } else { x.clamp(-LARGEST, LARGEST) }
 }
 
 /// The largest size among `values`, and at least [`SIZE_FLOOR`].
-#[inline]
+#[inline(always)]
 pub fn largest(values: &[f32]) -> f32 {
-    values.iter().fold(SIZE_FLOOR, |most, value| most.max(value.abs()))
+    // Sizes are in the same order as their bits, and a compiler compares those many at a time.
+    let mut most = SIZE_FLOOR.to_bits();
+    for value in values {
+        most = most.max(value.abs().to_bits());
+    }
+    f32::from_bits(most)
 }
 
 /// The nearest integer, and of two the even one. Sizes are at most 2^22.
-#[inline]
+#[inline(always)]
 pub fn round(x: f32) -> i32 {
     // Floats of this size are whole numbers, so the addition does the rounding.
     const SHIFT: f32 = 1.5 * power_of_two(23);
@@ -50,21 +55,21 @@ pub fn round(x: f32) -> i32 {
 }
 
 /// About `1 / x`, for a positive `x`: a guess from its bits, and three of Newton's steps.
-#[inline]
+#[inline(always)]
 pub fn reciprocal(x: f32) -> f32 {
     let guess = f32::from_bits(0x7EF3_11C7 - x.to_bits());
     (0..3).fold(guess, |r, _| r * (2.0 - x * r))
 }
 
 /// About `1 / sqrt(x)`, in the same way.
-#[inline]
+#[inline(always)]
 pub fn reciprocal_root(x: f32) -> f32 {
     let (guess, half) = (f32::from_bits(0x5F37_5A86 - (x.to_bits() >> 1)), 0.5 * x);
     (0..3).fold(guess, |r, _| r * (1.5 - half * r * r))
 }
 
 /// About `2^x`, to one part in 5,000, with `x` held to 60 in size. It is exactly 1 at 0.
-#[inline]
+#[inline(always)]
 pub fn exp2(x: f32) -> f32 {
     let x = x.clamp(-60.0, 60.0);
     let whole = round(x);
@@ -74,7 +79,7 @@ pub fn exp2(x: f32) -> f32 {
 }
 
 /// The feed-forward block's value for a `gate` and what it multiplies. Both functions are the gate times a sigmoid.
-#[inline]
+#[inline(always)]
 pub fn gated(activation: Activation, gate: f32, up: f32) -> f32 {
     let slope = match activation {
         Activation::Silu => -LOG2_E,

@@ -66,15 +66,20 @@ pub fn dot(a: &[i32], b: &[i32]) -> f32 {
 }
 
 /// One over the root mean square of `values`.
+#[inline(always)]
 pub fn norm_factor(values: &[f32], epsilon: f32) -> f32 {
     let shift = NORM_BITS - exponent(largest(values));
-    let integers: Vec<_> = values.iter().map(|value| round(value * power_of_two(shift))).collect();
+    let mut squares = 0_i64;
+    for value in values {
+        squares += i64::from(round(value * power_of_two(shift)).pow(2));
+    }
     let unit = power_of_two(-shift);
-    let sum = dot(&integers, &integers) * unit * unit;
+    let sum = squares as f32 * unit * unit;
     reciprocal_root(sum * reciprocal(values.len() as f32) + epsilon)
 }
 
 /// A norm that no product follows.
+#[inline(always)]
 pub fn normalise(values: &mut [f32], gains: &[f32], epsilon: f32) {
     let factor = norm_factor(values, epsilon);
     for (value, gain) in values.iter_mut().zip(gains) {

@@ -1,0 +1,395 @@
+//! A layer's attention for a batch, as [the definition](crate::definition::attention) has it.
+//!
+//! A chunk's *queries* for one head of keys are numbered row by row. Neighbours see nearly the same
+//! positions, so they are multiplied with the keys and the values together.
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use bytemuck::{cast_slice, cast_slice_mut};
+
+use super::{
+    cache::{Entry, Sheet, Sheets},
+    floats::{Byte, Rounding, join, mix, unbiased},
+    isa::Isa,
+    memory::{LANES, LINE_BYTES, Line},
+    team::{Scratch, Shared, Team},
+    tiles::{Multiplication, PANELS},
+};
+use crate::{
+    Chunk, DeviceError, HeadNorms, PAGE_ROWS, Precision, Shape,
+    definition::{
+        attention::{TOTAL_UNITS, WEIGHT_TOP},
+        scalar::{exp2, exponent, power_of_two, reciprocal, round, tame},
+        vector::normalise,
+    },
+    stage::HEAD_SIZE_MAX,
+};
+
+/// The most queries that are multiplied together.
+const BUNDLE: usize = 12;
+/// The most queries in a task.
+const TASK_QUERIES: usize = 8 * BUNDLE;
+/// Over more pages, a sum of weighted values could overflow an `i32`. Tests use few, to get there.
+const PAGES_PER_SUM: usize = if cfg!(test) { 2 } else { 2048 };
+
+/// One layer's attention for one batch.
+pub struct Attention<'a, I> {
+    pub isa: I,
+    pub shape: &'a Shape,
+    pub norms: Option<&'a HeadNorms>,
+    pub window: Option<usize>,
+    pub sheets: Sheets<'a>,
+    /// For each row, its queries, keys and values.
+    pub projected: &'a [f32],
+    /// For each row, all cosines and then all sines.
+    pub turns: &'a [f32],
+    /// For each row, all heads' results.
+    pub output: Shared<'a, f32>,
+}
+
+/// Some of one chunk's work for one head of keys.
+struct Task<'a> {
+    chunk: Chunk<'a>,
+    /// Where the chunk starts in the batch.
+    first_row: usize,
+    kv_head: usize,
+    /// The chunk's rows whose keys and values it stores first.
+    stored: Range<usize>,
+    queries: Range<usize>,
+}
+
+/// The scales of the positions that a task sees, from the start of a page on.
+struct Scales<'a> {
+    first_position: usize,
+    keys: &'a [f32],
+    values: &'a [f32],
+}
+
+impl<I: Isa> Attention<'_, I> {
+    /// Stores the batch's keys and values, and writes all results.
+    ///
+    /// # Safety
+    /// The `chunks` must [fit](super::cache::Cache::assert_fit) the cache.
+    pub unsafe fn run(&self, team: &Team, chunks: &[Chunk<'_>]) -> Result<(), DeviceError> {
+        let is_damaged = AtomicBool::new(false);
+        for tasks in self.plan(chunks, team.threads()) {
+            team.for_each(tasks.len(), &|index, scratch| {
+                self.isa.enter(
+                    #[inline(always)]
+                    || {
+                        let task = &tasks[index];
+                        self.store(task);
+                        if !task.queries.is_empty() && !self.attend(task, scratch) {
+                            is_damaged.store(true, Relaxed);
+                        }
+                    },
+                );
+            });
+        }
+        if is_damaged.into_inner() {
+            Err(DeviceError::Damaged("cached rows".into()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Two rounds of tasks. Within a round, a sheet that one task writes is used by no other.
+    fn plan<'a>(&self, chunks: &[Chunk<'a>], threads: usize) -> [Vec<Task<'a>>; 2] {
+        let (kv_heads, group) = (self.shape.kv_heads, self.group());
+        let all_queries = self.projected.len() / self.projected_width() * self.shape.heads;
+        let most = all_queries.div_ceil(threads).min(TASK_QUERIES);
+        let (mut first, mut second, mut first_row) = (Vec::new(), Vec::new(), 0);
+        for &chunk in chunks {
+            let count = chunk.rows * group;
+            for kv_head in 0..kv_heads {
+                let task = |stored, queries| Task { chunk, first_row, kv_head, stored, queries };
+                if count <= most {
+                    second.push(task(0..chunk.rows, 0..count));
+                    continue;
+                }
+                let mut row = 0;
+                while row < chunk.rows {
+                    let end = chunk.rows.min(row + PAGE_ROWS - (chunk.position + row) % PAGE_ROWS);
+                    first.push(task(row..end, 0..0));
+                    row = end;
+                }
+                second.extend(
+                    (0..count).step_by(most).map(|at| task(0..0, at..count.min(at + most))),
+                );
+            }
+            first_row += chunk.rows;
+        }
+        [first, second]
+    }
+
+    /// The heads of queries for each head of keys.
+    #[inline(always)]
+    fn group(&self) -> usize {
+        self.shape.heads / self.shape.kv_heads
+    }
+
+    #[inline(always)]
+    fn projected_width(&self) -> usize {
+        self.shape.query_width() + 2 * self.shape.kv_width()
+    }
+
+    /// One of a row's heads, counted through its queries, keys and values.
+    #[inline(always)]
+    fn head(&self, row: usize, head: usize) -> &[f32] {
+        let size = self.shape.head_size;
+        &self.projected[row * self.projected_width() + head * size..][..size]
+    }
+
+    /// The positions that one of a task's queries sees.
+    #[inline(always)]
+    fn seen(&self, task: &Task<'_>, query: usize) -> Range<usize> {
+        let end = task.chunk.position + query / self.group() + 1;
+        self.window.map_or(0, |window| end.saturating_sub(window))..end
+    }
+
+    /// The pages that any of `queries` sees, as indices into the chunk's.
+    #[inline(always)]
+    fn seen_pages(&self, task: &Task<'_>, queries: &Range<usize>) -> Range<usize> {
+        let (first, last) = (self.seen(task, queries.start), self.seen(task, queries.end - 1));
+        first.start / PAGE_ROWS..last.end.div_ceil(PAGE_ROWS)
+    }
+
+    #[inline(always)]
+    fn sheet(&self, task: &Task<'_>, page: usize) -> Sheet<'_> {
+        // SAFETY: by the plan, no other task of this round writes it, and this one has finished doing so.
+        unsafe { self.sheets.read(task.chunk.pages[page], task.kv_head) }
+    }
+
+    /// As [`query_or_key`](crate::definition::attention::query_or_key). Gives the scale and the bytes' total.
+    #[inline(always)]
+    fn query_or_key(
+        &self,
+        row: usize,
+        head: usize,
+        gains: Option<&[f32]>,
+        bytes: &mut [i8],
+    ) -> (f32, i32) {
+        let (isa, size) = (self.isa, self.shape.head_size);
+        let mut values = [0.0; HEAD_SIZE_MAX];
+        let values = &mut values[..size];
+        values.copy_from_slice(self.head(row, head));
+        if let Some(gains) = gains {
+            normalise(values, gains, self.shape.epsilon);
+        }
+        let (low, high) = values.split_at_mut(size / 2);
+        let (cosines, sines) = self.turns[row * size..][..size].split_at(size / 2);
+        for ((a, b), (cosine, sine)) in low.iter_mut().zip(high).zip(cosines.iter().zip(sines)) {
+            (*a, *b) = (
+                tame(*a * cosine - *b * sine),
+                tame(isa.multiply_then_add(*a, *sine, *b * cosine)),
+            );
+        }
+        mix(isa, values);
+        let rounding = Rounding::of(values, Precision::OneByte);
+        (rounding.scale, rounding.write(values, Byte::Low, bytes))
+    }
+
+    #[inline(always)]
+    fn store(&self, task: &Task<'_>) {
+        let Shape { heads, kv_heads, head_size, .. } = *self.shape;
+        let (mut key, mut value) = ([0; HEAD_SIZE_MAX], [0; HEAD_SIZE_MAX]);
+        let (key, value) = (&mut key[..head_size], &mut value[..head_size]);
+        for at in task.stored.clone() {
+            let (row, position) = (task.first_row + at, task.chunk.position + at);
+            let gains = self.norms.map(|it| &it.key[..]);
+            let (key_scale, _) = self.query_or_key(row, heads + task.kv_head, gains, key);
+            let floats = self.head(row, heads + kv_heads + task.kv_head);
+            let rounding = Rounding::of(floats, Precision::OneByte);
+            rounding.write(floats, Byte::Low, value);
+            let entries = [
+                Entry { integers: key, scale: key_scale },
+                Entry { integers: value, scale: rounding.scale },
+            ];
+            let sheet = (task.chunk.pages[position / PAGE_ROWS], task.kv_head);
+            // SAFETY: by the plan, no other task of this round uses that sheet.
+            unsafe { self.sheets.write(sheet, position % PAGE_ROWS, I::BIAS, entries) };
+        }
+    }
+
+    /// Writes the results of a task's queries. Says whether the sheets were as they were stored.
+    #[inline(always)]
+    fn attend(&self, task: &Task<'_>, scratch: &mut Scratch) -> bool {
+        let [key_scales, value_scales, queries, scores, weights, sums, means, ..] = scratch;
+        let (isa, size) = (self.isa, self.shape.head_size);
+        let all_pages = self.seen_pages(task, &task.queries);
+        let key_scales = key_scales.take::<[f32; PAGE_ROWS]>(all_pages.len());
+        let value_scales = value_scales.take::<[f32; PAGE_ROWS]>(all_pages.len());
+        let (query_lines, panels) = (size.div_ceil(LINE_BYTES), size / LANES);
+        let mut is_sealed = true;
+
+        for first in task.queries.clone().step_by(BUNDLE) {
+            let bundle = first..task.queries.end.min(first + BUNDLE);
+            let (count, pages) = (bundle.len(), self.seen_pages(task, &bundle));
+            let queries = queries.take::<Line>(count * query_lines);
+            let mut rounded = [(0.0, 0); BUNDLE];
+            for (at, lines) in queries.chunks_exact_mut(query_lines).enumerate() {
+                let (row, head) = self.row_and_head(task, first + at);
+                let gains = self.norms.map(|it| &it.query[..]);
+                rounded[at] = self.query_or_key(row, head, gains, cast_slice_mut(lines));
+            }
+
+            // Odd strides keep the rows out of each other's places in the processor's cache.
+            let (score_stride, weight_stride) = ((pages.len() * PANELS) | 1, pages.len() | 1);
+            let scores = scores.take::<Line>(count * score_stride);
+            for (at, page) in pages.clone().enumerate() {
+                let sheet = self.sheet(task, page);
+                let ahead = if page + 1 < pages.end {
+                    self.sheet(task, page + 1).key_lines()
+                } else {
+                    self.sheet(task, pages.start).other_lines()
+                };
+                let multiplication = Multiplication {
+                    factor: sheet.keys(),
+                    rows: count,
+                    inputs: queries,
+                    input_stride: query_lines,
+                    sums: &mut scores[at * PANELS..],
+                    sum_stride: score_stride,
+                    adds: false,
+                    ahead,
+                };
+                multiplication.run(isa);
+                key_scales[page - all_pages.start] = sheet.scales()[0];
+                value_scales[page - all_pages.start] = sheet.scales()[1];
+            }
+
+            let scales = Scales {
+                first_position: pages.start * PAGE_ROWS,
+                keys: key_scales[pages.start - all_pages.start..].as_flattened(),
+                values: value_scales[pages.start - all_pages.start..].as_flattened(),
+            };
+            let weights = weights.take::<Line>(2 * count * weight_stride);
+            let mut to_means = [0.0; BUNDLE];
+            let each = scores
+                .chunks_exact_mut(score_stride)
+                .zip(weights.chunks_exact_mut(2 * weight_stride));
+            for (at, (scores, weights)) in each.enumerate() {
+                let (scale, total) = rounded[at];
+                let query = (scale * self.shape.score_scale, total);
+                let seen = self.seen(task, first + at);
+                to_means[at] = softmax::<I>(
+                    query,
+                    seen,
+                    &scales,
+                    cast_slice_mut(scores),
+                    cast_slice_mut(weights),
+                );
+            }
+
+            let sums = sums.take::<Line>(2 * count * panels);
+            let means = means.take::<f64>(count * size);
+            means.fill(0.0);
+            for start in (0..pages.len()).step_by(PAGES_PER_SUM) {
+                let span = start..pages.len().min(start + PAGES_PER_SUM);
+                for at in span.clone() {
+                    let sheet = self.sheet(task, pages.start + at);
+                    let next = self.sheet(task, (pages.start + at + 1).min(pages.end - 1));
+                    let multiplication = Multiplication {
+                        factor: sheet.values(),
+                        rows: 2 * count,
+                        inputs: &weights[at..],
+                        input_stride: weight_stride,
+                        sums,
+                        sum_stride: panels,
+                        adds: at > start,
+                        ahead: next.other_lines(),
+                    };
+                    multiplication.run(isa);
+                }
+                for (at, means) in means.chunks_exact_mut(size).enumerate() {
+                    let weights = &weights[2 * at * weight_stride..];
+                    let totals = [
+                        total(&weights[span.clone()]),
+                        total(&weights[weight_stride..][span.clone()]),
+                    ];
+                    let (low, high) = cast_slice::<_, i32>(&sums[2 * at * panels..]).split_at(size);
+                    for ((mean, low), high) in means.iter_mut().zip(low).zip(high) {
+                        *mean +=
+                            join(unbiased::<I>(*low, totals[0]), unbiased::<I>(*high, totals[1]));
+                    }
+                }
+            }
+            for (at, sums) in means.chunks_exact(size).enumerate() {
+                let (row, head) = self.row_and_head(task, first + at);
+                // SAFETY: each query is one task's.
+                let output = unsafe { self.output.row(row * self.shape.heads + head, size) };
+                for (result, sum) in output.iter_mut().zip(sums) {
+                    *result = tame(*sum as f32 * to_means[at]);
+                }
+            }
+        }
+        for page in all_pages {
+            is_sealed &= isa.is_sealed(self.sheet(task, page).lines);
+        }
+        is_sealed
+    }
+
+    /// Where one of a task's queries is in the batch.
+    #[inline(always)]
+    fn row_and_head(&self, task: &Task<'_>, query: usize) -> (usize, usize) {
+        (task.first_row + query / self.group(), task.kv_head * self.group() + query % self.group())
+    }
+}
+
+/// Turns one query's `products` with the keys into the values' `weights`: all low bytes, and then all high
+/// ones, with zeros for positions that are not `seen`. Gives what makes a mean of the weighted sums.
+#[inline(always)]
+fn softmax<I: Isa>(
+    (query_scale, query_total): (f32, i32),
+    seen: Range<usize>,
+    scales: &Scales<'_>,
+    products: &mut [i32],
+    weights: &mut [i8],
+) -> f32 {
+    let seen = seen.start - scales.first_position..seen.end - scales.first_position;
+    let (key_scales, value_scales) = (&scales.keys[seen.clone()], &scales.values[seen.clone()]);
+    let products = &mut products[seen.clone()];
+    let (mut best, mut bound) = (i32::MIN, i32::MIN);
+    for ((product, key_scale), value_scale) in products.iter_mut().zip(key_scales).zip(value_scales)
+    {
+        let score = unbiased::<I>(*product, query_total) as f32 * key_scale * query_scale;
+        *product = score.to_bits() as i32;
+        best = best.max(ordered(*product));
+        bound = bound.max(ordered((score + (exponent(*value_scale) + 1) as f32).to_bits() as i32));
+    }
+    let [best, bound] = [best, bound].map(|it| f32::from_bits(ordered(it) as u32));
+    let to_weight = WEIGHT_TOP * power_of_two(-((bound - best).clamp(-50.0, 50.0).ceil() as i32));
+
+    weights.fill(0);
+    let (low, high) = weights.split_at_mut(weights.len() / 2);
+    let bytes = low[seen.clone()].iter_mut().zip(&mut high[seen]);
+    let mut total = 0_i64;
+    for ((score, value_scale), (low, high)) in
+        cast_slice::<_, f32>(products).iter().zip(value_scales).zip(bytes)
+    {
+        let term = exp2(score - best);
+        total += i64::from(round(term * TOTAL_UNITS));
+        let weight = round((term * value_scale * to_weight).min(WEIGHT_TOP));
+        (*low, *high) = (Byte::Low.of(weight), Byte::High.of(weight));
+    }
+    reciprocal(to_weight * total as f32) * TOTAL_UNITS
+}
+
+/// Turns the bits of floats into integers in the same order, whose maximum a compiler vectorises, and back.
+#[inline(always)]
+fn ordered(bits: i32) -> i32 {
+    bits ^ ((bits >> 31) & i32::MAX)
+}
+
+/// The sum of all signed bytes.
+#[inline(always)]
+fn total(lines: &[Line]) -> i32 {
+    let mut total = 0;
+    for byte in cast_slice::<_, i8>(lines) {
+        total += i32::from(*byte);
+    }
+    total
+}

@@ -1,0 +1,357 @@
+//! A stage and the head on the processor: the order of the steps, and the room between them.
+
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+};
+
+use super::{
+    attention::Attention,
+    cache::Cache,
+    isa::Isa,
+    memory::Buffer,
+    product::Inputs,
+    team::{Scratch, Shared, Team},
+    weights::Weights,
+};
+use crate::{
+    BLOCK, Chunk, Device, DeviceError, Head, HeadKernel, HeadNorms, Rotary, Rows, Shape, Stage,
+    StageKernel,
+    definition::{scalar::tame, vector::normalise},
+    rows::{decode_blocks, encode_blocks},
+};
+
+/// Work on fewer values than this takes less time than handing it to another thread.
+const TASK_VALUES: usize = 8192;
+
+/// The device for one instruction set.
+#[derive(Clone)]
+pub struct Processor<I> {
+    pub isa: I,
+    pub team: Arc<Team>,
+}
+
+/// A [`Layer`](crate::Layer) on the processor.
+pub struct PackedLayer {
+    pub query_key_value: Weights,
+    pub head_norms: Option<HeadNorms>,
+    pub rotary: Rotary,
+    pub window: Option<usize>,
+    pub attention_output: Weights,
+    pub attention_norm: Option<Vec<f32>>,
+    pub gate_up: Weights,
+    pub down: Weights,
+    pub down_norm: Option<Vec<f32>>,
+}
+
+/// A [`Stage`] on the processor.
+pub struct PackedStage<I> {
+    processor: Processor<I>,
+    pub shape: Shape,
+    pub layers: Vec<PackedLayer>,
+    pub cache: Cache,
+    /// What [`Self::digest`] gave at first.
+    digest: u64,
+    room: Room,
+}
+
+/// A [`Head`] on the processor.
+pub struct PackedHead<I> {
+    processor: Processor<I>,
+    pub epsilon: f32,
+    pub weights: Weights,
+    /// What [`Self::digest`] gave at first.
+    digest: u64,
+    room: Room,
+}
+
+/// What lies between the steps of a batch.
+#[derive(Default)]
+struct Room {
+    residual: Buffer,
+    inputs: Inputs,
+    /// The results of a block's first projection.
+    inner: Buffer,
+    attended: Buffer,
+    branch: Buffer,
+    turns: Buffer,
+}
+
+impl<I: Isa> Device for Processor<I> {
+    fn name(&self) -> String {
+        format!("cpu ({})", I::INSTRUCTIONS)
+    }
+
+    fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(self.team.lead(|| self.pack_stage(stage, pages))?))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        Ok(Box::new(self.team.lead(|| self.pack_head(head))?))
+    }
+}
+
+impl<I: Isa> Processor<I> {
+    pub fn pack_stage(&self, stage: &Stage, pages: usize) -> Result<PackedStage<I>, DeviceError> {
+        let pack = |projection, gate| Weights::pack::<I>(&self.team, projection, gate);
+        let mut layers = Vec::new();
+        for layer in &stage.layers {
+            layers.push(PackedLayer {
+                query_key_value: pack(&layer.query_key_value, None)?,
+                head_norms: layer.head_norms.clone(),
+                rotary: layer.rotary.clone(),
+                window: layer.window,
+                attention_output: pack(&layer.attention_output, None)?,
+                attention_norm: layer.attention_norm.clone(),
+                gate_up: pack(&layer.gate_up, Some(stage.shape.activation))?,
+                down: pack(&layer.down, None)?,
+                down_norm: layer.down_norm.clone(),
+            });
+        }
+        let mut packed = PackedStage {
+            processor: self.clone(),
+            shape: stage.shape.clone(),
+            cache: Cache::new(&stage.shape, layers.len(), pages)?,
+            layers,
+            digest: 0,
+            room: Room::default(),
+        };
+        packed.digest = packed.digest();
+        Ok(packed)
+    }
+
+    pub fn pack_head(&self, head: &Head) -> Result<PackedHead<I>, DeviceError> {
+        let mut packed = PackedHead {
+            processor: self.clone(),
+            epsilon: head.epsilon,
+            weights: Weights::pack::<I>(&self.team, &head.projection, None)?,
+            digest: 0,
+            room: Room::default(),
+        };
+        packed.digest = packed.digest();
+        Ok(packed)
+    }
+
+    /// Calls `work`, which should be inlined, for each of `count` rows that cost about `width` values each.
+    pub fn for_each_row(
+        &self,
+        count: usize,
+        width: usize,
+        work: impl Fn(usize, &mut Scratch) + Sync,
+    ) {
+        let each = TASK_VALUES.div_ceil(width);
+        self.team.for_each(count.div_ceil(each), &|task, scratch| {
+            self.isa.enter(
+                #[inline(always)]
+                || {
+                    for row in task * each..count.min((task + 1) * each) {
+                        work(row, scratch);
+                    }
+                },
+            );
+        });
+    }
+
+    fn decode<'a>(&self, rows: &Rows, room: &'a mut Buffer) -> &'a mut [f32] {
+        let (width, values) = (rows.width, room.take(rows.values.len()));
+        let shared = Shared::new(values);
+        self.for_each_row(
+            rows.count(),
+            width,
+            #[inline(always)]
+            |row, _| {
+                // SAFETY: each row is one task's.
+                let values = unsafe { shared.row(row, width) };
+                decode_blocks(
+                    &rows.values[row * width..],
+                    &rows.scales[row * width / BLOCK..],
+                    values,
+                );
+            },
+        );
+        values
+    }
+
+    fn encode(&self, width: usize, values: &[f32]) -> Rows {
+        let mut rows = Rows::zeros(width, values.len() / width);
+        let (bytes, scales) = (Shared::new(&mut rows.values), Shared::new(&mut rows.scales));
+        self.for_each_row(
+            values.len() / width,
+            width,
+            #[inline(always)]
+            |row, _| {
+                // SAFETY: each row is one task's.
+                let (bytes, scales) =
+                    unsafe { (bytes.row(row, width), scales.row(row, width / BLOCK)) };
+                encode_blocks(&values[row * width..], bytes, scales);
+            },
+        );
+        rows
+    }
+
+    /// Adds `branch` to `rows`, after a norm if there are `gains`.
+    fn add_branch(
+        &self,
+        shape: &Shape,
+        rows: &mut [f32],
+        branch: &mut [f32],
+        gains: Option<&[f32]>,
+    ) {
+        let (width, count) = (shape.width, rows.len() / shape.width);
+        let (rows, branch) = (Shared::new(rows), Shared::new(branch));
+        self.for_each_row(
+            count,
+            width,
+            #[inline(always)]
+            |row, _| {
+                // SAFETY: each row is one task's.
+                let (row, branch) = unsafe { (rows.row(row, width), branch.row(row, width)) };
+                if let Some(gains) = gains {
+                    normalise(branch, gains, shape.epsilon);
+                }
+                for (value, added) in row.iter_mut().zip(branch) {
+                    *value = tame(*value + *added);
+                }
+            },
+        );
+    }
+
+    /// Writes all cosines and then all sines, for each of `positions`.
+    fn write_turns(&self, rotary: &Rotary, positions: &[usize], turns: &mut [f32]) {
+        /// A sine and a cosine take as long as the other steps take for so many values.
+        const COST: usize = 32;
+        let (pairs, turns) = (rotary.frequencies.len(), Shared::new(turns));
+        self.for_each_row(positions.len(), COST * pairs, |row, _| {
+            // SAFETY: each row is one task's.
+            let turns = unsafe { turns.row(row, 2 * pairs) };
+            for (pair, turn) in rotary.turns(positions[row]).enumerate() {
+                (turns[pair], turns[pairs + pair]) = turn;
+            }
+        });
+    }
+}
+
+impl<I: Isa> StageKernel for PackedStage<I> {
+    fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        Arc::clone(&self.processor.team).lead(|| self.run_layers(chunks, input))
+    }
+}
+
+impl<I: Isa> PackedStage<I> {
+    fn run_layers(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        let Self { processor, shape, layers, cache, room, .. } = self;
+        cache.assert_fit(chunks);
+        let positions =
+            Vec::from_iter(chunks.iter().flat_map(|it| it.position..it.position + it.rows));
+        let (count, epsilon) = (positions.len(), Some(shape.epsilon));
+        assert_eq!((input.width, input.count()), (shape.width, count), "rows unlike their chunks");
+
+        let rows = processor.decode(input, &mut room.residual);
+        let turns = room.turns.take(count * shape.head_size);
+        let attended = room.attended.take(count * shape.query_width());
+        let branch = room.branch.take(count * shape.width);
+        let inputs = &mut room.inputs;
+        for (index, layer) in layers.iter().enumerate() {
+            if index == 0 || layer.rotary != layers[index - 1].rotary {
+                processor.write_turns(&layer.rotary, &positions, turns);
+            }
+            let projected = room.inner.take(count * layer.query_key_value.layout.results);
+            processor.project(&layer.query_key_value, (rows, epsilon), inputs, projected)?;
+            let attention = Attention {
+                isa: processor.isa,
+                shape,
+                norms: layer.head_norms.as_ref(),
+                window: layer.window,
+                sheets: cache.sheets(index),
+                projected,
+                turns,
+                output: Shared::new(attended),
+            };
+            // SAFETY: the chunks were seen to fit.
+            unsafe { attention.run(&processor.team, chunks)? };
+            processor.project(&layer.attention_output, (attended, None), inputs, branch)?;
+            processor.add_branch(shape, rows, branch, layer.attention_norm.as_deref());
+
+            let hidden = room.inner.take(count * shape.hidden);
+            processor.project(&layer.gate_up, (rows, epsilon), inputs, hidden)?;
+            processor.project(&layer.down, (hidden, None), inputs, branch)?;
+            processor.add_branch(shape, rows, branch, layer.down_norm.as_deref());
+        }
+        let output = processor.encode(shape.width, rows);
+        require_unchanged(self.digest(), self.digest).map(|()| output)
+    }
+
+    /// Of all that results rest on, and that is not in sealed lines.
+    fn digest(&self) -> u64 {
+        let (mut digest, shape) = (Digest::new(self.processor.isa), &self.shape);
+        digest.floats(&[shape.epsilon, shape.score_scale]);
+        (shape.width, shape.hidden, shape.heads, shape.kv_heads, shape.head_size)
+            .hash(&mut digest.hasher);
+        for layer in &self.layers {
+            for weights in
+                [&layer.query_key_value, &layer.attention_output, &layer.gate_up, &layer.down]
+            {
+                digest.weights(weights);
+            }
+            let head_gains = layer.head_norms.iter().flat_map(|it| [&it.query, &it.key]);
+            for gains in head_gains.chain(&layer.attention_norm).chain(&layer.down_norm) {
+                digest.floats(gains);
+            }
+            digest.floats(bytemuck::cast_slice(&layer.rotary.frequencies));
+            layer.window.hash(&mut digest.hasher);
+        }
+        digest.hasher.finish()
+    }
+}
+
+impl<I: Isa> HeadKernel for PackedHead<I> {
+    fn logits(&mut self, rows: &Rows) -> Result<Vec<f32>, DeviceError> {
+        let Self { processor, epsilon, weights, room, .. } = self;
+        assert_eq!(rows.width, weights.layout.columns, "rows of another width");
+        let mut logits = vec![0.0; rows.count() * weights.layout.results];
+        processor.team.lead(|| {
+            let rows = processor.decode(rows, &mut room.residual);
+            processor.project(weights, (rows, Some(*epsilon)), &mut room.inputs, &mut logits)
+        })?;
+        require_unchanged(self.digest(), self.digest).map(|()| logits)
+    }
+}
+
+impl<I: Isa> PackedHead<I> {
+    /// Of all that results rest on, and that is not in sealed lines.
+    fn digest(&self) -> u64 {
+        let mut digest = Digest::new(self.processor.isa);
+        digest.floats(&[self.epsilon]);
+        digest.weights(&self.weights);
+        digest.hasher.finish()
+    }
+}
+
+/// Finds flipped bits in a kernel's vectors and constants.
+struct Digest<I> {
+    isa: I,
+    hasher: DefaultHasher,
+}
+
+impl<I: Isa> Digest<I> {
+    fn new(isa: I) -> Self {
+        Self { isa, hasher: DefaultHasher::new() }
+    }
+
+    fn floats(&mut self, values: &[f32]) {
+        let sum = self.isa.enter(
+            #[inline(always)]
+            || values.iter().fold(0_u32, |sum, value| sum.wrapping_add(value.to_bits())),
+        );
+        self.hasher.write_u32(sum);
+    }
+
+    fn weights(&mut self, weights: &Weights) {
+        self.floats(&weights.multipliers);
+        (weights.layout, weights.precision).hash(&mut self.hasher);
+    }
+}
+
+fn require_unchanged(digest: u64, first: u64) -> Result<(), DeviceError> {
+    if digest == first { Ok(()) } else { Err(DeviceError::Damaged("weights".into())) }
+}
