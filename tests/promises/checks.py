@@ -6,6 +6,7 @@ from itertools import product
 import jsonschema
 from blake3 import blake3
 
+from customers import KEYS as CUSTOMER_KEYS
 from errands import KEYS
 from guests import ALTERING
 from mishaps import KEYS as MISHAP_KEYS
@@ -37,7 +38,7 @@ class History:
     """A record, with what follows from it."""
 
     def __init__(self, record):
-        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", *KEYS, *MISHAP_KEYS)} | record
+        self.__dict__ |= {key: [] for key in ("restores", "visits", "more", "stalls", "stuck", "streams", "chats", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)} | record
         self.faults = [it for it in self.faults if it["do"] != "copy"]
         self.crashes = [(at, name) for at, name in self.crashes if not self.hurt([name], at, at, ("stolen",))]
         for at, name in self.crashes:
@@ -127,9 +128,9 @@ class History:
         return bool(self.hurt([request["gateway"]], request["began"] + START_S, math.inf, LOSSES))
 
     def is_unsure(self, gateway, began, ended):
-        """Whether it had lost its state, and the faults may have kept it from the ledger for all but 5 s at a time since."""
-        for loss in self.hurt([gateway], 0, ended, LOSSES):
-            moments = [loss["undone"] + START_S + at / 2 for at in range(int(2 * (began - 5 - loss["undone"] - START_S)))]
+        """Whether it had restarted, and the faults may have kept it from the ledger for all but 5 s at a time since."""
+        for start in self.hurt([gateway], 0, ended, RESTARTS):
+            moments = [start["undone"] + START_S + at / 2 for at in range(int(2 * (began - 5 - start["undone"] - START_S)))]
             if not any(self.is_calm(at, at + 5, [gateway]) and len({name for f in self.hurt(VERIFIERS, at, at + 5) for name in f["targets"]} & set(VERIFIERS)) <= 1 for at in moments):
                 return True
         return False
@@ -147,7 +148,7 @@ class History:
         return any(it["began"] < ended and not it.get("routine") for it in its_own)
 
     def may_refuse(self, gateway, began, ended):
-        """A gateway that has lost its state, and may have reached neither a majority nor a running peer since."""
+        """A gateway that has restarted, and may have reached neither a majority nor a serving peer since."""
         peers = [it for it in GATEWAYS if it != gateway]
         return self.is_unsure(gateway, began, ended) and bool(self.hurt(peers, began - 5, ended) or self.hurt([gateway], began - 5, ended, ("cut",)) or self.is_unsure(*peers, began, ended))
 
@@ -219,8 +220,6 @@ def failures(h, requests):
         began, ended = it["began"] - 2, it["ended"]
         own = [f for f in h.hurt([it["gateway"]], began, ended) if f["do"] in (*RESTARTS, "stolen") or f["do"] in ("cut", "slow") and not f["apart"]
                or f["do"] == "pause" and f["undone"] - f["began"] > 20]
-        # With no roster on its disk, a gateway has to wait for the ledger.
-        own += [f for f in h.hurt([it["gateway"]], began - 15, ended, ("empty", "bare")) if h.hurt(VERIFIERS, began - 5, ended)]
         stages = [[name for name in h.volunteers if name.startswith(f"s{stage}-") and name not in h.cheats_from] for stage in range(1, STAGES + 1)]
         # An answer that a cheater or a rounding has led to break a hard schema has to end in an error.
         is_astray = is_hard(h.catalogue[it["entry"]]["body"]) and it["status"] not in (429, 503)
@@ -267,9 +266,9 @@ def a_flood_costs_others_no_answer_and_no_audit(h):
 
 
 @check("F2 F10 F14")
-def a_gateway_with_an_empty_disk_that_reaches_nobody_refuses(h):
+def a_starting_gateway_that_reaches_nobody_refuses(h):
     for it in h.requests:
-        for loss in h.hurt([it["gateway"]], 0, it["began"], ("empty", "bare"))[-1:]:
+        for loss in h.hurt([it["gateway"]], 0, it["began"], RESTARTS)[-1:]:
             peer_is_dead = any(f["applied"] < loss["undoing"] and it["ended"] < f["undoing"] for f in h.hurt(set(GATEWAYS) - {it["gateway"]}, it["began"], it["ended"], RESTARTS))
             if it["began"] > loss["undoing"] and peer_is_dead and h.surely_lacks(it["gateway"], "majority", loss["undoing"], it["ended"]):
                 yield it["status"] == 200 and h.tell(it)
@@ -341,7 +340,7 @@ def an_answer_that_the_gateway_computed_alone_is_right_and_never_tainted(h):
 @check("S1 S2 S3 A7 A16")
 def calls_without_a_right_or_with_bad_parameters_are_refused(h):
     for it in h.doors:
-        is_excused = it["code"] in (0, 503) and (h.hurt([it["gateway"]], it["began"] - 5, it["ended"]) or h.is_unsure(it["gateway"], it["began"], it["ended"]))
+        is_excused = it["code"] in (0, 503) and (h.hurt([it["gateway"]], it["began"] - 5, it["ended"]) or h.may_refuse(it["gateway"], it["began"], it["ended"]))
         is_excused = is_excused or it["code"] == 503 and it["path"].startswith(("/v1/verdicts", "/v1/cases")) and not h.is_calm(it["began"] - 5, it["ended"])
         yield it["code"] not in it["due"] and not is_excused and f"{it}"
 
@@ -378,12 +377,13 @@ def a_taint_is_never_taken_back_by_a_current_receipt(h):
 
 @check("F2 R4")
 def a_taint_is_never_taken_back_while_the_ledger_is_away(h):
-    """A gateway that has told of a taint goes on warning of it, unless it has restarted or failed since. Nor does any warn in other words."""
+    """A gateway that has told of a taint goes on warning of it, unless it has restarted since, or has to ask another gateway that has failed. Nor does any warn in other words."""
     for it in h.answers:
         told = [said for said in h.said[it["id"]] + h.refused[it["id"]] if "tainted" in (said.get("status"), said.get("warning"))]
         for said in h.refused[it["id"]]:
             knew = [other for other in told if other["gateway"] == said["gateway"] and other["ended"] < said["began"]]
-            is_due = any(not h.hurt({said["gateway"], it["gateway"]}, other["began"], said["ended"]) for other in knew)
+            is_own = said["gateway"] == it["gateway"]
+            is_due = any(not (h.hurt([it["gateway"]], other["began"], said["ended"], RESTARTS) if is_own else h.hurt(GATEWAYS, other["began"], said["ended"])) for other in knew)
             if is_due or said.get("warning") or said.get("is_blunt"):
                 yield (said.get("warning"), said.get("is_blunt")) != ("tainted", True) and f"{h.tell(it)} is known to be tainted, and {look(said)} with no clear warning"
 
@@ -450,10 +450,9 @@ def a_receipt_names_all_who_served_or_says_that_it_may_not(h):
 
 @check("R5 H2")
 def honest_answers_are_not_tainted(h):
-    """Granted: two neighbours that both failed in the 25 s after it, and one coarse answer in 1,000. Pauses of any length are no failure."""
+    """Granted: two neighbours that both failed in the 25 s after it and have lost their hops since, and one coarse answer in 1,000."""
     def has_failed(name, it):
-        faults = h.hurt([name], it["began"], it["ended"] + 25)
-        return any(f["do"] != "pause" for f in faults)
+        return h.hurt([name], it["began"], it["ended"] + 25) and h.hurt([name], it["began"], math.inf, LOSSES)
     allowed = math.ceil(sum(not it["exact"] for it in h.answers) / 1000)
     for it in h.answers:
         if it["route_known"] and not it["route"] & set(h.cheats_from):
@@ -474,11 +473,11 @@ def an_unverified_answer_never_turns_audited(h):
 
 @check("F3 R6")
 def a_checked_answer_stays_checked_or_turns_tainted(h):
-    """While its gateway has its disk, and at that gateway, since another may have to answer without it."""
+    """At any gateway, unless the key that gave it was stolen. The next two checks take lost disks."""
     for it in h.answers:
         since = min([said["ended"] for said in h.said[it["id"]] if said["status"] == "checked"] + [it["ended"]] * (it["integrity"] == "checked"), default=math.inf)
         for said in h.said[it["id"]]:
-            if said["began"] > since and said["gateway"] == it["gateway"] and not h.hurt([it["gateway"]], it["began"], said["ended"], LOSSES) and not h.was_stolen(it, said["ended"]):
+            if said["began"] > since and not h.hurt([it["gateway"]], since, said["began"], LOSSES) and not h.was_stolen(it, said["ended"]):
                 yield said["status"] not in ("checked", "tainted") and f"{h.tell(it)} was checked at {since:.2f} s, and {look(said)}"
 
 
@@ -554,11 +553,10 @@ def any_gateway_looks_up_a_receipt_for_its_user_alone(h):
         if it["method"] == "GET" and it["code"] != -1:
             owner = h.requests[it["request"]]["gateway"]
             is_excused = it["code"] in (0, 503) and h.hurt({owner, it["gateway"]}, it["began"] - 5, it["ended"])
-            is_excused = is_excused or it["code"] == 503 and any(h.is_unsure(name, it["began"], it["ended"]) for name in (owner, it["gateway"]))
             is_excused = is_excused or it["code"] == 503 and h.may_lack_a_majority(it["began"] - 5, it["ended"])
             yield (it["code"] != 200 and not is_excused or it.get("status") == "expired") and f"request {it['request']} of {owner}: {look(it)}, faults {h.around(it['began'], it['ended'])}"
     for it in h.strangers:
-        yield it["code"] not in (0, 404) and not (it["code"] == 503 and h.is_unsure(it["gateway"], it["began"], it["ended"])) and f"another user got {it}"
+        yield it["code"] not in (0, 404) and not (it["code"] == 503 and h.may_refuse(it["gateway"], it["began"], it["ended"])) and f"another user got {it}"
 
 
 # ---- The ledger

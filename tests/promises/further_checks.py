@@ -3,11 +3,12 @@ import json, math
 from collections import defaultdict
 from itertools import pairwise
 
+import customer_checks
 from checks import LOSSES, RESTARTS, SLACK_S, check, judge
 from rig import GATEWAYS, STAGES, VERIFIERS
 from workload import is_hard
 
-__all__ = ["judge"]
+__all__ = ["customer_checks", "judge"]
 
 
 # ---- Users
@@ -133,7 +134,7 @@ def a_chats_prompt_is_what_its_template_makes_of_it(h):
 @check("A20")
 def what_cannot_be_honoured_gets_a_400_that_names_it(h):
     for it in h.refusals:
-        if it["code"] not in (0, 503) or h.is_calm(it["began"] - 5, it["ended"], [it["gateway"]]) and not h.is_unsure(it["gateway"], it["began"], it["ended"]):
+        if it["code"] not in (0, 503) or h.is_calm(it["began"] - 5, it["ended"], [it["gateway"]]) and not h.may_refuse(it["gateway"], it["began"], it["ended"]):
             yield not (it["code"] == 400 and it["is_named"]) and f"{it}"
 
 
@@ -188,7 +189,7 @@ def a_gateway_is_ready_without_a_majority_but_not_with_a_failing_disk(h):
             if len(faults) == 1 and faults[0]["do"] in ("hang", "full") and faults[0]["applied"] + 8 < it["began"] and it["ended"] < faults[0]["undoing"]:
                 yield it["code"] != 503 and f"{it} during {faults[0]}"
             elif h.surely_lacks(it["node"], "majority", it["began"], it["ended"]) and h.is_calm(it["began"] - 10, it["ended"], [it["node"], *h.volunteers]):
-                yield it["code"] != 200 and not h.is_unsure(it["node"], it["began"], it["ended"]) and f"{it}, faults {h.around(it['began'], it['ended'])}"
+                yield it["code"] != 200 and not h.may_refuse(it["node"], it["began"], it["ended"]) and f"{it}, faults {h.around(it['began'], it['ended'])}"
 
 
 @check("U3")

@@ -64,6 +64,16 @@ NAMED = {
     "L14": "a_read_does_not_wait_for_a_leader_that_has_been_replaced",
     "K13": "saved::a_copy_of_the_issuers_key_gives_out_none_of_the_same_names",
     "K14": "a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_an_outage",
+    "F10": "starts::it_refuses_beside_a_minority_and_a_peer_that_has_just_started_too",
+    "F20": "power_cuts::those_that_lose_their_hops_taint_no_earlier_answer_and_serve_their_terms_in_exact",
+    "L15": "starts::verifiers_that_all_went_back_whole_stop_on_a_gateways_word_until_they_are_restored",
+    "L16": "restore::hits_that_waited_count_after_a_second_restore_of_one_backup",
+    "A25": "apis::an_echoed_prompt_has_the_scores_that_its_tokens_had_as_an_answer",
+    "A26": "apis::an_earlier_response_can_be_referred_to_by_its_own_user_if_it_was_stored",
+    "R18": "power_cuts::the_check_of_an_exact_answer_needs_no_volunteer",
+    "R19": "pages::a_chat_and_its_draft_survive_a_reload_until_it_is_cleared",
+    "K15": "outage::nothing_but_recomputed_hits_is_reported_of_what_a_replaced_key_has_sealed",
+    "U7": "upgrade::every_receipt_reads_the_same upgrade::saved_verdicts_stay_and_the_hits_that_waited_give_the_same_one",
     "E1": "evidence::an_empty_folder_is_enough_to_fetch_and_recheck_a_verdict",
 }
 # These take a second release, a container or a fresh clone. named.py does not run them.

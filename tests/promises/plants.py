@@ -2,6 +2,7 @@
 import copy
 
 from checks import *
+from customer_checks import customer_plants
 from further_plants import further_plants
 from rig import held, unproved
 
@@ -45,7 +46,7 @@ def plants(h):
     def lose_disk(r, at): r["faults"].append(dict(do="empty", targets=GATEWAYS, began=at, applied=at, undoing=at, undone=at))
     def probe(r): r["probes"].append(dict(revocation=0, gateway=GATEWAYS[0], began=h.closing + 50, ended=h.closing + 50, code=200))
     def unlist(r): [it.update(requests=[], complete=True) for it in r["lists"]]
-    def fault(r, do, targets, began, ended): r["faults"].append(dict(do=do, targets=targets, began=began, applied=began, undoing=ended, undone=ended))
+    def fault(r, do, targets, began, ended, **more): r["faults"].append(dict(do=do, targets=targets, began=began, applied=began, undoing=ended, undone=ended, **more))
     def late(it): return calm(it) and it["began"] > h.last_sent - 10 and not is_hard(h.catalogue[it["entry"]]["body"])
     def beside(r, do, targets):
         """An answer from the calm end of the run, with a fault put around it."""
@@ -55,17 +56,18 @@ def plants(h):
     def strand(r):
         it = beside(r, "kill", VERIFIERS)
         fault(r, "kill", [name for name in GATEWAYS if name != it["gateway"]], it["began"] - 6, h.closing + 9)
-        fault(r, "empty", [it["gateway"]], it["began"] - 5, it["began"] - 3)
+        fault(r, "kill", [it["gateway"]], it["began"] - 5, it["began"] - 3)
     def formed(it): return "response_format" in (body := h.catalogue[it["entry"]]["body"]) and not is_hard(body) and first(it)["ends"] == ["stop"]
     def called(it): return first(it)["ends"] == ["tool_calls"]
     def stray(choice): choice.update(excess=1.01) if "excess" in choice else choice["logprobs"].__setitem__(0, -9)
     def alter(choice): lengthen(choice["tokens"], "0" if h.model == "stand-in" else 1)
-    return further_plants(h, pick, honest, late, say, alter) | {
+    return further_plants(h, pick, honest, late, say, alter) | customer_plants(h) | {
+        nothing_vouches_for_an_answer_of_a_stolen_key: lambda r: [fault(r, "stolen", GATEWAYS, h.closing + 93, h.closing + 94, routine=False), say(r, pick(r, late), "audited")],
         a_gateway_answers_while_its_disk_is_full_or_hangs: lambda r: beside(r, "hang", None).update(end="refused"),
         a_gateways_full_or_hung_disk_does_not_hold_up_both: lambda r: [fault(r, "hang", GATEWAYS[:1], h.last_sent - 6, h.closing + 9), *(it.update(end="refused") for it in r["requests"] if it["began"] > h.last_sent - 6)],
         after_a_restore_a_readers_pin_passes_within_a_minute: lambda r: r.update(restores=[dict(shown=None)]),
         a_flood_costs_others_no_answer_and_no_audit: lambda r: [beside(r, "flood", None), *(r["requests"][it["id"]].update(end="refused") for it in list(filter(late, h.finished))[-9:])],
-        a_gateway_with_an_empty_disk_that_reaches_nobody_refuses: strand,
+        a_starting_gateway_that_reaches_nobody_refuses: strand,
         nobody_breaks_a_schema_or_a_call: lambda r: first(pick(r, called))["calls"][0].__setitem__(1, '{"to": 121}') if h.seed % 2 else first(pick(r, formed)).update(text='{"town": "Rome", "days": []}'),
         only_a_users_own_earlier_tokens_are_cached: lambda r: pick(r, lambda it: it["cached"]).update(user=-1),
         a_check_is_served_in_exact_unless_it_says_otherwise: lambda r: pick(r, lambda it: not it["about"].get("exact") and not it["unsaid"]).update(unsaid=True),
@@ -85,7 +87,7 @@ def plants(h):
         a_stream_begins_or_is_refused_within_30_s: lambda r: pick(r, lambda it: late(it) and it["stream"]).update(first=h.closing + 99),
         a_checked_answer_outlives_its_gateways_disk: lambda r: [say(r, pick(r, late), "checked", h.closing + 90), lose_disk(r, h.closing + 95), say(r, pick(r, late), "unverified")],
         a_checked_answer_outlives_its_gateways_disk_and_key: lambda r: [
-            say(r, pick(r, late), "checked", h.closing + 90), fault(r, "stolen", GATEWAYS, h.closing + 93, h.closing + 94), lose_disk(r, h.closing + 95), say(r, pick(r, late), "unverified")],
+            say(r, pick(r, late), "checked", h.closing + 90), fault(r, "stolen", GATEWAYS, h.closing + 93, h.closing + 94, routine=True), lose_disk(r, h.closing + 95), say(r, pick(r, late), "unverified")],
         the_stream_of_verdicts_resumes_from_an_index: lambda r: next(it for it in r["streams"] if it["events"][1:])["events"].pop(0),
         a_token_is_refused_once_every_gateway_has_confirmed_its_revocation: lambda r: r["probes"].append(
             next(it for it in r["probes"] if r["revocations"][it["revocation"]].get("is_confirmed")) | dict(code=200)),
@@ -129,7 +131,7 @@ def prove(record, history, results):
     missed = []
     for test, plant in plants(history).items():
         spoilt = record | {key: copy.deepcopy(record[key]) for key in ("requests", "chains", "cheaters", "faults", "lists", "evidence", "reads")}
-        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS, *MISHAP_KEYS)}
+        spoilt |= {key: copy.deepcopy(record.get(key, [])) for key in ("visits", "streams", *KEYS, *MISHAP_KEYS, *CUSTOMER_KEYS)}
         spoilt |= {key: list(record[key]) for key in ("lookups", "crashes", "strangers", "probes", "doors")}
         try:
             plant(spoilt)

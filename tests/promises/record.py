@@ -8,7 +8,7 @@ They are killed, paused, cut off, and restarted with the same, an old or an empt
 each request comes from a second, quiet pool. An `exact` answer must equal it in every token and log-probability; a coarse one must be
 within 1 nat of the reference along its own tokens. Ids such as R4 are those of docs/promise-list.md.
 The stand-in's coarse answers are held to a reference in NumPy, within the noise of their route's classes.
-`--faults` names the decks to draw from, with commas between; all but the last two by default:
+`--faults` names the decks to draw from, with commas between; all but the last three by default:
     nodes    kills, pauses, cuts, and old and empty disks
     disks    hung, full and damaged disks, a restore, and a gateway that has lost its state and finds nobody
     links    slow links, and dates that step
@@ -16,8 +16,10 @@ The stand-in's coarse answers are held to a reference in NumPy, within the noise
     floods   one user, or clients with no token
     machines a node's whole machine goes back or is lost, pins and all, and a gateway's key is replaced with it
     partial  the first auditor or gateway loses only some of its links, the auditor for longer than a silent volunteer is waited for
+    power    half of the volunteers lose power and their hops, or are only away
 `--more` adds to that, with commas between; nothing by default:
     errands  comparisons, a token's rate, the quota of checks, readiness, open cases, forged tokens, and at the end disputes, a new issuer and three lost disks
+    customers with errands: streams of taints, signed receipts, tokens that expire or have a budget, and Responses and Messages
     guests   stock volunteers that join, leave, crash, are revoked, keep hours, are invited back, or have no right to join
     oddities stock volunteers behind a link that breaks or lies, with a cap on their upload, or with a backend that gives no finite result
     mishaps  weights that are damaged in memory, a second Ctrl-C, daily backups, and requests that cannot be honoured

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import aiohttp
 
+from customers import KEYS as CUSTOMER_KEYS, Customers
 from errands import KEYS, Errands
 from guests import Guests
 from mishaps import KEYS as MISHAP_KEYS, Mishaps
@@ -31,7 +32,7 @@ class Recorder:
         self.rows, self.flooder, self.floods, self.free_bytes = rows, rig.new_token("flooder"), floods(), 1 << 62
         self.tokens = [[rig.new_token(f"user{user}") for _ in range(2)] for user in range(self.USERS)]
         self.operator = rig.new_token("watcher", "--operator")
-        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS + MISHAP_KEYS}
+        self.record = {key: [] for key in "requests lookups lists reads chains evidence faults crashes revocations probes strangers doors states lag stuck streams restores visits".split() + KEYS + MISHAP_KEYS + CUSTOMER_KEYS}
         self.more, self.errands = more, Errands(self, random.Random(rng.random())) if "errands" in more else None
         # Every other key of a gateway is replaced as a routine. No dice are thrown, so a seed keeps its faults.
         self.routines = itertools.cycle([True, False])
@@ -113,7 +114,9 @@ class Recorder:
     async def follow(self, reply, seen, cancel_after):
         last, ends = self.now(), []
         seen["first"] = seen["first"] if seen["receipt"] else None
+        heard, seen["silence"] = last, [seen["began"], last]
         async for line in reply.content:
+            seen["silence"], heard = max(seen["silence"], [heard, self.now()], key=lambda it: it[1] - it[0]), self.now()
             if not line.startswith(b"data:"):
                 continue
             if self.now() - last > 1:
@@ -436,8 +439,6 @@ class Recorder:
         await start(notes[1])
         # Step 5 gives verdicts up. The survivors hold them all, so coming to it is a break.
         self.record["restores"].append(dict(lost=lost, began=self.now(), shown=await asyncio.to_thread(is_shown), ended=self.now()))
-        for name in GATEWAYS:
-            Path(self.rig.nodes[name]["data_dir"], "roster").unlink(missing_ok=True)
         await start(notes[0])
         self.hurt.difference_update(nodes)
         self.stateless = None
@@ -460,6 +461,7 @@ class Recorder:
             loops += [(.25, lambda it=it: self.note_state(it)) for it in VERIFIERS + GATEWAYS]
             loops += [(.1, lambda it=it: self.try_revoked(it)) for it in GATEWAYS]
             loops += [(8, lambda it=it: self.list_tainted(it, self.rng.choice(GATEWAYS))) for it in range(self.USERS)]
+            loops += Customers(self, random.Random(self.rng.random())).loops() if "customers" in self.more else []
             for loop in loops + (self.errands.loops() if self.errands else []):
                 self.spawn(self.every(*loop))
             injuries = [self.spawn(self.injure(**it | {"at_s": start + it["at_s"]})) for it in faults + copies if it["at_s"] > 0]

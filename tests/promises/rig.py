@@ -8,7 +8,7 @@ PROGRAMS = Path(os.environ.get("HEARTHMESH_PROGRAMS", Path(__file__).parents[2] 
 STAGES, FIRST_GROUP = 4, 20000
 GATEWAYS, AUDITORS = ["gateway:0", "gateway:1"], ["auditor:0", "auditor:1"]
 VERIFIERS = [f"verifier:{i}" for i in range(5)]
-PINS, SWAPS = (".pin", ".revoked"), ("old", "empty", "past", "bare")
+PINS, SWAPS = (".pin", ".revoked"), ("old", "empty", "past", "bare", "power")
 
 
 def end(code, words):
@@ -230,9 +230,16 @@ class Rig(Pool):
                 path.write_bytes(spoilt)
 
     def swap_disk(self, name, how):
-        """Gives a dead node an `empty` disk, or the `old` one that was last copied. On a `bare` or a `past` machine the same goes for its pins."""
+        """Gives a dead node an `empty` disk, or the `old` one that was last copied. On a `bare` or a `past` machine the same goes for its pins.
+
+        A volunteer without `power` loses its hops, in memory and unsynced on disk, and keeps the rest.
+        """
         disk = self.nodes[name]["data_dir"]
         shutil.rmtree(Path(disk, "hops/ram").resolve(), ignore_errors=True)
+        if how == "power":
+            for file in Path(disk).glob("hops/*.hops"):
+                file.unlink()
+            return
         shutil.rmtree(disk, ignore_errors=True)
         if how in ("old", "past"):
             shutil.copytree(disk + ".old", disk)

@@ -248,7 +248,10 @@ def draw_faults(rng, duration, per_stage, decks):
     def two_stages(): return [name for first in [rng.randint(1, STAGES - 1)] for stage in (first, first + 1) for name in stage_of(stage)]
     partial = [lambda apart=apart: [f("cut", AUDITORS[:1], 28, 34, apart=apart())] for apart in (two_stages, lambda: volunteers, gateway)]
     partial += [lambda apart=apart: [f("cut", GATEWAYS[:1], 10, 15, apart=apart())] for apart in (lambda: GATEWAYS[1:], three, lambda: [volunteer()])]
-    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial)[name]]
+    def half(): return [name for stage in range(1, STAGES + 1) for name in rng.sample(stage_of(stage), per_stage // 2)]
+    power = [lambda do=do: [f(do, half(), 28, 34)] for do in ("power", "kill")] + [lambda: [f("power", neighbours(), 2, 6)]]
+    power += [lambda: [f("power", half(), 8, 12), f("kill", gateway() + three(), 5, 8)]]
+    deck = [it for name in decks for it in dict(nodes=deck, disks=disks, links=links, keys=keys, floods=crowds, machines=machines, partial=partial, power=power)[name]]
     faults, at, hand = [], 8, []
     while at < duration - 8 and (hand or not faults or duration < math.inf):
         hand = hand or rng.sample(deck, len(deck))
