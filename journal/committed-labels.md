@@ -51,6 +51,12 @@ So it takes a doubt, and more answers than the 65,536 that memory holds. The loo
 The drill that showed the nine was not kept, so that they had this cause is an inference. The wait is now for a number in the queue to the ledger, which no row holds.
 `a_busy_gateway_labels_an_answer_whose_row_leaves_memory_while_it_is_looked_up` is the test.
 
+## What a record of clients showed
+
+`record.py --seed 4511 --duration 120 --faults nodes,disks,keys,machines --rarer 5` made 30,244 look-ups. None of the 6,423 look-ups and checks in an outage had a label, and no taint or check went back.
+It found a mistake of mine: I had taken passed checks for rare, and called a response `unverified` while its check was not committed. But any drawn answer can pass before it is handed over, and 2 of 702 in calm times did. It now keeps the label that it had.
+That run also broke checks of waiting times and refusals, with the cores 4% idle, and three paused verifiers ended. It was not repeated after this fix.
+
 ## What it costs
 
 - Without a majority there is no label at all, not even of an answer that was `checked` an hour ago.

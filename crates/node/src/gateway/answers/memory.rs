@@ -42,6 +42,8 @@ pub struct Row {
     pub is_whole: bool,
     /// The ledger has its passed check, so a response may tell of that.
     pub is_check_committed: bool,
+    /// It has been `unverified`, which a passed check hides.
+    pub was_unverified: bool,
     /// It has bad news that the disk lacks, so it stays until it is saved.
     pub is_urgent: bool,
 }

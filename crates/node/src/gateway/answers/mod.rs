@@ -202,8 +202,9 @@ impl AnswerBook {
     /// first call counts.
     pub fn close(&self, serial: u64, audited: bool) {
         let mut memory = self.memory.lock();
-        let answer = &mut memory.change((serial, self.incarnation)).answer;
+        let Row { answer, was_unverified, .. } = memory.change((serial, self.incarnation));
         if answer.is_open() {
+            *was_unverified |= !audited;
             let trust = if audited { Trust::Unsettled } else { Trust::Unverified };
             answer.merge(&Answer { ended_ms: Some(self.now_ms()), trust, ..Answer::default() });
         }
@@ -215,6 +216,7 @@ impl AnswerBook {
         let mut memory = self.memory.lock();
         let row = memory.change(key);
         let is_open = row.is_whole && row.answer.is_open();
+        row.was_unverified |= trust == Trust::Unverified;
         let news = match trust {
             Trust::Tainted => Answer::bad_news(true, false),
             // Some copy of the disk may vouch for it.
@@ -296,13 +298,16 @@ impl AnswerBook {
     /// The label of an answer that is open, or has lately been closed, for its response.
     pub fn peek(&self, stub: &Stub) -> Status {
         let memory = self.memory.lock();
-        let is_committed = memory.rows.get(&stub.key()).is_some_and(|it| it.is_check_committed);
-        let recalled = memory.recall(stub.key());
-        drop(memory);
-        match self.describe(stub, recalled).status {
-            Status::Checked if !is_committed => Status::Unverified,
-            status => status,
+        let (mut answer, is_whole) = memory.recall(stub.key());
+        // Any drawn answer may have passed by now. Until the ledger has that, it reads as it did before.
+        if let Some(row) = memory.rows.get(&stub.key())
+            && answer.trust == Trust::Checked
+            && !row.is_check_committed
+        {
+            answer.trust = if row.was_unverified { Trust::Unverified } else { Trust::Unsettled };
         }
+        drop(memory);
+        self.describe(stub, (answer, is_whole)).status
     }
 
     /// Lists that were made until now lack no answer that began at this time or later. 0 if they lack

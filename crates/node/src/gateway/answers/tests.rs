@@ -563,6 +563,8 @@ fn a_passed_check_is_committed_before_it_is_shown_even_in_a_response() {
     book.note_check(stubs[1].serial, Check::Failed(CheckError::Unable));
     book.save();
     assert_eq!(keepers.only(PEER).status(&book, &stubs[0]), None);
+    assert_eq!(book.peek(&stubs[0]), Status::Audited);
+    book.mark(stubs[0].serial, Trust::Unverified);
     assert_eq!(book.peek(&stubs[0]), Status::Unverified);
     assert_eq!(keepers.status(&book, &stubs[0]), Some(Status::Checked));
     assert_eq!(book.peek(&stubs[0]), Status::Checked);
