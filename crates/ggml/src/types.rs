@@ -21,6 +21,7 @@ impl Type {
     pub const Q4_K: Self = Self(12);
     pub const Q5_K: Self = Self(13);
     pub const Q6_K: Self = Self(14);
+    pub const I8: Self = Self(24);
     pub(crate) const I32: Self = Self(26);
     pub const BF16: Self = Self(30);
 }

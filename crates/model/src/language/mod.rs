@@ -4,6 +4,7 @@
 //! - A file is opened only when it is first needed, so each role needs only its own.
 //! - A file of a pool's folder is used only if it has the hash that the manifest gives it.
 
+pub mod convert;
 mod ends;
 mod family;
 mod gguf;

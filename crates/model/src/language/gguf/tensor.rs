@@ -50,9 +50,11 @@ impl Entry {
         let refusal = |why| {
             ModelError::Unsupported(format!("`{name}` has quantisation number {ggml_type}, {why}"))
         };
+        let is_bytes = name.ends_with(Stored::BYTES) && ggml_type == Quantisation::I8.number();
         let quantisation = Quantisation::numbered(ggml_type)
+            .or(is_bytes.then_some(Quantisation::I8))
             .ok_or_else(|| refusal("in which this program's ggml reads no weights"))?;
-        if !is_readable(quantisation) {
+        if !is_bytes && !is_readable(quantisation) {
             return Err(refusal("which needs a processor with AVX2"));
         }
         let block = quantisation.block_size() as u64;
@@ -72,6 +74,22 @@ impl Entry {
 }
 
 impl Stored {
+    /// How the name of a tensor of plain bytes ends. Those stand for no values, so no weights may be such.
+    pub(crate) const BYTES: &str = ".bytes";
+
+    /// Rows of `width` plain bytes.
+    pub(crate) fn of_bytes(bytes: Vec<u8>, width: usize) -> Self {
+        let dimensions = vec![width as u64, (bytes.len() / width) as u64];
+        Self { quantisation: Quantisation::I8, dimensions, bytes: Sealed::new(bytes.into()) }
+    }
+
+    /// A copy of its plain bytes, if it is of those. Panics if they are damaged.
+    pub(crate) fn to_bytes(&self) -> Option<Vec<u8>> {
+        let copy = (self.quantisation == Quantisation::I8).then(|| self.bytes.to_vec());
+        self.bytes.assert_intact(0..self.bytes.len());
+        copy
+    }
+
     /// Stores rows of `width` values as `F32`, or as `Q8_0` if they are whole blocks. Else panics.
     pub fn quantise(values: &[f32], width: usize, quantisation: Quantisation) -> Self {
         Self::in_steps(values, width, quantisation, |block| lanes::largest_size(block) / 127.0)

@@ -1,0 +1,299 @@
+//! A converted model's files: GGUF, one for each stage and one for the ends.
+//!
+//! Each keeps the source's metadata and the gains of its norms. In place of matrices it has
+//! projections, such as `blk.0.qkv`, and each of those is these tensors:
+//!
+//! | after the name | what it is |
+//! | --- | --- |
+//! | `.smoothing` | the multipliers, without the gains of the norm before |
+//! | `.scales` | one for each row |
+//! | `.biases` | only if there are any |
+//! | `.w8.bytes`, or `.codes.bytes` and `.groups.bytes` | the matrix's [`Values`] |
+//!
+//! Invariant: the file may be damaged or hostile. What a reader gives has passed its `check`, and was
+//! made of every tensor in the file.
+
+use std::collections::BTreeSet;
+
+use bytemuck::cast_vec;
+use hearthmesh_exact::{
+    self as exact, BLOCK, GROUP, Group, Head, HeadNorms, InvalidWeights, Layer, Matrix, Precision,
+    Projection, Rotary, Rows, Shape, Stage, Values,
+};
+
+use super::{Weights, projection::tamed};
+use crate::{
+    ModelError,
+    language::{
+        Activation, Architecture, Chain, Gguf, Operator, Quantisation, Stored,
+        family::ROTARY_FACTORS,
+    },
+};
+
+/// Marks a converted file, and holds the version of this layout.
+const VERSION_KEY: &str = "hearthmesh.converted.version";
+const VERSION: usize = 1;
+/// What the operator asked for. Each matrix's own tensors say how it is stored.
+const WEIGHTS_KEY: &str = "hearthmesh.converted.weights";
+/// Followed by a projection's name.
+const TWO_BYTES_KEY: &str = "hearthmesh.converted.two_bytes.";
+pub(super) const KEYS: &str = "hearthmesh.converted.";
+
+pub(super) const FINAL_NORM: &str = "output_norm.weight";
+pub(super) const HEAD: &str = "head";
+const EMBEDDING_VALUES: &str = "embedding.values.bytes";
+const EMBEDDING_SCALES: &str = "embedding.scales.bytes";
+
+/// One of a layer's four projections.
+pub(super) struct Fused {
+    pub name: &'static str,
+    /// The source's matrices that it holds, each with its number of rows.
+    pub parts: Vec<(&'static str, usize)>,
+    pub columns: usize,
+}
+
+impl Fused {
+    /// In the order in which a layer uses them.
+    pub fn all(model: &Architecture) -> [Self; 4] {
+        let Architecture { width, hidden, .. } = *model;
+        let [queries, keys] = [model.heads, model.kv_heads].map(|heads| heads * model.head_size);
+        let qkv = vec![("attn_q", queries), ("attn_k", keys), ("attn_v", keys)];
+        let gate_up = vec![("ffn_gate", hidden), ("ffn_up", hidden)];
+        [
+            Self { name: "qkv", parts: qkv, columns: width },
+            Self { name: "output", parts: vec![("attn_output", width)], columns: queries },
+            Self { name: "gate_up", parts: gate_up, columns: width },
+            Self { name: "down", parts: vec![("ffn_down", width)], columns: hidden },
+        ]
+    }
+
+    pub fn rows(&self) -> usize {
+        self.parts.iter().map(|(_, rows)| rows).sum()
+    }
+}
+
+/// Whether [`convert`](super::convert) made it.
+pub fn is_converted(file: &Gguf) -> bool {
+    file.metadata.has(VERSION_KEY)
+}
+
+/// What a converted file keeps of `original`, which is a stage or the ends.
+pub(super) fn begin(original: &Gguf, weights: Weights) -> Gguf {
+    let mut file = original.clone();
+    file.tensors.retain(|name, _| is_kept(name));
+    file.metadata.set_integer(VERSION_KEY, VERSION);
+    file.metadata.set_text(WEIGHTS_KEY, &weights.to_string());
+    file
+}
+
+/// Whether a tensor has the same name and meaning in both kinds of file.
+pub(super) fn is_kept(name: &str) -> bool {
+    name.ends_with("_norm.weight") || name == ROTARY_FACTORS
+}
+
+pub(super) fn put_vector(file: &mut Gguf, name: String, values: &[f32]) {
+    file.tensors.insert(name, Stored::quantise(values, values.len(), Quantisation::F32));
+}
+
+/// Its multipliers are without a norm's gains.
+pub(super) fn put_projection(file: &mut Gguf, name: &str, projection: Projection) {
+    let Projection { multipliers, precision, matrix, biases } = projection;
+    put_vector(file, format!("{name}.smoothing"), &multipliers);
+    put_vector(file, format!("{name}.scales"), &matrix.scales);
+    if let Some(biases) = biases {
+        put_vector(file, format!("{name}.biases"), &biases);
+    }
+    file.metadata.set_flag(&format!("{TWO_BYTES_KEY}{name}"), precision == Precision::TwoBytes);
+    let mut put = |part: &str, bytes, width| {
+        file.tensors.insert(format!("{name}.{part}.bytes"), Stored::of_bytes(bytes, width));
+    };
+    match matrix.values {
+        Values::W8(values) => put("w8", cast_vec(values), matrix.columns),
+        Values::W4 { codes, groups } => {
+            put("codes", codes, matrix.columns / 2);
+            put("groups", groups.into_iter().map(|it| it.0).collect(), matrix.columns / GROUP);
+        }
+    }
+}
+
+pub(super) fn put_embedding(file: &mut Gguf, rows: &Rows) {
+    let scales = rows.scales.iter().flat_map(|it| it.to_le_bytes()).collect();
+    let values = Stored::of_bytes(cast_vec(rows.values.clone()), rows.width);
+    file.tensors.insert(EMBEDDING_VALUES.into(), values);
+    file.tensors.insert(EMBEDDING_SCALES.into(), Stored::of_bytes(scales, 2 * rows.width / BLOCK));
+}
+
+/// The weights in a converted stage's file.
+pub fn read_stage(file: &Gguf) -> Result<Stage, ModelError> {
+    let mut reader = Reader::new(file)?;
+    let model = reader.model.clone();
+    let shape = Shape {
+        width: model.width,
+        hidden: model.hidden,
+        heads: model.heads,
+        kv_heads: model.kv_heads,
+        head_size: model.head_size,
+        epsilon: model.epsilon,
+        score_scale: Shape::score_scale_for(model.attention_scale, model.head_size),
+        activation: match model.activation {
+            Activation::Silu => exact::Activation::Silu,
+            Activation::Gelu => exact::Activation::Gelu,
+        },
+    };
+    let layers = (0..model.layers.len()).map(|index| reader.layer(index));
+    let stage = Stage { shape, layers: layers.collect::<Result<_, _>>()? };
+    reader.refuse_the_rest(&[])?;
+    stage.check().map_err(invalid)?;
+    Ok(stage)
+}
+
+/// The head in the converted file of a model's ends.
+pub fn read_head(file: &Gguf) -> Result<Head, ModelError> {
+    let mut reader = Reader::new(file)?;
+    let projection = reader.projection(HEAD, reader.tokens(), reader.model.width)?;
+    let projection = reader.after_norm(projection, FINAL_NORM)?;
+    let head = Head { epsilon: reader.model.epsilon, projection };
+    reader.refuse_the_rest(&[EMBEDDING_VALUES, EMBEDDING_SCALES])?;
+    head.check().map_err(invalid)?;
+    Ok(head)
+}
+
+/// From the same file: what the first stage takes for each token.
+pub fn read_embedding(file: &Gguf) -> Result<Rows, ModelError> {
+    let mut reader = Reader::new(file)?;
+    let (tokens, width) = (reader.tokens(), reader.model.width);
+    let values = cast_vec(reader.bytes(EMBEDDING_VALUES, tokens, width)?);
+    let scales = reader.bytes(EMBEDDING_SCALES, tokens, 2 * width / BLOCK)?;
+    let scales = scales.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
+    Ok(Rows { width, values, scales })
+}
+
+fn invalid(error: InvalidWeights) -> ModelError {
+    ModelError::Unsupported(error.to_string())
+}
+
+/// Takes a file's tensors, and remembers which.
+pub(super) struct Reader<'a> {
+    file: &'a Gguf,
+    pub model: Architecture,
+    taken: BTreeSet<String>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(file: &'a Gguf) -> Result<Self, ModelError> {
+        match file.metadata.integer(VERSION_KEY) {
+            Some(version) if version == VERSION as u64 => {}
+            Some(version) => {
+                let why = format!(
+                    "it was converted to layout {version}, and this program reads {VERSION}"
+                );
+                return Err(ModelError::Unsupported(why));
+            }
+            None => return Err(ModelError::Unsupported("it is not a converted model".into())),
+        }
+        let model = Architecture::of(file)?;
+        super::check_shape(&model)?;
+        Ok(Self { file, model, taken: BTreeSet::from([ROTARY_FACTORS.into()]) })
+    }
+
+    /// The size of the vocabulary in a file of the ends, and 0 in a stage's.
+    pub fn tokens(&self) -> usize {
+        self.file.tensors.get(EMBEDDING_VALUES).map_or(0, Stored::rows)
+    }
+
+    /// As [`put_projection`] was given it.
+    pub fn projection(
+        &mut self,
+        name: &str,
+        rows: usize,
+        columns: usize,
+    ) -> Result<Projection, ModelError> {
+        let [w8, codes, groups] = ["w8", "codes", "groups"].map(|it| format!("{name}.{it}.bytes"));
+        let values = if self.file.tensors.contains_key(&codes) {
+            let groups = self.bytes(&groups, rows, columns / GROUP)?;
+            let codes = self.bytes(&codes, rows, columns / 2)?;
+            Values::W4 { codes, groups: groups.into_iter().map(Group).collect() }
+        } else {
+            Values::W8(cast_vec(self.bytes(&w8, rows, columns)?))
+        };
+        let key = format!("{TWO_BYTES_KEY}{name}");
+        let precision = match self.file.metadata.flag(&key) {
+            Some(true) => Precision::TwoBytes,
+            Some(false) => Precision::OneByte,
+            None => return Err(ModelError::Damaged(format!("it has no key `{key}`"))),
+        };
+        let biases = format!("{name}.biases");
+        let has_biases = self.file.tensors.contains_key(&biases);
+        Ok(Projection {
+            multipliers: self.vector(&format!("{name}.smoothing"), columns)?,
+            precision,
+            matrix: Matrix {
+                columns,
+                scales: self.vector(&format!("{name}.scales"), rows)?,
+                values,
+            },
+            biases: has_biases.then(|| self.vector(&biases, rows)).transpose()?,
+        })
+    }
+
+    fn layer(&mut self, index: usize) -> Result<Layer, ModelError> {
+        let model = self.model.clone();
+        let [qkv, output, gate_up, down] = Fused::all(&model)
+            .map(|it| self.projection(&format!("blk.{index}.{}", it.name), it.rows(), it.columns));
+        let name = |norm: &str| format!("blk.{index}.{norm}.weight");
+        let mut optional = |norm: &str, size| {
+            let gains = has_norm(model.layer, norm).then(|| self.vector(&name(norm), size));
+            gains.transpose().map(|it| it.map(tamed))
+        };
+        let query = optional("attn_q_norm", model.head_size)?;
+        let key = optional("attn_k_norm", model.head_size)?;
+        let attention = model.attention(model.layers.start + index);
+        Ok(Layer {
+            head_norms: query.zip(key).map(|(query, key)| HeadNorms { query, key }),
+            attention_norm: optional("post_attention_norm", model.width)?,
+            down_norm: optional("post_ffw_norm", model.width)?,
+            query_key_value: self.after_norm(qkv?, &name("attn_norm"))?,
+            rotary: Rotary { frequencies: attention.frequencies.clone() },
+            window: attention.window,
+            attention_output: output?,
+            gate_up: self.after_norm(gate_up?, &name("ffn_norm"))?,
+            down: down?,
+        })
+    }
+
+    fn after_norm(&mut self, projection: Projection, norm: &str) -> Result<Projection, ModelError> {
+        let gains = self.vector(norm, projection.multipliers.len())?;
+        let multipliers = tamed(projection.multipliers.iter().zip(gains).map(|(a, b)| a * b));
+        Ok(Projection { multipliers, ..projection })
+    }
+
+    fn vector(&mut self, name: &str, length: usize) -> Result<Vec<f32>, ModelError> {
+        self.taken.insert(name.into());
+        Ok(self.file.tensor(name, 1, length)?.to_f32())
+    }
+
+    fn bytes(&mut self, name: &str, rows: usize, width: usize) -> Result<Vec<u8>, ModelError> {
+        self.taken.insert(name.into());
+        let bytes = self.file.tensor(name, rows, width)?.to_bytes();
+        bytes.ok_or_else(|| ModelError::Damaged(format!("`{name}` is not of plain bytes")))
+    }
+
+    /// `others` are for another reader.
+    fn refuse_the_rest(&self, others: &[&str]) -> Result<(), ModelError> {
+        let mut names = self.file.tensors.keys();
+        match names.find(|name| !self.taken.contains(*name) && !others.contains(&name.as_str())) {
+            Some(name) => Err(ModelError::Damaged(format!("it has a stray tensor `{name}`"))),
+            None => Ok(()),
+        }
+    }
+}
+
+fn has_norm(chain: Chain, norm: &str) -> bool {
+    chain.iter().any(|operator| match operator {
+        Operator::Norm(name) | Operator::HeadNorm(name) => *name == norm,
+        Operator::Attend(chains) => chains.iter().any(|chain| has_norm(chain, norm)),
+        Operator::Gate(chains) => chains.iter().any(|chain| has_norm(chain, norm)),
+        Operator::Residual(chain) => has_norm(chain, norm),
+        Operator::Product(_) | Operator::Rotate => false,
+    })
+}

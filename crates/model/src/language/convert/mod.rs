@@ -1,0 +1,188 @@
+//! Turns a model's file into the weights of the integer arithmetic, and reads those back.
+//!
+//! Built-in text goes through the source's layers in `f32`, one layer at a time. What each matrix is
+//! given there decides how it is rounded. Other text goes through both models, to measure the result.
+//! journal/converting-models.md has what each technique gains.
+//!
+//! Invariants:
+//! - No more than one matrix is in memory as `f32`, and no more than one stage as integers.
+//! - To [`Weights::W8`], a source gives the same bytes on every machine.
+
+mod feedback;
+mod file;
+mod layer;
+mod observe;
+mod ordinary;
+mod projection;
+mod quality;
+mod sessions;
+
+use std::{fmt, ops::Range, str::FromStr};
+
+use hearthmesh_exact::{BLOCK, Rows};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    file::{is_converted, read_embedding, read_head, read_stage},
+    ordinary::ordinary,
+    quality::{Comparison, Quality},
+    sessions::Sessions,
+};
+use self::{observe::Inputs, projection::Plan, quality::Trial};
+use super::{Architecture, Ends, Gguf, Layers, stage_of, usual_input};
+use crate::{Matrix, ModelError, progress::Progress};
+
+/// How many bits a converted weight has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Weights {
+    /// Eight. It is the default for a source of four bits too, since rounding to four twice is much worse than once.
+    #[default]
+    W8,
+    /// Four and a quarter, but for the head and the matrices that suffer most.
+    W4,
+}
+
+/// How to convert.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// What the matrices become.
+    pub weights: Weights,
+    /// The text to use in place of the built-in one.
+    pub sessions: Option<Sessions>,
+    /// Techniques to do without, which is good only for measuring what they gain.
+    pub without: Vec<Technique>,
+}
+
+/// A way to lose less in rounding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Technique {
+    /// Evens out the sizes of a product's inputs and of its matrix's columns.
+    Smoothing,
+    /// Gives two bytes to inputs among which are huge rows.
+    TwoBytes,
+    /// Evens out the sizes of queries and keys.
+    Balance,
+    /// Lets the weights that are rounded later make up for the earlier ones' errors, in W4.
+    Feedback,
+}
+
+/// Converts a whole model, whose layers `stages` divides. `keep` is given each stage's file with its
+/// position, and then that of the ends.
+///
+/// A model that converts badly is an error. That shows only at the end, so drop what was kept.
+pub fn convert(
+    source: &Gguf,
+    stages: &[Range<usize>],
+    options: &Options,
+    mut keep: impl FnMut(Option<usize>, Gguf) -> Result<(), ModelError>,
+) -> Result<Quality, ModelError> {
+    if is_converted(source) {
+        return Err(ModelError::Unsupported("it is converted already".into()));
+    }
+    let (model, _) = usual_input(source)?;
+    assert!(stages.iter().cloned().flatten().eq(model.layers.clone()), "stages of other layers");
+    check_shape(&model)?;
+    let ends = Ends::new(source.clone())?;
+    let sessions = match &options.sessions {
+        Some(sessions) => sessions.clone(),
+        None => Sessions::built_in(&ends, options.weights)?,
+    };
+    let what = format!("Converting the model to {}", options.weights);
+    let progress = Progress::new(what, model.layers.len() as u64 + 1);
+
+    let embedding = embedding(&ends);
+    let mut calibration: Vec<Matrix> =
+        sessions.calibration.iter().map(|tokens| ends.embed(tokens)).collect();
+    let mut trial = Trial::new(&ends, &embedding, &sessions.held_out);
+    for (position, layers) in stages.iter().enumerate() {
+        let original = stage_of(source, layers.clone())?;
+        let mut converted = file::begin(&original, options.weights);
+        for (index, number) in layers.clone().enumerate() {
+            progress.reach(number, format!("layer {} of {}", number + 1, model.layers.len()));
+            let layer = Layers::new(&stage_of(source, number..number + 1)?)?;
+            let seen = observe::run(&layer, &mut calibration);
+            layer::convert(&layer, &seen, options, &mut converted, index)?;
+        }
+        trial.pass(&Layers::new(&original)?, &read_stage(&converted)?)?;
+        keep(Some(position), converted)?;
+    }
+
+    progress.reach(model.layers.len(), "the head");
+    let converted = convert_ends(source, &model, &embedding, &calibration, options)?;
+    let quality = trial.finish(&ends, &read_head(&converted)?)?;
+    quality.check(options.weights)?;
+    keep(None, converted)?;
+    Ok(quality)
+}
+
+/// Refuses at once what [`read_stage`] would refuse only after the first stage's work.
+fn check_shape(model: &Architecture) -> Result<(), ModelError> {
+    let widths = [model.width, model.hidden, model.heads * model.head_size];
+    if widths.iter().all(|it| it.is_multiple_of(BLOCK)) && model.head_size.is_multiple_of(16) {
+        return Ok(());
+    }
+    Err(ModelError::Unsupported(format!(
+        "it has rows of {widths:?} values and heads of {}, and the integer arithmetic needs \
+         multiples of {BLOCK} and of 16",
+        model.head_size
+    )))
+}
+
+fn embedding(ends: &Ends) -> Rows {
+    let width = ends.architecture().width;
+    let mut rows = Rows::new(width);
+    for token in 0..ends.vocabulary() as u32 {
+        let values = projection::tamed(ends.embed(&[token]).values().iter().copied());
+        rows.append(&Rows::encode(width, &values));
+    }
+    rows
+}
+
+/// `outputs` are the last layer's, on the calibration text.
+fn convert_ends(
+    source: &Gguf,
+    model: &Architecture,
+    embedding: &Rows,
+    outputs: &[Matrix],
+    options: &Options,
+) -> Result<Gguf, ModelError> {
+    let mut original = source.clone();
+    original.tensors.retain(|name, _| !name.starts_with("blk."));
+    let mut converted = file::begin(&original, options.weights);
+    let gains = original.tensors[file::FINAL_NORM].to_f32();
+    let inputs = Inputs::after_norm(outputs, &gains, model.epsilon);
+    let matrix = original.tensors.get("output.weight");
+    let matrix = matrix.unwrap_or_else(|| &original.tensors["token_embd.weight"]);
+    let plan = Plan { weights: Weights::W8, ..Plan::new(&inputs, options) };
+    let head = projection::convert(file::HEAD, matrix.to_f32(), &inputs, &plan)?;
+    file::put_projection(&mut converted, file::HEAD, head);
+    file::put_embedding(&mut converted, embedding);
+    Ok(converted)
+}
+
+impl Options {
+    fn uses(&self, technique: Technique) -> bool {
+        !self.without.contains(&technique)
+    }
+}
+
+impl fmt::Display for Weights {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        to.write_str(match self {
+            Self::W8 => "w8",
+            Self::W4 => "w4",
+        })
+    }
+}
+
+impl FromStr for Weights {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let named =
+            [Self::W8, Self::W4].into_iter().find(|it| text.eq_ignore_ascii_case(&it.to_string()));
+        named.ok_or_else(|| format!("`{text}` is neither w8 nor w4"))
+    }
+}
