@@ -95,7 +95,7 @@ pub fn convert(
     let embedding = embedding(&ends);
     let mut calibration: Vec<Matrix> =
         sessions.calibration.iter().map(|tokens| ends.embed(tokens)).collect();
-    let mut trial = Trial::new(&ends, &embedding, &sessions.held_out);
+    let mut trial = Trial::new(&ends, &embedding, &sessions.held_out)?;
     for (position, layers) in stages.iter().enumerate() {
         let original = stage_of(source, layers.clone())?;
         let mut converted = file::begin(&original, options.weights);

@@ -2,9 +2,9 @@
 //!
 //! The converted side is computed as a pool computes it, with rounded rows between the stages.
 
-use std::fmt;
+use std::{fmt, io};
 
-use hearthmesh_exact::{Head, Rows, Stage, definition};
+use hearthmesh_exact::{Chunk, Device, DeviceError, Head, PAGE_ROWS, Rows, Stage, cpu::{Cpu, CpuOptions}};
 use rayon::prelude::*;
 
 use super::Weights;
@@ -69,10 +69,13 @@ impl fmt::Display for Quality {
 }
 
 /// The held-out sessions on their way through both models.
-pub(super) struct Trial(Vec<(Matrix, Rows)>);
+pub(super) struct Trial {
+    device: Cpu,
+    sessions: Vec<(Matrix, Rows)>,
+}
 
 impl Trial {
-    pub fn new(ends: &Ends, embedding: &Rows, sessions: &[Vec<u32>]) -> Self {
+    pub fn new(ends: &Ends, embedding: &Rows, sessions: &[Vec<u32>]) -> Result<Self, ModelError> {
         let embed = |tokens: &Vec<u32>| {
             let mut rows = Rows::new(embedding.width);
             for token in tokens.iter().map(|token| *token as usize) {
@@ -80,31 +83,41 @@ impl Trial {
             }
             (ends.embed(tokens), rows)
         };
-        Self(sessions.iter().map(embed).collect())
+        let device = Cpu::new(CpuOptions::default()).map_err(failed)?;
+        Ok(Self { device, sessions: sessions.iter().map(embed).collect() })
     }
 
     /// Takes them through the next stage.
     pub fn pass(&mut self, source: &Layers, converted: &Stage) -> Result<(), ModelError> {
-        self.0.par_iter_mut().for_each(|(floats, integers)| {
-            *floats = source.reference(floats);
-            *integers = definition::run_stage(converted, integers);
-        });
+        self.sessions.par_iter_mut().for_each(|(floats, _)| *floats = source.reference(floats));
+        let longest = self.sessions.iter().map(|(floats, _)| floats.rows()).max().unwrap_or(1);
+        let pages: Vec<u32> = (0..longest.div_ceil(PAGE_ROWS) as u32).collect();
+        let mut kernel = self.device.load_stage(converted, pages.len()).map_err(failed)?;
+        for (_, integers) in &mut self.sessions {
+            let chunk = Chunk { pages: &pages, position: 0, rows: integers.count() };
+            *integers = kernel.run(&[chunk], integers).map_err(failed)?;
+        }
         Ok(())
     }
 
     pub fn finish(self, source: &Ends, converted: &Head) -> Result<Quality, ModelError> {
         let (mut comparisons, tokens) = (Vec::new(), source.vocabulary());
-        for (floats, integers) in &self.0 {
+        let mut kernel = self.device.load_head(converted).map_err(failed)?;
+        for (floats, integers) in &self.sessions {
             for first in (0..floats.rows()).step_by(LOGIT_ROWS) {
                 let rows = first..floats.rows().min(first + LOGIT_ROWS);
                 let theirs = source.logits(&floats.slice(rows.clone()));
-                let ours = definition::logits(converted, &integers.slice(rows));
+                let ours = kernel.logits(&integers.slice(rows)).map_err(failed)?;
                 let pairs = theirs.values().par_chunks(tokens).zip(ours.par_chunks(tokens));
                 comparisons.par_extend(pairs.map(|(theirs, ours)| compare(theirs, ours)));
             }
         }
         Ok(Quality(comparisons))
     }
+}
+
+fn failed(error: DeviceError) -> ModelError {
+    io::Error::other(error).into()
 }
 
 fn compare(source: &[f32], converted: &[f32]) -> Comparison {
