@@ -51,6 +51,8 @@ const WARM_UP_AT_ONCE: usize = 64;
 const WARM_UP_TOKENS: usize = 12;
 /// Prompts that begin with so many equal tokens may be turns of one conversation.
 const SHARED_TOKENS: usize = 32;
+/// A session that is late begins again after no shorter a pause, and may get the very same route.
+const REPLAY_PAUSE_S: f64 = 1.0;
 /// The `max_tokens` of an answer that ends by itself, unless it is long.
 const ENDING_TOKENS_MAX: usize = 128;
 /// How soon a wait for the next request notices that the load is to stop.
@@ -155,21 +157,17 @@ impl Load {
     /// What is left to do for a language model's answers, once their receipts have been looked up.
     /// Takes all cores.
     pub fn check_streams(&self, exchanges: &mut [Exchange]) -> Result<()> {
-        let Some(language) = self.model.language() else { return Ok(()) };
+        if self.model.language().is_none() {
+            return Ok(());
+        }
         tokens::check(&self.scenario, &self.model, exchanges);
-        // A session may have begun again on a volunteer's replacement, with the prompt and the tokens so
-        // far. Unless those inputs are noted, such attempts pass for canaries.
         for answer in exchanges.iter_mut().filter_map(|exchange| exchange.outcome.as_mut().ok()) {
-            let may_have_replayed = !answer.by_gateway && answer.route.len() != self.model.stages();
-            let Some(stream) = answer.stream.as_mut().filter(|_| may_have_replayed) else {
+            let Some(stream) = answer.stream.as_mut().filter(|_| !answer.by_gateway) else {
                 continue;
             };
-            let tokens = [&stream.prompt[..], &stream.tokens].concat();
-            for rows in stream.prompt.len() + 1..=tokens.len().min(STEP_ROWS_MAX as usize) {
-                let x = language.embed(&tokens[..rows]);
-                self.truth.record(&x)?;
-                let sent = Tensor::round(&x, Element::F32);
-                stream.replays.push(fingerprint(&Digest::of(&sent).hash));
+            let has_paused = stream.times_s.windows(2).any(|it| it[1] - it[0] >= REPLAY_PAUSE_S);
+            if has_paused || answer.route.len() != self.model.stages() {
+                stream.replays = self.note_replays(&stream.prompt, &stream.tokens)?;
             }
         }
         // Volunteers know a later turn by the first input of its conversation.
@@ -187,6 +185,28 @@ impl Load {
             stream.replays = earlier.iter().copied().filter(|it| it != input).collect();
         }
         Ok(())
+    }
+
+    /// A session may have begun again, with its `prompt` and the `tokens` so far. Unless those inputs are noted,
+    /// such attempts pass for canaries. Gives their fingerprints.
+    fn note_replays(&self, prompt: &[u32], tokens: &[u32]) -> Result<Vec<u64>> {
+        let language = self.model.language().context("the stand-in has no sessions")?;
+        let all = [prompt, tokens].concat();
+        let note = |rows: usize| {
+            let x = language.embed(&all[..rows]);
+            self.truth.record(&x)?;
+            Ok(fingerprint(&Digest::of(&Tensor::round(&x, Element::F32)).hash))
+        };
+        (prompt.len() + 1..=all.len().min(STEP_ROWS_MAX as usize)).map(note).collect()
+    }
+
+    /// The same for the streams of a request that came to nothing, since the record does not keep those.
+    fn note_broken_streams(&self, exchange: &Exchange, question: &Question) -> Result<()> {
+        let Kind::Text { prompt, .. } = &question.kind else { return Ok(()) };
+        let shown = question.shown.lock();
+        let mut broken =
+            shown.iter().filter(|it| exchange.outcome.is_err() || *it.0 != exchange.gateway);
+        broken.try_for_each(|(_, tokens)| self.note_replays(prompt, tokens).map(drop))
     }
 
     /// Sends no more requests.
@@ -250,8 +270,9 @@ impl Load {
                 let seat = room.try_acquire();
                 let values =
                     if seat.is_ok() { failover.ask(&mut exchange, &question).await } else { None };
+                let noted = load.note_broken_streams(&exchange, &question);
                 next_turn.map(|tell| tell.send(Said::of(&exchange, question)));
-                ended.send(Ok((exchange, values))).await.ok();
+                ended.send(noted.map(|()| (exchange, values))).await.ok();
                 drop(seat);
             });
         }

@@ -1,10 +1,13 @@
 //! One request of a user: to the stand-in, or for a streamed completion through OpenAI's API.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use hearthmesh_model::{Element, Matrix, Tensor};
 use http_body_util::BodyExt;
 use hyper::{Request, body::Incoming, header::CONTENT_TYPE};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -22,6 +25,8 @@ pub struct Question {
     exact: bool,
     body: Bytes,
     pub kind: Kind,
+    /// The tokens that each gateway has sent, whatever became of its stream.
+    pub shown: Mutex<BTreeMap<usize, Vec<u32>>>,
 }
 
 pub enum Kind {
@@ -75,7 +80,13 @@ impl Question {
         });
         let head = head.to_string();
         let body = Bytes::from([head.as_bytes(), raw.bytes()].concat());
-        Self { user, exact, kind: Kind::Rows(body.slice(head.len()..)), body }
+        Self {
+            user,
+            exact,
+            kind: Kind::Rows(body.slice(head.len()..)),
+            body,
+            shown: Mutex::default(),
+        }
     }
 
     /// With an `ending`, the gateway is given that higher limit, and one of those tokens ends the answer.
@@ -102,7 +113,7 @@ impl Question {
         }
         let ends = ending.map(|it| it.0.into()).unwrap_or_default();
         let kind = Kind::Text { prompt: prompt.tokens, max_tokens, cancel_after, ends };
-        Self { user, exact, body: body.to_string().into(), kind }
+        Self { user, exact, body: body.to_string().into(), kind, shown: Mutex::default() }
     }
 
     /// The answer, not yet checked, and the values that went in and came out if it is the stand-in's.
@@ -133,7 +144,8 @@ impl Question {
                 let request = Request::post(format!("{url}/v1/completions"));
                 let body =
                     send(request.header(CONTENT_TYPE, "application/json")).await?.into_body();
-                let (mut answer, mut stream) = self.read_stream(body, *cancel_after, heard).await?;
+                let (mut answer, mut stream) =
+                    self.read_stream(gateway, body, *cancel_after, heard).await?;
                 let has_ended = stream.tokens.pop_if(|it| ends.contains(it)).is_some();
                 ensure!(has_ended || stream.cancelled || ends.is_empty(), "it had no end token");
                 stream.times_s.truncate(stream.tokens.len());
@@ -152,6 +164,7 @@ impl Question {
     /// Dropping the body in mid-stream closes its connection, which is how a user hangs up.
     async fn read_stream(
         &self,
+        gateway: usize,
         mut body: Incoming,
         cancel_after: Option<usize>,
         heard: impl Fn() -> f64,
@@ -171,6 +184,8 @@ impl Question {
                 stream
                     .tokens
                     .extend(chunk.choices.into_iter().filter_map(|it| it.token_ids).flatten());
+                let new = &stream.tokens[stream.times_s.len()..];
+                self.shown.lock().entry(gateway).or_default().extend(new);
                 stream.times_s.resize_with(stream.tokens.len(), &heard);
                 (receipt, provenance) = (chunk.id, chunk.hearthmesh.or(provenance));
             }
