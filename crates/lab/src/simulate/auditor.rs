@@ -33,6 +33,11 @@ pub fn audit(
     (gateway, holds_ends): (usize, bool),
 ) -> (u64, Findings) {
     let mut gathering = Gathering::new(scope, attempt.ran, holds_ends, holds_ends);
+    // A route that is all `exact` is first recomputed from the gateway's own input, and then nobody is asked.
+    let is_all_exact = attempt.exact == StageSet::first(attempt.route.len());
+    if is_all_exact && scope.answer && attempt.alterations.is_empty() {
+        judge_by_hash(attempt, scope, &mut gathering);
+    }
     let (mut asks, mut answers) = (gathering.first_asks(), Vec::new());
     let is_limited = pool.volunteers[attempt.route[0]].uplink.is_some();
     let bytes = 2 * u64::from(attempt.sent_rows) * pool.lines.row_bytes(Class::Exact) as u64;

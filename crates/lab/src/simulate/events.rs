@@ -29,7 +29,7 @@ pub enum Event {
     /// A turn of a conversation has ended, with an answer of so many tokens or with none.
     TurnEnded(Box<Job>, usize),
     /// A volunteer hands a frame to its uplink.
-    Upload(VolunteerId, Box<Upload>),
+    Upload(VolunteerId, Box<Upload<Event>>),
     /// A frame may have left that uplink.
     Uploaded(VolunteerId),
     /// A volunteer asks to be enrolled, or to be taken back; if true, under a new key.

@@ -94,7 +94,7 @@ impl<'a> Pool<'a> {
         (self.lines.apart_ms(from, to) * MS as f64) as u64
     }
 
-    pub fn handle_upload(&mut self, id: VolunteerId, upload: Upload) {
+    pub fn handle_upload(&mut self, id: VolunteerId, upload: Upload<Event>) {
         let Some(uplink) = &mut self.volunteers[id].uplink else { return };
         uplink.handle_upload(self.events.now_us, upload);
         uplink.next_us().inspect(|at_us| self.events.at(*at_us, Event::Uploaded(id)));

@@ -209,8 +209,10 @@ impl Scorecard {
         let got = f64::from(hops - own.hops);
         let is_least = self.least_share.as_ref().is_none_or(|it| got / due < it.got / it.due);
         if own.excuses == 0 && due >= ENOUGH_DUE && is_least {
+            // Where uplinks are full, many attempts never get as far as a later stage.
+            let had_room = volunteer.uplink.is_none() || self.failed == 0;
             self.least_share =
-                Some(Share { whose: volunteer.name.to_string(), got, due, had_room: true });
+                Some(Share { whose: volunteer.name.to_string(), got, due, had_room });
         }
         let speed = volunteer.speed(volunteer.orders.is_held_in_exact());
         *own = Due { excuses: own.excuses + excuses, attempts: self.attempts, hops, speed };

@@ -4,19 +4,19 @@
 
 use std::collections::VecDeque;
 
-use super::events::{Event, SECOND};
 use crate::scenario::Node;
 
-pub struct Uplink {
+/// Each frame may carry an `Event`, for its arrival.
+pub struct Uplink<Event> {
     bytes_per_us: f64,
     /// Those that have something to send, by their far ends.
-    links: Vec<(Node, VecDeque<Upload>)>,
+    links: Vec<(Node, VecDeque<Upload<Event>>)>,
     /// The time up to which their bytes are counted down.
     counted_us: u64,
 }
 
 /// One frame.
-pub struct Upload {
+pub struct Upload<Event> {
     pub to: Node,
     /// Those that have yet to leave.
     pub bytes: f64,
@@ -24,13 +24,13 @@ pub struct Upload {
     pub arrival: Option<(u64, Event)>,
 }
 
-impl Uplink {
+impl<Event> Uplink<Event> {
     pub fn new(bytes_per_s: f64) -> Self {
-        Self { bytes_per_us: bytes_per_s / SECOND as f64, links: Vec::new(), counted_us: 0 }
+        Self { bytes_per_us: bytes_per_s / 1e6, links: Vec::new(), counted_us: 0 }
     }
 
     /// Queues a frame. That moves [`next_us`](Self::next_us).
-    pub fn handle_upload(&mut self, now_us: u64, upload: Upload) {
+    pub fn handle_upload(&mut self, now_us: u64, upload: Upload<Event>) {
         self.count_down(now_us);
         match self.links.iter_mut().find(|link| link.0 == upload.to) {
             Some((_, queue)) => queue.push_back(upload),
@@ -45,7 +45,7 @@ impl Uplink {
     }
 
     /// The frames that have left by now. That moves [`next_us`](Self::next_us) too.
-    pub fn poll_left(&mut self, now_us: u64) -> Vec<Upload> {
+    pub fn poll_left(&mut self, now_us: u64) -> Vec<Upload<Event>> {
         self.count_down(now_us);
         let heads = self.links.iter_mut().map(|(_, queue)| queue.pop_front_if(|it| it.bytes < 0.5));
         let left = heads.flatten().collect();
@@ -56,7 +56,7 @@ impl Uplink {
     /// How long a frame of so many `bytes` would take, if nothing more were sent meanwhile.
     pub fn forecast_us(&self, to: Node, bytes: f64) -> u64 {
         let queued =
-            |link: &(Node, VecDeque<Upload>)| link.1.iter().map(|it| it.bytes).sum::<f64>();
+            |link: &(Node, VecDeque<Upload<Event>>)| link.1.iter().map(|it| it.bytes).sum::<f64>();
         let own = bytes + self.links.iter().find(|link| link.0 == to).map_or(0.0, queued);
         let others =
             self.links.iter().filter(|link| link.0 != to).map(|link| queued(link).min(own));
@@ -78,7 +78,7 @@ mod tests {
 
     #[test]
     fn links_share_the_line_evenly_and_each_keeps_its_order() {
-        let mut uplink = Uplink::new(1e6);
+        let mut uplink = Uplink::<()>::new(1e6);
         for (gateway, bytes) in [(0, 3000.0), (0, 10.0), (1, 1000.0)] {
             uplink.handle_upload(0, Upload { to: Node::Gateway(gateway), bytes, arrival: None });
         }

@@ -11,7 +11,12 @@ use hearthmesh_emulator::Arithmetic;
 use hearthmesh_protocol::{HOPS_KEPT, Name, Orders, RequestId, VolunteerId};
 use rustc_hash::FxHashMap;
 
-use super::{attempt::Attempt, events::MS, scores::ordinary, uplink::Uplink};
+use super::{
+    attempt::Attempt,
+    events::{Event, MS},
+    scores::ordinary,
+    uplink::Uplink,
+};
 use crate::{
     machines::Machine,
     scenario::{Harm, Quirk, QuirkChange},
@@ -31,7 +36,7 @@ pub struct Volunteer {
     pub machine: Machine,
     pub delay_us: u64,
     /// None if it has no limit.
-    pub uplink: Option<Uplink>,
+    pub uplink: Option<Uplink<Event>>,
     pub row_ns: u64,
     /// In `exact`, as a share of its speed in its own class.
     pub exact_speed: f64,
