@@ -9,6 +9,7 @@ pub mod conformance;
 pub mod cpu;
 pub mod definition;
 mod device;
+mod kinds;
 mod matrix;
 mod rows;
 pub mod samples;
@@ -16,10 +17,8 @@ mod stage;
 
 pub use self::{
     device::{Chunk, Device, DeviceError, HeadKernel, PAGE_ROWS, StageKernel},
+    kinds::{Activation, Precision},
     matrix::{GROUP, Group, Matrix, Values},
     rows::{BLOCK, Rows},
-    stage::{
-        Activation, Head, HeadNorms, InvalidWeights, Layer, Precision, Projection, Rotary, Shape,
-        Stage,
-    },
+    stage::{Head, HeadNorms, InvalidWeights, Layer, Projection, Rotary, Shape, Stage},
 };

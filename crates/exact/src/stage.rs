@@ -6,7 +6,7 @@
 use rayon::prelude::*;
 
 use crate::{
-    GROUP, Matrix,
+    Activation, GROUP, Matrix, Precision,
     definition::scalar::{power_of_two, tame},
 };
 
@@ -35,24 +35,6 @@ pub struct Shape {
     pub score_scale: f32,
     /// Applied to the feed-forward block's gate.
     pub activation: Activation,
-}
-
-/// The function of the feed-forward block's gate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Activation {
-    /// `x / (1 + exp(-x))`.
-    Silu,
-    /// GELU, in its approximation by `tanh`.
-    Gelu,
-}
-
-/// How finely a product's input is rounded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Precision {
-    /// To at most 127 in size.
-    OneByte,
-    /// To at most 127 * 256 + 127, which is two signed bytes. For the few matrices whose inputs have huge rows.
-    TwoBytes,
 }
 
 /// A product with a matrix. The input is multiplied, mixed and rounded first, and conversion has
@@ -132,13 +114,6 @@ pub struct Head {
 pub struct InvalidWeights(pub &'static str);
 
 impl Shape {
-    /// The [`Self::score_scale`] of a model that multiplies its attention scores by `attention_scale`.
-    /// Mixing lengthens both queries and keys, which this undoes.
-    pub fn score_scale_for(attention_scale: f32, head_size: usize) -> f32 {
-        std::f32::consts::LOG2_E * attention_scale
-            / crate::definition::mixing_block(head_size) as f32
-    }
-
     /// The values in all heads of queries.
     pub fn query_width(&self) -> usize {
         self.heads * self.head_size

@@ -15,7 +15,8 @@ use super::{
     floats::{Byte, Rounding, join, mix, unbiased},
     isa::Isa,
     memory::{LANES, LINE_BYTES, Line},
-    team::{Scratch, Shared, Team},
+    shared::Shared,
+    team::{Effort, Scratch, Team},
     tiles::{Multiplication, PANELS},
 };
 use crate::{
@@ -75,8 +76,10 @@ impl<I: Isa> Attention<'_, I> {
     /// The `chunks` must [fit](super::cache::Cache::assert_fit) the cache.
     pub unsafe fn run(&self, team: &Team, chunks: &[Chunk<'_>]) -> Result<(), DeviceError> {
         let is_damaged = AtomicBool::new(false);
+        let seen: usize = chunks.iter().map(|it| it.rows * (it.position + PAGE_ROWS)).sum();
+        let effort = Effort::of(2 * seen * self.shape.query_width());
         for tasks in self.plan(chunks, team.threads()) {
-            team.for_each(tasks.len(), &|index, scratch| {
+            team.for_each(tasks.len(), effort, &|index, scratch| {
                 self.isa.enter(
                     #[inline(always)]
                     || {

@@ -7,7 +7,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::{
     memory::{LANES, Line, Lines},
-    team::Shared,
+    shared::Shared,
     tiles::{Factor, PANELS, STEP},
 };
 use crate::{Chunk, DeviceError, PAGE_ROWS, Shape};

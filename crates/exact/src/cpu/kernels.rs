@@ -1,35 +1,15 @@
 //! A stage and the head on the processor: the order of the steps, and the room between them.
 
-use std::{
-    hash::{DefaultHasher, Hash, Hasher},
-    sync::Arc,
-};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::{
-    attention::Attention,
-    cache::Cache,
-    isa::Isa,
-    memory::Buffer,
-    product::Inputs,
-    team::{Scratch, Shared, Team},
-    weights::Weights,
+    attention::Attention, cache::Cache, isa::Isa, memory::Buffer, processor::Processor,
+    product::Inputs, shared::Shared, weights::Weights,
 };
 use crate::{
-    BLOCK, Chunk, Device, DeviceError, Head, HeadKernel, HeadNorms, Rotary, Rows, Shape, Stage,
+    Chunk, Device, DeviceError, Head, HeadKernel, HeadNorms, Rotary, Rows, Shape, Stage,
     StageKernel,
-    definition::{scalar::tame, vector::normalise},
-    rows::{decode_blocks, encode_blocks},
 };
-
-/// Work on fewer values than this takes less time than handing it to another thread.
-const TASK_VALUES: usize = 8192;
-
-/// The device for one instruction set.
-#[derive(Clone)]
-pub struct Processor<I> {
-    pub isa: I,
-    pub team: Arc<Team>,
-}
 
 /// A [`Layer`](crate::Layer) on the processor.
 pub struct PackedLayer {
@@ -131,109 +111,11 @@ impl<I: Isa> Processor<I> {
         packed.digest = packed.digest();
         Ok(packed)
     }
-
-    /// Calls `work`, which should be inlined, for each of `count` rows that cost about `width` values each.
-    pub fn for_each_row(
-        &self,
-        count: usize,
-        width: usize,
-        work: impl Fn(usize, &mut Scratch) + Sync,
-    ) {
-        let each = TASK_VALUES.div_ceil(width);
-        self.team.for_each(count.div_ceil(each), &|task, scratch| {
-            self.isa.enter(
-                #[inline(always)]
-                || {
-                    for row in task * each..count.min((task + 1) * each) {
-                        work(row, scratch);
-                    }
-                },
-            );
-        });
-    }
-
-    fn decode<'a>(&self, rows: &Rows, room: &'a mut Buffer) -> &'a mut [f32] {
-        let (width, values) = (rows.width, room.take(rows.values.len()));
-        let shared = Shared::new(values);
-        self.for_each_row(
-            rows.count(),
-            width,
-            #[inline(always)]
-            |row, _| {
-                // SAFETY: each row is one task's.
-                let values = unsafe { shared.row(row, width) };
-                decode_blocks(
-                    &rows.values[row * width..],
-                    &rows.scales[row * width / BLOCK..],
-                    values,
-                );
-            },
-        );
-        values
-    }
-
-    fn encode(&self, width: usize, values: &[f32]) -> Rows {
-        let mut rows = Rows::zeros(width, values.len() / width);
-        let (bytes, scales) = (Shared::new(&mut rows.values), Shared::new(&mut rows.scales));
-        self.for_each_row(
-            values.len() / width,
-            width,
-            #[inline(always)]
-            |row, _| {
-                // SAFETY: each row is one task's.
-                let (bytes, scales) =
-                    unsafe { (bytes.row(row, width), scales.row(row, width / BLOCK)) };
-                encode_blocks(&values[row * width..], bytes, scales);
-            },
-        );
-        rows
-    }
-
-    /// Adds `branch` to `rows`, after a norm if there are `gains`.
-    fn add_branch(
-        &self,
-        shape: &Shape,
-        rows: &mut [f32],
-        branch: &mut [f32],
-        gains: Option<&[f32]>,
-    ) {
-        let (width, count) = (shape.width, rows.len() / shape.width);
-        let (rows, branch) = (Shared::new(rows), Shared::new(branch));
-        self.for_each_row(
-            count,
-            width,
-            #[inline(always)]
-            |row, _| {
-                // SAFETY: each row is one task's.
-                let (row, branch) = unsafe { (rows.row(row, width), branch.row(row, width)) };
-                if let Some(gains) = gains {
-                    normalise(branch, gains, shape.epsilon);
-                }
-                for (value, added) in row.iter_mut().zip(branch) {
-                    *value = tame(*value + *added);
-                }
-            },
-        );
-    }
-
-    /// Writes all cosines and then all sines, for each of `positions`.
-    fn write_turns(&self, rotary: &Rotary, positions: &[usize], turns: &mut [f32]) {
-        /// A sine and a cosine take as long as the other steps take for so many values.
-        const COST: usize = 32;
-        let (pairs, turns) = (rotary.frequencies.len(), Shared::new(turns));
-        self.for_each_row(positions.len(), COST * pairs, |row, _| {
-            // SAFETY: each row is one task's.
-            let turns = unsafe { turns.row(row, 2 * pairs) };
-            for (pair, turn) in rotary.turns(positions[row]).enumerate() {
-                (turns[pair], turns[pairs + pair]) = turn;
-            }
-        });
-    }
 }
 
 impl<I: Isa> StageKernel for PackedStage<I> {
     fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
-        Arc::clone(&self.processor.team).lead(|| self.run_layers(chunks, input))
+        self.processor.team.clone().lead(|| self.run_layers(chunks, input))
     }
 }
 

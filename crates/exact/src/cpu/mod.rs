@@ -7,33 +7,24 @@
 mod attention;
 mod cache;
 mod floats;
+mod instructions;
 mod isa;
 mod kernels;
 mod memory;
+mod processor;
 mod product;
+mod shared;
 mod team;
+#[cfg(test)]
+mod tests;
 mod tiles;
 mod weights;
 
-use std::{fmt, sync::Arc, thread};
+use std::{sync::Arc, thread};
 
-use self::{isa::Isa, kernels::Processor, team::Team};
+pub use self::instructions::Instructions;
+use self::{isa::Isa, processor::Processor, team::Team};
 use crate::{Device, DeviceError, Head, HeadKernel, Stage, StageKernel};
-
-/// The sets of instructions for which there are kernels. All give the same bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Instructions {
-    /// Intel's servers since Cascade Lake, and AMD since Zen 4.
-    Avx512Vnni,
-    /// Nearly every other x86 processor.
-    Avx2,
-    /// 64-bit ARM with dot products, such as Apple's and Graviton 2.
-    NeonDot,
-    /// Any 64-bit ARM.
-    Neon,
-    /// Any processor.
-    Portable,
-}
 
 impl Instructions {
     /// Those that this processor has, the fastest first.
@@ -67,22 +58,11 @@ impl Instructions {
     }
 }
 
-impl fmt::Display for Instructions {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Avx512Vnni => "AVX-512 VNNI",
-            Self::Avx2 => "AVX2",
-            Self::NeonDot => "NEON with dot products",
-            Self::Neon => "NEON",
-            Self::Portable => "portable",
-        })
-    }
-}
-
 /// How to use the processor. None of it changes a bit of any result.
 #[derive(Clone, Copy, Debug)]
 pub struct CpuOptions {
-    /// By default, one for each core that this process may use.
+    /// The most that compute at once, those that call its kernels included. By default, one for each core
+    /// that this process may use.
     pub threads: usize,
     /// By default, the [best](Instructions::best).
     pub instructions: Instructions,

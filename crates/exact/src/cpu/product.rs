@@ -10,9 +10,10 @@ use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use super::{
     floats::{Byte, Rounding, join, mix, unbiased},
     isa::Isa,
-    kernels::Processor,
     memory::{Buffer, LANES, LINE_BYTES, Line},
-    team::{Scratch, Shared},
+    processor::Processor,
+    shared::Shared,
+    team::{Effort, Scratch},
     tiles::{Factor, GROUP_LINES, Multiplication, PANELS},
     weights::{BLOCK_COLUMNS, STRIP, Weights, scaling},
 };
@@ -28,6 +29,9 @@ use crate::{
 const INPUT_LINES: usize = BLOCK_COLUMNS / LINE_BYTES + 1;
 /// The most rows in a task. With more, their inputs would leave the cache between strips.
 const TASK_ROWS: usize = 192;
+
+/// Multiplying so many rows with a line takes about as long as reading it from memory.
+const ROWS_PER_READ: usize = 4;
 
 /// Room for a batch's rounded rows.
 #[derive(Default)]
@@ -72,7 +76,8 @@ impl<I: Isa> Processor<I> {
         let wanted = (4 * self.team.threads()).div_ceil(layout.strips().max(1)).min(count / 48);
         let parts = count.div_ceil(TASK_ROWS).max(wanted);
         let is_damaged = AtomicBool::new(false);
-        self.team.for_each(parts * layout.strips(), &|task, scratch| {
+        let bytes = size_of_val(&weights.lines[..]) * count.div_ceil(ROWS_PER_READ);
+        self.team.for_each(parts * layout.strips(), Effort::of(bytes), &|task, scratch| {
             let (part, strip) = (task / layout.strips(), task % layout.strips());
             let rows = part * count / parts..(part + 1) * count / parts;
             let is_sealed = isa.enter(

@@ -12,7 +12,8 @@ use bytemuck::cast_slice_mut;
 use super::{
     isa::Isa,
     memory::{LANES, Line, Lines, seal},
-    team::{Shared, Team},
+    shared::Shared,
+    team::{Effort, Team},
     tiles::{GROUP_LINES, PANELS, STEP},
 };
 use crate::{Activation, DeviceError, GROUP, Group, Precision, Projection, Values};
@@ -104,7 +105,7 @@ impl Weights {
         };
         let mut lines = Lines::dense(layout.strips() * layout.strip_lines())?;
         let shared = Shared::new(&mut lines);
-        team.for_each(layout.strips(), &|strip, _| {
+        team.for_each(layout.strips(), Effort::Large, &|strip, _| {
             // SAFETY: each strip is one task's.
             let lines = unsafe { shared.row(strip, layout.strip_lines()) };
             let rows =

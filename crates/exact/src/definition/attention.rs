@@ -2,7 +2,7 @@
 
 use super::{
     scalar::{exp2, exponent, power_of_two, reciprocal, round, tame},
-    vector::{Rounded, dot, mix, normalise, to_integers},
+    vector::{Rounded, dot, mix, mixing_block, normalise, to_integers},
 };
 use crate::{Precision, Shape};
 
@@ -17,6 +17,14 @@ pub struct KeyAndValue {
     pub key: Rounded,
     /// Rounded to bytes as the projection gave it.
     pub value: Rounded,
+}
+
+impl Shape {
+    /// The [`Self::score_scale`] of a model that multiplies its attention scores by `attention_scale`.
+    /// Mixing lengthens both queries and keys, which this undoes.
+    pub fn score_scale_for(attention_scale: f32, head_size: usize) -> f32 {
+        std::f32::consts::LOG2_E * attention_scale / mixing_block(head_size) as f32
+    }
 }
 
 /// One head of a query or a key as the projection gave it: normalised if there are `gains`, rotated, mixed
