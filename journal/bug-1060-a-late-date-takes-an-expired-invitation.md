@@ -7,6 +7,8 @@
 **Fix.** The leader asks the other verifiers for their dates, and writes the median into each batch in which an invitation is first used. The ledger judges expiry by that. It is in the log, so all replicas agree, and entries of version 1 replay by their own date.
 Gateways ask for the same date every 5 s and run it on by their monotonic clocks. So they refuse the model's download by it too, and one whose date is ahead turns no good invitation away.
 
+Users' tokens gained an expiry at the same time, and at first went by the gateway's own date. An independent record (seed 4502) found a gateway two days ahead refusing a good one. They now use the same date.
+
 **Rejected, by reasoning alone.** The later of the gateway's date and the judge's time: a date that was once ahead would expire good invitations for good. The leader's own date: one wrong clock again decides.
 
 **Cost.** A hung verifier holds a newcomer up for 0.3 s. Each gateway makes one small call every 5 s, and the leader asks its peers at most once a second.

@@ -214,17 +214,21 @@ impl Keyring {
         }
     }
 
-    /// Takes the verifiers' date. Invitations then expire by that, whatever this machine's says.
+    /// Takes the verifiers' date. Invitations and tokens then expire by that, whatever this machine's says.
     pub(crate) fn follow_date(&self, date_ms: u64) {
         *self.ledgers_date.lock() = Some((date_ms, Instant::now()));
+    }
+
+    /// The verifiers' date if it has been heard, and otherwise this machine's.
+    fn date_ms(&self) -> u64 {
+        let now = |(ms, at): (u64, Instant)| ms.saturating_add(at.elapsed().as_millis() as u64);
+        self.ledgers_date.lock().map_or_else(date_ms, now)
     }
 
     /// Whether the holder of `key` may use `invitation`.
     pub fn admit(&self, invitation: &Invitation, key: Option<PublicKey>) -> Result<Terms, Refusal> {
         let (pool, register) = (self.pool(), self.register());
-        let now = |(ms, at): (u64, Instant)| ms.saturating_add(at.elapsed().as_millis() as u64);
-        let date_ms = self.ledgers_date.lock().map_or_else(date_ms, now);
-        match register.admit(&pool, (invitation, key), date_ms) {
+        match register.admit(&pool, (invitation, key), self.date_ms()) {
             Ok(_) | Err(Refusal::Expired)
                 if self.revocations.contains(Serial::Invitation(invitation.terms.serial)) =>
             {
@@ -249,7 +253,7 @@ impl Keyring {
             }
             tokens.insert(hash);
         }
-        if grant.expires_s.is_some_and(|expires_s| expires_s <= date_ms() / 1000) {
+        if grant.expires_s.is_some_and(|expires_s| expires_s <= self.date_ms() / 1000) {
             return Err(BadToken::Expired);
         }
         let is_revoked = self.revocations.contains(Serial::Token(grant.serial));
@@ -289,6 +293,17 @@ mod tests {
         let grant = Grant { expires_s: Some(now_s + 600), ..ADA };
         assert_eq!(keyring.grant(&until(now_s + 600)), Ok(grant));
         assert_eq!(keyring.grant(&until(now_s)), Err(BadToken::Expired));
+    }
+
+    #[test]
+    fn a_token_expires_by_the_verifiers_date_whatever_this_machines_says() {
+        let (issuer, now_s) = (Identity::generate(), date_ms() / 1000);
+        let keyring = Keyring::new(pool_of(&issuer), None);
+        let until = |expires_s| Grant { expires_s: Some(expires_s), ..ADA }.sign(&issuer).unwrap();
+        keyring.follow_date((now_s + 7_200) * 1000);
+        assert_eq!(keyring.grant(&until(now_s + 600)), Err(BadToken::Expired));
+        keyring.follow_date((now_s - 7_200) * 1000);
+        assert!(keyring.grant(&until(now_s - 600)).is_ok());
     }
 
     #[test]
