@@ -17,7 +17,7 @@ counted as unseen, so volunteers in `exact` were stopped for hops that had been 
 
 ## The rule
 
-It is in `crates/dispatch/src/audits/rechecks.rs`. A hop is *withheld* only if everybody who could show it is there, and shows nothing. That taints only a drawn attempt.
+It is in `recheck.rs` and `postponed.rs` in `crates/dispatch/src/audits/`. A hop is *withheld* only if everybody who could show it is there, and shows nothing. That taints only a drawn attempt.
 Whatever else stays missing leaves its answer `unverified`. The term still begins with the first silence, so promise 2's count is as it was, and it is served in `exact`.
 
 | option | why, or why not |

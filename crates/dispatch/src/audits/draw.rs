@@ -7,7 +7,7 @@ use hearthmesh_protocol::{Cause, Orders, Stage, StageSet, VolunteerId, message::
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::order::AuditOrder;
+use super::{order::AuditOrder, recheck::neighbours};
 use crate::{
     attempts::{Ended, Ending},
     log::Log,
@@ -99,12 +99,4 @@ pub(crate) fn one_hop(serial: u64, attempt: &Ended, stage: Stage, is_due: bool) 
     let hops = StageSet::only(stage);
     let openers = neighbours(hops, attempt.departure.route.len());
     AuditOrder::new(serial, Scope::new(hops, openers, is_due), Cause::LookBack)
-}
-
-/// The other holders of the tensors of `stages`, in a pool that has `count` of them. A cheater that saw
-/// more openings than usual would lie low, and never be flagged.
-pub(super) fn neighbours(stages: StageSet, count: usize) -> StageSet {
-    let around =
-        stages.iter().flat_map(|stage| stage.previous().into_iter().chain(stage.next(count)));
-    around.collect::<StageSet>().without(stages)
 }

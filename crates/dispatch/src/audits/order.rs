@@ -10,7 +10,7 @@
 
 use hearthmesh_protocol::{Cause, Findings, Outcome, StageSet, message::Scope};
 
-use super::rechecks::Recheck;
+use super::recheck::Recheck;
 use crate::attempts::{CheckError, Ended, FullCheck};
 
 /// The audit of an open draw is made again so often. The job itself may be what auditors fail on.

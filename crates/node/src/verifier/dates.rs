@@ -1,4 +1,4 @@
-//! The date by which invitations expire: the median of the verifiers' dates.
+//! The date by which invitations and tokens expire: the median of the verifiers' dates.
 //!
 //! Invariant: while all are heard, no minority of wrong clocks moves it outside the right ones. With an even
 //! number it is the later of the middle two, since to refuse a newcomer can be undone.
@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use hearthmesh_ledger::Seat;
-use hearthmesh_protocol::decode;
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
 };
 
-use super::network::{ToPeer, Verifiers};
 use crate::date_ms;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -34,12 +32,16 @@ impl Dates {
         Self(Mutex::new(Heard { asked_at: None, dates_ms: vec![None; verifiers] }))
     }
 
-    /// None unless the verifier at `seat` has heard the dates of a majority.
-    pub async fn median_ms(&self, peers: &Verifiers, seat: Seat) -> Option<u64> {
+    /// None unless the verifier at `seat` has heard the dates of a majority. `date_of` asks another.
+    pub async fn median_ms<F: Future<Output = Option<u64>>>(
+        &self,
+        seat: Seat,
+        date_of: impl Fn(Seat) -> F,
+    ) -> Option<u64> {
         let heard = &mut *self.0.lock().await;
         heard.dates_ms[seat] = Some((date_ms(), Instant::now()));
         if heard.asked_at.is_none_or(|at| at.elapsed() > ASK_EVERY) || heard.median_ms().is_none() {
-            let ask = async |other| (other, peers.relay(other, ToPeer::Date).await);
+            let ask = async |other| (other, date_of(other).await);
             let others = (0..heard.dates_ms.len()).filter(|other| *other != seat);
             let (mut replies, began) =
                 (FuturesUnordered::from_iter(others.map(ask)), Instant::now());
@@ -49,7 +51,7 @@ impl Dates {
                     None => replies.next().await,
                 };
                 let Some((other, reply)) = next else { break };
-                if let Some(Ok(date_ms)) = reply.as_deref().map(decode) {
+                if let Some(date_ms) = reply {
                     heard.dates_ms[other] = Some((date_ms, Instant::now()));
                 }
             }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hearthmesh_ledger::{Network, Seat, call_timeout};
-use hearthmesh_protocol::{Notice, encode};
+use hearthmesh_protocol::{Notice, decode, encode};
 use hearthmesh_transport::Endpoint;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,8 @@ impl Verifiers {
 
     /// The median of all their dates, if the one at `seat` has heard a majority's.
     pub async fn date_ms(&self, seat: Seat) -> Option<u64> {
-        self.dates.median_ms(self, seat).await
+        let date_of = |other| async move { decode(&self.relay(other, ToPeer::Date).await?).ok() };
+        self.dates.median_ms(seat, date_of).await
     }
 
     /// Calls `seat`, if there is a link to it, and gives its reply.

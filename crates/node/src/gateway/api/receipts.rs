@@ -18,17 +18,15 @@ use tokio::time::sleep;
 
 use super::{
     admission::{FULL_CHECKS, LISTS, Meter},
-    peers::{ANSWERS_PER_LIST, CheckRefusal, List, Question},
-    state::{Api, BY_GATEWAY, Shared},
+    peers::{CheckRefusal, Question},
+    shown::{Page, describe, failure, signed},
+    state::{Api, Shared},
+    taint_stream,
 };
 use crate::{
-    date_ms,
-    gateway::{
-        answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure},
-        signed_receipt,
-    },
+    gateway::answers::{Check, Known, Listed, Obstacle, Status, Stub, Unsure},
     http::{Path, Problem, Query},
-    operator::{Rights, UserId},
+    operator::Rights,
 };
 
 const CHECK_POLL: Duration = Duration::from_millis(25);
@@ -160,7 +158,7 @@ async fn tainted(
     }
     let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
     if accepted.any(|it| it.to_ascii_lowercase().contains("text/event-stream")) {
-        return api.taint_streams.open(api.0.clone(), headers, user, from_ms);
+        return taint_stream::open(api.0.clone(), headers, user, from_ms);
     }
     let Page { answers, next_from_ms, complete_from_ms, .. } =
         Page::read(&api, user, from_ms).await;
@@ -179,39 +177,6 @@ async fn tainted(
     .into_response())
 }
 
-/// Some of a user's tainted answers, from all gateways.
-pub(super) struct Page {
-    /// Oldest first.
-    pub answers: Vec<Listed>,
-    /// Where the next page begins, if there is one.
-    pub next_from_ms: Option<u64>,
-    /// None that began from this time on is missing. None if there is no telling.
-    pub complete_from_ms: Option<u64>,
-    /// How many gave a list that takes in every verdict.
-    pub current_gateways: usize,
-}
-
-impl Page {
-    pub async fn read(api: &Api, user: UserId, from_ms: u64) -> Self {
-        let lists = api.peers.ask_all::<List>(Question::Tainted(user, from_ms)).await;
-        let current = Vec::from_iter(lists.iter().flatten().filter(|it| it.is_current));
-        let current_gateways = current.len();
-        // A gateway that was added since this one's start has not been asked.
-        let are_all = current_gateways >= api.peers.keyring.pool().gateways.len();
-        let latest_ms = current.iter().map(|it| it.complete_from_ms).max();
-        let complete_from_ms = latest_ms.filter(|it| are_all && *it < u64::MAX);
-        let mut answers = Vec::from_iter(lists.into_iter().flatten().flat_map(|it| it.answers));
-        answers.sort_by_key(|it| it.stub.time_ms());
-
-        // A list ends between two milliseconds, so that the next neither repeats nor skips an answer.
-        let first_left_out = answers.get(ANSWERS_PER_LIST);
-        let next_from_ms =
-            first_left_out.map(|it| it.stub.time_ms().max(from_ms.saturating_add(1)));
-        answers.retain(|it| next_from_ms.is_none_or(|next_ms| it.stub.time_ms() < next_ms));
-        Self { answers, next_from_ms, complete_from_ms, current_gateways }
-    }
-}
-
 /// Another user's receipt gets the same refusal as one that never existed.
 fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
     let grant = api.caller(headers)?;
@@ -223,38 +188,4 @@ fn own_stub(api: &Api, id: &str, headers: &HeaderMap) -> Result<Stub, Problem> {
         .decrypt(id)
         .filter(|stub| stub.user == user || grant.rights == Rights::Operator);
     stub.ok_or_else(|| Problem::not_found("no answer of yours has this receipt; paste all of it"))
-}
-
-fn failure(why: CheckError) -> Value {
-    json!({ "state": "failed", "reason": why.to_string() })
-}
-
-/// A receipt, as a look-up gives it.
-pub(super) fn signed(api: &Api, stub: &Stub, known: &Known) -> Value {
-    signed_receipt::sign(describe(api, stub, known), &api.node.identity, date_ms())
-}
-
-fn describe(api: &Api, stub: &Stub, known: &Known) -> Value {
-    let route = known.route(stub);
-    let check = match known.check {
-        _ if matches!(known.status, Status::Checked | Status::Tainted) => None,
-        None => None,
-        Some(Check::Running) => Some(json!({ "state": "running" })),
-        Some(Check::Failed(why)) => Some(failure(why)),
-    };
-    let flagged = route.iter().filter(|it| !api.book.flags_of(&[**it]).is_empty());
-    let flagged = Vec::from_iter(flagged.map(|it| it.name));
-    json!({
-        "receipt": api.book.key.encrypt(stub),
-        "status": known.status,
-        "exact": known.exact,
-        "check": check,
-        "current": true,
-        "time_ms": stub.time_ms(),
-        "route": Vec::from_iter(route.iter().map(|it| it.name)),
-        "served_by": known.by_gateway.then_some(BY_GATEWAY),
-        "route_complete": known.route_complete,
-        "flagged": flagged,
-        "retention_s": api.book.retention.as_secs(),
-    })
 }

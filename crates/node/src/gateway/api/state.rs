@@ -18,7 +18,7 @@ use super::{
     feed::Feed,
     metrics::{self, Tally},
     peers::{BEHIND, Peers},
-    taint_stream::TaintStreams,
+    places::Places,
     witness::Witness,
 };
 use crate::{
@@ -52,7 +52,7 @@ pub struct Api {
     pub admission: Arc<Admission>,
     pub feed: Arc<Feed>,
     pub peers: Arc<Peers>,
-    pub taint_streams: TaintStreams,
+    pub taint_streams: Places,
     pub tally: Tally,
 }
 
@@ -96,7 +96,7 @@ impl Api {
             admission,
             feed,
             peers,
-            taint_streams: TaintStreams::default(),
+            taint_streams: Places::default(),
             tally: Tally::new(),
         })
     }

@@ -20,13 +20,12 @@ use axum::{
     },
 };
 use futures::stream;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 use super::{
     peers::Question,
-    receipts::{Page, signed},
+    places::Place,
+    shown::{Page, signed},
     state::Api,
 };
 use crate::{
@@ -39,10 +38,6 @@ use crate::{
 const STREAMS_MAX: usize = 8;
 /// As often as a user may ask for the list.
 const ASK_EVERY: Duration = Duration::from_secs(1);
-
-/// Each of a user's open streams holds a clone.
-#[derive(Default)]
-pub struct TaintStreams(Mutex<FxHashMap<UserId, Arc<()>>>);
 
 struct Follower {
     api: Arc<Api>,
@@ -57,44 +52,39 @@ struct Follower {
     next_from_ms: Option<u64>,
     told: HashSet<Key>,
     waiting: VecDeque<Listed>,
-    _place: Arc<()>,
+    _place: Place,
 }
 
-impl TaintStreams {
-    /// For the answers that `user` began to get from `from_ms` on.
-    pub fn open(
-        &self,
-        api: Arc<Api>,
-        headers: HeaderMap,
-        user: UserId,
-        from_ms: u64,
-    ) -> Result<Response, Problem> {
-        let mut places = self.0.lock();
-        places.retain(|_, place| Arc::strong_count(place) > 1);
-        let place = places.entry(user).or_default();
-        if Arc::strong_count(place) > STREAMS_MAX {
-            let why = format_args!("you may follow your taints in {STREAMS_MAX} streams at a time");
-            return Err(Problem::too_many(why));
-        }
-        let mut ticks = interval(ASK_EVERY);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let follower = Follower {
-            api,
-            headers,
-            user,
-            from_ms,
-            ticks,
-            counts: Vec::new(),
-            next_from_ms: None,
-            told: HashSet::new(),
-            waiting: VecDeque::new(),
-            _place: place.clone(),
-        };
-        let events = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
-        let events = Sse::new(events).keep_alive(KeepAlive::default());
-        // Without this header, nginx holds the events back.
-        Ok(([("x-accel-buffering", "no")], events).into_response())
-    }
+/// For the answers that `user` began to get from `from_ms` on.
+pub fn open(
+    api: Arc<Api>,
+    headers: HeaderMap,
+    user: UserId,
+    from_ms: u64,
+) -> Result<Response, Problem> {
+    let place = api.taint_streams.take(user, STREAMS_MAX).ok_or_else(|| {
+        Problem::too_many(format_args!(
+            "you may follow your taints in {STREAMS_MAX} streams at a time"
+        ))
+    })?;
+    let mut ticks = interval(ASK_EVERY);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let follower = Follower {
+        api,
+        headers,
+        user,
+        from_ms,
+        ticks,
+        counts: Vec::new(),
+        next_from_ms: None,
+        told: HashSet::new(),
+        waiting: VecDeque::new(),
+        _place: place,
+    };
+    let events = stream::unfold(follower, async |mut it| Some((it.next().await?, it)));
+    let events = Sse::new(events).keep_alive(KeepAlive::default());
+    // Without this header, nginx holds the events back.
+    Ok(([("x-accel-buffering", "no")], events).into_response())
 }
 
 impl Follower {

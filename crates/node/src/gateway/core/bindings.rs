@@ -20,7 +20,7 @@ use hearthmesh_protocol::{
 use parking_lot::Mutex;
 use tokio::{sync::Notify, task::spawn_blocking, time::sleep};
 
-use super::spool::{read_checked, write_now};
+use super::hashed_file::{read_checked, write_now};
 
 const FILE: &str = "bindings";
 /// Some 50 kB, which a slow link carries in time.

@@ -3,6 +3,7 @@
 //! A [`Core`] holds the dispatcher, and what is known of volunteers, attempts and answers. Three kinds
 //! of caller drive it: sessions (`driver`), volunteers (`handler`) and the verifiers (`ledger`).
 
+mod auditing;
 mod auditors;
 mod bindings;
 mod canaries;
@@ -13,6 +14,7 @@ mod driver;
 mod exchange;
 mod flights;
 mod handler;
+mod hashed_file;
 mod leader;
 mod ledger;
 mod liveness;

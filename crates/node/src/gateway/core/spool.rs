@@ -14,7 +14,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     fs, io,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -24,14 +24,13 @@ use hearthmesh_protocol::{
     RowProof, VolunteerId, decode, encode, message::ToVerifier,
 };
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
 use super::{
     bindings::Bindings,
     confirm::{Unsigned, that_count},
+    hashed_file::{read_checked, write_now},
 };
-use crate::disk;
 
 /// Clean batches are kept only for a short outage, so that catching up takes a few calls.
 const CLEAN_MAX: usize = 32;
@@ -473,21 +472,10 @@ fn cut(Batch { id, time_ms, reports, .. }: Batch) -> Vec<Waiting> {
     parts
 }
 
-/// Replaces the file at `path`, whole or not at all, with `contents` behind their hash.
-pub(super) fn write_now(path: &Path, contents: &impl Serialize) -> io::Result<()> {
-    let bytes = encode(contents);
-    disk::replace(path, &[blake3::hash(&bytes).as_bytes(), &bytes])
-}
-
-/// None if the file is missing or damaged.
-pub(super) fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    let file = fs::read(path).ok()?;
-    let (hash, bytes) = file.split_first_chunk()?;
-    (blake3::hash(bytes) == *hash).then(|| decode(bytes).ok())?
-}
-
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use hearthmesh_model::{Class, Matrix, Tensor};
     use hearthmesh_protocol::{
         Binding, BindingState, Cause, Digest, Hop, Hops, Identity, Legend, Name, Register,

@@ -7,21 +7,15 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use hearthmesh_dispatch::{AuditOrder, Config, Dispatcher, Keep};
+use hearthmesh_dispatch::{Config, Dispatcher, Keep};
 use hearthmesh_judge::Budget;
-use hearthmesh_protocol::{Finding, Outcome, Roster, encode, message::ToVolunteer};
+use hearthmesh_protocol::{Roster, encode, message::ToVolunteer};
 use hearthmesh_transport::{Endpoint, Link};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
-    auditors::Auditors,
-    confirm,
-    flights::Flights,
-    liveness,
-    presence::Presences,
-    records::{Job, Records},
-    turns::Turns,
+    auditors::Auditors, flights::Flights, presence::Presences, records::Records, turns::Turns,
 };
 use crate::{
     Trusted,
@@ -37,8 +31,6 @@ use crate::{
 const AUDITS_MEMORY_PART: u64 = 8;
 /// A later answer would be of no use in a busy pool, and a quiet one asks again in time.
 const KEEP_TIMEOUT: Duration = Duration::from_secs(30);
-/// Half of the time for which a recheck or a full check waits.
-const ABSENT_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct Core {
     pub(super) node: Trusted,
@@ -75,7 +67,7 @@ pub(super) struct State {
     pub(super) has_ledgers_roster: bool,
 }
 
-type Work = BoxFuture<'static, ()>;
+pub(super) type Work = BoxFuture<'static, ()>;
 
 impl Core {
     pub(super) fn new(
@@ -176,42 +168,6 @@ impl Core {
             if link.call(call, KEEP_TIMEOUT).await.is_ok() {
                 self.lock().dispatcher.handle_kept(&keep);
             }
-        })
-    }
-
-    fn audit(self: Arc<Self>, order: AuditOrder, job: Option<Job>) -> Work {
-        Box::pin(async move {
-            loop {
-                let reported = self.reported.notified();
-                if self.lock().dispatcher.may_ask(self.now_ms(), &order) {
-                    break;
-                }
-                self.progress_due.notify_one();
-                reported.await;
-            }
-            // Silence means less of one that is away, and only a ping tells that of an idle volunteer.
-            let route = order.scope.patient.then(|| self.lock().dispatcher.route_of(order.serial));
-            if let Some(route) = route.flatten() {
-                liveness::ping(&self, &route, ABSENT_AFTER);
-            }
-            let findings = match job {
-                Some(job) => {
-                    let job = job.with_input(&self.node.model).await;
-                    confirm::audit(&self.node, &self.auditors, order.serial, job).await
-                }
-                None => None,
-            };
-            for Finding { outcome, .. } in findings.iter().flat_map(|it| &it.hops) {
-                if let Outcome::Beyond { row_proof, .. } = outcome {
-                    let (key, request) = (row_proof.hop.volunteer, row_proof.hop.request.0);
-                    tracing::debug!(%key, request = %hex::encode(request), "a hit is confirmed");
-                }
-            }
-            self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
-                counters.hops_recomputed +=
-                    findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
-                records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
-            });
         })
     }
 

@@ -5,7 +5,7 @@
 //! - Short of that, nothing is sent before the first token, so that whatever goes wrong until then
 //!   is an HTTP error, which clients try again by themselves.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use axum::{
     extract::Request,
@@ -17,12 +17,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hearthmesh_dispatch::SessionError;
-use parking_lot::Mutex;
-use serde::Deserialize;
-use tokio::{
-    task::spawn_blocking,
-    time::{Instant, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     Endpoint, Service,
@@ -30,6 +25,7 @@ use super::{
     endpoint::Event,
     prepare::Purpose,
     running::{Running, Update},
+    streams::Streams,
 };
 use crate::{
     gateway::api::{admission::Slot, state::RECEIPT},
@@ -49,38 +45,6 @@ pub async fn note_arrival(mut request: Request) -> Request {
     request
 }
 
-/// Whether a request asks for a stream. One that waits for its turn has not been read yet.
-#[derive(Clone)]
-pub(super) struct Streams(Arc<Mutex<Knowledge>>);
-
-#[derive(Clone)]
-enum Knowledge {
-    Unread(Bytes),
-    Known(bool),
-}
-
-impl Streams {
-    /// Lets go of the body, too.
-    pub fn learn(&self, streams: bool) {
-        *self.0.lock() = Knowledge::Known(streams);
-    }
-
-    async fn is_so(&self) -> bool {
-        #[derive(Deserialize)]
-        struct Asked {
-            stream: bool,
-        }
-        let known = self.0.lock().clone();
-        match known {
-            Knowledge::Known(streams) => streams,
-            Knowledge::Unread(body) => {
-                let read = move || serde_json::from_slice(&body).is_ok_and(|it: Asked| it.stream);
-                spawn_blocking(read).await.expect("a panic ends the process")
-            }
-        }
-    }
-}
-
 /// An answer that has its first token.
 type Begun = (Running, Token);
 
@@ -92,7 +56,7 @@ impl Service {
     ) -> Result<Response, Problem> {
         let Arrival(arrival) = *request.extensions().get().expect("the router notes it");
         let (slot, body) = self.receive(request).await?;
-        let streams = Streams(Arc::new(Knowledge::Unread(body.clone()).into()));
+        let streams = Streams::of(body.clone());
         let mut beginning = Box::pin(self.clone().begin(endpoint, (slot, body), streams.clone()));
         let (running, first) = match timeout_at(arrival + HEAD_WAIT_MAX, &mut beginning).await {
             Ok(begun) => begun?,

@@ -13,14 +13,18 @@ mod answer;
 mod completions;
 mod conversation;
 mod delivery;
+mod dialects;
 mod endpoint;
 mod extent;
 mod fields;
+mod form;
 mod messages;
+mod plain;
 mod prepare;
 mod request;
 mod responses;
 mod running;
+mod streams;
 #[cfg(test)]
 mod tests;
 mod wishes;

@@ -9,10 +9,10 @@ use hearthmesh_protocol::STEP_ROWS_MAX;
 
 use super::{
     BODY_BYTES, BODY_BYTES_A_TOKEN, Endpoint, Service, check_model,
-    delivery::Streams,
     extent::Extent,
     request::{Fitted, Request},
     responses::Shelf,
+    streams::Streams,
 };
 use crate::{
     gateway::{

@@ -10,7 +10,9 @@ use std::{
 use hearthmesh_model::text::{Allowed, Text};
 use serde::Deserialize;
 
-use super::{Endpoint, conversation::Conversation, endpoint::Form, fields::Fields, wishes::Wishes};
+use super::{
+    Endpoint, conversation::Conversation, fields::Fields, form::Form, plain::Plain, wishes::Wishes,
+};
 use crate::{
     gateway::language::{Given, Settings},
     http::Problem,
@@ -85,14 +87,6 @@ pub(super) enum Prompts {
     Chat(Box<Conversation>),
     /// At least one.
     Plain(Vec<Plain>),
-}
-
-/// A prompt that goes through no template.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(untagged)]
-pub(super) enum Plain {
-    Text(String),
-    Tokens(Vec<u32>),
 }
 
 /// A request that this model can answer.

@@ -10,7 +10,7 @@ pub(super) use self::{
     read::{read_chat, read_text},
     write::Chunks,
 };
-use super::{Endpoint, request::Plain};
+use super::{Endpoint, plain::Plain};
 
 /// How an answer is to be written.
 #[derive(Debug)]

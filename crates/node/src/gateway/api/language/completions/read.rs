@@ -8,9 +8,10 @@ use crate::{
         api::language::{
             Endpoint,
             conversation::{Choice, Conversation},
-            endpoint,
             fields::{Fields, each, refuse_unread, text_of, words_of},
-            request::{Plain, Prompts, Request},
+            form,
+            plain::Plain,
+            request::{Prompts, Request},
         },
         language::Given,
     },
@@ -113,7 +114,7 @@ fn read_rest(
         token_ids: fields.take("return_token_ids")?.unwrap_or(false),
         echo,
     };
-    let mut request = Request::new(endpoint, fields, prompts, endpoint::Form::Completions(form))?;
+    let mut request = Request::new(endpoint, fields, prompts, form::Form::Completions(form))?;
     request.wishes.logprobs = logprobs;
     request.settings.stops = fields.stops("stop")?;
     request.settings.choices = fields.within("n", 1..=CHOICES_MAX)?.unwrap_or(1);

@@ -12,7 +12,7 @@ use crate::{
         Endpoint,
         answer::{Answer, Ending, Kind, Said, Stretch},
         endpoint::{Event, Writer},
-        request::Plain,
+        plain::Plain,
     },
     http::{LazyJson, Problem},
 };

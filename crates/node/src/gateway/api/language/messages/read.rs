@@ -6,8 +6,8 @@ use crate::{
     gateway::api::language::{
         Endpoint,
         conversation::{Choice, Conversation},
-        endpoint::Form,
         fields::{Fields, each, refuse_unread, text_of, words_of},
+        form::Form,
         request::{Prompts, Request},
     },
     http::Problem,

@@ -9,9 +9,9 @@ use crate::{
     gateway::api::language::{
         BODY_BYTES, Endpoint,
         conversation::{Choice, Conversation, full_name},
-        endpoint,
         extent::Extent,
         fields::{Fields, each, refuse_unread, text_of, words_of},
+        form,
         request::{Prompts, Request},
     },
     http::Problem,
@@ -52,7 +52,7 @@ pub fn read(fields: &mut Fields, recall: Recall) -> Result<Request, Problem> {
     fields.take::<Value>("stream_options")?;
 
     let stores = fields.take("store")?.unwrap_or(true);
-    let form = endpoint::Form::Responses(Form {
+    let form = form::Form::Responses(Form {
         repeated,
         metadata: fields.take("metadata")?.unwrap_or_default(),
         input: stores.then(|| Value::from(items).to_string()),

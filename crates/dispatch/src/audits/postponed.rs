@@ -9,87 +9,19 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use hearthmesh_protocol::{Cause, StageSet, VolunteerId, message::Scope};
+use hearthmesh_protocol::{StageSet, VolunteerId, message::Scope};
 
 use super::{
-    draw::neighbours,
     order::{AuditOrder, Kind},
     queue::Queue,
+    recheck::{Patience, Recheck},
 };
 use crate::{attempts::Ended, log::Log, volunteers::Volunteers};
 
 /// Long enough for a machine to start again. Until then a pair's past answers keep their labels.
 pub const ABSENCE_MAX_MS: u64 = 600_000;
-/// So often a recheck may begin with all its volunteers back, and still be excused by their absence.
-const RETURNS_MAX: u8 = 3;
 /// So many rechecks may wait. Beyond that the oldest is given up, and its volunteers serve their terms.
 const WAITING_MAX: usize = 1 << 15;
-
-/// What a recheck knows of the silence that led to it.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Recheck {
-    /// Those that were reported for not opening, and are cleared if their hops pass.
-    pub(crate) reported: StageSet,
-    /// The cause of the audit that they did not open to.
-    origin: Cause,
-    /// When it was last repeated.
-    repeated_ms: Option<u64>,
-    /// How often that was with all of them back.
-    returns: u8,
-    patience: Patience,
-}
-
-/// How far the gateway is with waiting for volunteers that are away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Patience {
-    Unused,
-    Until(u64),
-    /// The ledger has been told.
-    Spent,
-}
-
-/// The hops that a recheck has ended without.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Missing {
-    /// Everybody who could show them was there.
-    pub(crate) withheld: StageSet,
-    /// The volunteers who may yet show the others.
-    pub(crate) away: StageSet,
-}
-
-impl Recheck {
-    pub(crate) fn new(reported: StageSet, origin: Cause) -> Self {
-        Self { reported, origin, repeated_ms: None, returns: 0, patience: Patience::Unused }
-    }
-
-    /// Whether a withheld hop taints the answer. Promise 2 asks for that only where the draw fell.
-    pub(crate) fn taints(&self) -> bool {
-        !matches!(self.origin, Cause::Asked | Cause::LookBack)
-    }
-
-    /// Whether it stops its volunteer. No user can have that done by asking for a check.
-    pub(crate) fn stops(&self) -> bool {
-        self.origin != Cause::Asked
-    }
-
-    /// Why the `unseen` ones among the hops that it asked for are missing.
-    pub(crate) fn missing(
-        &self,
-        unseen: StageSet,
-        attempt: &Ended,
-        volunteers: &Volunteers,
-    ) -> Missing {
-        let route = &attempt.departure.route;
-        let since_ms = self.repeated_ms.unwrap_or(attempt.ended_ms);
-        let was_away = volunteers.on(route, |_, it| {
-            self.returns < RETURNS_MAX && (!it.reachable || it.changed_ms > since_ms)
-        });
-        let holders = unseen.union(neighbours(unseen, route.len()));
-        let silent = self.reported.intersection(holders).without(attempt.audits.cleared);
-        let away = silent.intersection(was_away);
-        Missing { withheld: unseen.without(away).without(neighbours(away, route.len())), away }
-    }
-}
 
 /// The rechecks that wait for a volunteer to be back, or for room among the audits. Oldest first.
 #[derive(Debug, Default)]

@@ -1,0 +1,53 @@
+//! Sees one audit through, from the dispatcher's order to its findings.
+
+use std::{sync::Arc, time::Duration};
+
+use hearthmesh_dispatch::AuditOrder;
+use hearthmesh_protocol::{Finding, Outcome};
+
+use super::{
+    confirm, liveness,
+    records::Job,
+    state::{Core, State, Work},
+};
+
+/// Half of the time for which a recheck or a full check waits.
+const ABSENT_AFTER: Duration = Duration::from_secs(10);
+
+impl Core {
+    pub(super) fn audit(self: Arc<Self>, order: AuditOrder, job: Option<Job>) -> Work {
+        Box::pin(async move {
+            loop {
+                let reported = self.reported.notified();
+                if self.lock().dispatcher.may_ask(self.now_ms(), &order) {
+                    break;
+                }
+                self.progress_due.notify_one();
+                reported.await;
+            }
+            // Silence means less of one that is away, and only a ping tells that of an idle volunteer.
+            let route = order.scope.patient.then(|| self.lock().dispatcher.route_of(order.serial));
+            if let Some(route) = route.flatten() {
+                liveness::ping(&self, &route, ABSENT_AFTER);
+            }
+            let findings = match job {
+                Some(job) => {
+                    let job = job.with_input(&self.node.model).await;
+                    confirm::audit(&self.node, &self.auditors, order.serial, job).await
+                }
+                None => None,
+            };
+            for Finding { outcome, .. } in findings.iter().flat_map(|it| &it.hops) {
+                if let Outcome::Beyond { row_proof, .. } = outcome {
+                    let (key, request) = (row_proof.hop.volunteer, row_proof.hop.request.0);
+                    tracing::debug!(%key, request = %hex::encode(request), "a hit is confirmed");
+                }
+            }
+            self.decide(|State { dispatcher, records, counters, .. }, now_ms| {
+                counters.hops_recomputed +=
+                    findings.iter().flat_map(|it| it.recomputed().iter()).count() as u64;
+                records.conclude(&order, dispatcher.handle_findings(now_ms, &order, findings));
+            });
+        })
+    }
+}
