@@ -18,26 +18,47 @@ pub struct Dates {
     pub doubted_ms: u64,
 }
 
-/// One that soon believes a step, and one that does only after a whole retention window.
-pub struct Calendars([Calendar; 2]);
+/// All that a book knows of the date.
+pub struct Calendars {
+    /// Soon believes a step.
+    quick: Calendar,
+    /// Does only after a whole retention window.
+    slow: Calendar,
+    /// The verifiers' date, and when it was heard. A machine that starts with its date behind has no other way to tell.
+    verifiers: Option<(u64, Instant)>,
+}
 
 impl Calendars {
     /// The time since an earlier start's `lasting_ms` counts as a step too, since it may be one.
     pub fn new((date_ms, now): (u64, Instant), lasting_ms: Option<u64>, window: Duration) -> Self {
         let slow = Calendar::new(lasting_ms.unwrap_or(date_ms), now, window);
-        Self([Calendar::new(date_ms, now, STEP_BELIEVED_AFTER), slow])
+        Self { quick: Calendar::new(date_ms, now, STEP_BELIEVED_AFTER), slow, verifiers: None }
+    }
+
+    /// The verifiers say that it is `date_ms`.
+    pub fn hear(&mut self, date_ms: u64, now: Instant) {
+        self.verifiers = Some((date_ms, now));
     }
 
     /// At an instant when the machine says `date_ms`.
     pub fn read(&mut self, date_ms: u64, now: Instant) -> Dates {
-        let [quick_ms, slow_ms] = self.0.each_mut().map(|it| it.read(date_ms, now));
+        let (quick_ms, slow_ms) = (self.quick.read(date_ms, now), self.slow.read(date_ms, now));
+        let own_ms = quick_ms.max(slow_ms);
+        let theirs_ms = self.verifiers.map(|heard| run_on(heard, now));
+        let later_ms = theirs_ms.filter(|it| *it > own_ms + DRIFT_MAX_MS).unwrap_or(0);
+        let stepped_ms = if date_ms > quick_ms { date_ms } else { self.quick.leapt_to_ms };
         Dates {
-            now_ms: quick_ms.max(slow_ms),
+            now_ms: own_ms.max(later_ms),
             earliest_ms: quick_ms.min(slow_ms).min(date_ms),
             lasting_ms: slow_ms,
-            doubted_ms: if date_ms > quick_ms { date_ms } else { self.0[0].leapt_to_ms },
+            doubted_ms: stepped_ms.max(later_ms),
         }
     }
+}
+
+/// What a date that was read at some instant is `now`, by the steady clock.
+fn run_on((then_ms, then): (u64, Instant), now: Instant) -> u64 {
+    then_ms.saturating_add((now - then).as_millis() as u64)
 }
 
 /// Goes on by the steady clock when the date steps, until the step has lasted for its `patience`.
@@ -58,7 +79,7 @@ impl Calendar {
 
     /// The time since 1970, at an instant when the machine says `date_ms`.
     fn read(&mut self, date_ms: u64, now: Instant) -> u64 {
-        let expected = |(then_ms, then): (u64, Instant)| then_ms + (now - then).as_millis() as u64;
+        let expected = |since| run_on(since, now);
         let has_stepped = |since| date_ms.abs_diff(expected(since)) > DRIFT_MAX_MS;
         if has_stepped(self.believed) {
             self.stepped.take_if(|it| has_stepped(*it));
@@ -109,6 +130,18 @@ mod tests {
         let mut read = after_a_start(None);
         for (s, off_h) in [(1, -2), (100, -2), (600, -2), (601, 0), (700, 0)] {
             assert_eq!(read(s, off_h).now_ms, TRUE_MS + s * 1_000);
+        }
+    }
+
+    #[test]
+    fn a_start_with_no_pin_and_its_date_behind_dates_answers_as_the_verifiers_do() {
+        let (start, behind_ms) = (Instant::now(), TRUE_MS - 48 * HOUR_MS);
+        let mut calendars =
+            Calendars::new((behind_ms, start), None, Duration::from_millis(HOUR_MS));
+        calendars.hear(TRUE_MS, start);
+        for (s, base_ms) in [(1, behind_ms), (2, TRUE_MS), (30, TRUE_MS), (90, TRUE_MS)] {
+            let dates = calendars.read(base_ms + s * 1_000, start + Duration::from_secs(s));
+            assert_eq!([dates.now_ms, dates.doubted_ms], [TRUE_MS + s * 1_000; 2]);
         }
     }
 

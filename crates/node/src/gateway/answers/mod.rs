@@ -163,6 +163,11 @@ impl AnswerBook {
         })
     }
 
+    /// New answers are dated no earlier than the verifiers' `date_ms`, or other gateways would call them expired.
+    pub fn hear_date(&self, date_ms: u64) {
+        self.calendars.lock().hear(date_ms, Instant::now());
+    }
+
     /// Enters an answer whose first part is about to be released, with a name for each stage in
     /// order, or none if that part is the gateway's own. Every answer has to be closed.
     pub fn open(&self, user: UserId, route: &[Holder]) -> Entry {

@@ -195,10 +195,11 @@ impl Ledger {
         }
     }
 
-    /// Learns the date by which the ledger lets invitations expire, if a leader answers.
+    /// Learns the verifiers' date, by which invitations, tokens and answers expire, if a leader answers.
     pub(super) async fn hear_date(&self) {
         if let Some(date_ms) = self.leader.call(encode(&ToVerifier::Date), SUBMIT_TIMEOUT).await {
             self.core.node.keyring.follow_date(date_ms);
+            self.core.book.hear_date(date_ms);
         }
     }
 
