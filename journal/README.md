@@ -25,6 +25,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided |
 | --- | --- |
+| [absence-is-not-withholding](absence-is-not-withholding.md) | A missing tensor waits for its holders, taints only if it was drawn, and costs a term in `exact`. |
 | [framing](framing.md) | Faithful kernels could be framed. The bound now covers each operator, and a volunteer attacks its own backend; it checks every hop only if that fails. |
 | [stand-in-family](stand-in-family.md) | The stand-in takes the reference, calibration and self-test of any model. Shadows let steered sums frame it, so the reach stays. |
 | [noise-bound](noise-bound.md) | The bound is an estimate of rounding, widened by how far steered roundings could reach; not a shadow. |
@@ -71,6 +72,10 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided |
 | --- | --- |
+| [committed-labels](committed-labels.md) | A look-up shows only what a majority has committed, and otherwise refuses. Signed receipts, and the stream of taints. |
+| [naming-by-key](naming-by-key.md) | Reports carry the keys and signed bindings behind their ids, so they outlive a restore. |
+| [a-start-with-the-date-behind](a-start-with-the-date-behind.md) | No answer is dated earlier than the verifiers' date. |
+| [recording-format-1](recording-format-1.md) | Whole pools of the released format are kept, and what that release shows of them is the oracle. |
 | [keys](keys.md) | An offline root signs the pool file, and auditors their hits. With one of two auditors dead the gateway confirms them. What a thief could do. |
 | [ledger-storage](ledger-storage.md) | openraft, on one redb file, with the judge in memory. |
 | [rejoining](rejoining.md) | No start is trusted: a replica first takes a vote and a floor from its peers. |
@@ -82,6 +87,14 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided |
 | --- | --- |
+| [one-request-four-apis](one-request-four-apis.md) | Each API is a reader and a writer around one request and one answer. A stream's head waits 14 s at most. |
+| [scoring-a-prompt](scoring-a-prompt.md) | A prompt's rows ride on its first token, and are scored in `exact`. |
+| [budgets](budgets.md) | How a token's budget holds across gateways and restarts. |
+| [converter-keys](converter-keys.md) | What each key of llama.cpp's converter gets; SmolLM2-1.7B on real processes. |
+| [choosy-templates](choosy-templates.md) | A template is probed as it loads, and a history is rewritten only in the ways that it needs. |
+| [thinking](thinking.md) | One splitter serves stop strings, calls and validation; the grammar begins after the thinking. |
+| [loose-tools](loose-tools.md) | A tool that is not strict is followed whole, in outline, or not at all. |
+| [live-labels-on-the-pages](live-labels-on-the-pages.md) | One follower of receipts serves all pages; the map's 47 s; Markdown with no HTML. |
 | [turns](turns.md) | A later turn is a new attempt that takes over an earlier one's KV caches, and signs for their rows again. Hits on one cache count once. |
 | [sessions](sessions.md) | Every request is a session of steps, numbered when it ends; a stream in quarantine is checked in bursts. |
 | [guesses](guesses.md) | Rows are guessed from the session's own text, if the operator asks. Wrong ones stay signed and audited. |
@@ -144,6 +157,8 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided, or found |
 | --- | --- |
+| [given-up-attempts](given-up-attempts.md) | A slow cheater's abandoned attempts do not count for promise 2, and the scorer stays strict. |
+| [real-homes](real-homes.md) | Uplinks, regions and power cuts in the lab, and the baseline of real chat beside the lines' roofline. |
 | [simulator](simulator.md) | It drives the real dispatcher and judge, and draws scores from pools of really computed hops. |
 | [one-simulator](one-simulator.md) | Planted bugs decide which half of the schedules stays. Drills and simulations share their rules, and not their records. |
 | [attacks-on-sessions](attacks-on-sessions.md) | A push is sized by the least that the bound can be, and measured when its session has ended. |
