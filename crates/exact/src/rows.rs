@@ -1,11 +1,14 @@
 //! Rows as they pass between stages: a byte for each value, and a scale for each block.
 //!
+//! A byte `q` stands for `q * |q|` times its scale. With even steps, a channel that is a thousand times its
+//! neighbours, as in Gemma 3, would erase them.
+//!
 //! Invariant: all bytes are valid, and decode to [tame] values. So no neighbour can hand a stage
 //! something on which two devices differ.
 
 use std::ops::Range;
 
-use crate::definition::scalar::{LARGEST, largest, reciprocal, round, tame};
+use crate::definition::scalar::{LARGEST, largest, reciprocal, reciprocal_root, round, tame};
 
 /// The values that share a scale. With one scale for a row, its few huge values would drown the rest.
 pub const BLOCK: usize = 32;
@@ -79,11 +82,14 @@ impl Rows {
 pub(crate) fn encode_blocks(values: &[f32], bytes: &mut [i8], scales: &mut [u16]) {
     let blocks = values.as_chunks::<BLOCK>().0.iter().zip(bytes.as_chunks_mut::<BLOCK>().0);
     for ((block, bytes), bits) in blocks.zip(scales) {
-        // The scale is rounded up, so that no value is above 127 of it.
-        *bits = (largest(block) * (1.0 / 127.0)).to_bits().div_ceil(1 << 16) as u16;
+        // Else the compiler would vectorise across blocks, by gathering.
+        let block = std::hint::black_box(block);
+        // The scale is rounded up, so that no value is above 127 * 127 of it.
+        *bits = (largest(block) * (1.0 / 16129.0)).to_bits().div_ceil(1 << 16) as u16;
         let inverse = reciprocal(Rows::scale(*bits));
         for (byte, value) in bytes.iter_mut().zip(block) {
-            *byte = round(value * inverse) as i8;
+            let units = value * inverse;
+            *byte = round(units * reciprocal_root(units.abs().max(0.125))) as i8;
         }
     }
 }
@@ -94,7 +100,7 @@ pub(crate) fn decode_blocks(bytes: &[i8], scales: &[u16], values: &mut [f32]) {
     let blocks = values.as_chunks_mut::<BLOCK>().0.iter_mut().zip(bytes.as_chunks::<BLOCK>().0);
     for ((block, bytes), bits) in blocks.zip(scales) {
         for (value, byte) in block.iter_mut().zip(bytes) {
-            *value = tame(f32::from(*byte) * Rows::scale(*bits));
+            *value = tame(f32::from(*byte) * f32::from(*byte).abs() * Rows::scale(*bits));
         }
     }
 }

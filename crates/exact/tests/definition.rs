@@ -73,7 +73,9 @@ fn rows_lose_half_a_step_at_most() {
     let rows = Rows::encode(64, &values);
     assert!(rows.values.iter().all(|it| *it != -128));
     for (given, real) in rows.decode().into_iter().zip(values) {
-        assert_close(given, real.into(), 0.505 * 3.0 / 127.0);
+        // The steps are even in the signed square root.
+        let root = |x: f32| x.abs().sqrt().copysign(x);
+        assert_close(root(given), root(real).into(), 0.505 * 3_f64.sqrt() / 127.0);
     }
 }
 
@@ -110,7 +112,7 @@ fn its_bits_are_pinned() {
     }
     assert_eq!(
         hasher.finalize().to_hex().as_str(),
-        "79e14941da6e94f0b68b0e4633cf17f34e0935e550242b91b12dec7621b60940"
+        "fcb37792113df4e6bec0f4da4dc532f212a2411e1c3bbbd07958bfda41c3e026"
     );
 }
 
