@@ -368,15 +368,22 @@ fn softmax<I: Isa>(
 
     weights.fill(0);
     let (low, high) = weights.split_at_mut(weights.len() / 2);
-    let bytes = low[seen.clone()].iter_mut().zip(&mut high[seen]);
+    let scores = cast_slice::<_, f32>(products);
+    let (low, high) = (&mut low[seen.clone()], &mut high[seen]);
     let mut total = 0_i64;
-    for ((score, value_scale), (low, high)) in
-        cast_slice::<_, f32>(products).iter().zip(value_scales).zip(bytes)
-    {
-        let term = exp2(score - best);
-        total += i64::from(round(term * TOTAL_UNITS));
-        let weight = round((term * value_scale * to_weight).min(WEIGHT_TOP));
-        (*low, *high) = (Byte::Low.of(weight), Byte::High.of(weight));
+    // So many terms add up within 32 bits, which lets a vector hold twice as many of them.
+    const RUN: usize = 256;
+    let runs = scores.chunks(RUN).zip(value_scales.chunks(RUN));
+    for ((scores, scales), (low, high)) in runs.zip(low.chunks_mut(RUN).zip(high.chunks_mut(RUN))) {
+        let mut part = 0;
+        for ((score, scale), (low, high)) in scores.iter().zip(scales).zip(low.iter_mut().zip(high))
+        {
+            let term = exp2(score - best);
+            part += round(term * TOTAL_UNITS);
+            let weight = round((term * scale * to_weight).min(WEIGHT_TOP));
+            (*low, *high) = (Byte::Low.of(weight), Byte::High.of(weight));
+        }
+        total += i64::from(part);
     }
     reciprocal(to_weight * total as f32) * TOTAL_UNITS
 }

@@ -20,6 +20,11 @@ pub const LINE_BYTES: usize = 64;
 #[repr(C, align(64))]
 pub struct Line(pub [i32; LANES]);
 
+impl Line {
+    /// What sealed lines add up to.
+    pub const ZERO: Self = Self([0; LANES]);
+}
+
 /// Makes `lines` sealed, by changing the last of them.
 pub fn seal(lines: &mut [Line]) {
     let sum = sum(lines);

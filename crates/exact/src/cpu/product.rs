@@ -50,6 +50,26 @@ struct Summary {
     totals: [i32; 2],
 }
 
+/// What a block of weights is multiplied as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Form {
+    Bytes,
+    Codes,
+    /// The bytes that its codes stand for.
+    Expanded,
+}
+
+impl Form {
+    #[inline(always)]
+    fn of<I: Isa>(weights: &Weights, rows: usize) -> Self {
+        match weights.layout.is_w4 {
+            false => Self::Bytes,
+            true if rows < I::EXPANDS_FROM => Self::Codes,
+            true => Self::Expanded,
+        }
+    }
+}
+
 /// A projection under way.
 struct Product<'a> {
     weights: &'a Weights,
@@ -132,7 +152,7 @@ impl<I: Isa> Processor<I> {
                         let (totals, lines) = lines.split_last_mut().expect("it has lines");
                         let integers: &mut [i8] = cast_slice_mut(lines);
                         summary.totals[at] += rounding.write(values, *byte, integers);
-                        if weights.layout.is_w4 && count < I::EXPANDS_FROM {
+                        if Form::of::<I>(weights, count) == Form::Codes {
                             for (total, group) in
                                 totals.0.iter_mut().zip(integers.as_chunks::<GROUP>().0)
                             {
@@ -164,21 +184,18 @@ impl Product<'_> {
         let bytes = Byte::all(self.weights.precision).len();
         let lines = &self.weights.lines[strip * layout.strip_lines()..];
         let sums = sums.take::<Line>(rows.len() * bytes * PANELS);
-        let takes_codes = layout.is_w4 && count < I::EXPANDS_FROM;
+        let form = Form::of::<I>(self.weights, count);
         let mut is_sealed = true;
         for block in 0..layout.blocks() {
             let place = layout.block(block);
             let (sealed, later) = (&lines[place.clone()], &lines[place.end..]);
-            let stored = &sealed[..sealed.len() - 1];
-            let factor = if layout.is_w4 {
-                let (groups, codes) = stored.split_at(layout.block_columns(block) / GROUP);
-                if takes_codes {
-                    with_scalings::<I>(groups, codes, unpacked)
-                } else {
-                    expand::<I>(groups, codes, unpacked)
-                }
-            } else {
-                Factor::Bytes { lines: stored, panels: PANELS }
+            let group_lines = if layout.is_w4 { layout.block_columns(block) / GROUP } else { 0 };
+            let (stored, seal) = sealed.split_at(sealed.len() - 1);
+            let (groups, values) = stored.split_at(group_lines);
+            let factor = match form {
+                Form::Bytes => Factor::Bytes { lines: values, panels: PANELS },
+                Form::Codes => with_scalings::<I>(groups, values, unpacked),
+                Form::Expanded => expand::<I>(groups, values, unpacked),
             };
             let multiplication = Multiplication {
                 factor,
@@ -190,15 +207,19 @@ impl Product<'_> {
                 adds: block > 0,
                 ahead: &later[..later.len().min(stored.len())],
             };
-            multiplication.run(isa);
-            is_sealed &= isa.is_sealed(sealed);
+            is_sealed &= match multiplication.run(isa) {
+                Some(sum) if form != Form::Expanded => {
+                    isa.sum(isa.sum(sum, groups), seal) == Line::ZERO
+                }
+                _ => isa.is_sealed(sealed),
+            };
         }
 
         let tail = &lines[layout.tail()];
         for (row, sums) in rows.zip(sums.chunks_exact(bytes * PANELS)) {
             let Summary { scale, totals } = self.summaries[row];
             // Codes are multiplied as they are, with no bias.
-            let totals = if takes_codes { [0; 2] } else { totals };
+            let totals = if form == Form::Codes { [0; 2] } else { totals };
             self.finish::<I>(
                 strip,
                 row,
@@ -230,11 +251,13 @@ impl Product<'_> {
                 }
             }
         }
-        // Where there is no bias, adding zero to a tame value changes nothing.
-        for ((value, scale), bias) in
-            values.iter_mut().zip(&tail[..STRIP]).zip(&tail[STRIP..2 * STRIP])
-        {
-            *value = tame(tame(*value * scale * input.scale) + bias);
+        for (value, scale) in values.iter_mut().zip(&tail[..STRIP]) {
+            *value = tame(*value * scale * input.scale);
+        }
+        if self.weights.layout.has_biases {
+            for (value, bias) in values.iter_mut().zip(&tail[STRIP..2 * STRIP]) {
+                *value = tame(*value + bias);
+            }
         }
 
         let layout = &self.weights.layout;

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::{
     isa::Isa,
-    memory::{LANES, Line},
+    memory::{LANES, LINE_BYTES, Line},
 };
 use crate::GROUP;
 
@@ -20,6 +20,8 @@ pub const PANELS: usize = 4;
 pub const GROUP_LINES: usize = GROUP / STEP / 2 * PANELS;
 /// The most inputs in a tile.
 const ROWS_MAX: usize = 6;
+/// Up to so many inputs, there is one tile, and it has room to add up what it reads.
+const SUMMING_ROWS: usize = 2;
 
 /// Part of a matrix.
 #[derive(Clone, Copy)]
@@ -51,23 +53,47 @@ pub struct Multiplication<'a> {
     pub ahead: &'a [Line],
 }
 
-/// Where the next prefetch goes, and the bytes from one to the next.
-struct Prefetcher {
-    address: *const u8,
+/// What the tiles of a multiplication do on the side.
+struct Pass<I: Isa> {
+    /// Where the next prefetch goes.
+    ahead: *const u8,
+    /// The bytes that it moves on for each line that is read.
     pace: usize,
+    /// Of the lines that were read.
+    sum: I::Vector,
 }
 
-impl Prefetcher {
+impl<I: Isa> Pass<I> {
+    /// Loads `WIDE` of `lines` for a tile of `ROWS` inputs.
+    ///
+    /// # Safety
+    /// There must be so many.
     #[inline(always)]
-    fn advance(&mut self, isa: impl Isa) {
-        isa.prefetch(self.address);
-        self.address = self.address.wrapping_add(self.pace);
+    unsafe fn read<const ROWS: usize, const WIDE: usize>(
+        &mut self,
+        isa: I,
+        lines: *const Line,
+    ) -> [I::Vector; WIDE] {
+        let (mut vectors, mut sum) = ([isa.zero(); WIDE], isa.zero());
+        for (at, vector) in vectors.iter_mut().enumerate() {
+            // SAFETY: the caller's promise is the same.
+            *vector = isa.load(unsafe { &*lines.add(at) });
+            sum = isa.add(sum, *vector);
+            isa.prefetch(self.ahead.wrapping_add(at * LINE_BYTES));
+        }
+        self.ahead = self.ahead.wrapping_add(WIDE * self.pace);
+        if ROWS <= SUMMING_ROWS {
+            self.sum = isa.add(self.sum, sum);
+        }
+        vectors
     }
 }
 
 impl Multiplication<'_> {
+    /// For a few inputs it also gives the sum of the factor's bytes or codes, as [`Isa::sum`] would. Memory
+    /// sets the pace then, and would stand idle during a second pass.
     #[inline(never)]
-    pub fn run<I: Isa>(mut self, isa: I) {
+    pub fn run<I: Isa>(mut self, isa: I) -> Option<Line> {
         self.assert_in_bounds();
         isa.enter(
             #[inline(always)]
@@ -76,25 +102,26 @@ impl Multiplication<'_> {
                 let (Factor::Bytes { lines, .. } | Factor::Codes { codes: lines, .. }) =
                     self.factor;
                 let pace = size_of_val(self.ahead).div_ceil(tiles * lines.len());
-                let ahead = &mut Prefetcher { address: self.ahead.as_ptr().cast(), pace };
+                let pass = &mut Pass { ahead: self.ahead.as_ptr().cast(), pace, sum: isa.zero() };
                 // Tiles are of nearly one size, since a thin one would wait for its loads.
                 let (least, larger) = (self.rows / tiles, self.rows % tiles);
                 let mut row = 0;
                 for tile in 0..tiles {
                     let rows = least + usize::from(tile < larger);
                     match rows {
-                        1 => self.all_panels::<I, 1>(isa, row, ahead),
-                        2 => self.all_panels::<I, 2>(isa, row, ahead),
-                        3 => self.all_panels::<I, 3>(isa, row, ahead),
-                        4 => self.all_panels::<I, 4>(isa, row, ahead),
-                        5 if I::SUMS >= 5 => self.all_panels::<I, 5>(isa, row, ahead),
-                        6 if I::SUMS >= 6 => self.all_panels::<I, 6>(isa, row, ahead),
+                        1 => self.all_panels::<I, 1>(isa, row, pass),
+                        2 => self.all_panels::<I, 2>(isa, row, pass),
+                        3 => self.all_panels::<I, 3>(isa, row, pass),
+                        4 => self.all_panels::<I, 4>(isa, row, pass),
+                        5 if I::SUMS >= 5 => self.all_panels::<I, 5>(isa, row, pass),
+                        6 if I::SUMS >= 6 => self.all_panels::<I, 6>(isa, row, pass),
                         _ => unreachable!("a tile of {rows} rows"),
                     }
                     row += rows;
                 }
+                (self.rows <= SUMMING_ROWS).then(|| bytemuck::cast(pass.sum))
             },
-        );
+        )
     }
 
     /// What lets the loops go without checks of their own.
@@ -114,23 +141,18 @@ impl Multiplication<'_> {
     }
 
     #[inline(always)]
-    fn all_panels<I: Isa, const ROWS: usize>(
-        &mut self,
-        isa: I,
-        row: usize,
-        ahead: &mut Prefetcher,
-    ) {
+    fn all_panels<I: Isa, const ROWS: usize>(&mut self, isa: I, row: usize, pass: &mut Pass<I>) {
         let (panels, sums_each) = match self.factor {
             Factor::Bytes { panels, .. } => (panels, 1),
             Factor::Codes { .. } => (PANELS, 2),
         };
         let mut left: Range<usize> = 0..panels;
         while ROWS * PANELS * sums_each <= I::SUMS && left.len() >= PANELS {
-            self.tile::<I, ROWS, PANELS>(isa, row, left.start, ahead);
+            self.tile::<I, ROWS, PANELS>(isa, row, left.start, pass);
             left.start += PANELS;
         }
         for panel in left {
-            self.tile::<I, ROWS, 1>(isa, row, panel, ahead);
+            self.tile::<I, ROWS, 1>(isa, row, panel, pass);
         }
     }
 
@@ -142,7 +164,7 @@ impl Multiplication<'_> {
         isa: I,
         row: usize,
         panel: usize,
-        ahead: &mut Prefetcher,
+        pass: &mut Pass<I>,
     ) {
         let (stride, sum_stride) = (self.input_stride * LANES, self.sum_stride);
         // SAFETY: `assert_in_bounds` has passed, and `run` asks only for rows and panels that there are.
@@ -160,11 +182,7 @@ impl Multiplication<'_> {
             match self.factor {
                 Factor::Bytes { lines, panels } => {
                     for (step, lines) in lines.chunks_exact(panels).enumerate() {
-                        let mut weights = [isa.zero(); WIDE];
-                        for p in 0..WIDE {
-                            weights[p] = isa.load(lines.get_unchecked(panel + p));
-                            ahead.advance(isa);
-                        }
+                        let weights = pass.read::<ROWS, WIDE>(isa, lines.as_ptr().add(panel));
                         for r in 0..ROWS {
                             let input = *inputs.add(r * stride + step);
                             for p in 0..WIDE {
@@ -178,10 +196,10 @@ impl Multiplication<'_> {
                     for (group, (codes, scalings)) in groups.enumerate() {
                         let mut partial = [[isa.zero(); WIDE]; ROWS];
                         for step in 0..4 {
+                            let lines = pass
+                                .read::<ROWS, WIDE>(isa, codes.as_ptr().add(step * PANELS + panel));
                             for p in 0..WIDE {
-                                let line = codes.get_unchecked(step * PANELS + panel + p);
-                                let halves = isa.nibbles(isa.load(line));
-                                ahead.advance(isa);
+                                let halves = isa.nibbles(lines[p]);
                                 for half in 0..2 {
                                     for r in 0..ROWS {
                                         let input =

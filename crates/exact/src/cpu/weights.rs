@@ -40,6 +40,7 @@ pub struct Layout {
     /// How many values a product gives for each input.
     pub results: usize,
     pub is_w4: bool,
+    pub has_biases: bool,
     /// With one, a strip is 32 gates and then what they multiply, and gives 32 results.
     pub gate: Option<Activation>,
 }
@@ -101,6 +102,7 @@ impl Weights {
             columns: matrix.columns,
             results: matrix.rows() / if gate.is_some() { 2 } else { 1 },
             is_w4: matches!(matrix.values, Values::W4 { .. }),
+            has_biases: projection.biases.is_some(),
             gate,
         };
         let mut lines = Lines::dense(layout.strips() * layout.strip_lines())?;

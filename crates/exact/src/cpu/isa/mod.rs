@@ -109,11 +109,11 @@ pub trait Isa: Copy + Send + Sync + 'static {
         bytemuck::Zeroable::zeroed()
     }
 
-    /// Whether `lines` are still [sealed](super::memory). Ask after their use, so that the answer covers it.
+    /// `start` plus all of `lines`, lane by lane.
     #[inline(always)]
-    fn is_sealed(self, lines: &[Line]) -> bool {
+    fn sum(self, start: Line, lines: &[Line]) -> Line {
         let (fours, rest) = lines.as_chunks::<4>();
-        let mut sum = self.zero();
+        let mut sum = self.load(&start);
         for [a, b, c, d] in fours {
             let pairs =
                 (self.add(self.load(a), self.load(b)), self.add(self.load(c), self.load(d)));
@@ -122,6 +122,12 @@ pub trait Isa: Copy + Send + Sync + 'static {
         for line in rest {
             sum = self.add(sum, self.load(line));
         }
-        bytemuck::cast::<_, Line>(sum) == Line::default()
+        bytemuck::cast(sum)
+    }
+
+    /// Whether `lines` are still [sealed](super::memory). Ask after their use, so that the answer covers it.
+    #[inline(always)]
+    fn is_sealed(self, lines: &[Line]) -> bool {
+        self.sum(Line::ZERO, lines) == Line::ZERO
     }
 }
