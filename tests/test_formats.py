@@ -14,6 +14,4 @@ def test_messages_and_files_have_the_shapes_that_were_pinned_for_this_version():
 
 def test_the_log_of_each_known_version_gives_the_same_verdicts_and_state_and_its_evidence_holds(tmp_path):
     for version in versions():
-        now, pinned = replay(version, tmp_path / str(version)), json.loads((FORMATS / str(version) / "ledger.json").read_text())
-        # The state is written in the newest version's shape. test_upgrade.py holds an older one's to what users see of it.
-        assert now == pinned if version == versions()[-1] else now["verdicts"] == pinned["verdicts"]
+        assert replay(version, tmp_path / str(version)) == json.loads((FORMATS / str(version) / "ledger.json").read_text())
