@@ -1,0 +1,64 @@
+//! The integer arithmetic on NVIDIA's cards, from Turing (GTX 16 and RTX 20) on.
+//!
+//! The kernels in `kernels/` are compiled ahead of time to the PTX in `ptx/`, and the card's driver is
+//! loaded at run time. So neither building nor running needs a toolkit. Tests run the same kernels on
+//! the processor, behind another [`Driver`].
+//!
+//! **They have not yet run on a real card,** so use none before it has passed a self-test.
+//! `scripts/check-gpu` checks one fully. See journal/exact-on-cuda.md.
+
+mod arguments;
+mod driver;
+mod head;
+mod matrix;
+mod nvidia;
+mod plan;
+mod stage;
+mod turns;
+mod workspace;
+
+use std::sync::Arc;
+
+use hearthmesh_exact::{Device, DeviceError, Head, HeadKernel, Stage, StageKernel};
+
+use self::{driver::Gpu, head::CudaHead, nvidia::Nvidia, stage::CudaStage};
+pub use self::{
+    driver::{Address, Card, Driver, Launch},
+    nvidia::Generation,
+    plan::POSITIONS_MAX,
+};
+
+/// One card.
+pub struct Cuda(Gpu);
+
+impl Cuda {
+    /// The card with this number, counted from 0. Gives [`DeviceError::Absent`] if there is no driver or
+    /// no such card, or if either is too old.
+    pub fn open(number: usize) -> Result<Self, DeviceError> {
+        Self::open_as(number, Generation::Hopper)
+    }
+
+    /// The same, with kernels for no generation after `newest`. So one card can check all that it can run.
+    pub fn open_as(number: usize, newest: Generation) -> Result<Self, DeviceError> {
+        Ok(Self::with_driver(Arc::new(Nvidia::open(number, newest)?)))
+    }
+
+    /// Whatever `driver` runs the kernels on.
+    pub fn with_driver(driver: Arc<dyn Driver>) -> Self {
+        Self(Gpu(driver))
+    }
+}
+
+impl Device for Cuda {
+    fn name(&self) -> String {
+        format!("cuda ({})", self.0.card().name)
+    }
+
+    fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(CudaStage::load(&self.0, stage, pages)?))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        Ok(Box::new(CudaHead::load(&self.0, head)?))
+    }
+}
