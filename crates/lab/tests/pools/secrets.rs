@@ -65,8 +65,10 @@ fn infer(gateway: &Peer, token: &str, requests: usize) -> Vec<Value> {
     (0..requests).map(ask).collect()
 }
 
+/// But for the lab's own counters of the bytes that volunteers have sent.
 fn all_files(dir: &Path) -> String {
     let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    let files = files.filter(|path| path.extension().is_none_or(|it| it != "sent"));
     files.map(|path| fs::read_to_string(path).unwrap()).collect()
 }
 

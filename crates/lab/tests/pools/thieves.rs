@@ -468,8 +468,21 @@ fn a_stolen_gateway_plants_no_flag_and_no_lasting_roster_in_one_that_starts_in_a
     brief(with(Standing::Flagged, &forged), &[]);
     // This much it has to believe for now, which shows that the other lies were understood.
     brief(with(Standing::Revoked, &[]), &[]);
-    blames_nobody();
+    eventually("it serves", || !standing().is_null());
     assert_eq!(standing(), "revoked");
+    // With no majority a look-up refuses, but it would warn of a flag that it had believed.
+    let url = format!(
+        "{}/v1/receipts/{}",
+        thief.pool.gateways[0].url,
+        answer["receipt"].as_str().unwrap()
+    );
+    let request = ureq::get(url).config().proxy(None).http_status_as_error(false).build();
+    let mut refusal = request.header("Authorization", format!("Bearer {token}")).call().unwrap();
+    let said = refusal.body_mut().read_to_string().unwrap();
+    assert!(
+        refusal.status() == 503 && said.contains("majority") && !said.contains("tainted"),
+        "{said}"
+    );
 
     let _verifiers = verifiers.map(|name| again(process(name)));
     eventually("the ledger's word holds", || standing() == "serving");
