@@ -45,6 +45,10 @@ def undrawn(pool: Pool, count: int) -> list[Answer]:
     return [it for it in answers if it["route"] and gateway.status(it) == "audited"]
 
 
+def route(pool: Pool, answer: Answer) -> list[str]:
+    return pool.gateways[0].get(f"/v1/receipts/{answer['receipt']}")["route"]
+
+
 def cases(pool: Pool) -> set[str]:
     return {it["volunteer"] for it in pool.gateways[0].get("/v1/cases", pool.operator)["cases"]}
 
@@ -72,7 +76,7 @@ def stream(pool: Pool) -> Iterator[Answer]:
             chunks = (line for line in response.iter_lines(chunk_size=None) if line)
             answer = {"receipt": json.loads(next(chunks).removeprefix(b"data: "))["id"]}
             # The gateway computes it itself if a canary took its place.
-            if pool.gateways[0].get(f"/v1/receipts/{answer['receipt']}")["route"]:
+            if route(pool, answer):
                 yield answer
                 return
 
@@ -99,3 +103,25 @@ def test_the_check_of_an_exact_answer_needs_no_volunteer(tmp_path: Path) -> None
         pool.kill(*ALL)
         assert gateway.call("POST", f"/v1/receipts/{answer['receipt']}/check").ok
         eventually(lambda: gateway.status(answer) == "checked", "it is checked", 10)
+
+
+def test_a_gateways_restart_does_not_let_an_absent_pair_keep_its_past(tmp_path: Path) -> None:
+    """A pair that withholds a drawn tensor by playing dead looks just like this one."""
+    with Pool.up(tmp_path, POOL.replace("pipelines = 1", "pipelines = 2") % "q8") as pool:
+        eventually(lambda: complete(pool)["integrity"] == "audited", "it audits")
+        gateway, earlier = pool.gateways[0], undrawn(pool, 30)
+        # The stream moves to the other pipeline, and the attempt that it leaves is always audited.
+        with stream(pool) as answer:
+            pair = route(pool, answer)[:2]
+            pool.kill(*pair)
+            eventually(lambda: cases(pool) >= set(pair), "both are in quarantine")
+        theirs = [it for it in earlier if set(pair) & set(route(pool, it))]
+        lose_hops(pool, *pair)
+        # A list is made only once the book is saved.
+        gateway.get("/v1/tainted")
+        pool.kill("gateway:0")
+        pool.restart("gateway:0")
+        for name in pair:
+            pool.start(name)
+        eventually(lambda: pool.get("/v1/status")["reachable"] == [2] * 3, "all are back")
+        eventually(lambda: set(map(gateway.status, theirs)) == {"unverified"}, "their past is doubted")

@@ -100,6 +100,7 @@ impl Ledger {
             self.leader.keep(),
             self.report_revocations(),
             self.report_bindings(),
+            self.report_lost_rechecks(),
             self.follow_date(),
             self.core.auditors.adopt_orphans(|key| self.report_erased(key)),
             self.ask_for_vouchers(),
@@ -192,6 +193,30 @@ impl Ledger {
                 Ok(()) => self.bindings.handle_told(&lost),
                 Err(Unavailable) => sleep(READ_AGAIN_AFTER).await,
             }
+        }
+    }
+
+    /// Rechecks that wait for an absent volunteer die with their gateway, and then nobody would ever doubt its
+    /// past. A start cannot know whose it has lost, so it reports everybody who is in a term for silence.
+    async fn report_lost_rechecks(&self) {
+        let had_spool = self.batches_waiting() > 0;
+        self.heard().await;
+        if had_spool {
+            // Such a term may begin with one of those batches. An empty report brings the roster after them.
+            while self.batches_waiting() > 0 {
+                sleep(READ_AGAIN_AFTER).await;
+            }
+            self.insist(Report::Begun(Default::default())).await;
+        }
+        let roster = self.core.lock().dispatcher.roster().clone();
+        let silent = roster.members.iter().filter(|(_, it)| it.orders.withheld);
+        futures::future::join_all(silent.map(|(id, _)| self.insist(Report::Absent(*id)))).await;
+    }
+
+    /// Submits a `report` that does no harm if it is repeated, until it is saved.
+    async fn insist(&self, report: Report) {
+        while self.submit(report.clone()).await.is_err() {
+            sleep(READ_AGAIN_AFTER).await;
         }
     }
 
