@@ -6,7 +6,7 @@ The record has 100 requests a second for 100 s. Three verifiers are dead from 40
 
 import numpy as np
 import pytest
-from checker import judge
+from checker import distrust, judge
 from checker.ledger import link
 from checker.timeline import Timeline
 
@@ -314,6 +314,27 @@ def test_quarantine_is_enough_while_both_holders_withhold(record):
 def test_answers_from_before_colluders_began_do_not_count(record):
     push_side_by_side(from_s=11.01)(record)
     assert not any(failed.startswith("+ colluders") for failed in failures(record))
+
+
+def test_a_refusal_has_to_warn_of_a_taint_that_its_gateway_has_shown_and_cannot_have_forgotten(record):
+    record["requests"] = [request := record["requests"][0] | dict(times=[])]
+    look = dict(receipt="0", asked="gateway:0", warning=None)
+    shown = look | dict(code=200, status="tainted", current=True, route=request["route"], route_complete=True, sent=20, done=20.1)
+
+    def holds(**refusal):
+        record["looks"] = [shown, look | dict(code=503, sent=45, done=45.1) | refusal]
+        return all(finding.held for finding in distrust.receipts_move_as_allowed(record))
+
+    assert holds(warning="tainted") and not holds()
+    record["faults"].append(fault("kill", ["gateway:0"], 41, 42))
+    assert holds()
+
+
+def test_withholding_excuses_no_wrong_answer_in_exact(record):
+    for name in ("s7-0", "s8-0"):
+        record["cheaters"][name]["withholds"] = True
+    is_excused = lambda **wishes: distrust.is_hidden(record, dict(wishes=wishes), ["s7-0", "s8-0"])
+    assert is_excused() and not is_excused(exact=True)
 
 
 def test_a_restarted_verifier_needs_three_peers(record):

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from checker.finding import Finding, count
 from checker.reference import is_right
 from checker.right_answers import plain_answers
-from checker.timeline import GRACE_S, Timeline, within
-from checker.views import ORDER_S, allowance, answers, disturbed, first_seen, histories
+from checker.timeline import GRACE_S, STOPS, Timeline, within
+from checker.views import ORDER_S, allowance, answers, disturbed, first_seen, histories, wants
 
 # A stream was surely open at its gateway if a token came this much later.
 IN_FLIGHT_S = 1
@@ -32,6 +32,14 @@ def every_answer_has_a_receipt(record):
     yield from count(record, "+ every answer has its own receipt", [r for r in begun if not has_one(r)], begun, f"{sum(r['end'] != 'done' for r in begun)} broken off")
 
 
+def refusals_that_hide_a_taint(record, request, said, refusals):
+    """An answer's own gateway that has told of its taint, and has run ever since, warns of it in each 503."""
+    own = request["gateway"]
+    told = [it for it in said + refusals if it["asked"] == own and "tainted" in (it.get("status"), it.get("warning"))]
+    knows = lambda look: any(it["done"] < look["sent"] and not disturbed(record, [own], it["sent"], look["done"], STOPS) for it in told)
+    return [look for look in refusals if look["asked"] == own and look.get("warning") != "tainted" and knows(look)]
+
+
 def receipts_move_as_allowed(record):
     """By the table in docs/using.md. A taint that a look-up has shown stays. After a crash, one that was only in a response or a warning may fall back to `unverified`, and no further."""
     timeline, broken, looks = Timeline(record), defaultdict(list), []
@@ -40,6 +48,8 @@ def receipts_move_as_allowed(record):
     for look in record["looks"]:
         refusals[look["receipt"]] += [look] * (look["code"] == 503)
     for request, said, _ in histories(record):
+        if unwarned := refusals_that_hide_a_taint(record, request, said, refusals[request["ids"][0]]):
+            broken["refused with no warning"] += unwarned
         for look in said:
             status, before = look["status"], {other["status"] for other in said if other["done"] < look["sent"]}
             shown = set(before)
@@ -126,8 +136,10 @@ def every_taint_outlives_a_disk(record):
     yield from count(record, "+ every taint outlives a gateway's disk", [r for r, last, _ in due if last["status"] != "tainted"], due, remark)
 
 
-def is_hidden(record, route):
-    """Whether neighbours on it withhold what they alter, so that no check can show it to be wrong."""
+def is_hidden(record, request, route):
+    """Whether neighbours on it withhold what they alter, so that no check can show it to be wrong. In `exact` their hashes do."""
+    if wants(request, "exact"):
+        return False
     hiders = {name for name, it in record["cheaters"].items() if it.get("withholds")} - first_seen(record).keys()
     return any(name in hiders and record["cheaters"][name]["partner"] in hiders & set(route) for name in route)
 
@@ -136,7 +148,7 @@ def wrong_answers_end_tainted(record):
     """A lost disk may leave `unverified`, and so may a pair that withholds."""
     wrong = [(r, said[-1]["status"], route) for r, said, route in histories(record) if said and not is_right(record, r)]
     lost = lambda r: disturbed(record, [r["gateway"]], r["sent"], record["closing"], ("kill", "wipe"))
-    missed = [r for r, status, route in wrong if status != "tainted" and not (status == "unverified" and (lost(r) or is_hidden(record, route)))]
+    missed = [r for r, status, route in wrong if status != "tainted" and not (status == "unverified" and (lost(r) or is_hidden(record, r, route)))]
     yield from count(record, "+ wrong answers end up distrusted", missed, wrong, f"{sum(status == 'tainted' for _, status, _ in wrong)} tainted")
 
 
@@ -173,7 +185,7 @@ def full_checks_decide(record):
     begun = [a for a in answers(record) if a.get("full_check") in (200, 202) and is_calm(a)]
     wrong = [a for a in begun if not is_right(record, a)]
     missed = [a for a in begun if a["final"] not in (["tainted"] if a in wrong else ["tainted", "checked"])]
-    missed = [a for a in missed if not (a in wrong and a["final"] == "unverified" and is_hidden(record, a["route"]))]
+    missed = [a for a in missed if not (a in wrong and a["final"] == "unverified" and is_hidden(record, a, a["route"]))]
     yield from count(record, "+ a full check decides", missed, begun, f"{len(wrong)} were of wrong answers")
 
 
