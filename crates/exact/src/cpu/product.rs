@@ -14,8 +14,8 @@ use super::{
     processor::Processor,
     shared::Shared,
     team::{Effort, Scratch},
-    tiles::{Factor, GROUP_LINES, Multiplication, PANELS},
-    weights::{BLOCK_COLUMNS, STRIP, Weights, scaling},
+    tiles::{Factor, GROUP_LINES, Multiplication, PANELS, scaling},
+    weights::{BLOCK_COLUMNS, STRIP, Weights},
 };
 use crate::{
     DeviceError, GROUP, Precision,
@@ -32,6 +32,9 @@ const TASK_ROWS: usize = 192;
 
 /// Multiplying so many rows with a line takes about as long as reading it from memory.
 const ROWS_PER_READ: usize = 4;
+
+/// The lines by which prefetches lead weights that are read once and in order. Else they lead by a block.
+const STREAM_AHEAD: usize = 128;
 
 /// Room for a batch's rounded rows.
 #[derive(Default)]
@@ -188,15 +191,18 @@ impl Product<'_> {
         let mut is_sealed = true;
         for block in 0..layout.blocks() {
             let place = layout.block(block);
-            let (sealed, later) = (&lines[place.clone()], &lines[place.end..]);
+            let sealed = &lines[place.clone()];
             let group_lines = if layout.is_w4 { layout.block_columns(block) / GROUP } else { 0 };
             let (stored, seal) = sealed.split_at(sealed.len() - 1);
             let (groups, values) = stored.split_at(group_lines);
             let factor = match form {
                 Form::Bytes => Factor::Bytes { lines: values, panels: PANELS },
-                Form::Codes => with_scalings::<I>(groups, values, unpacked),
+                Form::Codes => Factor::Codes { codes: values, groups },
                 Form::Expanded => expand::<I>(groups, values, unpacked),
             };
+            let is_streamed = factor.is_read_in_order::<I>(rows.len() * bytes);
+            let later = &lines[place.start
+                + sealed.len().min(if is_streamed { STREAM_AHEAD } else { usize::MAX })..];
             let multiplication = Multiplication {
                 factor,
                 rows: rows.len() * bytes,
@@ -277,23 +283,6 @@ impl Product<'_> {
             output.copy_from_slice(&values[..length]);
         }
     }
-}
-
-/// A block of W4, to be multiplied as it is.
-#[inline(always)]
-fn with_scalings<'a, I: Isa>(
-    groups: &[Line],
-    codes: &'a [Line],
-    room: &'a mut Buffer,
-) -> Factor<'a> {
-    let scalings = room.take::<[[Line; 2]; PANELS]>(groups.len());
-    for (scalings, groups) in scalings.iter_mut().zip(groups) {
-        for (panel, both) in scalings.iter_mut().enumerate() {
-            let [steps, offsets] = scaling(groups, panel);
-            *both = [Line(steps.0.map(|step| step * I::STEP_FACTOR)), offsets];
-        }
-    }
-    Factor::Codes { codes, scalings }
 }
 
 /// A block of W4, as the bytes that it stands for.

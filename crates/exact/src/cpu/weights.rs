@@ -2,8 +2,7 @@
 //!
 //! A *strip* is 64 rows. It is stored as blocks of 512 columns, which fit in the nearest cache, and then
 //! its scales and biases. Each of those parts is [sealed](super::memory) by a last line of its own.
-//! A block of W4 starts with a line for each group of columns, in which byte `p` of a lane is the
-//! [`Group`] of panel `p`.
+//! A block of W4 has its [groups](super::tiles::Factor::Codes) and then its codes.
 
 use std::ops::Range;
 
@@ -16,7 +15,7 @@ use super::{
     team::{Effort, Team},
     tiles::{GROUP_LINES, PANELS, STEP},
 };
-use crate::{Activation, DeviceError, GROUP, Group, Precision, Projection, Values};
+use crate::{Activation, DeviceError, GROUP, Precision, Projection, Values};
 
 /// The rows in a strip.
 pub const STRIP: usize = PANELS * LANES;
@@ -156,15 +155,4 @@ fn pack_row(values: &Values, range: Range<usize>, bias: u8, place: usize, block:
             }
         }
     }
-}
-
-/// The steps and the offsets of one `panel`, from a line of `groups`.
-#[inline(always)]
-pub fn scaling(groups: &Line, panel: usize) -> [Line; 2] {
-    let [mut steps, mut offsets] = [Line::default(); 2];
-    for lane in 0..LANES {
-        let group = Group((groups.0[lane] >> (8 * panel)) as u8);
-        (steps.0[lane], offsets.0[lane]) = (group.step(), group.offset());
-    }
-    [steps, offsets]
 }

@@ -72,8 +72,10 @@ impl Isa for Avx2 {
             // Eight pairs are 8 * 2 * 15 * 128 at most, so a whole group stays in 16 bits.
             let inputs = _mm256_set1_epi32(inputs);
             for half in 0..2 {
-                partial[half] =
-                    _mm256_add_epi16(partial[half], _mm256_maddubs_epi16(codes[half], inputs));
+                partial[half] = settled(_mm256_add_epi16(
+                    partial[half],
+                    _mm256_maddubs_epi16(codes[half], inputs),
+                ));
             }
             partial
         }
@@ -117,4 +119,15 @@ impl Isa for Avx2 {
 #[target_feature(enable = "avx2")]
 fn level<const UPPER: i32>(own: __m256, other: __m256) -> __m256 {
     _mm256_blend_ps::<UPPER>(_mm256_add_ps(own, other), _mm256_sub_ps(other, own))
+}
+
+/// `sum` itself. It keeps the compiler from putting additions off, for which there are too few registers.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn settled(mut sum: __m256i) -> __m256i {
+    // SAFETY: it is no instruction at all.
+    unsafe {
+        std::arch::asm!("/* {0} */", inout(ymm_reg) sum, options(nomem, nostack, preserves_flags))
+    };
+    sum
 }
