@@ -14,7 +14,7 @@ use super::{
     cache::{Entry, Sheet, Sheets},
     floats::{Byte, Rounding, join, mix, unbiased},
     isa::Isa,
-    memory::{LANES, LINE_BYTES, Line},
+    memory::{Buffer, LANES, LINE_BYTES, Line},
     shared::Shared,
     team::{Effort, Scratch, Team},
     tiles::{Multiplication, PANELS},
@@ -33,6 +33,8 @@ use crate::{
 const BUNDLE: usize = 12;
 /// The most queries in a task.
 const TASK_QUERIES: usize = 8 * BUNDLE;
+/// By how many multiplications prefetches lead.
+const STEPS_AHEAD: usize = 2;
 /// Over more pages, a sum of weighted values could overflow an `i32`. Tests use few, to get there.
 const PAGES_PER_SUM: usize = if cfg!(test) { 2 } else { 2048 };
 
@@ -62,7 +64,42 @@ struct Task<'a> {
     queries: Range<usize>,
 }
 
-/// The scales of the positions that a task sees, from the start of a page on.
+/// Queries of one task that are multiplied together.
+struct Bundle<'a> {
+    task: &'a Task<'a>,
+
+    queries: Range<usize>,
+    /// Those that any of them sees.
+    pages: Range<usize>,
+    /// In a task's last bundle, the sum of the lines that it has read.
+    checksum: Option<Line>,
+}
+
+impl Bundle<'_> {
+    /// The lines from one query's scores to the next's. If it were even, they would crowd a few of the cache's sets.
+    #[inline(always)]
+    fn score_stride(&self) -> usize {
+        (self.pages.len() * PANELS) | 1
+    }
+
+    /// Likewise, for each byte of the values' weights.
+    #[inline(always)]
+    fn weight_stride(&self) -> usize {
+        self.pages.len() | 1
+    }
+
+    #[inline(always)]
+    fn multiply(&mut self, isa: impl Isa, multiplication: Multiplication<'_>) {
+        let lines = multiplication.factor.lines();
+        match (multiplication.run(isa), &mut self.checksum) {
+            (Some(sum), Some(checksum)) => *checksum = isa.sum(*checksum, &[sum]),
+            (None, Some(checksum)) => *checksum = isa.sum(*checksum, lines),
+            (_, None) => {}
+        }
+    }
+}
+
+/// The scales of the positions that a bundle sees, from the start of a page on.
 struct Scales<'a> {
     first_position: usize,
     keys: &'a [f32],
@@ -220,64 +257,27 @@ impl<I: Isa> Attention<'_, I> {
     /// Writes the results of a task's queries. Says whether the sheets were as they were stored.
     #[inline(always)]
     fn attend(&self, task: &Task<'_>, scratch: &mut Scratch) -> bool {
-        let [key_scales, value_scales, queries, scores, weights, sums, means, ..] = scratch;
-        let (isa, size) = (self.isa, self.shape.head_size);
-        let all_pages = self.seen_pages(task, &task.queries);
-        let key_scales = key_scales.take::<[f32; PAGE_ROWS]>(all_pages.len());
-        let value_scales = value_scales.take::<[f32; PAGE_ROWS]>(all_pages.len());
-        let (query_lines, panels) = (size.div_ceil(LINE_BYTES), size / LANES);
-        let mut is_sealed = true;
-
+        let [scales, queries, scores, weights, sums, means] = scratch;
+        // Sealed sheets add up to zero together too, so one sum checks them all.
+        let mut checksum = Line::ZERO;
         for first in task.queries.clone().step_by(BUNDLE) {
-            let bundle = first..task.queries.end.min(first + BUNDLE);
-            let (count, pages) = (bundle.len(), self.seen_pages(task, &bundle));
-            let queries = queries.take::<Line>(count * query_lines);
-            let mut rounded = [(0.0, 0); BUNDLE];
-            for (at, lines) in queries.chunks_exact_mut(query_lines).enumerate() {
-                let (row, head) = self.row_and_head(task, first + at);
-                let gains = self.norms.map(|it| &it.query[..]);
-                rounded[at] = self.query_or_key(row, head, gains, cast_slice_mut(lines));
-            }
+            let range = first..task.queries.end.min(first + BUNDLE);
+            let (pages, is_last) = (self.seen_pages(task, &range), range.end == task.queries.end);
+            let mut bundle =
+                Bundle { task, queries: range, pages, checksum: is_last.then_some(Line::ZERO) };
+            let count = bundle.queries.len();
+            let scores = scores.take::<Line>(count * bundle.score_stride());
+            let (rounded, scales) = self.score(&mut bundle, (queries, scales), scores);
 
-            // Odd strides keep the rows out of each other's places in the processor's cache.
-            let (score_stride, weight_stride) = ((pages.len() * PANELS) | 1, pages.len() | 1);
-            let scores = scores.take::<Line>(count * score_stride);
-            for (at, page) in pages.clone().enumerate() {
-                let sheet = self.sheet(task, page);
-                let ahead = if page + 1 < pages.end {
-                    self.sheet(task, page + 1).key_lines()
-                } else {
-                    self.sheet(task, pages.start).other_lines()
-                };
-                let multiplication = Multiplication {
-                    factor: sheet.keys(),
-                    rows: count,
-                    inputs: queries,
-                    input_stride: query_lines,
-                    sums: &mut scores[at * PANELS..],
-                    sum_stride: score_stride,
-                    adds: false,
-                    ahead,
-                };
-                multiplication.run(isa);
-                key_scales[page - all_pages.start] = sheet.scales()[0];
-                value_scales[page - all_pages.start] = sheet.scales()[1];
-            }
-
-            let scales = Scales {
-                first_position: pages.start * PAGE_ROWS,
-                keys: key_scales[pages.start - all_pages.start..].as_flattened(),
-                values: value_scales[pages.start - all_pages.start..].as_flattened(),
-            };
-            let weights = weights.take::<Line>(2 * count * weight_stride);
+            let weights = weights.take::<Line>(2 * count * bundle.weight_stride());
             let mut to_means = [0.0; BUNDLE];
             let each = scores
-                .chunks_exact_mut(score_stride)
-                .zip(weights.chunks_exact_mut(2 * weight_stride));
+                .chunks_exact_mut(bundle.score_stride())
+                .zip(weights.chunks_exact_mut(2 * bundle.weight_stride()));
             for (at, (scores, weights)) in each.enumerate() {
                 let (scale, total) = rounded[at];
-                let query = (scale * self.shape.score_scale, total);
-                let seen = self.seen(task, first + at);
+                let (query, seen) =
+                    ((scale * self.shape.score_scale, total), self.seen(task, first + at));
                 to_means[at] = softmax::<I>(
                     query,
                     seen,
@@ -287,39 +287,9 @@ impl<I: Isa> Attention<'_, I> {
                 );
             }
 
-            let sums = sums.take::<Line>(2 * count * panels);
+            let size = self.shape.head_size;
             let means = means.take::<f64>(count * size);
-            means.fill(0.0);
-            for start in (0..pages.len()).step_by(PAGES_PER_SUM) {
-                let span = start..pages.len().min(start + PAGES_PER_SUM);
-                for at in span.clone() {
-                    let sheet = self.sheet(task, pages.start + at);
-                    let next = self.sheet(task, (pages.start + at + 1).min(pages.end - 1));
-                    let multiplication = Multiplication {
-                        factor: sheet.values(),
-                        rows: 2 * count,
-                        inputs: &weights[at..],
-                        input_stride: weight_stride,
-                        sums,
-                        sum_stride: panels,
-                        adds: at > start,
-                        ahead: next.other_lines(),
-                    };
-                    multiplication.run(isa);
-                }
-                for (at, means) in means.chunks_exact_mut(size).enumerate() {
-                    let weights = &weights[2 * at * weight_stride..];
-                    let totals = [
-                        total(&weights[span.clone()]),
-                        total(&weights[weight_stride..][span.clone()]),
-                    ];
-                    let (low, high) = cast_slice::<_, i32>(&sums[2 * at * panels..]).split_at(size);
-                    for ((mean, low), high) in means.iter_mut().zip(low).zip(high) {
-                        *mean +=
-                            join(unbiased::<I>(*low, totals[0]), unbiased::<I>(*high, totals[1]));
-                    }
-                }
-            }
+            self.add_up_values(&mut bundle, weights, sums, means);
             for (at, sums) in means.chunks_exact(size).enumerate() {
                 let (row, head) = self.row_and_head(task, first + at);
                 // SAFETY: each query is one task's.
@@ -328,11 +298,125 @@ impl<I: Isa> Attention<'_, I> {
                     *result = tame(*sum as f32 * to_means[at]);
                 }
             }
+
+            if let Some(sum) = bundle.checksum {
+                checksum = sum;
+                // With a window, the earlier bundles may have seen pages that this one has not.
+                for page in self.seen_pages(task, &task.queries).start..bundle.pages.start {
+                    checksum = self.isa.sum(checksum, self.sheet(task, page).lines);
+                }
+            }
         }
-        for page in all_pages {
-            is_sealed &= isa.is_sealed(self.sheet(task, page).lines);
+        checksum == Line::ZERO
+    }
+
+    /// Sets `scores` to the products of a bundle's queries with the keys. Gives each query's scale and total.
+    #[inline(always)]
+    fn score<'a>(
+        &self,
+        bundle: &mut Bundle<'_>,
+        (queries, scales): (&mut Buffer, &'a mut Buffer),
+        scores: &mut [Line],
+    ) -> ([(f32, i32); BUNDLE], Scales<'a>) {
+        let (task, count, pages) = (bundle.task, bundle.queries.len(), bundle.pages.clone());
+        let query_lines = self.shape.head_size.div_ceil(LINE_BYTES);
+        let queries = queries.take::<Line>(count * query_lines);
+        let mut rounded = [(0.0, 0); BUNDLE];
+        for (at, lines) in queries.chunks_exact_mut(query_lines).enumerate() {
+            let (row, head) = self.row_and_head(task, bundle.queries.start + at);
+            let gains = self.norms.map(|it| &it.query[..]);
+            rounded[at] = self.query_or_key(row, head, gains, cast_slice_mut(lines));
         }
-        is_sealed
+
+        for (at, page) in pages.clone().enumerate() {
+            let multiplication = Multiplication {
+                factor: self.sheet(task, page).keys(),
+                rows: count,
+                inputs: queries,
+                input_stride: query_lines,
+                sums: &mut scores[at * PANELS..],
+                sum_stride: bundle.score_stride(),
+                adds: false,
+                ahead: self.read_later(bundle, at),
+            };
+            bundle.multiply(self.isa, multiplication);
+            for line in self.sheet(task, page).tail() {
+                self.isa.prefetch(std::ptr::from_ref(line).cast());
+            }
+        }
+
+        let (keys, values) =
+            scales.take::<[f32; PAGE_ROWS]>(2 * pages.len()).split_at_mut(pages.len());
+        for (at, page) in pages.clone().enumerate() {
+            let sheet = self.sheet(task, page);
+            (keys[at], values[at]) = (sheet.scales()[0], sheet.scales()[1]);
+            if let Some(checksum) = &mut bundle.checksum {
+                *checksum = self.isa.sum(*checksum, sheet.tail());
+            }
+        }
+        (
+            rounded,
+            Scales {
+                first_position: pages.start * PAGE_ROWS,
+                keys: keys.as_flattened(),
+                values: values.as_flattened(),
+            },
+        )
+    }
+
+    /// Sets `results` to the sums of the values, with each query's `weights`.
+    #[inline(always)]
+    fn add_up_values(
+        &self,
+        bundle: &mut Bundle<'_>,
+        weights: &[Line],
+        room: &mut Buffer,
+        results: &mut [f64],
+    ) {
+        let (count, pages, stride) =
+            (bundle.queries.len(), bundle.pages.clone(), bundle.weight_stride());
+        let (size, panels) = (self.shape.head_size, self.shape.head_size / LANES);
+        let sums = room.take::<Line>(2 * count * panels);
+        results.fill(0.0);
+        for start in (0..pages.len()).step_by(PAGES_PER_SUM) {
+            let span = start..pages.len().min(start + PAGES_PER_SUM);
+            for at in span.clone() {
+                let multiplication = Multiplication {
+                    factor: self.sheet(bundle.task, pages.start + at).values(),
+                    rows: 2 * count,
+                    inputs: &weights[at..],
+                    input_stride: stride,
+                    sums,
+                    sum_stride: panels,
+                    adds: at > start,
+                    ahead: self.read_later(bundle, pages.len() + at),
+                };
+                bundle.multiply(self.isa, multiplication);
+            }
+            for (at, results) in results.chunks_exact_mut(size).enumerate() {
+                let (low, high) = weights[2 * at * stride..].split_at(stride);
+                let totals = [total(&low[span.clone()]), total(&high[span.clone()])];
+                let (low, high) = cast_slice::<_, i32>(&sums[2 * at * panels..]).split_at(size);
+                for ((result, low), high) in results.iter_mut().zip(low).zip(high) {
+                    *result +=
+                        join(unbiased::<I>(*low, totals[0]), unbiased::<I>(*high, totals[1]));
+                }
+            }
+        }
+    }
+
+    /// What to prefetch at a bundle's multiplication number `step`. It goes through the keys of all its
+    /// pages, and then through their values.
+    #[inline(always)]
+    fn read_later(&self, bundle: &Bundle<'_>, step: usize) -> &[Line] {
+        let (later, Range { start, end }) = (step + STEPS_AHEAD, bundle.pages.clone());
+        if start + later < end {
+            self.sheet(bundle.task, start + later).keys().lines()
+        } else {
+            self.sheet(bundle.task, (start + later - bundle.pages.len()).min(end - 1))
+                .values()
+                .lines()
+        }
     }
 
     /// Where one of a task's queries is in the batch.

@@ -152,32 +152,27 @@ impl Sheets<'_> {
 
 impl<'a> Sheet<'a> {
     #[inline(always)]
-    pub fn key_lines(self) -> &'a [Line] {
-        &self.lines[..self.head_size]
-    }
-
-    /// The values, and what follows them.
-    #[inline(always)]
-    pub fn other_lines(self) -> &'a [Line] {
-        &self.lines[self.head_size..]
-    }
-
-    #[inline(always)]
     pub fn keys(self) -> Factor<'a> {
-        Factor::Bytes { lines: self.key_lines(), panels: PANELS }
+        Factor::Bytes { lines: &self.lines[..self.head_size], panels: PANELS }
     }
 
     #[inline(always)]
     pub fn values(self) -> Factor<'a> {
         Factor::Bytes {
-            lines: &self.other_lines()[..self.head_size],
+            lines: &self.lines[self.head_size..2 * self.head_size],
             panels: self.head_size / LANES,
         }
+    }
+
+    /// All but the keys and the values.
+    #[inline(always)]
+    pub fn tail(self) -> &'a [Line] {
+        &self.lines[2 * self.head_size..]
     }
 
     /// Those of the keys, and those of the values.
     #[inline(always)]
     pub fn scales(self) -> &'a [[f32; PAGE_ROWS]] {
-        cast_slice(&self.lines[2 * self.head_size..][..2 * PANELS])
+        cast_slice(&self.tail()[..2 * PANELS])
     }
 }

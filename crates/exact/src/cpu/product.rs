@@ -27,8 +27,10 @@ use crate::{
 
 /// One block of one input: its bytes, and a line with the total of each group.
 const INPUT_LINES: usize = BLOCK_COLUMNS / LINE_BYTES + 1;
-/// The most rows in a task. With more, their inputs would leave the cache between strips.
-const TASK_ROWS: usize = 192;
+/// With more bytes of inputs in a task, they would leave the processor's cache between strips.
+const TASK_BYTES: usize = 2 << 20;
+/// A task may have so many rows in any case, or it would read the weights too often.
+const TASK_ROWS: usize = 128;
 
 /// Multiplying so many rows with a line takes about as long as reading it from memory.
 const ROWS_PER_READ: usize = 4;
@@ -97,7 +99,7 @@ impl<I: Isa> Processor<I> {
 
         // A narrow matrix has too few strips to keep all threads busy, so its rows are cut up further.
         let wanted = (4 * self.team.threads()).div_ceil(layout.strips().max(1)).min(count / 48);
-        let parts = count.div_ceil(TASK_ROWS).max(wanted);
+        let parts = count.div_ceil(TASK_ROWS.max(TASK_BYTES / layout.columns)).max(wanted);
         let is_damaged = AtomicBool::new(false);
         let bytes = size_of_val(&weights.lines[..]) * count.div_ceil(ROWS_PER_READ);
         self.team.for_each(parts * layout.strips(), Effort::of(bytes), &|task, scratch| {
@@ -195,14 +197,22 @@ impl Product<'_> {
             let group_lines = if layout.is_w4 { layout.block_columns(block) / GROUP } else { 0 };
             let (stored, seal) = sealed.split_at(sealed.len() - 1);
             let (groups, values) = stored.split_at(group_lines);
-            let factor = match form {
+            let direct = match form {
                 Form::Bytes => Factor::Bytes { lines: values, panels: PANELS },
-                Form::Codes => Factor::Codes { codes: values, groups },
-                Form::Expanded => expand::<I>(groups, values, unpacked),
+                Form::Codes | Form::Expanded => Factor::Codes { codes: values, groups },
             };
-            let is_streamed = factor.is_read_in_order::<I>(rows.len() * bytes);
+            let is_streamed =
+                form != Form::Expanded && direct.is_read_in_order::<I>(rows.len() * bytes);
             let later = &lines[place.start
                 + sealed.len().min(if is_streamed { STREAM_AHEAD } else { usize::MAX })..];
+            let ahead = &later[..later.len().min(stored.len())];
+            let (factor, expanded_sum) = if form == Form::Expanded {
+                let lines = unpacked.take(2 * values.len());
+                let sum = expand(isa, groups, values, lines);
+                (Factor::Bytes { lines, panels: PANELS }, Some(sum))
+            } else {
+                (direct, None)
+            };
             let multiplication = Multiplication {
                 factor,
                 rows: rows.len() * bytes,
@@ -211,14 +221,11 @@ impl Product<'_> {
                 sums,
                 sum_stride: PANELS,
                 adds: block > 0,
-                ahead: &later[..later.len().min(stored.len())],
+                ahead,
             };
-            is_sealed &= match multiplication.run(isa) {
-                Some(sum) if form != Form::Expanded => {
-                    isa.sum(isa.sum(sum, groups), seal) == Line::ZERO
-                }
-                _ => isa.is_sealed(sealed),
-            };
+            let sum = expanded_sum.or(multiplication.run(isa));
+            let sum = if let Some(sum) = sum { sum } else { isa.sum(Line::ZERO, values) };
+            is_sealed &= isa.sum(isa.sum(sum, groups), seal) == Line::ZERO;
         }
 
         let tail = &lines[layout.tail()];
@@ -285,16 +292,18 @@ impl Product<'_> {
     }
 }
 
-/// A block of W4, as the bytes that it stands for.
+/// Writes the bytes that a block of W4 stands for to `lines`. Gives the codes' sum.
 #[inline(always)]
-fn expand<'a, I: Isa>(groups: &[Line], codes: &[Line], room: &'a mut Buffer) -> Factor<'a> {
+fn expand<I: Isa>(isa: I, groups: &[Line], codes: &[Line], lines: &mut [Line]) -> Line {
     const EACH_BYTE: i32 = 0x0101_0101;
-    let lines = room.take::<Line>(2 * codes.len());
+    let mut sum = isa.zero();
     let pairs = groups.iter().zip(codes.as_chunks::<GROUP_LINES>().0);
     for ((groups, codes), lines) in pairs.zip(lines.as_chunks_mut::<{ 2 * GROUP_LINES }>().0) {
         for panel in 0..PANELS {
             let [steps, offsets] = scaling(groups, panel);
             for at in (panel..GROUP_LINES).step_by(PANELS) {
+                sum = isa.add(sum, isa.load(&codes[at]));
+
                 for half in 0..2 {
                     // Each weight plus 128 fits in its byte, so the four of a word are computed as one number.
                     let mut line = Line::default();
@@ -309,5 +318,5 @@ fn expand<'a, I: Isa>(groups: &[Line], codes: &[Line], room: &'a mut Buffer) -> 
             }
         }
     }
-    Factor::Bytes { lines, panels: PANELS }
+    bytemuck::cast(sum)
 }

@@ -35,7 +35,14 @@ pub enum Factor<'a> {
     Codes { codes: &'a [Line], groups: &'a [Line] },
 }
 
-impl Factor<'_> {
+impl<'a> Factor<'a> {
+    /// Its bytes or its codes.
+    #[inline(always)]
+    pub fn lines(self) -> &'a [Line] {
+        let (Self::Bytes { lines, .. } | Self::Codes { codes: lines, .. }) = self;
+        lines
+    }
+
     /// Whether a multiplication with so many inputs goes through it once, from start to end.
     #[inline(always)]
     pub fn is_read_in_order<I: Isa>(self, rows: usize) -> bool {
@@ -125,7 +132,7 @@ impl Multiplication<'_> {
     pub fn run<I: Isa>(mut self, isa: I) -> Option<Line> {
         self.assert_in_bounds();
         let tiles = self.rows.div_ceil(I::SUMS.min(ROWS_MAX));
-        let (Factor::Bytes { lines, .. } | Factor::Codes { codes: lines, .. }) = self.factor;
+        let lines = self.factor.lines();
         let pace = (size_of_val(self.ahead) as u32).div_ceil((tiles * lines.len()) as u32) as usize;
         let mut pass = Pass { ahead: self.ahead.as_ptr().cast(), pace, sum: Line::ZERO };
         let side = &mut (&mut pass, &mut [[MaybeUninit::uninit(); PANELS]; LANES]);

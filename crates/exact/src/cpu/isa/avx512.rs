@@ -25,7 +25,7 @@ impl Isa for Avx512Vnni {
     const INSTRUCTIONS: Instructions = Instructions::Avx512Vnni;
     const BIAS: u8 = 128;
     const SUMS: usize = 24;
-    const EXPANDS_FROM: usize = 4;
+    const EXPANDS_FROM: usize = 6;
 
     #[inline(always)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {
