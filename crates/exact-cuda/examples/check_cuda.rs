@@ -25,7 +25,7 @@ fn main() -> Outcome {
         Some(("small-bits", [seeds])) => check_seeds(seeds.parse()?),
         Some(("speed", rest)) => benchmark::program(&Cuda::open(0)?, rest),
         Some(("ampere-speed", rest)) => {
-            benchmark::program(&Cuda::open_as(0, Generation::Ampere)?, rest)
+            benchmark::program(&Cuda::open_untested(0, Generation::Ampere)?, rest)
         }
         _ => Err("give `bits SEEDS` or `speed MODEL[:LAYERS] w8|w4 [LOADS]`".into()),
     }
@@ -33,7 +33,7 @@ fn main() -> Outcome {
 
 /// The first card, once with each set of kernels that it can run.
 fn devices() -> Result<Vec<Cuda>, Box<dyn Error>> {
-    let opened = Generation::ALL.par_iter().map(|newest| Cuda::open_as(0, *newest));
+    let opened = Generation::ALL.par_iter().map(|newest| Cuda::open_untested(0, *newest));
     let mut devices = opened.collect::<Result<Vec<_>, _>>()?;
     devices.dedup_by_key(|device| device.name());
     Ok(devices)
@@ -56,6 +56,7 @@ fn report(
 
 fn check_seeds(seeds: u64) -> Outcome {
     report(&devices()?, &format!("{seeds} seeds"), |device| {
+        device.self_test().map_err(|why| format!("the self-test: {why}"))?;
         (0..seeds).into_par_iter().try_for_each(|seed| {
             conformance::check(device, seed).map_err(|why| format!("seed {seed}: {why}"))
         })

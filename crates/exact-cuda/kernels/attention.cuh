@@ -95,7 +95,8 @@ KERNEL(place_heads, PlaceArguments, 256, 1) {
         if (is_query) {
             *(unsigned *)(heads.queries + query * padded + at) = bytes;
         } else if (is_value) {
-            Byte *first = sheet + SHEET_ROWS * padded + at / 16 * 512 + at % 8 * 64 + t * 16 + at % 16 / 8 * 8 + in_lane;
+            int loading_lane = at % 8 * 4 + t;
+            Byte *first = sheet + SHEET_ROWS * padded + at / 16 * 512 + loading_lane * 16 + at % 16 / 8 * 8 + in_lane;
             EACH_OF_FOUR(i) first[64 * i] = bytes >> 8 * i;
         } else {
             *(unsigned *)(sheet + in_sheet / 8 * 8 * padded + at / 64 * 512 + in_sheet % 8 * 64 + at % 64) = bytes;
@@ -197,7 +198,9 @@ FUNCTION void attend(const AttendArguments &a) {
     }
     int first_sheet = max(bundle.position + bundle.first_query / run + 1 - a.window, 0) / SHEET_ROWS;
     int last_sheet = (bundle.position + bundle.last_query / run) / SHEET_ROWS, stride = 1;
-    auto sheet_at = [&](int sheet) { return heads.sheet(a.pages[bundle.first_page + sheet / PAGE_SHEETS], kv_head, sheet); };
+    auto sheet_at = [&](int sheet) {
+        return heads.sheet(a.pages[bundle.first_page + sheet / PAGE_SHEETS], kv_head, sheet);
+    };
     if (a.is_shared) {
         first_sheet += warp();
         stride = ATTENTION_WARPS;
@@ -271,14 +274,18 @@ FUNCTION void attend(const AttendArguments &a) {
 
     UNROLLED for (int query = 0; query < 2; query++) totals[query] = sum_of_lanes(totals[query], 4);
     if (a.is_shared) {
-        UNROLLED for (int query = 0; query < 2; query++) if (t == 0) shared_totals[warp()][g + 8 * query] = totals[query];
+        UNROLLED for (int query = 0; query < 2; query++) {
+            if (t == 0) shared_totals[warp()][g + 8 * query] = totals[query];
+        }
         UNROLLED for (int byte = 0; byte < 2; byte++) UNROLLED for (int eight = 0; eight < EIGHTS; eight++) {
             EACH_OF_FOUR(j) atomicAdd(&shared_sums[byte][eight][j][lane()], sums[byte][eight][j]);
         }
         __syncthreads();
         UNROLLED for (int query = 0; query < 2; query++) {
             totals[query] = 0;
-            UNROLLED for (int other = 0; other < ATTENTION_WARPS; other++) totals[query] += shared_totals[other][g + 8 * query];
+            UNROLLED for (int other = 0; other < ATTENTION_WARPS; other++) {
+                totals[query] += shared_totals[other][g + 8 * query];
+            }
         }
     }
     UNROLLED for (int query = 0; query < 2; query++) {

@@ -90,7 +90,9 @@ FUNCTION void set_up_signal(unsigned long long *signal, int announcers) {
 }
 
 FUNCTION void announce(unsigned long long *signal, int bytes) {
-    asm volatile("mbarrier.arrive.expect_tx.shared::cta.b64 _, [%0], %1;" ::"r"(shared_address(signal)), "r"(bytes) : "memory");
+    asm volatile("mbarrier.arrive.expect_tx.shared::cta.b64 _, [%0], %1;"
+                 ::"r"(shared_address(signal)), "r"(bytes)
+                 : "memory");
 }
 
 FUNCTION void start_bulk_copy(void *to, const void *from, int bytes, unsigned long long *signal) {
@@ -100,8 +102,10 @@ FUNCTION void start_bulk_copy(void *to, const void *from, int bytes, unsigned lo
 }
 
 FUNCTION void await_signal(unsigned long long *signal, int round) {
-    unsigned has_ended;
+    unsigned has_ended, tries = 0;
     do {
+        // A signal that never comes must fail the launch, and not hang the card.
+        if (++tries == 1 << 24) __trap();
         asm volatile("{ .reg .pred p; mbarrier.try_wait.parity.shared::cta.b64 p, [%1], %2; selp.u32 %0, 1, 0, p; }"
                      : "=r"(has_ended)
                      : "r"(shared_address(signal)), "r"(round % 2)

@@ -112,7 +112,9 @@ FUNCTION void multiply_few(const ProductArguments &a) {
     __syncthreads();
     for (int line = warp(); line < LINES && first_line + line < a.lines; line += PRODUCT_WARPS) {
         int sum = 0;
-        UNROLLED for (int other = 0; other < PRODUCT_WARPS; other++) sum += ((const int *)of_warps[other][line])[lane()];
+        UNROLLED for (int other = 0; other < PRODUCT_WARPS; other++) {
+            sum += ((const int *)of_warps[other][line])[lane()];
+        }
         a.sums[(Wide)(first_line + line) * a.stride + strip * STRIP + lane()] = sum;
     }
 }
@@ -132,7 +134,8 @@ FUNCTION void start_copying_panels(const ProductArguments &a, int step) {
         UNROLLED for (int round = 0; round < BUFFER_BYTES / 16 / PRODUCT_THREADS; round++) {
             int byte = (round * PRODUCT_THREADS + threadIdx.x) * 16;
             Wide panel = (Wide)(blockIdx.x * MANY_PANELS + byte / PANEL_BYTES) * a.steps + step;
-            start_copy(launch_memory + step % BUFFERS * BUFFER_BYTES + byte, a.panels + panel * PANEL_BYTES + byte % PANEL_BYTES);
+            Byte *to = launch_memory + step % BUFFERS * BUFFER_BYTES + byte;
+            start_copy(to, a.panels + panel * PANEL_BYTES + byte % PANEL_BYTES);
         }
     }
     end_batch_of_copies();
@@ -165,8 +168,12 @@ FUNCTION void multiply_many(const ProductArguments &a) {
         UNROLLED for (int half = 0; half < 2; half++) {
             UNROLLED for (int panel = 0; panel < MANY_PANELS; panel++) {
                 uint4 inputs = load_runs(panels + panel * PANEL_BYTES + 512 * half, lane());
-                UNROLLED for (int tile = 0; tile < 2; tile++) multiply(sums[tile][panel], weights[tile][2 * half], inputs.x, inputs.y);
-                UNROLLED for (int tile = 0; tile < 2; tile++) multiply(sums[tile][panel], weights[tile][2 * half + 1], inputs.z, inputs.w);
+                UNROLLED for (int tile = 0; tile < 2; tile++) {
+                    multiply(sums[tile][panel], weights[tile][2 * half], inputs.x, inputs.y);
+                }
+                UNROLLED for (int tile = 0; tile < 2; tile++) {
+                    multiply(sums[tile][panel], weights[tile][2 * half + 1], inputs.z, inputs.w);
+                }
             }
             // There are no registers for two steps of W8, so each half is replaced once it has been used.
             UNROLLED for (int tile = 0; tile < 2; tile++) if (!W4) tiles[tile].load(a, next + tile, 2 * half, 2);

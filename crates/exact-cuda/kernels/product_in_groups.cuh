@@ -16,7 +16,8 @@ struct GroupBuffers {
     FUNCTION static Byte *panels(int step) { return launch_memory + step % PANEL_BUFFERS * BUFFER_BYTES; }
 
     FUNCTION static Byte *weights(int step) {
-        return launch_memory + PANEL_BUFFERS * BUFFER_BYTES + (step % AHEAD * PRODUCT_WARPS + warp()) * WEIGHT_BUFFER_BYTES;
+        int buffer = step % AHEAD * PRODUCT_WARPS + warp();
+        return launch_memory + PANEL_BUFFERS * BUFFER_BYTES + buffer * WEIGHT_BUFFER_BYTES;
     }
 
     FUNCTION static void ask_for(const ProductArguments &a, int strip, int step, Wide *signals) {

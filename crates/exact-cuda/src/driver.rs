@@ -61,7 +61,10 @@ pub trait Driver: Send + Sync {
 
 /// A driver, shared by all that is loaded on it.
 #[derive(Clone)]
-pub struct Gpu(pub Arc<dyn Driver>);
+pub struct Gpu {
+    driver: Arc<dyn Driver>,
+    card: Arc<Card>,
+}
 
 /// Some of the card's memory.
 pub struct Buffer {
@@ -71,14 +74,24 @@ pub struct Buffer {
 }
 
 impl Gpu {
+    pub fn new(driver: Arc<dyn Driver>) -> Self {
+        Self { card: Arc::new(driver.card().clone()), driver }
+    }
+
+    /// The same card, with work laid out as if it had so many `multiprocessors`.
+    pub fn resized(&self, multiprocessors: usize) -> Self {
+        let card = Arc::new(Card { multiprocessors, ..self.card().clone() });
+        Self { driver: self.driver.clone(), card }
+    }
+
     pub fn card(&self) -> &Card {
-        self.0.card()
+        &self.card
     }
 
     /// Room for so many of `T`.
     pub fn zeros<T>(&self, count: usize) -> Result<Buffer, DeviceError> {
         let bytes = count.saturating_mul(size_of::<T>());
-        Ok(Buffer { gpu: self.clone(), address: self.0.allocate(bytes.max(1))?, bytes })
+        Ok(Buffer { gpu: self.clone(), address: self.driver.allocate(bytes.max(1))?, bytes })
     }
 
     pub fn copy_of<T: NoUninit>(&self, values: &[T]) -> Result<Buffer, DeviceError> {
@@ -99,7 +112,7 @@ impl Gpu {
         arguments: impl NoUninit,
     ) -> Result<(), DeviceError> {
         // SAFETY: The caller has promised it.
-        unsafe { self.0.launch(launch, bytemuck::bytes_of(&arguments)) }
+        unsafe { self.driver.launch(launch, bytemuck::bytes_of(&arguments)) }
     }
 }
 
@@ -133,20 +146,22 @@ impl Buffer {
         let offset = skipped * size_of::<T>();
         assert!(offset + size_of_val(values) <= self.bytes, "a write past a buffer's end");
         // SAFETY: The size was just checked.
-        unsafe { self.gpu.0.upload(self.address + offset as Address, bytemuck::cast_slice(values)) }
+        unsafe {
+            self.gpu.driver.upload(self.address + offset as Address, bytemuck::cast_slice(values))
+        }
     }
 
     /// Waits for all that was launched, and reads its start.
     pub fn read<T: Pod>(&self, values: &mut [T]) -> Result<(), DeviceError> {
         assert!(size_of_val(values) <= self.bytes, "a read past a buffer's end");
         // SAFETY: The size was just checked.
-        unsafe { self.gpu.0.download(self.address, bytemuck::cast_slice_mut(values)) }
+        unsafe { self.gpu.driver.download(self.address, bytemuck::cast_slice_mut(values)) }
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
         // SAFETY: This is the allocation's only owner.
-        unsafe { self.gpu.0.free(self.address) }
+        unsafe { self.gpu.driver.free(self.address) }
     }
 }

@@ -4,7 +4,7 @@
 //! loaded at run time. So neither building nor running needs a toolkit. Tests run the same kernels on
 //! the processor, behind another [`Driver`].
 //!
-//! **They have not yet run on a real card,** so use none before it has passed a self-test.
+//! **They have not yet run on a real card,** and [`Cuda::open`] gives none that fails its self-test.
 //! `scripts/check-gpu` checks one fully. See journal/exact-on-cuda.md.
 
 mod arguments;
@@ -13,13 +13,16 @@ mod head;
 mod matrix;
 mod nvidia;
 mod plan;
+mod self_test;
 mod stage;
 mod turns;
 mod workspace;
 
 use std::sync::Arc;
 
-use hearthmesh_exact::{Device, DeviceError, Head, HeadKernel, Stage, StageKernel};
+use hearthmesh_exact::{
+    Device, DeviceError, Head, HeadKernel, Stage, StageKernel, conformance::Mismatch,
+};
 
 use self::{driver::Gpu, head::CudaHead, nvidia::Nvidia, stage::CudaStage};
 pub use self::{
@@ -32,20 +35,30 @@ pub use self::{
 pub struct Cuda(Gpu);
 
 impl Cuda {
-    /// The card with this number, counted from 0. Gives [`DeviceError::Absent`] if there is no driver or
-    /// no such card, or if either is too old.
+    /// The card with this number, counted from 0, once it has passed [`Self::self_test`].
+    /// Gives [`DeviceError::Absent`] if there is no driver or no such card, or if either is too old.
     pub fn open(number: usize) -> Result<Self, DeviceError> {
-        Self::open_as(number, Generation::Hopper)
+        let cuda = Self::open_untested(number, Generation::Hopper)?;
+        match cuda.self_test() {
+            Ok(()) => Ok(cuda),
+            Err(Mismatch::Device(error)) => Err(error),
+            Err(wrong) => Err(DeviceError::Failed(format!("it fails its self-test: {wrong}"))),
+        }
     }
 
-    /// The same, with kernels for no generation after `newest`. So one card can check all that it can run.
-    pub fn open_as(number: usize, newest: Generation) -> Result<Self, DeviceError> {
+    /// With kernels for no generation after `newest`, so that one card can check all that it can run.
+    pub fn open_untested(number: usize, newest: Generation) -> Result<Self, DeviceError> {
         Ok(Self::with_driver(Arc::new(Nvidia::open(number, newest)?)))
     }
 
     /// Whatever `driver` runs the kernels on.
     pub fn with_driver(driver: Arc<dyn Driver>) -> Self {
-        Self(Gpu(driver))
+        Self(Gpu::new(driver))
+    }
+
+    /// Runs every kernel, in each way that it is launched, and compares with the definition.
+    pub fn self_test(&self) -> Result<(), Mismatch> {
+        self_test::check(&Self(self.0.resized(1024)), &Self(self.0.resized(1)))
     }
 }
 

@@ -46,6 +46,12 @@ impl Generation {
         }
     }
 
+    /// The names of those kernels.
+    pub fn kernels(self) -> impl Iterator<Item = &'static str> {
+        let entries = self.ptx().lines().filter_map(|line| line.strip_prefix(".visible .entry "));
+        entries.map(|entry| entry.trim_end_matches('('))
+    }
+
     fn of_capability(major: i32, minor: i32) -> Option<Self> {
         match (major, minor) {
             (9, 0) => Some(Self::Hopper),
@@ -93,17 +99,17 @@ impl Nvidia {
         let context = unsafe { result::primary_ctx::retain(device) }.map_err(failure)?;
         let mut nvidia =
             Self { card, device, context, module: ptr::null_mut(), kernels: HashMap::new() };
-        nvidia.load_kernels(generation.ptx()).map_err(failure)?;
+        nvidia.load_kernels(generation).map_err(failure)?;
         Ok(nvidia)
     }
 
-    fn load_kernels(&mut self, ptx: &'static str) -> Result<(), DriverError> {
+    fn load_kernels(&mut self, generation: Generation) -> Result<(), DriverError> {
         let terminated = |text: &str| CString::new(text).expect("PTX is text");
+        let ptx = terminated(generation.ptx());
         self.bind()?;
         // SAFETY: The text is terminated, and the context is bound.
-        self.module = unsafe { result::module::load_data(terminated(ptx).as_ptr().cast()) }?;
-        let entries = ptx.lines().filter_map(|line| line.strip_prefix(".visible .entry "));
-        for name in entries.map(|entry| entry.trim_end_matches('(')) {
+        self.module = unsafe { result::module::load_data(ptx.as_ptr().cast()) }?;
+        for name in generation.kernels() {
             // SAFETY: The module is loaded.
             let kernel = unsafe { result::module::get_function(self.module, terminated(name)) }?;
             self.kernels.insert(name, kernel);

@@ -148,7 +148,9 @@ inline void __threadfence() {}
 inline float __uint_as_float(unsigned bits) { return __builtin_bit_cast(float, bits); }
 inline unsigned __float_as_uint(float value) { return __builtin_bit_cast(unsigned, value); }
 template <class T> T __ldg(const T *from) { return *from; }
-template <class T> T __shfl_xor_sync(unsigned, T own, int step) { return emulation::exchange(own)[threadIdx.x % 32 ^ step]; }
+template <class T> T __shfl_xor_sync(unsigned, T own, int step) {
+    return emulation::exchange(own)[threadIdx.x % 32 ^ step];
+}
 template <class T> T atomicExch(T *at, T value) { return std::swap(*at, value), value; }
 template <class T> T atomicAdd(T *at, T value) { return atomicExch(at, *at + value); }
 template <class T> T atomicMax(T *at, T value) { return atomicExch(at, max(*at, value)); }
@@ -215,8 +217,12 @@ struct Signal {
     }
 };
 
-inline void set_up_signal(unsigned long long *signal, int announcers) { *(Signal *)signal = {(unsigned char)announcers, 0, 0, 0}; }
-inline void announce(unsigned long long *signal, int bytes) { ((Signal *)signal)->announced++, ((Signal *)signal)->bytes += bytes; }
+inline void set_up_signal(unsigned long long *signal, int announcers) {
+    *(Signal *)signal = {(unsigned char)announcers, 0, 0, 0};
+}
+inline void announce(unsigned long long *signal, int bytes) {
+    ((Signal *)signal)->announced++, ((Signal *)signal)->bytes += bytes;
+}
 
 // It comes at once, and so overwrites whatever is still to be read.
 inline void start_bulk_copy(void *to, const void *from, int bytes, unsigned long long *signal) {

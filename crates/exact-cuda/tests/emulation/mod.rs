@@ -1,6 +1,12 @@
 //! A driver that runs the kernels' source on the processor. It needs a C++ compiler.
 
-use std::{collections::HashMap, path::Path, process::Command, ptr, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+    process::Command,
+    ptr,
+    sync::Arc,
+};
 
 use hearthmesh_exact::DeviceError;
 use hearthmesh_exact_cuda::{Address, Card, Cuda, Driver, Launch};
@@ -13,7 +19,10 @@ pub const MEMORY: usize = 1 << 30;
 type Kernel = unsafe extern "C" fn(*const u32, u32, *const u8, usize);
 
 /// The compiled kernels. They have one set of threads, so one launch runs at a time.
-pub struct Kernels(Mutex<Library>);
+pub struct Kernels {
+    library: Mutex<Library>,
+    launched: Mutex<BTreeSet<String>>,
+}
 
 impl Kernels {
     /// `flags` come last, and so overrule the usual ones.
@@ -31,7 +40,13 @@ impl Kernels {
             .status();
         assert!(status.expect("a C++ compiler is installed").success());
         // SAFETY: It is the library that was just built.
-        Arc::new(Self(Mutex::new(unsafe { Library::new(&library) }.unwrap())))
+        let library = Mutex::new(unsafe { Library::new(&library) }.unwrap());
+        Arc::new(Self { library, launched: Mutex::default() })
+    }
+
+    /// The names of all that have run.
+    pub fn launched(&self) -> BTreeSet<String> {
+        self.launched.lock().clone()
     }
 
     /// The `card` decides which kernels run, and how.
@@ -90,7 +105,9 @@ impl Driver for Emulated {
     }
 
     unsafe fn launch(&self, launch: Launch<'_>, arguments: &[u8]) -> Result<(), DeviceError> {
-        let (library, blocks) = (self.kernels.0.lock(), launch.blocks.map(|count| count as u32));
+        let (library, blocks) =
+            (self.kernels.library.lock(), launch.blocks.map(|count| count as u32));
+        self.kernels.launched.lock().insert(launch.kernel.into());
         // SAFETY: Every kernel has this type, and the caller has promised the rest.
         unsafe {
             let kernel = library.get::<Kernel>(launch.kernel).unwrap();
