@@ -157,6 +157,7 @@ Each bug has a file `bug-NN-subject.md`: how it showed, its cause, its fix and i
 
 | file | what it decided, or found |
 | --- | --- |
+| [checking-the-changed-tests](checking-the-changed-tests.md) | Which tests changed with version 2, whether each is as strict, and one wrong label that the check found. |
 | [given-up-attempts](given-up-attempts.md) | A slow cheater's abandoned attempts do not count for promise 2, and the scorer stays strict. |
 | [real-homes](real-homes.md) | Uplinks, regions and power cuts in the lab, and the baseline of real chat beside the lines' roofline. |
 | [simulator](simulator.md) | It drives the real dispatcher and judge, and draws scores from pools of really computed hops. |

@@ -65,4 +65,4 @@ In a drill on real processes (the tiny model, 1,010 streams), a pair that withhe
 - After a real loss of power, the answers that were under way through two such neighbours are tainted, and the two are published as `stopped`. Their attempts were broken off, so they are drawn, and a lost tensor cannot be told from a withheld one.
 - That stop turns the pair's undrawn past `unverified`.
 - A pair that was only away stays separated for 30 days. That costs no work, since nobody is kept from more than half of a stage.
-- Waiting rechecks live in the gateway's memory. If it restarts meanwhile, the pair serves its whole term, the answer stays `unverified`, and the pair's past is not doubted.
+- Waiting rechecks live in the gateway's memory. If it restarts meanwhile, the pair serves its whole term, the answer stays `unverified`, and [the start has its past doubted](checking-the-changed-tests.md).
