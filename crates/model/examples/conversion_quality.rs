@@ -1,6 +1,6 @@
 //! Converts a model in 8 stages, keeps nothing, and prints what that lost and cost.
 //!
-//! `conversion_quality MODEL.gguf w8|w4 [text=FILE] [without=TECHNIQUE]..`
+//! `conversion_quality MODEL w8|w4 [text=FILE] [without=TECHNIQUE]..`
 //!
 //! With a text, it scores the positions that `llama-perplexity -c 512` does: the second half of each chunk.
 
@@ -9,7 +9,7 @@ use std::{env, error::Error, fs, io, path::Path, time::Instant};
 use hearthmesh_model::{
     language::{
         Ends, Gguf,
-        convert::{Options, Quality, Sessions, convert},
+        convert::{Options, Quality, Sessions, convert, is_hub_folder, open_hub_folder},
         tiny,
     },
     text::Text,
@@ -23,7 +23,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [model, weights, settings @ ..] = &arguments[..] else {
         return Err("give a model's file or `tiny`, and w8 or w4".into());
     };
-    let source = if model == "tiny" { tiny() } else { Gguf::open(Path::new(model))? };
+    let source = match Path::new(model) {
+        _ if model == "tiny" => tiny(),
+        path if is_hub_folder(path) => open_hub_folder(path)?,
+        path => Gguf::open(path)?,
+    };
     let ends = Ends::new(source.clone())?;
     let mut options = Options { weights: weights.parse()?, ..Options::default() };
     for setting in settings {

@@ -17,6 +17,7 @@ pub use sampler::{Pick, Sampling, Steering};
 use serde_json::{Map, Value};
 pub use template::{Message, Template, TemplateJob};
 pub use thinking::{Marks, Thinking};
+pub(crate) use tokenizer::splitter_with;
 pub use tools::{Allowed, CallFormat, CallReader, Part, Tool};
 
 use self::{

@@ -29,6 +29,16 @@ const LLAMA3: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{
 const QWEN2: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 const TEKKEN: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
 
+/// GGUF's name for the splitter that has just this `pattern`, and that takes a piece which is a token
+/// without merging it if it `skips_merges`.
+pub(crate) fn splitter_with(pattern: &str, skips_merges: bool) -> Option<&'static str> {
+    match (pattern, skips_merges) {
+        (LLAMA3, true) => Some("llama-bpe"),
+        (QWEN2, false) => Some("qwen2"),
+        _ => None,
+    }
+}
+
 /// From text to ids, and from each id to its bytes.
 pub(super) struct Tokenizer {
     pipeline: tokenizers::Tokenizer,

@@ -1,5 +1,7 @@
 //! Conversion to the integer arithmetic, and its files.
 
+mod hub;
+
 use hearthmesh_exact::{Precision, Rows, Values, definition};
 use hearthmesh_model::{
     Matrix, ModelError,

@@ -10,6 +10,7 @@
 
 mod feedback;
 mod file;
+mod hub;
 mod layer;
 mod observe;
 mod ordinary;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     file::{is_converted, read_embedding, read_head, read_stage},
+    hub::{is_hub_folder, open_hub_folder},
     ordinary::ordinary,
     quality::{Comparison, Quality},
     sessions::Sessions,

@@ -4,7 +4,10 @@
 
 use std::{fmt, io};
 
-use hearthmesh_exact::{Chunk, Device, DeviceError, Head, PAGE_ROWS, Rows, Stage, cpu::{Cpu, CpuOptions}};
+use hearthmesh_exact::{
+    Chunk, Device, DeviceError, Head, PAGE_ROWS, Rows, Stage,
+    cpu::{Cpu, CpuOptions},
+};
 use rayon::prelude::*;
 
 use super::Weights;

@@ -83,6 +83,13 @@ impl Stored {
         Self { quantisation: Quantisation::I8, dimensions, bytes: Sealed::new(bytes.into()) }
     }
 
+    /// Whole rows of `width` floats, in a mapped file of another format.
+    pub(crate) fn unchecked(bytes: Bytes, width: usize, quantisation: Quantisation) -> Self {
+        let rows = bytes.len() / quantisation.block_bytes() / width;
+        let dimensions = vec![width as u64, rows as u64];
+        Self { quantisation, dimensions, bytes: Sealed::unchecked(bytes) }
+    }
+
     /// A copy of its plain bytes, if it is of those. Panics if they are damaged.
     pub(crate) fn to_bytes(&self) -> Option<Vec<u8>> {
         let copy = (self.quantisation == Quantisation::I8).then(|| self.bytes.to_vec());

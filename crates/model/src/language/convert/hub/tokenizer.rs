@@ -1,0 +1,151 @@
+//! A model's tokenizer, chat template and advice on sampling, as the keys that GGUF has for them.
+
+use std::{collections::BTreeMap, path::Path};
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{optional, required, text_of, unsupported};
+use crate::{ModelError, language::Metadata, text::splitter_with};
+
+/// GGUF's numbers for the kinds of token.
+const NORMAL: i32 = 1;
+const CONTROL: i32 = 3;
+const ADDED: i32 = 4;
+const UNUSED: i32 = 5;
+const TOKENS_MAX: usize = 1 << 22;
+
+/// `tokenizer.json`.
+#[derive(Deserialize)]
+struct Tokenizer {
+    model: Bpe,
+    added_tokens: Vec<AddedToken>,
+    normalizer: Value,
+    pre_tokenizer: Value,
+    post_processor: Value,
+}
+
+#[derive(Deserialize)]
+struct Bpe {
+    vocab: BTreeMap<String, usize>,
+    merges: Vec<Merge>,
+    #[serde(default)]
+    ignore_merges: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Merge {
+    Spaced(String),
+    Pair([String; 2]),
+}
+
+#[derive(Deserialize)]
+struct AddedToken {
+    id: usize,
+    content: String,
+    special: bool,
+    lstrip: bool,
+    rstrip: bool,
+    single_word: bool,
+}
+
+/// The embedding has `count` rows, which may be more than there are tokens.
+pub(super) fn describe(folder: &Path, count: usize, to: &mut Metadata) -> Result<(), ModelError> {
+    let tokenizer: Tokenizer = required(folder, "tokenizer.json")?;
+    let splitter = tokenizer.splitter();
+    let splitter =
+        splitter.ok_or_else(|| unsupported("its tokenizer.json is of a kind that is not read"))?;
+    let (tokens, kinds) = tokenizer.vocabulary(count)?;
+    let spaced = |merge: &Merge| match merge {
+        Merge::Spaced(text) => text.clone(),
+        Merge::Pair(pair) => pair.join(" "),
+    };
+    let key = |name: &str| format!("tokenizer.ggml.{name}");
+    to.set_text(&key("model"), "gpt2");
+    to.set_text(&key("pre"), splitter);
+    to.set_flag(&key("normalizer.nfc"), !tokenizer.normalizer.is_null());
+    to.set_texts(&key("tokens"), &tokens);
+    to.set_integers(&key("token_type"), &kinds);
+    to.set_texts(&key("merges"), &Vec::from_iter(tokenizer.model.merges.iter().map(spaced)));
+
+    let settings: Value = required(folder, "tokenizer_config.json")?;
+    let spelling = |name: &str| settings[name].as_str().or(settings[name]["content"].as_str());
+    for name in ["bos_token", "eos_token"] {
+        if let Some(id) = tokens.iter().position(|it| Some(it.as_str()) == spelling(name)) {
+            to.set_integer(&key(&format!("{name}_id")), id);
+        }
+    }
+    match tokenizer.added_to_prompts()[..] {
+        [] | [None] => to.set_flag(&key("add_bos_token"), false),
+        [first @ Some(_), None] if first == spelling("bos_token") => {
+            to.set_flag(&key("add_bos_token"), true)
+        }
+        _ => return Err(unsupported("its tokenizer.json adds other tokens than `bos_token`")),
+    }
+    match (text_of(folder, "chat_template.jinja")?, &settings["chat_template"]) {
+        (Some(template), _) => to.set_text("tokenizer.chat_template", &template),
+        (None, Value::String(template)) => to.set_text("tokenizer.chat_template", template),
+        (None, Value::Null) => {}
+        (None, _) => return Err(unsupported("it has several chat templates")),
+    }
+
+    let advice: Value = optional(folder, "generation_config.json")?.unwrap_or_default();
+    for (theirs, ours) in [
+        ("temperature", "temp"),
+        ("top_k", "top_k"),
+        ("top_p", "top_p"),
+        ("min_p", "min_p"),
+        ("repetition_penalty", "penalty_repeat"),
+    ] {
+        if let Some(number) = advice[theirs].as_f64() {
+            to.set_number(&format!("general.sampling.{ours}"), number as f32);
+        }
+    }
+    Ok(())
+}
+
+impl Tokenizer {
+    /// GGUF's name for how it cuts text into pieces, if that is known.
+    fn splitter(&self) -> Option<&'static str> {
+        let is_plain = |token: &AddedToken| !(token.lstrip || token.rstrip || token.single_word);
+        let is_understood = self.added_tokens.iter().all(is_plain)
+            && [Value::Null, json!({"type": "NFC"})].contains(&self.normalizer);
+        let [first, bytes] = self.pre_tokenizer["pretokenizers"].as_array()?.as_slice() else {
+            return None;
+        };
+        if !is_understood || bytes["type"] != "ByteLevel" || bytes["add_prefix_space"] != false {
+            return None;
+        }
+        let skips_merges = self.model.ignore_merges;
+        if bytes["use_regex"] == true {
+            let is_digits = *first == json!({"type": "Digits", "individual_digits": true});
+            return (is_digits && !skips_merges).then_some("smollm");
+        }
+        let isolates = first["behavior"] == "Isolated" && first["invert"] == false;
+        splitter_with(first["pattern"]["Regex"].as_str()?, skips_merges).filter(|_| isolates)
+    }
+
+    /// Each token's spelling and kind.
+    fn vocabulary(&self, count: usize) -> Result<(Vec<String>, Vec<i32>), ModelError> {
+        let unused = |id| (format!("[PAD{id}]"), UNUSED);
+        let mut entries: Vec<_> = (0..count.min(TOKENS_MAX)).map(unused).collect();
+        let normal = self.model.vocab.iter().map(|(spelling, id)| (*id, spelling, NORMAL));
+        let kind = |token: &AddedToken| if token.special { CONTROL } else { ADDED };
+        let added = self.added_tokens.iter().map(|it| (it.id, &it.content, kind(it)));
+        for (id, spelling, kind) in normal.chain(added) {
+            let why = || format!("its tokenizer has a token {id}, and its `vocab_size` is {count}");
+            *entries.get_mut(id).ok_or_else(|| ModelError::Damaged(why()))? =
+                (spelling.clone(), kind);
+        }
+        Ok(entries.into_iter().unzip())
+    }
+
+    /// What a prompt is made of, if the tokenizer adds to it: tokens, and `None` for the text.
+    fn added_to_prompts(&self) -> Vec<Option<&str>> {
+        let several = self.post_processor["processors"].as_array().into_iter().flatten();
+        let templates =
+            several.chain([&self.post_processor]).filter_map(|it| it["single"].as_array());
+        templates.flatten().map(|piece| piece["SpecialToken"]["id"].as_str()).collect()
+    }
+}
