@@ -1,0 +1,88 @@
+//! The integer arithmetic on any GPU with a Vulkan 1.2 driver, such as AMD's and Intel's.
+//!
+//! **It has never run on a real GPU.** Tests run it on lavapipe, Mesa's driver for processors.
+//! `scripts/check-gpu` checks a real card, and journal/exact-on-vulkan.md has the design.
+//!
+//! The kernels in `shaders/` are compiled ahead of time to the SPIR-V in `spirv/`, and the driver is
+//! loaded at run time. So neither building nor running needs a toolkit.
+
+mod adapter;
+mod attention;
+mod commands;
+mod exchange;
+mod gpu;
+mod head;
+mod kernels;
+mod loader;
+mod memory;
+mod projection;
+mod stage;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use hearthmesh_exact::{Device, DeviceError, Head, HeadKernel, Stage, StageKernel};
+
+use self::{gpu::Gpu, head::VulkanHead, stage::VulkanStage};
+
+/// What is behind a driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A card, or a GPU that is built into the processor.
+    Gpu,
+    /// The processor, as with lavapipe. That is far slower than its own kernels, and only of use to tests.
+    Software,
+}
+
+/// Which device to open, and how to use it. None of it changes a bit of any result.
+#[derive(Clone, Copy, Debug)]
+pub struct VulkanOptions {
+    /// By default, a GPU.
+    pub kind: Kind,
+    /// Among the devices of that kind that can compute exactly, from 0. Cards come before built-in GPUs.
+    pub number: usize,
+    /// Whether to use the instruction for four bytes' dot product, if the driver has it. By default, yes.
+    pub packed_dots: bool,
+    /// A matrix or a cache that is larger is cut into several buffers. By default 1 GiB, which Vulkan
+    /// requires of every driver.
+    pub buffer_bytes: usize,
+}
+
+impl Default for VulkanOptions {
+    fn default() -> Self {
+        Self { kind: Kind::Gpu, number: 0, packed_dots: true, buffer_bytes: 1 << 30 }
+    }
+}
+
+/// One device. Its clones and its kernels share one queue, and may be used at the same time.
+#[derive(Clone)]
+pub struct Vulkan(Arc<Gpu>);
+
+impl Vulkan {
+    /// The GPU with this [number](VulkanOptions::number), and never a software device. Gives
+    /// [`DeviceError::Absent`] if there is no driver or no such GPU, or if it lacks what exactness needs.
+    pub fn open(number: usize) -> Result<Self, DeviceError> {
+        Self::open_with(VulkanOptions { number, ..VulkanOptions::default() })
+    }
+
+    /// The same, for any `options`.
+    pub fn open_with(options: VulkanOptions) -> Result<Self, DeviceError> {
+        Ok(Self(Arc::new(Gpu::open(options)?)))
+    }
+}
+
+impl Device for Vulkan {
+    fn name(&self) -> String {
+        let remark = if self.0.has_packed_dots { "" } else { ", without packed dot products" };
+        format!("vulkan ({}{remark})", self.0.adapter.name)
+    }
+
+    fn load_stage(&self, stage: &Stage, pages: usize) -> Result<Box<dyn StageKernel>, DeviceError> {
+        Ok(Box::new(VulkanStage::load(&self.0, stage, pages)?))
+    }
+
+    fn load_head(&self, head: &Head) -> Result<Box<dyn HeadKernel>, DeviceError> {
+        Ok(Box::new(VulkanHead::load(&self.0, head)?))
+    }
+}

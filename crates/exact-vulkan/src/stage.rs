@@ -1,0 +1,150 @@
+//! A stage on the GPU. Rows are decoded and encoded by the definition's own code, on the processor.
+
+use std::sync::Arc;
+
+use bytemuck::cast_slice;
+use hearthmesh_exact::{Chunk, DeviceError, Layer, Rows, Shape, Stage, StageKernel};
+
+use crate::{
+    attention::{Attention, AttentionBatch},
+    commands::{Dispatch, Recorder},
+    exchange::Exchange,
+    gpu::Gpu,
+    kernels::Kernel,
+    loader::Loader,
+    memory::{ABSENT, Address, Buffer},
+    projection::{GpuProjection, InputRoom, Source, Target},
+};
+
+/// The most rows in one submission. That bounds the room for their floats, and the time for which the GPU
+/// is held: a system resets one that is busy for seconds. A longer batch is cut, which changes no bit.
+const ROWS_MAX: usize = 512;
+
+pub struct VulkanStage {
+    layers: Layers,
+    exchange: Exchange,
+    _buffers: Vec<Buffer>,
+}
+
+/// All that stays on the GPU.
+struct Layers {
+    shape: Shape,
+    weights: Vec<LayerWeights>,
+    attention: Attention,
+    room: InputRoom,
+    /// Holds each step's result, until the next has rounded it.
+    projected: Address,
+}
+
+struct LayerWeights {
+    query_key_value: GpuProjection,
+    attention_output: Branch,
+    gate_up: GpuProjection,
+    down: Branch,
+}
+
+/// A projection whose result is added to the rows, after a norm if there are gains.
+struct Branch {
+    projection: GpuProjection,
+    gains: Address,
+}
+
+impl VulkanStage {
+    pub fn load(gpu: &Arc<Gpu>, stage: &Stage, pages: usize) -> Result<Self, DeviceError> {
+        let (mut loader, shape) = (Loader::new(gpu)?, &stage.shape);
+        let columns = shape.width.max(shape.hidden).max(shape.query_width());
+        let results =
+            shape.width.max(2 * shape.hidden).max(shape.query_width() + 2 * shape.kv_width());
+        let weights = stage.layers.iter().map(|layer| LayerWeights::load(&mut loader, layer));
+        let layers = Layers {
+            shape: shape.clone(),
+            weights: weights.collect::<Result<_, _>>()?,
+            attention: Attention::load(&mut loader, stage, pages, ROWS_MAX)?,
+            room: InputRoom::new(&mut loader, ROWS_MAX, columns)?,
+            projected: loader.reserve::<f32>(ROWS_MAX * results)?,
+        };
+        // A usual batch has at most two rotations, a place for each row, and each page once.
+        let row_bytes = (shape.width + 2 * shape.head_size + 2) * size_of::<f32>();
+        let exchange = Exchange::new(gpu, ROWS_MAX * row_bytes + pages * size_of::<Address>())?;
+        Ok(Self { layers, exchange, _buffers: loader.into_buffers() })
+    }
+}
+
+impl StageKernel for VulkanStage {
+    fn run(&mut self, chunks: &[Chunk<'_>], input: &Rows) -> Result<Rows, DeviceError> {
+        let (layers, width) = (&self.layers, self.layers.shape.width);
+        let all = layers.attention.places(chunks);
+        assert_eq!((input.width, input.count()), (width, all.rows.len()), "rows of other chunks");
+        let mut output = Rows::new(width);
+        for (values, own) in input.decode().chunks(ROWS_MAX * width).zip(all.rows.chunks(ROWS_MAX))
+        {
+            let turns = layers.attention.turns(own);
+            let inputs =
+                [cast_slice(values), cast_slice(own), cast_slice(&all.pages), cast_slice(&turns)];
+            let results = self.exchange.run(inputs, values.len(), |recorder, addresses| {
+                let ([stream, places, pages, turns], projected) = (addresses, layers.projected);
+                layers.record(
+                    recorder,
+                    stream,
+                    AttentionBatch { rows: own.len(), places, pages, turns, projected },
+                )
+            })?;
+            output.append(&Rows::encode(width, results));
+        }
+        Ok(output)
+    }
+}
+
+impl Layers {
+    /// Runs all of them on the residual `stream`, in place.
+    fn record(
+        &self,
+        recorder: &Recorder<'_>,
+        stream: Address,
+        batch: AttentionBatch,
+    ) -> Result<(), DeviceError> {
+        let Shape { width, epsilon, activation, .. } = self.shape;
+        let (rows, projected) = (batch.rows, self.projected);
+        let project = |projection: &GpuProjection, source, target| {
+            projection.record(recorder, &self.room, rows, source, target)
+        };
+        let add_branch = |Branch { projection, gains }: &Branch, source| {
+            if *gains == ABSENT {
+                return project(projection, source, Target::AddTo(stream));
+            }
+            project(projection, source, Target::Replace(projected))?;
+            recorder.dispatch(Dispatch {
+                kernel: Kernel::AddNormalised,
+                workgroups: [rows, 1],
+                addresses: &[projected, *gains, stream],
+                numbers: &[width as u32 / 4, epsilon.to_bits()],
+            })
+        };
+        let normalised = Source::Normalised { rows: stream, epsilon };
+        for (index, layer) in self.weights.iter().enumerate() {
+            project(&layer.query_key_value, normalised, Target::Replace(projected))?;
+            self.attention.record(recorder, index, batch)?;
+            add_branch(&layer.attention_output, Source::Plain(projected))?;
+            project(&layer.gate_up, normalised, Target::Replace(projected))?;
+            add_branch(&layer.down, Source::Gated(projected, activation))?;
+        }
+        Ok(())
+    }
+}
+
+impl LayerWeights {
+    fn load(loader: &mut Loader, layer: &Layer) -> Result<Self, DeviceError> {
+        Ok(Self {
+            query_key_value: GpuProjection::load(loader, &layer.query_key_value)?,
+            attention_output: Branch {
+                projection: GpuProjection::load(loader, &layer.attention_output)?,
+                gains: loader.store_optional(layer.attention_norm.as_deref())?,
+            },
+            gate_up: GpuProjection::load(loader, &layer.gate_up)?,
+            down: Branch {
+                projection: GpuProjection::load(loader, &layer.down)?,
+                gains: loader.store_optional(layer.down_norm.as_deref())?,
+            },
+        })
+    }
+}

@@ -1,0 +1,148 @@
+//! Reads the committed SPIR-V, and plants a fault in it.
+
+use std::{collections::HashMap, fs, path::PathBuf};
+
+use hearthmesh_exact::conformance::{self, Mismatch};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    Kind, Vulkan, VulkanOptions,
+    kernels::{Kernel, words_of},
+};
+
+const HEADER_WORDS: usize = 5;
+const ID_BOUND: usize = 3;
+const OP_EXT_INST: u32 = 12;
+const OP_EXECUTION_MODE: u32 = 16;
+const OP_CAPABILITY: u32 = 17;
+const OP_TYPE_FLOAT: u32 = 22;
+const OP_DECORATE: u32 = 71;
+const OP_F_CONVERT: u32 = 115;
+const OP_F_ADD: u32 = 129;
+const OP_F_SUB: u32 = 131;
+const OP_F_MUL: u32 = 133;
+const OP_VECTOR_TIMES_SCALAR: u32 = 142;
+const NO_CONTRACTION: u32 = 42;
+const ROUNDING_MODE_RTE: u32 = 4462;
+const FLOAT_64: u32 = 10;
+/// Division, remainders, products of matrices, and `dot`. Drivers may round each in their own way.
+const INEXACT_OPS: [u32; 9] = [136, 140, 141, 143, 144, 145, 146, 147, 148];
+/// `ceil`, `min`, `max` and `clamp`, which round nothing.
+const EXACT_FUNCTIONS: [u32; 10] = [9, 37, 38, 39, 40, 41, 42, 43, 44, 45];
+
+/// Each opcode, and its operands.
+fn instructions(spirv: &[u32]) -> Vec<(u32, &[u32])> {
+    let (mut rest, mut all) = (&spirv[HEADER_WORDS..], Vec::new());
+    while let Some(first) = rest.first() {
+        let (own, later) = rest.split_at((first >> 16) as usize);
+        all.push((first & 0xFFFF, &own[1..]));
+        rest = later;
+    }
+    all
+}
+
+fn crate_folder() -> PathBuf {
+    env!("CARGO_MANIFEST_DIR").into()
+}
+
+/// The names and contents of a folder's files, in order.
+fn files(folder: &str) -> Vec<(String, Vec<u8>)> {
+    let entries = fs::read_dir(crate_folder().join(folder)).unwrap().map(Result::unwrap);
+    let mut files = Vec::from_iter(entries.map(|entry| {
+        (format!("{folder}/{}", entry.file_name().display()), fs::read(entry.path()).unwrap())
+    }));
+    files.retain(|(name, _)| !name.ends_with("SHA256SUMS"));
+    files.sort();
+    files
+}
+
+/// All that would let a driver choose a float's bits.
+fn freedoms(spirv: &[u32]) -> Vec<String> {
+    let all = instructions(spirv);
+    let is_precise = |result| all.contains(&(OP_DECORATE, &[result, NO_CONTRACTION]));
+    let mut found = Vec::new();
+    if !all.iter().any(|it| matches!(it, (OP_EXECUTION_MODE, [_, ROUNDING_MODE_RTE, 32]))) {
+        found.push("no rounding mode".to_owned());
+    }
+    for (opcode, operands) in &all {
+        let is_exact = match *opcode {
+            OP_F_ADD | OP_F_SUB | OP_F_MUL | OP_VECTOR_TIMES_SCALAR => is_precise(operands[1]),
+            OP_EXT_INST => EXACT_FUNCTIONS.contains(&operands[3]),
+            other => !INEXACT_OPS.contains(&other),
+        };
+        if !is_exact {
+            found.push(format!("opcode {opcode} with {operands:?}"));
+        }
+    }
+    found
+}
+
+/// `spirv` as a driver might compile it without `precise`: each sum with a product of single floats is
+/// rounded only once. That takes doubles, since lavapipe splits `fma` into its two steps.
+fn fused(spirv: &[u32]) -> Vec<u32> {
+    let (mut planted, mut products) = (spirv[..HEADER_WORDS].to_vec(), HashMap::new());
+    let mut emit = |opcode: u32, operands: &[u32]| {
+        planted.push((operands.len() as u32 + 1) << 16 | opcode);
+        planted.extend(operands);
+    };
+    let (mut float, double, mut next_id) = (0, spirv[ID_BOUND], spirv[ID_BOUND] + 1);
+    emit(OP_CAPABILITY, &[FLOAT_64]);
+    for (opcode, operands) in instructions(spirv) {
+        match (opcode, operands) {
+            (OP_TYPE_FLOAT, &[id, 32]) => {
+                float = id;
+                emit(OP_TYPE_FLOAT, &[double, 64]);
+            }
+            (OP_F_MUL, &[kind, result, a, b]) if kind == float => {
+                products.insert(result, [a, b]);
+            }
+            (OP_F_ADD, &[_, result, product, c]) if products.contains_key(&product) => {
+                let mut in_doubles = |opcode, operands: &[u32]| {
+                    emit(opcode, &[&[double, next_id], operands].concat());
+                    next_id += 1;
+                    next_id - 1
+                };
+                let [a, b] = products[&product];
+                let [a, b, c] = [a, b, c].map(|it| in_doubles(OP_F_CONVERT, &[it]));
+                let product = in_doubles(OP_F_MUL, &[a, b]);
+                let sum = in_doubles(OP_F_ADD, &[product, c]);
+                emit(OP_F_CONVERT, &[float, result, sum]);
+                continue;
+            }
+            _ => {}
+        }
+        emit(opcode, operands);
+    }
+    planted[ID_BOUND] = next_id;
+    planted
+}
+
+#[test]
+fn the_spirv_is_that_of_the_sources() {
+    let line = |(name, bytes): &(String, Vec<u8>)| {
+        format!("{}  {name}\n", hex::encode(Sha256::digest(bytes)))
+    };
+    let sums = String::from_iter(files("shaders").iter().chain(&files("spirv")).map(line));
+    let recorded = fs::read_to_string(crate_folder().join("spirv/SHA256SUMS")).unwrap();
+    assert!(sums == recorded, "run scripts/make-spirv");
+}
+
+#[test]
+fn no_kernel_lets_a_driver_choose_the_bits_of_a_float() {
+    let kernels = files("spirv");
+    assert!(!kernels.is_empty());
+    for (name, bytes) in kernels {
+        assert_eq!(freedoms(&words_of(&bytes)), [""; 0], "in {name}");
+    }
+}
+
+#[test]
+fn a_planted_fused_multiply_is_found() {
+    let planted = fused(&Kernel::Attend.spirv(false));
+    assert!(!freedoms(&planted).is_empty());
+    let options = VulkanOptions { kind: Kind::Software, ..VulkanOptions::default() };
+    let vulkan = Vulkan::open_with(options).unwrap();
+    vulkan.0.plant(Kernel::Attend, &planted);
+    let outcome = (0..6).try_for_each(|seed| conformance::check(&vulkan, seed));
+    assert!(matches!(outcome, Err(Mismatch::Stage { .. })), "{outcome:?}");
+}
