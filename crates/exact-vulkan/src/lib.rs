@@ -16,13 +16,16 @@ mod kernels;
 mod loader;
 mod memory;
 mod projection;
+mod self_test;
 mod stage;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use hearthmesh_exact::{Device, DeviceError, Head, HeadKernel, Stage, StageKernel};
+use hearthmesh_exact::{
+    Device, DeviceError, Head, HeadKernel, Stage, StageKernel, conformance::Mismatch,
+};
 
 use self::{gpu::Gpu, head::VulkanHead, stage::VulkanStage};
 
@@ -62,13 +65,25 @@ pub struct Vulkan(Arc<Gpu>);
 impl Vulkan {
     /// The GPU with this [number](VulkanOptions::number), and never a software device. Gives
     /// [`DeviceError::Absent`] if there is no driver or no such GPU, or if it lacks what exactness needs.
+    /// Gives [`DeviceError::Failed`] if any kernel, as its driver compiles it, gives other bits.
     pub fn open(number: usize) -> Result<Self, DeviceError> {
         Self::open_with(VulkanOptions { number, ..VulkanOptions::default() })
     }
 
     /// The same, for any `options`.
     pub fn open_with(options: VulkanOptions) -> Result<Self, DeviceError> {
-        Ok(Self(Arc::new(Gpu::open(options)?)))
+        Self(Arc::new(Gpu::open(options)?)).tested()
+    }
+
+    fn tested(self) -> Result<Self, DeviceError> {
+        match self_test::check(&self) {
+            Ok(()) => Ok(self),
+            Err(Mismatch::Device(error)) => Err(error),
+            Err(other) => Err(DeviceError::Failed(format!(
+                "{} does not compute exactly: {other}",
+                self.name()
+            ))),
+        }
     }
 }
 

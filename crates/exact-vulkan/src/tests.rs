@@ -1,12 +1,12 @@
 //! Reads the committed SPIR-V, and plants a fault in it.
 
-use std::{collections::HashMap, fs, path::PathBuf};
+use std::{collections::HashMap, fs, path::PathBuf, sync::Arc};
 
-use hearthmesh_exact::conformance::{self, Mismatch};
 use sha2::{Digest, Sha256};
 
 use crate::{
     Kind, Vulkan, VulkanOptions,
+    gpu::Gpu,
     kernels::{Kernel, words_of},
 };
 
@@ -16,6 +16,7 @@ const OP_EXT_INST: u32 = 12;
 const OP_EXECUTION_MODE: u32 = 16;
 const OP_CAPABILITY: u32 = 17;
 const OP_TYPE_FLOAT: u32 = 22;
+const OP_TYPE_VECTOR: u32 = 23;
 const OP_DECORATE: u32 = 71;
 const OP_F_CONVERT: u32 = 115;
 const OP_F_ADD: u32 = 129;
@@ -77,7 +78,7 @@ fn freedoms(spirv: &[u32]) -> Vec<String> {
     found
 }
 
-/// `spirv` as a driver might compile it without `precise`: each sum with a product of single floats is
+/// `spirv` as a driver might compile it without `precise`: each sum that starts with a product is
 /// rounded only once. That takes doubles, since lavapipe splits `fma` into its two steps.
 fn fused(spirv: &[u32]) -> Vec<u32> {
     let (mut planted, mut products) = (spirv[..HEADER_WORDS].to_vec(), HashMap::new());
@@ -85,28 +86,36 @@ fn fused(spirv: &[u32]) -> Vec<u32> {
         planted.push((operands.len() as u32 + 1) << 16 | opcode);
         planted.extend(operands);
     };
-    let (mut float, double, mut next_id) = (0, spirv[ID_BOUND], spirv[ID_BOUND] + 1);
+    // For each type of floats, the same of doubles.
+    let (mut doubles, mut next_id) = (HashMap::new(), spirv[ID_BOUND]);
+    let mut new_id = || {
+        next_id += 1;
+        next_id - 1
+    };
     emit(OP_CAPABILITY, &[FLOAT_64]);
     for (opcode, operands) in instructions(spirv) {
         match (opcode, operands) {
             (OP_TYPE_FLOAT, &[id, 32]) => {
-                float = id;
-                emit(OP_TYPE_FLOAT, &[double, 64]);
+                emit(OP_TYPE_FLOAT, &[*doubles.entry(id).or_insert(new_id()), 64]);
             }
-            (OP_F_MUL, &[kind, result, a, b]) if kind == float => {
+            (OP_TYPE_VECTOR, &[id, of, count]) if doubles.contains_key(&of) => {
+                doubles.insert(id, new_id());
+                emit(OP_TYPE_VECTOR, &[doubles[&id], doubles[&of], count]);
+            }
+            (OP_F_MUL, &[_, result, a, b]) => {
                 products.insert(result, [a, b]);
             }
-            (OP_F_ADD, &[_, result, product, c]) if products.contains_key(&product) => {
+            (OP_F_ADD, &[kind, result, product, c]) if products.contains_key(&product) => {
                 let mut in_doubles = |opcode, operands: &[u32]| {
-                    emit(opcode, &[&[double, next_id], operands].concat());
-                    next_id += 1;
-                    next_id - 1
+                    let id = new_id();
+                    emit(opcode, &[&[doubles[&kind], id], operands].concat());
+                    id
                 };
                 let [a, b] = products[&product];
                 let [a, b, c] = [a, b, c].map(|it| in_doubles(OP_F_CONVERT, &[it]));
                 let product = in_doubles(OP_F_MUL, &[a, b]);
                 let sum = in_doubles(OP_F_ADD, &[product, c]);
-                emit(OP_F_CONVERT, &[float, result, sum]);
+                emit(OP_F_CONVERT, &[kind, result, sum]);
                 continue;
             }
             _ => {}
@@ -136,13 +145,26 @@ fn no_kernel_lets_a_driver_choose_the_bits_of_a_float() {
     }
 }
 
-#[test]
-fn a_planted_fused_multiply_is_found() {
-    let planted = fused(&Kernel::Attend.spirv(false));
-    assert!(!freedoms(&planted).is_empty());
+fn untested_lavapipe() -> Vulkan {
     let options = VulkanOptions { kind: Kind::Software, ..VulkanOptions::default() };
-    let vulkan = Vulkan::open_with(options).unwrap();
-    vulkan.0.plant(Kernel::Attend, &planted);
-    let outcome = (0..6).try_for_each(|seed| conformance::check(&vulkan, seed));
-    assert!(matches!(outcome, Err(Mismatch::Stage { .. })), "{outcome:?}");
+    Vulkan(Arc::new(Gpu::open(options).unwrap()))
+}
+
+/// Fusing changes nothing in a product, which tames each result before adding to it.
+#[test]
+fn a_fused_multiply_in_any_kernel_but_a_product_has_the_device_refused() {
+    for kernel in [
+        Kernel::MixInput,
+        Kernel::RoundInput,
+        Kernel::StoreHeads,
+        Kernel::Attend,
+        Kernel::AddNormalised,
+    ] {
+        let planted = fused(&kernel.spirv(false));
+        assert!(!freedoms(&planted).is_empty());
+        let vulkan = untested_lavapipe();
+        vulkan.0.plant(kernel, &planted);
+        let why = vulkan.tested().err().unwrap_or_else(|| panic!("{kernel:?} passed")).to_string();
+        assert!(why.contains("does not compute exactly"), "{why}");
+    }
 }

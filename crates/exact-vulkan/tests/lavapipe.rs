@@ -38,17 +38,24 @@ fn it_conforms_without_them_and_with_matrices_and_caches_cut_into_many_buffers()
     assert_conforms(&lavapipe(options), 6..9);
 }
 
+/// Opening a device compiles all its kernels, which takes lavapipe seconds. So these share one.
 #[test]
-fn a_layer_of_the_1_7b_conforms() {
+fn it_conforms_at_large_sizes() {
+    let vulkan = lavapipe(VulkanOptions::default());
+    assert_a_layer_of_the_1_7b_conforms(&vulkan);
+    assert_a_batch_of_three_submissions_conforms(&vulkan);
+    assert_the_largest_sums_conform(&vulkan);
+}
+
+fn assert_a_layer_of_the_1_7b_conforms(vulkan: &Vulkan) {
     let mut samples = Samples::new(1);
     let mut stage = samples.plain_stage(Model::named("1.7b").unwrap().shape, 1, Storage::W4);
     stage.layers[0].down.precision = Precision::TwoBytes;
     let input = samples.hostile_rows(stage.shape.width, 3);
-    conformance::check_stage(&lavapipe(VulkanOptions::default()), &stage, &[input], 1).unwrap();
+    conformance::check_stage(vulkan, &stage, &[input], 1).unwrap();
 }
 
-#[test]
-fn a_batch_that_takes_three_submissions_conforms_with_and_without_a_window() {
+fn assert_a_batch_of_three_submissions_conforms(vulkan: &Vulkan) {
     const ROWS: usize = 1100;
     let mut samples = Samples::new(2);
     let shape =
@@ -57,14 +64,13 @@ fn a_batch_that_takes_three_submissions_conforms_with_and_without_a_window() {
     stage.layers[1].window = Some(300);
     let input = samples.plain_rows(32, ROWS);
     let pages = Vec::from_iter((0..ROWS.div_ceil(PAGE_ROWS) as u32).rev());
-    let mut kernel = lavapipe(VulkanOptions::default()).load_stage(&stage, pages.len()).unwrap();
+    let mut kernel = vulkan.load_stage(&stage, pages.len()).unwrap();
     let output = kernel.run(&[Chunk { pages: &pages, position: 0, rows: ROWS }], &input).unwrap();
     assert!(output == definition::run_stage(&stage, &input));
 }
 
 /// These sums need more than 32 bits, and round when they become floats.
-#[test]
-fn the_largest_sums_conform() {
+fn assert_the_largest_sums_conform(vulkan: &Vulkan) {
     const WIDTH: usize = 1 << 16;
     let mut head = Samples::new(3).head(WIDTH, 2, Storage::W8);
     head.projection.precision = Precision::TwoBytes;
@@ -72,16 +78,14 @@ fn the_largest_sums_conform() {
     head.projection.matrix.values = Values::W8([[127; WIDTH], [-127; WIDTH]].concat());
     // Mixing spreads the first value of each block evenly over it.
     let spikes = Vec::from_iter((0..WIDTH).map(|at| f32::from(at % 128 == 0)));
-    let vulkan = lavapipe(VulkanOptions::default());
-    conformance::check_head(&vulkan, &head, &Rows::encode(WIDTH, &spikes)).unwrap();
+    conformance::check_head(vulkan, &head, &Rows::encode(WIDTH, &spikes)).unwrap();
 }
 
 #[test]
 fn lavapipe_is_never_taken_for_a_gpu() {
-    let software = lavapipe(VulkanOptions::default()).name();
     for number in 0.. {
         match Vulkan::open(number) {
-            Ok(gpu) => assert_ne!(gpu.name(), software),
+            Ok(gpu) => assert!(!gpu.name().contains("llvmpipe")),
             Err(DeviceError::Absent(why)) => return assert!(why.contains("is software"), "{why}"),
             Err(other) => panic!("{other}"),
         }
